@@ -98,6 +98,7 @@ merges and false snapshots. None of these forked a chain or booked a unit twice.
 | A validator carries eight exports of a channel at a time. On a closed channel the oldest held a retired set's answer, which could never be ordered, and the handovers that would have outdated it waited behind. The channel never opened. | 1 of 4,000 in which a ledger joins | Such an answer isn't carried. |
 | A validator's base chain was behind, and still had the channel of a proposal that was given up. An export from the real partition named a ledger that it had never heard of, and it panicked. | 1 of 4,640 in which a ledger joins | An export waits until the channel is of the same ledgers. |
 | A gateway had been shown a Byzantine partner's rival set, and needed a snapshot. The offers lacked the set that had signed it, since a gateway's offer was made after the disputed sets had been enclosed. | the same | Enclosing is the last step before sending. |
+| A Byzantine partner had kept a third of a solo ledger from believing a verdict, and a liar reported a lock on the block that recorded it. Leaders try such a lock in half of the ballots, and for 90 s those were all that correct leaders got. | 1 of 70,000 | A leader passes over a reported lock whose verdict it would refuse itself. |
 
 Each new check was shown to fail, by breaking the inventory in one place and running the 192 fixed seeds:
 

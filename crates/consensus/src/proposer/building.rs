@@ -7,7 +7,7 @@ use chimera_types::{Application, Ballot, Block, Draft, Entry, Hash, Header, Heig
 
 use super::Lead;
 use super::opening::{Opening, Tip, can_inherit};
-use crate::acceptor::Chains;
+use crate::acceptor::{Chains, Mark};
 use crate::durations::progress_deadline;
 use crate::executor::Built;
 use crate::facts::{Facts, distinct};
@@ -66,7 +66,11 @@ impl Lead {
             return Some(Start::Propose(last.block.clone(), distinct(certificate.chain(chain.unanimous()))));
         }
         let backoff = pacemaker.deadline(cx, detector, first) - progress_deadline(facts.patience());
-        Some(match self.opening(cx, detector, chain.tree(), (ballot, &tips), backoff / 4)? {
+        // A liar could waste ballots on a block that voters refuse. A real lock had voters, who will build on it.
+        let is_credible = |ledger, lock: &Mark| {
+            chain.tree().get(&lock.block).is_some_and(|node| voter.believes_verdicts(chain, ledger, node))
+        };
+        Some(match self.opening(cx, detector, chain.tree(), (ballot, &tips), backoff / 4, is_credible)? {
             Opening::Repropose(hash) => {
                 Start::Propose(chain.tree().get(&hash)?.block.clone(), facts.justification(ballot))
             }

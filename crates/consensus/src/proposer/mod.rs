@@ -107,6 +107,7 @@ impl Lead {
         tree: &Tree,
         (ballot, tips): (&Ballot, &[Tip]),
         patience: Duration,
+        is_credible: impl Fn(LedgerId, &Mark) -> bool,
     ) -> Option<Opening> {
         let placement = cx.members.placement(ballot);
         let reported = self.reports.iter().filter_map(|member| placement.committee.index_of(member));
@@ -114,7 +115,8 @@ impl Lead {
         if placement.committee.quorate(reported).len() < ballot.sets.len() || (self.age(cx) < patience && !all()) {
             return None;
         }
-        let locks: Vec<_> = self.locks.iter().map(|(&(_, ledger), &lock)| (ledger, lock)).collect();
+        let locks = self.locks.iter().map(|(&(_, ledger), &lock)| (ledger, lock));
+        let locks: Vec<_> = locks.filter(|(ledger, lock)| is_credible(*ledger, lock)).collect();
         opening::choose(tree, ballot, tips, &locks)
     }
 

@@ -1,10 +1,13 @@
-use chimera_types::{Link, SetId};
+use chimera_types::{Block, Link, SetId};
 
 use super::opening::can_inherit;
 use super::*;
 use crate::Timing;
 use crate::durations::{BASELINE_MAX, BASELINE_WINDOW};
-use crate::testing::{A, B, Forest, context, mark};
+use crate::facts::facts;
+use crate::safety::chain::Chain;
+use crate::safety::tree::Node;
+use crate::testing::{A, B, Forest, Modules, context, mark, one_b, peer, verified};
 
 const ROUND_TRIP: Duration = Duration::from_millis(90);
 const BLOCK_BYTES: usize = 30_000;
@@ -50,6 +53,36 @@ fn tips(forest: &Forest, polkas: [Hash; 2]) -> Vec<Tip> {
     [A, B].into_iter().zip(polkas).map(tip).collect()
 }
 
+fn report(term: u32, lock: Option<Mark>) -> Vec<SideStatus> {
+    let standing = crate::Standing::Ready;
+    let side = |&set| SideStatus { set, line: Hash::ZERO, disputed: false, term, round: 0, standing, lock };
+    joint_ballot(term).sets.iter().map(side).collect()
+}
+
+#[test]
+fn a_reported_lock_is_not_built_on_if_the_leader_would_refuse_its_verdict() {
+    let ballot = joint_ballot(2);
+    let leader = (0..8).find(|&index| context(0).members.leader(&ballot) == peer(index)).unwrap();
+    for (settled, expected_height) in [(0, 2), (1, 1)] {
+        let (mut forest, (mut modules, [])) = (Forest::new(), Modules::with_blocks(leader));
+        let first = forest.joint(forest.root(), 1);
+        let second = forest.joint(first, 2);
+        let mut block = Block::clone(&forest.node(second).block);
+        block.header.draft.settled = settled;
+        block.header.draft.time_ms += 1;
+        let claimed = block.header.hash();
+        forest.tree.insert(Node::new(claimed, block.into(), 0));
+        let sides = report(2, Some(mark(&forest, (0, 0), claimed)));
+        modules.chain = Chain::new(forest.tree);
+        modules.chain.raise(&verified(one_b(1, first), 0..8));
+        let mut proposer = Proposer::default();
+        proposer.on_new_ballots(&modules.cx, &modules.overlay, [ballot.clone()].into_iter());
+        (0..8).for_each(|index| proposer.on_report(peer(index), &sides));
+        let start = proposer.leads[&ballot].start(facts!(modules), &*modules.app, &ballot);
+        assert!(matches!(start, Some(Start::Propose(block, _)) if block.header.draft.height == expected_height));
+    }
+}
+
 #[test]
 fn a_ballot_opens_on_a_quorums_reports_with_the_highest_polka_or_a_merge() {
     let (mut forest, ballot, detector) = (Forest::new(), joint_ballot(1), FailureDetector::default());
@@ -59,23 +92,12 @@ fn a_ballot_opens_on_a_quorums_reports_with_the_highest_polka_or_a_merge() {
     proposer.on_new_ballots(&cx, &Overlay::new(&cx), [ballot.clone(), joint_ballot(2)].into_iter());
     assert!(proposer.ballots().eq([&ballot]));
     let opening = |proposer: &Proposer, polkas| {
-        proposer.leads[&ballot].opening(&cx, &detector, &forest.tree, (&ballot, &tips(&forest, polkas)), Duration::ZERO)
+        let (lead, tips) = (&proposer.leads[&ballot], tips(&forest, polkas));
+        lead.opening(&cx, &detector, &forest.tree, (&ballot, &tips), Duration::ZERO, |_, _| true)
     };
-    let report = |term| {
-        let side = |&set| SideStatus {
-            set,
-            line: Hash::ZERO,
-            disputed: false,
-            term,
-            round: 0,
-            standing: crate::Standing::Ready,
-            lock: None,
-        };
-        ballot.sets.iter().map(side).collect::<Vec<_>>()
-    };
-    cx.members.everyone().members().for_each(|member| proposer.on_report(member, &report(0)));
+    cx.members.everyone().members().for_each(|member| proposer.on_report(member, &report(0, None)));
     assert_eq!(opening(&proposer, [joint; 2]), None);
-    cx.members.everyone().members().for_each(|member| proposer.on_report(member, &report(1)));
+    cx.members.everyone().members().for_each(|member| proposer.on_report(member, &report(1, None)));
     assert_eq!(opening(&proposer, [joint; 2]), Some(Opening::Repropose(joint)));
     let links = ballot.sets.iter().zip([joint, solo]).map(|(&set, parent)| Link { set, parent }).collect();
     assert_eq!(opening(&proposer, [joint, solo]), Some(Opening::Build(links)));

@@ -114,8 +114,12 @@ impl Voter {
         let is_new = |merge: &Node| vote.ballot.is_joint() && merge.hash == node.hash;
         let is_sound = |step: &Node| !step.draft().is_merge() || is_new(step) || chain.has_polka(ledger, &step.hash);
         require(undecided(chain, ledger, node).all(is_sound), VoteRefusal::MergeWithoutPolka)?;
-        // Rule 8.
-        require(self.unvouched(chain, ledger, node).all(|step| settles_truly(chain, step)), VoteRefusal::FalseVerdict)
+        require(self.believes_verdicts(chain, ledger, node), VoteRefusal::FalseVerdict)
+    }
+
+    /// Rule 8, for the block and its ancestors on one ledger's chain.
+    pub fn believes_verdicts(&self, chain: &Chain, ledger: LedgerId, node: &Node) -> bool {
+        self.unvouched(chain, ledger, node).all(|step| settles_truly(chain, step))
     }
 
     fn check_block(&self, candidate: &Candidate, node: &Node) -> Result<(), VoteRefusal> {
