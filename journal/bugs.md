@@ -195,6 +195,7 @@ fixed 192 seeds.
 | A pull that the books have when a ledger starts to bring its units home has been waited for. | The books have a block once its votes are sent, and the wait was for the blocks that some replica had seen decided (seeds 10025436, 10028214 and 10045440). | A pull that no replica had seen decided by then counts as a later one. |
 | A hold that has run out comes home unless it, or its replacement, ends in a block that awaits its verdict. | It was itself a replacement, and had ended with its original in such a block (seed 10049491). The protocol lets no such hold lapse. | Or its original. |
 | A solo block says `unsettled` only if the unsettled blocks below it have freed units. | It repeated the outcome of an old key (seed 12928152). | Only an outcome of that block is judged by it. |
+| A partition refuses by a pool's rule only once its base chain has told it. | It had heard nothing from there, and the rule had come ahead of units from another partition (seed 12662177). | Until it has heard, it may refuse by any rule that the pool has had. |
 
 ## The long run
 

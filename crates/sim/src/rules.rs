@@ -217,10 +217,15 @@ impl Rules {
             .try_fold(0, |most, rules| Some(rules.sale.max_per_account?.max(most)))
     }
 
+    fn arrived_before(&self, partition: PartitionId, ledger: LedgerId, height: Height) -> u64 {
+        let mut earlier = self.arrivals.range((partition, ledger, 0)..(partition, ledger, height));
+        earlier.next_back().map_or(0, |(_, count)| *count)
+    }
+
     /// The versions that a side may have had at some point in the block at `height`. Mostly that is one.
     fn candidates(&self, partition: PartitionId, ledger: LedgerId, height: Height) -> &[Version] {
         let at = |height| (partition, ledger, height);
-        let before = self.arrivals.range(at(0)..at(height)).next_back().map_or(0, |(_, count)| *count);
+        let before = self.arrived_before(partition, ledger, height);
         let after = self.arrivals.range(at(height)..=at(Height::MAX)).next().map_or(u64::MAX, |(_, count)| *count);
         let versions = &self.versions[usize::from(ledger)];
         let has_come = |version: &Version, count| version.sent.iter().all(|s| s.to != partition || s.count <= count);
@@ -284,7 +289,7 @@ impl World {
             };
             let concerned = ledgers.filter(|&ledger| deed.leaf.author.operator().is_none_or(|own| own == ledger));
             let sides: Vec<_> = concerned.map(in_force).collect();
-            let path = self.judge(&deed, &sides).map_err(|problem| {
+            let path = self.judge(&deed, &sides, &known).map_err(|problem| {
                 format!("{} at height {} of partition {}: {problem}", deed.leaf.key, deed.height, deed.partition)
             })?;
             path.into_iter().for_each(|path| self.coverage.reach(path));
@@ -292,13 +297,23 @@ impl World {
         Ok(())
     }
 
-    fn judge(&self, deed: &Deed, sides: &[(LedgerId, &[Version])]) -> Result<Option<Path>, String> {
+    fn judge(&self, deed: &Deed, sides: &[(LedgerId, &[Version])], known: &[usize]) -> Result<Option<Path>, String> {
         let Leaf { author, verdict, key, .. } = &deed.leaf;
         let may_all = |holds: &dyn Fn(LedgerId, &Version) -> bool| {
             sides.iter().all(|(ledger, versions)| versions.iter().any(|version| holds(*ledger, version)))
         };
         let may_any = |holds: &dyn Fn(LedgerId, &Version) -> bool| {
             sides.iter().any(|(ledger, versions)| versions.iter().any(|version| holds(*ledger, version)))
+        };
+        // Until a side has heard from its base chain, a pool's rules can come ahead of units from another partition.
+        let may_rule = |holds: &dyn Fn(LedgerId, &Version) -> bool| {
+            let unheard = sides.iter().map(|&(ledger, _)| ledger).filter(|&ledger| {
+                self.network.base_chain(ledger) != deed.partition
+                    && self.cast.is_sound(ledger)
+                    && self.rules.arrived_before(deed.partition, ledger, deed.height) == 0
+            });
+            let so_far = |ledger: LedgerId| &self.rules.versions[usize::from(ledger)][..known[usize::from(ledger)]];
+            may_any(holds) || unheard.into_iter().any(|ledger| so_far(ledger).iter().any(|rules| holds(ledger, rules)))
         };
         let admits = |rules: &Version| deed.signer.is_none_or(|signer| rules.admits(author, &signer));
         ensure!(may_all(&|_, rules| admits(rules)), "its signer doesn't speak for {author:?}");
@@ -321,11 +336,11 @@ impl World {
         };
         let (justified, path) = match verdict.reason {
             Some(Reason::MinPools | Reason::MaxHoldMs | Reason::SellUntilMs) if !deed.repeat => {
-                (may_any(&breaks), Path::RefusedByRule)
+                (may_rule(&breaks), Path::RefusedByRule)
             }
             _ if deed.repeat => return Ok(None),
             Some(Reason::MaxPerAccount) => {
-                (may_any(&|_, rules| rules.sale.max_per_account.is_some()), Path::RefusedByCap)
+                (may_rule(&|_, rules| rules.sale.max_per_account.is_some()), Path::RefusedByCap)
             }
             Some(Reason::AccountSuspended) => (may_any(&|_, rules| rules.suspends(author)), Path::RefusedSuspended),
             Some(Reason::AccountLimit) => (may_any(&|l, rules| capped(l, rules, |held| held.1)), Path::RefusedByLimit),
