@@ -206,7 +206,8 @@ impl Store {
         position
     }
 
-    fn read_file(&mut self, position: Position) -> io::Result<Option<Bytes>> {
+    /// A record, or its first `length_max` bytes. Those alone can't be checked.
+    fn read_file(&mut self, position: Position, length_max: usize) -> io::Result<Option<Bytes>> {
         let (number, offset) = (format::segment_of(position), format::offset_of(position) as u64);
         let Some(segment) = self.segments.get(&number) else { return Ok(None) };
         let (_, file) = match self.last_read.take().filter(|(open, _)| *open == number) {
@@ -215,8 +216,8 @@ impl Store {
         };
         let frame = Frame::decode(segment.header.salt, position, &file.read_at(offset, FRAME_BYTES)?);
         let frame = frame.ok_or(io::ErrorKind::InvalidData)?;
-        let body = file.read_at(offset + FRAME_BYTES as u64, frame.length)?;
-        match frame.holds(&body) {
+        let body = file.read_at(offset + FRAME_BYTES as u64, frame.length.min(length_max))?;
+        match frame.length > length_max || frame.holds(&body) {
             true => Ok((frame.kind == Kind::Record).then(|| body.into())),
             false => Err(io::ErrorKind::InvalidData.into()),
         }
@@ -288,13 +289,17 @@ impl Disk for Store {
                 return (appends[index].kind == Kind::Record).then(|| appends[index].body.clone());
             }
         }
-        match self.read_file(position) {
+        match self.read_file(position, usize::MAX) {
             Ok(record) => record,
             Err(cause) => {
                 lock(&self.gaps).extend(is_damage(&cause).then_some(position..position + 1));
                 None
             }
         }
+    }
+
+    fn read_start(&mut self, position: Position, length: usize) -> Option<Bytes> {
+        self.read_file(position, length).ok().flatten()
     }
 
     fn drop_before(&mut self, position: Position) {

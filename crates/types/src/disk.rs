@@ -41,6 +41,11 @@ pub trait Disk {
     /// A record, synced or not. `None` if it was dropped or fails its checksum.
     fn read(&mut self, position: Position) -> Option<Bytes>;
 
+    /// At least the first `length` bytes of a record, or all of it, for one that [`Disk::recovered`] has just checked.
+    fn read_start(&mut self, position: Position, _length: usize) -> Option<Bytes> {
+        self.read(position)
+    }
+
     /// Allows records before `position` to be dropped, once everything appended so far is synced.
     fn drop_before(&mut self, position: Position);
 

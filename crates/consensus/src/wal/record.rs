@@ -2,7 +2,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Block, Disk, Handover, Hash, Header, Height, LedgerId, Position, Quorum, Step, encode};
+use chimera_types::{Block, Disk, Handover, Hash, Height, LedgerId, PartitionId, Position, Quorum, Step, encode};
 
 use crate::acceptor::Acceptor;
 use crate::{Manifest, Payer};
@@ -49,10 +49,11 @@ impl Record {
         disk.append(encode(self).into())
     }
 
-    /// The height of the block in an encoded record, without decoding its entries.
-    pub(crate) fn height_of_block(bytes: &[u8]) -> Option<Height> {
-        let mut block = bytes.strip_prefix(&[0])?;
-        Header::deserialize(&mut block).ok().map(|header| header.draft.height)
+    /// The height of the block in a record that was recovered, without reading the rest. Blocks are most of a log.
+    pub(crate) fn height_of_block(disk: &mut impl Disk, position: Position) -> Option<Height> {
+        type Start = (u8, PartitionId, Height);
+        let (variant, _, height) = Start::deserialize(&mut &disk.read_start(position, size_of::<Start>())?[..]).ok()?;
+        (variant == 0).then_some(height)
     }
 
     pub fn read(disk: &mut impl Disk, position: Position) -> Option<Record> {

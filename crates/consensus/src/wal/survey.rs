@@ -54,10 +54,10 @@ impl Survey {
         let mut survey = Survey::default();
         for position in disk.recovered() {
             // One that has just become unreadable is among the gaps.
-            let Some(bytes) = disk.read(position) else { continue };
-            match Record::height_of_block(&bytes) {
-                Some(height) => survey.chain.push((position, height)),
-                None => survey.add(position, borsh::from_slice(&bytes).or(Err(OpenError::Undecodable { position }))?),
+            if let Some(height) = Record::height_of_block(disk, position) {
+                survey.chain.push((position, height));
+            } else if let Some(bytes) = disk.read(position) {
+                survey.add(position, borsh::from_slice(&bytes).or(Err(OpenError::Undecodable { position }))?);
             }
         }
         survey.gaps = disk.take_damage().gaps;
