@@ -29,6 +29,8 @@ pub struct Restarts {
     /// Those that have neither rejoined nor voted since they started.
     waits: BTreeMap<(Seat, LedgerId), Wait>,
     unready_at: BTreeMap<(Seat, LedgerId), Micros>,
+    /// Those that have rejoined in this turn. They weren't ready earlier in it, and may have said so.
+    rejoined: Vec<(Seat, LedgerId)>,
 }
 
 impl Restarts {
@@ -38,6 +40,7 @@ impl Restarts {
 
     pub fn end(&mut self, seat: Seat, ledger: LedgerId) {
         self.waits.remove(&(seat, ledger));
+        self.rejoined.push((seat, ledger));
     }
 
     pub fn note_decision(&mut self, seat: Seat, ledger: LedgerId, now: Micros) {
@@ -52,7 +55,8 @@ impl World {
     pub fn note_readiness(&mut self, seat: Seat) {
         let replica = &self.processes[seat.process].hosts[&seat.partition].replica;
         let unready = replica.sets().ledgers().iter().filter(|&&ledger| !replica.has_started(ledger));
-        self.restarts.unready_at.extend(unready.map(|&ledger| ((seat, ledger), self.now)));
+        let unready = unready.map(|&ledger| (seat, ledger)).chain(self.restarts.rejoined.drain(..));
+        self.restarts.unready_at.extend(unready.map(|side| (side, self.now)));
     }
 
     /// A correct validator sends a vote.
