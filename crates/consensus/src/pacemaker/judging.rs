@@ -82,8 +82,11 @@ impl Pacemaker {
         let (pace, now) = (&self.paces[&ledger], cx.now.monotonic);
         let (leader, deadline) = (self.leader(cx, ledger), self.deadline(cx, detector, ledger));
         let expired = |since: Duration| now >= detector.end_of(since, deadline + situation.lag);
-        // A standby sees progress late, but a leader that lacks a partner makes none.
-        let unseen = SETTLE_INTERVAL * u32::from(pace.rested && !pace.history.lacks_partner);
+        // A standby sees progress late. But a leader that lacks a partner makes none, and no repair of its route will help.
+        let is_stalled = |since: Duration| match pace.history.lacks_partner {
+            true => now >= detector.end_of(since, deadline * 2 / 3 + situation.lag),
+            false => expired(since + SETTLE_INTERVAL * u32::from(pace.rested)),
+        };
         // An idle partition waits for the missing heartbeat, so that busy ones have the CPU for their changes first.
         let missed = pace.busy_since.or(situation.omitted_since).is_some();
         // After a stall of this validator's own, the heartbeats are probably waiting to be read.
@@ -93,7 +96,7 @@ impl Pacemaker {
             (missed && detector.is_down(cx, &leader), TimeoutReason::LeaderDown),
             (detector.is_silent(cx, &leader) && has_listened, TimeoutReason::LeaderSilent),
             (
-                pace.busy_since.is_some_and(|since| expired(since.max(pace.history.progressed_at) + unseen)),
+                pace.busy_since.is_some_and(|since| is_stalled(since.max(pace.history.progressed_at))),
                 TimeoutReason::NoProgress,
             ),
             // A view's first blocks may be old ones, which hold no new entry.

@@ -139,7 +139,7 @@ fn new_terms_put_off_going_solo_only_if_their_leader_has_the_partner() {
     for (lacks_partner, goes_solo) in [(None, true), (Some(true), true), (Some(false), false)] {
         let mut bench = Bench::new();
         (bench.situation.undecided, bench.situation.lacks_partner) = (true, Some(true));
-        assert_eq!(bench.run(900), [(1, 0)]);
+        assert_eq!(bench.run(700), [(1, 0)]);
         bench.enter((1, 0));
         bench.situation.lacks_partner = lacks_partner;
         assert_eq!(bench.run(400).contains(&(1, 1)), goes_solo);
