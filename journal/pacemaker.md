@@ -173,6 +173,26 @@ and bookings still wait behind the import for many seconds. This has not been ru
 My first version let any leader ask for the margin, by the bytes in flight. A new leader's backlog then delayed its own repairs (2.2 s
 with a third gone), and a leader with a racing clock outlasted a scenario's limit. So only blocks of over 160 KiB count.
 
+## Imports
+
+On separate machines, stocking made up to 260 validators vote against working leaders in a run, for "an entry is ignored". The first guess was
+gateways that complained of batches still in a queue. But nearly all of those votes were in shared partitions, where stock arrives as imports that every
+validator carries. Each has its own proof, and so its own hash, and learnt that the leader's copy had done the job only when it next offered its own. Those offers
+are seconds apart for a large entry, to spare the leader's link, and the deadline ran out in between.
+
+The fault `import` shows it. These are seeds 0 to 3 with `--mbit 200 --rate 5000 --seconds 10 --noisy --transport datagrams`.
+
+| Change, each with those above | Terms | Timeout votes | Bookings' p99 |
+|---|---|---|---|
+| None | 1, 1, 1, 1 | 42, 22, 18, 35 | 1,405 to 2,961 |
+| A carried entry is screened again four times a second, without being sent | 1, 0, 0, 0 | 36, 0, 27, 8 | 838 to 994 |
+| Its size lengthens the leader's time | 0 | 18, 0, 0, 8 | 800 to 844 |
+| Standbys get every heartbeat while blocks are large | 0 | 0 | 560 to 859 |
+
+The votes in the third row were of standbys, whose sign of life is the blocks, and who had missed the leader's warning. That warning now also comes
+for blocks with much work and few bytes, whose gain this model can't show. Importing a million rows into `small` at a load average of 150 to 270 caused 0, 1 and
+4 votes for an ignored entry before, and none in three runs after. One of those had two votes for silence, and no change of leader.
+
 ## On separate machines
 
 25 eight-core machines in five regions, at 25,000/s with 0.1% loss, before the last changes above. Hosts took back a quarter of the worst
