@@ -28,7 +28,9 @@ def holds(count: int, units: int) -> Callable[[Json], bool]:
 
 def is_one_stay(nights: int, first: int) -> Callable[[Json], bool]:
     """Whether the holds from `first` on are the same units of that many pools."""
-    return lambda outcome: [hold["units"] for hold in outcome["holds"][first:]] == [outcome["holds"][-1]["units"]] * nights
+    return lambda outcome: (
+        [hold["units"] for hold in outcome["holds"][first:]] == [outcome["holds"][-1]["units"]] * nights
+    )
 
 
 class Calls:

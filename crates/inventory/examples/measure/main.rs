@@ -40,11 +40,19 @@ fn stock(joint: &mut Replica, ledger: LedgerId, pools: usize) -> Replica {
     let mut base = Replica::new(network, network.base_chain(ledger));
     let mut signer = BatchSigner::new(network.clone(), base.partition, Author::Operator(ledger), secret());
     let [sets, joint_sets] = [base.partition, JOINT].map(|partition| Sets::new(network.clone(), partition));
+    let mut carry = |base: &mut Replica| {
+        let imports = joint.app.imports(&base.app.exports(ledger, &base.proof(&sets), &sets)[0]);
+        joint.extend(&imports, 0);
+        // The acknowledgement empties the base chain's outbox.
+        let back = joint.app.exports(ledger, &joint.proof(&joint_sets), &joint_sets);
+        base.extend(&back.iter().flat_map(|export| base.app.imports(export)).collect::<Vec<_>>(), 0);
+    };
     if has_flag("--ruled") {
         let rules = PoolRules { shared: true, max_per_account: Some(2), ..PoolRules::default() };
         let (key, name, pools) = ("rules".into(), LEDGERS[usize::from(ledger)].into(), vec!["ruled".into()]);
         let op = Operation::SetRules(SetRules { key, ledger: name, pools, rules, create: true });
         base.extend(&[signer.seal(0, [&op.compile(network, None).unwrap()]).0], 0);
+        carry(&mut base);
     }
     for (round, numbers) in (0..pools).collect::<Vec<_>>().chunks(1_000).enumerate() {
         let op = Operation::Stock(Stock {
@@ -57,11 +65,7 @@ fn stock(joint: &mut Replica, ledger: LedgerId, pools: usize) -> Replica {
         });
         base.extend(&[signer.seal(0, [&op.compile(network, None).unwrap()]).0], 0);
         if round % 8 == 7 || numbers.last() == Some(&(pools - 1)) {
-            let imports = joint.app.imports(&base.app.exports(ledger, &base.proof(&sets), &sets)[0]);
-            joint.extend(&imports, 0);
-            // The acknowledgement empties the base chain's outbox.
-            let back = joint.app.exports(ledger, &joint.proof(&joint_sets), &joint_sets);
-            base.extend(&back.iter().flat_map(|export| base.app.imports(export)).collect::<Vec<_>>(), 0);
+            carry(&mut base);
         }
     }
     assert_eq!(base.app.channel(ledger, JOINT).unacknowledged, 0);
