@@ -60,6 +60,7 @@ impl Application for Inventory {
         }
         side.decide(*block);
         self.catalogs[slot].extend(&side.state.pools, side.decided().pools.count);
+        self.keep_decided_bookings_applied();
     }
 
     fn prune(&mut self, root: &Hash) {

@@ -59,7 +59,7 @@ impl World {
         for &ledger in ledgers {
             let has_it = replica.decided(ledger).0 >= height && recorded_height(replica, ledger) <= height;
             let pools = POOLS.iter().filter(|_| has_it).map(|name| app.read_pool(view, ledger, name)).collect();
-            let page = app.feed_in(view, Audience::Ledger(ledger), FeedCursor::default(), 1_000);
+            let page = app.feed_in(view, Audience::Ledger(ledger), FeedCursor::START, 1_000);
             let is_whole = !page.more && app.pruned_ms().is_none() && self.covers(seat, &Author::Operator(ledger))?;
             let feed =
                 is_whole.then(|| page.changes.into_iter().map(|change| (change.booking.clone(), change)).collect());
@@ -126,7 +126,11 @@ impl World {
                 (BookingState::Booked | BookingState::Held, live) => {
                     live == Some(&&Live { units: self.units_in(&shown.holds), expires_ms: shown.expires_ms })
                 }
-                (BookingState::Expired, Some(live)) => live.expires_ms.is_some() && live.units.iter().any(has_lapsed),
+                // It may have lapsed on a ledger whose leg one of the counted blocks has cancelled.
+                (BookingState::Expired, Some(live)) => {
+                    let is_known_to = self.books.bookings.get(key).is_some_and(|hold| !hold.lapsed.is_empty());
+                    live.expires_ms.is_some() && (is_known_to || live.units.iter().any(has_lapsed))
+                }
                 (_, live) => live.is_none() && first.is_some(),
             };
             ensure!(agrees, "saw {key} as {shown:?}, where the books have {:?}", live.get(key));

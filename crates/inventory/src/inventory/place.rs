@@ -117,6 +117,22 @@ impl Inventory {
         }
         self.sides.iter_mut().for_each(|side| side.rest());
         self.book.rest();
+        self.keep_decided_bookings_applied();
+    }
+
+    /// Returns the book to the highest joint block that some ledger has decided, if a rival has taken it elsewhere, since
+    /// a reader who accepts overlap may count that block. One that an executed merge voids is left alone.
+    pub(crate) fn keep_decided_bookings_applied(&mut self) {
+        let book = &self.book;
+        let leads_to = |block: Hash, tip: Hash| book.common_ancestor(block, tip) == Some(block);
+        let blocks = self.sides.iter().map(|side| (side.decided().summary.book, side.state.summary.book));
+        let highest = blocks.max_by_key(|(decided, _)| book.height(decided));
+        if let Some((decided, tip)) = highest.filter(|(decided, _)| !book.is_applied(decided))
+            && leads_to(book.decided_block(), decided)
+            && leads_to(decided, tip)
+        {
+            self.book.seek(decided);
+        }
     }
 }
 

@@ -57,11 +57,11 @@ impl Inventory {
         }
     }
 
-    /// Whether a block up to `tip` that isn't committed has a record under this key.
+    /// Whether a block up to `tip` that is above the standing ones has a record under this key.
     fn awaits_verdict(&self, view: View, tip: Hash, account: &str, key: &Key) -> bool {
         let (standing, height) = self.last_standing(view);
         let committed = standing.records.end;
-        let mark = self.book.mark(&tip).filter(|_| self.book.height(&tip) != Some(height));
+        let mark = self.book.mark(&tip).filter(|_| self.book.height(&tip) > Some(height));
         let Some(&number) = mark.and_then(|mark| mark.summary.accounts.get(account)) else { return false };
         let Some((stashes, applied)) = self.book.branch(tip) else { return false };
         let name = Name { account: Var(number.into()), key: key.clone() };

@@ -226,7 +226,11 @@ impl Inventory {
 
     /// The span of a side's journal that awaits a verdict. It ends at `mark`.
     fn pending(&self, view: View, mark: &SideMark) -> Range<u64> {
-        mark.summary.unsettled_above(self.last_standing(view).1).unwrap_or(mark.pools.journal)..mark.pools.journal
+        // A ledger that hasn't yet decided a merge's child still has the blocks which that voids.
+        let (standing, tip) = (self.last_standing(view).1, &mark.summary.book);
+        let is_voided = !self.book.is_applied(tip) && self.book.height(tip) <= Some(standing);
+        let standing = if is_voided { self.book.decided_height() } else { standing };
+        mark.summary.unsettled_above(standing).unwrap_or(mark.pools.journal)..mark.pools.journal
     }
 
     /// The units that are free in all of these pools.

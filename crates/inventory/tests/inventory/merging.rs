@@ -45,6 +45,31 @@ fn a_block_that_one_ledger_lacks_is_pending_and_then_void_but_own_business_stand
 }
 
 #[test]
+fn a_reader_who_counts_a_merges_child_sees_nothing_of_what_it_voids() {
+    let mut world = World::stocked();
+    let chain = world.main();
+    split(chain, HOTEL, &[trip("void", 3)]);
+    chain.solo(RAIL, vec![]);
+    chain.commit(vec![]);
+    let child = chain.joint(vec![]);
+    chain.decide(&[RAIL], child);
+    let rooms = chain.app.read_pool(View::Assured(child), HOTEL, "room");
+    assert_eq!([rooms.booked, rooms.pending].map(|units| units.to_string()), ["", "0-2"]);
+    assert_eq!(chain.app.read_booking_at(ACCOUNT, "void", View::Assured(child)).state, BookingState::Unknown);
+}
+
+#[test]
+fn a_rival_block_doesnt_hide_one_that_a_ledger_has_decided() {
+    let mut world = World::stocked();
+    let chain = world.main();
+    let before = chain.tips.clone();
+    let block = split(chain, HOTEL, &[trip("a", 3)]);
+    chain.tips = before;
+    chain.joint(vec![chain.batch(&[trip("rival", 1)])]);
+    assert_eq!(chain.app.read_booking_at(ACCOUNT, "a", View::Assured(block)).state, BookingState::Booked);
+}
+
+#[test]
 fn blocks_that_every_side_has_survive_a_merge_though_none_settled_them() {
     let mut world = World::stocked();
     let chain = world.main();
