@@ -359,7 +359,7 @@ fn size_of_quorum(quorum: &Quorum) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{A, B, Forest, joint_ballot, solo_ballot};
+    use crate::testing::{A, B, Forest, context, handover_to, joint_ballot, set, solo_ballot};
 
     const EIGHTH: u64 = 1 << 20;
 
@@ -407,6 +407,18 @@ mod tests {
             quota.charge_for_block(hash, &Block { header, entries }, Footprint::default());
             quota.on_settled(&[forest.node(hash)][..usize::from(is_settled)]);
             assert_eq!(quota.is_overdrawn(), is_overdrawn);
+        }
+    }
+
+    #[test]
+    fn a_replica_that_has_yet_to_reach_a_handover_holds_back_but_blames_nobody() {
+        for is_behind in [false, true] {
+            let (mut quota, mut forest, mut cx) = (Quota::new(8 * EIGHTH, 2), Forest::new(), context(0));
+            assert!(!is_behind || cx.members.adopt(&handover_to(set(B, 1, 4..7))));
+            let (block, mut outbox) = (forest.joint(forest.root(), 0), Outbox::default());
+            charge(&mut quota, &forest, block, [24, 0]);
+            quota.review(&cx, &mut outbox, &forest.tree, [block].into_iter());
+            assert_eq!((quota.is_overdrawn(), outbox.take().is_empty()), (true, is_behind));
         }
     }
 
