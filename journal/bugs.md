@@ -164,6 +164,8 @@ minutes (seeds 12730061 and 4307163339). The wait now doubles once for each cycl
 A read was repeated to every validator at most once in four timeouts, and a liar with false heights was in the nearest quorum. With a timeout of 5.7 s the read lapsed first
 (seed 12444124). That ration is for outages, so it no longer applies while a quorum answers, and a read is repeated at least every 3.3 s.
 
+The three faults in reads that accept `overlap`, and two mistakes of their judge, are [with the suppliers' features](suppliers.md#reading-on-overlap).
+
 ### Reaching the rare paths
 
 A dropped merge came once in 150 runs, so the test added seeds until it saw one, up to 1,200. The cause was an ambush of 1 to 3 s,

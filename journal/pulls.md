@@ -58,3 +58,24 @@ No ordinary bookings were timed at that rate, so these don't show that the later
 
 Executing an ordinary booking took a median of 3.27 µs before validators could serve pulls and 3.17 µs after, in 14 alternating runs of the
 inventory's `measure` example. The least were 2.50 and 2.48 µs.
+
+## Later measurements
+
+[The timings](../docs/timings.md#shared-pools-caps-and-same_units) have ordinary bundles beside the rush, and the later refusals are as fast as those. At first both had a p99 of 530 to 710 ms.
+That was the load generator's garbage collector, and without it they have 310 to 340.
+
+A booking used to visit the other partitions of all its ledgers, and would wait 3 s for a silent one even if it named no shared pool of that ledger. It now visits only those that could help.
+That was not timed by itself.
+
+## A refusal that isn't the whole truth
+
+A silent source is passed over after 3 s, and the refusal was a plain `sold_out`.
+
+| Option | Against |
+|---|---|
+| Answer `pending` until the source is back | A dark source would hold up bookings that have other choices, for as long as it is dark. |
+| Another `reason` | Validators can't check what a gateway saw, and the reason is certified. |
+| A field beside the certificate | A repeat of the key through another gateway lacks it. |
+
+The last was chosen, as `passed_over`. It also lets the checker judge the other refusals. No history shows a pull, so it asks only whether all partitions together had units that nobody
+held, or may have held, in the 30 s before. A gateway goes by what it last saw of a source, and asking a quorum first would add a round trip to every refusal.

@@ -45,3 +45,9 @@ only from a partition that has sold none of it, to one that has sold half of its
 order in which concurrent bookings arrive accounts for that much.
 
 No rule that can't see the future is harmless on every input: demand that begins on the idle side after its rooms have left is refused.
+
+### Noise or a cause
+
+Five more runs of each kind, in turn, refused 260, 260, 261, 260 and 260 without the rebalancer, and 262, 260, 262, 261 and 260 with it. It made no move in any. Stays that go through
+five gateways reach their partition in another order each time. Through one (`--gateways 1`), the counts were 264 and 264 without it, and 264 and 265 with it, the last
+at a load average of over 200. On all 15,393 stays both refused 2,274, again with no move.

@@ -38,3 +38,37 @@ crowded machine. Neither change shows above the noise. The example itself change
 |---|---|---|
 | Terms, cancels of legs, caps without retired pools (7610702) | 3.28, 2.65, 3.28, 3.93, 2.61 | 3.21, 2.72, 3.60, 3.50, 2.58 |
 | Closures, rules and revoking (5eb2184) | 4.70, 6.44, 5.05, 5.86, 5.19 | 4.56, 4.76, 4.44, 5.68, 5.64 |
+
+### In instructions
+
+CPU time was too noisy to show 3%, so cachegrind counted the instructions of `measure 5000 N 250 --warm`, for 125,000 bookings less 25,000. The example was built
+with `--cfg rustix_use_libc`, without which it crashes under Valgrind 3.19. The totals include signing, and hashing without the processor's own instructions, and the example
+changed between the pairs, so only each row's difference counts.
+
+| Change | Before | After | Added |
+|---|--:|--:|--:|
+| Terms, cancels of legs (7610702) | 104,848 | 105,155 | 307 |
+| Closures, rules and revoking (5eb2184) | 75,476 | 75,689 | 213 |
+| Pulls and caps at validators (472eb92) | 83,871 | 84,260 | 389 |
+| Claims on pulled units (b34dbec) | 81,298 | 81,284 | -14 |
+| `--ruled`: another pool is shared and capped (97a6266) | 105,399 | 107,062 | 1,663 |
+
+The first four add 895. The inventory's and the operations' own functions take 12,200, so that is at most 7% of execution, which takes about 3 µs. Even if all 145 validators
+executed every booking, that would be 30 µs of the 2 ms that they spend on each in `holiday` (51 cores at 25,000 a second), or 1.5%. This is a bound from counts, and no comparison of
+two running networks. A gateway's share wasn't counted: it tests whether any side has a rule, and passes the booking on.
+
+With `--ruled`, 1,189 of the 1,663 are look-ups in the tree of policies, once for the rules and once more for the cap. One look-up could serve both; that wasn't tried.
+
+## Reading on overlap
+
+A reader who accepts `overlap` counts the highest block with that proof. Once the simulator judged such reads, it found three faults.
+
+| Fault | Fix |
+|---|---|
+| A replica that had missed the joint polka never counted the block, and the dark partner couldn't send it. That was 2 runs in 192. | Statuses carry both quorums until the block is committed. |
+| A ledger that had yet to decide a merge's child showed the void blocks' units as booked, and their bookings as pending. That was 19 runs in 72,600. | A side whose last joint block isn't on the counted branch stays pending. |
+| A rival block that was executed late took the book off the branch, so the block was no longer counted. That was 1 run. | The book returns to the highest joint block that some ledger has decided. |
+
+The judge was wrong twice. It took the empty page of a pruned cursor for a whole feed, and it missed a hold that had lapsed on a ledger whose leg the counted block cancels.
+
+Making a partner go dark at a random moment almost never left such a block. The run needs a bare quorum that keeps the leader, with the others' 2a votes lost first.
