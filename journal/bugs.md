@@ -198,6 +198,7 @@ fixed 192 seeds.
 | A hold that has run out comes home unless it, or its replacement, ends in a block that awaits its verdict. | It was itself a replacement, and had ended with its original in such a block (seed 10049491). The protocol lets no such hold lapse. | Or its original. |
 | A solo block says `unsettled` only if the unsettled blocks below it have freed units. | It repeated the outcome of an old key (seed 12928152). | Only an outcome of that block is judged by it. |
 | A partition refuses by a pool's rule only once its base chain has told it. | It had heard nothing from there, and the rule had come ahead of units from another partition (seed 12662177). | Until it has heard, it may refuse by any rule that the pool has had. |
+| One booking is revoked by the first joint block that has the order. | In old age the order queued behind a pool's, whose pass over the records took more than a block (16 of 70,000 seeds). The answer is `pending` meanwhile. | In old age, and while a pool's revocation is open, it is revoked in the block that a validator shows, or else in the first after that revocation. |
 | A validator trusts its log only if peers that it needs were unready at the end of some recent turn. | A peer became a member, said that it was starting, and rejoined, all in one turn (seed 14456050). | A turn in which a peer rejoins counts too. |
 
 ## The long run

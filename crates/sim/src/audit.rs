@@ -136,7 +136,7 @@ impl World {
         };
         let bookings = done.clone().filter(|leaf| matches!(operation(leaf), Some(Operation::Book(_))));
         let expired = bookings.clone().filter(runs_out).map(|leaf| leaf.key.to_string());
-        let swept = unsettled.iter().flat_map(|known| known.swept.iter().cloned());
+        let swept = unsettled.iter().flat_map(|known| known.swept.union(&known.revoked_singly).cloned());
         let ended: BTreeSet<_> = done.filter(is_recent).filter_map(ends).chain(expired).chain(swept).collect();
         // A held replacement ends with its original.
         let has_ended = |leaf: &&Leaf| {
@@ -189,6 +189,7 @@ impl World {
                     |leaf: &Leaf| leaf.verdict.expires_ms.is_some_and(|at| since_ms < at && at <= draft.time_ms);
                 let acts = !known.leaves.is_empty()
                     || !known.swept.is_empty()
+                    || !known.revoked_singly.is_empty()
                     || hold.expires_ms <= Some(draft.time_ms)
                     || changes.clone().any(ends_here);
                 (draft.partition == hold.partition && draft.links.len() > 1 && draft.height > settled)

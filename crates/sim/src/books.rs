@@ -54,6 +54,8 @@ pub struct Books {
     latest: BTreeMap<PartitionId, Height>,
     /// The bookings that the next committed block revokes, from some height of a partition on.
     orders: Vec<(PartitionId, Height, String)>,
+    /// In old age records span chunks, so a pool's revocation can take several blocks. Later orders queue behind it.
+    pub is_old: bool,
     /// For each unit of a hold that has lapsed, the last solo block that may have freed it.
     lapsed: BTreeMap<(PartitionId, Unit), Height>,
 }
@@ -208,11 +210,16 @@ impl World {
         for (_, pull) in self.chains.blocks[&hash].pulls.clone().iter().filter(|(owner, _)| *owner == ledger) {
             self.enter_pull(pull, ledger, draft, versions)?;
         }
-        let is_due = |order: &mut (_, _, _)| {
-            committed && !draft.is_merge() && order.0 == draft.partition && order.1 <= draft.height
+        let may_queue = self.books.is_old && draft.links.iter().any(|link| self.open_sweeps(link.set.ledger) > 0);
+        let shown = &self.chains.blocks[&hash].revoked_singly;
+        let is_due = |order: &mut (_, _, String)| {
+            (committed && !draft.is_merge() && order.0 == draft.partition && order.1 <= draft.height)
+                && (!may_queue || shown.contains(&order.2))
         };
-        let mut revoked = if committed { self.judge_swept(hash)? } else { BTreeSet::new() };
-        revoked.extend(self.books.orders.extract_if(.., is_due).map(|(.., booking)| booking));
+        let mut revoked: BTreeSet<_> = self.books.orders.extract_if(.., is_due).map(|(.., booking)| booking).collect();
+        if committed {
+            revoked.extend(self.judge_swept(hash)?);
+        }
         revoked.iter().for_each(|booking| self.books.end(booking));
         if committed {
             self.books.latest.insert(draft.partition, draft.height);
@@ -245,7 +252,7 @@ impl World {
                 continue;
             }
             time_ms = time_ms.max(draft.time_ms);
-            keys.extend(known.swept.iter().cloned());
+            keys.extend(known.swept.union(&known.revoked_singly).cloned());
             for leaf in known.leaves.iter().filter(|leaf| leaf.verdict.reason.is_none()) {
                 keys.extend(match self.clients.operation(&leaf.key.to_string()) {
                     Some(Operation::Book(book)) => book.replaces.clone(),

@@ -27,6 +27,8 @@ pub struct Known {
     pub deciders: BTreeSet<LedgerId>,
     /// The bookings that it revokes with their pools.
     pub swept: BTreeSet<String>,
+    /// Those revoked by their keys, once such an order can queue for some blocks.
+    pub revoked_singly: BTreeSet<String>,
 }
 
 /// One ledger's chain in one partition.
@@ -168,8 +170,10 @@ impl World {
             signers.push(Some(batch.head.signer));
             signers.resize(leaves.len(), None);
         }
-        let (deciders, swept) = Default::default();
-        self.chains.blocks.insert(hash, Known { block: block.clone(), leaves, pulls, signers, deciders, swept });
+        let (deciders, swept, revoked_singly) = Default::default();
+        self.chains
+            .blocks
+            .insert(hash, Known { block: block.clone(), leaves, pulls, signers, deciders, swept, revoked_singly });
     }
 
     /// A correct validator sends a vote.

@@ -60,9 +60,13 @@ impl World {
             let mut cursor = app.feed(audience, FeedCursor::NOW, 1).next;
             while more {
                 let page = app.feed_in(View::Assured(hash), audience, cursor, usize::MAX);
-                let swept =
-                    page.changes.into_iter().filter(|c| c.height == height && c.reason.as_deref() == Some(REASON));
-                known.swept.extend(swept.map(|change| change.booking));
+                for change in page.changes.into_iter().filter(|change| change.height == height) {
+                    match change.reason.as_deref() {
+                        Some(REASON) => known.swept.insert(change.booking),
+                        Some(_) if self.books.is_old => known.revoked_singly.insert(change.booking),
+                        _ => false,
+                    };
+                }
                 (cursor, more) = (page.next, page.more);
             }
         }
