@@ -31,3 +31,51 @@ Processes are killed, so the page cache survives. Three pairs in turn, built wit
 Both targets of 3 s were met in two runs of three. The old build took no snapshot in these runs, so the last row compares no upkeep at all with snapshots, their checks and the
 scrub together. In the one undisturbed pair that cost 1.4%, but the runs differ by far more, so they don't show that it is under 3%. The p99 during a repair wasn't measured,
 nor was any of this on `tessera` or on separate machines.
+
+## A second look
+
+A profile of a start on about 900,000 bookings showed 0.6 to 0.7 s of CPU in each busy partition. Execution was three quarters of it, and spread thinly: outcomes and
+extracts together were about a quarter. With a cold page cache, opening the log took 90 ms, the survey 27 and restoring the snapshot 70. After the slowest validator's replay, the protocol
+took another 1.1 s.
+
+| Attempt | Its own gain | |
+|---|---|---|
+| Change the view while the last witnesses are awaited | 0.2 to 0.5 s after a restart of all; see below | Kept. |
+| The survey reads only the start of each block | 9 ms for 27, in five alternating starts each | Kept. |
+| Read eight segments of the log at once | A median of 82 ms for 92, with ranges that overlap | Dropped. |
+| Twice as many snapshots again | In the quietest run of each, replay took 0.80 s for 1.30, and the gap was 1.7 s for 2.1 | Dropped. The interval is a rule of the chain, so existing logs would replay differently. A leader could ask for the extra ones, but their cost at p99 couldn't be measured. |
+
+### Changing the view early
+
+Nobody may vote again in its last view, and each used to ask for the next only once it trusted its log. It now asks as soon as it has heard that all its ledgers lack a
+quorum without those who are starting. These are the gaps in ms of `chimera-wansim restart-all --transport datagrams --replay-ms N --runs 3 --seconds 9`. They include 200 ms of downtime.
+Other changes landed between the two columns; straight after this one alone, the worst of each row was 1,045, 1,990, 3,517 and 6,067.
+
+| Longest replay, ms | Before | After |
+|--:|---|---|
+| 0 | 1,284, 1,378, 1,349 | 1,088, 1,063, 1,070 |
+| 1,000 | 2,309, 2,398, 2,215 | 1,985, 1,997, 2,071 |
+| 2,500 | 3,966, 4,079, 3,842 | 3,476, 3,891, 3,671 |
+| 5,000 | 6,237, 7,232, 6,099 | 7,256, 5,845, 5,951 |
+
+When replays differ by seconds, some runs still take two or three terms. In the runs that I traced, the leader proposed before anybody could vote, took itself for deaf and handed off. What failed:
+
+- Passing over leaders who were still replaying gave the term to a worse placed one. Everyone is awaited anyway.
+- A leader that proposed nothing until it trusted its own log ended those handoffs. But when validators start one by one it is the last to do so, and it was deposed.
+- A leader that was the last to start had missed every entry offered to it, and was deposed for leaving them out. Trusting the log now offers them again.
+- A validator that one ledger needed, and that had to rejoin another by a marker, helped into a term in which it couldn't vote. That term went solo.
+
+### Where it stands
+
+The command is that of the first figures, with the data in memory, on a 32-core machine that other programs kept 80 to 100% busy. Every run is listed.
+
+| | Machine under 95% busy | Saturated |
+|---|---|---|
+| All restart: longest replay, s | 1.3, 1.3 | 2.5 |
+| All restart: longest gap, s | 2.1, 2.1 | 2.9 |
+| All restart: until all vote everywhere, s | 2.5, 2.5 | 3.9 |
+| One restarts: replay, s | 0.9 | 1.2, 2.7, 3.5, 5.4, 6.7 |
+| One restarts: until it votes everywhere, s | 2.3 | 5.4, 7.1, 4.9, 7.7, 9.1 |
+
+So both targets of 3 s are met while the machine has some CPU to spare, and a single restart misses its target when there is none. Its 65 blocks then come slowly too. Snapshots are written at a low priority,
+and took 9 s in place of 2 on the saturated machine, which lengthens the replay by as many seconds of bookings. A real power cut, and separate machines, weren't measured.
