@@ -43,7 +43,7 @@ took another 1.1 s.
 | Change the view while the last witnesses are awaited | 0.2 to 0.5 s after a restart of all; see below | Kept. |
 | The survey reads only the start of each block | 9 ms for 27, in five alternating starts each | Kept. |
 | Read eight segments of the log at once | A median of 82 ms for 92, with ranges that overlap | Dropped. |
-| Twice as many snapshots again | In the quietest run of each, replay took 0.80 s for 1.30, and the gap was 1.7 s for 2.1 | Dropped. The interval is a rule of the chain, so existing logs would replay differently. A leader could ask for the extra ones, but their cost at p99 couldn't be measured. |
+| Twice as many snapshots again | In the quietest run of each, replay took 0.80 s for 1.30, and the gap was 1.7 s for 2.1. Its two runs on a saturated machine had gaps of 3.3 and 3.7 s | Dropped. The interval is a rule of the chain, so existing logs would replay differently. A leader could ask for the extra ones, but their cost at p99 couldn't be measured. |
 
 ### Changing the view early
 
@@ -58,16 +58,16 @@ Other changes landed between the two columns; straight after this one alone, the
 | 2,500 | 3,966, 4,079, 3,842 | 3,476, 3,891, 3,671 |
 | 5,000 | 6,237, 7,232, 6,099 | 7,256, 5,845, 5,951 |
 
-When replays differ by seconds, some runs still take two or three terms. In the runs that I traced, the leader proposed before anybody could vote, took itself for deaf and handed off. What failed:
+When replays differ by seconds, some runs still take two or three terms. In the runs that I traced, the leader proposed before anybody could vote and then handed off, probably taking itself for deaf. What failed:
 
 - Passing over leaders who were still replaying gave the term to a worse placed one. Everyone is awaited anyway.
-- A leader that proposed nothing until it trusted its own log ended those handoffs. But when validators start one by one it is the last to do so, and it was deposed.
+- A leader that proposed nothing until it trusted its own log ended most of those handoffs. But when validators start one by one it is the last to do so, and it was deposed.
 - A leader that was the last to start had missed every entry offered to it, and was deposed for leaving them out. Trusting the log now offers them again.
 - A validator that one ledger needed, and that had to rejoin another by a marker, helped into a term in which it couldn't vote. That term went solo.
 
 ### Where it stands
 
-The command is that of the first figures, with the data in memory, on a 32-core machine that other programs kept 80 to 100% busy. Every run is listed.
+The command is that of the first figures, with the data in memory, on a 32-core machine that other programs kept 80 to 100% busy. Every run of the final build is listed, but for one with the fault at 30 s, in which a validator was back after 4.1 s.
 
 | | Machine under 95% busy | Saturated |
 |---|---|---|
