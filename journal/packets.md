@@ -26,7 +26,7 @@ Cells are p50/p99 for ap-northeast, and those marked + are beyond the quickest 2
 | The 2a's signature and sync | 2.7/9 | 3.9/12 |
 | From proposal to the gateway's decision, in all | +8/+28 | +24/+58 |
 
-No stage stands out, but those that cross a tunnel grow most. The tunnels of a dozen machines were 75 to 87% busy. The network carried 470,000 packets a second, and over half of them were blocks:
+No stage stands out, but those that cross a tunnel grow most. The tunnels of a dozen machines were 75 to 87% busy. The network carried 470,000 packets a second, and about 40% of them were blocks:
 every machine had three or four validators of each shared partition, and each of those got its own copy from another machine.
 
 ## Each change
@@ -86,8 +86,8 @@ These runs lasted 10 or 12 s and had no availability reads. The last three had n
 **Jumbo packets** were built because the third kind of run was bound by packets. They cut those to a third and the tunnels' load by an eighth, but the next limit was so near that the rate didn't move. They stay, since clouds carry them
 and a link finds that out by itself.
 
-**The aim of 500,000/s is missed.** A leader's thread takes 6.5 µs for a booking there, which allows 150,000 a second in one partition. Its profile is flat: page faults 13%, the market 13%, hashing 10%, signatures 8%, decoding 5%,
-extracts 7% and the rest of the kernel 13%. Moving decoding, signatures and hashing away would so gain under a quarter, and wasn't built. Four busy partitions in place of two would do more.
+**The aim of 500,000/s is missed.** A leader's thread takes 6.5 µs for a booking there, which allows 150,000 a second in one partition. The profile of its machine's two busy threads, of which one only votes, is flat: page faults 13%, the market 13%, hashing 10%, signatures 8%, decoding 5%,
+extracts 7% and the rest of the kernel 13%. Moving decoding, signatures and hashing away would so gain a quarter to a third, and wasn't built. Four busy partitions in place of two would do more.
 
 At 200,000/s for a minute, p99 was 380 to 600 for 32 s. Then both leaders' tenures ended, one validator took over both partitions, and it never worked off the backlog: the whole run gave 356/1,938, with 91 of 12 million bookings turned away.
 
