@@ -118,10 +118,10 @@ fn bend_message(message: &mut Message, cluster: &Cluster, tape: &mut Tape) {
         (1, Message::Proposal(proposal)) => forge::bend_ballot(&mut Arc::make_mut(proposal).ballot, tape),
         (2, Message::Proposal(proposal)) => bend_quorums(&mut Arc::make_mut(proposal).quorums, tape),
         (3, Message::Proposal(proposal)) => {
-            let Route { aggregators, resting, absent } = &mut Arc::make_mut(proposal).route;
+            let Route { aggregators, on_standby, absent } = &mut Arc::make_mut(proposal).route;
             aggregators.push(secret(tape.pick(&SENDERS)).identity());
             let bits = tape.number(0);
-            resting.0 = vec![bits as u8; bits.count_ones() as usize % 4];
+            on_standby.0 = vec![bits as u8; bits.count_ones() as usize % 4];
             absent.0 = vec![(bits >> 8) as u8; bits.count_zeros() as usize % 4];
         }
         (4.., Message::Proposal(proposal)) => bend_block(&mut Arc::make_mut(proposal).block, tape),

@@ -172,7 +172,7 @@ impl Facts<'_> {
         Situation {
             rejoining: !is_ready,
             partly_rejoining: !cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger)),
-            rests: self.overlay.rests(cx, &ballot),
+            stands_by: self.overlay.stands_by(cx, &ballot),
             undecided: self.has_undecided(app, mempool, ledger),
             omitted_since: mempool.watched_since(ledger, ballot.is_joint()),
             refusing_since: self.offers.refusing_since(&ballot),

@@ -208,7 +208,7 @@ pub struct Route {
     /// Who relays proposals and adds up votes: the leader, then one validator in each other region.
     pub aggregators: Vec<Identity>,
     /// Who need not vote. It counts only for the standbys.
-    pub resting: Signers,
+    pub on_standby: Signers,
     /// Who seems to be gone, and so relays nothing.
     pub absent: Signers,
 }

@@ -64,15 +64,15 @@ impl Offers {
         marks.is_some_and(|(old, new)| old.rank == new.rank && old.height >= new.height)
     }
 
-    /// Queues a proposal, which may have been overtaken on the way. A validator that `rests` keeps only the newest.
+    /// Queues a proposal, which may have been overtaken on the way. A validator that `stands_by` keeps only the newest.
     /// Returns the ledgers for which it is that.
-    pub fn accept(&mut self, offer: Statement, rests: bool) -> Vec<LedgerId> {
+    pub fn accept(&mut self, offer: Statement, stands_by: bool) -> Vec<LedgerId> {
         let is_newest = |&ledger: &LedgerId| self.proposed(ledger) < Mark::of(&offer, ledger);
         let raised: Vec<_> = offer.ballot.ledgers().filter(is_newest).collect();
         raised.iter().for_each(|&ledger| self.side(ledger).proposed = Mark::of(&offer, ledger));
         let waiting = &mut self.side(offer.ballot.sets[0].ledger).waiting;
         waiting.insert(waiting.partition_point(|other| other.height <= offer.height), offer);
-        waiting.drain(..waiting.len().saturating_sub(if rests { 1 } else { WINDOW as usize }));
+        waiting.drain(..waiting.len().saturating_sub(if stands_by { 1 } else { WINDOW as usize }));
         raised
     }
 

@@ -145,8 +145,8 @@ impl Placement {
         self.committee.index_of(member).is_some_and(|seat| self.standbys.contains(seat))
     }
 
-    pub fn rests(&self, member: &Identity, resting: &Signers) -> bool {
-        self.committee.index_of(member).is_some_and(|seat| self.standbys.contains(seat) && resting.contains(seat))
+    pub fn stands_by(&self, member: &Identity, on_standby: &Signers) -> bool {
+        self.committee.index_of(member).is_some_and(|seat| self.standbys.contains(seat) && on_standby.contains(seat))
     }
 
     /// Among seats at the given round trips: the round trip within which there is a quorum of the set in `slot`, and the

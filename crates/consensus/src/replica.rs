@@ -265,9 +265,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.verdicts.deadline(),
         ];
         let blocks_flow = self.offers.have_begun() && self.mempool.is_empty() && !self.fetcher.is_fetching();
-        let rests = |&ledger: &LedgerId| self.overlay.rests(&self.cx, &facts!(self).ballot(ledger));
+        let stands_by = |&ledger: &LedgerId| self.overlay.stands_by(&self.cx, &facts!(self).ballot(ledger));
         let are_held_back =
-            blocks_flow && self.cx.config.timing.on_one_host && self.cx.mine().first().is_some_and(rests);
+            blocks_flow && self.cx.config.timing.on_one_host && self.cx.mine().first().is_some_and(stands_by);
         let step = self.schedule.deadline(now, blocks_flow, are_held_back);
         let deadline = sooner.into_iter().flatten().fold(step, Duration::min);
         self.detector.expect_turn(&self.cx, deadline);

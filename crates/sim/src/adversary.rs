@@ -116,8 +116,8 @@ impl World {
             {
                 self.tamper(seat, proposal, own.is_some())
             }
-            (Adversary::Idler, Some(proposal)) => Some(self.with_all_resting(seat, &proposal)),
-            (Adversary::Idler, None) => with_all_resting_in_heartbeat(&message),
+            (Adversary::Idler, Some(proposal)) => Some(self.with_all_on_standby(seat, &proposal)),
+            (Adversary::Idler, None) => with_all_on_standby_in_heartbeat(&message),
             (Adversary::Saboteur, Some(proposal)) => {
                 self.exploit(seat, &proposal);
                 self.rival_merge(seat, &proposal)
@@ -254,13 +254,13 @@ impl World {
         (!line.is_empty()).then_some(line)
     }
 
-    fn with_all_resting(&mut self, seat: Seat, original: &Proposal) -> Message {
-        if !original.route.resting.is_empty() {
+    fn with_all_on_standby(&mut self, seat: Seat, original: &Proposal) -> Message {
+        if !original.route.on_standby.is_empty() {
             self.coverage.reach(Path::AllResting);
         }
         let members = self.replica(seat).and_then(|replica| replica.sets().voters(&original.ballot).ok());
-        let resting = Signers(vec![u8::MAX; members.map_or(0, |voters| voters.members().len().div_ceil(8))]);
-        let idle = Proposal { route: Route { resting, ..original.route.clone() }, more: true, ..original.clone() };
+        let on_standby = Signers(vec![u8::MAX; members.map_or(0, |voters| voters.members().len().div_ceil(8))]);
+        let idle = Proposal { route: Route { on_standby, ..original.route.clone() }, more: true, ..original.clone() };
         Message::Proposal(Arc::new(self.signed(seat, &idle, Block::clone(&original.block))))
     }
 
@@ -337,9 +337,9 @@ impl World {
 }
 
 /// Otherwise the idler's true route would wake those whom its proposals let rest.
-fn with_all_resting_in_heartbeat(truth: &Message) -> Option<Message> {
+fn with_all_on_standby_in_heartbeat(truth: &Message) -> Option<Message> {
     let Message::Heartbeat(mut heartbeat) = truth.clone() else { return None };
     let route = &mut Arc::make_mut(&mut heartbeat).route;
-    route.resting = Signers(vec![u8::MAX; route.absent.0.len()]);
+    route.on_standby = Signers(vec![u8::MAX; route.absent.0.len()]);
     Some(Message::Heartbeat(heartbeat))
 }

@@ -205,7 +205,7 @@ impl World {
             }
             (None, Message::Vote(vote, _)) => self.record_vote(seat, &vote.statement)?,
             (None, Message::Proposal(p))
-                if !p.route.resting.is_empty()
+                if !p.route.on_standby.is_empty()
                     && p.route.aggregators[0] == self.processes[seat.process].secret.identity() =>
             {
                 self.coverage.reach(Path::Resting);

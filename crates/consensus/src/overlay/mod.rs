@@ -94,8 +94,8 @@ impl Overlay {
     }
 
     /// Whether this replica need not vote in a current ballot.
-    pub fn rests(&self, cx: &Context, ballot: &Ballot) -> bool {
-        self.route(ballot.sets[0].ledger).lets_rest(cx.members.placement(ballot), &cx.me)
+    pub fn stands_by(&self, cx: &Context, ballot: &Ballot) -> bool {
+        self.route(ballot.sets[0].ledger).puts_on_standby(cx.members.placement(ballot), &cx.me)
     }
 
     pub fn calls_absent(&self, cx: &Context, ballot: &Ballot, member: &Identity) -> bool {
@@ -115,7 +115,7 @@ impl Overlay {
         let placement = cx.members.placement(ballot);
         let is_relayed =
             || placement.region_of(&cx.me).is_some_and(|rank| has_tree(placement, &placement.regions[rank]));
-        HOLD * u32::from(self.rests(cx, ballot) && !is_relayed())
+        HOLD * u32::from(self.stands_by(cx, ballot) && !is_relayed())
     }
 
     /// The aggregators stay, since timeout votes go to them and the next leader starts from them.
@@ -134,7 +134,7 @@ impl Overlay {
         let moved = old.aggregators != route.aggregators;
         if ballot.ledgers().any(|ledger| self.route(ledger) != route) {
             ballot.ledgers().for_each(|ledger| _ = self.routes.insert(ledger, route.clone()));
-            self.held.release(outbox, |member, _| !route.lets_rest(cx.members.placement(ballot), member));
+            self.held.release(outbox, |member, _| !route.puts_on_standby(cx.members.placement(ballot), member));
         }
         moved
     }
@@ -166,7 +166,9 @@ impl Overlay {
                 to.retain(|member| tree.place_of(member).is_none());
                 to.extend(tree.fed_by(place, &|member| detector.is_down(cx, member)));
             }
-            None => waiting.extend(to.extract_if(.., |member| route.lets_rest(placement, member) && may_wait(member))),
+            None => {
+                waiting.extend(to.extract_if(.., |member| route.puts_on_standby(placement, member) && may_wait(member)))
+            }
         }
         if route.aggregators.contains(&cx.me) {
             let feeds = |other: &&Identity| route.feeder_of(&cx.config.network, placement, other) == Some(cx.me);
@@ -212,7 +214,7 @@ impl Overlay {
         let (ballot, route, now) = (&heartbeat.ballot, &heartbeat.route, cx.now.monotonic);
         let Some(tip) = heartbeat.tip else { return Repairs::default() };
         let (moved, leader) = (self.adopt(cx, outbox, ballot, route, tip), route.aggregators[0]);
-        let holdings = Holdings { voted: holdings.voted.filter(|_| !self.rests(cx, ballot)), ..holdings };
+        let holdings = Holdings { voted: holdings.voted.filter(|_| !self.stands_by(cx, ballot)), ..holdings };
         let patience = Patience {
             route: self.lag(cx, ballot) + margin * 2 / 5,
             aggregator: cx.round_trip_to(&leader) + MARGINS_FOR_AGGREGATOR * margin,

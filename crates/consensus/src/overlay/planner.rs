@@ -80,7 +80,7 @@ pub(crate) struct Outlook {
     /// How late a vote may be.
     pub margin: Duration,
     /// More blocks will follow. One that nothing follows has no second chance, so everyone votes on it.
-    pub may_rest: bool,
+    pub may_stand_by: bool,
 }
 
 impl Planner {
@@ -251,15 +251,15 @@ impl Planner {
         route.absent = Signers::none(self.members.len());
         let absent = self.members.iter().enumerate().filter(|(_, member)| member.present_since.is_none());
         absent.for_each(|(seat, _)| route.absent.insert(seat));
-        if outlook.may_rest && cx.now.monotonic >= self.all_vote_until {
+        if outlook.may_stand_by && cx.now.monotonic >= self.all_vote_until {
             let missing =
                 |seat: usize| self.members[seat].late || self.members[seat].sluggish || route.absent.contains(seat);
-            route.resting = placement.standbys.choose(&placement.committee, missing);
+            route.on_standby = placement.standbys.choose(&placement.committee, missing);
         }
         for (seat, member) in self.members.iter_mut().enumerate() {
-            let rests = route.resting.contains(seat) && !route.aggregators.contains(&placement.member(seat));
-            member.asked_from = member.asked_from.or(Some(height)).filter(|_| !rests);
-            member.lag *= u32::from(!rests);
+            let stands_by = route.on_standby.contains(seat) && !route.aggregators.contains(&placement.member(seat));
+            member.asked_from = member.asked_from.or(Some(height)).filter(|_| !stands_by);
+            member.lag *= u32::from(!stands_by);
         }
         route
     }

@@ -25,12 +25,14 @@ impl Route {
         let bytes = placement.committee.members().len().div_ceil(8);
         self.aggregators.first() == Some(leader)
             && self.aggregators.len() <= AGGREGATORS_MAX
-            && self.resting.0.len() <= bytes
+            && self.on_standby.0.len() <= bytes
             && self.absent.0.len() <= bytes
     }
 
-    pub(crate) fn lets_rest(&self, placement: &Placement, member: &Identity) -> bool {
-        !self.resting.is_empty() && placement.rests(member, &self.resting) && !self.aggregators.contains(member)
+    pub(crate) fn puts_on_standby(&self, placement: &Placement, member: &Identity) -> bool {
+        !self.on_standby.is_empty()
+            && placement.stands_by(member, &self.on_standby)
+            && !self.aggregators.contains(member)
     }
 
     pub(crate) fn calls_absent(&self, placement: &Placement, member: &Identity) -> bool {

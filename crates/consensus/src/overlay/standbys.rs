@@ -136,11 +136,11 @@ impl Standbys {
         if self.seats.is_empty() || !(0..seats).filter(|&seat| missing(seat)).all(|seat| room.lose(committee, seat)) {
             return Signers::default();
         }
-        let mut resting = Signers::none(seats);
+        let mut on_standby = Signers::none(seats);
         // One that is missing is still asked to vote, which shows when it is back.
         let spared = self.seats.iter().filter(|&&seat| !missing(seat) && room.take(committee, seat));
-        spared.for_each(|&seat| resting.insert(seat));
-        resting
+        spared.for_each(|&seat| on_standby.insert(seat));
+        on_standby
     }
 }
 

@@ -57,7 +57,7 @@ impl Leader {
                 &self.cx,
                 &self.detector,
                 self.height,
-                &Outlook { margin: MARGIN_MIN, may_rest: true },
+                &Outlook { margin: MARGIN_MIN, may_stand_by: true },
             );
             self.planner.on_proposal(self.height, self.cx.now.monotonic);
             let ballot = self.cx.members.ballot_at(A, (0, 0));
@@ -81,7 +81,7 @@ impl Leader {
 fn a_silent_aggregator_is_replaced_by_one_who_answers_and_the_absent_relay_nothing() {
     let mut leader = Leader::new();
     let before = leader.run(Duration::from_secs(1));
-    assert!(before.absent.is_empty() && !before.resting.is_empty());
+    assert!(before.absent.is_empty() && !before.on_standby.is_empty());
     let (placement, aggregator) = (leader.cx.members.everyone().clone(), before.aggregators[1]);
     let trunks = before.tree(&placement, "b-far", 0).unwrap().fed_by(0, &|_| false);
     leader.gone = [vec![aggregator], trunks].concat();
@@ -90,7 +90,7 @@ fn a_silent_aggregator_is_replaced_by_one_who_answers_and_the_absent_relay_nothi
     // A standby is missed only once it has been woken.
     let after = leader.run(2 * (ROUND_TRIP + MARGIN_MIN + HEARTBEAT));
     assert!(far().all(|member| after.calls_absent(&placement, &member) == leader.gone.contains(&member)));
-    assert!(!leader.gone.contains(&after.aggregators[1]) && after.resting.is_empty());
+    assert!(!leader.gone.contains(&after.aggregators[1]) && after.on_standby.is_empty());
     let tree = after.tree(&placement, "b-far", 0).unwrap();
     for gone in &leader.gone {
         assert!(tree.fed_by(tree.place_of(gone).unwrap(), &|_| false).iter().all(|fed| leader.gone.contains(fed)));
@@ -127,13 +127,13 @@ fn an_aggregator_that_answers_later_than_its_neighbours_is_replaced_and_its_succ
 #[test]
 fn standbys_make_up_for_a_voter_that_is_always_a_little_late() {
     let mut leader = Leader::new();
-    let resting = leader.run(Duration::from_secs(1)).resting;
+    let on_standby = leader.run(Duration::from_secs(1)).on_standby;
     let everyone = leader.cx.members.everyone().clone();
-    let voter = everyone.regions[0].seats.iter().rfind(|&&seat| !resting.contains(seat)).unwrap();
+    let voter = everyone.regions[0].seats.iter().rfind(|&&seat| !on_standby.contains(seat)).unwrap();
     leader.lagging = vec![everyone.member(*voter)];
     leader.run(Duration::from_secs(1));
     leader.planner.survey(leader.cx.now.monotonic);
-    assert!(leader.run(HEARTBEAT).resting.iter().count() < resting.iter().count());
+    assert!(leader.run(HEARTBEAT).on_standby.iter().count() < on_standby.iter().count());
 }
 
 #[test]
@@ -169,7 +169,7 @@ fn proposals(cx: &Context, route: &Route, count: Height) -> Vec<Arc<Proposal>> {
 
 #[test]
 fn a_member_that_lacks_an_announced_proposal_asks_its_aggregator_and_later_the_leader() {
-    let route = Route { resting: Signers::default(), ..Leader::new().run(Duration::from_secs(1)) };
+    let route = Route { on_standby: Signers::default(), ..Leader::new().run(Duration::from_secs(1)) };
     let mut cx = (7..14).map(placed).find(|cx| cx.me != route.aggregators[1]).unwrap();
     let (mut overlay, mut outbox, chain) = (Overlay::new(&cx), Outbox::default(), proposals(&cx, &route, 3));
     for proposal in [&chain[2], &chain[0]] {

@@ -172,7 +172,7 @@ impl Pacemaker {
         }
         let busy = situation.undecided || pace.owes_block || pace.promised_at.is_some();
         pace.busy_since = pace.busy_since.or(Some(now)).filter(|_| busy);
-        pace.rested |= situation.rests;
+        pace.rested |= situation.stands_by;
         // A new leader takes a moment to hear from everyone.
         let has_heard_all = now >= pace.entered_at + detector.patience(cx) / 2;
         let word = situation.lacks_partner.filter(|&lacks| !lacks || has_heard_all);

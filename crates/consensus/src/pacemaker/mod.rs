@@ -46,7 +46,7 @@ pub(crate) struct Situation {
     pub rejoining: bool,
     /// It is rejoining another of its ledgers, and so could cast no vote in a new term.
     pub partly_rejoining: bool,
-    pub rests: bool,
+    pub stands_by: bool,
     pub undecided: bool,
     /// Since when the leader has left out an entry that this validator vouches for.
     pub omitted_since: Option<Duration>,

@@ -10,9 +10,9 @@ use crate::{Heartbeat, Message, Route};
 
 impl Proposer {
     /// Revises a led ballot's route, for the proposals from `height` on. A new aggregator is sent those that it may lack.
-    pub fn plan_route(&mut self, traffic: &mut Traffic, ballot: &Ballot, height: Height, may_rest: bool) -> Route {
+    pub fn plan_route(&mut self, traffic: &mut Traffic, ballot: &Ballot, height: Height, may_stand_by: bool) -> Route {
         let (cx, Some(lead)) = (traffic.cx, self.leads.get_mut(ballot)) else { return Route::default() };
-        let route = lead.plan(cx, traffic.detector, height, may_rest);
+        let route = lead.plan(cx, traffic.detector, height, may_stand_by);
         let old = &traffic.overlay.route(ballot.sets[0].ledger).aggregators;
         let new = route.aggregators[1..].iter().filter(|new| !old.contains(new));
         let lacking: Vec<_> = new.filter_map(|&new| Some((new, lead.first_lacked_by(&new)?))).collect();

@@ -68,7 +68,7 @@ pub(crate) struct Lead {
     handoff: Option<(u32, Duration)>,
     /// When the standbys last got a heartbeat, and whom it let rest.
     standbys_beat_at: Duration,
-    told_to_rest: Signers,
+    told_to_stand_by: Signers,
     planner: Planner,
     tempo: Tempo,
     window: Window,
@@ -169,8 +169,9 @@ impl Lead {
     }
 
     /// The route for the proposals from `height` on.
-    pub fn plan(&mut self, cx: &Context, detector: &FailureDetector, height: Height, may_rest: bool) -> Route {
-        let (outlook, absent) = (Outlook { margin: self.margin(cx, detector), may_rest }, self.planner.absent_count());
+    pub fn plan(&mut self, cx: &Context, detector: &FailureDetector, height: Height, may_stand_by: bool) -> Route {
+        let (outlook, absent) =
+            (Outlook { margin: self.margin(cx, detector), may_stand_by }, self.planner.absent_count());
         let route = self.planner.plan(cx, detector, height, &outlook);
         if self.planner.absent_count() > absent {
             self.tempo.on_repair();
@@ -194,7 +195,7 @@ impl Lead {
         let Some(placement) = cx.members.placement_of(&heartbeat.ballot.sets) else { return Vec::new() };
         let (route, now) = (&heartbeat.route, cx.now.monotonic);
         let is_assured = if placement.on_one_host {
-            route.resting == self.told_to_rest
+            route.on_standby == self.told_to_stand_by
         } else {
             now < self.built_at + HEARTBEAT / 2
         };
@@ -205,11 +206,11 @@ impl Lead {
             && heartbeat.handoff.is_none()
             && now < self.standbys_beat_at + STANDBY_HEARTBEAT;
         if !routine {
-            (self.standbys_beat_at, self.told_to_rest) = (now, route.resting.clone());
+            (self.standbys_beat_at, self.told_to_stand_by) = (now, route.on_standby.clone());
         }
         let members = placement.regions.iter().flat_map(|region| {
             let spares = routine && (placement.on_one_host || has_tree(placement, region));
-            let spared = move |member: &&Identity| spares && route.lets_rest(placement, member);
+            let spared = move |member: &&Identity| spares && route.puts_on_standby(placement, member);
             region.members.iter().filter(move |member| !spared(member))
         });
         members.copied().collect()
@@ -293,7 +294,7 @@ impl Proposer {
                     settled_early_at: Duration::ZERO,
                     handoff: None,
                     standbys_beat_at: Duration::ZERO,
-                    told_to_rest: Signers::default(),
+                    told_to_stand_by: Signers::default(),
                     planner,
                     window: Window::new(cx.config.timing.on_one_host),
                     first: 0,

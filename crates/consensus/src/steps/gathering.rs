@@ -151,7 +151,7 @@ impl Gathering<'_> {
                 let (route, ballot) = (overlay.route(ledger), self.facts.ballot(ledger));
                 let placement = if is_polka { cx.members.placement(&ballot) } else { cx.members.everyone() };
                 to = route.audience(placement, &cx.me);
-                to.retain(|member| !is_polka || !route.lets_rest(placement, member));
+                to.retain(|member| !is_polka || !route.puts_on_standby(placement, member));
             }
         }
         if is_polka {

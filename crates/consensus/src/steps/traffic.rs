@@ -72,9 +72,9 @@ impl Traffic<'_> {
 
     /// Queues a proposal for this validator's vote.
     pub fn accept(&mut self, proposal: &Proposal, offer: Statement) {
-        let rests = self.overlay.rests(self.cx, &proposal.ballot);
-        let raised = self.offers.accept(offer, rests);
-        if rests && raised.contains(&proposal.ballot.sets[0].ledger) {
+        let stands_by = self.overlay.stands_by(self.cx, &proposal.ballot);
+        let raised = self.offers.accept(offer, stands_by);
+        if stands_by && raised.contains(&proposal.ballot.sets[0].ledger) {
             self.detector.on_sign_of_life(self.cx, proposal.route.aggregators[0], STANDBY_PROMISED);
         }
         raised.into_iter().for_each(|ledger| self.pacemaker.on_proposal(self.cx, ledger, proposal.more));
@@ -91,7 +91,7 @@ impl Traffic<'_> {
             return None;
         }
         let (first, is_member) = (ballot.sets[0].ledger, placement.committee.index_of(&cx.me).is_some());
-        let (interval, promised) = match heartbeat.route.lets_rest(placement, &cx.me) {
+        let (interval, promised) = match heartbeat.route.puts_on_standby(placement, &cx.me) {
             _ if heartbeat.dormant => (DORMANT_HEARTBEAT, DORMANT_HEARTBEAT_PROMISED),
             _ if heartbeat.idle => (IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED),
             true if placement.on_one_host => (SHARED_STANDBY_PROMISED, SHARED_STANDBY_PROMISED),

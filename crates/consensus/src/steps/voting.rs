@@ -56,7 +56,7 @@ impl<D: Disk> Voting<'_, D> {
                 {
                     continue;
                 }
-                if !self.overlay.rests(cx, ballot) && self.vote_on(app, &offer) {
+                if !self.overlay.stands_by(cx, ballot) && self.vote_on(app, &offer) {
                     waiting.clear();
                 } else {
                     waiting.push_back(offer);
