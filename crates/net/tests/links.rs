@@ -189,6 +189,12 @@ fn a_lone_message_on_a_clean_path_takes_one_packet_and_its_acknowledgement() {
 }
 
 #[test]
+fn a_copy_that_finds_no_room_in_later_packets_does_not_wait_for_one() {
+    let outcome = run(&far(0.001), 1, &[1_000], ms(2), 30);
+    assert!(outcome.late_ms(0.999) <= 12, "{}", outcome.late_ms(0.999));
+}
+
+#[test]
 fn random_loss_costs_no_round_trip() {
     for (loss, share) in [(0.001, 1.0), (0.01, 0.999), (0.05, 0.99)] {
         let outcome = run(&far(loss), 1, BLOCKS_AND_VOTES, ms(4), 60);

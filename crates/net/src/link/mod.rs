@@ -25,7 +25,7 @@ use self::packet::{Ack, Chunk};
 pub use self::packet::{HEADER_BYTES, JUMBO_PACKET_BYTES, PACKET_BYTES, Packets, TAG_BYTES, number_of};
 use self::receiver::Receiver;
 use self::route::{Route, Step};
-use self::sender::{Cargo, Flight, Sender};
+use self::sender::{COPY_GAP_MIN, Cargo, Flight, Sender};
 pub use self::shards::build_tables;
 use self::shards::{Cut, PART_BYTES_MAX};
 use crate::SILENCE_MAX;
@@ -232,8 +232,11 @@ impl Link {
         self.congestion.slow_round_trip() + self.ack_period() + ANSWER_TIME
     }
 
+    /// A copy that has found no room in a later packet goes at once, since that packet's messages would wait behind a loss.
     fn copy_due(&self) -> Option<Time> {
-        Some(self.sender.copy_since()? + self.congestion.redundancy.copy_wait(self.timeout()))
+        let since = self.sender.copy_since()?;
+        let has_missed_a_ride = self.last_sent >= since + COPY_GAP_MIN;
+        Some(if has_missed_a_ride { since } else { since + self.congestion.redundancy.copy_wait(self.timeout()) })
     }
 
     fn tail_probe_at(&self) -> Option<Time> {

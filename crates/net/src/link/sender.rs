@@ -11,7 +11,7 @@ use super::shards::{Cut, Mask};
 use super::{SPAN_BYTES_MAX, SPAN_PARTS_MAX, Time};
 
 /// A copy rides in the next packet that leaves at least this much later, so that one burst of loss doesn't take both.
-const COPY_GAP_MIN: Duration = Duration::from_millis(1);
+pub(super) const COPY_GAP_MIN: Duration = Duration::from_millis(1);
 
 /// The shards in one packet, by part and index.
 pub(super) type Cargo = SmallVec<[(u64, u8); 3]>;
