@@ -22,6 +22,7 @@ Seeds aren't listed, because a seed means another run after any change to consen
 |---|---|
 | After every process was killed, a validator trusted its log and answered from before a certified block that lived only in locks (P4). The simulator had no check for this. With one, 4 of 150 seeds failed. | It votes at once, but answers only after one linearizable read. |
 | On a saturated machine a wiped validator took 32 s to be ready, against a fault run's limit of 30. | Faster padding: see `rejoining.md`. |
+| A gateway with a new key found, just as it caught up, that it had to start a partition afresh. It said that it was ready until it had noted that on disk, and then answered `behind`. A test met this once in 64 runs. | A partition that must start afresh isn't ready. |
 
 ## By the simulator
 

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use chimera_node::must_start_afresh;
+
 use crate::router::Route;
 use crate::shared::Phase;
 use crate::view::Context;
@@ -43,8 +45,10 @@ impl Flags {
         // A validator asks the other ledgers for their state only when a read needs it.
         let mut own = status.ledgers.iter().filter(|ledger| ledger.standing.is_some()).peekable();
         let validating = own.peek().is_some() && own.all(|ledger| ledger.ready);
+        // A gateway learns that it must start afresh just as it catches up, and would be ready until it has stopped.
+        let goes_on = !must_start_afresh(context.replica);
         for (&side, party) in &route.parties {
-            party.ready.store(validating || context.view().is_ready(side), Relaxed);
+            party.ready.store(goes_on && (validating || context.view().is_ready(side)), Relaxed);
         }
         route.closed.store(context.replica.has_left(), Relaxed);
         if context.shared.drain.has_reached(Phase::Draining) {
