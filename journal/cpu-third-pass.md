@@ -63,3 +63,23 @@ two seconds later, where 0.1.0 kept about 250. On `tessera` the differences come
 
 - **Moves were thought to be dear in `rush`.** They walk a pool's unsettled effects, which took an eighth of execution in an overloaded run. On separate machines it isn't among the largest functions.
 - **Standbys were thought to wake mostly for their timer.** Most of their wake-ups are probes, statuses and roll calls, each twice because of the localnet's delay.
+
+## Where it stands
+
+f1b3384, 207feaa and Mysticeti ran in turn on the quiet machine. [The manual](../docs/performance.md#on-one-machine) has the runs. Mysticeti was 885ae9f, bound to loopback, with
+the reference round trips added at the receiver. Each transaction was timed only by the validator that made it, over 10 s that began 2 s into the load. With 130,000/s offered it
+committed 139,400 in that time, since it was working off a backlog. Its limit wasn't looked for.
+
+| Aim | Result | |
+|---|---|---|
+| `tessera` no slower than 0.1.0 | a p99 of 335 to 346 against 322 to 366, and a median 2 to 3 ms higher in two pairs of three | missed by 9 and 21 ms in those two |
+| Half of Mysticeti's p99 at 25,000/s | 0.56 to 0.58 of it | missed |
+| Half of its cores | 1.3 times; 0.83 with a block every 80 ms, at 0.63 of its p99 | missed |
+| 1.5 times its rate | 0.78 at most | missed |
+| `tessera-flat` at a p99 of 335 | 502 | missed |
+| `rush` on `tessera` under 400 | 5,001 | missed |
+
+At 101,600/s the validators spent 200 µs on a booking, or 4.4 each. The roofline for execution is 0.9, and about 3 are spent on it.
+
+The gap to 0.1.0 lies in the base chains. Their bookings had 275 and 365 to 369 ms, where 0.1.0's had 251 to 264 and 320 to 344. [They leave two and a half times the busiest partition's
+gaps](one-machine.md#the-pace) even when a quarter of the machine is idle.
