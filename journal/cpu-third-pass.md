@@ -85,5 +85,5 @@ The gap to 0.1.0 lies in the base chains. Their bookings had 275 and 365 to 369 
 gaps](one-machine.md#the-pace) even when a quarter of the machine is idle.
 
 A change that lets them give way only as far as the busiest partition's gaps have stretched, from 1.15 to 1.4 intervals, was built and **not kept, since it couldn't be judged**. Other work
-shared the machine during its runs, which gave 605/1,153, 310/550 and 739/1,576, in turn with 307/1,512, 882/2,081 and 3,426/inf for 207feaa. Three more runs of 207feaa alone, beside a
+shared the machine during its runs, which gave 605/1,153, 310/550 and 739/1,576, in turn with 307/1,512, 882/2,081 and an overload for 207feaa. Three more runs of 207feaa alone, beside a
 build, gave 280/391, 263/341 and 263/339. It is the next thing to measure.
