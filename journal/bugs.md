@@ -251,3 +251,6 @@ So a clean run of 100,000 doesn't show that no stall is left.
 
 - A validator that alone had over two thirds of a set's weight, restored to a disk from that time, votes and answers at once. It
   can't tell that from a restart. That is beyond the fault bound.
+
+Seed 18338018 on 8f3b3eb: a read that accepts overlap named a hold's pool wrongly. A rival block had taken the partner's side off the counted block's branch, which had
+brought that pool. Such a block is now not counted until the side is back, so its bookings read as pending.

@@ -153,7 +153,13 @@ impl Inventory {
 
     /// The height of a block that has overlap assurance, if it is executed here and not yet committed.
     pub fn assured_height(&self, block: &Hash) -> Option<Height> {
-        self.book.height(block).filter(|&height| height > self.book.decided_height() && self.book.is_applied(block))
+        // Records name pools by number. A side that has executed a rival lacks the block's new pools, or has others there.
+        let names_its_pools = |side: &Track<Side>| {
+            let count = |block: &Hash| side.mark(block).map(|mark| mark.pools.count);
+            side.is_applied(block) || count(block).is_some_and(|pools| Some(pools) == count(&self.book.decided_block()))
+        };
+        let is_readable = || self.book.is_applied(block) && self.sides.iter().all(names_its_pools);
+        self.book.height(block).filter(|&height| height > self.book.decided_height() && is_readable())
     }
 
     /// The last block whose bookings stand in this view, with its height.

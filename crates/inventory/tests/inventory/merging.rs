@@ -1,7 +1,7 @@
 use chimera_inventory::View;
 use chimera_ops::*;
 use chimera_types::{Application, Hash, LedgerId, Rejection};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 
@@ -67,6 +67,22 @@ fn a_rival_block_doesnt_hide_one_that_a_ledger_has_decided() {
     chain.tips = before;
     chain.joint(vec![chain.batch(&[trip("rival", 1)])]);
     assert_eq!(chain.app.read_booking_at(ACCOUNT, "a", View::Assured(block)).state, BookingState::Booked);
+}
+
+#[test]
+fn a_block_is_not_counted_while_a_rival_hides_the_names_of_its_new_pools() {
+    let mut world = World::stocked();
+    let stock = json!({"op": "stock", "key": "s", "ledger": "rail", "pool": "berth", "units": "0-9", "partition": "hotel+rail"});
+    world.order(stock);
+    let imports = world.imports(RAIL, "rail", "hotel+rail");
+    let chain = world.main();
+    let before = chain.tips.clone();
+    let block = chain.joint(imports);
+    chain.decide(&[HOTEL], block);
+    assert!(chain.app.assured_height(&block).is_some());
+    chain.tips = before;
+    chain.joint(vec![chain.batch(&[trip("rival", 1)])]);
+    assert_eq!(chain.app.assured_height(&block), None);
 }
 
 #[test]
