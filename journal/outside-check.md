@@ -1,9 +1,9 @@
 # An outside check of the promises
 
 A model that wrote none of the code listed the promises, recorded what clients sent and got back while nodes failed, and checked
-each record. It also reviewed every change to an existing fault test since 0.1.0 (207feaa). All runs were on `small`, on one
-machine with 32 cores that other builds and simulations kept busy. There were two checks: [one of 0.2.0](#the-check-of-020), and
-[an earlier one](#the-check-of-46dc246), whose failures are kept here.
+each record. It also reviewed every change to an existing fault test since 0.1.0 (207feaa). Unless stated, runs were on `small`, on one
+machine with 32 cores that other builds and simulations kept busy. There were three checks: [the last before the release](#the-check-of-8f3b3eb),
+[one of 0.2.0's features](#the-check-of-020), and [an earlier one](#the-check-of-46dc246), whose failures are kept here.
 
 ## The promises
 
@@ -20,6 +20,81 @@ machine with 32 cores that other builds and simulations kept busy. There were tw
 | API | Keys, refusals, lowest units, holds, moves, searches, feeds, retirement, caps, rotation and `overlap` answers are [as documented](../docs/guarantees.md#promises). | `chimera check` |
 | Disks | An old, empty or damaged disk is caught up or repaired before it votes or answers. | both, and scripted cases |
 | Progress | Each step of a fault run takes under 30 s. | `chimera faults` |
+
+## The check of 8f3b3eb
+
+Another model, which also wrote none of the code, judged the promises above and those of [each operation](../docs/guarantees.md#what-each-operation-promises)
+on release builds. **No run gave a wrong answer. Three fault runs failed to make progress:** two on a starved machine, and one through a fault of the product.
+
+### On the reference layout
+
+Each run had 145 validators on 25 machines, 0.1% loss, two marketplaces and 30 s of load, with its faults from the 15th second. `chimera check --scope all` found no
+violation in the 19.5 million lines, and every booking got a final answer. Each of the five generators has pools of its own, and its history was checked alone.
+
+| Workload, at 25,000 a second unless stated | Faults | p50 / p99 / p99.9 in ms | Longest gap |
+|---|---|--:|--:|
+| `rush` | All validators of us-east are killed for 3 s. Later a heavy validator restarts on an empty disk. | 287 / 1,592 / 3,369 | 0.9 s |
+| `hot-city` | Three machines are paused for 4 s. Then a marketplace's gateway and an operator's are killed. | 261 / 2,370 / 3,826 | 3.1 s |
+| `moves` | Every process is killed for 1 s. | 269 / 7,045 / 7,934 | 6.3 s |
+| `holiday` | Five changes of validators take the hotel's margin away and give it back, and a heavy validator leaves rail and rejoins. A machine is killed. | 257 / 717 / 915 | 0.5 s |
+| `holiday` at 5,000, beside `faults --wide --url` | Two machines are killed, one is paused, and then a machine with two gateways is killed. | 259 / 1,521 / 3,043 | 2.6 s |
+
+The fourth run stands in for `churn`, which needs a localnet. Only the fifth has pulls, caps and revocations; its own 14,000 lines passed too. It has a lower
+rate because those clients read every feed to its end.
+
+### On one machine
+
+A new client and checker of about 130 lines of Python has two marketplaces compete for shared, capped pools in four partitions, with holds, cancels and revocations.
+Meanwhile it kills, pauses, cuts off, wipes and damages validators and gateways. It checks each outcome, double sales, caps, fresh reads, lost units, each account's feeds and
+gateways' disks. It found the three lies that were planted in each record. An upgrade stops a localnet of 207feaa under `moves`, starts the new program on
+its files, reads every booking back, repeats 1,000 keys, confirms an old hold and verifies an old certificate.
+
+| Run | On a slightly earlier build | On 8f3b3eb |
+|---|---|---|
+| `faults --wan --loss 1 --wide` (801001) | **Failed**, with a gap of 31 s. Repeated at a lower load, it passed with a gap of 22 s. | **Failed**: some damage was never repaired. Its longest gap was 21 s. |
+| The same with `--drills` (801002) | **Failed**, with a gap of 38 s. Repeated at a lower load, it passed with a gap of 15 s. | Passed, with a gap of 7 s. |
+| `faults --wide --faults damage,wipe,rollback,kill-all` (801003) | Passed. | Passed. |
+| `bench` and `check`: `hot-city`, `moves`, `rush` and `churn` at 1,500 a second, with two marketplaces, WAN delay and 1% loss | Passed, 502,000 lines. | Passed, 504,000 lines, with a validator killed in the first three. |
+| The new checker | Passed twice: 2,704 bookings, and 1,029 sales of a unit last sold in another partition. | Passed: 1,253 bookings, and 506 such sales. |
+| The upgrade | Passed: 32,189 certified bookings were read back. | Passed: 35,012 were. |
+
+**Starvation still stops bundles.** The first two failures came while other work raised the load average from 75 to several hundred. Each partition's thread needs
+about a sixth of a core in these runs, and a profile showed no hot spot. The partition of all three ledgers costs most and stopped first, and its live leaders were replaced up to
+eight times in 35 s. The repeats were made to tell load from a bug, and don't cancel the failures. Their long gaps came in both networks in the same seconds, in one of them with no process down.
+
+**A validator never repairs its copy of a partition that it has left.** `churn` had removed a validator from air, and `damage` then hit its old copy of air's base chain.
+Peers don't serve a former member, so it went on reporting that it was repairing the damage. No ledger needs that copy, and no answer was wrong. It was not mended in that build.
+
+### Changes to tests since 7fc4a5a
+
+No seed was changed, and no limit on the product's time was raised.
+
+| Commit | Change | Judgement |
+|---|---|---|
+| a44e4be | The simulator's quota for exhaustion is raised to cover what a ledger has already used, and the adversaries get longer to send their markers. | A limit and a deadline grew, but both belong to the set-up. The markers needed grow with the quota, and the product's deadlines are the same. |
+| 5fa7186 | The moves home are repeated if a put-off move ran meanwhile. A pull that no replica had seen, and a replacement that ended with its original, are excused. | **Slightly looser**, in cases that a ledger can't wait for. |
+| ea33aee | Until a side has heard from its base chain, any version of a pool's rules so far justifies a refusal. | **Slightly looser.** Only the version that came with the units could be right. Sales are judged as before. |
+| 3ffe65d | An `overlap` read may show a hold as expired if it has lapsed on any ledger. | **Slightly looser**, since the lapse may have come after the read. Its other change, to the feed's cursor, is as strict. |
+| f02cc72 | In old age, while a pool's revocation is open, the product's feed says in which block a single revocation takes effect. | **Slightly looser**, since it takes the word of the code under test. The revocation is still due once the pool's is done. |
+| 97a6266 | Revocations of pools take a third of single revocations' share, and conditional moves 20 of ordinary moves' 85. | Old cases are rarer, and none is gone. The new judge learns the block from the product, but checks that exactly the covered bookings end. |
+| 6ffa608, 6e285e0 | An `unsettled` answer is judged only in the block that first gave it. A validator counts as unready in the turn in which it rejoins. | As strict. The old judges were wrong. |
+| f14925b | `check` judges shared pools, deadlines, terms and operators' reads. A read that counted an `overlap` block no longer binds later reads. | Stricter. The exception follows the API. |
+| d3d2058, d34f657, 59c84ad, 2f713d9, baafd83, f1b3384 | They add judges and assertions, or shorten a wait. | Stricter. |
+| 58e5b45, 10a728e, 04960cb, a5573a3, fd0cf2b | Retries get new keys, an old answer is put straight into a block, a scenario's heights grow by 200, a pass may wait a second, and packets may be jumbo. | As strict. The last two follow the product. The fuzzer now allows jumbo packets at both ends, but `links.rs` keeps the small limit. |
+| 201f1f4 | The timed simulator can make restarts slow. | The default is unchanged. |
+| 715b496, e687e8d, 166730d, e93e46f, 637d14f | Tests and checks run side by side, and cycles of imports fail. The experiments are no longer built. | As strict for the product. |
+
+The other commits add tests, or rename and move code with the same assertions.
+
+### What was read, and what was not checked
+
+Reading found no way for one faulty leader, account, gateway or partner to cause a wrong answer. It covered the new check of summed votes, passing over reported locks, changing
+the view early, the spreading of overlap proofs, jumbo packets, reloading tokens, and how ledgers serve pulls, charge caps and revoke. One weakness was read and not tried: a revocation
+of one booking names its key, so it misses a replacement that is made while it waits behind a pool's revocation. Revoking the pools would still end that.
+The simulator did find what this reading missed: an `overlap` read could misname a new pool after a rival block, which 21c4a44 mends.
+
+The code for joining ledgers and the gateway's side of pulls was not read. No run had real power cuts, Byzantine processes or a ledger that joins, and the new checker met
+no `overlap` answer. 7e3a512 and 21c4a44 came after 8f3b3eb, and were read but not run.
 
 ## The check of 0.2.0
 
