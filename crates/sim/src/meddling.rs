@@ -159,18 +159,31 @@ impl World {
             }
         }
         self.run_for(2 * SECOND)?;
-        let height_of = |entry: &Entry| {
-            let holders = self.chains.blocks.values().filter(|known| known.block.entries.contains(entry));
-            holders.map(|known| known.block.header.draft.height).min()
-        };
-        let victims = batches.pop().as_ref().and_then(height_of).unwrap_or(Height::MAX);
-        let heights: Vec<_> = batches.iter().filter_map(height_of).collect();
-        let ahead = heights.iter().filter(|&&height| height < victims).count();
+        let (victims, flood) = batches.split_last().expect("the victim sends one");
+        let blocks = || self.chains.blocks.values().map(|known| &*known.block);
+        let holders = || blocks().filter(|block| block.entries.contains(victims));
+        let lowest = holders().map(|block| block.header.draft.height).min();
+        let first_holders = holders().filter(|block| Some(block.header.draft.height) == lowest);
+        let ordered = count_held(flood, blocks());
+        // A new leader may abandon blocks. What it orders in their place was never ahead of anything in them.
+        let ahead = first_holders.map(|block| count_held(flood, self.ancestors(block))).max().unwrap_or(ordered);
         ensure!(ahead <= FLOOD_BATCHES_AHEAD_MAX, "P7: a batch waited for {ahead} of another account's");
-        if heights.len() == FLOOD_BATCHES {
+        if ordered == FLOOD_BATCHES {
             self.coverage.reach(Path::AccountFlood);
         }
         Ok(())
+    }
+
+    fn ancestors(&self, block: &Block) -> impl Iterator<Item = &Block> {
+        let (mut found, mut links) = (BTreeMap::new(), Vec::from_iter(&block.header.draft.links));
+        while let Some(link) = links.pop() {
+            if let Some(known) = self.chains.blocks.get(&link.parent)
+                && found.insert(link.parent, &*known.block).is_none()
+            {
+                links.extend(&known.block.header.draft.links);
+            }
+        }
+        found.into_values()
     }
 
     /// It tries so many options of pools that don't exist.
@@ -186,4 +199,10 @@ impl World {
         let book = Book { key: format!("{BALLAST}-flood"), legs, ..Book::default() };
         Operation::Book(book).compile(&self.network, None).expect("it is within the limits")
     }
+}
+
+/// How many of the batches are in any of the blocks.
+fn count_held<'a>(batches: &[Entry], blocks: impl Iterator<Item = &'a Block>) -> usize {
+    let entries: Vec<_> = blocks.flat_map(|block| &block.entries).collect();
+    batches.iter().filter(|batch| entries.contains(batch)).count()
 }

@@ -44,3 +44,9 @@ fn a_hold_that_lapsed_by_fast_clocks_ends_on_every_ledger() {
 fn a_channel_follows_a_handover_that_cites_a_set_from_before_its_introduction() {
     run(4_303_460_082, false).unwrap();
 }
+
+/// A batch passes a flood in a block that the next leader abandons, and that leader orders more of the flood.
+#[test]
+fn a_batch_is_not_held_up_by_a_flood_on_another_fork() {
+    run(4_313_147_396, false).unwrap();
+}
