@@ -49,6 +49,17 @@ The hosts' first members form the heap that all members formed before, and each 
 always with one every 100 ms, where a vote or a question took three packets with its acknowledgement. The copy now waits until the acknowledgement is overdue. The price is one round trip more for one
 message in a thousand on a quiet link with 0.1% loss. The gain is under the next heading.
 
+## Copies that found no room
+
+That change cost more than I had reckoned. On 166730d, ap-northeast's p99 jumped to between 370 and 440 in some seconds of every run. A gateway's batches nearly fill their packets, so a
+copy seldom finds room beside the next one. It then waited for the overdue acknowledgement, which is a whole round trip, and a lost batch held up all that followed it. Now a copy gets a packet
+of its own as soon as the next packet has no room for it. Quiet links keep their gain, and the jumps are gone.
+
+The last series on the reference layout, which [the manual](../docs/performance.md) reports, had faults of my own making. I fetched the reports of the fault runs on 8f3b3eb together with too
+many logs, and deleted them before I saw that one generator's had been left out. The runs with an aggregator's slow disk and loss were lost the same way. One run with a killed leader didn't stock in time, and is void. On
+166730d, with all five regions, p99.9 was 475 with the leader killed, 527 paused and 421 after SIGTERM; 621, 691 and 656 with its machine cut off; and 1,029, 982 and 1,003 with its region cut off.
+An earlier run with the leader's machine at a quarter of its CPU settled at a p99 of 348, beside 315 when healthy.
+
 ## 1,000 validators
 
 The ring of twelve ledgers ran on 50 eight-core machines and ten more for the gateways, with 100 ms between blocks. Five machines were cut off in the middle. Every history that was written passed.
