@@ -61,16 +61,16 @@ impl Local<'_> {
             Ask::Quota(pools) => pools.len(),
         } as u64;
         summary.v2.pulls.age(now_ms);
-        let first_hop = if matches!(pull.ask, Ask::Units(_)) { pull.to } else { self.network.base_chain(pull.ledger) };
+        // Quota goes by way of the base chain.
+        let base = self.network.base_chain(pull.ledger);
+        let first_hop = if matches!(pull.ask, Ask::Units(_)) || self.partition == base { pull.to } else { base };
         let is_suspended = summary.authority.accounts.get(account).is_none_or(|account| account.suspended);
         let refusals = [
             (pull.seniority.since_ms.abs_diff(now_ms) >= PULL_LIFE_MS, Reason::Expired),
             (summary.v2.pulls.has_served(&key), Reason::KeyReused),
             (is_suspended, Reason::AccountSuspended),
             (!summary.v2.pulls.can_afford(puller, most), Reason::AccountLimit),
-            (first_hop != self.partition && !summary.reaches(first_hop), Reason::Busy),
-            // What the ledger sends there now might not arrive for long, and an operator's moves need the room.
-            (summary.channels.get(&first_hop).is_some_and(|channel| channel.is_slow()), Reason::Busy),
+            (first_hop != self.partition && !summary.serves_pulls_to(first_hop), Reason::Busy),
         ];
         refusals.into_iter().find(|(applies, _)| *applies).map_or(Ok(()), |(_, reason)| Err(reason))?;
         match &pull.ask {

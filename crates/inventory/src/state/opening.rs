@@ -29,6 +29,12 @@ impl SideSummary {
     pub fn reaches(&self, peer: PartitionId) -> bool {
         self.channels.get(&peer).is_some_and(|channel| channel.is_open)
     }
+
+    /// Whether an account may have something sent there. What goes into a slow channel might not arrive for long, and
+    /// the operator needs the room.
+    pub fn serves_pulls_to(&self, peer: PartitionId) -> bool {
+        self.channels.get(&peer).is_some_and(|channel| channel.is_open && !channel.is_slow())
+    }
 }
 
 impl Side {

@@ -76,7 +76,8 @@ impl Side {
                 if cap.is_open && self.summary.authority.accounts.contains_key(&account) =>
             {
                 let remainder = cap.remainder(&account).saturating_add(units.into());
-                let granted = remainder.clamp(0, u32::MAX.into());
+                let can_grant = to == self.partition || self.summary.serves_pulls_to(to);
+                let granted = if can_grant { remainder.clamp(0, u32::MAX.into()) } else { 0 };
                 cap.remainders.insert_mut(account.clone(), remainder - granted);
                 if granted > 0 {
                     let share = Share { sent_ms: self.pools.time_ms, ..cap.share(&account) };

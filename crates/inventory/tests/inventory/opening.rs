@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use chimera_inventory::Export;
-use chimera_ops::wire::{Body, Command, Key};
+use chimera_ops::wire::{Body, Command, Key, PoolDigest};
 use chimera_ops::*;
 use chimera_types::*;
 use serde_json::json;
@@ -160,4 +160,25 @@ fn an_export_waits_while_the_channel_is_that_of_a_proposal_with_other_ledgers() 
     assert_eq!(approve(&mut behind, &given_up, "a", false), None);
     let (answer, app) = (exports(&ahead, ADDED, 0).next().unwrap(), &behind.chains[0].app);
     assert!(app.lags_behind(&answer) && app.imports(&answer).is_empty() && !app.disputes(&answer));
+}
+
+/// Nobody acknowledges what is sent there, so an account could congest the channel for good.
+#[test]
+fn an_account_cannot_send_quota_to_a_partition_that_has_not_answered() {
+    let mut world = greeted();
+    world.stock("air", "seat", "0-9", "air+hotel");
+    let rules = json!({"max_per_account": 90});
+    world.send(json!({"op": "set_rules", "key": "r", "ledger": "air", "pools": ["seat"], "rules": rules}));
+    let reasons = ["air+hotel", "air"].map(|from| {
+        let chain = world.chain(from);
+        let (seniority, ask) = (Seniority { since_ms: chain.time_ms, lot: 0 }, vec![(PoolDigest::of("seat"), 1)]);
+        let body = Body::Pull(Pull { ledger: AIR, to: ADDED, seniority, ask: Ask::Quota(ask) }.into());
+        let (author, key) = (Author::Account(ACCOUNT.into()), secret(ACCOUNT_SEED).clone());
+        let mut signer = BatchSigner::new(NETWORK.clone(), chain.id, author, key);
+        let block = chain.commit(vec![signer.seal(0, &[Command { key: Key::new("p").unwrap(), body }]).0]);
+        let reason = chain.app.receipts(&block).unwrap().put_off(0, 0);
+        world.carry();
+        reason
+    });
+    assert_eq!((world.chain("air").app.channel(AIR, ADDED).sent, reasons), (1, [None, Some(Reason::Busy)]));
 }
