@@ -188,7 +188,11 @@ impl Market<'_> {
         let old = self.live(permissions.account, key).map_err(|(state, _)| (why_not_live(state), None))?;
         self.check_cancel_deadline(&old, u8::MAX)?;
         let stands = bundle.hold_ms.0 > 0 && self.book.summary.rules.holds_replacements();
-        match self.partner(&old) {
+        let partner = self.partner(&old);
+        for booking in partner.iter().chain([&old]) {
+            self.await_orders(permissions.author, booking).map_err(|reason| (reason, None))?;
+        }
+        match partner {
             Some(partner) if stands || old.replaces(&partner) => return Err((Reason::ReplacementOpen, None)),
             Some(replacement) => {
                 let both = only_in([old.holds(), replacement.holds()], []);

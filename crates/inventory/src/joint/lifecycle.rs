@@ -136,6 +136,7 @@ impl Market<'_> {
         }
         if let Some(original) = self.partner(hold).filter(|partner| hold.replaces(partner)) {
             self.check_cancel_deadline(&original, u8::MAX).map_err(|(reason, _)| reason)?;
+            self.await_orders(permissions.author, &original)?;
             self.release(&[&original], Some(hold), BookingState::Replaced, None);
         }
         self.set_state(hold, BookingState::Booked, None);

@@ -1,7 +1,7 @@
 //! Carries out operators' orders to revoke bookings, a step in each block.
 
 use chimera_ops::codec::Var;
-use chimera_ops::{BookingState, Held};
+use chimera_ops::{Author, BookingState, Held, Reason};
 use chimera_types::LedgerId;
 
 use crate::joint::Market;
@@ -36,6 +36,18 @@ impl Market<'_> {
             if !can_be_voided {
                 orders.settle(self.height);
             }
+        }
+    }
+
+    /// Puts off the replacement of a booking that an order has yet to reach, since the order would then miss it.
+    pub fn await_orders(&self, author: &Author, booking: &Live) -> Result<(), Reason> {
+        let Author::Account(account) = author else { return Ok(()) };
+        let mut sides = self.sides.iter().zip(self.book.summary.v2.revoking);
+        match sides
+            .any(|(side, progress)| side.state.summary.v2.orders.names(account, &booking.name.key, progress.done))
+        {
+            true => Err(Reason::Busy),
+            false => Ok(()),
         }
     }
 

@@ -12,6 +12,7 @@ use chimera_ops::wire::Key;
 use chimera_types::{Height, encode};
 
 use crate::records::format::Ordinal;
+use crate::storage::Tree;
 
 const ORDER_BYTES: u64 = 128;
 
@@ -32,6 +33,8 @@ pub struct Order {
 pub struct Orders {
     pub first: u64,
     pub queue: rpds::RedBlackTreeMapSync<u64, Order>,
+    /// For each booking that is named in the queue, the last order that does.
+    by_booking: Tree<(String, Vec<u8>), u64>,
     bytes: u64,
     /// The block at this height had carried out this many. They go once it is settled.
     pub carried_out: (Height, u64),
@@ -62,12 +65,23 @@ impl Orders {
 
     pub fn push(&mut self, order: Order) {
         self.bytes += order.bytes();
-        self.queue.insert_mut(self.count(), order);
+        let number = self.count();
+        order.booking().into_iter().for_each(|booking| self.by_booking.insert_mut(booking, number));
+        self.queue.insert_mut(number, order);
+    }
+
+    /// Whether an order beyond the first `done` names this booking.
+    pub fn names(&self, account: &str, key: &Key, done: u64) -> bool {
+        done < self.count() && self.by_booking.get(&name_of(account, key)).is_some_and(|&last| last >= done)
     }
 
     pub fn settle(&mut self, height: Height) {
         while self.carried_out.0 <= height && self.first < self.carried_out.1 {
             self.bytes -= self.queue.get(&self.first).map_or(0, Order::bytes);
+            let booking = self.queue.get(&self.first).and_then(Order::booking);
+            if let Some(booking) = booking.filter(|booking| self.by_booking.get(booking) == Some(&self.first)) {
+                self.by_booking.remove_mut(&booking);
+            }
             self.queue.remove_mut(&self.first);
             self.first += 1;
         }
@@ -80,7 +94,15 @@ impl Progress {
     }
 }
 
+fn name_of(account: &str, key: &Key) -> (String, Vec<u8>) {
+    (account.into(), key.encoded().into())
+}
+
 impl Order {
+    fn booking(&self) -> Option<(String, Vec<u8>)> {
+        if let Covered::Booking { account, key } = &self.covered { Some(name_of(account, key)) } else { None }
+    }
+
     fn bytes(&self) -> u64 {
         ORDER_BYTES + 4 * encode(self).len() as u64
     }

@@ -173,3 +173,22 @@ fn many_bookings_are_revoked_whole_a_step_at_a_time_through_a_restore() {
     assert_eq!((steps, chain.app.revocations(HOTEL)), (4, (1, 1)));
     assert_eq!([chain.pool(HOTEL, "room"), chain.pool(RAIL, "seat")], [["1-24999", "0", ""]; 2]);
 }
+
+#[test]
+fn a_booking_cannot_be_replaced_while_its_revocation_waits() {
+    let mut world = World::stocked();
+    for op in [stay("a", &[0]), stay("b", &[1]), stay("c", &[2]), stay("d", &[3])] {
+        world.send(op);
+    }
+    [change("b2", &[1], "b", 9_000), change("c2", &[2], "c", 9_000)].into_iter().for_each(|op| _ = world.send(op));
+    let replace = |key, unit, old| with(stay(key, &[unit]), "replaces", old);
+    let attempts = [replace("a2", 0, "a"), amend("confirm", "y", "b2"), replace("c3", 2, "c"), replace("d2", 3, "d")];
+    let chain = world.main();
+    let orders = chain.batch(&[revoke("u", "a"), revoke("v", "b"), revoke("w", "c2")]);
+    let block = chain.commit(vec![orders, chain.batch(&attempts)]);
+    let states = ["a", "b", "b2", "c", "c2", "d"].map(|key| chain.state(key));
+    use BookingState::{Booked, Replaced, Revoked};
+    assert_eq!(states, [Revoked, Revoked, Revoked, Booked, Revoked, Replaced]);
+    assert!((0..3).all(|at| chain.app.receipts(&block).unwrap().put_off(1, at) == Some(Reason::Busy)));
+    assert_eq!(attempts.map(|op| world.send(op).reason), [Some(Reason::Revoked), Some(Reason::Revoked), None, None]);
+}
