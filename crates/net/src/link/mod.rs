@@ -28,7 +28,6 @@ use self::route::{Route, Step};
 use self::sender::{COPY_GAP_MIN, Cargo, Flight, Sender};
 pub use self::shards::build_tables;
 use self::shards::{Cut, PART_BYTES_MAX};
-use crate::SILENCE_MAX;
 
 /// A reading of a monotonic clock.
 pub type Time = Duration;
@@ -271,7 +270,7 @@ impl Link {
         }
         let is_due = |time: Option<Time>| time.is_some_and(|time| time <= now);
         if is_due(self.route.probe_at()) {
-            self.sender.forget_flights_before(now.saturating_sub(SILENCE_MAX));
+            self.sender.forget_old_flights(now);
             self.route.on_probe_sent(self.next_packet, now);
             self.send(out, now, |link, _, out| {
                 out.put(&Chunk::Ping);

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::packet::{Ack, JUMBO_PACKET_BYTES, Packets};
 use super::shards::{Cut, Mask};
 use super::{SPAN_BYTES_MAX, SPAN_PARTS_MAX, Time};
+use crate::SILENCE_MAX;
 
 /// A copy rides in the next packet that leaves at least this much later, so that one burst of loss doesn't take both.
 pub(super) const COPY_GAP_MIN: Duration = Duration::from_millis(1);
@@ -176,9 +177,12 @@ impl Sender {
         true
     }
 
-    /// Forgets old packets that carried no shards, since a peer may never acknowledge them.
-    pub fn forget_flights_before(&mut self, time: Time) {
-        while let Some(flight) = self.flights.pop_front_if(|flight| flight.at < time && flight.cargo.is_empty()) {
+    /// Forgets old packets that carried nothing undelivered, since a peer may never acknowledge them.
+    pub fn forget_old_flights(&mut self, now: Time) {
+        let is_spent = |flight: &mut Flight| {
+            flight.at + SILENCE_MAX < now && flight.cargo.iter().all(|&(part, _)| part < self.first)
+        };
+        while let Some(flight) = self.flights.pop_front_if(is_spent) {
             self.in_flight -= flight.bytes;
         }
     }
@@ -209,6 +213,7 @@ impl Sender {
             }
         }
         damaged.into_iter().rev().for_each(|number| self.repair(number));
+        self.forget_old_flights(now);
         sent
     }
 
@@ -222,5 +227,25 @@ impl Sender {
             self.resent += u64::from(lost.count_ones());
             self.ready.push_front(number);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_acknowledges_parts_and_no_packets_fills_no_memory() {
+        let (mut sender, mut out, losses) = (Sender::default(), Packets::default(), Default::default());
+        for number in 0..1_000 {
+            let (mut cargo, at) = (Cargo::new(), SILENCE_MAX / 100 * number as u32);
+            sender.push(Cut::new(Bytes::from_static(b"pong"), false, false, |_| 0), at);
+            sender.put_ready(&mut cargo, &mut out, at);
+            sender.on_sent(Flight { number, at, bytes: 50, cargo });
+            let (gaps, next_part) = (Vec::new(), number + 1);
+            sender.on_ack(&Ack { floor: 0, next_packet: 0, gaps, delay_us: 0, next_part, losses, buffer_bytes: 0 }, at);
+            assert!(sender.is_idle());
+        }
+        assert_eq!((sender.flights.len(), sender.in_flight), (101, 101 * 50));
     }
 }
