@@ -96,7 +96,8 @@ fn validators_join_and_leave() {
     net.assert_kept(&before, &["--url", &net.validator("newcomer").url]);
     net.write("sets.json", net.run("validators history", &[]).ok().out);
     let verify = "verify --genesis net/genesis.json after.json";
-    run(net.home.path(), verify.split(' ')).fails_with("newer handovers are needed");
+    run(net.home.path(), verify.split(' ')).fails_with("newer handovers are needed; give --sets or --fetch");
+    assert!(net.run("verify --current after.json", &[]).ok().out.contains("It still stands"));
     run(net.home.path(), verify.split(' ').chain(["--sets", "sets.json"])).ok();
 
     net.run("validators set --ledger hotel --require-overlap", &[]).ok();

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_client::Verifier;
 use chimera_ops::{
-    Author, Booking, BookingState, Certificate, Effect, Expected, Operation, Outcome, ReadAccount, ReadBooking, Request,
+    Author, Booking, BookingState, Certificate, Effect, Expected, Operation, Outcome, ReadAccount, ReadBooking,
+    Request, VerifyError,
 };
-use chimera_types::Evidence;
+use chimera_types::{Evidence, ProofError};
 use serde_json::{Map, Value, json};
 
 use super::bookings::read_request;
@@ -37,7 +38,7 @@ pub struct Args {
     /// The account whose outcome it must be. Keys are unique only within an account
     #[arg(long, value_name = "NAME")]
     account: Option<String>,
-    /// Also asks the network whether the booking still stands, and exits with 3 if it doesn't
+    /// Also asks the network whether the booking still stands, and exits with 3 if it doesn't. Implies --fetch
     #[arg(long)]
     current: bool,
     /// With --current: asks as this ledger's operator, about its own legs
@@ -50,7 +51,7 @@ pub struct Args {
 /// Reports on every file, in order. Checking the genesis is most of the work, and is done once.
 pub async fn run(args: Args) -> Result<ExitCode> {
     let connection = if args.current || args.fetch { Some(args.target.connect().await?) } else { None };
-    let source = connection.as_ref().filter(|_| args.fetch);
+    let source = connection.as_ref();
     let (basis, mut codes) = (args.basis(source), BTreeSet::new());
     for file in &args.files {
         let basis = basis.as_ref().map_err(|error| anyhow!("{error:#}"));
@@ -167,7 +168,12 @@ fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> 
     network.partition_named(name).with_context(|| {
         format!("this network has no partition {name:?}; one that was added needs --sets or --fetch")
     })?;
-    verifier.check(outcome, expected)?;
+    match verifier.check(outcome, expected) {
+        Err(error @ VerifyError::Proof(ProofError::UnknownSet(_) | ProofError::ForgottenSet(_))) => {
+            bail!("{error}; give --sets or --fetch")
+        }
+        verdict => verdict?,
+    };
     let certificate = outcome.certificate.as_ref().context("it has no certificate")?;
     let time_ms =
         outcome.time_ms.unwrap_or(certificate.proof.as_ref().context("it has no proof")?.header.draft.time_ms);
