@@ -62,6 +62,10 @@ class Calls:
     def hold(self) -> Call:
         return Call([self.trip(hold_ms=600_000)], lambda outcome: outcome["expires_ms"], self.account)
 
+    def book_with_terms(self) -> Call:
+        terms = random.randbytes(32).hex()
+        return Call([self.trip(terms=terms)], lambda outcome: outcome["terms"] == terms, self.account)
+
     def amend(self, op: str, effect: str) -> Call:
         amend = write(op, partition=PARTITION, booking=self.prepare(self.trip(hold_ms=600_000))["key"])
         return Call([amend], lambda outcome: outcome["effect"] == effect, self.account)
@@ -144,6 +148,17 @@ class Calls:
         op = {"op": "read_account", "partition": PARTITION, "ledger": "hotel"}
         return Call([op], lambda outcome: outcome["account"]["units"] > 0, self.account)
 
+    def read_booking(self, nights: int) -> Call:
+        """As the hotel's operator, who is shown only the rooms."""
+        booking = {"account": "marketplace", "booking": self.prepare(self.trip(nights))["key"]}
+        op = {"op": "read_booking", "partition": PARTITION, "ledger": "hotel", **booking}
+        return Call([op], lambda outcome: holds(nights, 1)(outcome["booking"]), self.operators["hotel"])
+
+    def search_with_overlap(self, count: int) -> Call:
+        op: Json = {"op": "search", "partition": PARTITION, "ledger": "hotel", "pools": self.pools("hotel", count)}
+        op |= {"limit": count, "assurance": "overlap"}
+        return Call([op], lambda page: [pool["free"] for pool in page["pools"]] == [40] * count, self.account)
+
     def list_bookings(self, count: int) -> Call:
         legs = self.trip(units=count)["legs"]
         self.book_many(legs, count)
@@ -167,6 +182,10 @@ class Calls:
         return Call(
             [write(op, ledger="hotel", pools=self.pools("hotel", pools), **fields)], bool, self.operators["hotel"]
         )
+
+    def reopen(self, pools: int) -> Call:
+        close = self.prepare(self.control("close", pools, units="1-5").ops[0])
+        return Call([write("reopen", ledger="hotel", pools=close["pools"])], bool, self.operators["hotel"])
 
     def revoke(self) -> Call:
         booking = {"partition": PARTITION, "account": "marketplace", "booking": self.prepare(self.trip())["key"]}
