@@ -254,3 +254,6 @@ So a clean run of 100,000 doesn't show that no stall is left.
 
 Seed 18338018 on 8f3b3eb: a read that accepts overlap named a hold's pool wrongly. A rival block had taken the partner's side off the counted block's branch, which had
 brought that pool. Such a block is now not counted until the side is back, so its bookings read as pending.
+
+Seed 18070096 on 8f3b3eb was a mistake of the simulator. A partner had ordered one booking revoked in a block that only it decided. The merge's child carried
+that out, and a move then rightly waited for the child's verdict. The check looked for such orders on one chain, and now also on the partners' chains below that merge.

@@ -137,7 +137,9 @@ impl World {
         let bookings = done.clone().filter(|leaf| matches!(operation(leaf), Some(Operation::Book(_))));
         let expired = bookings.clone().filter(runs_out).map(|leaf| leaf.key.to_string());
         let swept = unsettled.iter().flat_map(|known| known.swept.union(&known.revoked_singly).cloned());
-        let ended: BTreeSet<_> = done.filter(is_recent).filter_map(ends).chain(expired).chain(swept).collect();
+        let merged = unsettled.iter().flat_map(|known| self.revoked_through_merge(&known.block.header.draft, ledger));
+        let ended = done.filter(is_recent).filter_map(ends).chain(expired).chain(swept);
+        let ended: BTreeSet<_> = ended.chain(merged).collect();
         // A held replacement ends with its original.
         let has_ended = |leaf: &&Leaf| {
             let key = leaf.key.to_string();
@@ -145,6 +147,32 @@ impl World {
                 || (leaf.verdict.expires_ms.is_some() && original_of(&key).is_some_and(|old| ended.contains(&old)))
         };
         bookings.filter(has_ended).flat_map(|leaf| units_of(leaf, ledger)).collect()
+    }
+
+    /// If `draft` is a merge's child: the bookings that partners ordered revoked in blocks which `ledger`'s chain lacks.
+    /// Such an order is own business and outlasts the merge, so the child carries it out.
+    fn revoked_through_merge(&self, draft: &Draft, ledger: LedgerId) -> Vec<String> {
+        let parent = |draft: &Draft, of| {
+            let hash = draft.link(of)?.parent;
+            self.chains.blocks.get(&hash).map(|known| (hash, known))
+        };
+        let chain = |top: &Draft, of| {
+            std::iter::successors(parent(top, of), move |(_, known)| parent(&known.block.header.draft, of))
+        };
+        let below = parent(draft, ledger).map(|(_, known)| &known.block.header.draft);
+        let Some(merge) = below.filter(|below| below.is_merge()) else { return Vec::new() };
+        let own: BTreeSet<_> = chain(merge, ledger).map(|(hash, _)| hash).collect();
+        let mut bookings = Vec::new();
+        for partner in merge.links.iter().map(|link| link.set.ledger) {
+            let apart = chain(merge, partner).filter(|(hash, _)| !own.contains(hash));
+            let is_done = |leaf: &&Leaf| leaf.author.operator() == Some(partner) && leaf.verdict.reason.is_none();
+            for leaf in apart.flat_map(|(_, known)| &known.leaves).filter(is_done) {
+                if let Some(Operation::Revoke(revoke)) = self.clients.operation(&leaf.key.to_string()) {
+                    bookings.extend(revoke.booking.clone());
+                }
+            }
+        }
+        bookings
     }
 
     /// P6: after the moves home, a unit is still away only if it is retired, was pulled meanwhile, or some block, decided or not, has booked it there.
