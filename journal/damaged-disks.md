@@ -119,3 +119,9 @@ The copy is made after the segment's name is durable. So it also shows that a mi
 
 A failed read of cold records still ends the process, since execution can't wait for a peer. The start that follows repairs the piece.
 A log that loses its last page, or its last segment together with the copy of the header, looks like an old one.
+
+## A copy that its validator has left
+
+A fault run damaged such a copy, and its validator reported unrepaired damage for ever, since peers serve no former member. Serving it would disclose later state, and nobody needs
+that copy whole: it answers no client, and a newcomer checks each block and piece and can take them from anyone. Recording the gaps as repaired would have been false, and would have hidden them from a validator
+that joins again. So the repair is only suspended. The damage stays noted, nothing is asked for or reported as due, and each start logs a warning.

@@ -85,6 +85,8 @@ pub enum Note {
     BadSnapshot(String),
     /// The disk has lost so many stretches of the log, and pieces of snapshots.
     Damaged { gaps: usize, pieces: usize },
+    /// The same, in a partition that this validator has left. Peers don't serve it, so that waits until it joins again.
+    DamagedAfterLeaving { gaps: usize, pieces: usize },
     /// All that was lost and is still needed has been written again.
     Repaired,
     /// The state at this height isn't what a quorum has certified. A certified snapshot will replace it.

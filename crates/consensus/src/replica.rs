@@ -246,7 +246,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn is_busy(&self) -> bool {
         !self.mempool.is_empty()
             || self.fetcher.is_fetching()
-            || !self.storage.wanted_pieces().is_empty()
+            || (!self.storage.wanted_pieces().is_empty() && !self.has_left())
             || !self.proposer.is_quiet()
             || self.cx.mine().iter().any(|&ledger| facts!(self).awaits_progress(&*self.app, &self.mempool, ledger))
     }
@@ -437,8 +437,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.mempool.rejections()
     }
 
+    /// Nothing is due once it has left. It then answers no client, and a peer takes from it only what proves itself.
     pub fn repairs(&self) -> Repairs {
-        self.storage.repairs()
+        if self.has_left() { Repairs::default() } else { self.storage.repairs() }
     }
 
     pub fn status(&self) -> PartitionStatus {

@@ -71,6 +71,12 @@ impl Report {
                 self.meters.bad_pieces_found.inc_by(*pieces as u64);
                 warn!(log_gaps = gaps, pieces, "found damage on the disk; repairing it. Check the disk");
             }
+            Output::Noted(Note::DamagedAfterLeaving { gaps, pieces }) => warn!(
+                log_gaps = gaps,
+                pieces,
+                "found damage in a partition that this validator has left; it is repaired only if it joins again. \
+                 Check the disk"
+            ),
             Output::Noted(Note::Repaired) => {
                 self.meters.disk_repairs.inc();
                 info!("repaired the damage on the disk");

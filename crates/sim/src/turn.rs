@@ -171,7 +171,11 @@ impl World {
             // A ledger beyond its bound can certify a snapshot of another fork of its base chain.
             Note::Diverged(_) if !self.has_a_sound_ledger(seat.partition) => return Ok(()),
             Note::Repaired if process.tampered || process.decayed => Path::Repaired,
-            Note::Damaged { .. } | Note::BadSnapshot(_) if process.tampered || process.decayed => return Ok(()),
+            Note::Damaged { .. } | Note::DamagedAfterLeaving { .. } | Note::BadSnapshot(_)
+                if process.tampered || process.decayed =>
+            {
+                return Ok(());
+            }
             unfounded => return Err(format!("{name} noted {unfounded:?}")),
         };
         self.coverage.reach(path);

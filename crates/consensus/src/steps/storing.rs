@@ -38,8 +38,12 @@ impl<D: Disk> Storing<'_, D> {
 
     pub fn on_timer(&mut self) {
         self.with_storage(Storage::look_for_damage);
-        self.fetch_pieces();
-        self.with_storage(Storage::advance_repair);
+        // Peers don't serve a validator that has left. What it lacks stays noted, in case it joins again.
+        if !self.cx.members.has_left() {
+            self.fetch_pieces();
+            self.with_storage(Storage::advance_repair);
+        }
+        self.with_storage(Storage::repeat_votes);
     }
 
     /// Moves the root up, and what lies below it into the archive.

@@ -63,7 +63,11 @@ impl<D: Disk> Storage<D> {
             around.outbox.note(Note::Repaired);
             around.outbox.emit(Output::Changed);
         }
-        if self.wal.wants_votes(now) {
+    }
+
+    /// Makes the votes the last record of a log that has gone quiet.
+    pub fn repeat_votes(&mut self, around: &mut Surroundings) {
+        if self.wal.wants_votes(around.cx.now.monotonic) {
             self.log_votes(around.cx, around.chain, around.voter, around.rejoin);
         }
     }
@@ -81,7 +85,10 @@ impl<D: Disk> Storage<D> {
         }
         self.review_pieces();
         self.wal.begin_repair();
-        around.outbox.note(Note::Damaged { gaps, pieces });
+        around.outbox.note(match around.cx.members.has_left() {
+            true => Note::DamagedAfterLeaving { gaps, pieces },
+            false => Note::Damaged { gaps, pieces },
+        });
         around.outbox.emit(Output::Changed);
     }
 

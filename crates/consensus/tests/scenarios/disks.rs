@@ -260,6 +260,43 @@ fn a_peers_snapshot_stands_in_for_lost_blocks_that_all_have_dropped() {
 }
 
 #[test]
+fn a_validator_that_has_left_awaits_no_repair_until_it_joins_again() {
+    for is_damaged_while_running in [false, true] {
+        let mut cluster = Cluster::new(0..5, 0..4);
+        load_up_to(&mut cluster, 450);
+        // After the second handover, peers don't even know it.
+        for epoch in 1..=2 {
+            cluster.submit(Command::NextSet(set(A, epoch, 0..4)));
+            cluster.load(300, |_, _| {});
+        }
+        assert!(cluster.replica(4).has_left());
+        let (piece, record) = (Hash::of_bulk(&[3]), cluster.disks[4].find(block_at(430))[0]);
+        cluster.disks[4].lose_piece(&piece);
+        for has_restarted in [!is_damaged_while_running, true] {
+            // A disk reports its gaps at each start.
+            cluster.disks[4].lose_record(record);
+            if has_restarted {
+                cluster.kill(4);
+                cluster.start(4);
+            }
+            cluster.run(3_000);
+            assert_eq!(cluster.replica(4).repairs(), Repairs::default());
+        }
+        assert!(has_noted(&cluster, 4, |note| matches!(note, Note::DamagedAfterLeaving { .. })));
+        assert!(!has_noted(&cluster, 4, |note| matches!(note, Note::Damaged { .. } | Note::Repaired)));
+
+        cluster.submit(Command::NextSet(set(A, 3, [0, 1, 2, 4])));
+        cluster.load(300, |_, _| {});
+        cluster.run(10_000);
+        assert!(cluster.notes.contains(&(4, Note::Repaired)) && cluster.disks[4].has_piece(&piece));
+        assert_eq!(cluster.replica(4).repairs(), Repairs::default());
+        // Every quorum now has its vote.
+        cluster.kill(0);
+        cluster.load(300, |_, _| {});
+    }
+}
+
+#[test]
 fn a_log_that_this_program_cannot_follow_is_an_error() {
     let mut cluster = four();
     cluster.load(300, |_, _| {});
