@@ -257,3 +257,6 @@ brought that pool. Such a block is now not counted until the side is back, so it
 
 Seed 18070096 on 8f3b3eb was a mistake of the simulator. A partner had ordered one booking revoked in a block that only it decided. The merge's child carried
 that out, and a move then rightly waited for the child's verdict. The check looked for such orders on one chain, and now also on the partners' chains below that merge.
+
+Seed 18562013 on 8f3b3eb: a solo leader with a slow clock put off a hold's lapse, and its successor's first block passed the hold over for want of a verdict.
+Voters now wait for [both kinds of block](holds-in-an-outage.md#what-a-solo-leader-owes).

@@ -42,3 +42,26 @@ first read that needs it, and only for holds that are more than half a second ov
 A block expires holds for at most 20,000 pools, so a `sold_out` could be certified 921 ms after the only hold on that unit had run
 out. Expiring without a bound would let one account stall a partition, and so would putting off every booking during a backlog.
 Only the bookings that lack units are put off, and the gateway sends them again.
+
+## What a solo leader owes
+
+The leader made blocks for lapses, but voters waited for such blocks only in joint ballots. A solo leader with a slow clock kept a hold
+alive for as long as nothing else was ordered. Both now ask `duties.rs`. A restricted leader rightly makes no such block, so voters stop
+waiting an eighth of the quota earlier.
+
+The same run showed a gap that needed no faulty leader. A hold of the last joint blocks can't lapse until a block records their verdict. The first
+block of a later round records none, so it passed the hold over, and no further block was due. A move in that block left the unit.
+
+| Option | |
+|---|---|
+| The inventory asks for a block when it has passed a hold over. | Not built. It can't tell whether a verdict exists, and the move still races that block. |
+| Entries wait until the round has decided a block. | Not built. A partner that hides verdicts would cost own business up to two more rounds. |
+| A solo round owes a block as soon as it can record a verdict. | Chosen. It costs at most a block for each verdict, some 11 s before any of those holds can lapse. |
+
+Empty blocks count as progress, so the wait for a verdict has a clock of its own, like an omitted entry's. The rest of what falls due with time needed no change.
+Expiry, pruning, recounts, revocations, the search for owners and a merge's child happen only in joint blocks, and are all in `due_ms`. Transfers and handovers are entries
+that every validator carries. A validator that waits for padding repeats its marker, and each repeat adds a block. A leader that asks for no snapshot
+soon has its entries refused, and is replaced for omitting them.
+
+**Left open:** two failed blocks with a verdict still leave it to the merge, and one faulty leader can make both. A block doesn't name its proposer, and without a bound a
+partner that hides verdicts could fail every round.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, CLOCK_TOLERANCE_MS, Height, LedgerId, Quorum};
+use chimera_types::{Application, Ballot, Height, LedgerId, Quorum};
 
 use crate::Standing;
 use crate::acceptor::Chains;
@@ -146,10 +146,7 @@ impl Facts<'_> {
         let goal = marks.map(|mark| mark.height).fold(self.offers.tip(ledger), Height::max);
         // Entries are screened against the block executed last. An abandoned one can hide them until the next.
         let hidden = self.executor.latest(ledger) != self.chain.decided(ledger).1 && mempool.carries_early();
-        // A leader with a slow clock, or a faulty one, would keep holds alive on a quiet partition.
-        let is_overdue = |due_ms: u64| due_ms.saturating_add(CLOCK_TOLERANCE_MS) < self.cx.now.wall_ms;
-        let overdue = ballot.is_joint() && app.due_ms().is_some_and(is_overdue);
-        hidden || overdue || self.chain.decided_in(&ballot) < goal
+        hidden || self.is_block_overdue(app, &ballot) || self.chain.decided_in(&ballot) < goal
     }
 
     pub fn awaits_progress(&self, app: &dyn Application, mempool: &Mempool, ledger: LedgerId) -> bool {
@@ -175,6 +172,7 @@ impl Facts<'_> {
             stands_by: self.overlay.stands_by(cx, &ballot),
             undecided: self.has_undecided(app, mempool, ledger),
             omitted_since: mempool.watched_since(ledger, ballot.is_joint()),
+            awaited_verdict_above: self.awaited_verdict_above(ledger),
             refusing_since: self.offers.refusing_since(&ballot),
             restarted: (is_ready || cx.mine().iter().all(is_due)) && self.voter.is_spent(ledger, &ballot),
             lag: self.lag(ledger),

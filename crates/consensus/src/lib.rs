@@ -17,6 +17,7 @@ mod context;
 mod credentials;
 mod disclosure;
 mod durations;
+mod duties;
 mod executor;
 mod extracts;
 mod facts;

@@ -151,6 +151,8 @@ pub enum TimeoutReason {
     NoProgress,
     #[error("an entry is ignored")]
     EntryOmitted,
+    #[error("the leader doesn't record which blocks are committed")]
+    VerdictOmitted,
     #[error("the leader's blocks are too old, or on a dead fork")]
     BlocksRefused,
     #[error("a partner has no quorum present")]

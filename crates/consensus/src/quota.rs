@@ -20,7 +20,9 @@ use crate::{Note, Output};
 const BLOCK_BYTES: u64 = 4_096;
 const QUORUM_BYTES: u64 = 512;
 const RECORD_BYTES: u64 = 512;
-/// The limits, in eighths of the quota. Leaders hold back before voters object, since their counts differ a little.
+/// The limits, in eighths of the quota. Leaders hold back before voters object, and after voters have stopped waiting
+/// for blocks without entries, since their counts differ a little.
+const WAITING_VOTER: u64 = 3;
 const RESTRICTED_LEADER: u64 = 4;
 const RESTRICTED_VOTER: u64 = 5;
 const PROPOSALS_MAX: u64 = 8;
@@ -151,6 +153,11 @@ impl Quota {
     /// Whether a ledger orders only essential entries while it is solo.
     pub fn is_restricted(&self, ledger: LedgerId) -> bool {
         self.owes(Payer::Solo(ledger), RESTRICTED_LEADER)
+    }
+
+    /// Whether a correct leader's count may say so.
+    pub fn may_be_restricted(&self, ledger: LedgerId) -> bool {
+        self.owes(Payer::Solo(ledger), WAITING_VOTER)
     }
 
     /// Whether a joint leader should order nothing until more blocks are settled, or the log is pruned. A long log

@@ -110,6 +110,9 @@ impl Application for Tape {
     fn due_ms(&self) -> Option<u64> {
         self.due_ms
     }
+    fn solo_due_ms(&self, _: LedgerId) -> Option<u64> {
+        self.due_ms
+    }
     fn party_of(&self, key: &Identity) -> Option<Party> {
         [(&ACCOUNT, "account"), (&RIVAL, "rival")]
             .iter()

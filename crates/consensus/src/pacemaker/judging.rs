@@ -7,7 +7,7 @@ use chimera_types::{Ballot, Identity, LedgerId};
 use super::timeouts::{self, Address, Exit, PROBED_TOGETHER, SKIPS_MAX, Timeouts};
 use super::{Pace, Pacemaker, SHORT_VIEW_DEADLINES, STRIKES_MAX, STRIKES_PER_FAILURE, Situation};
 use crate::context::Context;
-use crate::durations::{SETTLE_INTERVAL, SOLO_WORK_MAX, TENURE, progress_deadline};
+use crate::durations::{SETTLE_INTERVAL, SOLO_WORK_MAX, TENURE, VERDICT_QUESTION_LIFETIME, progress_deadline};
 use crate::outbox::Outbox;
 use crate::peers::FailureDetector;
 use crate::{Note, TimeoutReason};
@@ -106,6 +106,11 @@ impl Pacemaker {
                 }),
                 TimeoutReason::EntryOmitted,
             ),
+            // The leader may have had to ask for it.
+            (
+                pace.awaited_verdict.is_some_and(|(_, since)| expired(since + VERDICT_QUESTION_LIFETIME)),
+                TimeoutReason::VerdictOmitted,
+            ),
             // Unless others have made a polka of them, only a new leader's blocks will do, however slow everyone is.
             (
                 situation.refusing_since.is_some_and(|since| {
@@ -160,6 +165,7 @@ impl Pacemaker {
         pace.history.partly_rejoining = situation.partly_rejoining;
         if situation.rejoining {
             (pace.history.rejoining_at, pace.busy_since, pace.doubted_at) = (Some(now), None, None);
+            pace.awaited_verdict = None;
             // The view can't go on, so it is changed while the last witnesses are awaited. The next leader may be one.
             let (view, exit) = (pace.view, Exit::first_from(pace.view));
             if situation.restarted
@@ -172,6 +178,8 @@ impl Pacemaker {
         }
         let busy = situation.undecided || pace.owes_block || pace.promised_at.is_some();
         pace.busy_since = pace.busy_since.or(Some(now)).filter(|_| busy);
+        let since = |height| pace.awaited_verdict.filter(|&(above, _)| above == height).unwrap_or((height, now));
+        pace.awaited_verdict = situation.awaited_verdict_above.map(since);
         pace.rested |= situation.stands_by;
         // A new leader takes a moment to hear from everyone.
         let has_heard_all = now >= pace.entered_at + detector.patience(cx) / 2;

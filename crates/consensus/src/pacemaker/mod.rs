@@ -15,7 +15,7 @@ mod timeouts;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chimera_types::{Ballot, Block, Identity, LedgerId, Quorum};
+use chimera_types::{Ballot, Block, Height, Identity, LedgerId, Quorum};
 
 use self::certificates::{TermQuorums, is_credible};
 use self::tenure::Evictions;
@@ -50,6 +50,8 @@ pub(crate) struct Situation {
     pub undecided: bool,
     /// Since when the leader has left out an entry that this validator vouches for.
     pub omitted_since: Option<Duration>,
+    /// The settled height, if the leader of a solo round should record a verdict above it.
+    pub awaited_verdict_above: Option<Height>,
     /// Since when this validator has refused the leader's blocks as too old, or as on a dead fork.
     pub refusing_since: Option<Duration>,
     /// This validator has come back on the strength of its log, or is about to, and may not vote again in the view.
@@ -109,6 +111,8 @@ struct Pace {
     promised_at: Option<Duration>,
     /// Since when there has been something to decide.
     busy_since: Option<Duration>,
+    /// Above which height a verdict is awaited, and since when. Blocks that leave it out don't restart that wait.
+    awaited_verdict: Option<(Height, Duration)>,
     /// This validator has rested, and so sees no polkas, only the decisions that proposals bring now and then.
     rested: bool,
     /// The steps to the term that the leader hands off to.

@@ -296,3 +296,18 @@ fn a_validator_blames_no_leader_while_it_rejoins_nor_for_some_seconds_after_its_
     assert_eq!(bench.run(2_900), []);
     assert_eq!(bench.run(200), [(1, 0)]);
 }
+
+#[test]
+fn blocks_without_the_awaited_verdict_do_not_save_a_solo_leader_but_each_verdict_does() {
+    for (verdicts_per_block, is_replaced) in [(0, true), (1, false)] {
+        let mut bench = Bench::new();
+        bench.enter((0, 1));
+        let mut votes = Vec::new();
+        for block in 0..20 {
+            bench.decide();
+            bench.situation.awaited_verdict_above = Some(block * verdicts_per_block);
+            votes.extend(bench.run(300));
+        }
+        assert_eq!(votes.contains(&(0, 2)), is_replaced);
+    }
+}

@@ -9,6 +9,7 @@ use super::Lead;
 use super::opening::{Opening, Tip, can_inherit};
 use crate::acceptor::{Chains, Mark};
 use crate::durations::progress_deadline;
+use crate::duties::Asker;
 use crate::executor::Built;
 use crate::facts::{Facts, distinct};
 use crate::mempool::{Aim, Mempool};
@@ -19,7 +20,6 @@ use crate::safety::tree::Node;
 const IN_FLIGHT_SIXTEENTHS: Height = 8;
 /// Validators verify a decision, and record it, after this much of the window at the latest.
 const SETTLE_SIXTEENTHS: Height = 7;
-const VERDICT_ATTEMPTS_MAX: usize = 2;
 const ROUNDS_BEFORE_FRUGAL: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -96,22 +96,20 @@ impl Lead {
         if !handed_over || (merging && !tip.committed) || tip.height() >= height_limit(facts, ballot) {
             return None;
         }
+        let frugal = self.is_frugal(facts, ballot);
         let work = merging
             || is_padding(facts, ballot, tip.height())
             || needs_snapshot(facts, ballot)
-            || mempool.has_work_for(cx, ballot, self.is_frugal(facts, ballot));
-        let expiry = match ballot.sets[0].ledger {
-            _ if ballot.is_joint() => app.due_ms(),
-            ledger => {
-                app.solo_due_ms(ledger).filter(|_| !facts.is_restricted(ledger) && !self.is_frugal(facts, ballot))
-            }
-        };
+            || mempool.has_work_for(cx, ballot, frugal)
+            || (!frugal && facts.owes_verdict(ballot, tip, Asker::Leader));
+        let expiry = facts.block_due_ms(app, ballot, Asker::Leader).filter(|_| !frugal);
         let expiry = expiry.map(|due| cx.now.monotonic + Duration::from_millis(due.saturating_sub(cx.now.wall_ms)));
         self.block_due(cx, facts.detector, work, expiry)
     }
 
     /// A faulty leader can put some voters in restricted mode and not the rest, and those refuse all blocks after one that
-    /// isn't essential. So once solo rounds keep failing, each begins with only essential entries.
+    /// isn't essential. So once solo rounds keep failing, each begins with only essential entries. That ends well within
+    /// the deadline for any other block that it owes.
     fn is_frugal(&self, facts: Facts, ballot: &Ballot) -> bool {
         !ballot.is_joint()
             && facts.pacemaker.failed_rounds(ballot.sets[0].ledger) >= ROUNDS_BEFORE_FRUGAL
@@ -165,7 +163,8 @@ impl Lead {
             picked.add_if_room(Entry::SnapshotRequest);
         }
         let early = picked.has_own_business && may_be_early;
-        draft.settled = height_to_settle(facts, ballot, &draft, parent, stale || early);
+        let wanted = stale || early || facts.owes_verdict(ballot, parent, Asker::Leader);
+        draft.settled = height_to_settle(facts, ballot, &draft, parent, wanted);
         // Under rules that this program lacks, execution fails and the lead is given up.
         let rules = Rules::for_new_block(app.agreed_rules(&draft));
         draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
@@ -206,20 +205,7 @@ fn height_to_settle(facts: Facts, ballot: &Ballot, draft: &Draft, parent: &Node,
     let settleable = settleable(facts.chain, draft, parent);
     let due =
         settleable != draft.settled && (wanted || settleable >= draft.settled + sixteenths(facts, SETTLE_SIXTEENTHS));
-    if due && !is_wary_of_verdicts(facts, ballot, parent) { settleable } else { draft.settled }
-}
-
-/// A Byzantine partner can keep some validators from believing a verdict. So after a failed solo round the leader
-/// gets a block decided first, and once verdicts have failed repeatedly it leaves them to the merge.
-fn is_wary_of_verdicts(facts: Facts, ballot: &Ballot, parent: &Node) -> bool {
-    let (tree, ledger, settled) = (facts.chain.tree(), ballot.sets[0].ledger, parent.draft().settled);
-    let failed = |node: &&Node| {
-        let [link] = node.draft().links[..] else { return false };
-        let below = tree.get(&link.parent).map(|below| below.draft().settled);
-        link.set.ledger == ledger && node.draft().settled > settled && below == Some(settled)
-    };
-    ballot.round > 1
-        && (!facts.pacemaker.is_fruitful(ledger) || tree.nodes().filter(failed).count() >= VERDICT_ATTEMPTS_MAX)
+    if due && !facts.is_wary_of_verdicts(ballot, parent) { settleable } else { draft.settled }
 }
 
 /// The decisions that show the block at `draft.settled` committed. `None` unless the draft settles more than its parent.

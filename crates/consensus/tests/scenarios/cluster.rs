@@ -48,7 +48,8 @@ pub struct Cluster {
     /// These send everything but their votes on snapshots.
     pub shy_of_snapshots: BTreeSet<usize>,
     pub tape: Tape,
-    timing: Timing,
+    /// For the replicas that start from now on.
+    pub timing: Timing,
     aggregators: Vec<Identity>,
     /// When the gateway first held a proof for each entry, and what the strongest showed.
     proven: BTreeMap<Hash, (Duration, Proven)>,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use chimera_consensus::{Message, Note, Timing};
-use chimera_types::{Entry, Hash};
+use chimera_consensus::{Message, Note, TimeoutReason, Timing};
+use chimera_types::{CLOCK_TOLERANCE_MS, Draft, Entry, Hash, Height};
 
 use crate::cluster::{A, Cluster, GATEWAY};
 use crate::disjoint;
@@ -43,6 +43,16 @@ fn with_a_restricted_ledger() -> Cluster {
     }
     assert!(cluster.notes.iter().any(|(_, note)| *note == Note::Restricted(A)));
     cluster
+}
+
+#[test]
+fn a_restricted_ledgers_leader_is_not_replaced_for_making_no_block_for_a_hold() {
+    let mut cluster = with_a_restricted_ledger();
+    cluster.run(5_000);
+    let (before, due_ms) = ((cluster.leader(), cluster.tip(A)), cluster.clock().wall_ms);
+    (0..4).for_each(|index| cluster.replica(index).app_mut().due_ms = Some(due_ms));
+    cluster.run(10_000);
+    assert_eq!((cluster.leader(), cluster.tip(A)), before);
 }
 
 #[test]
@@ -112,4 +122,56 @@ fn catching_up_on_more_than_every_quota_at_once_is_no_overdraft() {
     merges_again(&mut cluster);
     assert!(cluster.replica(laggard).decided(A).0 > 250);
     assert!(cluster.notes.iter().all(|(_, note)| *note != Note::Overdrawn), "{:?}", cluster.notes);
+}
+
+#[test]
+fn a_solo_leader_is_replaced_if_its_clock_keeps_a_hold_alive_beyond_the_tolerance() {
+    for (error_ms, is_replaced) in [(-3_600_000, true), (100 - CLOCK_TOLERANCE_MS as i64, false)] {
+        let mut cluster = disjoint();
+        cluster.cut.extend(4..8);
+        cluster.submit(Command::Own(A, 0));
+        cluster.run(10_000);
+        let (leader, due_ms) = (cluster.leader(), cluster.clock().wall_ms + 1_000);
+        assert_eq!(cluster.tip(A).draft.links.len(), 1);
+        cluster.clock_errors_ms.insert(leader, error_ms);
+        (0..4).for_each(|index| cluster.replica(index).app_mut().due_ms = Some(due_ms));
+        cluster.run(1_000 + CLOCK_TOLERANCE_MS + 2_500);
+        assert!(cluster.tip(A).draft.time_ms >= due_ms);
+        assert_eq!(cluster.leader() != leader, is_replaced);
+    }
+}
+
+/// B goes dark just as a bundle is committed, and so before any block has recorded that. Returns the bundle's height.
+fn darken_before_a_verdict(cluster: &mut Cluster) -> Height {
+    let bundle = cluster.submit(Command::Bundle(0));
+    while !cluster.proven(&bundle).is_some_and(|proven| proven.full) {
+        cluster.run(1);
+    }
+    cluster.cut.extend(4..8);
+    let Draft { height, settled, .. } = cluster.tip(A).draft;
+    assert!(settled < height);
+    height
+}
+
+#[test]
+fn the_last_verdict_is_recorded_without_any_entry_and_a_solo_leader_that_omits_it_is_replaced() {
+    let mut cluster = disjoint();
+    let height = darken_before_a_verdict(&mut cluster);
+    cluster.run(10_000);
+    assert!(cluster.tip(A).draft.settled >= height);
+    assert_eq!(cluster.replica(GATEWAY).status().ledgers[0].round, 1);
+
+    // With so small a quota, the same leader takes itself for restricted after its first block.
+    let (leader, mut cluster) = (cluster.leader(), disjoint());
+    cluster.timing.quota_bytes = 10 << 10;
+    cluster.start(leader);
+    cluster.run(5_000);
+    let height = darken_before_a_verdict(&mut cluster);
+    cluster.run(10_000);
+    assert!(
+        cluster.notes.iter().any(|(_, note)| *note == Note::TimedOut(TimeoutReason::VerdictOmitted)),
+        "{:?}",
+        cluster.notes
+    );
+    assert!(cluster.tip(A).draft.settled >= height);
 }
