@@ -15,11 +15,14 @@ macro_rules! byte_string {
         pub struct $name(#[serde(with = "hex")] pub [u8; $len]);
 
         impl Ord for $name {
-            /// By bytes. The first eight nearly always decide, without a call to `memcmp`.
-            #[inline]
+            /// By bytes. The first eight nearly always decide, or the two are equal, and neither case calls `memcmp`.
+            #[inline(always)]
             fn cmp(&self, other: &Self) -> std::cmp::Ordering {
-                let head = |bytes: &[u8; $len]| u64::from_be_bytes(std::array::from_fn(|index| bytes[index]));
-                head(&self.0).cmp(&head(&other.0)).then_with(|| self.0.cmp(&other.0))
+                let head = |bytes: &[u8; $len]| bytes.first_chunk().copied().map(u64::from_be_bytes);
+                match head(&self.0).cmp(&head(&other.0)) {
+                    std::cmp::Ordering::Equal if self != other => self.0.cmp(&other.0),
+                    order => order,
+                }
             }
         }
 
@@ -69,13 +72,42 @@ impl Default for Hash {
     }
 }
 
-struct Hasher(Sha256);
+/// Borsh writes a field at a time. Gathered here, each is a copy of a known size, and not a call into SHA-256.
+struct Hasher {
+    sha: Sha256,
+    gathered: [u8; 256],
+    length: usize,
+}
+
+impl Hasher {
+    #[inline(never)]
+    fn spill(&mut self, more: &[u8]) {
+        self.sha.update(&self.gathered[..std::mem::take(&mut self.length)]);
+        self.sha.update(more);
+    }
+
+    fn finish(mut self) -> Hash {
+        self.sha.update(&self.gathered[..self.length]);
+        Hash(self.sha.finalize().into())
+    }
+}
 
 impl std::io::Write for Hasher {
     #[inline]
     fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        self.0.update(bytes);
-        Ok(bytes.len())
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> std::io::Result<()> {
+        match self.gathered.get_mut(self.length..self.length + bytes.len()) {
+            Some(space) => {
+                space.copy_from_slice(bytes);
+                self.length += bytes.len();
+            }
+            None => self.spill(bytes),
+        }
+        Ok(())
     }
 
     fn flush(&mut self) -> std::io::Result<()> {
@@ -88,9 +120,9 @@ impl Hash {
 
     /// SHA-256 of the borsh encoding of `(domain, value)`.
     pub fn of(domain: &str, value: &(impl BorshSerialize + ?Sized)) -> Hash {
-        let mut hasher = Hasher(Sha256::new());
+        let mut hasher = Hasher { sha: Sha256::new(), gathered: [0; _], length: 0 };
         (domain, value).serialize(&mut hasher).expect("hashing cannot fail");
-        Hash(hasher.0.finalize().into())
+        hasher.finish()
     }
 
     /// Appends the SHA-256 of `prefix` and each message. They are hashed side by side, with the vector or hash
@@ -128,6 +160,22 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_value_is_hashed_as_its_encoding_wherever_its_fields_end() {
+        for (first, second) in (0..600).flat_map(|first| [0, 1, 255, 256, 257].map(|second| (first, second))) {
+            let value = (vec![1u8; first], 7u64, vec![2u8; second], Hash([3; 32]));
+            assert_eq!(Hash::of("test", &value).0[..], Sha256::digest(encode(&("test", &value)))[..]);
+        }
+    }
+
+    #[test]
+    fn byte_strings_sort_by_their_bytes() {
+        let with_one_at = |place| Hash(std::array::from_fn(|at| u8::from(at == place)));
+        for (one, other) in (0..33).flat_map(|one| (0..33).map(move |other| (with_one_at(one), with_one_at(other)))) {
+            assert_eq!(one.cmp(&other), one.0.cmp(&other.0));
+        }
+    }
 
     #[test]
     fn hashing_side_by_side_agrees_with_hashing_one_by_one() {
