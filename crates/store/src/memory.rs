@@ -14,7 +14,8 @@ pub struct MemoryDirectory(Arc<Mutex<State>>);
 
 #[derive(Clone, Default)]
 struct State {
-    inodes: Vec<Inode>,
+    /// A copy of the directory shares each until one of the two changes it.
+    inodes: Vec<Arc<Inode>>,
     names: BTreeMap<String, usize>,
     synced_names: BTreeMap<String, usize>,
     unsynced_names: Vec<NameChange>,
@@ -90,7 +91,7 @@ impl MemoryDirectory {
     /// Cuts the power. `survives` is asked about each unsynced sector, size and change of name.
     pub fn lose_power(&self, mut survives: impl FnMut() -> bool) {
         let state = &mut *lock(&self.0);
-        for inode in state.inodes.iter_mut().filter(|inode| !inode.overwritten.is_empty()) {
+        for inode in state.inodes.iter_mut().filter(|inode| !inode.overwritten.is_empty()).map(Arc::make_mut) {
             for (offset, old) in inode.overwritten.drain(..).rev() {
                 let sectors = inode.bytes[offset..].chunks_mut(SECTOR_BYTES).zip(old.chunks(SECTOR_BYTES));
                 sectors.filter(|_| !survives()).for_each(|(new, old)| new[..old.len()].copy_from_slice(old));
@@ -114,7 +115,7 @@ impl MemoryDirectory {
     pub fn spoil_sector(&self, name: &str, offset: usize) -> io::Result<()> {
         let mut state = lock(&self.0);
         let inode = state.inode(name)?;
-        state.inodes[inode].spoiled = Some(offset);
+        Arc::make_mut(&mut state.inodes[inode]).spoiled = Some(offset);
         Ok(())
     }
 
@@ -131,7 +132,7 @@ impl MemoryDirectory {
     pub fn tamper(&self, name: &str, change: impl FnOnce(&mut [u8])) -> io::Result<()> {
         let mut state = lock(&self.0);
         let inode = state.inode(name)?;
-        change(&mut state.inodes[inode].bytes);
+        change(&mut Arc::make_mut(&mut state.inodes[inode]).bytes);
         Ok(())
     }
 }
@@ -150,7 +151,7 @@ impl Directory for MemoryDirectory {
         if access != Access::Read && !state.names.contains_key(name) {
             let inode = state.inodes.len();
             state.change(inode, None, Some(name))?;
-            state.inodes.push(Inode::default());
+            state.inodes.push(Arc::default());
         }
         Ok(Box::new(MemoryFile { directory: self.clone(), inode: state.inode(name)? }))
     }
@@ -182,6 +183,12 @@ impl Directory for MemoryDirectory {
     }
 }
 
+fn first_difference(old: &[u8], new: &[u8]) -> Option<usize> {
+    let (old_words, new_words) = (old.as_chunks::<32>().0, new.as_chunks::<32>().0);
+    let alike = 32 * old_words.iter().zip(new_words).take_while(|(old, new)| old == new).count();
+    Some(alike + old[alike..].iter().zip(&new[alike..]).position(|(old, new)| old != new)?)
+}
+
 struct MemoryFile {
     directory: MemoryDirectory,
     inode: usize,
@@ -204,7 +211,8 @@ impl File for MemoryFile {
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = lock(&self.directory.0);
         state.spend()?;
-        let (inode, range) = (&mut state.inodes[self.inode], offset as usize..offset as usize + bytes.len());
+        let inode = Arc::make_mut(&mut state.inodes[self.inode]);
+        let range = offset as usize..offset as usize + bytes.len();
         if inode.bytes.len() < range.end {
             inode.bytes.resize(range.end, 0);
         }
@@ -220,10 +228,9 @@ impl File for MemoryFile {
     fn sync(&mut self) -> io::Result<()> {
         let mut state = lock(&self.directory.0);
         state.spend()?;
-        let inode = &mut state.inodes[self.inode];
-        let first_change = |(offset, old): (usize, Vec<u8>)| {
-            Some(offset + old.iter().zip(&inode.bytes[offset..]).position(|(old, new)| old != new)?)
-        };
+        let inode = Arc::make_mut(&mut state.inodes[self.inode]);
+        let first_change =
+            |(offset, old): (usize, Vec<u8>)| Some(offset + first_difference(&old, &inode.bytes[offset..])?);
         let start = inode.overwritten.drain(..).filter_map(first_change).min().filter(|&start| start > 0);
         inode.synced_size = inode.bytes.len();
         state.last_addition = start.map(|start| (self.inode, start)).or(state.last_addition);
