@@ -29,7 +29,8 @@ struct Node<S: Rewind> {
 /// Between calls from consensus the decided block is always applied, so reads need only skip what came after it.
 pub struct Track<S: Rewind> {
     pub state: S,
-    nodes: BTreeMap<Hash, Node<S>>,
+    /// Boxed, since a mark is large and the map shifts its values at every block.
+    nodes: BTreeMap<Hash, Box<Node<S>>>,
     at: Hash,
     decided: Hash,
 }
@@ -37,7 +38,7 @@ pub struct Track<S: Rewind> {
 impl<S: Rewind> Track<S> {
     pub fn new(state: S, root: Hash, height: Height) -> Track<S> {
         let node = Node { parent: Hash::ZERO, height, mark: state.mark(), stash: None };
-        Track { state, nodes: BTreeMap::from([(root, node)]), at: root, decided: root }
+        Track { state, nodes: BTreeMap::from([(root, Box::new(node))]), at: root, decided: root }
     }
 
     pub fn mark(&self, block: &Hash) -> Option<&S::Mark> {
@@ -132,7 +133,7 @@ impl<S: Rewind> Track<S> {
             self.abandon();
             self.seek(block);
         } else {
-            self.nodes.insert(block, Node { parent: self.at, height, mark: self.state.mark(), stash: None });
+            self.nodes.insert(block, Box::new(Node { parent: self.at, height, mark: self.state.mark(), stash: None }));
             self.at = block;
         }
     }
