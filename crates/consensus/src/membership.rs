@@ -29,6 +29,7 @@ const HANDOVER_BYTES_FULL: usize = 128 << 10;
 pub(crate) struct Membership {
     me: Identity,
     sets: Sets,
+    latest_ids: Vec<SetId>,
     /// The proof against each ledger that has signed two sets under one number.
     rivals: BTreeMap<LedgerId, Arc<Handover>>,
     mine: Vec<LedgerId>,
@@ -68,6 +69,7 @@ impl Membership {
         Membership {
             me,
             sets,
+            latest_ids: ids,
             rivals,
             mine,
             has_served,
@@ -138,7 +140,7 @@ impl Membership {
 
     /// The ballot at a view of one ledger, under the latest sets.
     pub fn ballot_at(&self, ledger: LedgerId, (term, round): (u32, u32)) -> Ballot {
-        let sets = if round == 0 { self.sets.latest_ids() } else { vec![self.sets.latest(ledger).id] };
+        let sets = if round == 0 { self.latest_ids.clone() } else { vec![self.sets.latest(ledger).id] };
         Ballot { term, round, sets }
     }
 
@@ -158,6 +160,12 @@ impl Membership {
 
     pub fn leader(&self, ballot: &Ballot) -> Identity {
         self.placement(ballot).leader(ballot.term, ballot.round)
+    }
+
+    /// The leader of [`Membership::ballot_at`], without making the ballot.
+    pub fn leader_at(&self, ledger: LedgerId, (term, round): (u32, u32)) -> Identity {
+        let placement = if round == 0 { &self.everyone } else { &self.placements[&[self.sets.latest(ledger).id][..]] };
+        placement.leader(term, round)
     }
 
     /// Who leads the ballot that follows when this one's leader fails.

@@ -131,8 +131,9 @@ impl Placement {
         let turn = term as usize + round as usize;
         let (cycle, step) = (turn / CYCLE.len(), turn % CYCLE.len());
         let Some(rank) = CYCLE[step] else {
-            let others: Vec<_> = self.regions.iter().skip(1).flat_map(|region| &region.members).collect();
-            return others.get(cycle % others.len().max(1)).map_or_else(|| self.member(cycle), |member| **member);
+            let mut others = self.regions.iter().skip(1).flat_map(|region| &region.members);
+            let count = others.clone().count();
+            return others.nth(cycle % count.max(1)).copied().unwrap_or_else(|| self.member(cycle));
         };
         let turns = |steps: &[Option<usize>]| steps.iter().filter(|&&other| other == Some(rank)).count();
         let nth = cycle * turns(&CYCLE) + turns(&CYCLE[..step]);

@@ -39,7 +39,7 @@ impl Exit {
     }
 
     pub fn leader(self, cx: &Context, ledger: LedgerId, view: View, steps: u32) -> Identity {
-        cx.members.leader(&cx.members.ballot_at(ledger, self.after(view, steps)))
+        cx.members.leader_at(ledger, self.after(view, steps))
     }
 
     /// The steps to the first view whose leader has been heard `since`, passing over those who are suspected. `Err` has
@@ -55,7 +55,7 @@ impl Exit {
         let leader = |steps| self.leader(cx, ledger, view, steps);
         let heard = |steps| leader(steps) == cx.me || detector.heard_at(&leader(steps)) >= since;
         // Those who are next speak up when they miss the leader, so one who hasn't while a later one has is gone too.
-        let silent = detector.is_silent(cx, &cx.members.leader(&cx.members.ballot_at(ledger, view)));
+        let silent = detector.is_silent(cx, &cx.members.leader_at(ledger, view));
         let spoke = |&steps: &u32| leader(steps) != cx.me && heard(steps) && !detector.is_suspected(cx, &leader(steps));
         if let Some(last) = (1..=PROBED_TOGETHER).find(spoke).filter(|_| silent) {
             return Ok((1..last).find(|&steps| leader(steps) == cx.me).unwrap_or(last));

@@ -21,10 +21,14 @@ pub(super) struct Longest {
 
 impl Longest {
     pub fn get(&self, now: Duration) -> Duration {
-        let half_life = STALL_HALF_LIFE.max(HALF_LIFE_PER_LENGTH * self.length).as_millis();
-        let age = now.saturating_sub(self.at).as_millis();
-        let halved = self.length / (1 << (age / half_life).min(31));
-        halved - halved / 2 * (age % half_life) as u32 / half_life as u32
+        if self.length.is_zero() {
+            return Duration::ZERO;
+        }
+        let half_life = STALL_HALF_LIFE.max(HALF_LIFE_PER_LENGTH * self.length).as_millis() as u64;
+        let age = now.saturating_sub(self.at).as_millis() as u64;
+        // In nanoseconds, since every turn asks several times, and a `Duration` takes three divisions for one.
+        let halved = self.length.as_nanos() as u64 >> (age / half_life).min(31);
+        Duration::from_nanos(halved - halved / 2 * (age % half_life) / half_life)
     }
 
     pub fn raise(&mut self, length: Duration, now: Duration) {

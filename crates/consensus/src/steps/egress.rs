@@ -16,7 +16,7 @@ steps! {
 impl<D: Disk> Egress<'_, D> {
     /// Gives each recipient what it may see of a message, after this follower's credentials if it needs them.
     pub fn filter(&mut self, unfiltered: Vec<Output>) -> Vec<Output> {
-        let (cx, mut outputs) = (self.cx, Vec::new());
+        let (cx, mut outputs) = (self.cx, Vec::with_capacity(unfiltered.len()));
         for mut output in unfiltered {
             if let Output::Send { to, message, durable } = &mut output {
                 outputs.extend(self.credentials.introduce_to(cx, to));

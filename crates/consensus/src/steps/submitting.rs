@@ -66,8 +66,9 @@ impl<D: Disk> Submitting<'_, D> {
     }
 
     pub fn on_timer(&mut self) {
-        let heir = |&ledger| self.pacemaker.heir(self.cx, self.detector, ledger);
-        self.mempool.on_heirs(self.cx, self.cx.ledgers().iter().filter_map(heir).collect());
-        self.with_mempool(Mempool::on_timer);
+        self.with_mempool(|mempool, around| {
+            mempool.on_heirs(around.cx, around.routes.values().filter_map(|route| route.heir).collect());
+            mempool.on_timer(around);
+        });
     }
 }
