@@ -57,6 +57,19 @@ pub struct Execution {
     pub footprint: Footprint,
     /// The author and work of each entry that has an author.
     pub work: Vec<(Party, u64)>,
+    pub concerns: Concerns,
+}
+
+/// What a faulty leader could abuse in a valid block.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Concerns {
+    /// An entry was put off for the work of its author's earlier ones. The author may have sent too much, or the leader
+    /// may have replayed those.
+    pub crowds_out: bool,
+    /// Validators sign it only by hand.
+    pub is_recovery: bool,
+    /// It drops records, which reads then miss although it isn't decided.
+    pub prunes: bool,
 }
 
 /// About how many bytes the application holds for a block until it is pruned.

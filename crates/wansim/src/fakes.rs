@@ -7,8 +7,8 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use chimera_types::{
-    Admission, Application, Disk, Draft, Entry, Execution, Footprint, Hash, Header, Identity, LedgerId, Party,
-    Position, Rejection, Results, Secret,
+    Admission, Application, Disk, Draft, Entry, Execution, Hash, Header, Identity, LedgerId, Party, Position,
+    Rejection, Results, Secret,
 };
 
 pub static ACCOUNT: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([255; 32]));
@@ -115,7 +115,8 @@ impl Application for Counter {
         }
         let work =
             entries.iter().filter_map(weigh).map(|(author, bookings)| (author, bookings * BOOKING_WORK)).collect();
-        Ok(Execution { results, next_sets: Vec::new(), frozen: None, footprint: Footprint::default(), work })
+        let (next_sets, footprint, concerns) = Default::default();
+        Ok(Execution { results, next_sets, frozen: None, footprint, work, concerns })
     }
 
     fn discard(&mut self, _: &Hash) {}

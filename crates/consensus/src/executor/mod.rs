@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chimera_types::{
-    Application, Applied, Ballot, Block, Disk, Draft, Entry, Execution, Hash, Header, Height, Identity, Kind, LedgerId,
-    Link, Rules,
+    Application, Applied, Ballot, Block, CLOCK_TOLERANCE_MS, Disk, Draft, Entry, Execution, Hash, Header, Height,
+    Identity, Kind, LedgerId, Link, Rules,
 };
 
 use self::anchors::Anchors;
@@ -46,6 +46,8 @@ pub(crate) struct Executor {
     sides: BTreeMap<LedgerId, Side>,
     orphans: Orphans,
     anchors: Anchors,
+    /// The last orphan that was [`Failure::Premature`].
+    premature: Option<Hash>,
 }
 
 /// What the executor reads and changes.
@@ -97,6 +99,8 @@ pub(crate) enum Failure {
     Diverged(Height),
     /// This validator's extract of it is false or incomplete.
     BadExtract(Identity, String),
+    /// It drops records, and so must wait for a quorum.
+    Premature,
 }
 
 impl<D: Disk> Surroundings<'_, D> {
@@ -104,6 +108,15 @@ impl<D: Disk> Surroundings<'_, D> {
         if self.quota.change_payer(&block, payer) {
             self.storage.log(Record::Payer(block, payer));
         }
+    }
+
+    /// Whether a block may drop records on its leader's word. A follower can't tell if they are old enough, and to a
+    /// validator a false time would make them seem so.
+    fn believes_pruning(&self, draft: &Draft) -> bool {
+        let decided =
+            self.cx.ledgers().iter().filter_map(|&ledger| self.chain.tree().get(&self.chain.decided(ledger).1));
+        let now_ms = decided.map(|node| node.draft().time_ms).fold(self.cx.now.wall_ms, u64::max);
+        !self.cx.mirrors && draft.time_ms <= now_ms.saturating_add(2 * CLOCK_TOLERANCE_MS)
     }
 
     /// Whether one quorum of every ledger has decided an unexecuted block. Each correct ledger has then checked the block
@@ -120,7 +133,7 @@ impl Executor {
     pub fn new(cx: &Context, tree: &Tree) -> Executor {
         let side = || Side { latest: tree.root().hash, pad_to: 0, last_essential: None };
         let sides = cx.ledgers().iter().map(|&ledger| (ledger, side())).collect();
-        Executor { sides, orphans: Orphans::default(), anchors: Anchors::default() }
+        Executor { sides, orphans: Orphans::default(), anchors: Anchors::default(), premature: None }
     }
 
     pub fn latest(&self, ledger: LedgerId) -> Hash {
@@ -192,6 +205,9 @@ impl Executor {
         let last_joint = line.iter().rposition(is_joint);
         let (vouchers, checked) = (self.anchors.vouchers(around, wanted), around.is_decided_by_all(wanted));
         for (index, &hash) in line.iter().enumerate() {
+            if vouchers.is_empty() && self.premature == Some(hash) {
+                break;
+            }
             let whole = self.orphans.take(&hash).ok_or((Failure::Refused, true))?;
             let height = whole.block.header.draft.height;
             if vouchers.is_empty() && !around.app.is_affordable(&whole.block.entries) {
@@ -200,7 +216,14 @@ impl Executor {
             }
             let payer = self.payer_of_block(around, &whole, Some(index) < last_joint, wanted, &vouchers);
             let payer = payer.ok_or((Failure::Refused, true))?;
-            self.execute(around, whole, checked).map_err(|failure| match failure {
+            let may_prune = !vouchers.is_empty() || around.believes_pruning(&whole.block.header.draft);
+            let executed = self.execute_if(around, whole.clone(), checked, may_prune);
+            if matches!(executed, Err(Failure::Premature)) {
+                self.premature = Some(hash);
+                self.orphans.insert(whole);
+                break;
+            }
+            executed.map_err(|failure| match failure {
                 // A bad extract says nothing of its block, which is then fetched from another validator.
                 _ if around.cx.mirrors => (failure, false),
                 _ if checked => (Failure::Diverged(height), true),
@@ -221,9 +244,19 @@ impl Executor {
         whole: Whole,
         checked: bool,
     ) -> Result<(), Failure> {
+        self.execute_if(around, whole, checked, true)
+    }
+
+    fn execute_if(
+        &mut self,
+        around: &mut Surroundings<impl Disk>,
+        whole: Whole,
+        checked: bool,
+        may_prune: bool,
+    ) -> Result<(), Failure> {
         let Block { header, entries } = &*whole.block;
         if let ([Entry::Extract(extract)], true) = (&entries[..], around.cx.mirrors) {
-            return self.apply_extract(around, whole.clone(), extract);
+            return self.apply_extract(around, whole.clone(), extract, may_prune);
         }
         let executed = around.chain.tree().check_shape(&header.draft, entries).and_then(|()| match checked {
             true => around.app.replay(header, entries, &whole.entry_hashes),
@@ -232,8 +265,7 @@ impl Executor {
         match executed {
             Ok(execution) if execution.results == header.results => {
                 let Whole { hash, block, entry_hashes, .. } = whole;
-                self.adopt(around, hash, Built { block, entry_hashes, execution });
-                return Ok(());
+                return self.adopt_if(around, hash, Built { block, entry_hashes, execution }, may_prune);
             }
             Ok(Execution { results, .. }) => {
                 let ours = Header { draft: header.draft.clone(), results }.hash();
@@ -252,6 +284,7 @@ impl Executor {
         around: &mut Surroundings<impl Disk>,
         whole: Whole,
         extract: &[u8],
+        may_prune: bool,
     ) -> Result<(), Failure> {
         let header = &whole.block.header;
         let applied = around.chain.tree().check_shape(&header.draft, &[]).and_then(|()| {
@@ -267,8 +300,8 @@ impl Executor {
         });
         match applied {
             Ok(Applied { execution, entries, .. }) => {
-                self.adopt(around, whole.hash, Built { block: whole.block, entry_hashes: entries, execution });
-                Ok(())
+                let built = Built { block: whole.block, entry_hashes: entries, execution };
+                self.adopt_if(around, whole.hash, built, may_prune)
             }
             // A correct validator may have dropped them by now. A follower that refused its proposals for that would have to
             // fetch the next blocks too, as late, and never see an outcome again.
@@ -287,6 +320,22 @@ impl Executor {
             self.adopt(around, hash, built);
         }
         block
+    }
+
+    fn adopt_if(
+        &mut self,
+        around: &mut Surroundings<impl Disk>,
+        hash: Hash,
+        built: Built,
+        may_prune: bool,
+    ) -> Result<(), Failure> {
+        if built.execution.concerns.prunes && !may_prune {
+            around.app.discard(&hash);
+            return Err(Failure::Premature);
+        }
+        self.premature.take_if(|premature| *premature == hash);
+        self.adopt(around, hash, built);
+        Ok(())
     }
 
     fn adopt(&mut self, around: &mut Surroundings<impl Disk>, hash: Hash, built: Built) {

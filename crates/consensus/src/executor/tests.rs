@@ -60,3 +60,23 @@ fn a_proposal_without_outcomes_is_blamed_on_its_sender_however_old_the_clock_mak
     assert_eq!(execute(proposed), Err(Failure::BadExtract(peer(1), WITHHELD.into())));
     assert_eq!(execute(fetched), Ok(()));
 }
+
+#[test]
+fn a_follower_drops_no_records_on_a_leaders_word_and_need_not_fetch_the_block_again() {
+    let (_, [Whole { block, hash, .. }, _]) = behind(Kind::TwoA);
+    let (mut modules, []) = Modules::with_blocks(0);
+    (modules.app.withholder, modules.cx.mirrors) = (Some(Withholder(Hash::ZERO)), true);
+    let extract = Block { header: block.header.clone(), entries: vec![Entry::Extract(Withholder::PRUNING.into())] };
+    let whole = Whole::check(&modules.cx, extract.into(), Some(peer(1))).unwrap();
+    modules.executor.receive(modules.chain.tree(), whole);
+    modules.offers.accept(one_b(1, hash), false);
+    for _ in 0..20 {
+        assert_eq!(modules.executor.reach(&mut surroundings!(modules), hash), Ok(()));
+        modules.executor.fetch_wanted(&mut surroundings!(modules), &mut modules.detector, &modules.overlay);
+        modules.cx.now.monotonic += Duration::from_millis(20);
+    }
+    assert!(!modules.chain.tree().contains(&hash) && modules.outbox.take_messages().is_empty());
+    modules.chain.keep_waiting(verified(Statement { kind: Kind::TwoA, ..one_b(1, hash) }, 0..8));
+    assert_eq!(modules.executor.reach(&mut surroundings!(modules), hash), Ok(()));
+    assert!(modules.chain.tree().contains(&hash));
+}

@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
-    Admission, Application, Draft, Entry, Execution, Footprint, Frozen, Hash, Header, Height, Identity, LedgerId,
-    Party, Piece, Rejection, Results, Secret, ValidatorSet, encode,
+    Admission, Application, Concerns, Draft, Entry, Execution, Footprint, Frozen, Hash, Header, Height, Identity,
+    LedgerId, Party, Piece, Rejection, Results, Secret, ValidatorSet, encode,
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -18,6 +18,12 @@ pub enum Command {
     Large(u64, Vec<u8>),
     /// The rival account's bundle, with its work.
     Rivals(u64, u64),
+    /// The rival's too, which is put off for the work of others.
+    CrowdedOut(u64),
+    /// A handover that must be signed by hand.
+    Recovery(Arc<ValidatorSet>),
+    /// A bundle whose block drops old records.
+    Pruning,
 }
 
 impl Command {
@@ -68,8 +74,10 @@ impl Frozen for Tape {
 impl Application for Tape {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let (owner, author, work) = match Command::of(entry).ok_or(Rejection::Invalid)? {
-            Command::Bundle(_) | Command::Large(..) => (None, Party::account("account"), 1),
+            Command::Bundle(_) | Command::Large(..) | Command::Pruning => (None, Party::account("account"), 1),
             Command::Rivals(_, work) => (None, Party::account("rival"), work),
+            Command::CrowdedOut(_) => (None, Party::account("rival"), 1),
+            Command::Recovery(_) => return Err(Rejection::Stale),
             Command::Own(ledger, _) => (Some(ledger), Party::Operator(ledger), 1),
             Command::NextSet(set) => (Some(set.id.ledger), Party::Operator(set.id.ledger), 1),
         };
@@ -80,13 +88,19 @@ impl Application for Tape {
         self.due_ms.take_if(|due_ms| *due_ms <= draft.time_ms);
         let follows = |set: &ValidatorSet| draft.link(set.id.ledger).is_some_and(|l| l.set.epoch + 1 == set.id.epoch);
         let next_set = entries.iter().find_map(|entry| match Command::of(entry) {
-            Some(Command::NextSet(set)) if follows(&set) => Some(set),
+            Some(Command::NextSet(set) | Command::Recovery(set)) if follows(&set) => Some(set),
             _ => None,
         });
         let handovers = next_set.iter().map(|set| set.hash()).collect();
         let joint = draft.links.len() == 2 && !draft.is_merge();
         let due = (draft.height.is_multiple_of(self.snapshot_every) && joint)
             || (draft.height.is_multiple_of(REQUESTS_PER_SNAPSHOT) && entries.contains(&Entry::SnapshotRequest));
+        let has = |is_it: fn(Command) -> bool| entries.iter().filter_map(Command::of).any(is_it);
+        let concerns = Concerns {
+            crowds_out: has(|command| matches!(command, Command::CrowdedOut(_))),
+            is_recovery: has(|command| matches!(command, Command::Recovery(_))),
+            prunes: has(|command| matches!(command, Command::Pruning)),
+        };
         Ok(Execution {
             results: Results {
                 outcomes: draft.body,
@@ -101,6 +115,7 @@ impl Application for Tape {
                 .iter()
                 .filter_map(|entry| self.admit(entry).ok().and_then(|a| Some((a.author?, a.work))))
                 .collect(),
+            concerns,
         })
     }
 

@@ -118,7 +118,7 @@ impl<D: Disk> Receiving<'_, D> {
             match self.executor.reach(&mut surroundings!(self), wanted) {
                 Err(Failure::Diverged(height)) => storing!(self).diverge(height, 0),
                 Err(Failure::BadExtract(sender, problem)) => contacts!(self).turn_from(sender, problem),
-                Ok(()) | Err(Failure::Refused) => {}
+                Ok(()) | Err(Failure::Refused | Failure::Premature) => {}
             }
         }
         deciding!(self).apply_waiting();

@@ -1,15 +1,22 @@
 //! A follower's views, fed by a validator that sends no outcomes.
 
 use bytes::Bytes;
-use chimera_types::{Applied, Execution, Footprint, Hash, Header, Height, Identity, PieceSource, Views};
+use chimera_types::{Applied, Concerns, Execution, Footprint, Hash, Header, Height, Identity, PieceSource, Views};
 
 /// Takes every extract for one that has this entry, and lacks its outcomes.
 pub struct Withholder(pub Hash);
 
+impl Withholder {
+    /// An extract that drops records.
+    pub const PRUNING: &[u8] = b"pruning";
+}
+
 impl Views for Withholder {
-    fn apply(&mut self, header: &Header, _: &[u8]) -> Result<Applied, String> {
+    fn apply(&mut self, header: &Header, extract: &[u8]) -> Result<Applied, String> {
         let (results, footprint) = (header.results.clone(), Footprint::default());
-        let execution = Execution { results, next_sets: Vec::new(), frozen: None, footprint, work: Default::default() };
+        let (next_sets, work) = Default::default();
+        let concerns = Concerns { prunes: extract == Withholder::PRUNING, ..Concerns::default() };
+        let execution = Execution { results, next_sets, frozen: None, footprint, work, concerns };
         Ok(Applied { execution, entries: vec![self.0], has_outcomes: false })
     }
 

@@ -86,6 +86,13 @@ fn child(parents: &[(LedgerId, &Header)], time_ms: u64, rules: Rules) -> Header 
     Header { results: Tape::default().execute(&draft, &[]).unwrap().results, draft }
 }
 
+/// The same on one parent, with a command.
+fn child_with(parent: &Header, ledgers: &[LedgerId], time_ms: u64, command: Command) -> Block {
+    let (parents, entries) = (Vec::from_iter(ledgers.iter().map(|&ledger| (ledger, parent))), vec![command.entry()]);
+    let draft = Draft { body: body_digest(&[entries[0].hash()]), ..child(&parents, time_ms, Rules::LATEST).draft };
+    Block { header: Header { results: Tape::default().execute(&draft, &entries).unwrap().results, draft }, entries }
+}
+
 fn joint_child(parent: &Header, time_ms: u64) -> Header {
     child(&[(A, parent), (B, parent)], time_ms, Rules::LATEST)
 }
@@ -406,4 +413,20 @@ fn the_polka_behind_a_lock_outlasts_restarts_while_its_block_is_lost() {
     assert!(disk.find(has_polka).len() >= 3, "each start logs it again");
     assert!(cluster.commits_within(60_000), "{:?}", cluster.notes);
     assert_eq!(cluster.decided[&(A, mark.height)], mark.block);
+}
+
+#[test]
+fn a_false_time_makes_nobody_drop_records() {
+    let mut cluster = disjoint();
+    let (leader, ballot, now) = (secret(cluster.leader()).identity(), cluster.joint_ballot(), cluster.clock());
+    let block = child_with(&cluster.tip(A), &[A, B], now.wall_ms + HOUR_MS as u64, Command::Pruning);
+    let (hash, message) = (block.header.hash(), cluster.proposal(ballot, block));
+    for index in 0..8 {
+        cluster.replica(index).receive(leader, message.clone(), now);
+        cluster.replica(index).tick(now);
+        assert!(cluster.replica(index).block(&hash).is_none());
+    }
+    let timely = cluster.submit(Command::Pruning);
+    cluster.run(5_000);
+    assert!(cluster.proven(&timely).is_some(), "{:?}", cluster.notes);
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use chimera_ops::{Author, Batch, Reason};
 use chimera_types::merkle::Tree;
 use chimera_types::{
-    BLOCK_WORK_MAX, Draft, EXTRACT_BYTES_MAX, Entry, Execution, Footprint, Hash, Header, Results, Rules, ValidatorSet,
+    BLOCK_WORK_MAX, Concerns, Draft, EXTRACT_BYTES_MAX, Entry, Execution, Footprint, Hash, Header, Results, Rules,
+    ValidatorSet,
 };
 
 use crate::channels::Commitment;
@@ -42,6 +43,7 @@ struct Run<'a> {
     /// How many old records it has looked at, if any of them went.
     pruned: u64,
     footprint: Footprint,
+    is_recovery: bool,
 }
 
 impl Run<'_> {
@@ -117,7 +119,8 @@ impl Inventory {
         let bytes = entries.iter().map(Entry::size).sum();
         let leaves = Leaves::new(rules, self.config.keep_receipts, entries.len(), bytes);
         self.scratch.meter.begin_block();
-        Ok(Run { draft, rules, place, lacks_overlap, leaves, work: 0, bytes: bytes as u64, pruned, footprint })
+        let (work, bytes, is_recovery) = (0, bytes as u64, false);
+        Ok(Run { draft, rules, place, lacks_overlap, leaves, work, bytes, pruned, footprint, is_recovery })
     }
 
     fn market(&mut self, draft: &Draft) -> Market<'_> {
@@ -177,6 +180,7 @@ impl Inventory {
             }
             Opened::Recovery(approved) => {
                 side.recover(&self.network, run.draft, &approved)?;
+                run.is_recovery = true;
                 *next_set = Some(ValidatorSet::clone(&approved.recovery.next_set));
             }
             Opened::Reveal(reveal) => side.reveal(&reveal),
@@ -248,7 +252,7 @@ impl Inventory {
         batches: Vec<(Author, Placed)>,
         requests_snapshot: bool,
     ) -> Execution {
-        let Run { draft, rules, mut place, mut leaves, work, bytes, pruned, mut footprint, .. } = run;
+        let Run { draft, rules, mut place, mut leaves, work, bytes, pruned, mut footprint, is_recovery, .. } = run;
         let mut next_sets = Vec::new();
         for part in &mut place.parts {
             let side = &mut self.sides[part.slot].state;
@@ -292,13 +296,15 @@ impl Inventory {
         let results = Results { outcomes: tree.root(), outcome_count, channels: commitment.digest(), handovers };
         let block = Header { draft: draft.clone(), results: results.clone() }.hash();
 
+        let (crowds_out, prunes) = (self.scratch.meter.has_crowded_out(), self.has_pruned(&place));
+        let concerns = Concerns { crowds_out, is_recovery, prunes };
         self.note_block(&place, draft, block);
         let frozen = commitment.extracts.filter(|_| freezes).map(|extracts| self.freeze(extracts));
         let tree = self.history.recent.feeds_gateway().then_some(tree);
         let receipts = self.config.keep_receipts.then(|| Arc::new(Receipts::new(self.partition, block, tree, leaves)));
         making.into_iter().for_each(|making| self.history.keep(block, making, receipts.clone()));
         self.commit_block(&place, draft, block, Executed { commitment, deciders: 0, receipts, lacking: Vec::new() });
-        Execution { results, next_sets, frozen, footprint, work }
+        Execution { results, next_sets, frozen, footprint, work, concerns }
     }
 }
 

@@ -4,6 +4,8 @@
 use chimera_types::{Draft, Hash, Rules, ValidatorSet};
 
 use crate::inventory::{Executed, Inventory};
+use crate::records::format::Pruned;
+use crate::records::{Records, RecordsMark};
 use crate::state::side::Unsettled;
 
 pub struct Place {
@@ -85,6 +87,20 @@ impl Inventory {
         }
         self.book.state.summary.time_ms = draft.time_ms;
         Ok(shared != parent)
+    }
+
+    /// Whether the block in hand has dropped records, or says that it has.
+    pub(crate) fn has_pruned(&self, place: &Place) -> bool {
+        let has_pruned = |records: &Records, start: RecordsMark, now: Pruned, then: Pruned| {
+            records.chunks_replaced_since(start).next().is_some() || (now.end, now.time_ms) != (then.end, then.time_ms)
+        };
+        let in_keys = |part: &Part| {
+            let (side, start) = (&self.sides[part.slot].state, self.sides[part.slot].start());
+            has_pruned(&side.keys, start.keys, side.summary.v2.pruned, start.summary.v2.pruned)
+        };
+        let (book, start) = (&self.book.state, self.book.start());
+        has_pruned(&book.records, start.records, book.summary.v2.pruned, start.summary.v2.pruned)
+            || place.parts.iter().any(in_keys)
     }
 
     /// Records in its sides that a joint block, whose effects are complete, awaits its verdict.

@@ -30,7 +30,7 @@ impl Local<'_> {
         for Command { key, body } in commands {
             let subject = Subject { author, key, operation: body.digest(&mut scratch.bytes), kind: body.kind() };
             let before = work(self.side);
-            let is_spent = rules.meters_work() && scratch.meter.is_spent();
+            let is_spent = rules.meters_work() && scratch.meter.puts_off();
             match if is_spent { Err(Reason::Busy) } else { self.answer(&subject, body, leaves.next_index()) } {
                 Ok((height, answer)) => leaves.push(&subject, height, &answer, |_, pool| self.side.pools.digest(pool)),
                 Err(reason) => leaves.put_off(&subject, self.height, reason),

@@ -32,7 +32,7 @@ impl Local<'_> {
             let (Body::Pull(pull), Author::Account(account)) = (body, author) else { continue };
             let subject = Subject { author, key, operation: body.digest(&mut scratch.bytes), kind: body.kind() };
             let (before, mut report) = (self.side.pools.work, Report::default());
-            let served = match scratch.meter.is_spent() {
+            let served = match scratch.meter.puts_off() {
                 true => Err(Reason::Busy),
                 false => self.pull((&subject, account, pull), book, &mut report),
             };

@@ -22,6 +22,9 @@ pub struct Meter {
     extra: u64,
     /// The last is that of the batch being executed.
     shares: Vec<Share>,
+    /// What the batch being executed has paid for and not used, unless it has overrun.
+    batch_credit: Option<u64>,
+    has_crowded_out: bool,
 }
 
 struct Share {
@@ -32,7 +35,7 @@ struct Share {
 
 impl Meter {
     pub fn begin_block(&mut self) {
-        self.extra = 0;
+        (self.extra, self.has_crowded_out) = (0, false);
         self.shares.clear();
     }
 
@@ -41,22 +44,31 @@ impl Meter {
         let mut share = known.unwrap_or_else(|| Share { author: author.clone(), paid: 0, extra: 0 });
         share.paid += paid;
         self.shares.push(share);
+        self.batch_credit = Some(paid);
     }
 
     pub fn extra(&self) -> u64 {
         self.extra
     }
 
+    /// Whether an operation was put off although its own batch had not overrun.
+    pub fn has_crowded_out(&self) -> bool {
+        self.has_crowded_out
+    }
+
     #[inline]
     pub fn count(&mut self, extra: u64) {
         self.extra += extra;
+        self.batch_credit = self.batch_credit.and_then(|credit| credit.checked_sub(extra));
         self.shares.last_mut().into_iter().for_each(|share| share.extra += extra);
     }
 
     /// Whether the author's further operations must wait for another block. That takes a block beyond its budget, and
     /// an author that has cost twice what it paid, so nobody's ordinary operations wait because of another's.
     #[inline]
-    pub fn is_spent(&self) -> bool {
-        self.extra > BLOCK_WORK_MAX && self.shares.last().is_some_and(|share| share.extra > share.paid)
+    pub fn puts_off(&mut self) -> bool {
+        let is_spent = self.extra > BLOCK_WORK_MAX && self.shares.last().is_some_and(|share| share.extra > share.paid);
+        self.has_crowded_out |= is_spent && self.batch_credit.is_some();
+        is_spent
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use chimera_ops::Author;
-use chimera_types::{Applied, Execution, Footprint, Header};
+use chimera_types::{Applied, Concerns, Execution, Footprint, Header};
 
 use crate::channels::Commitment;
 use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, SideNews};
@@ -130,6 +130,7 @@ impl Inventory {
         let exists = |author: &Author| if let Author::Account(name) = author { is_in_roster(name) } else { true };
         let lacking = shown.iter().filter(|(author, part)| part.is_none() && exists(author));
         let lacking: Vec<_> = lacking.map(|(author, _)| author.clone()).collect();
+        let concerns = Concerns { prunes: self.has_pruned(&place), ..Concerns::default() };
         self.note_block(&place, draft, block);
         let frozen = (is_snapshot && place.trades && next_sets.is_empty()).then(|| self.freeze_mirror(root, &lacking));
         self.commit_block(&place, draft, block, Executed { commitment, deciders: 0, receipts, lacking });
@@ -137,7 +138,8 @@ impl Inventory {
             mirror.applied.insert(block, (draft.height, root, positions));
         }
         let (results, footprint) = (header.results.clone(), Footprint { released: 0, other: bytes });
-        Ok(Applied { execution: Execution { results, next_sets, frozen, footprint, work }, entries, has_outcomes })
+        let execution = Execution { results, next_sets, frozen, footprint, work, concerns };
+        Ok(Applied { execution, entries, has_outcomes })
     }
 
     /// The part of each of this mirror's parties that the block concerns. One may be absent only if its keys were not

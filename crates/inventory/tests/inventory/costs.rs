@@ -67,6 +67,23 @@ fn a_block_beyond_its_budget_puts_off_only_the_author_that_overran() {
 }
 
 #[test]
+fn a_leader_that_crowds_out_new_bookings_with_replays_shows_it() {
+    let mut world = World::stocked();
+    let chain = world.main();
+    let options = json!({"ledger": "hotel", "any_of": vec![json!({"pools": nights(), "count": 1}); 32]});
+    let mut large = trip("old", 1);
+    large["legs"][0] = options;
+    chain.commit(vec![chain.batch(&[large])]);
+    // Any small operation on a large or an old record will do.
+    let old = chain.batch(&Vec::from_iter((0..1_000).map(|n| amend("cancel", "old", &n.to_string()))));
+    let new = chain.batch(&[trip("new", 1)]);
+    let block = chain.commit(vec![old, new.clone()]);
+    assert_eq!((put_off(chain, block, 1, 1), chain.concerns.crowds_out), (1, true));
+    let block = chain.commit(vec![new]);
+    assert_eq!((put_off(chain, block, 0, 1), chain.concerns.crowds_out), (0, false));
+}
+
+#[test]
 fn legs_that_compete_are_charged_for_their_search_and_others_are_not() {
     let mut world = World::new(u64::MAX);
     stock(&mut world, &nights(), 0..9);

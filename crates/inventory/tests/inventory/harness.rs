@@ -116,6 +116,8 @@ pub struct Chain {
     /// What the next block records as settled, if that is more than its parents did.
     pub settled: Height,
     pub snapshots: BTreeMap<Hash, Vec<Bytes>>,
+    /// Those of the last block.
+    pub concerns: Concerns,
     next_sets: BTreeMap<Hash, Vec<Arc<ValidatorSet>>>,
 }
 
@@ -131,6 +133,7 @@ impl Chain {
             rules: Rules::LATEST,
             settled: 0,
             snapshots: BTreeMap::new(),
+            concerns: Concerns::default(),
             next_sets: BTreeMap::new(),
         }
     }
@@ -179,7 +182,8 @@ impl Chain {
         self.time_ms += 1;
         let body = self.rules.body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
         let draft = Draft { partition: self.id, height, links, time_ms: self.time_ms, settled, body };
-        let Execution { results, next_sets, frozen, .. } = self.app.execute(&draft, &entries)?;
+        let Execution { results, next_sets, frozen, concerns, .. } = self.app.execute(&draft, &entries)?;
+        self.concerns = concerns;
         let header = Header { draft, results };
         let hash = header.hash();
         self.snapshots.extend(frozen.map(|frozen| (hash, pieces(frozen))));

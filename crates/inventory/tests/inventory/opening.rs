@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chimera_inventory::Export;
+use chimera_inventory::{Approved, Export, Recovery, Repair};
 use chimera_ops::wire::{Body, Command, Key, PoolDigest};
 use chimera_ops::*;
 use chimera_types::*;
@@ -181,4 +181,20 @@ fn an_account_cannot_send_quota_to_a_partition_that_has_not_answered() {
         reason
     });
     assert_eq!((world.chain("air").app.channel(AIR, ADDED).sent, reasons), (1, [None, Some(Reason::Busy)]));
+}
+
+/// The partition knows no operator yet, so any key will do, and only the validators' own refusal stands in the way.
+#[test]
+fn a_recovery_is_only_for_signing_by_hand() {
+    let mut world = greeted();
+    let chain = &mut world.chains[6];
+    let mut set = ValidatorSet::clone(chain.sets.latest(AIR));
+    (set.id, set.validators) = (set.id.next(), set.validators[2..].into());
+    let (parent, repair) = (chain.tips[&AIR], Repair::default());
+    let recovery = Recovery { ledger: AIR, parent, plan: Hash::ZERO, repair, next_set: set.into() };
+    let signature = NETWORK.scheme().sign(secret(2), &recovery.digest(&NETWORK));
+    let entry = Approved { recovery, operator: secret(2).identity(), signature }.entry();
+    assert!(chain.app.admit(&entry).is_err());
+    chain.solo(AIR, vec![entry]);
+    assert_eq!((chain.sets.latest(AIR).validators.len(), chain.concerns.is_recovery), (1, true));
 }

@@ -1,8 +1,8 @@
 use std::collections::BTreeSet;
 
-use chimera_inventory::{PREEMPTION_MS, RETENTION_MS};
+use chimera_inventory::{Config, Inventory, PREEMPTION_MS, RETENTION_MS};
 use chimera_ops::*;
-use chimera_types::{Application, Hash, PIECE_BYTES_MAX, Rules, Views};
+use chimera_types::{Application, Hash, Header, PIECE_BYTES_MAX, Rules, Views};
 use serde_json::json;
 
 use crate::harness::*;
@@ -203,4 +203,34 @@ fn eighty_requests_bring_a_snapshot_however_many_a_block_has() {
     let blocks: Vec<_> = (0..200).map(|_| chain.commit(vec![chimera_types::Entry::SnapshotRequest; 3])).collect();
     let frozen = (1..).zip(&blocks).filter(|(_, block)| chain.snapshots.contains_key(block));
     assert_eq!(frozen.map(|(count, _)| count).collect::<Vec<_>>(), [80, 160]);
+}
+
+/// Consensus keeps such a block back until a quorum vouches for it.
+#[test]
+fn a_block_that_makes_reads_miss_a_booking_before_it_is_decided_says_so_at_a_gateway_too() {
+    let mut world = World::stocked();
+    world.send(trip("a", 1));
+    retire(&mut world, "hotel", "room");
+    retire(&mut world, "rail", "seat");
+    let (chain, key) = (world.main(), secret(ACCOUNT_SEED).identity());
+    let roles = vec![(Author::Account(ACCOUNT.into()), key)];
+    let config = Config { seed: [9; 16], keep_receipts: true, snapshot_work: u64::MAX, side_bytes_max: 0, cold: None };
+    let mut gateway = Inventory::mirror(NETWORK.clone(), chain.id, config, roles);
+    let mut apply = |chain: &Chain, header: &Header, is_decided: bool| {
+        let applied = gateway.apply(header, &chain.app.extract(&header.hash(), &[key]).unwrap()).unwrap();
+        [HOTEL, RAIL].iter().filter(|_| is_decided).for_each(|&ledger| gateway.decide(ledger, &header.hash()));
+        (gateway.read_booking(ACCOUNT, "a").state, applied.execution.concerns.prunes)
+    };
+    let mut headers = Vec::from_iter(chain.blocks.values().map(|block| block.header.clone()));
+    headers.sort_by_key(|header| header.draft.height);
+    assert!(headers.iter().all(|header| !apply(chain, header, true).1));
+
+    chain.time_ms += 2 * RETENTION_MS;
+    let seen = [(); 2].map(|()| {
+        let block = chain.joint(vec![]);
+        let seen = apply(chain, &chain.blocks[&block].header, false);
+        assert_eq!((chain.state("a"), chain.concerns.prunes), seen);
+        seen
+    });
+    assert_eq!(seen, [(BookingState::Booked, false), (BookingState::Unknown, true)]);
 }
