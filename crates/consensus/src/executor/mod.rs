@@ -359,9 +359,10 @@ impl Executor {
         if Rules::for_new_block(next_rules).is_none() {
             around.outbox.note(Note::UnknownRules(next_rules));
         }
-        let Execution { next_sets, frozen, footprint, .. } = execution;
+        let Execution { next_sets, frozen, footprint, concerns, .. } = execution;
         around.quota.charge_for_block(hash, &block, footprint);
-        around.chain.insert(Node { entry_hashes, next_sets, frozen, ..Node::new(hash, block.clone(), position) });
+        let node = Node::new(hash, block.clone(), position);
+        around.chain.insert(Node { entry_hashes, next_sets, frozen, concerns, ..node });
         around.outbox.emit(Output::Executed { hash, block });
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chimera_types::{
-    Block, Draft, Entry, Frozen, Hash, Header, Height, LedgerId, Link, Network, PartitionId, Position, Proof, Quorum,
-    Results, Sets, ValidatorSet,
+    Block, Concerns, Draft, Entry, Frozen, Hash, Header, Height, LedgerId, Link, Network, PartitionId, Position, Proof,
+    Quorum, Results, Sets, ValidatorSet,
 };
 
 #[derive(Clone)]
@@ -23,6 +23,7 @@ pub(crate) struct Node {
     pub entry_hashes: Vec<Hash>,
     pub next_sets: Vec<Arc<ValidatorSet>>,
     pub frozen: Option<Box<dyn Frozen>>,
+    pub concerns: Concerns,
     pub joint_polka: Option<Quorum>,
     pub decisions: Vec<Decision>,
     /// For each ledger that has decided this block, the block that holds its quorum.
@@ -48,6 +49,7 @@ impl Node {
             entry_hashes: Vec::new(),
             next_sets: Vec::new(),
             frozen: None,
+            concerns: Concerns::default(),
             joint_polka: None,
             decisions: Vec::new(),
             decided_through: BTreeMap::new(),

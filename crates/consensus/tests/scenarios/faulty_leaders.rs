@@ -9,7 +9,7 @@ use chimera_consensus::{Message, Note, Proposal, Record, Route, TimeoutReason, V
 use chimera_types::testing::signed_by;
 use chimera_types::*;
 
-use crate::cluster::{A, B, Cluster, GATEWAY, secret};
+use crate::cluster::{A, B, Cluster, GATEWAY, secret, set};
 use crate::disjoint;
 use crate::fakes::{Command, Records, Tape};
 
@@ -429,4 +429,16 @@ fn a_false_time_makes_nobody_drop_records() {
     let timely = cluster.submit(Command::Pruning);
     cluster.run(5_000);
     assert!(cluster.proven(&timely).is_some(), "{:?}", cluster.notes);
+}
+
+#[test]
+fn a_leader_cannot_propose_a_recovery() {
+    let mut cluster = disjoint();
+    let (leader, ballot, now) = (secret(cluster.leader()).identity(), cluster.joint_ballot(), cluster.clock());
+    let block = child_with(&cluster.tip(A), &[A, B], now.wall_ms, Command::Recovery(set(A, 1, [0])));
+    let (height, message) = (block.header.draft.height, cluster.proposal(ballot, block));
+    (0..8).for_each(|index| cluster.replica(index).receive(leader, message.clone(), now));
+    assert!(cluster.commits_within(5_000));
+    assert_eq!(cluster.replica(GATEWAY).sets().latest(A).id.epoch, 0);
+    assert!(cluster.notes.iter().any(|(_, note)| *note == Note::RefusedVote(height, VoteRefusal::Recovery)));
 }
