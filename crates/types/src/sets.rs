@@ -115,12 +115,15 @@ impl Sets {
 
     /// The handover that brought in a set.
     pub fn handover(&self, id: SetId) -> Option<Arc<Handover>> {
-        self.step(id).map(|step| step.handover)
+        self.kept(id).map(|(step, _)| step.handover.clone()).or_else(|| self.archived(id).map(|step| step.handover))
     }
 
     pub fn step(&self, id: SetId) -> Option<Step> {
-        let archived = || self.archive.as_ref().filter(|_| self.has_reached(id))?.0.get(id);
-        self.kept(id).map(|(step, _)| step.clone()).or_else(archived)
+        self.kept(id).map(|(step, _)| step.clone()).or_else(|| self.archived(id))
+    }
+
+    fn archived(&self, id: SetId) -> Option<Step> {
+        self.archive.as_ref().filter(|_| self.has_reached(id))?.0.get(id)
     }
 
     fn kept(&self, id: SetId) -> Option<&(Step, Hash)> {
@@ -167,7 +170,7 @@ impl Sets {
 
     /// A digest of the line of handovers that leads to a set. Correct ledgers have only one line.
     pub fn line(&self, id: SetId) -> Option<Hash> {
-        let first = || self.first_ids().contains(&id).then_some(Hash::ZERO);
+        let first = || self.first.iter().any(|set| set.id == id).then_some(Hash::ZERO);
         self.kept(id).map(|&(_, line)| line).or_else(first).or_else(|| self.step(id).map(|step| step.line()))
     }
 
@@ -367,8 +370,11 @@ impl Sets {
 
     /// The ledgers whose quorum the signers are, without checking the signature.
     pub fn weigh(&self, quorum: &Quorum) -> Result<Vec<LedgerId>, ProofError> {
+        self.weigh_among(&*self.signatories(quorum)?, quorum)
+    }
+
+    fn weigh_among(&self, voters: &Committee, quorum: &Quorum) -> Result<Vec<LedgerId>, ProofError> {
         let statement = &quorum.statement;
-        let voters = self.signatories(quorum)?;
         if quorum.signers.0.len() > voters.members().len().div_ceil(8) {
             return Err(ProofError::BadSignature);
         }
@@ -383,9 +389,10 @@ impl Sets {
 
     /// Checks the signature, and returns the ledgers whose quorum the signers are. There is at least one.
     pub fn verify(&self, quorum: &Quorum) -> Result<Vec<LedgerId>, ProofError> {
-        let ledgers = self.weigh(quorum)?;
+        let voters = self.signatories(quorum)?;
+        let ledgers = self.weigh_among(&voters, quorum)?;
         let digest = quorum.statement.digest(&self.network, self.partition);
-        let signed = self.signatories(quorum)?.signed(&quorum.signers, &digest, &quorum.signature)
+        let signed = voters.signed(&quorum.signers, &digest, &quorum.signature)
             && self.foreign(quorum).all(|set| self.has_sound_cards(set));
         if signed { Ok(ledgers) } else { Err(ProofError::BadSignature) }
     }
