@@ -165,7 +165,7 @@ impl Pacemaker {
     }
 
     pub fn leader(&self, cx: &Context, ledger: LedgerId) -> Identity {
-        cx.members.leader(&self.ballot(cx, ledger))
+        cx.members.leader_at(ledger, self.view(ledger))
     }
 
     /// Whether all of the ballot's ledgers are in it now.
