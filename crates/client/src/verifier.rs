@@ -1,6 +1,6 @@
 //! Verifies certificates at a pairing for each block, and follows each partition's validator sets.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -65,21 +65,24 @@ pub struct Verifier {
     /// The network as it was given, and then after each growth. Both lists only grow, so reading them takes no lock.
     networks: boxcar::Vec<Arc<Network>>,
     partitions: boxcar::Vec<Partition>,
-    growing: Mutex<()>,
+    /// Held while the network grows. It has checkpoints' steps for the partitions that aren't known yet, by name.
+    awaited: Mutex<BTreeMap<String, Vec<Step>>>,
     remembered: Mutex<Remembered>,
 }
 
 impl Verifier {
     pub fn new(network: Arc<Network>) -> Verifier {
-        let (networks, partitions, growing, remembered) = Default::default();
-        let verifier = Verifier { networks, partitions, growing, remembered };
-        verifier.publish(network);
+        let (networks, partitions, awaited, remembered) = Default::default();
+        let verifier = Verifier { networks, partitions, awaited, remembered };
+        verifier.publish(network, &mut BTreeMap::new());
         verifier
     }
 
-    fn publish(&self, network: Arc<Network>) {
+    fn publish(&self, network: Arc<Network>, awaited: &mut BTreeMap<String, Vec<Step>>) {
         for id in network.partitions().skip(self.partitions.count()) {
-            let sets = Mutex::new(Arc::new(Sets::new(network.clone(), id)));
+            let mut sets = Sets::new(network.clone(), id);
+            sets.skip_to(&awaited.remove(network.partition_name(id)).unwrap_or_default());
+            let sets = Mutex::new(Arc::new(sets));
             self.partitions.push(Partition { sets, advances: Mutex::default(), proving: SETS_KEPT.into() });
         }
         self.networks.push(network);
@@ -92,10 +95,10 @@ impl Verifier {
 
     /// Verifies the additions that aren't known, and takes them on.
     pub fn extend(&self, directory: &Directory) -> Result<(), VerifyError> {
-        let _alone = lock(&self.growing);
+        let mut awaited = lock(&self.awaited);
         let grown = directory.extend(self.network()).map_err(VerifyError::Directory)?;
         if grown.partitions() != self.network().partitions() {
-            self.publish(grown);
+            self.publish(grown, &mut awaited);
         }
         Ok(())
     }
@@ -145,18 +148,30 @@ impl Verifier {
     }
 
     /// Takes a checkpoint's sets for true, where they are newer than the known ones. Nothing verifies them.
+    ///
+    /// Those of an added partition apply from the moment that its addition is learned.
     pub fn trust(&self, checkpoint: &Checkpoint) -> Result<(), String> {
         checkpoint.check(self.network())?;
-        for partition in self.network().partitions() {
-            self.change_sets(partition, |sets, _| sets.skip_to(checkpoint.steps(self.network(), partition)));
+        let mut awaited = lock(&self.awaited);
+        for (name, steps) in &checkpoint.partitions {
+            match self.network().partition_named(name) {
+                Some(partition) => self.change_sets(partition, |sets, _| sets.skip_to(steps)),
+                None => {
+                    let known = awaited.entry(name.clone()).or_default();
+                    known.retain(|step| !steps.contains(step));
+                    known.extend_from_slice(steps);
+                }
+            }
         }
         Ok(())
     }
 
     /// The latest sets that are known, from which a later verifier can start.
     pub fn checkpoint(&self) -> Checkpoint {
+        let mut partitions = lock(&self.awaited).clone();
         let steps = |id| (self.network().partition_name(id).into(), self.sets(id).tail(1));
-        Checkpoint { network: self.network().id(), partitions: self.network().partitions().map(steps).collect() }
+        partitions.extend(self.network().partitions().map(steps));
+        Checkpoint { network: self.network().id(), partitions }
     }
 
     /// Keeps old steps that a known one has proven, until the next call or the next handover.

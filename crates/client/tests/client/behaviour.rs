@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use chimera_client::{Client, Config, Error};
+use chimera_client::{Client, Config, Error, Verifier};
 use chimera_ops::*;
 use chimera_types::{ProofError, SetId, Sets};
 
@@ -202,6 +202,25 @@ fn a_remembered_proof_ends_with_a_handover_that_disproves_it() {
     assert_eq!(verifier.check(&forged, None), Ok(()));
     verifier.adopt(&history(FORGE.handovers())).unwrap();
     assert_eq!(verifier.check(&forged, None), Err(VerifyError::Assurance));
+}
+
+#[test]
+fn a_checkpoint_holds_for_partitions_that_are_learned_of_later() {
+    let ((forge, first, directory), late) = (Forge::grown("grown"), Record::bundle("late").at(HANDOVER_HEIGHT + 20));
+    let saved = Verifier::new(forge.network.clone());
+    saved.adopt(&history(forge.handovers())).unwrap();
+
+    let restarted = Verifier::new(first);
+    restarted.trust(&saved.checkpoint()).unwrap();
+    let saved_again = restarted.checkpoint();
+    restarted.extend(&directory).unwrap();
+    let by_retired_keys = forge.outcome(&late, Assurance::Full, |mut header| {
+        header.draft.links[0].set.epoch = 0;
+        forge.decided(header, EVERYONE)
+    });
+    assert!(restarted.check(&by_retired_keys, None).is_err());
+    assert_eq!(restarted.check(&forge.certify(&late), None), Ok(()));
+    assert_eq!([saved_again, restarted.checkpoint()], [saved.checkpoint(), saved.checkpoint()]);
 }
 
 #[tokio::test]

@@ -78,6 +78,25 @@ impl Forge {
         Forge { network: Network::new(genesis).unwrap(), secrets, sets }
     }
 
+    /// The same ledgers, whose genesis lacks `hotel+rail`. Also returns the network before that was added, and its directory.
+    pub fn grown(name: &str) -> (Forge, Arc<Network>, Directory) {
+        let mut forge = Forge::new(name);
+        let mut genesis = forge.network.genesis().clone();
+        let ledgers = genesis.partitions.pop().unwrap();
+        let first = Network::new(genesis).unwrap();
+        forge.network = first.clone();
+        let sets = first.ledgers().iter().map(|ledger| ledger.set.clone()).collect();
+        let mut proposal = Proposal::new(first.propose(ledgers, None, sets));
+        for (ledger, id) in first.ledgers().iter().zip(0..) {
+            let op = Operation::Approve(Approve::of(&first, &proposal.addition, id, "approve".into(), false));
+            let outcome = forge.certify(&Record::of(serde_json::to_value(op).unwrap()));
+            proposal.approvals.insert(ledger.name.clone(), Approved { handovers: Vec::new(), outcome });
+        }
+        let directory = Directory { additions: vec![proposal.into()] };
+        forge.network = directory.extend(&first).unwrap();
+        (forge, first, directory)
+    }
+
     /// A joint block's header, under the sets that serve at that height.
     pub fn header(&self, partition: PartitionId, height: Height) -> Header {
         let handovers = [HANDOVER_HEIGHT, HANDOVER_HEIGHT + 10].into_iter().filter(|&at| at < height).count();
