@@ -9,7 +9,7 @@ mod localnet;
 mod logging;
 mod margins;
 mod progress;
-mod recover;
+pub mod recover;
 mod serve;
 mod setup;
 pub mod tables;

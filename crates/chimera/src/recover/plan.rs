@@ -108,6 +108,10 @@ pub fn due_after(set: &ValidatorSet, base_sets: &Sets) -> Result<Arc<ValidatorSe
     }
 }
 
+pub fn unit_count(lots: &[(PartitionId, Lot)]) -> u64 {
+    lots.iter().map(|(_, lot)| lot.units.len() as u64).sum()
+}
+
 pub fn names<'a>(sets: impl IntoIterator<Item = &'a Arc<ValidatorSet>>, is_one: impl Fn(&Identity) -> bool) -> String {
     let cards = sets.into_iter().flat_map(|set| &set.validators).map(|validator| &validator.card);
     let names: BTreeSet<_> = cards.filter(|card| is_one(&card.identity)).map(|card| printable(&card.name)).collect();

@@ -14,7 +14,8 @@ use chimera_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::plan::{Part, PlanFile, due_after, is_quorum, names, renewed};
+use super::plan::{Part, PlanFile, is_quorum, names, renewed};
+use super::review::{ensure_next_set_is_due, ensure_repairs_are_due};
 use super::runner::{Canvasser, Runner};
 use crate::files::{self, PUBLIC};
 use crate::setup::genesis;
@@ -61,7 +62,7 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
     let (mut headers, base_operators) = (Vec::new(), runner.operators_on_base_chain(ledger)?);
     for ((&&partition, &part), approved) in own.iter().zip(approvals) {
         if part.anchor.next_set.is_none() {
-            ensure_next_set_is_due(&runner, part)?;
+            ensure_next_set_is_due(&runner, plan, part)?;
         }
         let Part { set, anchor, witnesses, .. } = part.clone();
         let is_known_to_base = base_operators.contains(&approved.operator);
@@ -79,6 +80,10 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
             is_approved.then_some(header).ok_or("the ledger's operator has not signed this plan".into())
         })?);
     }
+    // A validator isn't sent the blocks of a partition whose present set lacks it.
+    if !plan.is_preliminary && own.len() == plan.parts.len() {
+        ensure_repairs_are_due(&runner, plan)?;
+    }
     let mut parts = BTreeMap::new();
     for ((&partition, part), header) in own.into_iter().zip(headers) {
         let (anchor, name) = (part.anchor.clone(), network.partition_name(partition));
@@ -91,14 +96,6 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
     files::create(out, &files::json_text(&SignatureFile { plan: plan.digest(), validator: me, parts })?, PUBLIC)?;
     println!("\nSigned. Start the validator again, and send {} to whoever finishes the recovery.", out.display());
     Ok(())
-}
-
-fn ensure_next_set_is_due(runner: &Runner, part: &Part) -> Result<()> {
-    let (set, planned) = (part.set.clone(), part.next_set.clone());
-    runner.patiently(runner.network.base_chain(set.id.ledger), move |replica: &mut Replica, _: &Canvasser| {
-        let is_due = planned == due_after(&set, replica.sets())?;
-        is_due.then_some(()).ok_or("the plan hands over to other validators than the base chain".into())
-    })
 }
 
 /// The handover that these validators have signed in one partition.

@@ -8,7 +8,7 @@ use chimera_inventory::{Audit, Census, Repair, reconcile};
 use chimera_node::{Existing, PUBLIC, Replica, write_file};
 use chimera_types::{BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, encode};
 
-use super::plan::{Part, Plan, PlanFile, due_after, is_in_every_quorum, is_quorum, renewed};
+use super::plan::{Part, Plan, PlanFile, due_after, is_in_every_quorum, is_quorum, renewed, unit_count};
 use super::runner::{Canvasser, Runner};
 
 /// Room in a block for the operator's signature.
@@ -194,7 +194,7 @@ pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result
         operators: operators.unwrap_or_default(),
         parts,
         unheard,
-        units_off_sale: audit.off_sale.iter().map(|(_, lot)| lot.units.len() as u64).sum(),
+        units_off_sale: unit_count(&audit.off_sale),
         booked_twice: audit.booked_twice,
     };
     plan.print(&network);

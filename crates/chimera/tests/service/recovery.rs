@@ -7,7 +7,10 @@ use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use chimera::recover::plan::{Plan, PlanFile};
 use chimera_consensus::Record;
+use chimera_inventory::Repair;
+use chimera_node::Existing;
 use chimera_store::{Durability, Store};
 use chimera_types::{Disk, Kind};
 use rustix::process::Signal;
@@ -207,6 +210,43 @@ fn half_of_the_disks_are_lost_and_nothing_else_is() {
     assert_eq!([site.state("bundle", "hotel+rail"), site.state("single", "hotel")], ["booked", "booked"]);
     site.run("hotel", "move --ledger hotel room --count 8 --from hotel+rail --to hotel").ok();
     assert_eq!(site.free("room", "hotel"), units(2..10));
+}
+
+#[test]
+fn a_faulty_planner_gets_no_signature_for_repairs_that_are_not_due() {
+    let mut site = Site::generate_with(&[("a", 1, 0), ("r", 0, 1)]);
+    site.first_start();
+    site.back_up("a");
+    site.run("account", "book --key forgotten hotel:home").ok();
+    [GATEWAY, "a"].iter().for_each(|name| site.kill(name));
+    site.replace_disk("a", Some("a.backup"));
+    site.stop("a");
+    site.local(PLAN).ok();
+
+    fn base(plan: &mut Plan) -> &mut Repair {
+        &mut plan.parts.values_mut().next().unwrap().repair
+    }
+    let forgeries: [fn(&mut Plan); 4] = [
+        // The operator is shown nothing of this one.
+        |plan| base(plan).retire.push("home".into()),
+        |plan| plan.units_off_sale = 0,
+        // These two would sell the forgotten booking's unit again.
+        |plan| base(plan).withdraw_all = false,
+        |plan| {
+            plan.is_preliminary = true;
+            plan.parts.values_mut().for_each(|part| part.repair = Repair::default());
+        },
+    ];
+    let network = chimera_node::read_network(&site.path("genesis.json")).unwrap();
+    for forge in forgeries {
+        let mut file = PlanFile::read(&site.path("recovery.plan"), &network).unwrap();
+        forge(&mut file.plan);
+        file.write(&site.path("forged.plan"), Existing::Replace).unwrap();
+        site.approve("forged.plan", "hotel").ok();
+        site.local("recover sign forged.plan --config a.validator.toml --out forged.a").fails_with("make a new plan");
+    }
+    site.approve("recovery.plan", "hotel").ok();
+    site.local("recover sign recovery.plan --config a.validator.toml --out true.a").ok();
 }
 
 #[test]

@@ -1,0 +1,63 @@
+//! A signer's check of what the plan changes. One validator made the plan, and the operator is shown only its outline.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use chimera_inventory::{Repair, reconcile};
+use chimera_node::Replica;
+use chimera_types::{LedgerId, PartitionId};
+
+use super::plan::{Part, Plan, due_after, unit_count};
+use super::runner::{Canvasser, Runner};
+
+const ADVICE: &str = "install the latest directory, or else make a new plan on another validator";
+
+pub fn ensure_next_set_is_due(runner: &Runner, plan: &Plan, part: &Part) -> Result<()> {
+    let (set, planned, is_preliminary) = (part.set.clone(), part.next_set.clone(), plan.is_preliminary);
+    let is_witnessed = part.is_witnessed();
+    runner.patiently(runner.network.base_chain(set.id.ledger), move |replica: &mut Replica, _: &Canvasser| {
+        // Such a plan has no repairs, so it must not pass for a whole recovery.
+        if is_preliminary && !(is_witnessed && replica.sets().has_reached(planned.id)) {
+            return Err(format!("the plan omits repairs that may be due; {ADVICE}"));
+        }
+        let is_due = planned == due_after(&set, replica.sets())?;
+        is_due.then_some(()).ok_or("the plan hands over to other validators than the base chain".into())
+    })
+}
+
+/// Compares the sides as the planner did. This validator must have executed the last block that each part keeps.
+pub fn ensure_repairs_are_due(runner: &Runner, plan: &Plan) -> Result<()> {
+    let (network, ledger, mut sides) = (&runner.network, plan.ledger, BTreeMap::new());
+    for (&partition, part) in &plan.parts {
+        let block = part.anchor.block;
+        let census = move |replica: &mut Replica, _: &Canvasser| {
+            let sets = replica.sets().clone();
+            replica.app_mut().census(ledger, block, &sets).ok_or("the last block's state is gone".into())
+        };
+        sides.insert(partition, runner.patiently(partition, census)?);
+    }
+    // Partners' witnesses sign nothing, so whether they vouch for a partition is the planner's word.
+    let is_doubtful = |&partition: &PartitionId| {
+        let part = &plan.parts[&partition];
+        !part.is_witnessed() && (part.repair.withdraw_all || network.ledgers_of(partition).len() == 1)
+    };
+    let doubtful = plan.parts.keys().copied().filter(is_doubtful).collect();
+    let mut audit = reconcile(network, &sides, network.base_chain(ledger), &doubtful);
+    for (&partition, part) in &plan.parts {
+        let (due, name) = (audit.repairs.remove(&partition).unwrap_or_default(), network.partition_name(partition));
+        let is_due = essence(due, ledger) == essence(part.repair.clone(), ledger);
+        ensure!(is_due, "the plan's repairs of {name} are not those that this validator's disk calls for; {ADVICE}");
+    }
+    let is_true = (unit_count(&audit.off_sale), &audit.booked_twice) == (plan.units_off_sale, &plan.booked_twice);
+    ensure!(is_true, "the plan misstates the units that go off sale or are booked twice; {ADVICE}");
+    Ok(())
+}
+
+/// Correct validators may hold different proofs of one handover, and a partner may hand over at any time.
+fn essence(mut repair: Repair, ledger: LedgerId) -> impl PartialEq {
+    let channels = std::mem::take(&mut repair.open).into_iter().map(|to| {
+        let lines = to.last.iter().filter(|step| step.id().ledger == ledger).map(|step| step.line());
+        (Vec::from_iter(lines), to.peer, to.first)
+    });
+    (Vec::from_iter(channels), repair)
+}
