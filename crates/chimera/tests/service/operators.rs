@@ -88,6 +88,18 @@ fn members_that_miss_one_roll_call_are_no_reason_to_refuse_a_change() {
 }
 
 #[test]
+fn a_partition_that_the_gateway_has_no_word_of_is_not_said_to_have_handed_over() {
+    let mut site = Site::up(&["a"]);
+    site.kill(GATEWAY);
+    let config = site.read("gateway.gateway.toml").replace("[node]", "[node]\npartitions = ['hotel']");
+    site.write("gateway.gateway.toml", config);
+    site.start(GATEWAY);
+    site.await_ready(GATEWAY);
+    let report = site.run("hotel", "validators set --ledger hotel a=2 --force --json").ok().json();
+    assert_eq!(report["handed_over"], false);
+}
+
+#[test]
 fn old_validators_are_needed_until_their_successors_have_the_data() {
     let mut site = Site::up(&["a"]);
     let booked = site.book("b");

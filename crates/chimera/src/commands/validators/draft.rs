@@ -211,7 +211,9 @@ impl Draft {
         while Instant::now() < deadline {
             if let Ok(status) = self.connection.status().await {
                 let mut sides = status.partitions.iter().flat_map(|partition| &partition.sides);
-                if sides.all(|side| side.ledger != self.ledger || side.epoch >= epoch) && published() {
+                let sees_all =
+                    unseen_partitions(&self.connection.network, self.set().id.ledger, &status).next().is_none();
+                if sees_all && sides.all(|side| side.ledger != self.ledger || side.epoch >= epoch) && published() {
                     return true;
                 }
             }
