@@ -213,6 +213,7 @@ pub struct UnfinishedHandover {
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct UnrecordedHandover {
     pub ledger: String,
+    /// `(unknown)` for a partition that the ledger has approved, and this node has not installed.
     pub from: String,
     pub to: String,
     #[schema(value_type = u32)]

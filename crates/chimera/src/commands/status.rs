@@ -86,7 +86,13 @@ async fn against_retiring(connection: &Connection, status: &Status, old: &Card) 
         let successor = ledger.missing.contains(&old.name).then(|| format!("its new key doesn't vote in {name} yet"));
         let trusting =
             status.unrecorded_handovers.iter().filter(|late| late.ledger == *name && late.epoch <= last_epoch);
-        let trusting = trusting.map(|late| format!("{} has yet to record {name}'s new set in {}", late.to, late.from));
+        let trusting = trusting.map(|late| match connection.network.partition_named(&late.from) {
+            Some(_) => format!("{} has yet to record {name}'s new set in {}", late.to, late.from),
+            None => format!(
+                "{name} has approved a partition that starts with set {}, and this node has not installed it",
+                late.epoch
+            ),
+        });
         successor.into_iter().chain(lacks_quorum(ledger, None)).chain(trusting).collect()
     };
     let objections = objections(connection, status, |card| card.identity == old.identity, against).await?;

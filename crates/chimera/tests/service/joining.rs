@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 
+use crate::common::eventually;
 use crate::site::*;
 
 pub fn approve_by_all(site: &Site, file: &str, ledgers: &[&str], flags: &str) {
@@ -89,4 +90,32 @@ fn a_ledger_joins_once_every_ledger_has_approved() {
     site.write("tokens.toml", "");
     std::fs::remove_file(site.path("directory.json")).unwrap();
     site.local("validator --config a.validator.toml").fails_with("which directory.json beside the genesis lacks");
+}
+
+#[test]
+fn a_key_is_not_retired_while_an_approved_partition_would_start_with_it() {
+    let mut site = Site::up(&["a"]);
+    site.local("keygen operator ferry").ok();
+    site.configure_validator("f", "ferry");
+    let cards = ["f", "ferry.operator", "../keys/marketplace.account"].map(|of| format!("--cards {of}.card.json"));
+    site.run("account", &format!("ledger add ferry f=1 {}", cards.join(" "))).ok();
+    approve_by_all(&site, "ferry.proposal.json", &["hotel", "rail"], "");
+    site.give_the_gateway_ferrys_key();
+    install(&site, "ferry.proposal.json").ok();
+    site.write("../ferry.token", site.local("token add --file tokens.toml --operator ferry").ok().out);
+    site.local("validator init --config f.validator.toml").ok();
+    site.start("f");
+    site.await_ready("f");
+    site.add_validator("g", "ferry", true);
+    site.run("ferry", "partition add ferry+hotel").ok();
+    approve_by_all(&site, "ferry+hotel.proposal.json", &["ferry", "hotel", "rail"], "");
+
+    site.run("ferry", "validators set --ledger ferry f=0 g=1 --card g.card.json").ok();
+    let retired = "status --retired f.card.json";
+    let answer = eventually("the successor to vote", || {
+        Some(site.run("hotel", retired)).filter(|ran| !ran.out.contains("vote") && !ran.out.contains("would be left"))
+    });
+    assert!(answer.exits(3).out.contains("ferry has approved a partition"));
+    install(&site, "ferry+hotel.proposal.json").ok();
+    site.await_command(retired, 0, "is retired");
 }

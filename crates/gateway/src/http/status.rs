@@ -201,7 +201,10 @@ impl<'a> Picture<'a> {
 
     fn unrecorded_handovers(&self) -> Vec<UnrecordedHandover> {
         let name = |partition| self.network.partition_name(partition).into();
-        let ends = self.reports.iter().flat_map(|(&to, report)| report.channels.iter().map(move |end| (to, end)));
+        let ends = self
+            .reports
+            .iter()
+            .flat_map(|(&to, report)| report.channels.iter().chain(&report.planned_channels).map(move |end| (to, end)));
         let late = ends.filter(|(_, ((ledger, _), counts))| counts.peer_epoch < self.latest[ledger].id.epoch);
         late.map(|(to, (&(ledger, from), counts))| UnrecordedHandover {
             ledger: self.name(ledger),

@@ -37,6 +37,8 @@ pub struct Report {
     pub ready: bool,
     pub oldest_pending_ms: Option<u64>,
     pub channels: BTreeMap<(LedgerId, PartitionId), Counts>,
+    /// Those to partitions that a ledger has approved, and this process has not installed.
+    pub planned_channels: BTreeMap<(LedgerId, PartitionId), Counts>,
     /// Empty without a roll call.
     pub reachable: Roll,
 }

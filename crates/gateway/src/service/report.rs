@@ -74,13 +74,19 @@ impl Reporter {
 fn report(route: &Route, batchers: &[Batcher], reachable: Roll, context: &Context) -> Report {
     let ends =
         context.ledgers().iter().flat_map(|&ledger| context.view().peers(ledger).map(move |peer| (ledger, peer)));
+    let app = context.replica.app();
+    let planned =
+        context.ledgers().iter().flat_map(|&ledger| app.planned_peers(ledger).map(move |peer| (ledger, peer)));
+    let planned = planned.filter(|(_, peer)| !context.network.partitions().contains(peer));
+    let counted = |(ledger, peer)| ((ledger, peer), app.channel(ledger, peer));
     let oldest_ms = batchers.iter().filter_map(Batcher::oldest_sealed_ms).min();
     Report {
         status: context.replica.status(),
         sets: context.replica.sets().clone(),
         ready: route.is_ready(None),
         oldest_pending_ms: oldest_ms.map(|sealed_ms| context.now_ms.saturating_sub(sealed_ms)),
-        channels: ends.map(|(ledger, peer)| ((ledger, peer), context.replica.app().channel(ledger, peer))).collect(),
+        channels: ends.map(counted).collect(),
+        planned_channels: planned.map(counted).collect(),
         reachable,
     }
 }

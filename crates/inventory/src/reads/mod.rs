@@ -186,6 +186,11 @@ impl Inventory {
         self.side(ledger).into_iter().flat_map(|side| side.decided().summary.peers())
     }
 
+    /// Those too that it has approved, and not yet heard from.
+    pub fn planned_peers(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
+        self.side(ledger).into_iter().flat_map(|side| side.decided().summary.channels.keys().copied())
+    }
+
     pub fn channel(&self, ledger: LedgerId, peer: PartitionId) -> Counts {
         self.channel_in(View::Decided, ledger, peer)
     }
