@@ -15,6 +15,10 @@ Seeds aren't listed, because a seed means another run after any change to consen
 | Faulty leaders could fill the log with abandoned blocks, and so end a partition's bundles or fill a base chain's disk. | A leader's requests for a snapshot: see `allowances.md`. |
 | A Byzantine ledger could name any validator in its set, and so make it store that ledger's base chain without limit (P6). | A validator serves only the ledgers that it has agreed to. |
 | A hub that passed nothing on was never replaced if its region was needed for a quorum. The leader's retries brought the region's votes, and they counted for the hub. The scenario for this passed by 9 ms, until another change moved its timing. | Votes on a retried block don't count for a hub. The scenario now also checks that the hub is gone. |
+| A verifier that had only the genesis dropped a checkpoint's sets for added partitions. After a restart a client therefore believed those partitions' retired keys again. | It keeps them by name until it learns of the addition. |
+| Signers of a recovery took the planner's repairs on trust, and the operator was shown few of them. One faulty validator could retire any pool, or leave on sale the units that lost blocks had sold (P3). | Each signer compares the sides itself. |
+| `status --retired` told an operator to destroy keys with which a partition that was approved, and not yet installed, had to start. That partition could then never run. | The status lists the base chain's channel to it as an unrecorded handover. |
+| `validators set` said that every partition had the new set when some were missing from the status, as a busy one is. | It counts a missing partition as not done. |
 
 ## By fault runs on real processes
 
