@@ -7,7 +7,7 @@ use chimera_types::{Ballot, Identity, LedgerId};
 use super::timeouts::{self, Address, Exit, PROBED_TOGETHER, SKIPS_MAX, Timeouts};
 use super::{Pace, Pacemaker, SHORT_VIEW_DEADLINES, STRIKES_MAX, STRIKES_PER_FAILURE, Situation};
 use crate::context::Context;
-use crate::durations::{SETTLE_INTERVAL, SOLO_WORK_MAX, TENURE, VERDICT_QUESTION_LIFETIME, progress_deadline};
+use crate::durations::{SETTLE_INTERVAL, SOLO_WORK_MAX, TENURE_MIN, VERDICT_QUESTION_LIFETIME, progress_deadline};
 use crate::outbox::Outbox;
 use crate::peers::FailureDetector;
 use crate::{Note, TimeoutReason};
@@ -106,6 +106,8 @@ impl Pacemaker {
                 }),
                 TimeoutReason::EntryOmitted,
             ),
+            // The author may be to blame, and so could depose every leader that had less time.
+            (pace.service.has_crowded_out && now >= pace.entered_at + TENURE_MIN, TimeoutReason::EntryOmitted),
             // The leader may have had to ask for it.
             (
                 pace.awaited_verdict.is_some_and(|(_, since)| expired(since + VERDICT_QUESTION_LIFETIME)),
@@ -146,8 +148,7 @@ impl Pacemaker {
         }
         let slow = detector.is_slow(&self.leader(cx, ledger));
         let handoff = pace.handoff.map(|_| TimeoutReason::Handoff);
-        // A correct leader has handed off long before.
-        let overstays = pace.busy_since.is_some_and(|since| cx.now.monotonic >= since + 2 * TENURE);
+        let overstays = pace.service.is_overlong();
         handoff.or(slow.then_some(TimeoutReason::LeaderSlow)).or(overstays.then_some(TimeoutReason::TenureOver))
     }
 

@@ -18,8 +18,8 @@ use std::time::Duration;
 use chimera_types::{Ballot, Block, Height, Identity, LedgerId, Quorum};
 
 use self::certificates::{TermQuorums, is_credible};
-use self::tenure::Evictions;
 pub(crate) use self::tenure::Fitness;
+use self::tenure::{Evictions, Service};
 use self::timeouts::{SKIPS_MAX, Timeouts};
 use crate::context::Context;
 use crate::durations::{BACKOFF_DECAY, TENURE, TENURE_MIN, progress_deadline};
@@ -115,6 +115,7 @@ struct Pace {
     awaited_verdict: Option<(Height, Duration)>,
     /// This validator has rested, and so sees no polkas, only the decisions that proposals bring now and then.
     rested: bool,
+    service: Service,
     /// The steps to the term that the leader hands off to.
     handoff: Option<u32>,
     /// When this validator first saw that the leader was late.
@@ -313,9 +314,15 @@ impl Pacemaker {
     /// The leader may pass over its successors only after a good tenure, or faulty ones could keep correct ones out.
     pub fn on_heartbeat(&mut self, cx: &Context, ledger: LedgerId, handoff: Option<u32>) {
         let pace = self.pace(ledger);
-        let has_served = pace.fruitful_at.is_some() && cx.now.monotonic >= pace.entered_at + TENURE_MIN * 9 / 10;
+        let is_good = pace.fruitful_at.is_some() && !pace.service.has_crowded_out;
+        let has_served = is_good && cx.now.monotonic >= pace.entered_at + TENURE_MIN * 9 / 10;
         pace.handoff =
             handoff.filter(|_| pace.view.1 == 0).map(|steps| if has_served { steps.clamp(1, SKIPS_MAX) } else { 1 });
+    }
+
+    /// A ledger has decided a block that puts an entry off for the work of others, which its leader may have replayed.
+    pub fn on_crowding_out(&mut self, ledger: LedgerId) {
+        self.pace(ledger).service.has_crowded_out = true;
     }
 
     pub fn on_polka(&mut self, cx: &Context, ledger: LedgerId) {
@@ -325,6 +332,7 @@ impl Pacemaker {
     /// A ledger has decided a block. `starving` is whether its own business is overdue all the same. (Rule 8.)
     pub fn on_decided(&mut self, cx: &Context, ledger: LedgerId, block: &Block, committed: bool, starving: bool) {
         let (pace, now, draft) = (self.pace(ledger), cx.now.monotonic, &block.header.draft);
+        pace.service.on_decided(now);
         let (history, solo) = (&mut pace.history, pace.view.1 > 0);
         history.progressed_at = now;
         if !if solo { draft.links.len() == 1 } else { committed } {

@@ -27,6 +27,27 @@ impl Evictions {
     }
 }
 
+/// What the blocks of one view say against its leader's staying.
+#[derive(Default)]
+pub(super) struct Service {
+    /// When the first and the last block were decided since a pause that no leader could make under load.
+    spell: Option<(Duration, Duration)>,
+    /// See [`chimera_types::Concerns::crowds_out`].
+    pub has_crowded_out: bool,
+}
+
+impl Service {
+    pub fn on_decided(&mut self, now: Duration) {
+        let first = self.spell.filter(|&(_, last)| now < last + TENURE_MIN).map_or(now, |(first, _)| first);
+        self.spell = Some((first, now));
+    }
+
+    /// A correct leader has handed off long before.
+    pub fn is_overlong(&self) -> bool {
+        self.spell.is_some_and(|(first, last)| last >= first + 2 * TENURE)
+    }
+}
+
 /// How a leader is doing, by its own measure.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Fitness {

@@ -270,6 +270,30 @@ fn a_leader_that_never_hands_off_is_voted_out() {
 }
 
 #[test]
+fn so_is_one_that_pauses_after_each_block_but_not_one_that_has_little_to_do() {
+    for (gap, reasons) in [(TENURE_MIN / 10, &[TimeoutReason::TenureOver][..]), (TENURE_MIN * 2, &[])] {
+        let mut bench = Bench::new();
+        for _ in 0..2 * TENURE.as_secs() / gap.as_secs() + 2 {
+            bench.decide();
+            bench.run(gap.as_millis() as u64);
+        }
+        assert_eq!(bench.reasons, reasons);
+    }
+}
+
+#[test]
+fn a_leader_that_has_crowded_an_account_out_cannot_choose_its_successor() {
+    let mut bench = Bench::new();
+    bench.run(TENURE_MIN.as_millis() as u64 * 19 / 20);
+    let mut steps = |has_crowded_out: bool| {
+        has_crowded_out.then(|| bench.pacemaker.on_crowding_out(A));
+        bench.pacemaker.on_heartbeat(&bench.cx, A, Some(3));
+        bench.pacemaker.pace(A).handoff
+    };
+    assert_eq!([steps(false), steps(true)], [Some(3), Some(1)]);
+}
+
+#[test]
 fn crowded_leaders_hand_off_ever_less_often() {
     let (mut bench, mut tenures) = (Bench::new(), Vec::new());
     for term in 1..=4 {

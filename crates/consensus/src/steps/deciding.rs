@@ -136,6 +136,9 @@ impl<D: Disk> Deciding<'_, D> {
         self.mempool.on_decided(node, ledger);
         self.verdicts.on_decided(&block.header.draft);
         self.quota.on_decided(node);
+        if node.concerns.crowds_out {
+            self.pacemaker.on_crowding_out(ledger);
+        }
         self.app.decide(ledger, &hash);
         self.rejoin.on_decided(cx, ledger, &block);
         let joint = committed && self.pacemaker.view(ledger).1 == 0;
