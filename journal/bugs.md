@@ -19,6 +19,13 @@ Seeds aren't listed, because a seed means another run after any change to consen
 | Signers of a recovery took the planner's repairs on trust, and the operator was shown few of them. One faulty validator could retire any pool, or leave on sale the units that lost blocks had sold (P3). | Each signer compares the sides itself. |
 | `status --retired` told an operator to destroy keys with which a partition that was approved, and not yet installed, had to start. That partition could then never run. | The status lists the base chain's channel to it as an unrecorded handover. |
 | `validators set` said that every partition had the new set when some were missing from the status, as a busy one is. | It counts a missing partition as not done. |
+| Validators voted for a block with a recovery. An added partition that knows no operator yet takes any key's, so one solo leader could hand its ledger's side there to a set of its own (P3, P6). | No vote on a recovery: see `code-read.md`, also for the next six. |
+| Reads miss what an undecided block has pruned. With a made-up extract a leader could hide an older booking or its cancellation from a gateway, and with a false time a retired pool's bookings from a validator (P4). | Such a block waits for a quorum. |
+| A leader could replay an account's old batches until its share of each block was spent. The new ones were ordered and put off, so nobody complained (P7). | The view fails after ten seconds. |
+| A leader that paused after each block never counted as busy for two minutes, and so was never voted out (P7). | Only a pause of ten seconds starts the count again. |
+| A booking that was replaced between an order to revoke it and the order's turn kept its units, and the operator was told that it was revoked. | The replacement is put off until then. |
+| An account could have quota sent into a closed or slow channel, and so congest it and hold up its operator. | The quota stays in the remainder. |
+| A peer that acknowledged parts and no packets made a link keep a record of every packet. | Old packets are forgotten once their parts are delivered. |
 
 ## By fault runs on real processes
 
