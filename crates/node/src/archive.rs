@@ -13,7 +13,7 @@ use chimera_store::StoreError;
 use chimera_types::{Epoch, HandoverArchive, Hash, LedgerId, SetId, Sets, Step, encode};
 use parking_lot::Mutex;
 
-use crate::files::{self, Existing, PRIVATE};
+use crate::files::{self, Existing, PRIVATE, Stored};
 use crate::shutdown::Shutdown;
 
 /// About a year of hourly changes among a hundred validators.
@@ -76,7 +76,8 @@ impl std::fmt::Debug for DiskArchive {
 
 /// The entries of a folder whose names are numbers, in order.
 fn numbered<T: std::str::FromStr + Ord>(folder: &Path) -> Result<Vec<(T, PathBuf)>> {
-    let entries = if folder.is_dir() { std::fs::read_dir(folder)?.collect::<Result<_, _>>()? } else { Vec::new() };
+    let entries =
+        if files::exists(folder)? { std::fs::read_dir(folder)?.collect::<Result<_, _>>()? } else { Vec::new() };
     let number = |entry: std::fs::DirEntry| Some((entry.file_name().to_str()?.parse().ok()?, entry.path()));
     let mut found: Vec<_> = entries.into_iter().filter_map(number).collect();
     found.sort();
@@ -117,11 +118,11 @@ impl DiskArchive {
         Ok(DiskArchive { path, served, foreign_bytes_max, shutdown, ledgers: ledgers.into() })
     }
 
-    /// Each ledger's newest step.
-    pub fn newest(&self) -> Vec<Step> {
+    /// Each ledger's newest step, unless that is damaged.
+    pub fn newest(&self) -> Result<Vec<Step>> {
         let last = |(&ledger, kept): (_, &LedgerArchive)| Some(SetId { ledger, epoch: kept.held.last()?.end - 1 });
         let ids: Vec<_> = self.ledgers.lock().iter().filter_map(last).collect();
-        ids.into_iter().filter_map(|id| self.get(id)).collect()
+        ids.into_iter().filter_map(|id| self.load(id).transpose()).collect()
     }
 
     /// Notes the sets of the replica's snapshot. Nothing is dropped before the first call.
@@ -169,14 +170,32 @@ impl DiskArchive {
     }
 
     /// Puts the staged steps of these epochs.
-    pub fn promote(&self, ledger: LedgerId, epochs: Range<Epoch>) {
-        let staged = epochs.rev().map(|epoch| SetId { ledger, epoch });
-        staged.filter_map(|id| read(&file_of(&self.path.join(STAGING), id), id)).for_each(|step| self.put(&step));
+    pub fn promote(&self, ledger: LedgerId, epochs: Range<Epoch>) -> Result<()> {
+        for id in epochs.rev().map(|epoch| SetId { ledger, epoch }) {
+            read(&file_of(&self.path.join(STAGING), id), id)?.inspect(|step| self.put(step));
+        }
+        Ok(())
     }
 
     pub fn clear_staging(&self) -> Result<()> {
         let staging = self.path.join(STAGING);
         Ok(staging.exists().then(|| std::fs::remove_dir_all(staging)).transpose().map(drop)?)
+    }
+
+    /// A step that is damaged counts as missing from then on.
+    fn load(&self, id: SetId) -> Result<Option<Step>> {
+        if !self.ledgers.lock().get(&id.ledger).is_some_and(|kept| kept.holds(id.epoch)) {
+            return Ok(None);
+        }
+        let step = read(&file_of(&self.path, id), id)?;
+        if step.is_none()
+            && let Some(kept) = self.ledgers.lock().get_mut(&id.ledger).filter(|kept| kept.holds(id.epoch))
+        {
+            // The file stays until it is replaced, since the fault may lie elsewhere and pass.
+            tracing::warn!(file = %file_of(&self.path, id).display(), "cannot read a handover; peers will be asked for it");
+            kept.set(id.epoch, false);
+        }
+        Ok(step)
     }
 
     fn remove(&self, kept: &mut LedgerArchive, id: SetId) {
@@ -188,24 +207,18 @@ impl DiskArchive {
     }
 }
 
-fn read(file: &Path, id: SetId) -> Option<Step> {
-    let bytes = std::fs::read(file).ok()?;
-    let (_, step) = bytes.split_first_chunk().filter(|(sum, step)| Hash::of_bulk(step).0 == **sum)?;
-    borsh::from_slice(step).ok().filter(|step: &Step| step.id() == id)
+fn read(file: &Path, id: SetId) -> Result<Option<Step>> {
+    let parse = |bytes: &[u8]| {
+        let (_, step) = bytes.split_first_chunk().filter(|(sum, step)| Hash::of_bulk(step).0 == **sum)?;
+        borsh::from_slice(step).ok().filter(|step: &Step| step.id() == id)
+    };
+    Ok(Stored::read(file, parse)?.whole())
 }
 
 impl HandoverArchive for DiskArchive {
     fn get(&self, id: SetId) -> Option<Step> {
-        self.ledgers.lock().get(&id.ledger).filter(|kept| kept.holds(id.epoch))?;
-        let step = read(&file_of(&self.path, id), id);
-        if step.is_none()
-            && let Some(kept) = self.ledgers.lock().get_mut(&id.ledger).filter(|kept| kept.holds(id.epoch))
-        {
-            // The file stays until it is replaced, since the fault may lie elsewhere and pass.
-            tracing::warn!(file = %file_of(&self.path, id).display(), "cannot read a handover; peers will be asked for it");
-            kept.set(id.epoch, false);
-        }
-        step
+        // Whoever asks turns to a peer. The step stays held, so the next question reads it again.
+        self.load(id).inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or_default()
     }
 
     fn put(&self, step: &Step) {
@@ -215,12 +228,9 @@ impl HandoverArchive for DiskArchive {
         }
         let replaced = room_of(&file);
         if let Err(error) = write(&file, step) {
-            let (directory, cause) = (self.path.display().to_string(), format!("{error:#}"));
-            let is_full = |cause: &std::io::Error| cause.kind() == std::io::ErrorKind::StorageFull;
-            return self.shutdown.end(Err(match error.downcast_ref().is_some_and(is_full) {
-                true => StoreError::Full { directory }.into(),
-                false => StoreError::Io { directory, action: "keep a handover", cause }.into(),
-            }));
+            let cause = error.downcast().unwrap_or_else(|error| std::io::Error::other(format!("{error:#}")));
+            let directory = self.path.display().to_string();
+            return self.shutdown.end(Err(StoreError::io(directory, "keep a handover", cause).into()));
         }
         let mut ledgers = self.ledgers.lock();
         let kept = ledgers.entry(id.ledger).or_default();
@@ -267,7 +277,7 @@ mod tests {
         }
         for archive in [archive, open()] {
             assert_eq!((held(&archive, 0).len(), held(&archive, 1)), (14, vec![7, 8, 2_003, 2_004, 2_005]));
-            assert_eq!(archive.newest(), [step(0, 2_005), step(1, 2_005)]);
+            assert_eq!(archive.newest().unwrap(), [step(0, 2_005), step(1, 2_005)]);
         }
     }
 }

@@ -17,7 +17,7 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
     let (network, identity) = (read_network(&config.genesis)?, read_key(&config.key)?.identity());
     ensure!(config.data_dir.exists(), "there is no data directory {}", config.data_dir.display());
     let (source, _) = lock_validators_disk(config)?;
-    ensure!(!source.is_empty()? && !source.is_unused(), "{} holds nothing yet", config.data_dir.display());
+    ensure!(!source.is_empty()? && !source.is_unused()?, "{} holds nothing yet", config.data_dir.display());
     source.claim()?;
     ensure!(!to.exists(), "{} exists already", to.display());
     let partial = to.with_added_extension("partial");
@@ -25,8 +25,10 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
     ensure!(!inside && !partial.exists(), "{} is in the way, or in the data directory", partial.display());
 
     let copy = DataDir::lock(&partial, network.clone(), identity)?;
-    let stores: Vec<_> = network.partitions().filter(|&partition| source.has_store(partition)).collect();
-    for &partition in &stores {
+    for partition in network.partitions() {
+        if !source.has_store(partition)? {
+            continue;
+        }
         let (from, into) = (source.store_path(partition), copy.store_path(partition));
         copy_files(&from, &into).with_context(|| format!("cannot copy {}", from.display()))?;
         let (from, into) = (source.handovers_path(partition), copy.handovers_path(partition));
@@ -48,7 +50,7 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
 }
 
 fn copy_tree(from: &Path, to: &Path) -> Result<()> {
-    if from.is_dir() {
+    if files::exists(from)? && from.metadata()?.is_dir() {
         copy_files(from, to)?;
         for entry in std::fs::read_dir(from)? {
             let name = entry?.file_name();
@@ -62,7 +64,7 @@ fn copy_files(from: &Path, to: &Path) -> Result<()> {
     chimera_store::create_durably(to)?;
     for entry in std::fs::read_dir(from)? {
         let entry = entry?;
-        if entry.path().is_file() && !entry.file_name().as_encoded_bytes().starts_with(b".") {
+        if !entry.file_name().as_encoded_bytes().starts_with(b".") && entry.path().metadata()?.is_file() {
             let target = to.join(entry.file_name());
             std::fs::copy(entry.path(), &target)?;
             File::open(target)?.sync_all()?;

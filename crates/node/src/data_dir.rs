@@ -10,6 +10,8 @@
 //! PARTITION.handovers/  its handovers
 //! ```
 
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -22,12 +24,13 @@ use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{self, Existing, PRIVATE};
+use crate::files::{self, Existing, PRIVATE, Stored};
 use crate::owner;
 
 const FORMAT: u32 = 1;
 const LABEL: &str = "node.toml";
 pub const ADDITIONS: &str = "additions";
+const JOINED_SUFFIX: &str = ".joined";
 const PARTIES: &str = "parties";
 const UNUSED: &str = "unused";
 /// What [`UNUSED`] holds once `init` has done all its work.
@@ -68,7 +71,14 @@ pub(crate) struct DataDir {
     path: PathBuf,
     network: RwLock<Arc<Network>>,
     identity: Identity,
+    /// The names of the `.joined` files.
+    joined: RwLock<BTreeSet<OsString>>,
     _lock: File,
+}
+
+fn names_in(folder: &Path) -> Result<BTreeSet<OsString>> {
+    let list = || std::fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<Result<_>>();
+    list().with_context(|| format!("cannot list {}", folder.display()))
 }
 
 impl DataDir {
@@ -86,7 +96,9 @@ impl DataDir {
             }
         };
         let _lock = lock().with_context(|| format!("cannot lock the data directory {}", path.display()))?;
-        Ok(DataDir { path: path.into(), network: network.into(), identity, _lock })
+        let mut joined = names_in(path)?;
+        joined.retain(|name| name.as_encoded_bytes().ends_with(JOINED_SUFFIX.as_bytes()));
+        Ok(DataDir { path: path.into(), network: network.into(), identity, joined: joined.into(), _lock })
     }
 
     pub fn network(&self) -> Arc<Network> {
@@ -97,7 +109,7 @@ impl DataDir {
     /// has no such record at all, as after its loss.
     pub fn take_on(&self, network: Arc<Network>, validates: bool) -> Result<()> {
         let path = self.path.join(ADDITIONS);
-        let recorded: Option<Recorded> = files::read_toml(&path).ok().filter(Recorded::is_whole);
+        let recorded = Stored::read(&path, |bytes| files::parse_toml(bytes).filter(Recorded::is_whole))?.whole();
         *self.network.write() = network.clone();
         match recorded.map(|recorded| recorded.head) {
             Some(head) if head == network.head() => return Ok(()),
@@ -133,7 +145,7 @@ impl DataDir {
 
     /// Ignores what a new file system or an interrupted write leaves.
     pub fn is_empty(&self) -> Result<bool> {
-        let names = std::fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
+        let names = names_in(&self.path)?;
         Ok(names.iter().all(|name| name == "lost+found" || name == UNUSED || name.as_encoded_bytes().starts_with(b".")))
     }
 
@@ -143,8 +155,8 @@ impl DataDir {
     }
 
     /// Whether `init` has begun here, and no process has started since.
-    pub fn is_unused(&self) -> bool {
-        self.path.join(UNUSED).exists()
+    pub fn is_unused(&self) -> Result<bool> {
+        files::exists(&self.path.join(UNUSED))
     }
 
     /// Whether that `init` has also finished.
@@ -159,7 +171,7 @@ impl DataDir {
     /// Must come before the first vote, after which `init` may never touch these logs again.
     pub fn mark_used(&self) -> Result<()> {
         let path = self.path.join(UNUSED);
-        if path.exists() {
+        if self.is_unused()? {
             let removed = std::fs::remove_file(&path).and_then(|()| files::sync_name(&path));
             removed.with_context(|| format!("cannot remove {}", path.display()))?;
         }
@@ -173,7 +185,7 @@ impl DataDir {
 
     fn check_label(&self) -> Result<()> {
         let (path, shown) = (self.path.join(LABEL), self.path.display());
-        ensure!(path.exists(), "{shown} is not empty and has no {LABEL}, so it is not a data directory");
+        ensure!(files::exists(&path)?, "{shown} is not empty and has no {LABEL}, so it is not a data directory");
         let Format { format } = files::read_toml(&path)?;
         ensure!(format == FORMAT, "{shown} has format {format}, and this program reads {FORMAT}");
         let Label { network, identity, .. } = files::read_toml(&path)?;
@@ -197,15 +209,15 @@ impl DataDir {
         self.path.join(format!("{}.handovers", self.network().partition_name(partition)))
     }
 
-    pub fn has_store(&self, partition: PartitionId) -> bool {
-        self.store_path(partition).is_dir()
+    pub fn has_store(&self, partition: PartitionId) -> Result<bool> {
+        files::exists(&self.store_path(partition))
     }
 
     /// The same for a gateway, which keeps only what concerns these parties. A folder that was filled for other keys, or by
     /// 0.1.0 with everybody's bookings, is emptied. Validators have all that it held.
     pub fn mirror_store(&self, partition: PartitionId, parties: &[(Author, Identity)]) -> Result<PathBuf> {
         let (path, parties) = (self.store(partition)?, format!("{}\n", Hash::of("chimera/2/parties", &parties)));
-        if std::fs::read(path.join(PARTIES)).is_ok_and(|found| found == parties.as_bytes()) {
+        if Stored::read(&path.join(PARTIES), |found| Some(found == parties.as_bytes()))? == Stored::Whole(true) {
             return Ok(path);
         }
         std::fs::remove_dir_all(&path).with_context(|| format!("cannot empty {}", path.display()))?;
@@ -222,14 +234,17 @@ impl DataDir {
     pub fn has_joined(&self, ledger: LedgerId) -> bool {
         let network = self.network();
         let began_with_it = |partition| network.first_set(partition, ledger).weight_of(&self.identity) > 0;
-        network.partitions_of(ledger).any(began_with_it) || self.joined_file(ledger).exists()
+        network.partitions_of(ledger).any(began_with_it) || self.joined.read().contains(&self.joined_file(ledger))
     }
 
     pub fn mark_joined(&self, ledger: LedgerId) -> Result<()> {
-        files::write_file(&self.joined_file(ledger), b"", PRIVATE, Existing::Replace)
+        let name = self.joined_file(ledger);
+        files::write_file(&self.path.join(&name), b"", PRIVATE, Existing::Replace)?;
+        self.joined.write().insert(name);
+        Ok(())
     }
 
-    fn joined_file(&self, ledger: LedgerId) -> PathBuf {
-        self.path.join(format!("{}.joined", self.network().ledger(ledger).name))
+    fn joined_file(&self, ledger: LedgerId) -> OsString {
+        format!("{}{JOINED_SUFFIX}", self.network().ledger(ledger).name).into()
     }
 }

@@ -19,6 +19,39 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// What a read of one of a process's own files shows. A read that couldn't be made is an error.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Stored<T> {
+    Absent,
+    Damaged,
+    Whole(T),
+}
+
+impl<T> Stored<T> {
+    /// `parse` gives `None` for bytes that are damaged.
+    pub fn read(path: &Path, parse: impl FnOnce(&[u8]) -> Option<T>) -> Result<Stored<T>> {
+        match std::fs::read(path) {
+            Ok(bytes) => Ok(parse(&bytes).map_or(Stored::Damaged, Stored::Whole)),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Stored::Absent),
+            Err(cause) if chimera_store::is_damage(&cause) => Ok(Stored::Damaged),
+            Err(cause) => Err(cause).with_context(|| format!("cannot read {}", path.display())),
+        }
+    }
+
+    pub fn whole(self) -> Option<T> {
+        if let Stored::Whole(value) = self { Some(value) } else { None }
+    }
+}
+
+pub(crate) fn parse_toml<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    toml::from_str(std::str::from_utf8(bytes).ok()?).ok()
+}
+
+/// Unlike [`Path::exists`], it doesn't take a failure to look for absence.
+pub(crate) fn exists(path: &Path) -> Result<bool> {
+    path.try_exists().with_context(|| format!("cannot look for {}", path.display()))
+}
+
 pub fn read_genesis(path: &Path) -> Result<Arc<Network>> {
     let read = || Network::new(serde_json::from_slice(&std::fs::read(path)?)?).map_err(|problem| anyhow!(problem));
     read().with_context(|| format!("cannot read the genesis {}", path.display()))

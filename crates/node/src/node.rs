@@ -48,7 +48,7 @@ pub struct Node<R> {
 pub fn initialize(config: &Config) -> Result<()> {
     let (data, partitions) = lock_validators_disk(config)?;
     let shown = config.data_dir.display();
-    ensure!(data.is_empty()? || data.is_unused(), "{shown} is not empty, so this is not the key's first start");
+    ensure!(data.is_empty()? || data.is_unused()?, "{shown} is not empty, so this is not the key's first start");
     data.mark_unused(false)?;
     data.claim()?;
     // Those of other ledgers too, which the validator may join later.

@@ -234,7 +234,7 @@ impl Handovers {
                 if let Some(line) = sets.line(id) {
                     ensure!(line == step.line(), "a validator has shown handovers that lead elsewhere");
                     let from = staged_from.remove(&id.ledger).unwrap_or(id.epoch);
-                    self.archive.promote(id.ledger, from..id.epoch);
+                    self.archive.promote(id.ledger, from..id.epoch)?;
                     if self.archive.wanted(&sets, id.ledger).contains(&id.epoch) {
                         self.archive.put(&step);
                     }

@@ -12,7 +12,7 @@ use chimera_store::{Durability, Store};
 use chimera_types::{Disk, Hash, Identity, Network, PartitionId, ProofError, Sets};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{self, Existing, PRIVATE};
+use crate::files::{self, Existing, PRIVATE, Stored};
 
 const OWNER: &str = "owner.toml";
 /// A log with this many signatures that are all wrong is not searched further.
@@ -33,8 +33,8 @@ impl Owner {
         Owner { network, partition: partition.into(), identity, check }
     }
 
-    fn read(path: &Path) -> Option<Owner> {
-        let found: Owner = files::read_toml(path).ok()?;
+    fn parse(bytes: &[u8]) -> Option<Owner> {
+        let found: Owner = files::parse_toml(bytes)?;
         (found == Owner::new(found.network, &found.partition, found.identity)).then_some(found)
     }
 }
@@ -42,7 +42,7 @@ impl Owner {
 pub(crate) fn claim(folder: &Path, network: &Arc<Network>, partition: PartitionId, identity: Identity) -> Result<()> {
     let (own, path) = (Owner::new(network.id(), network.partition_name(partition), identity), folder.join(OWNER));
     let check = || {
-        match Owner::read(&path) {
+        match Stored::read(&path, Owner::parse)?.whole() {
             Some(found) => {
                 ensure!(found.network == own.network, "it belongs to another network, {}", found.network);
                 ensure!(found.partition == own.partition, "it belongs to another partition, {}", found.partition);
@@ -81,5 +81,6 @@ fn is_foreign(folder: &Path, network: &Arc<Network>, partition: PartitionId) -> 
             break;
         }
     }
+    store.check().map_err(anyhow::Error::msg)?;
     Ok(wrong > 0)
 }

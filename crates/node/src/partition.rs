@@ -11,7 +11,7 @@ use chimera_consensus::{History, Message, Now, Output, Timing};
 use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
 use chimera_net::{Endpoint, Event, Lane};
 use chimera_store::{Durability, OsDirectory, Store};
-use chimera_types::{Hash, Identity, PartitionId};
+use chimera_types::{Disk, Hash, Identity, PartitionId};
 use parking_lot::{ArcMutexGuard, RawMutex};
 
 use crate::archive::{DiskArchive, FOREIGN_BYTES_MAX};
@@ -91,7 +91,7 @@ fn open_replica<H: Hook>(
         true => Inventory::new(network.clone(), partition, inventory),
         false => Inventory::mirror(network.clone(), partition, inventory, roles),
     };
-    let mut checkpoint = archive.newest();
+    let mut checkpoint = archive.newest()?;
     checkpoint.extend(launcher.checkpoint.iter().flat_map(|given| given.steps(&network, partition)).cloned());
     let config = chimera_consensus::Config {
         history: History { archive: archive.clone(), checkpoint, ..History::default() },
@@ -270,6 +270,7 @@ impl<H: Hook> Partition<H> {
 
     /// Sends first, and then tells the hook. Returns whether there was anything to tell.
     fn handle_outputs(&mut self) -> Result<bool> {
+        self.replica.disk_mut().check().map_err(anyhow::Error::msg)?;
         let changed = self.peers.update(&mut self.replica, &self.launcher.newest_sets, &mut self.endpoint);
         self.keeper.turn(&self.replica, changed, &self.launcher.shared.shutdown, self.replica.now().monotonic)?;
         if changed {

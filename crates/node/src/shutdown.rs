@@ -59,7 +59,8 @@ impl Shutdown {
         if !matches!(state.end, Some(Err(_))) {
             state.end = Some(outcome.map_err(|error| {
                 let of_disk = error.chain().any(|cause| {
-                    cause.is::<OpenError>() || matches!(cause.downcast_ref(), Some(StoreError::Io { .. }))
+                    cause.downcast_ref().is_some_and(|refusal| !matches!(refusal, &OpenError::Unread(_)))
+                        || matches!(cause.downcast_ref(), Some(StoreError::Io { .. }))
                 });
                 let text = format!("{error:#}");
                 tracing::error!(error = text, "the node has failed");

@@ -76,9 +76,21 @@ pub(crate) fn pages_in(memory: &mut Vec<u8>, length: usize) -> &mut [u8] {
     &mut memory[skip..][..length]
 }
 
-/// Whether a read failed because of the file or the disk, and not for a passing want of descriptors or memory.
-pub(crate) fn is_damage(cause: &io::Error) -> bool {
-    !matches!(Errno::from_io_error(cause), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+/// Whether a failed read shows that the bytes are gone. Any other failure, such as a want of descriptors or of
+/// permission, says nothing about them.
+pub fn is_damage(cause: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    match Errno::from_io_error(cause) {
+        Some(Errno::IO | Errno::BADMSG | Errno::ILSEQ) => true,
+        // A bad medium, a corrupt file system, and a wrong checksum in ZFS.
+        #[cfg(target_os = "linux")]
+        Some(Errno::NODATA | Errno::UCLEAN | Errno::BADE) => true,
+        _ => matches!(cause.kind(), NotFound | UnexpectedEof | InvalidData),
+    }
+}
+
+pub(crate) fn lacks_descriptors(cause: &io::Error) -> bool {
+    matches!(Errno::from_io_error(cause), Some(Errno::MFILE | Errno::NFILE))
 }
 
 pub(crate) fn read_whole(file: &dyn File) -> io::Result<Vec<u8>> {

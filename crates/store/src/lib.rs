@@ -28,7 +28,7 @@ mod scrub;
 mod store;
 mod writer;
 
-pub use directory::{Access, Directory, File};
+pub use directory::{Access, Directory, File, is_damage};
 pub use error::StoreError;
 pub use format::{RECORD_BYTES_MAX, place_of};
 pub use memory::MemoryDirectory;

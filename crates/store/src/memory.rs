@@ -21,6 +21,8 @@ struct State {
     unsynced_names: Vec<NameChange>,
     /// How many more changes and syncs succeed, and how the rest fail.
     failure: Option<(usize, io::ErrorKind)>,
+    /// The same for reads, but only one fails.
+    read_failure: Option<(usize, io::ErrorKind)>,
     salts: u32,
     /// The file that a sync last added to, and where the addition begins.
     last_addition: Option<(usize, usize)>,
@@ -82,6 +84,16 @@ impl MemoryDirectory {
     /// Lets `count` more changes and syncs succeed, and fails all later ones.
     pub fn fail_after(&self, count: usize, kind: io::ErrorKind) {
         lock(&self.0).failure = Some((count, kind));
+    }
+
+    /// Lets `count` more reads succeed, and fails the next.
+    pub fn fail_one_read_after(&self, count: usize, kind: io::ErrorKind) {
+        lock(&self.0).read_failure = Some((count, kind));
+    }
+
+    /// Whether that read is still to come.
+    pub fn will_fail_a_read(&self) -> bool {
+        lock(&self.0).read_failure.is_some()
     }
 
     pub fn stop_failing(&self) {
@@ -200,7 +212,11 @@ impl File for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let (state, offset) = (lock(&self.directory.0), offset as usize);
+        let (mut state, offset) = (lock(&self.directory.0), offset as usize);
+        match state.read_failure.take() {
+            Some((0, kind)) => return Err(kind.into()),
+            failure => state.read_failure = failure.map(|(left, kind)| (left - 1, kind)),
+        }
         if state.inodes[self.inode].spoiled.is_some_and(|spoiled| (offset..offset + length).contains(&spoiled)) {
             return Err(rustix::io::Errno::IO.into());
         }

@@ -6,11 +6,12 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustix::fs::{Mode, OFlags};
 
-use crate::directory::pages_in;
+use crate::directory::{lacks_descriptors, pages_in};
 use crate::{Access, Directory, File, StoreError};
 
 /// A write of the log never waits behind more than this of one piece.
@@ -19,6 +20,9 @@ const ZEROS_AHEAD_BYTES: u64 = 256 << 10;
 /// On Linux, rustix's own `DSYNC` is `O_SYNC`, which syncs the file's times as well.
 const DATA_SYNC: OFlags = OFlags::from_bits_retain(libc::O_DSYNC.cast_unsigned());
 const WRITING: OFlags = OFlags::RDWR.union(OFlags::CREATE);
+/// Connections may take all descriptors for a moment. To a replica, the wait is like a slow disk.
+const DESCRIPTOR_WAIT_MAX: Duration = Duration::from_secs(5);
+const DESCRIPTOR_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct OsDirectory {
     path: PathBuf,
@@ -49,7 +53,15 @@ impl OsDirectory {
     }
 
     fn open_with(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
-        Ok(rustix::fs::openat(&self.handle, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
+        let start = Instant::now();
+        loop {
+            match rustix::fs::openat(&self.handle, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR) {
+                Err(cause) if lacks_descriptors(&cause.into()) && start.elapsed() < DESCRIPTOR_WAIT_MAX => {
+                    std::thread::sleep(DESCRIPTOR_POLL_INTERVAL)
+                }
+                opened => return Ok(opened?.into()),
+            }
+        }
     }
 
     /// Opens a file with direct IO, if the file system has that.

@@ -69,7 +69,7 @@ impl Pieces {
     /// stored after [`Self::sync`].
     pub fn put(&self, hash: Hash, piece: &[u8]) -> Result<(), StoreError> {
         // Its records may be dropped from memory next, so a damaged file must not stand in for it.
-        let whole = self.read_if(&hash, |stored| stored == piece).is_some();
+        let whole = self.read_if(&hash, |stored| stored == piece)?.is_some();
         if let Some(status) = lock(&self.0.files).get_mut(&hash).filter(|_| whole) {
             if *status != Status::Named {
                 *status = Status::Stored;
@@ -106,15 +106,19 @@ impl Pieces {
     }
 
     /// A damaged piece counts as absent from then on, and putting it again repairs it.
-    pub(crate) fn get(&self, hash: &Hash) -> Option<Bytes> {
+    pub(crate) fn get(&self, hash: &Hash) -> Result<Option<Bytes>, StoreError> {
         self.read_if(hash, |piece| Hash::of_bulk(piece) == *hash)
     }
 
-    fn read_if(&self, hash: &Hash, is_right: impl Fn(&[u8]) -> bool) -> Option<Bytes> {
-        lock(&self.0.files).get(hash).filter(|status| !matches!(status, Status::Damaged | Status::Discarded(_)))?;
+    fn read_if(&self, hash: &Hash, is_right: impl Fn(&[u8]) -> bool) -> Result<Option<Bytes>, StoreError> {
+        if matches!(lock(&self.0.files).get(hash), None | Some(Status::Damaged | Status::Discarded(_))) {
+            return Ok(None);
+        }
         match self.0.directory.read(&file_name(hash)) {
-            Ok(piece) if is_right(&piece) => return Some(piece),
-            Err(cause) if !is_damage(&cause) => return None,
+            Ok(piece) if is_right(&piece) => return Ok(Some(piece)),
+            Err(cause) if !is_damage(&cause) => {
+                return Err(StoreError::of_read(self.0.directory.name(), "read a snapshot piece", cause));
+            }
             _ => {}
         }
         // One that is gone from the list was removed on purpose meanwhile.
@@ -122,7 +126,7 @@ impl Pieces {
             *status = Status::Damaged;
             lock(&self.0.lost).push(*hash);
         }
-        None
+        Ok(None)
     }
 
     pub(crate) fn take_lost(&self) -> Vec<Hash> {

@@ -45,7 +45,7 @@ impl Recovered {
             let last = Some(&number) == numbers.last();
             let (bytes, bad_end) = match files.contains(&number) {
                 true => read_segment(directory, number, last)
-                    .map_err(|cause| StoreError::io(directory.name(), "read the log", cause))?,
+                    .map_err(|cause| StoreError::of_read(directory.name(), "read the log", cause))?,
                 false => Default::default(),
             };
             let at = |offset| format::position(number, offset);

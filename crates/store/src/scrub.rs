@@ -38,7 +38,8 @@ impl Scrub {
     /// Returns how many bytes it has read.
     pub fn run(self) -> usize {
         match self.0 {
-            Check::Piece(pieces, hash) => pieces.get(&hash).map_or(0, |piece| piece.len()),
+            // Nothing rests on a check, so one that can't be made waits for the next pass.
+            Check::Piece(pieces, hash) => pieces.get(&hash).unwrap_or_default().map_or(0, |piece| piece.len()),
             Check::Segment { directory, segment, start, gaps } => {
                 let (found, bytes) = check_segment(&*directory, segment, start);
                 lock(&gaps).extend(found);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use chimera_types::{Damage, Disk, Hash, PieceStore, Position};
@@ -61,6 +61,8 @@ pub struct Store {
     taken_ends: (Position, Position),
     completed: Arc<AtomicU64>,
     last_read: Option<(SegmentNumber, Box<dyn File>)>,
+    /// The first read that couldn't be made. Whatever is appended after it may rest on a part of the log.
+    unread: OnceLock<StoreError>,
 }
 
 impl Store {
@@ -105,6 +107,7 @@ impl Store {
             taken_ends: (log.end, log.end),
             completed: Arc::default(),
             last_read: None,
+            unread: OnceLock::new(),
         })
     }
 
@@ -141,9 +144,9 @@ impl Store {
         self.completed.load(Ordering::Acquire)
     }
 
-    /// All buffered writes, unless there are none or the last job hasn't succeeded yet.
+    /// All buffered writes, unless there are none, the last job hasn't succeeded yet, or [`Disk::check`] fails.
     pub fn take_job(&mut self) -> Option<Job> {
-        if self.ticket == self.taken_ticket || self.completed() < self.taken_ticket {
+        if self.ticket == self.taken_ticket || self.completed() < self.taken_ticket || self.unread.get().is_some() {
             return None;
         }
         self.taken = Arc::new(std::mem::take(&mut self.buffered));
@@ -173,6 +176,7 @@ impl Store {
     }
 
     fn flush(&mut self) -> Result<(), StoreError> {
+        self.unread.get().cloned().map_or(Ok(()), Err)?;
         self.ticket += 1;
         self.buffered.sync = true;
         self.take_job().map_or(Ok(()), |job| job.run().map(drop))
@@ -229,6 +233,11 @@ impl Store {
     }
 }
 
+/// Gives `None` for a read that couldn't be made, and keeps the reason.
+fn or_unread(read: Result<Option<Bytes>, StoreError>, unread: &OnceLock<StoreError>) -> Option<Bytes> {
+    read.map_err(|error| unread.set(error)).unwrap_or_default()
+}
+
 /// Removes half-written pieces, makes the names that a killed process left durable, and lists them in order.
 fn tidy(directory: &dyn Directory) -> io::Result<Vec<String>> {
     let mut names = directory.list()?;
@@ -243,6 +252,10 @@ fn tidy(directory: &dyn Directory) -> io::Result<Vec<String>> {
 impl Disk for Store {
     fn recovered(&mut self) -> Vec<Position> {
         std::mem::take(&mut self.recovered)
+    }
+
+    fn check(&self) -> Result<(), String> {
+        self.unread.get().map_or(Ok(()), |error| Err(error.to_string()))
     }
 
     fn take_damage(&mut self) -> Damage {
@@ -291,15 +304,18 @@ impl Disk for Store {
         }
         match self.read_file(position, usize::MAX) {
             Ok(record) => record,
-            Err(cause) => {
-                lock(&self.gaps).extend(is_damage(&cause).then_some(position..position + 1));
+            Err(cause) if is_damage(&cause) => {
+                lock(&self.gaps).push(position..position + 1);
                 None
+            }
+            Err(cause) => {
+                or_unread(Err(StoreError::of_read(self.directory.name(), "read the log", cause)), &self.unread)
             }
         }
     }
 
     fn read_start(&mut self, position: Position, length: usize) -> Option<Bytes> {
-        self.read_file(position, length).ok().flatten()
+        self.read_file(position, length).unwrap_or_else(|_| self.read(position))
     }
 
     fn drop_before(&mut self, position: Position) {
@@ -322,15 +338,16 @@ impl Disk for Store {
     }
 
     fn piece(&mut self, hash: &Hash) -> Option<Bytes> {
-        self.unwritten_piece(hash).cloned().or_else(|| self.pieces.get(hash))
+        self.unwritten_piece(hash).cloned().or_else(|| or_unread(self.pieces.get(hash), &self.unread))
     }
 
     fn pieces_in_order(&mut self, hashes: &[Hash]) -> impl Iterator<Item = Bytes> {
         let workers = self.pieces.workers().only_if(hashes.len() > PIECES_AT_ONCE);
         let read = move |hashes: &[Hash]| {
             let wanted: Vec<_> = hashes.iter().map(|hash| (hash, self.unwritten_piece(hash).cloned())).collect();
-            let pieces = &self.pieces;
-            workers.map(wanted.into_iter(), |(hash, unwritten)| unwritten.or_else(|| pieces.get(hash)))
+            let (pieces, unread) = (&self.pieces, &self.unread);
+            workers
+                .map(wanted.into_iter(), |(hash, unwritten)| unwritten.or_else(|| or_unread(pieces.get(hash), unread)))
         };
         hashes.chunks(PIECES_AT_ONCE).flat_map(read).map_while(|piece| piece)
     }

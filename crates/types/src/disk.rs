@@ -26,6 +26,12 @@ pub trait Disk {
     /// The records that were there when the log was opened, in order. Called once.
     fn recovered(&mut self) -> Vec<Position>;
 
+    /// Fails for good once a read couldn't be made, for a cause that says nothing about what is stored. Its `None` meant
+    /// neither absent nor damaged, so no later write is made, and the driver must stop before it sends or answers anything.
+    fn check(&self) -> Result<(), String> {
+        Ok(())
+    }
+
     /// What has been found since the last call. The first call gives what opening the log found.
     fn take_damage(&mut self) -> Damage {
         Damage::default()
@@ -38,7 +44,7 @@ pub trait Disk {
         true
     }
 
-    /// A record, synced or not. `None` if it was dropped or fails its checksum.
+    /// A record, synced or not. `None` if it was dropped, if [`Disk::take_damage`] will report it, or if [`Disk::check`] fails.
     fn read(&mut self, position: Position) -> Option<Bytes>;
 
     /// At least the first `length` bytes of a record, or all of it, for one that [`Disk::recovered`] has just checked.

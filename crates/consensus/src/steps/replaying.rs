@@ -24,13 +24,15 @@ const RECORDS_PER_TURN_MAX: usize = 64;
 impl<D: Disk> Replaying<'_, D> {
     pub fn start(&mut self, survey: Survey) -> Result<(), OpenError> {
         self.outbox.mute(true);
-        self.replay(&survey)?;
+        let replayed = self.replay(&survey);
+        // A record that wasn't read can make later ones seem wrong.
+        self.storage.check_reads().and(replayed)?;
         self.outbox.mute(false);
         self.storage.end_replay();
         voting!(self).log_votes();
         storing!(self).with_storage(|storage, around| storage.look_for_damage_at_start(around, survey.gaps));
         self.report_start();
-        Ok(())
+        self.storage.check_reads()
     }
 
     fn replay(&mut self, survey: &Survey) -> Result<(), OpenError> {

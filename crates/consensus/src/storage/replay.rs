@@ -122,6 +122,10 @@ impl<D: Disk> Storage<D> {
         polkas
     }
 
+    pub fn check_reads(&self) -> Result<(), OpenError> {
+        self.disk.check().map_err(OpenError::Unread)
+    }
+
     pub fn end_replay(&mut self) {
         self.replaying = None;
     }

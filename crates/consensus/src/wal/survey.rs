@@ -10,7 +10,7 @@ use super::Record;
 use crate::acceptor::{Acceptor, Mark};
 use crate::{Manifest, Standing};
 
-/// A log whose checksums are right, and which this program can't follow. Starting on it could only do harm.
+/// A log that shows no damage, and which this process can't follow. Starting on it could only do harm.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum OpenError {
     #[error(
@@ -23,6 +23,9 @@ pub enum OpenError {
          that wrote the log; nothing was changed"
     )]
     Mismatch { height: Height },
+    /// A read couldn't be made. Another start may succeed.
+    #[error("{0}")]
+    Unread(String),
 }
 
 #[derive(Default)]
@@ -53,13 +56,14 @@ impl Survey {
     pub fn of(disk: &mut impl Disk) -> Result<Survey, OpenError> {
         let mut survey = Survey::default();
         for position in disk.recovered() {
-            // One that has just become unreadable is among the gaps.
+            // One that has just become unreadable is among the gaps, or fails the check.
             if let Some(height) = Record::height_of_block(disk, position) {
                 survey.chain.push((position, height));
             } else if let Some(bytes) = disk.read(position) {
                 survey.add(position, borsh::from_slice(&bytes).or(Err(OpenError::Undecodable { position }))?);
             }
         }
+        disk.check().map_err(OpenError::Unread)?;
         survey.gaps = disk.take_damage().gaps;
         Ok(survey)
     }

@@ -1,0 +1,92 @@
+//! Reads that can't be made. They say nothing about what the disk holds.
+
+mod common;
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_consensus::{History, OpenError, Timing};
+use chimera_inventory::Inventory;
+use chimera_node::*;
+use chimera_store::{Directory, Durability, MemoryDirectory, Store, StoreError};
+use chimera_types::Hash;
+use common::*;
+
+/// A stopped validator that has the booking `a`.
+fn stopped() -> Cluster {
+    let mut cluster = Cluster::running(&[0], &[0]);
+    cluster.book(GATEWAY, "a");
+    cluster.wait_booked(0, "a");
+    [GATEWAY, 0].into_iter().for_each(|number| cluster.stop(number));
+    cluster
+}
+
+fn open(cluster: &Cluster, store: Store) -> Result<Replica, OpenError> {
+    let config = chimera_consensus::Config {
+        network: cluster.network.clone(),
+        partition: BOTH,
+        secret: secret(0),
+        accounts: Vec::new(),
+        region: "here".into(),
+        nonce: Hash::ZERO,
+        seeds: Vec::new(),
+        history: History::default(),
+        timing: Timing::default(),
+    };
+    let settings = chimera_inventory::Config {
+        seed: Default::default(),
+        keep_receipts: true,
+        snapshot_work: chimera_inventory::SNAPSHOT_WORK_DEFAULT,
+        side_bytes_max: chimera_inventory::SIDE_BYTES_DEFAULT,
+        cold: None,
+    };
+    let app = Inventory::new(cluster.network.clone(), BOTH, settings);
+    Replica::open(config, app, store, Now { monotonic: Duration::ZERO, wall_ms: 0 })
+}
+
+#[test]
+fn a_replica_opens_on_all_of_its_log_or_not_at_all() {
+    let (cluster, whole) = (stopped(), MemoryDirectory::default());
+    for entry in std::fs::read_dir(cluster.config(0).data_dir.join("hotel+rail.store")).unwrap() {
+        let path = entry.unwrap().path();
+        whole.create(path.file_name().unwrap().to_str().unwrap(), &std::fs::read(&path).unwrap()).unwrap();
+    }
+    for reads in 0.. {
+        let disk = whole.copy();
+        disk.fail_one_read_after(reads, ErrorKind::OutOfMemory);
+        let store = match Store::open_in(Arc::new(disk.clone()), Durability::Synced) {
+            Err(StoreError::Unavailable { .. }) => continue,
+            store => store.unwrap(),
+        };
+        match open(&cluster, store) {
+            Err(error) => assert!(matches!(error, OpenError::Unread(_)), "read {reads}: {error}"),
+            Ok(replica) => {
+                assert!(is_booked(&replica, "a") && replica.repairs() == Default::default(), "read {reads}");
+                if disk.will_fail_a_read() {
+                    return assert!(reads > 20);
+                }
+            }
+        }
+    }
+}
+
+/// A link to itself can't be read, even by root.
+#[test]
+fn a_small_file_that_cannot_be_read_ends_the_start_and_is_not_replaced() {
+    let cluster = stopped();
+    let config = cluster.config(0);
+    for name in ["node.toml", "additions", "hotel.store/owner.toml", "hotel.handovers"] {
+        let (path, kept) = (config.data_dir.join(name), cluster.dir.path().join("kept"));
+        let was_there = std::fs::rename(&path, &kept).is_ok();
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        let ended = Node::start(&config, Role::Validator, |_, _| Runner).and_then(|node| {
+            eventually(name, || node.handle().has_ended());
+            node.handle().wait()
+        });
+        let error = ended.unwrap_err();
+        assert!(format!("{error:#}").contains("levels of symbolic links") && !error.is::<DiskFailure>(), "{error:#}");
+        std::fs::remove_file(&path).unwrap();
+        was_there.then(|| std::fs::rename(&kept, &path).unwrap());
+    }
+}
