@@ -17,8 +17,7 @@ fn network() -> Arc<Network> {
     };
     let (ledgers, partitions) = ([("hotel", 0), ("rail", 1)].map(ledger).into(), vec![vec![0], vec![1], vec![0, 1]]);
     let round_trips_ms = BTreeMap::new();
-    Network::new(Genesis { format: GENESIS_FORMAT, name: "example".into(), ledgers, partitions, round_trips_ms })
-        .unwrap()
+    Network::new(Genesis { format: 1, name: "example".into(), ledgers, partitions, round_trips_ms }).unwrap()
 }
 
 #[test]

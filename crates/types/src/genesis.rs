@@ -4,9 +4,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Identity, LedgerId, PartitionId, Scheme, SetId, ValidatorSet};
+use crate::{Identity, LedgerId, PartitionId, Rules, Scheme, SetId, ValidatorSet};
 
-pub const GENESIS_FORMAT: u32 = 1;
+/// Formats 1 and 2 have the same fields, and differ in [`Genesis::first_rules`].
+pub const GENESIS_FORMAT: u32 = 2;
 pub const LEDGERS_MAX: usize = 255;
 pub const LEDGERS_PER_PARTITION_MAX: usize = 8;
 
@@ -40,9 +41,17 @@ impl Genesis {
         check_cards(&self.ledgers, Scheme::Bls)
     }
 
+    /// The rules that need no consent, since every program that reads this genesis knows them.
+    pub fn first_rules(&self) -> Rules {
+        if self.format == 1 { Rules::V1 } else { Rules::V3 }
+    }
+
     pub(crate) fn check_shape(&self) -> Result<(), String> {
-        if self.format != GENESIS_FORMAT {
-            return Err(format!("the genesis has format {}, and this program reads {GENESIS_FORMAT}", self.format));
+        if !(1..=GENESIS_FORMAT).contains(&self.format) {
+            return Err(format!(
+                "the genesis has format {}, and this program reads up to {GENESIS_FORMAT}",
+                self.format
+            ));
         }
         if !(1..=LEDGERS_MAX).contains(&self.ledgers.len()) || !self.ledgers.is_sorted_by(|a, b| a.name < b.name) {
             return Err("a genesis lists 1 to 255 ledgers, sorted by name, each once".into());

@@ -14,12 +14,14 @@ pub enum Rules {
     V1,
     /// Those of 0.2.0.
     V2,
+    /// Those of 0.3.0.
+    V3,
 }
 
 impl Rules {
-    pub const LATEST: Rules = Rules::V2;
+    pub const LATEST: Rules = Rules::V3;
     /// Newest first.
-    pub const ALL: [Rules; 2] = [Rules::V2, Rules::V1];
+    pub const ALL: [Rules; 3] = [Rules::V3, Rules::V2, Rules::V1];
 
     /// The number in hash domains, and the format of a snapshot taken under these rules.
     pub fn number(self) -> u32 {

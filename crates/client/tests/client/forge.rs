@@ -69,7 +69,7 @@ impl Forge {
             set: sets[&SetId { ledger, epoch: 0 }].clone(),
         };
         let genesis = Genesis {
-            format: GENESIS_FORMAT,
+            format: 1,
             name: name.into(),
             ledgers: ["air", "hotel", "rail"].into_iter().zip(0..).map(ledger).collect(),
             partitions: vec![vec![0], vec![1], vec![2], vec![0, 1], vec![1, 2]],

@@ -160,6 +160,6 @@ impl Inventory {
         // Every ledger's validators execute a solo block, so only a block that has all of their consents raises the rules.
         let is_joint = draft.links.len() == self.sides.len();
         let consent = parents().map(|parent| parent.summary.v2.consent).min().filter(|_| is_joint);
-        inherited.max(consent).unwrap_or(0)
+        inherited.max(consent).unwrap_or(0).max(self.network.genesis().first_rules().number())
     }
 }

@@ -39,7 +39,8 @@ pub static NETWORK: LazyLock<Arc<Network>> = LazyLock::new(|| {
         }),
     };
     let genesis = Genesis {
-        format: GENESIS_FORMAT,
+        // It leaves each test free to choose its blocks' rules.
+        format: 1,
         name: "test".into(),
         ledgers: [("air", AIR), ("hotel", HOTEL), ("rail", RAIL)].map(ledger).into(),
         partitions: vec![vec![0], vec![1], vec![2], vec![0, 1], vec![1, 2], vec![0, 1, 2]],

@@ -1,6 +1,6 @@
 use chimera_inventory::Inventory;
 use chimera_ops::*;
-use chimera_types::{Application, Draft, LedgerId, Link, Rules};
+use chimera_types::{Application, Draft, GENESIS_FORMAT, Genesis, LedgerId, Link, Network, Rules, Scheme};
 use serde_json::json;
 
 use crate::harness::*;
@@ -94,6 +94,20 @@ fn a_partition_takes_up_newer_rules_once_every_ledger_has_consented() {
     chain.rules = Rules::V2;
     chain.commit(vec![]);
     assert_eq!(agreed(chain, &[HOTEL]), 2);
+}
+
+#[test]
+fn a_new_network_needs_no_consent_to_the_latest_rules_and_an_older_one_does() {
+    for (format, rules) in [(1, Rules::V2), (GENESIS_FORMAT, Rules::LATEST)] {
+        let network = Network::with_scheme(Genesis { format, ..NETWORK.genesis().clone() }, Scheme::Simulated).unwrap();
+        let chain = Chain::at_origin(&network, 4, u64::MAX);
+        for ledgers in [&[HOTEL][..], &[HOTEL, RAIL]] {
+            let link = |ledger: &LedgerId| Link { set: chain.sets.latest(*ledger).id, parent: chain.tips[ledger] };
+            let links = ledgers.iter().map(link).collect();
+            let draft = Draft { partition: 4, height: 1, links, time_ms: 1, settled: 0, body: network.origin(4) };
+            assert_eq!(Rules::for_new_block(chain.app.agreed_rules(&draft)), Some(rules));
+        }
+    }
 }
 
 #[test]
