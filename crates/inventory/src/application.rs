@@ -122,7 +122,8 @@ impl Application for Inventory {
 
     fn restore(&mut self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
         let thawed = self.thaw(root, pieces)?;
-        *self = Inventory { disputes: std::mem::take(&mut self.disputes), ..thawed };
+        let (disputes, scratch) = (std::mem::take(&mut self.disputes), std::mem::take(&mut self.scratch));
+        *self = Inventory { disputes, scratch, ..thawed };
         Ok(())
     }
 }

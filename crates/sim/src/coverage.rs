@@ -105,6 +105,8 @@ paths! {
     /// It emptied its disk, since a key was accepted again.
     StartedAfresh,
     SnapshotRestored,
+    /// The decided blocks were executed again from a snapshot, with tiny budgets.
+    RestoredAtRandom,
     TornWrite,
     DamagedLog,
     FlippedBit,

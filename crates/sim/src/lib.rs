@@ -25,6 +25,7 @@ mod process;
 mod pulling;
 mod reads;
 mod restarts;
+mod restoring;
 mod retired;
 mod rules;
 mod sabotage;

@@ -56,6 +56,7 @@ impl World {
             self.coverage.reach(Path::ColdRead);
         }
         self.check_deeds()?;
+        self.check_restores()?;
         self.check_verdicts()
     }
 

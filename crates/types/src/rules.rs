@@ -129,6 +129,18 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// Whether looking for a pool's unsettled units counts only its releases as work. Under `V2` all its unsettled effects
+    /// counted, which no snapshot holds.
+    pub fn counts_only_releases(self) -> bool {
+        self >= Rules::V3
+    }
+
+    /// Whether an order to revoke passes over pools that were pruned since. Under `V2` that depended on whether the
+    /// replica still had their units in memory.
+    pub fn revokes_past_pruned_pools(self) -> bool {
+        self >= Rules::V3
+    }
+
     // Holds and bookings.
 
     /// A booking stands until its held replacement is confirmed. It used to end at once.

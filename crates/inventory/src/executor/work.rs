@@ -16,6 +16,16 @@ use crate::pools::work::lookup_work;
 use crate::state::side::Side;
 
 impl Inventory {
+    /// For tests, whose blocks are too small to use up the real budget for extra work. All replicas must have the same.
+    pub fn lower_work_budget(&mut self, budget: u64) {
+        self.scratch.meter.lower_budget = Some(budget);
+    }
+
+    /// The extra work of the block executed last. It is the same on every replica, though no header has it.
+    pub fn counted_work(&self) -> u64 {
+        self.scratch.meter.extra()
+    }
+
     /// The extra work that the batch just decoded would take on the latest state. Old records start loading.
     pub(crate) fn extra_work(&mut self, author: &Author) -> u64 {
         let (records, account) = match author {

@@ -6,12 +6,13 @@ pub mod numbers;
 pub mod packed;
 pub mod picking;
 pub mod pruned;
+pub mod releases;
 pub mod table;
 pub mod unit_set;
 pub mod work;
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use borsh::BorshDeserialize;
@@ -71,8 +72,11 @@ pub struct Pools {
     pruned: PrunedPages,
     journal: VecDeque<Effect>,
     journal_start: u64,
-    /// The time of the block being applied.
+    /// The pool and the position of each [`Change::Free`] in the journal.
+    freed: BTreeSet<(u32, u64)>,
+    /// The time and the rules of the block being applied.
     pub time_ms: u64,
+    pub rules: Rules,
     /// Grows by the work that fragmented pools and searches take. It is no part of the state.
     pub work: u64,
 }
@@ -86,7 +90,9 @@ impl Pools {
             pruned: PrunedPages::default(),
             journal: VecDeque::new(),
             journal_start: 0,
+            freed: BTreeSet::new(),
             time_ms: 0,
+            rules: Rules::default(),
             work: 0,
         }
     }
@@ -316,6 +322,9 @@ impl Pools {
         let length = self.mark().journal + 1;
         let stamp = self.table.pools[pool].set_stamp(length as u32);
         self.journal.push_back(Effect { pool, run, change, stamp });
+        if change == Change::Free {
+            self.freed.insert((pool, length - 1));
+        }
     }
 
     /// Takes back the effects after the journal had this length.
@@ -330,6 +339,9 @@ impl Pools {
                 self.table.apply(pool, change.inverse(), run, self.time_ms);
             }
             self.table.pools[pool].set_stamp(stamp);
+            if change == Change::Free {
+                self.freed.remove(&(pool, self.mark().journal));
+            }
         }
     }
 
@@ -356,15 +368,6 @@ impl Pools {
         };
         let newest = stamped(self.get(pool).stamp(), self.mark().journal);
         std::iter::successors(newest, move |&(position, effect)| stamped(effect.stamp, position))
-    }
-
-    /// The runs that bookings gave back at or after `start` in the journal, with their positions there. Also how many
-    /// effects it looked at.
-    pub fn releases(&self, pool: u32, start: u64) -> (Vec<(u64, Run)>, usize) {
-        let mut seen = 0;
-        let freed =
-            self.history(pool, start).inspect(|_| seen += 1).filter(|(_, effect)| effect.change == Change::Free);
-        (freed.map(|(position, effect)| (position, effect.run)).collect(), seen)
     }
 
     /// The pool as it was when the journal's length was `pending.end`. Bookings in that span await a verdict.
@@ -456,6 +459,9 @@ impl Pools {
         let needed = self.journal.len().max(JOURNAL_KEPT_MIN);
         if self.journal.capacity() > 4 * needed {
             self.journal.shrink_to(2 * needed);
+        }
+        if position > self.journal_start {
+            self.freed.retain(|&(_, at)| at >= position);
         }
         self.journal.drain(..position.saturating_sub(self.journal_start) as usize);
         self.journal_start = self.journal_start.max(position);

@@ -19,6 +19,8 @@ pub fn lookup_work(fragments: usize) -> u64 {
 /// Counts one block's work beyond what its operations' sizes paid for.
 #[derive(Default)]
 pub struct Meter {
+    /// In place of [`BLOCK_WORK_MAX`].
+    pub lower_budget: Option<u64>,
     extra: u64,
     /// The last is that of the batch being executed.
     shares: Vec<Share>,
@@ -67,7 +69,8 @@ impl Meter {
     /// an author that has cost twice what it paid, so nobody's ordinary operations wait because of another's.
     #[inline]
     pub fn puts_off(&mut self) -> bool {
-        let is_spent = self.extra > BLOCK_WORK_MAX && self.shares.last().is_some_and(|share| share.extra > share.paid);
+        let budget = self.lower_budget.unwrap_or(BLOCK_WORK_MAX);
+        let is_spent = self.extra > budget && self.shares.last().is_some_and(|share| share.extra > share.paid);
         self.has_crowded_out |= is_spent && self.batch_credit.is_some();
         is_spent
     }

@@ -16,6 +16,7 @@ impl Side {
             return Err("the block has older rules than a parent".into());
         }
         let old = std::mem::replace(&mut self.summary.rules, rules);
+        self.pools.rules = rules;
         if rules.refuses_weak_keys() && !old.refuses_weak_keys() {
             Arc::make_mut(&mut self.summary.authority).drop_weak_keys();
         }

@@ -24,6 +24,7 @@ mod pulling;
 mod reading;
 mod releasing;
 mod replacing;
+mod restoring;
 mod retention;
 mod room;
 mod suppliers;

@@ -20,18 +20,18 @@ fn set_rules(world: &mut World, pools: &[&str], rules: Value) {
     world.send(json!({"op": "set_rules", "key": key, "ledger": "hotel", "pools": pools, "rules": rules}));
 }
 
-fn batch(chain: &Chain, commands: &[Command]) -> Entry {
+pub fn batch(chain: &Chain, commands: &[Command]) -> Entry {
     let mut signer =
         BatchSigner::new(NETWORK.clone(), chain.id, Author::Account(ACCOUNT.into()), secret(ACCOUNT_SEED).clone());
     signer.seal(chain.app.era(), commands).0
 }
 
-fn pull(key: &str, to: &str, since_ms: u64, ask: Ask) -> Command {
+pub fn pull(key: &str, to: &str, since_ms: u64, ask: Ask) -> Command {
     let pull = Pull { ledger: HOTEL, to: id(to), seniority: Seniority { since_ms, lot: 0 }, ask };
     Command { key: Key::new(key).unwrap(), body: Body::Pull(pull.into()) }
 }
 
-fn any_rooms(count: u8) -> Ask {
+pub fn any_rooms(count: u8) -> Ask {
     let candidates = vec![Candidates { units: Units::every(), lacking: 1 }];
     Ask::Units(vec![Need { pools: vec![PoolDigest::of("room")], count, candidates }])
 }

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::cold::Frugal;
 use crate::harness::*;
+use crate::restoring::follow;
 use crate::retention::{next_snapshot, retire, wait};
 
 const DAY_MS: u64 = RETENTION_MS / 7;
@@ -167,4 +168,34 @@ fn a_search_finds_the_names_that_have_a_text_unless_they_are_retired() {
         search.cursor = Some(next);
     }
     assert_eq!(found, Vec::from_iter((10..20).map(|tens| format!("h{tens}0/day-4"))));
+}
+
+#[test]
+fn an_order_to_revoke_goes_on_alike_whether_or_not_its_pruned_pool_is_still_in_memory() {
+    let (mut world, _) = stocked();
+    world.send(stay("a", &["h1/day-0"]));
+    order_retirement(&mut world);
+    retire(&mut world, "rail", "seat");
+    let (root, step) = (next_snapshot(world.main()), |chain: &mut Chain| {
+        chain.time_ms += 60;
+        chain.commit(vec![])
+    });
+    world.main().time_ms += 8 * DAY_MS;
+    while world.main().state("a") == BookingState::Booked {
+        step(world.main());
+    }
+    // Its unit still counts as booked, so each order looks through the records.
+    let revoke =
+        |n| json!({"op": "revoke", "key": format!("r{n}"), "ledger": "hotel", "pools": ["h1/day-0"], "reason": "why"});
+    let base = world.chain("hotel");
+    base.commit(vec![base.batch(&Vec::from_iter((0..40).map(revoke)))]);
+    world.carry();
+    while has(&mut world, "hotel+rail", "h1/day-0") {
+        step(world.main());
+        assert!(world.main().app.revocations(HOTEL).1 < 40 || !has(&mut world, "hotel+rail", "h1/day-0"));
+    }
+    let chain = world.main();
+    step(chain);
+    // This replica never moves its root, and so releases no memory.
+    follow(&mut inventory(chain.id, 2, 1), chain, root);
 }

@@ -1,0 +1,18 @@
+//! The units that unsettled blocks have freed, and what looking for them counts as.
+//!
+//! Of those blocks' effects a snapshot holds only the releases, so nothing else of them may bear on a later block.
+
+use chimera_ops::Run;
+
+use crate::pools::Pools;
+
+impl Pools {
+    /// The runs that bookings gave back at or after `start` in the journal, with their positions there. Also how many
+    /// effects that counts as looking at.
+    pub fn releases(&self, pool: u32, start: u64) -> (Vec<(u64, Run)>, usize) {
+        let run_at = |&(_, at): &(u32, u64)| (at, self.journal[(at - self.journal_start) as usize].run);
+        let releases: Vec<_> = self.freed.range((pool, start)..=(pool, u64::MAX)).map(run_at).collect();
+        let seen = if self.rules.counts_only_releases() { releases.len() } else { self.history(pool, start).count() };
+        (releases, seen)
+    }
+}
