@@ -1,12 +1,15 @@
 //! An operator's say over its pools, given by name or by a pattern such as a date: `retire`, `close`, `reopen`, `rules`
 //! and `revoke`.
 
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::{
-    Close, Consistency, ListBookings, Operation, PoolRules, Request, Retire, Revoke, Search, SetRules, Status, UnitList,
+    Close, Consistency, ListBookings, Operation, PoolRules, Request, Retire, Revoke, Search, SetRules, Status,
+    UnitList, Units,
 };
 use chimera_types::Hash;
 use clap::builder::NonEmptyStringValueParser;
@@ -16,6 +19,7 @@ use super::bookings::print_bookings;
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
 use super::output::{counted, headline, print_json, printable, show, succeeded};
 use super::target::{Connection, Operator};
+use crate::tables::{Source, parse_inventory};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("which").required(true).multiple(true).args(["pools", "prefix", "containing"])))]
@@ -85,20 +89,24 @@ impl Selected {
 
     /// A second run may find other pools, so a chunk's key comes from its contents and not from its position.
     async fn in_chunks(&self, done: &str, operation: impl Fn(String, String, Vec<String>) -> Operation) -> Result<()> {
-        let chunk = |pools: &[String]| {
-            let key = hex::encode(&Hash::of("chimera/1/chunk", &(done, &self.key, pools)).0[..16]);
-            operation(format!("chunk-{key}"), self.ledger.clone(), pools.to_vec())
-        };
-        let (operations, mut refusals): (Vec<_>, _) =
-            (self.pools.chunks(POOLS_PER_CHUNK_MAX).map(chunk).collect(), Vec::new());
-        operations.iter().try_for_each(Operation::validate)?;
-        let note =
-            |outcome: chimera_ops::Outcome| refusals.extend((outcome.status == Status::Refused).then_some(outcome));
-        let written = bulk::write(&self.connection, "Sending", operations, note).await;
-        written.context("some pools may be left; run the command again")?;
-        ensure!(refusals.is_empty(), headline(&refusals[0]));
-        Ok(())
+        let chunk =
+            |pools: &[String]| operation(chunk_key(&(done, &self.key, pools)), self.ledger.clone(), pools.to_vec());
+        write_all(&self.connection, self.pools.chunks(POOLS_PER_CHUNK_MAX).map(chunk).collect()).await
     }
+}
+
+fn chunk_key(contents: &(&str, &String, &[String])) -> String {
+    format!("chunk-{}", hex::encode(&Hash::of("chimera/1/chunk", contents).0[..16]))
+}
+
+async fn write_all(connection: &Connection, operations: Vec<Operation>) -> Result<()> {
+    operations.iter().try_for_each(Operation::validate)?;
+    let mut refusals = Vec::new();
+    let note = |outcome: chimera_ops::Outcome| refusals.extend((outcome.status == Status::Refused).then_some(outcome));
+    let written = bulk::write(connection, "Sending", operations, note).await;
+    written.context("some pools may be left; run the command again")?;
+    ensure!(refusals.is_empty(), headline(&refusals[0]));
+    Ok(())
 }
 
 /// The base chain lists every pool that isn't retired. Only the first page asks a quorum: the rest follow its token.
@@ -129,6 +137,10 @@ pub async fn retire(selection: Selection) -> Result<ExitCode> {
 
 #[derive(clap::Args)]
 pub struct CloseArgs {
+    /// The units in an inventory file, such as the list of those that a recovery has closed
+    #[arg(long, value_name = "FILE", group = "which")]
+    #[arg(conflicts_with_all = ["pools", "prefix", "containing", "units", "dry_run"])]
+    list: Option<PathBuf>,
     /// Only these units, such as 101-102,110 [default: all]
     #[arg(long)]
     units: Option<String>,
@@ -136,11 +148,40 @@ pub struct CloseArgs {
     selection: Selection,
 }
 
-pub async fn close(CloseArgs { units, selection }: CloseArgs, closes: bool) -> Result<ExitCode> {
+pub async fn close(CloseArgs { list, units, selection }: CloseArgs, closes: bool) -> Result<ExitCode> {
     let (done, kind): (_, fn(Close) -> Operation) =
         if closes { ("Closed", Operation::Close) } else { ("Reopened", Operation::Reopen) };
+    if let Some(list) = list {
+        return close_listed(&list, &selection.by, done, kind).await;
+    }
     let operation = |key, ledger, pools| kind(Close { key, ledger, pools, units: units.clone().map(UnitList::Ranges) });
     selection.resolve().await?.apply(done, operation).await
+}
+
+/// A pool's rows go as one operation, since its closures may be too scattered halfway through them.
+async fn close_listed(list: &Path, by: &Operator, done: &str, kind: fn(Close) -> Operation) -> Result<ExitCode> {
+    let (source, (connection, ledger, key)) = (Source::read(list)?, by.connect().await?);
+    let (rows, mut alike) = (parse_inventory(&source, &connection.network)?, BTreeMap::<_, Vec<_>>::new());
+    if let Some(row) = rows.iter().find(|row| connection.network.ledger(row.ledger).name != ledger) {
+        bail!("row {} is of another ledger than {ledger}", row.number);
+    }
+    for rows in rows.chunk_by(|a, b| a.pool == b.pool) {
+        let units: Units = rows.iter().flat_map(|row| row.units.runs()).copied().collect();
+        alike.entry(units.to_string()).or_default().push(rows[0].pool.clone());
+    }
+    let chunks =
+        alike.iter().flat_map(|(units, pools)| pools.chunks(POOLS_PER_CHUNK_MAX).map(move |pools| (units, pools)));
+    let operation = |(units, pools): (&String, &[String])| {
+        let (key, units) = (chunk_key(&(done, &key, pools)), Some(UnitList::Ranges(units.clone())));
+        kind(Close { key, ledger: ledger.clone(), pools: pools.to_vec(), units })
+    };
+    write_all(&connection, chunks.map(operation).collect()).await?;
+    let pools = Vec::from_iter(alike.into_values().flatten());
+    match by.target.json {
+        true => print_json(&json!({ "ledger": ledger, "pools": pools, "dry_run": false }))?,
+        false => println!("{done} units of {}.", counted(pools.len(), "pool")),
+    }
+    Ok(ExitCode::SUCCESS)
 }
 
 #[derive(clap::Args)]
