@@ -24,7 +24,8 @@ impl Inventory {
         self.sides.iter().filter_map(|side| from_base(&side.state, &side.decided().summary)).sum()
     }
 
-    /// The entries that reveal those of a ledger's accounts which every other ledger here admits under one same key.
+    /// The entries that reveal those of a ledger's accounts which every other ledger here admits under one same key,
+    /// or which this side has already.
     pub(crate) fn reveals_with(&self, SealKeys { ledger, keys, authority }: &SealKeys) -> Vec<Entry> {
         let Some(own) = self.side(*ledger).map(|side| &side.decided().summary) else { return Vec::new() };
         if own.v2.seals.closed.is_empty() {
@@ -47,7 +48,9 @@ impl Inventory {
                 .is_some_and(|account| account.identities.iter().any(|key| all_admit(name, key)))
         };
         let reveals = keys.iter().map(|(name, &key)| (name, Reveal { ledger: *ledger, key }));
-        let due = reveals.filter(|(name, reveal)| reveal.is_ready(own) && is_common(name));
+        // A base chain that forgot an account in a recovery admits it under a new seal, and this side still has the old keys.
+        let is_known = |name: &str| own.authority.accounts.contains_key(name);
+        let due = reveals.filter(|(name, reveal)| reveal.is_ready(own) && (is_known(name) || is_common(name)));
         due.map(|(_, reveal)| Entry::Application(encode(&(REVEAL_TAG, reveal)).into())).collect()
     }
 }
