@@ -106,17 +106,21 @@ impl Facts<'_> {
     }
 
     /// Whether this replica has decided blocks of an old epoch that don't lead to the handover which ended it. A disk
-    /// that returns after a recovery can have those. A partner's word doesn't count here, since it could be false.
+    /// that returns after a recovery can have those. A partner's word could be false, so it counts only if every ledger
+    /// says the same.
     pub fn is_on_dropped_fork(&self, ledger: LedgerId) -> bool {
-        let (height, block) = self.chain.decided(ledger);
-        let Some(handover) = self.cx.sets().last_handover(ledger) else { return false };
-        let link = || self.chain.tree().get(&block)?.child_link(ledger);
-        (self.cx.ledgers().len() == 1 || self.cx.mine().contains(&ledger))
-            && height >= handover.header.draft.height
-            && link().is_some_and(|link| {
-                link.set < handover.set.id
-                    || (height == handover.header.draft.height && block != handover.header.hash())
-            })
+        match self.cx.mine().contains(&ledger) {
+            true => self.has_outrun_handover(ledger),
+            false => self.cx.ledgers().iter().all(|&ledger| self.has_outrun_handover(ledger)),
+        }
+    }
+
+    fn has_outrun_handover(&self, ledger: LedgerId) -> bool {
+        let ((height, block), sets) = (self.chain.decided(ledger), self.cx.sets());
+        let Some(link) = self.chain.tree().get(&block).and_then(|node| node.draft().link(ledger)) else { return false };
+        let last = || sets.last_handover(ledger).filter(|last| last.set.id > link.set).cloned();
+        let next = sets.handover(link.set.next()).or_else(last);
+        next.is_some_and(|handover| height >= handover.header.draft.height && block != handover.header.hash())
     }
 
     /// What shows that this ballot has begun, and why it builds where it does.
@@ -228,9 +232,38 @@ pub(crate) fn distinct<'a>(quorums: impl Iterator<Item = &'a Quorum>) -> Vec<Quo
 
 #[cfg(test)]
 mod tests {
-    use chimera_types::{Hash, Kind, Statement};
+    use std::sync::Arc;
 
-    use crate::testing::{A, Modules, one_b, verified};
+    use chimera_types::testing::sum_of_votes;
+    use chimera_types::{Ballot, Handover, Hash, Height, Kind, LedgerId, Link, Statement};
+
+    use crate::testing::{A, B, Modules, one_b, secret, set, solo_ballot, verified};
+
+    /// Two blocks are decided, and then these ledgers hand over at these heights, on another chain.
+    fn is_dropped(me: u8, handovers: &[(LedgerId, Height)]) -> bool {
+        let (mut modules, [_, block]) = Modules::with_blocks(me);
+        modules.chain.record_decision(&verified(Statement { kind: Kind::TwoA, ..one_b(2, block) }, 0..8), 0);
+        for &(ledger, height) in handovers {
+            let (old, voters) = (modules.cx.sets().latest(ledger).id, 4 * ledger..4 * ledger + 4);
+            let (set, mut header) =
+                (set(ledger, old.epoch + 1, voters.clone()), modules.chain.tree().root().block.header.clone());
+            (header.draft.height, header.draft.links) = (height, vec![Link { set: old, parent: Hash::ZERO }]);
+            header.results.handovers.push(set.hash());
+            let ballot = Ballot { sets: vec![old], ..solo_ballot(ledger, 1) };
+            let vote = Statement { kind: Kind::TwoA, ballot, height, block: header.hash() };
+            let committee = modules.cx.sets().voters(&vote.ballot).unwrap();
+            let digest = vote.digest(modules.cx.sets().network(), header.draft.partition);
+            let decision = sum_of_votes(&committee, &digest, vote, voters.map(secret)).unwrap();
+            assert!(modules.cx.members.adopt(&Arc::new(Handover { set, header, decision })));
+        }
+        facts!(modules).is_on_dropped_fork(A)
+    }
+
+    #[test]
+    fn a_dropped_fork_shows_after_later_handovers_too_and_to_an_outsider_once_every_ledger_has_dropped_it() {
+        assert_eq!([&[(A, 3)][..], &[(A, 2)], &[(A, 2), (A, 9)]].map(|ends| is_dropped(0, ends)), [false, true, true]);
+        assert_eq!([&[(A, 2)][..], &[(A, 2), (B, 1)]].map(|ends| is_dropped(9, ends)), [false, true]);
+    }
 
     #[test]
     fn a_proposal_leaves_something_to_decide_and_an_unexecuted_decision_something_to_catch_up_with() {

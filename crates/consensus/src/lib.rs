@@ -53,6 +53,7 @@ mod sync;
 mod testing;
 mod verdicts;
 mod wal;
+pub mod witnesses;
 
 pub use config::*;
 pub use mempool::Refusal;
@@ -62,7 +63,7 @@ pub use proposer::Busiest;
 pub use quota::Payer;
 pub use replica::Replica;
 pub use safety::acceptor;
-pub use salvage::Anchor;
+pub use salvage::{Anchor, Fit};
 pub use status::{LedgerStatus, PartitionStatus};
 pub use storage::Repairs;
 pub use sync::{Manifest, SnapshotJob};

@@ -50,6 +50,7 @@ use crate::storage::{Offer, Storage};
 use crate::sync::{Ancestry, Fetcher, ParkedFetches};
 use crate::verdicts::{Known, Verdicts};
 use crate::wal::Survey;
+use crate::witnesses::Stride;
 use crate::{
     Anchor, Busiest, Config, LedgerStatus, Manifest, Message, Now, OpenError, Output, PartitionStatus, Repairs, salvage,
 };
@@ -544,6 +545,26 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The block of the ledger's highest polka, or why nothing can be built on it.
     pub fn anchor(&self, ledger: LedgerId) -> Result<Anchor, String> {
         salvage::anchor(facts!(self), ledger)
+    }
+
+    /// Keeps this run of the replica from rejoining, so that it adds no block to a chain that still has a quorum.
+    pub fn stay_out(&mut self) {
+        self.rejoin.stays_out = true;
+    }
+
+    /// Votes no more in the ledger's present epoch, across restarts too, once the log is synced.
+    pub fn halt(&mut self, ledger: LedgerId) {
+        rejoining!(self).halt(ledger);
+    }
+
+    /// Whether this replica could go on after the block of `header` has ended the epoch of `set`.
+    pub fn fit(&self, set: SetId, header: &Header) -> salvage::Fit {
+        salvage::fit(facts!(self), set, header)
+    }
+
+    /// A partner's blocks that the ledger's chain up to the anchor lacks, unless this replica lacks some too.
+    pub fn beyond_anchor(&self, ledger: LedgerId, anchor: &Anchor, partner: LedgerId) -> Option<Vec<Stride>> {
+        salvage::parting(facts!(self), (ledger, anchor.block), partner).map(|(_, beyond)| beyond)
     }
 
     /// Executes and logs the block of `entry` on top of the anchor, if that is this replica's too. Every signer gets the same.

@@ -3,12 +3,13 @@
 //! The ledger's validators sign, by hand and outside any ballot, the decision of one handover block on top of the highest
 //! polka, or of that polka's own block if it is a handover. Nothing here runs unless an operator's command calls it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{
-    Application, Ballot, Block, Draft, Entry, Handover, Hash, Header, Height, Kind, LedgerId, Quorum, Rules, Statement,
-    ValidatorSet,
+    Application, Ballot, Block, Draft, Entry, Handover, Hash, Header, Height, Kind, LedgerId, Link, Quorum, Rules,
+    SetId, Statement, ValidatorSet,
 };
 
 use crate::Standing;
@@ -17,6 +18,7 @@ use crate::executor::Built;
 use crate::facts::Facts;
 use crate::safety::tree::Node;
 use crate::safety::voter::Voter;
+use crate::witnesses::Stride;
 
 pub(crate) const LOCKED: &str = "this validator is locked on a later block, or has signed another plan";
 
@@ -36,12 +38,77 @@ pub struct Anchor {
     pub quorums: Vec<Quorum>,
 }
 
+/// What a validator makes of a recovery's handover, before it is given that.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Fit {
+    Fits,
+    /// It has this handover already.
+    Adopted,
+    /// It has signed another plan last, which may be finished too.
+    SignedAnother,
+    /// It knows of a decided block that the handover would drop, and couldn't go on after that.
+    Overtaken,
+    /// Another handover has ended the epoch.
+    Rivalled,
+}
+
+pub(crate) fn fit(facts: Facts, set: SetId, header: &Header) -> Fit {
+    let (Facts { cx, chain, voter, .. }, ledger, block) = (facts, set.ledger, header.hash());
+    if !cx.ledgers().contains(&ledger) {
+        return Fit::Rivalled;
+    } else if cx.sets().latest(ledger).id > set {
+        let is_rival = cx.sets().handover(set.next()).is_some_and(|known| known.header.hash() != block);
+        return if is_rival { Fit::Rivalled } else { Fit::Adopted };
+    }
+    let is_beyond = |decision: &Quorum| decision.statement.height >= header.draft.height;
+    let is_beside = |Link { parent, .. }: &Link| {
+        chain.tree().contains(parent) && !chain.tree().extends(ledger, parent, &chain.decided(ledger).1)
+    };
+    if chain.decision(ledger).is_some_and(is_beyond)
+        || chain.decided(ledger).0 >= header.draft.height
+        || header.draft.link(ledger).is_some_and(is_beside)
+    {
+        Fit::Overtaken
+    } else if voter.record().signed_end(ledger, set.epoch).is_some_and(|signed| signed != block) {
+        Fit::SignedAnother
+    } else {
+        Fit::Fits
+    }
+}
+
+fn tip(facts: Facts, ledger: LedgerId) -> (Height, Hash) {
+    let decided = facts.chain.decided(ledger);
+    let best = facts.chain.polka(ledger).filter(|best| best.height > decided.0);
+    best.map_or(decided, |best| (best.height, best.block))
+}
+
+/// The height at which a partner's chain parts from the one that ends in `kept`, and its blocks above that. There is no
+/// answer while some are missing.
+pub(crate) fn parting(
+    facts: Facts,
+    (ledger, kept): (LedgerId, Hash),
+    partner: LedgerId,
+) -> Option<(Height, Vec<Stride>)> {
+    let (tree, mut beyond) = (facts.chain.tree(), Vec::new());
+    let own: BTreeSet<_> = tree.chain(ledger, &kept).map(|node| node.hash).collect();
+    for node in tree.chain(partner, &tip(facts, partner).1) {
+        if own.contains(&node.hash) {
+            return facts.has_caught_up(partner).then_some((node.height(), beyond));
+        }
+        beyond.push(match node.draft().links.len() {
+            _ if node.concerns.is_recovery => Stride::Recovery,
+            1 => Stride::Solo,
+            _ => Stride::Joint,
+        });
+    }
+    None
+}
+
 /// The block of the ledger's highest polka, or why nothing can be built on it.
 pub(crate) fn anchor(facts: Facts, ledger: LedgerId) -> Result<Anchor, String> {
     let Facts { cx, chain, .. } = facts;
     let (set, decided) = (cx.sets().latest(ledger).id, chain.decided(ledger));
-    let best = chain.polka(ledger).filter(|best| best.height > decided.0);
-    let (height, block) = best.map_or(decided, |best| (best.height, best.block));
+    let (height, block) = tip(facts, ledger);
     let node = chain.tree().get(&block).filter(|_| facts.has_caught_up(ledger) && !facts.snapshots.has_diverged());
     let node =
         node.ok_or_else(|| format!("this disk lacks blocks up to height {height}, which a quorum has signed"))?;
@@ -52,6 +119,16 @@ pub(crate) fn anchor(facts: Facts, ledger: LedgerId) -> Result<Anchor, String> {
     let own_set = if next_set.is_some() { node.draft().link(ledger).copied() } else { node.child_link(ledger) };
     if own_set.is_none_or(|link| link.set != set) {
         return Err("the highest polka is not of the latest validators".into());
+    }
+    for &partner in cx.ledgers().iter().filter(|&&partner| partner != ledger) {
+        let Some((shared, beyond)) = parting(facts, (ledger, block), partner) else { continue };
+        if shared < node.draft().settled && beyond.contains(&Stride::Recovery) {
+            let partner = &cx.sets().network().ledger(partner).name;
+            return Err(format!(
+                "these disks have bundles that the recovery of {partner} has dropped, so the two chains could never merge. \
+                 Keep a copy as a record, and put every validator back on a disk that lacks the blocks above height {shared}"
+            ));
+        }
     }
     let (term, round) = facts.pacemaker.view(ledger);
     let round = if cx.ledgers().len() > 1 { round.max(1) } else { 0 };

@@ -94,7 +94,7 @@ impl Application for Inventory {
     }
 
     fn agreed_rules(&self, draft: &Draft) -> u32 {
-        self.rules_after_parents(draft)
+        self.rules_after(&draft.links)
     }
 
     fn solo_due_ms(&self, ledger: LedgerId) -> Option<u64> {

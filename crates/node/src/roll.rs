@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use chimera_consensus::Message;
+use chimera_consensus::{Fit, Message};
 use chimera_net::{Event, Settings, Transport};
-use chimera_types::{Card, Identity, LedgerId, Network, PartitionId, Secret, SetId, encode};
+use chimera_types::{Card, Header, Identity, LedgerId, Network, PartitionId, Secret, SetId, encode};
 
 /// Longer ones are ignored.
 const BYTES_MAX: usize = 2_048;
@@ -19,6 +19,9 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 pub enum RollCall {
     Call(Call),
     Presence(Presence),
+    /// Asks whether the block of this header could end a set's epoch, before a recovery is finished with it.
+    Ending(SetId, Box<Header>),
+    Fit(Fit),
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -93,10 +96,26 @@ pub fn call_from_outside(
     news: Option<&Message>,
     wait_max: Duration,
 ) -> Result<BTreeMap<Identity, (Presence, i64)>> {
+    let start = Instant::now();
+    ask_from_outside((network, partition), cards, (news, RollCall::Call(Call::default())), wait_max, |answer| {
+        let RollCall::Presence(presence) = answer else { return None };
+        let lead_ms = presence.wall_ms.wrapping_sub(crate::partition::read_clocks(start).wall_ms) as i64;
+        Some((presence, lead_ms))
+    })
+}
+
+/// The same for any question. `read` picks out the answers to it.
+pub fn ask_from_outside<T>(
+    (network, partition): (&Network, PartitionId),
+    cards: &[&Card],
+    (news, question): (Option<&Message>, RollCall),
+    wait_max: Duration,
+    read: impl Fn(RollCall) -> Option<T>,
+) -> Result<BTreeMap<Identity, T>> {
     let transport = Transport::new(Settings::new(network.id(), Secret::from_seed(crate::random()?)))?;
     let mut endpoint = transport.endpoint(partition)?;
     cards.iter().for_each(|card| endpoint.know(card.identity, vec![card.address.clone()]));
-    let call = Bytes::from(encode(&Message::RollCall(RollCall::Call(Call::default()).encode())));
+    let call = Bytes::from(encode(&Message::RollCall(question.encode())));
     let (start, mut due, mut answers, mut events) = (Instant::now(), Duration::ZERO, BTreeMap::new(), Vec::new());
     while start.elapsed() < wait_max && cards.iter().any(|card| !answers.contains_key(&card.identity)) {
         if start.elapsed() >= due {
@@ -111,10 +130,9 @@ pub fn call_from_outside(
         for event in events.drain(..) {
             if let Event::Frame(from, frame) = event
                 && let Ok(Message::RollCall(bytes)) = borsh::from_slice(&frame)
-                && let Some(RollCall::Presence(presence)) = RollCall::decode(&bytes)
+                && let Some(answer) = RollCall::decode(&bytes).and_then(&read)
             {
-                let lead_ms = presence.wall_ms.wrapping_sub(crate::partition::read_clocks(start).wall_ms) as i64;
-                answers.insert(from, (presence, lead_ms));
+                answers.insert(from, answer);
             }
         }
     }

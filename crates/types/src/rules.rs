@@ -141,6 +141,12 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Whether a recovery closes the taken units that a lost block may have sold, and those that are booked twice. Before
+    /// `V3` the first went on sale when their bookings ended, and the second barred their whole pools.
+    pub fn recovery_closes_taken_units(self) -> bool {
+        self >= Rules::V3
+    }
+
     // Holds and bookings.
 
     /// A booking stands until its held replacement is confirmed. It used to end at once.

@@ -4,6 +4,7 @@
 //! signatures are the decision of one handover block in each of the ledger's partitions. Amid a change of validators a
 //! first plan may only finish that change, in the partitions that are behind.
 
+mod finishing;
 pub mod plan;
 mod review;
 mod runner;
@@ -22,10 +23,10 @@ pub enum Command {
         config: PathBuf,
         #[arg(long)]
         ledger: String,
-        /// A validator with an intact disk that won't sign, and so can't vouch for anything
+        /// A validator that can't vouch for anything: one that won't sign, or a partner's whose disk is given up
         #[arg(long, value_name = "VALIDATOR")]
         without: Vec<String>,
-        /// The units that would go off sale are listed beside it, in FILE.csv
+        /// The units that would go off sale are listed beside it, in FILE.csv and FILE.closed.csv
         #[arg(long, default_value = "recovery.plan", value_name = "FILE")]
         out: PathBuf,
     },
@@ -44,11 +45,11 @@ pub enum Command {
         config: PathBuf,
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
-        /// Signs although it has signed another plan. Finishing both would fork the ledger, so destroy that one's signatures
+        /// Signs although it has signed another plan, which `finish` then refuses
         #[arg(long)]
         abandon_earlier: bool,
     },
-    /// Adds the signatures up, and gives the new epoch to the running validators. It can be repeated
+    /// Adds the signatures up, gives the new epoch to the running validators, and waits until they vote. It can be repeated
     Finish {
         plan: PathBuf,
         #[arg(required = true)]
@@ -64,6 +65,6 @@ pub fn run(command: Command) -> Result<()> {
         Command::Plan { config, ledger, without, out } => survey::plan(&config, &ledger, &without, &out),
         Command::Approve { plan, genesis, key } => signing::approve(&plan, &genesis, key.as_deref()),
         Command::Sign { plan, config, out, abandon_earlier } => signing::sign(&plan, &config, &out, abandon_earlier),
-        Command::Finish { plan, signatures, genesis } => signing::finish(&plan, &signatures, &genesis),
+        Command::Finish { plan, signatures, genesis } => finishing::finish(&plan, &signatures, &genesis),
     }
 }

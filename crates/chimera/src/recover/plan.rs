@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_consensus::Anchor;
+use chimera_consensus::witnesses::{Loss, is_quorum};
 use chimera_inventory::{Approved, Recovery, Repair};
 use chimera_node::{Existing, PUBLIC, write_file};
 use chimera_ops::Lot;
@@ -14,7 +15,7 @@ use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Sets, Signat
 
 use crate::commands::output::{pool_and_units, printable};
 
-const HEADING: &[u8] = b"chimera recovery plan 1\n";
+const HEADING: &[u8] = b"chimera recovery plan 2\n";
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Part {
@@ -24,6 +25,10 @@ pub struct Part {
     pub anchor: Anchor,
     /// Its members whose logs are intact. Each must sign.
     pub witnesses: BTreeSet<Identity>,
+    /// Whether a partner vouches for the bundles is the planner's word. It bears on no repair.
+    pub loss: Loss,
+    /// The operator's keys as this partition knows them. One must approve.
+    pub operators: Vec<Identity>,
     pub repair: Repair,
 }
 
@@ -34,31 +39,34 @@ pub struct Plan {
     pub ledger: LedgerId,
     /// It only finishes a change of validators, and repairs nothing.
     pub is_preliminary: bool,
-    pub operators: Vec<Identity>,
     pub parts: BTreeMap<PartitionId, Part>,
     pub unheard: BTreeSet<Identity>,
     pub units_off_sale: u64,
+    pub units_closed: u64,
+    /// The partitions whose rules are too old for a recovery to close units.
+    pub unclosing: BTreeSet<PartitionId>,
     pub booked_twice: Vec<Lot>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct PlanFile {
     pub plan: Plan,
-    /// The operator's key, and its signature for each partition.
-    pub approval: Option<(Identity, BTreeMap<PartitionId, Signature>)>,
+    /// For each partition, a key of the operator and its signature.
+    pub approvals: BTreeMap<PartitionId, (Identity, Signature)>,
 }
 
 impl PlanFile {
     pub fn read(path: &Path, network: &Network) -> Result<PlanFile> {
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         let file = bytes.strip_prefix(HEADING).and_then(|rest| borsh::from_slice::<PlanFile>(rest).ok());
-        let file = file.with_context(|| format!("{} is not a recovery plan", path.display()))?;
+        let file = file.with_context(|| format!("{} is not a recovery plan of this release", path.display()))?;
         let plan = &file.plan;
         ensure!(plan.network == network.id(), "{} is for another network", path.display());
         let own = network.partitions().filter(|&partition| network.ledgers_of(partition).contains(&plan.ledger));
         let (own, named): (BTreeSet<_>, BTreeSet<_>) = (own.collect(), plan.parts.keys().copied().collect());
         let is_sound = |part: &Part| {
             part.set.id.ledger == plan.ledger
+                && (part.loss == Loss::Nothing) == (Loss::of(&part.set, &part.witnesses, &[]) == Loss::Nothing)
                 && part.anchor.ballot.sets == [part.set.id]
                 && part.anchor.next_set.as_ref().is_none_or(|next| *next == part.next_set && plan.is_preliminary)
                 && (!plan.is_preliminary || part.repair == Repair::default())
@@ -76,23 +84,12 @@ impl PlanFile {
         write_file(path, &[HEADING, &encode(self)].concat(), PUBLIC, existing)
     }
 
-    pub fn approved(&self, partition: PartitionId) -> Result<Approved> {
-        let approval = self.approval.as_ref().and_then(|(operator, each)| Some((*operator, *each.get(&partition)?)));
-        let (operator, signature) = approval.context("the operator has not approved this plan")?;
+    pub fn approved(&self, network: &Network, partition: PartitionId) -> Result<Approved> {
+        let (name, approval) = (network.partition_name(partition), self.approvals.get(&partition));
+        let &(operator, signature) = approval
+            .with_context(|| format!("the operator has not approved this plan with a key that {name} knows"))?;
         Ok(Approved { recovery: self.plan.recovery(partition), operator, signature })
     }
-}
-
-/// Whether every quorum of the set has one of these.
-pub fn is_in_every_quorum(set: &ValidatorSet, is_one: impl Fn(&Identity) -> bool) -> bool {
-    !is_quorum(set, |validator| !is_one(validator))
-}
-
-pub fn is_quorum(set: &ValidatorSet, is_one: impl Fn(&Identity) -> bool) -> bool {
-    let weights =
-        set.validators.iter().map(|validator| (is_one(&validator.card.identity), u64::from(validator.weight)));
-    let total = weights.clone().map(|(_, weight)| weight).sum();
-    weights.filter(|(counts, _)| *counts).map(|(_, weight)| weight).sum::<u64>() >= chimera_types::trust::quorum(total)
 }
 
 /// The same validators in the next epoch.
@@ -108,6 +105,11 @@ pub fn due_after(set: &ValidatorSet, base_sets: &Sets) -> Result<Arc<ValidatorSe
     }
 }
 
+/// The partitions in which a lost block may have sold any unit.
+pub fn doubtful(parts: &BTreeMap<PartitionId, Part>) -> BTreeSet<PartitionId> {
+    parts.iter().filter(|(_, part)| part.loss.puts_units_in_doubt()).map(|(&partition, _)| partition).collect()
+}
+
 pub fn unit_count(lots: &[(PartitionId, Lot)]) -> u64 {
     lots.iter().map(|(_, lot)| lot.units.len() as u64).sum()
 }
@@ -121,7 +123,12 @@ pub fn names<'a>(sets: impl IntoIterator<Item = &'a Arc<ValidatorSet>>, is_one: 
 impl Part {
     /// Whether no decided block can be missing.
     pub fn is_witnessed(&self) -> bool {
-        is_in_every_quorum(&self.set, |validator| self.witnesses.contains(validator))
+        self.loss == Loss::Nothing
+    }
+
+    /// Whether too few logs are intact for the ledger to decide anything here.
+    pub fn is_stuck(&self) -> bool {
+        !is_quorum(&self.set, |validator| self.witnesses.contains(validator))
     }
 }
 
@@ -142,7 +149,7 @@ impl Plan {
         println!("Validators that didn't answer: {}.", names(sets, |validator| self.unheard.contains(validator)));
         let mut doubts =
             vec!["A witness that lies, or whose disk is an old copy, may be hiding a decided block.".to_string()];
-        for (&partition, part @ Part { set, next_set, anchor, witnesses, repair }) in &self.parts {
+        for (&partition, part @ Part { set, next_set, anchor, witnesses, loss, repair, .. }) in &self.parts {
             let (name, height) = (network.partition_name(partition), anchor.height);
             let time = jiff::Timestamp::from_millisecond(anchor.time_ms as i64).unwrap_or_default();
             println!(
@@ -165,7 +172,7 @@ impl Plan {
             }
             if !repair.strike.is_empty() {
                 println!(
-                    "  In {} pools it gives up free units that are elsewhere, or unknown to the base chain.",
+                    "  In {} pools it takes units off sale that are elsewhere, or unknown to the base chain.",
                     repair.strike.len()
                 );
             }
@@ -176,24 +183,31 @@ impl Plan {
                     "{name} may have dropped this handover after {time}, and decided other blocks. If the new validators \
                      have a quorum of intact disks, the units that those blocks sold stay on sale."
                 ));
-            } else if repair.withdraw_all {
+            } else if *loss == Loss::AnyBlock {
                 doubts.push(format!(
                     "{name} may have decided blocks after {time}. Their bookings, cancellations and operator's changes are \
-                     gone, though their certificates still verify offline. Every free unit there is withdrawn."
+                     gone, though their certificates still verify offline. Every unit there goes off sale."
                 ));
             } else {
                 doubts.push(format!(
-                    "{name} may have lost own business of {ledger} from after {time}. A partner's witnesses vouch for every bundle."
+                    "{name} may have lost own business of {ledger} from after {time}. A partner's witnesses vouch for every \
+                     bundle, but a lost move may have taken any unit away to be sold. Every unit there goes off sale."
                 ));
             }
         }
         for Lot { pool, units } in &self.booked_twice {
+            doubts.push(format!("{} may be booked in two partitions.", pool_and_units(pool, units)));
+        }
+        for &partition in self.unclosing.iter().filter(|_| self.units_closed > 0) {
             doubts.push(format!(
-                "{} may be booked in two partitions. That pool takes no more bookings.",
-                pool_and_units(pool, units)
+                "{} is on rules before 3, and closes no unit. Run `chimera close --list` on the list of closed units before \
+                 any marketplace books again. A pool with a unit that is booked twice takes no more bookings there.",
+                network.partition_name(partition)
             ));
         }
-        println!("\nUnits that go off sale: {}.\n\nWhat can't be ruled out:", self.units_off_sale);
+        println!("\nFree units that go off sale: {}.", self.units_off_sale);
+        println!("Units that are closed, so that they stay off sale when their bookings end: {}.", self.units_closed);
+        println!("\nWhat can't be ruled out:");
         doubts.iter().for_each(|doubt| println!("  - {doubt}"));
     }
 }

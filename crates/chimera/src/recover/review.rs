@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use chimera_inventory::{Repair, reconcile};
 use chimera_node::Replica;
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::LedgerId;
 
-use super::plan::{Part, Plan, due_after, unit_count};
+use super::plan::{Part, Plan, doubtful, due_after, unit_count};
 use super::runner::{Canvasser, Runner};
 
 const ADVICE: &str = "install the latest directory, or else make a new plan on another validator";
@@ -36,19 +36,14 @@ pub fn ensure_repairs_are_due(runner: &Runner, plan: &Plan) -> Result<()> {
         };
         sides.insert(partition, runner.patiently(partition, census)?);
     }
-    // Partners' witnesses sign nothing, so whether they vouch for a partition is the planner's word.
-    let is_doubtful = |&partition: &PartitionId| {
-        let part = &plan.parts[&partition];
-        !part.is_witnessed() && (part.repair.withdraw_all || network.ledgers_of(partition).len() == 1)
-    };
-    let doubtful = plan.parts.keys().copied().filter(is_doubtful).collect();
-    let mut audit = reconcile(network, &sides, network.base_chain(ledger), &doubtful);
+    let mut audit = reconcile(network, &sides, network.base_chain(ledger), &doubtful(&plan.parts));
     for (&partition, part) in &plan.parts {
         let (due, name) = (audit.repairs.remove(&partition).unwrap_or_default(), network.partition_name(partition));
         let is_due = essence(due, ledger) == essence(part.repair.clone(), ledger);
         ensure!(is_due, "the plan's repairs of {name} are not those that this validator's disk calls for; {ADVICE}");
     }
-    let is_true = (unit_count(&audit.off_sale), &audit.booked_twice) == (plan.units_off_sale, &plan.booked_twice);
+    let is_true = (unit_count(&audit.off_sale), unit_count(&audit.closed), &audit.unclosing, &audit.booked_twice)
+        == (plan.units_off_sale, plan.units_closed, &plan.unclosing, &plan.booked_twice);
     ensure!(is_true, "the plan misstates the units that go off sale or are booked twice; {ADVICE}");
     Ok(())
 }

@@ -82,7 +82,10 @@ impl Runner {
     pub fn start(config: &Path) -> Result<Runner> {
         let config = ValidatorConfig::read(config)?.node;
         first_start::ensure_done(&config.key)?;
-        let node = Node::start(&config, Role::Validator, |_, _: &mut Replica| Canvasser::default());
+        let node = Node::start(&config, Role::Validator, |_, replica: &mut Replica| {
+            replica.stay_out();
+            Canvasser::default()
+        });
         let node = node.context("cannot run this validator, which must be stopped")?;
         Ok(Runner { network: node.handle().network().clone(), identity: node.handle().identity(), node })
     }

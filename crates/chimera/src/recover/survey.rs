@@ -4,11 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use chimera_consensus::witnesses::{Loss, Testimony, is_quorum};
 use chimera_inventory::{Audit, Census, Repair, reconcile};
 use chimera_node::{Existing, PUBLIC, Replica, write_file};
-use chimera_types::{BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, encode};
+use chimera_ops::{Lot, Run};
+use chimera_types::{
+    BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
+};
 
-use super::plan::{Part, Plan, PlanFile, due_after, is_in_every_quorum, is_quorum, renewed, unit_count};
+use super::plan::{Part, Plan, PlanFile, doubtful, due_after, names, renewed, unit_count};
 use super::runner::{Canvasser, Runner};
 
 /// Room in a block for the operator's signature.
@@ -18,19 +22,12 @@ struct Finding {
     /// With no repair yet, and with the same validators next unless its anchor is a handover.
     part: Part,
     unheard: BTreeSet<Identity>,
-    /// No ledger has a witness in every quorum, so committed blocks may be lost.
-    is_doubtful: bool,
+    /// The names of the partition's validators, of every ledger.
+    known: BTreeSet<String>,
     census: Census,
-    operators: Vec<Identity>,
 }
 
 type Findings = BTreeMap<PartitionId, Finding>;
-
-impl Finding {
-    fn is_stuck(&self) -> bool {
-        !is_quorum(&self.part.set, |validator| self.part.witnesses.contains(validator))
-    }
-}
 
 /// There is no finding where this validator isn't in the present set, since it isn't sent the blocks.
 fn examine(
@@ -44,31 +41,47 @@ fn examine(
         return Ok(None);
     }
     let anchor = replica.anchor(ledger)?;
-    let is_lost = |validator: &Identity| match *validator == me {
+    // A validator's standing in a ledger that it doesn't serve says nothing of its disk.
+    let is_lost = |validator: &Identity, ledger| match *validator == me {
         true => Some(replica.is_lost(ledger)),
         false => Some(canvasser.heard(validator)?.seat(ledger)?.lost),
     };
-    let is_excused = |validator: &Identity| {
-        set.validators.iter().any(|v| v.card.identity == *validator && without.contains(&v.card.name))
+    let members = |set: &ValidatorSet, standing: Option<bool>, excused: &[String]| -> BTreeSet<_> {
+        let cards = set.validators.iter().map(|validator| &validator.card).filter(|card| !excused.contains(&card.name));
+        cards.map(|card| card.identity).filter(|member| is_lost(member, set.id.ledger) == standing).collect()
     };
-    let is_witness = |validator: &Identity| is_lost(validator) == Some(false) && !is_excused(validator);
-    let sets = replica.sets().ledgers().iter().map(|&ledger| replica.sets().latest(ledger));
-    let is_doubtful = !sets.clone().any(|set| is_in_every_quorum(set, is_witness));
-    let mut partners = sets.filter(|set| is_doubtful && set.id.ledger != ledger);
-    if let Some(dark) = partners.find(|set| !is_quorum(set, |validator| is_lost(validator).is_some())) {
-        let partner = &replica.sets().network().ledger(dark.id.ledger).name;
-        return Err(format!("no quorum of {partner} answers, and it may have decided bundles that nobody here has"));
+    let (witnesses, unheard) = (members(&set, Some(false), without), members(&set, None, &[]));
+    let partners = replica.sets().ledgers().iter().filter(|&&partner| partner != ledger);
+    let partners = Vec::from_iter(partners.map(|&partner| replica.sets().latest(partner)));
+    let testimonies = Vec::from_iter(partners.iter().map(|&set| Testimony {
+        set,
+        intact: members(set, Some(false), without),
+        beyond: replica.beyond_anchor(ledger, &anchor, set.id.ledger),
+    }));
+    let loss = Loss::of(&set, &witnesses, &testimonies);
+    for &set in partners.iter().filter(|_| loss == Loss::AnyBlock) {
+        let (partner, silent) = (&replica.sets().network().ledger(set.id.ledger).name, members(set, None, without));
+        if !is_quorum(set, |validator| is_lost(validator, set.id.ledger).is_some()) {
+            return Err(format!(
+                "no quorum of {partner} answers, and it may have decided bundles that nobody here has"
+            ));
+        } else if !silent.is_empty() {
+            return Err(format!(
+                "these validators of {partner} don't answer, and may have bundles that nobody here has: {}. Start them, or \
+                 give up their disks for good with --without",
+                names([set], |validator| silent.contains(validator))
+            ));
+        }
     }
-    let members = set.validators.iter().map(|validator| validator.card.identity);
-    let witnesses = members.clone().filter(is_witness).collect();
-    let unheard = members.filter(|validator| is_lost(validator).is_none()).collect();
+    let sets = partners.into_iter().chain([&set]);
+    let known = sets.flat_map(|set| &set.validators).map(|validator| validator.card.name.clone()).collect();
     let sets = replica.sets().clone();
     let census = replica.app_mut().census(ledger, anchor.block, &sets);
     let (census, operators) =
         census.zip(replica.app().operators(ledger, anchor.block)).ok_or("the last block's state is gone")?;
     let next_set = anchor.next_set.clone().unwrap_or_else(|| renewed(&set));
-    let part = Part { set, next_set, anchor, witnesses, repair: Repair::default() };
-    Ok(Some(Finding { part, unheard, is_doubtful, census, operators }))
+    let part = Part { set, next_set, anchor, witnesses, loss, operators, repair: Repair::default() };
+    Ok(Some(Finding { part, unheard, known, census }))
 }
 
 /// The partitions in which a change of validators must be finished by a plan of its own, before any can be repaired.
@@ -76,12 +89,13 @@ fn examine(
 /// Nothing can be built on an undecided handover. A partition that has only missed the base chain's can take it together
 /// with its repairs, and must if it may have lost blocks, or the new validators could sell their units again.
 fn unfinished_changes(findings: &Findings, base: PartitionId, base_set: SetId, sees_all: bool) -> Vec<PartitionId> {
-    let stuck = || findings.iter().filter(|(_, finding)| finding.is_stuck()).map(|(&at, finding)| (at, &finding.part));
+    let stuck =
+        || findings.iter().filter(|(_, finding)| finding.part.is_stuck()).map(|(&at, finding)| (at, &finding.part));
     let undecided: Vec<_> = stuck().filter(|(_, part)| part.anchor.next_set.is_some()).map(|(at, _)| at).collect();
     let behind = || stuck().filter(|(_, part)| part.set.id < base_set);
     if !undecided.is_empty() {
         undecided
-    } else if behind().all(|(_, part)| part.is_witnessed()) && !(sees_all && findings[&base].is_stuck()) {
+    } else if behind().all(|(_, part)| part.is_witnessed()) && !(sees_all && findings[&base].part.is_stuck()) {
         behind().map(|(partition, _)| partition).collect()
     } else {
         Vec::new()
@@ -104,15 +118,14 @@ fn ensure_no_handover_is_forgotten(network: &Network, findings: &Findings, base:
 
 /// Compares the sides, and gives each part its repair.
 fn audit(network: &Network, findings: Findings, base: PartitionId) -> Result<(BTreeMap<PartitionId, Part>, Audit)> {
-    let (mut parts, mut sides, mut doubtful) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
-    for (partition, Finding { part, census, is_doubtful, .. }) in findings {
+    let (mut parts, mut sides) = (BTreeMap::new(), BTreeMap::new());
+    for (partition, Finding { part, census, .. }) in findings {
         let name = network.partition_name(partition);
         ensure!(part.anchor.next_set.is_none(), "{name} is deciding a change of validators; repeat this in a moment");
-        doubtful.extend(is_doubtful.then_some(partition));
         parts.insert(partition, part);
         sides.insert(partition, census);
     }
-    let mut audit = reconcile(network, &sides, base, &doubtful);
+    let mut audit = reconcile(network, &sides, base, &doubtful(&parts));
     for (&partition, part) in &mut parts {
         part.repair = audit.repairs.remove(&partition).unwrap_or_default();
         ensure!(
@@ -134,8 +147,8 @@ fn survey(runner: Runner, ledger: LedgerId, without: &[String]) -> Result<(Findi
         let task = move |replica: &mut Replica, heard: &Canvasser| examine(replica, heard, (ledger, me), &without);
         match runner.patiently(partition, task)? {
             Some(mut finding) => {
-                if finding.operators.is_empty() {
-                    finding.operators = runner.operators_on_base_chain(ledger)?;
+                if finding.part.operators.is_empty() {
+                    finding.part.operators = runner.operators_on_base_chain(ledger)?;
                 }
                 findings.insert(partition, finding);
             }
@@ -148,15 +161,18 @@ fn survey(runner: Runner, ledger: LedgerId, without: &[String]) -> Result<(Findi
 }
 
 pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result<()> {
-    let list = out.with_added_extension("csv");
-    ensure!(!out.exists() && !list.exists(), "{} or its list of units exists already", out.display());
+    let [list, closed] = ["csv", "closed.csv"].map(|extension| out.with_added_extension(extension));
+    ensure!(
+        !(out.exists() || list.exists() || closed.exists()),
+        "{} or a list of its units exists already",
+        out.display()
+    );
     let runner = Runner::start(config)?;
     let network = runner.network.clone();
     let ledger = network.ledger_named(name).with_context(|| format!("the network has no ledger {name:?}"))?;
     let (base, (mut findings, unseen, base_sets)) = (network.base_chain(ledger), survey(runner, ledger, without)?);
-    let members: Vec<_> = findings.values().flat_map(|finding| &finding.part.set.validators).collect();
-    if let Some(other) = without.iter().find(|other| members.iter().all(|member| member.card.name != **other)) {
-        bail!("{name} has no validator {other:?}");
+    if let Some(other) = without.iter().find(|other| findings.values().all(|finding| !finding.known.contains(*other))) {
+        bail!("neither {name} nor its partners have a validator {other:?}");
     }
 
     let unfinished = unfinished_changes(&findings, base, base_sets.latest(ledger).id, unseen.is_empty());
@@ -173,11 +189,13 @@ pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result
     let unheard: BTreeSet<_> = findings.values().flat_map(|finding| &finding.unheard).copied().collect();
     let answers = |finding: &Finding| is_quorum(&finding.part.set, |validator| !unheard.contains(validator));
     ensure!(findings.values().all(answers), "no quorum of {name} answers; start its validators first");
-    ensure!(findings.values().any(Finding::is_stuck), "a quorum of {name} has intact disks, so it needs no recovery");
+    ensure!(
+        findings.values().any(|finding| finding.part.is_stuck()),
+        "a quorum of {name} has intact disks, so it needs no recovery"
+    );
     for Finding { part, .. } in findings.values_mut().filter(|finding| finding.part.anchor.next_set.is_none()) {
         part.next_set = due_after(&part.set, &base_sets).map_err(anyhow::Error::msg)?;
     }
-    let operators = findings.get(&base).or(findings.values().next()).map(|finding| finding.operators.clone());
     let (parts, audit) = match is_preliminary {
         true => {
             (findings.into_iter().map(|(partition, finding)| (partition, finding.part)).collect(), Audit::default())
@@ -185,34 +203,44 @@ pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result
         false => audit(&network, findings, base)?,
     };
 
-    write_file(&list, &off_sale_table(&network, name, &audit)?, PUBLIC, Existing::Refuse)?;
+    write_file(&list, &table(&network, name, &audit.off_sale)?, PUBLIC, Existing::Refuse)?;
+    write_file(&closed, &table(&network, name, &audit.closed)?, PUBLIC, Existing::Refuse)?;
     let plan = Plan {
         network: network.id(),
         nonce: Hash(chimera_node::random()?),
         ledger,
         is_preliminary,
-        operators: operators.unwrap_or_default(),
         parts,
         unheard,
         units_off_sale: unit_count(&audit.off_sale),
+        units_closed: unit_count(&audit.closed),
+        unclosing: audit.unclosing,
         booked_twice: audit.booked_twice,
     };
     plan.print(&network);
-    PlanFile { plan, approval: None }.write(out, Existing::Refuse)?;
+    if plan.parts.values().any(|part| !part.is_stuck()) {
+        println!(
+            "\nA partition still has a quorum, and must add no block. Keep this validator stopped until it has signed."
+        );
+    }
+    PlanFile { plan, approvals: BTreeMap::new() }.write(out, Existing::Refuse)?;
     println!(
-        "\nWrote {}, and the units that would go off sale to {}. Nothing is changed yet.",
+        "\nWrote {}. {} lists the units that it would withdraw, and {} those that it would close. Nothing is changed yet.",
         out.display(),
-        list.display()
+        list.display(),
+        closed.display()
     );
     Ok(())
 }
 
-/// As `chimera stock import` reads it.
-fn off_sale_table(network: &Network, ledger: &str, audit: &Audit) -> Result<Vec<u8>> {
+/// As `chimera stock import` reads it. A row has one range with both its ends, which no spreadsheet takes for a number.
+fn table(network: &Network, ledger: &str, lots: &[(PartitionId, Lot)]) -> Result<Vec<u8>> {
     let mut table = csv::Writer::from_writer(Vec::new());
     table.write_record(["ledger", "pool", "units", "partition"])?;
-    for (partition, lot) in &audit.off_sale {
-        table.write_record([ledger, &lot.pool, &lot.units.to_string(), network.partition_name(*partition)])?;
+    for (partition, Lot { pool, units }) in lots {
+        for Run { first, last } in units.runs() {
+            table.write_record([ledger, pool, &format!("{first}-{last}"), network.partition_name(*partition)])?;
+        }
     }
     Ok(table.into_inner()?)
 }

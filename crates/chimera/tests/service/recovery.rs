@@ -1,5 +1,7 @@
 //! Backups, and the way back for a ledger that has lost too many disks.
 
+mod mishaps;
+
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::process::{Command, Stdio};
@@ -283,7 +285,7 @@ fn a_ledger_that_has_only_old_backups_sells_nothing_twice() {
     );
     assert_eq!(
         site.read("recovery.plan.csv"),
-        "ledger,pool,units,partition\nhotel,home,10-99,hotel\nhotel,room,0-4,hotel\n"
+        "ledger,pool,units,partition\nhotel,home,2-99,hotel\nhotel,room,5-99,hotel+rail\nhotel,room,0-4,hotel\n"
     );
     assert!(plan.lines().any(|line| line.contains("suite") && line.contains("booked in two partitions")), "{plan}");
     site.approve("recovery.plan", "hotel").ok();
@@ -298,15 +300,20 @@ fn a_ledger_that_has_only_old_backups_sells_nothing_twice() {
     site.await_ready(GATEWAY);
     let states = [("kept", "hotel"), ("bundle", "hotel+rail"), ("gone", "hotel")].map(|(key, at)| site.state(key, at));
     assert_eq!(states, ["booked", "booked", "unknown"]);
-    assert_eq!([site.free("home", "hotel"), site.free("home", "hotel+rail")], [json!([]), units(2..10)]);
+    assert_eq!([site.free("home", "hotel"), site.free("home", "hotel+rail")], [json!([]), json!([])]);
     site.run("account", "book hotel:home").exits(3);
-    site.book("later");
+    site.run("account", "book hotel:room rail:seat").exits(3);
     site.run("account", "cancel suite --partition hotel").ok();
-    assert_eq!(site.run("account", "book --json hotel:suite").exits(3).json()["reason"], "unit_unavailable");
+    assert_eq!(site.run("account", "book --json hotel:suite").exits(3).json()["reason"], "sold_out");
 
     // The operator has asked the marketplaces, and stocks again all but the three that it sold.
-    site.write("again.csv", site.read("recovery.plan.csv").replace("10-99", "13-99"));
+    site.write("again.csv", site.read("recovery.plan.csv").replace("2-99", "13-99"));
     site.run("hotel", "stock import again.csv").ok();
+    site.book("later");
+    // Only the unit that is booked twice is barred, and not its pool.
+    site.write("suites.csv", "ledger,pool,units,partition\nhotel,suite,1-1,hotel");
+    site.run("hotel", "stock import suites.csv").ok();
+    assert_eq!(site.run("account", "book --json hotel:suite").ok().json()["holds"][0]["units"], json!([1]));
     site.run("hotel", "move --ledger hotel home --count 2 --from hotel --to hotel+rail").ok();
     site.run("hotel", "move --ledger hotel room --count 1 --from hotel+rail --to hotel").ok();
     assert_eq!([site.free("home", "hotel"), site.free("room", "hotel")], [units(15..100), json!([0, 1, 2, 3, 4, 6])]);
@@ -370,6 +377,7 @@ fn ledgers_recover_on_a_network_that_has_grown_since_their_backups() {
     site.replace_disk(GATEWAY, None);
     site.await_ready(GATEWAY);
     assert_eq!(site.state("crossing", "ferry+hotel"), "booked");
+    site.run("hotel", "stock import hotel.plan.csv --restock").ok();
     site.run("account", "book ferry:deck hotel:room").ok();
     site.run("hotel", "move --ledger hotel room --count 2 --from ferry+hotel --to ferry+hotel+rail").ok();
     site.run("hotel", "move --ledger hotel room --count 1 --from ferry+hotel+rail --to hotel").ok();

@@ -44,6 +44,8 @@ pub(crate) struct Rejoin {
     trusted: BTreeSet<LedgerId>,
     /// What it had decided before it started over. It answers from nothing older.
     reached: BTreeMap<LedgerId, Height>,
+    /// It runs only to look at the chains, and must add nothing to them.
+    pub stays_out: bool,
 }
 
 impl Rejoin {
@@ -59,6 +61,7 @@ impl Rejoin {
             resume_at,
             trusted,
             reached,
+            stays_out: false,
         }
     }
 
@@ -82,6 +85,7 @@ impl Rejoin {
         let lowered =
             |(&ledger, &standing)| (ledger, if standing == Standing::Ready { Standing::Starting } else { standing });
         let old = std::mem::replace(self, Rejoin::new(nonce, self.standings.iter().map(lowered).collect()));
+        self.stays_out = old.stays_out;
         let highest = |(ledger, height): (_, Height)| (ledger, height.max(old.reached(ledger)));
         self.reached = chain.decided_heights().map(highest).collect();
         outbox.emit(Output::Changed);

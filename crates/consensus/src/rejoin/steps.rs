@@ -42,6 +42,8 @@ pub(crate) fn next_step(facts: Facts, reader: &Reader, ledger: LedgerId, query: 
     let next_link = || chain.tree().get(&chain.decided(ledger).1)?.child_link(ledger);
     if !votes || rejoin.is_ready(ledger) {
         (query && (votes || cx.mine().is_empty() || reader.is_active(cx))).then_some(Step::Read)
+    } else if stays_out(facts, ledger) {
+        query.then_some(Step::Ask)
     } else if rejoin.resume_at(ledger).is_some_and(|height| chain.decided(ledger).0 >= height) {
         Some(Step::Resume)
     } else if rejoin.standing(ledger) == Standing::Starting
@@ -55,6 +57,11 @@ pub(crate) fn next_step(facts: Facts, reader: &Reader, ledger: LedgerId, query: 
     }
 }
 
+/// One that has left the epoch can't vote in it anyway, and the blocks of its marker would outdate a recovery's plan.
+fn stays_out(facts: Facts, ledger: LedgerId) -> bool {
+    facts.rejoin.stays_out || facts.voter.record().has_left(ledger, facts.cx.sets().latest(ledger).id.epoch)
+}
+
 pub(crate) fn marker_to_offer(facts: Facts, mempool: &Mempool, ledger: LedgerId) -> Option<Entry> {
     let (rejoin, now) = (facts.rejoin, facts.cx.now.monotonic);
     // A leader that takes over after the marker may not know to pad, and is asked again.
@@ -65,5 +72,6 @@ pub(crate) fn marker_to_offer(facts: Facts, mempool: &Mempool, ledger: LedgerId)
     let early = rejoin.standing(ledger) == Standing::Starting
         && facts.voter.votes(ledger).voted.is_none()
         && rejoin.is_early(now);
-    (!(padding || early || offered) && facts.has_caught_up(ledger)).then(|| rejoin.marker(ledger))
+    (!(padding || early || offered || stays_out(facts, ledger)) && facts.has_caught_up(ledger))
+        .then(|| rejoin.marker(ledger))
 }

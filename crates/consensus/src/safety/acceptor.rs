@@ -120,6 +120,22 @@ impl Acceptor {
         allowed
     }
 
+    /// Votes no more in an epoch, so that a recovery finds its chain at rest. It keeps its lock, and so is still a witness.
+    pub fn halt(&mut self, ledger: LedgerId, epoch: Epoch) {
+        let voted = &mut self.0.entry(ledger).or_default().voted;
+        *voted = (*voted).max(Some(Mark { rank: (epoch, u32::MAX, 0), height: 0, block: Hash::ZERO }));
+    }
+
+    /// Whether it has halted in this epoch, or signed its end.
+    pub fn has_left(&self, ledger: LedgerId, epoch: Epoch) -> bool {
+        self.votes(ledger).voted.is_some_and(|voted| (voted.rank.0, voted.rank.1) == (epoch, u32::MAX))
+    }
+
+    /// The handover with which it has last signed the end of this epoch.
+    pub fn signed_end(&self, ledger: LedgerId, epoch: Epoch) -> Option<Hash> {
+        self.votes(ledger).lock.filter(|lock| (lock.rank.0, lock.rank.1) == (epoch, u32::MAX)).map(|lock| lock.block)
+    }
+
     /// Whether it has ended this epoch without knowing its own votes in it.
     pub fn ended_blindly(&self, ledger: LedgerId, epoch: Epoch) -> bool {
         self.votes(ledger).lock.is_some_and(|lock| lock.rank == (epoch, u32::MAX, u32::MAX - 1))

@@ -82,6 +82,11 @@ impl Voter {
         self.acceptor.end_epoch(ledger, ending)
     }
 
+    /// See [`Acceptor::halt`].
+    pub fn halt(&mut self, set: SetId) {
+        self.advance(|acceptor| acceptor.halt(set.ledger, set.epoch));
+    }
+
     /// Every change to the record goes through here, except the end of an epoch, which an operator may abandon.
     fn advance<T>(&mut self, change: impl FnOnce(&mut Acceptor) -> T) -> T {
         let before = self.acceptor.clone();

@@ -71,6 +71,11 @@ impl<D: Disk> Rejoining<'_, D> {
         markers.iter().for_each(|marker| self.mempool.remove(marker));
     }
 
+    pub fn halt(&mut self, ledger: LedgerId) {
+        self.voter.halt(self.cx.sets().latest(ledger).id);
+        voting!(self).log_votes();
+    }
+
     pub fn sign_recovery(&mut self, anchor: &Anchor, header: &Header, abandon: bool) -> Result<Vote, String> {
         let (statement, ending) = salvage::decision(facts!(self), anchor, header, abandon)?;
         let ledger = anchor.ballot.sets[0].ledger;

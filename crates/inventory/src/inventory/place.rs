@@ -1,7 +1,7 @@
 //! Where a block stands among the others: moving the tracks to its parents, and keeping it under its hash. That is the
 //! same whether it is executed or mirrored.
 
-use chimera_types::{Draft, Hash, Rules, ValidatorSet};
+use chimera_types::{Draft, Hash, Link, Rules, ValidatorSet};
 
 use crate::inventory::{Executed, Inventory};
 use crate::records::format::Pruned;
@@ -154,11 +154,11 @@ impl Inventory {
 
 impl Inventory {
     /// See [`chimera_types::Application::agreed_rules`].
-    pub(crate) fn rules_after_parents(&self, draft: &Draft) -> u32 {
-        let parents = || draft.links.iter().filter_map(|link| self.side(link.set.ledger)?.mark(&link.parent));
+    pub(crate) fn rules_after(&self, links: &[Link]) -> u32 {
+        let parents = || links.iter().filter_map(|link| self.side(link.set.ledger)?.mark(&link.parent));
         let inherited = parents().map(|parent| parent.summary.rules.number()).max();
         // Every ledger's validators execute a solo block, so only a block that has all of their consents raises the rules.
-        let is_joint = draft.links.len() == self.sides.len();
+        let is_joint = links.len() == self.sides.len();
         let consent = parents().map(|parent| parent.summary.v2.consent).min().filter(|_| is_joint);
         inherited.max(consent).unwrap_or(0).max(self.network.genesis().first_rules().number())
     }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Lot, Units};
+use chimera_ops::{Lot, Run, Units};
 use chimera_types::{Draft, Entry, Hash, Identity, LedgerId, Network, PartitionId, Signature, ValidatorSet, encode};
 
 use crate::channels::Item;
@@ -13,6 +14,16 @@ use crate::pools::change::Change;
 use crate::state::side::Side;
 
 pub const RECOVERY_TAG: u8 = 4;
+/// Half of what a pool's closures may have.
+const CLOSED_RUNS_MAX: usize = CLOSED_RANGES.most / 2;
+
+/// What is closed for the sake of these units: just they, or if they are too scattered, all from the first to the last.
+pub fn covering(units: Units) -> Units {
+    match *units.runs() {
+        [Run { first, .. }, .., Run { last, .. }] if units.runs().len() > CLOSED_RUNS_MAX => Run { first, last }.into(),
+        _ => units,
+    }
+}
 
 /// What one side must change. [`crate::reconcile`] works it out from all of the ledger's sides.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -21,15 +32,15 @@ pub struct Repair {
     pub sent: Vec<(PartitionId, u64)>,
     /// The same for their other ends.
     pub received: Vec<(PartitionId, u64)>,
-    /// Free units that are elsewhere too, or that the base chain doesn't know.
+    /// Units that are elsewhere too, or that the base chain doesn't know. Free ones leave, and the others are closed.
     pub strike: Vec<Lot>,
-    /// Every other free unit is withdrawn, since a lost block may have sold it.
+    /// A lost block may have sold any unit. So every other free one is withdrawn, and the taken ones are closed.
     pub withdraw_all: bool,
     /// On the base chain: units that exist though it doesn't know them, and the other way round.
     pub issue: Vec<Lot>,
     pub revoke: Vec<Lot>,
     pub retire: Vec<String>,
-    /// Pools with a unit that two partitions have booked. They take no more bookings.
+    /// Under rules that close nothing, the pools with a unit that two partitions have booked. They take no more bookings.
     pub withhold: Vec<String>,
     /// The partitions to which the side has no open channel, since it or they were added too recently.
     pub open: Vec<Introduction>,
@@ -96,10 +107,11 @@ impl Side {
         let (repair, base) = (&recovery.repair, network.base_chain(self.ledger));
         repair.open.iter().for_each(|introduction| self.reopen(introduction));
         self.renumber_channels(repair);
-        for Lot { pool, units } in &repair.strike {
-            if let Some(pool) = self.pools.find(&PoolDigest::of(pool)) {
-                self.pools.change(pool, Change::Leave, &self.removable(pool).intersection(units));
-            }
+        for Lot { pool: name, units } in &repair.strike {
+            let pool = self.pools.find(&PoolDigest::of(name));
+            let free = pool.map(|pool| self.removable(pool).intersection(units)).unwrap_or_default();
+            pool.into_iter().for_each(|pool| self.pools.change(pool, Change::Leave, &free));
+            self.close_taken(name, units.without(&free));
         }
         for Lot { pool, units } in repair.issue.iter().filter(|_| draft.partition == base) {
             let Some(pool) = self.pool_for(pool) else { continue };
@@ -138,15 +150,32 @@ impl Side {
     }
 
     fn withdraw_all(&mut self, base: Option<PartitionId>) {
-        for pool in 0..self.pools.mark().count {
+        for pool in Vec::from_iter(self.pools.numbers()) {
             let units = self.removable(pool);
-            if !units.is_empty() && !self.pools.get(pool).is_retired() {
+            if self.pools.get(pool).is_retired() {
+                continue;
+            }
+            let name = self.pools.name_text(pool);
+            self.close_taken(&name, self.pools.present(pool).to_units().without(&units));
+            if !units.is_empty() {
                 self.pools.change(pool, Change::Leave, &units);
-                let item = Item::Withdrawn(Lot { pool: self.pools.name_text(pool), units });
+                let item = Item::Withdrawn(Lot { pool: name, units });
                 match base {
                     Some(base) => drop(self.send(base, &item)),
                     None => self.receive(item),
                 }
+            }
+        }
+    }
+
+    /// Keeps units that can't leave from going on sale when their bookings end, here or wherever they are moved.
+    fn close_taken(&mut self, name: &str, units: Units) {
+        if self.summary.rules.recovery_closes_taken_units() && !units.is_empty() {
+            let lot = Lot { pool: name.into(), units: covering(units) };
+            self.withhold(name, &lot.units);
+            // A base chain tells the others its whole policy at the end of the recovery.
+            if self.partition != self.base {
+                self.send(self.base, &Item::Withheld(lot));
             }
         }
     }

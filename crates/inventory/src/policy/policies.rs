@@ -119,7 +119,8 @@ impl Policies {
 
     /// What this block's copy doesn't share with its parent's.
     pub fn copied_bytes(&self) -> u64 {
-        self.changed.len() as u64 * CHANGE_BYTES
+        // Many changes in one block share the nodes that they copy.
+        (self.changed.len() as u64 * CHANGE_BYTES).min(CHANGE_BYTES + self.bytes)
     }
 }
 

@@ -1,23 +1,26 @@
 //! Compares a ledger's sides, each at the last block that is kept, and works out what each must change.
 //!
 //! A side that has forgotten sending units still has them, so they exist twice. One that has forgotten receiving them has
-//! lost them, once their transfer was acknowledged. Afterwards every unit is in one place, or else withdrawn.
+//! lost them, once their transfer was acknowledged. Afterwards every unit is in one place, or else withdrawn or closed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::{Lot, Units};
-use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet};
+use chimera_types::{Hash, Identity, LedgerId, Link, Network, PartitionId, Rules, SetId, Sets, ValidatorSet};
 
 use crate::channels::introduction::Introduction;
 use crate::channels::{Channel, Item};
 use crate::inventory::Inventory;
-use crate::local::recovery::{Approved, Repair};
+use crate::local::recovery::{Approved, Repair, covering};
 
 /// One side's state at one block.
 pub struct Census {
     pub set: Arc<ValidatorSet>,
+    /// Whether the rules of its next block let a recovery close units.
+    pub closes: bool,
     introduction: Introduction,
     approved: Option<(PartitionId, Hash)>,
     channels: BTreeMap<PartitionId, Channel>,
@@ -30,6 +33,7 @@ struct Holding {
     /// Booked, or awaiting a verdict.
     bound: Units,
     issued: Units,
+    closed: Units,
     retired: bool,
 }
 
@@ -38,8 +42,12 @@ pub struct Audit {
     pub repairs: BTreeMap<PartitionId, Repair>,
     /// The units that will be withdrawn, with the partition in which each was last seen.
     pub off_sale: Vec<(PartitionId, Lot)>,
+    /// The units that will be closed, since they are taken and can't be withdrawn, each with a partition that has it.
+    pub closed: Vec<(PartitionId, Lot)>,
     /// Units that two partitions have booked.
     pub booked_twice: Vec<Lot>,
+    /// The partitions whose rules are too old to close units. Their operator must do that.
+    pub unclosing: BTreeSet<PartitionId>,
 }
 
 impl Census {
@@ -57,6 +65,8 @@ impl Inventory {
     /// The block must have been executed, and not pruned. `sets` are this partition's.
     pub fn census(&mut self, ledger: LedgerId, block: Hash, sets: &Sets) -> Option<Census> {
         let slot = self.slot(ledger)?;
+        let link = Link { set: self.sides[slot].mark(&block)?.summary.set.id, parent: block };
+        let closes = Rules::for_new_block(self.rules_after(&[link])).is_some_and(Rules::recovery_closes_taken_units);
         let track = &mut self.sides[slot];
         let census = track.seek(block).then(|| {
             let side = &track.state;
@@ -64,10 +74,12 @@ impl Inventory {
                 let (removable, retired) = (side.removable(pool), side.pools.get(pool).is_retired());
                 let bound = side.pools.present(pool).to_units().without(&removable);
                 let issued = side.pools.issued(pool).map(|issued| issued.to_units()).unwrap_or_default();
-                (side.pools.name_text(pool), Holding { removable, bound, issued, retired })
+                let closed = side.summary.v2.policies.get_or_default(pool).closed;
+                (side.pools.name_text(pool), Holding { removable, bound, issued, closed, retired })
             };
             Census {
                 set: side.summary.set.clone(),
+                closes,
                 introduction: Introduction::of(sets),
                 approved: side.summary.v2.approved,
                 channels: side.summary.channels.clone(),
@@ -86,6 +98,8 @@ struct Transit {
     withdrawn: Units,
     /// Withdrawn by the operator, though the base chain will never hear of it.
     forgotten: Units,
+    /// Closed by an earlier recovery, of which the base chain would never hear either.
+    withheld: Units,
 }
 
 fn add(to: &mut Units, more: &Units) {
@@ -96,7 +110,7 @@ fn lot(pool: &str, units: Units) -> Option<Lot> {
     (!units.is_empty()).then(|| Lot { pool: pool.into(), units })
 }
 
-/// `doubtful` are the partitions in which a lost block may have sold anything that is free.
+/// `doubtful` are the partitions in which a lost block may have sold any unit, even one that is booked here.
 pub fn reconcile(
     network: &Network,
     sides: &BTreeMap<PartitionId, Census>,
@@ -104,7 +118,8 @@ pub fn reconcile(
     doubtful: &BTreeSet<PartitionId>,
 ) -> Audit {
     let repair = |&partition| (partition, Repair { withdraw_all: doubtful.contains(&partition), ..Repair::default() });
-    let mut audit = Audit { repairs: sides.keys().map(repair).collect(), ..Audit::default() };
+    let unclosing = sides.iter().filter(|(_, side)| !side.closes).map(|(&partition, _)| partition).collect();
+    let mut audit = Audit { repairs: sides.keys().map(repair).collect(), unclosing, ..Audit::default() };
     let last = network.additions().last().map(|addition| (addition.partition, addition.hash()));
     // A later approval awaits those of other ledgers.
     let is_forgotten = |last: &(PartitionId, Hash)| {
@@ -167,6 +182,9 @@ impl Audit {
                                 let transit = transits.entry(lot.pool).or_default();
                                 add(if is_kept { &mut transit.withdrawn } else { &mut transit.forgotten }, &lot.units)
                             }
+                            Item::Withheld(lot) if !is_kept => {
+                                add(&mut transits.entry(lot.pool).or_default().withheld, &lot.units)
+                            }
                             _ => {}
                         }
                     }
@@ -174,6 +192,30 @@ impl Audit {
             }
         }
         transits
+    }
+
+    /// Lists what the sides will close, apart from what the operator had closed.
+    fn list_closures(
+        &mut self,
+        name: &str,
+        holdings: &[(PartitionId, &Holding)],
+        twice: &Units,
+        base: PartitionId,
+        doubtful: &BTreeSet<PartitionId>,
+    ) {
+        let taken = holdings.iter().filter(|(at, _)| doubtful.contains(at));
+        let mut due = Vec::from_iter(taken.map(|&(at, holding)| (at, covering(holding.bound.clone()))));
+        due.push((base, covering(twice.clone())));
+        let mut listed = Units::default();
+        holdings.iter().for_each(|(_, holding)| add(&mut listed, &holding.closed));
+        let runs: usize = due.iter().map(|(_, units)| units.runs().len()).sum();
+        if runs > 0 && runs + listed.runs().len() > CLOSED_RANGES.most {
+            due.push((base, Units::every()));
+        }
+        for (partition, units) in due {
+            self.closed.extend(lot(name, units.without(&listed)).map(|lot| (partition, lot)));
+            add(&mut listed, &units);
+        }
     }
 
     fn place_units(
@@ -200,10 +242,8 @@ impl Audit {
             add(&mut twice, &kept.intersection(units));
             add(&mut kept, units);
         }
-        if let Some(lot) = lot(name, twice) {
-            self.repairs.values_mut().for_each(|repair| repair.withhold.push(name.into()));
-            self.booked_twice.push(lot);
-        }
+        self.list_closures(name, &holdings, &twice, base, doubtful);
+        let all_bound = kept.clone();
         let mut listed = Units::default();
         // Of two free copies, that in a partition which has forgotten nothing is the later.
         holdings.sort_by_key(|(partition, _)| doubtful.contains(partition));
@@ -216,6 +256,16 @@ impl Audit {
             add(&mut kept, &stays);
             self.off_sale.extend(lot(name, going).map(|lot| (partition, lot)));
         }
+        // After the free copies have left, so that every side closes these.
+        let mut closing = transit.withheld.intersection(&all_bound);
+        add(&mut closing, &twice);
+        for (partition, repair) in &mut self.repairs {
+            match self.unclosing.contains(partition) {
+                true => repair.withhold.extend((!twice.is_empty()).then(|| name.into())),
+                false => repair.strike.extend(lot(name, closing.clone())),
+            }
+        }
+        self.booked_twice.extend(lot(name, twice));
         let vanished = issued.without(&kept).without(&transit.withdrawn);
         self.off_sale.extend(lot(name, vanished.without(&transit.forgotten).without(&listed)).map(|lot| (base, lot)));
         self.repair(base).revoke.extend(lot(name, vanished));
@@ -254,7 +304,7 @@ mod tests {
             removable: units(free),
             bound: units(bound),
             issued: units(issued),
-            retired: false,
+            ..Holding::default()
         };
         let (holdings, mut audit) = (sides.map(holding), Audit::default());
         audit.place_units("p", (0..).zip(&holdings).collect(), transit, 0, &doubtful.iter().copied().collect());
@@ -271,7 +321,12 @@ mod tests {
 
     #[test]
     fn units_on_their_way_stand_and_a_free_copy_of_them_goes() {
-        let transit = Transit { arriving: vec![units("4-5")], withdrawn: units("6"), forgotten: units("7") };
+        let transit = Transit {
+            arriving: vec![units("4-5")],
+            withdrawn: units("6"),
+            forgotten: units("7"),
+            ..Transit::default()
+        };
         let audit = place("0-9", [("0-1", ""), ("1-4", ""), ("", "2")], transit, &[]);
         assert_eq!(
             [0, 1].map(|side| all(&audit.repairs[&side].strike)),

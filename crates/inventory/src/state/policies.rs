@@ -1,6 +1,7 @@
 //! Setting a pool's policy on a side, and telling the ledger's other partitions.
 
-use chimera_ops::{Lot, PoolRules};
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Lot, PoolRules, Units};
 
 use crate::channels::Item;
 use crate::policy::policies::Policy;
@@ -24,7 +25,27 @@ impl Side {
 
     pub fn replace_policy(&mut self, name: &str, Policy { closed, rules }: Policy) {
         self.set_rules(name, rules);
-        self.edit_policy(name, |policy| policy.closed = closed);
+        if self.summary.rules.recovery_closes_taken_units() {
+            // The sender may not have heard yet of what a recovery has closed here.
+            self.withhold(name, &closed);
+        } else {
+            self.edit_policy(name, |policy| policy.closed = closed);
+        }
+    }
+
+    /// Closes units without fail: where the closures would be too scattered, it closes the whole pool.
+    pub fn withhold(&mut self, name: &str, units: &Units) {
+        self.edit_policy(name, |policy| policy.closed = policy.closed_after(units, true).unwrap_or_else(Units::every));
+    }
+
+    /// On the base chain: closes what a recovery has closed in another partition, and tells them all.
+    pub fn withhold_everywhere(&mut self, Lot { pool: name, units }: &Lot) {
+        self.withhold(name, units);
+        let policy = self.pools.find(&PoolDigest::of(name)).and_then(|pool| self.summary.v2.policies.get(pool));
+        if let Some(policy) = policy.filter(|_| self.partition == self.base) {
+            let item = Item::Policy(name.clone(), policy.clone());
+            self.peers().into_iter().for_each(|peer| _ = self.send(peer, &item));
+        }
     }
 
     /// Changes a pool's policy. The pool is created if need be, since its units may arrive later.

@@ -96,6 +96,10 @@ impl Roster {
             Some(RollCall::Presence(presence)) if context.replica.is_validator(&from) => {
                 self.on_presence(from, presence, context)
             }
+            Some(RollCall::Ending(set, header)) => {
+                let fit = context.replica.fit(set, &header);
+                context.replica.send_roll_call([from], RollCall::Fit(fit).encode());
+            }
             _ => {}
         }
     }

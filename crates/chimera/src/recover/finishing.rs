@@ -1,0 +1,149 @@
+//! `chimera recover finish`: adds the signatures up, makes sure that the handovers still fit, and delivers them.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use chimera_consensus::witnesses::is_quorum;
+use chimera_consensus::{Fit, Message};
+use chimera_node::roll::{RollCall, Seat, ask_from_outside, call_from_outside};
+use chimera_types::{
+    Card, Committee, Handover, Header, Identity, Network, PartitionId, Quorum, Signers, ValidatorSet, Vote,
+};
+
+use super::plan::{Part, PlanFile, names, renewed};
+use super::signing::SignatureFile;
+use crate::files;
+use crate::setup::genesis;
+
+const CALL_WAIT_MAX: Duration = Duration::from_secs(3);
+/// For each step in each partition.
+const WAIT_MAX: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(250);
+
+/// The handover that these validators have signed in one partition.
+fn add_up(
+    network: &Network,
+    partition: PartitionId,
+    Part { set, next_set, witnesses, .. }: &Part,
+    signed: &BTreeMap<Identity, SignatureFile>,
+) -> Result<Handover> {
+    let vote_of = |validator: &Identity| signed.get(validator)?.parts.get(&partition);
+    let has_signed = |validator: &Identity| vote_of(validator).is_some();
+    ensure!(is_quorum(set, has_signed), "these are no quorum: {}", names([set], has_signed));
+    let owing = names([set], |validator| witnesses.contains(validator) && !has_signed(validator));
+    ensure!(witnesses.iter().all(has_signed), "the plan rests on witnesses that have not signed: {owing}");
+
+    let committee = Committee::new(network.scheme(), vec![set.clone()]);
+    let (mut signers, mut votes) = (Signers::none(committee.members().len()), Vec::<&(Header, Vote)>::new());
+    for (seat, card) in committee.members().iter().map(|member| &member.card).enumerate() {
+        let Some(own @ (header, vote)) = vote_of(&card.identity) else { continue };
+        let is_sound = votes.first().is_none_or(|(first, other)| first == header && other.statement == vote.statement)
+            && vote.signed_by(&card.vote_key, network, partition);
+        ensure!(is_sound, "the signature of {} is wrong, or differs from the first", card.name);
+        votes.push(own);
+        signers.insert(seat);
+    }
+    let signature =
+        network.scheme().aggregate(votes.iter().map(|(_, vote)| &vote.share)).context("a signature is wrong")?;
+    let (header, vote) = votes[0].clone();
+    Ok(Handover { set: next_set.clone(), header, decision: Quorum::new(vote.statement, signers, signature) })
+}
+
+fn cards(set: &ValidatorSet) -> Vec<&Card> {
+    set.validators.iter().map(|validator| &validator.card).collect()
+}
+
+/// Repeats a round of questions until it has no complaint, or the time is up.
+fn persist(mut round: impl FnMut() -> Result<Option<String>>) -> Result<()> {
+    let start = Instant::now();
+    while let Some(complaint) = round()? {
+        ensure!(start.elapsed() < WAIT_MAX, complaint);
+        std::thread::sleep(POLL);
+    }
+    Ok(())
+}
+
+/// A handover can't be taken back, so none leaves that would fork the ledger or strand its validators.
+///
+/// A quorum has signed any other plan that could be finished. So if a quorum has signed none since this, that is the older.
+fn ensure_fits(network: &Network, partition: PartitionId, set: &Arc<ValidatorSet>, header: &Header) -> Result<()> {
+    persist(|| {
+        let question = (None, RollCall::Ending(set.id, header.clone().into()));
+        let read = |answer| if let RollCall::Fit(fit) = answer { Some(fit) } else { None };
+        let fits = ask_from_outside((network, partition), &cards(set), question, CALL_WAIT_MAX, read)?;
+        let (any, who) =
+            (|fit| fits.values().any(|&own| own == fit), |fit| names([set], |v| fits.get(v) == Some(&fit)));
+        ensure!(!any(Fit::Rivalled), "another handover has ended the epoch at {}", who(Fit::Rivalled));
+        if any(Fit::Adopted) {
+            return Ok(None);
+        }
+        ensure!(
+            !any(Fit::Overtaken),
+            "a machine has come back with blocks that this plan would drop, and these know of them: {}. Nothing was changed. \
+             Make a new plan, which keeps those blocks. If only a gateway has them, stop it and all validators, start the \
+             validators again, and repeat this",
+            who(Fit::Overtaken)
+        );
+        ensure!(
+            is_quorum(set, |validator| fits.get(validator) != Some(&Fit::SignedAnother)),
+            "these have signed another plan, and finishing both would fork the ledger: {}",
+            who(Fit::SignedAnother)
+        );
+        let agree = is_quorum(set, |validator| fits.get(validator) == Some(&Fit::Fits));
+        Ok((!agree)
+            .then(|| format!("only these are ready for it: {}. Start the others, and repeat this", who(Fit::Fits))))
+    })
+}
+
+/// Calls a set, with any news, until a quorum of it has reached a stage.
+fn await_quorum(
+    (network, partition): (&Network, PartitionId),
+    set: &Arc<ValidatorSet>,
+    news: Option<&Message>,
+    (stage, has_reached): (&str, impl Fn(&Seat) -> bool),
+) -> Result<()> {
+    persist(|| {
+        let answers = call_from_outside(network, partition, &cards(set), news, CALL_WAIT_MAX)?;
+        let seat = |validator: &Identity| answers.get(validator).and_then(|(presence, _)| presence.seat(set.id.ledger));
+        let is_there = |validator: &Identity| seat(validator).is_some_and(&has_reached);
+        let complaint = || format!("only these {stage}: {}. Start the others, and repeat this", names([set], is_there));
+        Ok((!is_quorum(set, is_there)).then(complaint))
+    })
+}
+
+pub fn finish(path: &Path, signatures: &[PathBuf], genesis: &Path) -> Result<()> {
+    let network = &*genesis::read_checked(genesis)?;
+    let (plan, mut signed) = (PlanFile::read(path, network)?.plan, BTreeMap::new());
+    for path in signatures {
+        let file: SignatureFile = files::read_json(path)?;
+        ensure!(file.plan == plan.digest(), "{} signs another plan", path.display());
+        signed.insert(file.validator, file);
+    }
+    let place = |partition| move || format!("in {}", network.partition_name(partition));
+    let add = |(&partition, part)| add_up(network, partition, part, &signed).with_context(place(partition));
+    let handovers = plan.parts.iter().map(add).collect::<Result<Vec<_>>>()?;
+    for ((&partition, part), handover) in plan.parts.iter().zip(&handovers) {
+        ensure_fits(network, partition, &part.set, &handover.header).with_context(place(partition))?;
+    }
+    // The set that signed a handover tells its successors.
+    for ((&partition, Part { set, .. }), handover) in plan.parts.iter().zip(handovers) {
+        let (news, stage) = (Message::Handovers(vec![Arc::new(handover)]), |seat: &Seat| seat.set > set.id);
+        await_quorum((network, partition), set, Some(&news), ("have the new epoch", stage))
+            .with_context(place(partition))?;
+    }
+    if plan.is_preliminary {
+        println!("The change of validators is finished. If the ledger still has no quorum, make another plan.");
+        return Ok(());
+    }
+    for (&partition, Part { set, next_set, .. }) in &plan.parts {
+        let stage = |seat: &Seat| seat.set > set.id && seat.votes;
+        let advice = if *next_set == renewed(set) { "" } else { ", whose new validators may need a plan of their own" };
+        await_quorum((network, partition), next_set, None, ("vote in the new epoch", stage))
+            .with_context(|| place(partition)() + advice)?;
+    }
+    println!("A quorum votes in the new epoch, in each of the ledger's partitions.");
+    Ok(())
+}

@@ -1,0 +1,206 @@
+//! Recoveries amid what else may have happened since the backups, or happens between their steps.
+
+use serde_json::json;
+
+use super::{PLAN, units};
+use crate::common::eventually;
+use crate::site::*;
+
+const VOUCHED: &str = "witnesses vouch for every";
+
+fn started(validators: &[(&str, u32, u32)]) -> Site {
+    let mut site = Site::generate_with(validators);
+    site.first_start();
+    site
+}
+
+impl Site {
+    /// The processes are killed together. Each starts on its backup if it has one, and otherwise on nothing.
+    fn lose(&mut self, names: &[&str]) {
+        names.iter().for_each(|name| self.kill(name));
+        for name in names {
+            let backup = format!("{name}.backup");
+            self.replace_disk(name, self.path(&backup).exists().then_some(&backup));
+        }
+    }
+
+    fn hotels_plan(&mut self, out: &str) -> String {
+        self.without("a", &format!("{PLAN} --out {out}")).ok().out
+    }
+}
+
+#[test]
+fn a_hold_that_was_paid_and_rooms_that_were_brought_home_stay_off_sale_until_the_lists_are_loaded() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.run("account", "book --key paid --hold-ms 3600000 hotel:home").ok();
+    site.run("account", "book --key ends hotel:home").ok();
+    site.back_up("a");
+    site.run("account", "confirm paid --partition hotel").ok();
+    site.kill("r");
+    site.run("hotel", "move --ledger hotel --all --from hotel+rail").ok();
+    site.run("account", "book --key at-home hotel:room").ok();
+    site.lose(&[GATEWAY, "a"]);
+    site.start("r");
+    assert!(site.recover("plan", &["a"]).contains(VOUCHED));
+    site.await_ready(GATEWAY);
+
+    ["paid", "ends"].iter().for_each(|key| drop(site.run("account", &format!("cancel {key} --partition hotel")).ok()));
+    site.run("account", "book hotel:home").exits(3);
+    site.run("account", "book hotel:room rail:seat").exits(3);
+    assert_eq!(site.read("plan.closed.csv"), "ledger,pool,units,partition\nhotel,home,0-1,hotel\n");
+    // The operator has seen the certificates of both sales.
+    site.write("open.csv", site.read("plan.closed.csv").replace("0-1", "1-1"));
+    site.write("stock.csv", site.read("plan.csv").replace(",0-99,", ",1-99,"));
+    site.run("hotel", "reopen --ledger hotel --list open.csv").ok();
+    site.run("hotel", "stock import stock.csv --restock").ok();
+    assert_eq!([site.free("home", "hotel"), site.free("room", "hotel+rail")], [units(1..100), units(1..100)]);
+}
+
+#[test]
+fn the_plans_list_can_be_imported_with_a_lone_unit() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    (0..3).for_each(|key| drop(site.run("account", &format!("book --key k{key} hotel:home")).ok()));
+    site.run("account", "cancel k1 --partition hotel").ok();
+    site.back_up("a");
+    site.lose(&["a"]);
+    site.hotels_plan("plan");
+    assert!(site.run("hotel", "stock import plan.csv --dry-run").ok().out.contains("198 units"));
+}
+
+#[test]
+fn a_partners_validator_that_has_rejoined_is_a_witness_and_one_that_came_after_its_recovery_is_none() {
+    let mut site = started(&[("a", 1, 0), ("e", 0, 1), ("f", 0, 1), ("g", 0, 1), ("h", 0, 1)]);
+    for name in ["e", "f", "g"] {
+        site.lose(&[name]);
+        site.await_ready(name);
+    }
+    ["a", "e"].iter().for_each(|name| site.back_up(name));
+    site.book("certified");
+    site.lose(&[GATEWAY, "a"]);
+    assert!(site.hotels_plan("first").contains(VOUCHED));
+
+    ["e", "f", "g"].iter().for_each(|name| std::fs::remove_dir_all(site.path(&format!("{name}.lost"))).unwrap());
+    [GATEWAY, "a"].iter().for_each(|name| std::fs::remove_dir_all(site.path(&format!("{name}.lost"))).unwrap());
+    site.lose(&[GATEWAY, "a", "e", "f", "g", "h"]);
+    site.recover_ledger("rail", "rail.plan", &["e", "f", "g"]);
+    let plan = site.hotels_plan("second");
+    assert!(plan.contains("hotel+rail may have decided blocks") && !plan.contains(VOUCHED), "{plan}");
+}
+
+#[test]
+fn no_plan_leaves_two_chains_that_can_never_merge() {
+    let mut site = started(&[("a", 1, 0), ("e", 0, 3), ("saved", 0, 1)]);
+    ["a", "e"].iter().for_each(|name| site.back_up(name));
+    (0..5).for_each(|key| drop(site.book(&format!("k{key}"))));
+    site.kill("saved");
+    site.lose(&[GATEWAY, "a", "e"]);
+    site.without("a", PLAN)
+        .fails_with("validators of rail don't answer, and may have bundles that nobody here has: saved");
+    site.without("a", &format!("{PLAN} --without saved")).ok();
+    site.approve("recovery.plan", "hotel").ok();
+    site.sign("a", "recovery.plan").ok();
+    site.finish("recovery.plan", &["a"]).ok();
+    site.start("saved");
+    site.without("e", "recover plan --config e.validator.toml --ledger rail --out rail.plan").exits(1);
+}
+
+#[test]
+fn each_partition_takes_the_operators_key_that_it_knows() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.back_up("a");
+    site.local("keygen operator hotel --out new").ok();
+    let rotate = "operator rotate --ledger hotel --card new/hotel.operator.card.json";
+    site.run("hotel", &format!("{rotate} --card ../keys/hotel.operator.card.json")).ok();
+    site.kill(GATEWAY);
+    let config = site.read("gateway.gateway.toml");
+    site.write("gateway.gateway.toml", config.replace("hotel.operator.key", "new/hotel.operator.key"));
+    site.start(GATEWAY);
+    site.await_ready(GATEWAY);
+    site.run("hotel", rotate).ok();
+    site.book("bundle");
+    site.lose(&[GATEWAY, "a"]);
+    site.hotels_plan("plan");
+    assert!(site.approve("plan", "hotel").ok().out.contains("in force in: hotel+rail."));
+    site.sign("a", "plan").fails_with("with a key that hotel+rail knows");
+    site.approve("plan", "new/hotel").ok();
+    site.sign("a", "plan").ok();
+    site.finish("plan", &["a"]).ok();
+}
+
+#[test]
+fn an_account_that_the_base_chain_forgot_can_be_admitted_anew_and_shut_out() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.back_up("a");
+    ["old", "new"].iter().for_each(|folder| drop(site.local(&format!("keygen account voyago --out {folder}")).ok()));
+    let admit = |site: &Site, ledger, folder| {
+        site.run(ledger, &format!("account admit voyago --ledger {ledger} --card {folder}/voyago.account.card.json"))
+            .ok()
+    };
+    let read = json!({"op": "read_account", "partition": "hotel+rail", "ledger": "hotel", "account": "voyago"});
+    site.write("read.json", read.to_string());
+    let await_suspended = |site: &Site, is_suspended: bool| {
+        eventually("the account in the shared partition", || {
+            let ran = Some(site.run("hotel", "send read.json --json")).filter(|ran| ran.code == 0)?;
+            (ran.json()["account"]["suspended"] == is_suspended).then_some(())
+        })
+    };
+    ["hotel", "rail"].iter().for_each(|ledger| drop(admit(&site, ledger, "old")));
+    await_suspended(&site, false);
+    site.lose(&[GATEWAY, "a"]);
+    site.recover("plan", &["a"]);
+    site.await_ready(GATEWAY);
+    admit(&site, "hotel", "new");
+    site.run("hotel", "account suspend voyago --ledger hotel").ok();
+    await_suspended(&site, true);
+}
+
+#[test]
+fn a_partition_that_still_has_a_quorum_comes_to_rest() {
+    let mut site = started(&[("a", 1, 0), ("b", 1, 0), ("c", 1, 0), ("d", 1, 0), ("r", 0, 1)]);
+    site.book("before");
+    ["c", "d"].iter().for_each(|name| site.kill(name));
+    for name in ["c", "d"] {
+        std::fs::remove_dir_all(site.path(&format!("data/{name}/hotel+rail.store"))).unwrap();
+        site.start(name);
+    }
+    site.hotels_plan("stale");
+    site.run("account", "book hotel:home").ok();
+    site.kill(GATEWAY);
+    site.approve("stale", "hotel").ok();
+    site.sign("a", "stale").fails_with("has added blocks since the plan");
+    assert_eq!(site.recover("plan", &FOUR).matches("no decided block is lost").count(), 2);
+    site.start(GATEWAY);
+    site.await_ready(GATEWAY);
+    assert_eq!(site.book("after")["holds"][0]["units"], json!([1]));
+}
+
+#[test]
+fn finish_refuses_a_plan_that_another_has_replaced_or_a_returning_disk_has_overtaken() {
+    let mut site = started(&[("a", 3, 0), ("saved", 1, 0), ("r", 0, 1)]);
+    site.back_up("a");
+    site.run("account", "book --key late hotel:home").ok();
+    site.run_at(site.api("saved"), "account", "booking late --partition hotel").ok();
+    site.kill("saved");
+    site.lose(&[GATEWAY, "a"]);
+    let sign = |site: &mut Site, plan: &str, name: &str| {
+        let words = format!("recover sign {plan} --config {name}.validator.toml --out {plan}.{name} --abandon-earlier");
+        site.without(name, &words).ok();
+    };
+    for plan in ["first", "second"] {
+        site.hotels_plan(plan);
+        site.approve(plan, "hotel").ok();
+        sign(&mut site, plan, "a");
+    }
+    site.finish("first", &["a"]).fails_with("finishing both would fork the ledger: a");
+    site.start("saved");
+    eventually("its API", || site.get("saved", "/healthz"));
+    site.finish("second", &["a"]).fails_with("has come back with blocks that this plan would drop");
+
+    site.hotels_plan("third");
+    site.approve("third", "hotel").ok();
+    ["a", "saved"].iter().for_each(|name| sign(&mut site, "third", name));
+    site.finish("third", &["a", "saved"]).ok();
+    site.await_ready(GATEWAY);
+    assert_eq!(site.state("late", "hotel"), "booked");
+    site.finish("second", &["a"]).fails_with("another handover has ended the epoch");
+}
