@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_gateway::status::{Status, TroubleKind};
 use chimera_localnet::{Localnet, Request};
 use chimera_ops::{Approve, Approved, Directory, Operation, Outcome, Proposal, Reason};
-use chimera_types::{Card, Ledger, LedgerId, MIN_MARGIN_DEFAULT, Network, SetId, Validator, ValidatorSet};
+use chimera_types::{Addition, Card, Ledger, LedgerId, MIN_MARGIN_DEFAULT, Network, SetId, Validator, ValidatorSet};
 use serde_json::json;
 
 use super::output::{print_json, printable, show};
@@ -132,6 +132,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             let (mut proposal, json): (Proposal, _) = (files::read_json(&file)?, by.target.json);
             let (grown, _) =
                 proposal.check(&connection.network).map_err(|problem| anyhow!("{}: {problem}", file.display()))?;
+            ensure_keys_are_live(&connection, &proposal.addition).await?;
             if !json {
                 describe(&grown);
             }
@@ -232,6 +233,7 @@ impl Draft<'_> {
         let mut proposal = Proposal::new(network.propose(ledgers, newcomer, self.sets.clone()));
         let (grown, approvers) = proposal.check(network).map_err(anyhow::Error::msg)?;
         let name = grown.partition_name(proposal.addition.partition);
+        ensure_keys_are_live(&self.connection, &proposal.addition).await?;
         if !json {
             describe(&grown);
         }
@@ -280,6 +282,34 @@ impl Draft<'_> {
         }
         Ok(true)
     }
+}
+
+/// Fails if a new ledger would start with a card that the network has given up, as far as the gateway's base chains tell.
+/// Such a ledger might never start, and every later addition would need its approval.
+async fn ensure_keys_are_live(connection: &Connection, addition: &Addition) -> Result<()> {
+    let Some(newcomer) = &addition.newcomer else { return Ok(()) };
+    let is_present = |card: &&Card| addition.sets.iter().flat_map(|set| &set.validators).any(|v| v.card == **card);
+    let strangers: Vec<_> = newcomer.set.validators.iter().map(|v| &v.card).filter(|card| !is_present(card)).collect();
+    let (network, status, mut stale) = (&connection.network, connection.status().await?, None);
+    for present in &addition.sets {
+        let (ledger, base) = (present.id.ledger, network.base_chain(present.id.ledger));
+        let mut note = |set: &ValidatorSet| {
+            let known = strangers.iter().find(|card| set.id <= present.id && set.weight_of(&card.identity) > 0);
+            stale = stale.or(known.map(|card| (&card.name, ledger)));
+        };
+        [network.first_set(base, ledger), network.newest_set(ledger), present].into_iter().for_each(|set| note(set));
+        if !strangers.is_empty() && status.partitions.iter().any(|seen| seen.name == network.partition_name(base)) {
+            connection.client.read_history(base, |handover| note(&handover.set)).await?;
+        }
+    }
+    let Some((name, ledger)) = stale else { return Ok(()) };
+    bail!(
+        "the card of {} is one that {} has replaced or removed, so {} might never start. Make the proposal with a \
+         present card, or with none for a validator of another ledger",
+        printable(name),
+        network.ledger(ledger).name,
+        newcomer.name
+    )
 }
 
 /// Adds a ledger's approval to the proposal, or returns the outcome that isn't one.
