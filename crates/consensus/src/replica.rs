@@ -423,6 +423,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         salvage::is_lost(facts!(self), ledger)
     }
 
+    /// Whether it has taken part in a recovery of the ledger's present epoch, and so votes only in a later one.
+    pub fn has_left_epoch(&self, ledger: LedgerId) -> bool {
+        self.voter.record().has_left(ledger, self.sets().latest(ledger).id.epoch)
+    }
+
     /// Whether this replica has decided blocks of an old epoch that don't lead to the handover which ended it.
     pub fn is_on_dropped_fork(&self, ledger: LedgerId) -> bool {
         facts!(self).is_on_dropped_fork(ledger)

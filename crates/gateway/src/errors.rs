@@ -10,6 +10,14 @@ pub fn behind() -> OpError {
     OpError::new(ErrorCode::Behind, "this node is catching up with the partition")
 }
 
+pub fn unconfirmed() -> OpError {
+    OpError::new(ErrorCode::PartitionUnavailable, "no quorum confirmed the latest state within wait_ms")
+}
+
+pub fn validators_changed() -> OpError {
+    OpError::new(ErrorCode::Behind, "the validators changed after this change was checked against them; repeat it")
+}
+
 pub fn solo() -> OpError {
     OpError::new(ErrorCode::PartitionUnavailable, "the partition's ledgers are working apart, so it takes no bundles")
 }

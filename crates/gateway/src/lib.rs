@@ -13,6 +13,7 @@ mod reply;
 pub mod status;
 
 mod shared;
+pub mod succession;
 
 mod troubles;
 mod view;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chimera_types::{CLOCK_TOLERANCE_MS, Epoch, Height, ValidatorSet};
+use chimera_types::{CLOCK_TOLERANCE_MS, Epoch, Hash, Height, Identity, LedgerId, Network, ValidatorSet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -15,8 +15,13 @@ pub const CLOCK_ERROR_MAX_MS: u64 = CLOCK_TOLERANCE_MS / 2;
 #[schema(as = NetworkStatus)]
 pub struct Status {
     pub role: Role,
+    /// Null at a gateway.
+    pub validator: Option<OwnSeat>,
     /// The version of this node's program.
     pub version: String,
+    /// Whether it checks each change of validators. 0.2.0 doesn't.
+    #[serde(default)]
+    pub checks_changes: bool,
     /// How many of the peers that it is connected to run each version.
     pub peer_versions: BTreeMap<String, u32>,
     /// How many of them UDP doesn't reach, so that their messages go by TCP.
@@ -28,10 +33,29 @@ pub struct Status {
     pub moves: Vec<UnfinishedMoves>,
     pub handovers: Vec<UnfinishedHandover>,
     pub unrecorded_handovers: Vec<UnrecordedHandover>,
+    #[serde(default)]
+    pub unshared_sets: Vec<UnsharedSet>,
     /// What is wrong with this node itself.
     pub troubles: Vec<Trouble>,
     /// What deserves attention, in words.
     pub warnings: Vec<String>,
+}
+
+/// The validator that answers.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct OwnSeat {
+    #[schema(value_type = String)]
+    pub identity: Identity,
+    /// The ledgers whose base chains it runs, including those that it has left.
+    pub ledgers: Vec<String>,
+}
+
+impl Status {
+    /// The names of the ledger's partitions that it says nothing of.
+    pub fn unseen_partitions<'a>(&'a self, network: &'a Network, ledger: LedgerId) -> impl Iterator<Item = &'a str> {
+        let names = network.partitions_of(ledger).map(|partition| network.partition_name(partition));
+        names.filter(|name| self.partitions.iter().all(|seen| seen.name != *name))
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -89,6 +113,8 @@ pub enum Absence {
     CutOff,
     /// Its disk is empty, damaged or old, and it waits for its ledger to decide a block without it.
     LostDisk,
+    /// It has taken part in a recovery that was not finished, and votes only in a later set.
+    LeftEpoch,
     WrongClock,
     StuckDisk,
 }
@@ -100,6 +126,7 @@ impl Absence {
             Absence::CatchingUp => "is catching up",
             Absence::CutOff => "is cut off from the other validators",
             Absence::LostDisk => "has lost its latest votes",
+            Absence::LeftEpoch => "has joined a recovery that was not finished, and votes only in a later set",
             Absence::WrongClock => "has a wrong clock",
             Absence::StuckDisk => "has a stuck disk",
         }
@@ -175,6 +202,30 @@ pub struct LedgerStatus {
     pub missing: Vec<String>,
     #[schema(value_type = Object)]
     pub set: Arc<ValidatorSet>,
+    /// Null unless this node follows the base chain, and a reachable quorum has said the same.
+    pub testimony: Option<Testimony>,
+}
+
+/// What a ledger's validators say of their records.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Testimony {
+    /// Whether a quorum has all of the ledger's handovers, in every partition.
+    pub has_handovers: bool,
+    /// The names of those who haven't said so.
+    pub lacking_handovers: Vec<String>,
+    /// The ledger's last approval, unless this node has installed that addition.
+    pub approved: Option<ApprovedAddition>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ApprovedAddition {
+    /// The number of the new partition.
+    pub partition: u16,
+    #[schema(value_type = String)]
+    pub addition: Hash,
+    /// The set that each of its ledgers starts it with. It is empty unless this ledger would share the partition.
+    #[schema(value_type = BTreeMap<String, u32>)]
+    pub epochs: BTreeMap<String, Epoch>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -216,6 +267,15 @@ pub struct UnrecordedHandover {
     /// `(unknown)` for a partition that the ledger has approved, and this node has not installed.
     pub from: String,
     pub to: String,
+    #[schema(value_type = u32)]
+    pub epoch: Epoch,
+}
+
+/// The last set of a ledger that its partners in a partition are known to have, if too few of its members remain.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct UnsharedSet {
+    pub ledger: String,
+    pub partition: String,
     #[schema(value_type = u32)]
     pub epoch: Epoch,
 }

@@ -146,13 +146,14 @@ impl DiskArchive {
 
     /// How many of those are missing.
     pub fn missing(&self, sets: &Sets) -> u64 {
-        let missing = |&ledger: &LedgerId| {
-            let (wanted, ledgers) = (self.wanted(sets, ledger), self.ledgers.lock());
-            let runs = ledgers.get(&ledger).into_iter().flat_map(|kept| &kept.held);
-            let held = runs.map(|run| (run.start.max(wanted.start)..run.end.min(wanted.end)).len());
-            (wanted.len() - held.sum::<usize>()) as u64
-        };
-        sets.ledgers().iter().map(missing).sum()
+        sets.ledgers().iter().map(|&ledger| self.missing_of(sets, ledger)).sum()
+    }
+
+    pub fn missing_of(&self, sets: &Sets, ledger: LedgerId) -> u64 {
+        let (wanted, ledgers) = (self.wanted(sets, ledger), self.ledgers.lock());
+        let runs = ledgers.get(&ledger).into_iter().flat_map(|kept| &kept.held);
+        let held = runs.map(|run| (run.start.max(wanted.start)..run.end.min(wanted.end)).len());
+        (wanted.len() - held.sum::<usize>()) as u64
     }
 
     /// Reads the first step after `id`, so that damage to it shows, and returns where to go on.

@@ -21,6 +21,7 @@ mod metrics;
 mod node;
 mod old_handovers;
 mod owner;
+pub mod particulars;
 mod partition;
 mod peers;
 mod rate_limiter;

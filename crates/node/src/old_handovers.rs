@@ -1,7 +1,7 @@
 //! Fetches handovers that the archive lacks from the validators of their ledger, beside the partition's thread: to fill
 //! the archive, and for clients.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use chimera_consensus::Message;
 use chimera_net::{Endpoint, Event, Settings, Transport};
-use chimera_types::{Epoch, HandoverArchive, LedgerId, Secret, SetId, Sets, Step, encode};
+use chimera_types::{Card, Epoch, HandoverArchive, LedgerId, Secret, SetId, Sets, Step, encode};
 use parking_lot::Mutex;
 
 use crate::Replica;
@@ -47,37 +47,67 @@ impl Asker {
     /// Stays with a validator for as long as it has any. Nothing in the answer is verified.
     fn page(&mut self, sets: &Sets, after: &[SetId], count: u16, stopped: &AtomicBool) -> Result<Vec<Step>> {
         let behind: Vec<_> = after.iter().filter(|&&id| sets.has_retired(id)).collect();
-        let question = encode(&Message::FetchSteps { after: after.to_vec(), count });
         for _ in (0..SOURCES_TRIED_MAX).take_while(|_| !behind.is_empty() && !stopped.load(Relaxed)) {
             let validators = &sets.latest(behind[self.turn % behind.len()].ledger).validators;
-            let card = &validators[self.turn / behind.len() % validators.len()].card;
-            self.endpoint.know(card.identity, vec![card.address.clone()]);
-            let (start, mut due, mut events, mut answer) = (Instant::now(), Duration::ZERO, Vec::new(), None);
-            while answer.is_none() && start.elapsed() < ANSWER_WAIT_MAX {
-                if start.elapsed() >= due {
-                    due += REPEAT_INTERVAL;
-                    self.endpoint.send(card.identity, question.clone().into());
-                }
-                self.endpoint.poll(Some(due.saturating_sub(start.elapsed())), &mut events)?;
-                answer = events.drain(..).find_map(|event| match event {
-                    Event::Frame(from, frame) if from == card.identity => match borsh::from_slice(&frame) {
-                        Ok(Message::Steps { after: asked, steps }) if asked == after => Some(steps),
-                        _ => None,
-                    },
-                    Event::Down(peer) if peer == card.identity => Some(Vec::new()),
-                    _ => None,
-                });
+            let steps = self.ask(&validators[self.turn / behind.len() % validators.len()].card, after, count)?;
+            if !steps.is_empty() {
+                return Ok(steps);
             }
-            match answer.filter(|steps| !steps.is_empty()) {
-                Some(steps) => return Ok(steps),
-                None => {
-                    self.endpoint.forget(&card.identity);
-                    self.turn += 1;
-                }
-            }
+            self.turn += 1;
         }
         Ok(Vec::new())
     }
+
+    /// The same, of `sources` from the last to the first. Those that have none are taken off the list.
+    fn page_of(&mut self, sources: &mut Vec<Card>, after: &[SetId], stopped: &AtomicBool) -> Result<Vec<Step>> {
+        while let Some(card) = sources.last().filter(|_| !stopped.load(Relaxed)) {
+            let steps = self.ask(card, after, u16::MAX)?;
+            if !steps.is_empty() {
+                return Ok(steps);
+            }
+            sources.pop();
+        }
+        Ok(Vec::new())
+    }
+
+    fn ask(&mut self, card: &Card, after: &[SetId], count: u16) -> Result<Vec<Step>> {
+        let question = encode(&Message::FetchSteps { after: after.to_vec(), count });
+        self.endpoint.know(card.identity, vec![card.address.clone()]);
+        let (start, mut due, mut events, mut answer) = (Instant::now(), Duration::ZERO, Vec::new(), None);
+        while answer.is_none() && start.elapsed() < ANSWER_WAIT_MAX {
+            if start.elapsed() >= due {
+                due += REPEAT_INTERVAL;
+                self.endpoint.send(card.identity, question.clone().into());
+            }
+            self.endpoint.poll(Some(due.saturating_sub(start.elapsed())), &mut events)?;
+            answer = events.drain(..).find_map(|event| match event {
+                Event::Frame(from, frame) if from == card.identity => match borsh::from_slice(&frame) {
+                    Ok(Message::Steps { after: asked, steps }) if asked == after => Some(steps),
+                    _ => None,
+                },
+                Event::Down(peer) if peer == card.identity => Some(Vec::new()),
+                _ => None,
+            });
+        }
+        let steps = answer.unwrap_or_default();
+        if steps.is_empty() {
+            self.endpoint.forget(&card.identity);
+        }
+        Ok(steps)
+    }
+}
+
+/// Everyone in the sets at hand, with the most recent last. After a change of all validators, only those who have left
+/// have the older handovers.
+fn past_and_present(sets: &Sets) -> Vec<Card> {
+    let of_ledger =
+        |&ledger| [sets.first(ledger)].into_iter().chain(sets.in_memory(ledger).map(|step| &step.handover.set));
+    let mut known: Vec<_> = sets.ledgers().iter().flat_map(of_ledger).collect();
+    known.sort_by_key(|set| sets.latest(set.id.ledger).id.epoch - set.id.epoch);
+    let (cards, mut seen) = (known.into_iter().flat_map(|set| &set.validators).map(|v| &v.card), BTreeSet::new());
+    let mut cards: Vec<_> = cards.filter(|card| seen.insert(card.identity)).cloned().collect();
+    cards.reverse();
+    cards
 }
 
 /// A partition's handovers, for any thread. Its calls block.
@@ -143,6 +173,10 @@ impl Handovers {
     /// How many handovers this process should keep, and has yet to fetch.
     pub fn missing(&self) -> u64 {
         self.archive.missing(&self.sets())
+    }
+
+    pub fn has_all_of(&self, ledger: LedgerId) -> bool {
+        self.archive.missing_of(&self.sets(), ledger) == 0
     }
 
     /// Up to `count` steps after these sets, and few beyond `bytes_max`. If the first isn't here, they are a validator's word.
@@ -211,7 +245,7 @@ impl Handovers {
     fn fill(&self) -> Result<()> {
         let sets = self.sets();
         let (mut walk, mut asker) = (Sets::new(sets.network().clone(), sets.partition()), Asker::new(&sets)?);
-        let mut staged_from = BTreeMap::<LedgerId, Epoch>::new();
+        let (mut staged_from, mut others) = (BTreeMap::<LedgerId, Epoch>::new(), None);
         self.archive.clear_staging()?;
         while self.archive.missing(&sets) > 0 {
             ensure!(!self.stopped.load(Relaxed), "the process is stopping");
@@ -219,7 +253,14 @@ impl Handovers {
                 (walk.latest_ids(), sets.following(&walk.latest_ids()).take(64).collect());
             let is_own = !page.is_empty();
             if !is_own {
-                page = asker.page(&sets, &before, u16::MAX, &self.stopped)?;
+                // A few of the present validators go first, until it is clear that they won't do.
+                if others.is_none() {
+                    page = asker.page(&sets, &before, u16::MAX, &self.stopped)?;
+                }
+                if page.is_empty() {
+                    page =
+                        asker.page_of(others.get_or_insert_with(|| past_and_present(&sets)), &before, &self.stopped)?;
+                }
             }
             for step in page.into_iter().take_while(|step| sets.has_reached(step.id())) {
                 let id = step.id();

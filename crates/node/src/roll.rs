@@ -11,6 +11,8 @@ use chimera_consensus::{Fit, Message};
 use chimera_net::{Event, Settings, Transport};
 use chimera_types::{Card, Header, Identity, LedgerId, Network, PartitionId, Secret, SetId, encode};
 
+use crate::particulars::Particulars;
+
 /// Longer ones are ignored.
 const BYTES_MAX: usize = 2_048;
 const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -22,6 +24,8 @@ pub enum RollCall {
     /// Asks whether the block of this header could end a set's epoch, before a recovery is finished with it.
     Ending(SetId, Box<Header>),
     Fit(Fit),
+    /// Goes just before the answer to the roll call that was sent at this time. 0.2.0 neither sends nor reads it.
+    Particulars(u64, Vec<Particulars>),
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]

@@ -50,7 +50,8 @@ pub struct BatchHead {
     pub previous: Hash,
     pub author: Author,
     /// An account's batch has no effect in another era. An operator's moves wait for the units that joint blocks up to
-    /// this height freed, until those are settled.
+    /// this height freed, until those are settled. For its changes of validators this is the number of the set to make:
+    /// they are put off once a change has made that set. No change makes set 0.
     pub era: Var,
 }
 

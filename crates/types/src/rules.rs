@@ -88,6 +88,18 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// Whether a change of validators is put off unless the ledger still has the set that it was checked against. `V2`
+    /// made it in any set.
+    pub fn binds_changes_to_sets(self) -> bool {
+        self >= Rules::V3
+    }
+
+    /// Whether a closed channel loses its partners' sets when the ledger gives up that proposal for one that it has no part
+    /// in. Under `V2` it kept them, so they may be another proposal's.
+    pub fn forgets_abandoned_partners(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// Whether a base chain keeps new pools and accounts from the partitions that have no use for them. `V1` told all.
     pub fn discloses_on_need(self) -> bool {
         self >= Rules::V2

@@ -163,6 +163,7 @@ class SetValidators(_OperatorWrite, total=False):
     validators: list[ValidatorChange]
     min_margin: int
     require_overlap: bool
+    force: bool
 
 
 class Upgrade(_OperatorWrite):

@@ -207,8 +207,11 @@ impl Connection {
             let reachable: u64 = status.ledgers.iter().filter_map(|ledger| ledger.reachable_weight).sum();
             (epochs, reachable, status.partitions.iter().map(|partition| partition.height).sum::<u64>())
         };
-        let answers = asked.join_all().await.into_iter();
-        answers.max_by_key(|answer| answer.as_ref().ok().map(sight)).context("no gateway is given")?
+        let answers = asked.join_all().await;
+        // A write may go to any of them.
+        let checks_changes = answers.iter().all(|answer| answer.as_ref().is_ok_and(|status| status.checks_changes));
+        let best = answers.into_iter().max_by_key(|answer| answer.as_ref().ok().map(sight));
+        Ok(Status { checks_changes, ..best.context("no gateway is given")?? })
     }
 
     /// Verified sets from a partition that has the ledger's newest, if the gateway follows any of its partitions.
@@ -268,6 +271,10 @@ pub struct Operator {
 }
 
 impl Operator {
+    pub fn has_key(&self) -> bool {
+        self.key.key.is_some()
+    }
+
     /// Also returns the ledger's own spelling of its name, and the write's key.
     pub async fn connect(&self) -> Result<(Connection, String, String)> {
         let connection = self.target.connect().await?;

@@ -80,3 +80,30 @@ fn old_handovers_stay_with_their_ledger_and_others_start_from_a_checkpoint() {
     eventually("the shared partition's past", || site.path(&first("c", "hotel+rail")).exists().then_some(()));
     site.book("last");
 }
+
+#[test]
+fn an_old_key_stays_until_newcomers_have_copied_the_handovers_before_their_checkpoint() {
+    let mut site = Site::up(&["a"]);
+    (1..=CHANGES).for_each(|number| reweigh(&site, number));
+    await_handovers(&site);
+    site.write("checkpoint.json", site.run("account", "validators checkpoint").ok().out);
+    site.configure_validator("next", "hotel");
+    start_from_checkpoint(&site, "next.validator.toml");
+    site.local("validator init --config next.validator.toml").ok();
+    site.start("next");
+    // The only copy is out of reach for now.
+    let [first, aside, copy] =
+        ["data/a/hotel.handovers/0/0/1", "aside", "data/next/hotel.handovers/0/0/1"].map(|name| site.path(name));
+    std::fs::rename(&first, &aside).unwrap();
+    site.run("hotel", "validators set --ledger hotel a=0 next=1 --card next.card.json").ok();
+    site.add_validator("r", "rail", true);
+    site.run("rail", "validators set --ledger rail a=0 r=1 --card r.card.json").ok();
+    let retired = "status --retired ../keys/a.card.json";
+    site.await_command(retired, 3, "too few of hotel's validators have all its old handovers");
+
+    site.kill("a");
+    std::fs::rename(&aside, &first).unwrap();
+    site.start("a");
+    site.await_command(retired, 0, "is retired");
+    assert!(copy.exists() && site.path("data/next/hotel+rail.handovers/0/0/1").exists());
+}

@@ -11,4 +11,5 @@ mod joining;
 mod operators;
 mod processes;
 mod recovery;
+mod retiring;
 mod site;

@@ -118,3 +118,21 @@ fn old_validators_are_needed_until_their_successors_have_the_data() {
     let read = site.run_at(site.api("next"), "account", "booking b --partition hotel+rail --json").ok().json();
     assert_eq!(read["booking"]["holds"], booked["holds"]);
 }
+
+#[test]
+fn a_change_can_be_repeated_with_its_key() {
+    let mut site = Site::generate_with(&[("a", 3, 1), ("b", 1, 0)]);
+    site.first_start();
+    site.add_validator("r", "hotel,rail", true);
+    site.run("rail", "validators set --ledger rail r=1 --card r.card.json").ok();
+    let set =
+        |change: &str| site.run("hotel", &format!("validators set --ledger hotel {change} --key {change} --json"));
+    for _ in 0..2 {
+        assert_eq!(["b=0", "r=1", "r=2"].map(|change| set(change).ok().json()["epoch"].clone()), [1, 2, 3]);
+    }
+    set("never=0").fails_with("never is not a validator of hotel");
+    assert_eq!(
+        site.run("hotel", "validators set --ledger hotel r=3 --key r=1 --json").json()["error"]["code"],
+        "key_reused"
+    );
+}

@@ -493,3 +493,27 @@ impl Drop for Stop<'_> {
         self.0.store(true, Relaxed);
     }
 }
+
+#[test]
+fn the_signer_of_a_plan_that_was_given_up_is_not_counted_as_voting() {
+    let mut site = Site::up(&FOUR);
+    ["c", "d"].iter().for_each(|name| site.kill(name));
+    ["c", "d"].iter().for_each(|name| site.replace_disk(name, None));
+    site.without("a", &format!("{PLAN} --out plan")).ok();
+    site.approve("plan", "hotel").ok();
+    site.sign("a", "plan").ok();
+    for name in ["c", "d"] {
+        site.stop(name);
+        std::fs::remove_dir_all(site.path(&format!("data/{name}"))).unwrap();
+        std::fs::rename(site.path(&format!("{name}.lost")), site.path(&format!("data/{name}"))).unwrap();
+        site.start(name);
+    }
+    site.run("account", "book hotel:home --timeout 60").ok();
+    site.await_command(
+        "status --stop b",
+        3,
+        "hotel would be left with weight 2 of 4, and needs 3; a has joined a recovery",
+    );
+    site.run("hotel", "validators set --ledger hotel --min-margin 11").ok();
+    site.await_command("status --stop b", 0, "Safe to stop");
+}

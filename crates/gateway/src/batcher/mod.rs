@@ -13,7 +13,7 @@ use chimera_ops::wire::{Body, Key};
 use chimera_ops::{Assurance, Author, BatchSigner, BookingState, OpError, Reason};
 use chimera_types::{Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
 
-pub use self::write::{Pulling, Write};
+pub use self::write::{Pulling, Vetted, Write};
 use crate::admission::{Gate, Permit, Throttle};
 use crate::errors;
 use crate::reply::{Answer, Certified, Reply, SharedProof};
@@ -189,9 +189,8 @@ impl Batcher {
         let (app, sealed) = (context.replica.app(), Some(Instant::now()));
         app.shorten(rest.iter_mut().map(|write| &mut write.command));
         rest.iter_mut().for_each(|write| write.sealed = sealed);
-        // A move waits for the units that were freed before it first came up, and not for a stream of later ones.
         let (is_operator, account_era) = (self.operator().is_some(), app.era());
-        let era_of = |write: &Write| if is_operator { write.put_off_at.unwrap_or(Height::MAX) } else { account_era };
+        let era_of = |write: &Write| if is_operator { write.operator_era() } else { account_era };
         while let Some(era) = rest.first().map(|write| era_of(write)) {
             let alike = rest.iter().take_while(|write| era_of(write) == era);
             let (entry, count) = self.signer.seal(era, alike.map(|write| &write.command));
@@ -341,6 +340,10 @@ impl Batcher {
                     continue;
                 }
                 self.throttle.finish(write.permit.work());
+                if receipts.put_off(entry, command) == Some(Reason::ValidatorsChanged) {
+                    fail(vec![write], &errors::validators_changed(), context);
+                    continue;
+                }
                 let Some(reply) = write.reply.take() else { continue };
                 let certified = write.certify(Assurance::Full, (&receipts, entry, command), proof);
                 let Some(ledger) = write.operator else {

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use chimera_inventory::Receipts;
-use chimera_ops::wire::Command;
+use chimera_ops::wire::{Body, Command};
 use chimera_ops::{Assurance, OpError, Outcome, PoolNames, Reason, Salt, Seniority};
-use chimera_types::{Height, LedgerId, PartitionId};
+use chimera_types::{Epoch, Height, LedgerId, PartitionId};
+use tokio::sync::OwnedMutexGuard;
 
 use crate::admission::Permit;
 use crate::reply::{Answer, Certified, Reply, SharedProof};
@@ -28,9 +29,17 @@ pub struct Write {
     /// The height of the block that first put it off. Anybody who has that batch can send it again.
     pub put_off_at: Option<Height>,
     pub pulling: Option<Box<Pulling>>,
+    pub vetted: Option<Box<Vetted>>,
     /// Gone once the client has an answer. The write itself stays in flight until its fate is known.
     pub reply: Option<Reply>,
     pub permit: Permit,
+}
+
+/// A change of validators that is safe in the set of this epoch.
+pub struct Vetted {
+    pub epoch: Epoch,
+    /// The next change is checked only once this one's fate is known.
+    pub _turn: OwnedMutexGuard<()>,
 }
 
 /// What a booking keeps from one attempt to pull to the next.
@@ -56,6 +65,17 @@ impl Write {
             None => Answer::error(Some(&key), error),
         };
         Some((self.reply?, answer))
+    }
+
+    /// The [`chimera_ops::BatchHead::era`] that an operator's write needs.
+    pub(super) fn operator_era(&self) -> Height {
+        match self.command.body {
+            Body::SetValidators { .. } => {
+                self.vetted.as_ref().map_or(Height::MAX, |vetted| u64::from(vetted.epoch) + 1)
+            }
+            // A move waits for the units that were freed before it first came up, and not for a stream of later ones.
+            _ => self.put_off_at.unwrap_or(Height::MAX),
+        }
     }
 
     /// Its outcome is that of the command at this position of the batch at that position in the block.

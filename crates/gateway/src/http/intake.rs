@@ -10,6 +10,7 @@ use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::api::Api;
 use super::tokens::Roles;
+use super::vetting::vet;
 use crate::admission::{BULKY_WORK_MIN, Gate};
 use crate::batcher::Write;
 use crate::errors::{self, unauthorized};
@@ -25,7 +26,7 @@ const READ_WORK: u64 = 5;
 /// Takes some requests of one client, and hands them over together.
 pub struct Intake<'a> {
     shared: &'a Shared,
-    router: &'a Router,
+    router: &'a Arc<Router>,
     network: Arc<Network>,
     roles: &'a Roles,
     mailbox: &'a Arc<Mailbox>,
@@ -129,7 +130,7 @@ impl<'a> Intake<'a> {
 
         let permit = gate?.admit(command.body.work(), bytes).ok_or_else(errors::overloaded)?;
         let (names, sealed, reply) = (PoolNames::of_compiled(op, &command.body), None, Some(reply));
-        let (position, put_off_at, pulling) = Default::default();
+        let (position, put_off_at, pulling, vetted) = Default::default();
         let write = Write {
             command,
             names,
@@ -141,10 +142,16 @@ impl<'a> Intake<'a> {
             position,
             put_off_at,
             pulling,
+            vetted,
             reply,
             permit,
         };
-        self.bucket(partition).jobs.push(Job::Write(Box::new(write)));
+        match (op, operator) {
+            (Operation::SetValidators(change), Some(ledger)) if !(change.force || change.validators.is_empty()) => {
+                tokio::spawn(vet(self.router.clone(), ledger, Box::new(write)));
+            }
+            _ => self.bucket(partition).jobs.push(Job::Write(Box::new(write))),
+        }
         Ok(())
     }
 
@@ -190,8 +197,12 @@ impl<'a> Intake<'a> {
         places.retain(|place| place.partition == partition);
 
         let wait_ms = request.wait_ms();
-        let read = Read::new(request, side, places);
-        let gates = self.router.gates(partition, side).or_else(|error| {
+        let lists_alone =
+            matches!(request.op, Operation::ListBookings(_)) && self.router.route(partition).solo.load(Relaxed);
+        let lister = self.ledger(request.op.operator_role().filter(|_| lists_alone))?;
+        let mut read = Read::new(request, side, places);
+        read.lister = lister.filter(|_| !read.takes_any_ledger());
+        let gates = self.router.gates(partition, read.ledger()).or_else(|error| {
             let mut ledgers = self.network.ledgers_of(partition).iter().filter(|_| read.takes_any_ledger());
             ledgers.find_map(|&ledger| self.router.gates(partition, Some(ledger)).ok()).ok_or(error)
         })?;

@@ -8,6 +8,7 @@ use chimera_types::{Identity, LedgerId, Network, PartitionId, Validator, Validat
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
+use super::retirement::{self, has_begun, weight_if};
 use crate::reply::Outbox;
 use crate::router::{Job, Report, Roll, Router};
 use crate::status::*;
@@ -49,7 +50,9 @@ pub async fn gather(router: &Router, roll_call: bool) -> Status {
     let connected = router.connected();
     let mut status = Status {
         role: router.shared().role(),
+        validator: own_seat(router, &network),
         version: chimera_node::VERSION.into(),
+        checks_changes: true,
         peer_versions: connected.versions(),
         peers_without_udp: connected.without_udp(),
         ready: caught_up && !troubles.iter().any(|trouble| trouble.kind.disables(router.shared().role())),
@@ -58,6 +61,7 @@ pub async fn gather(router: &Router, roll_call: bool) -> Status {
         moves: picture.moves(),
         handovers: picture.handovers(),
         unrecorded_handovers: picture.unrecorded_handovers(),
+        unshared_sets: picture.unshared_sets(),
         troubles,
         warnings: Vec::new(),
     };
@@ -65,6 +69,13 @@ pub async fn gather(router: &Router, roll_call: bool) -> Status {
     let busy = silent.map(|&id| format!("{} is too busy on this node to report", network.partition_name(id)));
     status.warnings = busy.chain(warnings(&status)).collect();
     status
+}
+
+fn own_seat(router: &Router, network: &Network) -> Option<OwnSeat> {
+    let node = router.shared().node().filter(|_| router.shared().role() == Role::Validator)?;
+    let running = node.running();
+    let ledgers = network.ledgers().iter().filter(|ledger| running.contains(&network.base_chain(ledger.set.id.ledger)));
+    Some(OwnSeat { identity: node.identity(), ledgers: ledgers.map(|ledger| ledger.name.clone()).collect() })
 }
 
 /// Whether this node needs other validators, and none has answered its roll calls.
@@ -170,7 +181,27 @@ impl<'a> Picture<'a> {
             validators: set.validators.iter().map(validator).collect(),
             missing: missing.map(|validator| validator.card.name.clone()).collect(),
             set: set.clone(),
+            testimony: self.testimony(set),
         }
+    }
+
+    fn testimony(&self, set: &ValidatorSet) -> Option<Testimony> {
+        let (network, ledger) = (self.network, set.id.ledger);
+        let partitions = network.partitions_of(ledger).filter_map(|id| Some((id, self.reports.get(&id)?)));
+        let begun: Vec<_> =
+            partitions.filter(|&one| has_begun(network, one, ledger)).map(|(_, report)| report).collect();
+        let base = self.reports.get(&network.base_chain(ledger))?;
+        retirement::testimony(network, set, (base, &begun), |validator| self.reaches(set, validator) == Some(true))
+    }
+
+    fn unshared_sets(&self) -> Vec<UnsharedSet> {
+        let sides = self.reports.iter().flat_map(|one| one.1.sets.ledgers().iter().map(move |ledger| (one, ledger)));
+        let unshared = |((&id, report), ledger): ((&PartitionId, &Report), &LedgerId)| {
+            let (set, partition) = (self.latest[ledger], self.network.partition_name(id).into());
+            let epoch = retirement::last_shared_epoch(report, set, |v| self.reaches(set, v) == Some(true))?;
+            Some(UnsharedSet { ledger: self.name(*ledger), partition, epoch })
+        };
+        sides.filter_map(unshared).collect()
     }
 
     fn moves(&self) -> Vec<UnfinishedMoves> {
@@ -201,10 +232,15 @@ impl<'a> Picture<'a> {
 
     fn unrecorded_handovers(&self) -> Vec<UnrecordedHandover> {
         let name = |partition| self.network.partition_name(partition).into();
-        let ends = self
-            .reports
-            .iter()
-            .flat_map(|(&to, report)| report.channels.iter().chain(&report.planned_channels).map(move |end| (to, end)));
+        let ends = self.reports.iter().flat_map(|(&to, report)| {
+            // This node may be shown none of a partition's blocks, as a marketplace is until all have admitted it.
+            let is_vouched = |ledger: LedgerId| {
+                report.status.ledgers.iter().any(|side| side.set.ledger == ledger && (!side.ready || side.decided == 0))
+                    && retirement::has_recorded(report, self.latest[&ledger])
+            };
+            let open = report.channels.iter().filter(move |((ledger, _), _)| !is_vouched(*ledger));
+            open.chain(&report.planned_channels).map(move |end| (to, end))
+        });
         let late = ends.filter(|(_, ((ledger, _), counts))| counts.peer_epoch < self.latest[ledger].id.epoch);
         late.map(|(to, (&(ledger, from), counts))| UnrecordedHandover {
             ledger: self.name(ledger),
@@ -219,22 +255,19 @@ impl<'a> Picture<'a> {
 /// A validator counts only if it can vote in every partition. Of several reasons, the most telling is kept.
 fn merge_rolls(network: &Network, reports: &Reports) -> Roll {
     let mut merged = Roll::new();
-    let started = reports.iter().filter(|&(&id, report)| !is_yet_to_start(network, id, report));
-    for (&seat, &absence) in started.flat_map(|(_, report)| &report.reachable) {
+    let seats = reports.iter().flat_map(|(&id, report)| {
+        let begun: Vec<_> = report.sets.ledgers().iter().filter(|&&l| has_begun(network, (id, report), l)).collect();
+        report.reachable.iter().filter(move |((ledger, _), _)| begun.contains(&ledger))
+    });
+    for (&seat, &absence) in seats {
         let worst = merged.entry(seat).or_default();
         *worst = absence.max(*worst);
     }
     merged
 }
 
-/// An added shared partition waits for each company to install it. That says nothing about its ledgers' health.
-fn is_yet_to_start(network: &Network, id: PartitionId, report: &Report) -> bool {
-    let sides = &report.status.ledgers;
-    network.addition_of(id).is_some() && sides.len() > 1 && sides.iter().all(|side| side.decided == 0)
-}
-
 fn weight(set: &ValidatorSet) -> u64 {
-    set.validators.iter().map(|validator| u64::from(validator.weight)).sum()
+    weight_if(set, |_| true)
 }
 
 fn quorum(set: &ValidatorSet) -> u64 {

@@ -4,7 +4,7 @@ mod read;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use chimera_ops::{Assurance, ErrorCode, OpError};
+use chimera_ops::{Assurance, OpError};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 pub use self::read::{Progress, Read};
@@ -99,7 +99,7 @@ impl<T: Task> Queries<T> {
         match waiting.query.task.as_read() {
             Some(read) if read.needs_barrier() || !read.is_ready(context.view()) => {
                 self.expire_by(waiting.deadline_ms);
-                let quorums = match read.side {
+                let quorums = match read.ledger() {
                     Some(ledger) => Quorums::Of(ledger),
                     None if read.takes_any_ledger() => Quorums::Any,
                     None => Quorums::All,
@@ -211,11 +211,9 @@ impl<T: Task> Queries<T> {
         let now_ms = context.now_ms;
         let late = |waiting: &mut Waiting<T>| waiting.deadline_ms <= now_ms;
         self.runnable.extend(self.blocked.extract_if(.., late));
-        let error =
-            OpError::new(ErrorCode::PartitionUnavailable, "no quorum confirmed the latest state within wait_ms");
         for groups in self.barriers.values_mut() {
             for waiting in groups.iter_mut().flat_map(|(_, group)| group.extract_if(.., late)) {
-                context.answer(waiting.query.reply, Answer::error(None, error.clone()));
+                context.answer(waiting.query.reply, Answer::error(None, errors::unconfirmed()));
             }
             groups.retain(|(_, group)| !group.is_empty());
         }

@@ -19,6 +19,8 @@ pub struct Read {
     subject: Subject,
     /// The side that it reads, or `None` for the bookings.
     pub side: Option<LedgerId>,
+    /// A ledger that lists its bookings. Its own word will do while it has decided no joint block, since there are none.
+    pub lister: Option<LedgerId>,
     pub consistency: Consistency,
     pub assurance: Assurance,
     /// How often a search has started over.
@@ -69,11 +71,17 @@ impl Read {
             op => Subject::Other(Box::new(op)),
         };
         let begun_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Read { subject, side, consistency, assurance, restarts: 0, is_fresh: false, after, begun_ms, undecided: None }
+        let (lister, restarts, is_fresh, undecided) = Default::default();
+        Read { subject, side, lister, consistency, assurance, restarts, is_fresh, after, begun_ms, undecided }
     }
 
     pub fn needs_barrier(&self) -> bool {
         self.consistency == Consistency::Latest && self.restarts == 0 && !self.is_fresh
+    }
+
+    /// The ledger that it must be up to date with, if that is one in particular.
+    pub fn ledger(&self) -> Option<LedgerId> {
+        self.side.or(self.lister)
     }
 
     /// Whether one ledger's word will do for the bookings, so that a dark partner doesn't hold it up.
@@ -82,7 +90,7 @@ impl Read {
     }
 
     pub fn is_ready(&self, view: ReadView) -> bool {
-        view.is_ready(self.side)
+        view.is_ready(self.ledger())
             || (self.takes_any_ledger() && view.ledgers().iter().any(|&ledger| view.is_ready(Some(ledger))))
     }
 
@@ -94,6 +102,10 @@ impl Read {
 
     pub fn step(mut self, patient: bool, view: ReadView) -> Progress {
         let (app, partition) = (view.replica.app(), view.partition);
+        if self.lister.take_if(|&mut ledger| app.has_traded(ledger)).is_some() {
+            self.is_fresh = false;
+            return Progress::Yield(self);
+        }
         if !self.is_ready(view) || (self.consistency == Consistency::Local && view.is_lagging) {
             return Progress::Answer(Answer::error(None, errors::behind()));
         }

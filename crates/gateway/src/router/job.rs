@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use chimera_consensus::PartitionStatus;
 use chimera_inventory::Counts;
+use chimera_node::particulars::Particulars;
 use chimera_ops::OpError;
-use chimera_types::{Identity, LedgerId, Network, PartitionId, Sets, ValidatorSet};
+use chimera_ops::wire::Key;
+use chimera_types::{Epoch, Identity, LedgerId, Network, PartitionId, Sets, ValidatorSet};
 use tokio::sync::oneshot;
 
 use crate::batcher::Write;
@@ -25,10 +27,19 @@ pub enum Job {
         sender: oneshot::Sender<Report>,
         roll_call: bool,
     },
+    /// Asks a base chain for its latest epoch, and whether its operator has used a key.
+    Recall {
+        ledger: LedgerId,
+        key: Key,
+        sender: oneshot::Sender<(Epoch, bool)>,
+    },
 }
 
 /// Why each validator of each ledger can't vote, if it can't.
 pub type Roll = BTreeMap<(LedgerId, Identity), Option<Absence>>;
+
+/// What each validator of each ledger has said of its records, if anything.
+pub type Statements = BTreeMap<(LedgerId, Identity), Particulars>;
 
 /// What one partition contributes to the status.
 pub struct Report {
@@ -41,6 +52,7 @@ pub struct Report {
     pub planned_channels: BTreeMap<(LedgerId, PartitionId), Counts>,
     /// Empty without a roll call.
     pub reachable: Roll,
+    pub particulars: Statements,
 }
 
 impl Report {
@@ -66,7 +78,7 @@ impl Job {
             Job::Write(write) => write.fail(error),
             Job::PullTask(task) => task.write.fail(error),
             Job::Query(query) => Some((query.reply, query.task.give_up(network, error))),
-            Job::Report { .. } => None,
+            Job::Report { .. } | Job::Recall { .. } => None,
         }
     }
 }

@@ -12,7 +12,7 @@ use chimera_ops::{ErrorCode, OpError};
 use chimera_types::{LedgerId, Network, PartitionId};
 use parking_lot::Mutex;
 
-pub use self::job::{Job, Report, Roll};
+pub use self::job::{Job, Report, Roll, Statements};
 pub use self::route::Route;
 use crate::admission::Gates;
 use crate::queries::{Query, Step, Task};

@@ -1,6 +1,7 @@
 //! The way into one partition.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -23,6 +24,8 @@ pub struct Route {
     /// This validator has left the partition, and may never catch up with it.
     pub closed: AtomicBool,
     pub leads: AtomicBool,
+    /// Changes of validators take turns on a base chain.
+    pub succession: Arc<tokio::sync::Mutex<()>>,
     pub inbox: Inbox,
     pub replica: RwLock<Option<SharedReplica>>,
 }

@@ -1,6 +1,7 @@
 //! The API's part of a partition's thread. It has no clock, socket or task of its own.
 
 mod flags;
+mod recalls;
 mod report;
 mod roll;
 
@@ -14,6 +15,7 @@ use chimera_ops::limits::WAIT_MS_MAX;
 use chimera_types::{Height, Identity, LedgerId, Network, PartitionId};
 
 use self::flags::Flags;
+use self::recalls::Recalls;
 use self::report::Reporter;
 use self::roll::Roster;
 use crate::batcher::{Batcher, Write};
@@ -46,6 +48,7 @@ struct Parts {
     batchers: Vec<Batcher>,
     pulls: Pulls,
     queries: Queries<Workflow>,
+    recalls: Recalls,
     reporter: Reporter,
     roster: Roster,
     era: Height,
@@ -103,7 +106,8 @@ fn batch(batchers: &mut [Batcher], write: Box<Write>, context: &mut Context) {
 
 impl Turn<'_> {
     fn collect(&mut self) {
-        let (Parts { batchers, pulls, queries, reporter, jobs, .. }, context) = (&mut *self.parts, &mut self.context);
+        let (Parts { batchers, pulls, queries, recalls, reporter, jobs, .. }, context) =
+            (&mut *self.parts, &mut self.context);
         let peers = &peers(self.router, context.partition);
         self.router.route(context.partition).inbox.take(jobs);
         for job in jobs.drain(..) {
@@ -114,6 +118,7 @@ impl Turn<'_> {
                 Job::PullTask(task) => pulls.enqueue(task, peers, context),
                 Job::Query(query) => queries.enqueue(query, context),
                 Job::Report { sender, roll_call } => reporter.enqueue(sender, roll_call),
+                Job::Recall { ledger, key, sender } => recalls.enqueue(ledger, key, sender, context),
             }
         }
         jobs.shrink_to(JOBS_ROOM_KEPT_MAX);
@@ -146,7 +151,7 @@ impl Turn<'_> {
     }
 
     fn work(&mut self) {
-        let (Parts { batchers, pulls, queries, reporter, roster, era, .. }, context) =
+        let (Parts { batchers, pulls, queries, recalls, reporter, roster, era, .. }, context) =
             (&mut *self.parts, &mut self.context);
         let route = self.router.route(context.partition);
         if self.flags.refresh(route, context) {
@@ -165,6 +170,7 @@ impl Turn<'_> {
             batcher.turn(context);
         }
         queries.turn(context);
+        recalls.turn(context);
         roster.turn(context);
         reporter.turn(route, batchers, roster, context);
         while let Some((partition, forwarded)) = queries.take_forwarded() {

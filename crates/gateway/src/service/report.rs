@@ -7,7 +7,7 @@ use tokio::sync::oneshot;
 
 use super::roll::Roster;
 use crate::batcher::Batcher;
-use crate::router::{Report, Roll, Route};
+use crate::router::{Report, Roll, Route, Statements};
 use crate::shared::Vitals;
 use crate::view::Context;
 
@@ -43,9 +43,9 @@ impl Reporter {
         self.next_poll_ms = context.now_ms + ROLL_CALL_POLL_MS;
         let roll = self.waiting.iter().any(|(_, roll_call)| *roll_call).then(|| roster.roll(context)).flatten();
         for (sender, roll_call) in self.waiting.extract_if(.., |(_, roll_call)| !*roll_call || roll.is_some()) {
-            let reachable = roll.as_ref().filter(|_| roll_call).cloned().unwrap_or_default();
+            let answers = roll.as_ref().filter(|_| roll_call).cloned().unwrap_or_default();
             // The client may have left.
-            let _ = sender.send(report(route, batchers, reachable, context));
+            let _ = sender.send(report(route, batchers, answers, context));
         }
     }
 
@@ -71,7 +71,12 @@ impl Reporter {
     }
 }
 
-fn report(route: &Route, batchers: &[Batcher], reachable: Roll, context: &Context) -> Report {
+fn report(
+    route: &Route,
+    batchers: &[Batcher],
+    (reachable, particulars): (Roll, Statements),
+    context: &Context,
+) -> Report {
     let ends =
         context.ledgers().iter().flat_map(|&ledger| context.view().peers(ledger).map(move |peer| (ledger, peer)));
     let app = context.replica.app();
@@ -88,5 +93,6 @@ fn report(route: &Route, batchers: &[Batcher], reachable: Roll, context: &Contex
         channels: ends.map(counted).collect(),
         planned_channels: planned.map(counted).collect(),
         reachable,
+        particulars,
     }
 }

@@ -6,3 +6,4 @@ mod operations;
 mod outages;
 mod pulls;
 mod streams;
+mod validators;

@@ -220,7 +220,8 @@ impl Inventory {
         let (network, partition) = (&self.network, self.partition);
         let book = is_joint.then_some(&self.book.state);
         let last_joint = self.book.mark(&side.summary.book).map(|mark| &mark.summary);
-        let mut local = Local { network, partition, height, is_joint, side, book, awaited, next_set };
+        let era = batch.head.era.0;
+        let mut local = Local { network, partition, height, is_joint, side, book, awaited, era, next_set };
         if batch.head.author.operator().is_some() {
             local.run(&batch.head.author, &self.commands, &mut self.scratch, &mut run.leaves);
         } else {

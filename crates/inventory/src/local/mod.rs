@@ -31,6 +31,8 @@ pub struct Local<'a> {
     /// In the journal, from the first effect of an unsettled block, this one included, to the end of those blocks that
     /// the batch waits for.
     pub awaited: Range<u64>,
+    /// The batch's [`chimera_ops::BatchHead::era`].
+    pub era: Height,
     /// The set that this block hands over to.
     pub next_set: &'a mut Option<ValidatorSet>,
 }

@@ -53,6 +53,9 @@ impl Local<'_> {
         if self.side.unreached_by(body).is_some() {
             return Err(Reason::Busy);
         }
+        if matches!(body, Body::SetValidators { .. }) && self.has_outrun_check() {
+            return Err(Reason::ValidatorsChanged);
+        }
         let mut answer = Answer { operation: abridged(&subject.operation), index, ..Answer::default() };
         let mut report = Report::default();
         answer.verdict.reason = self.apply(body, &mut report).err();
@@ -75,6 +78,12 @@ impl Local<'_> {
         let head = Head { name, height: Var(self.height), hold_until: Var(0), role };
         side.keys.append(probe, &head, Some(&answer), side.pools.time_ms);
         Ok((head.height, answer))
+    }
+
+    /// Whether the set that the batch is to make has been made by another change.
+    fn has_outrun_check(&self) -> bool {
+        let newest = self.next_set.as_ref().unwrap_or(&self.side.summary.set).id.epoch;
+        self.side.summary.rules.binds_changes_to_sets() && (1..=newest.into()).contains(&self.era)
     }
 
     fn apply(&mut self, body: &Body, report: &mut Report) -> Result<(), Reason> {

@@ -12,16 +12,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use chimera_ops::codec::Var;
 use chimera_ops::limits::PAGE_DEFAULT;
-use chimera_ops::wire::PoolDigest;
+use chimera_ops::wire::{Key, PoolDigest};
 use chimera_ops::{Author, Place, PoolCounts, Search, Units};
-use chimera_types::{Epoch, Hash, Height, Identity, LedgerId, PartitionId, ValidatorSet};
+use chimera_types::{Epoch, Hash, Height, Identity, LedgerId, PartitionId, SetId, ValidatorSet};
 use memchr::memmem::Finder;
 
 use crate::inventory::Inventory;
 use crate::local::validators;
 use crate::policy::policies::Policy;
 use crate::pools::PoolView;
+use crate::records::format::Name;
 use crate::records::receipts::Receipts;
 use crate::state::book::BookMark;
 use crate::state::side::{Side, SideMark, SideSummary};
@@ -184,6 +186,27 @@ impl Inventory {
     /// The partitions to which the ledger has decided to open its channels from here.
     pub fn peers(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
         self.side(ledger).into_iter().flat_map(|side| side.decided().summary.peers())
+    }
+
+    /// Whether a decided block has answered this key of the ledger's operator.
+    pub fn has_operator_key(&self, ledger: LedgerId, key: Key) -> bool {
+        let name = Name { account: Var(0), key };
+        self.side(ledger).is_some_and(|side| side.state.keys.find(&name, side.decided().keys.end).first.is_some())
+    }
+
+    /// The partition and the hash of the last addition that a base chain has approved, and the sets that the partition
+    /// starts with if the ledger shares it. A mirror isn't told.
+    pub fn last_approval(&self, ledger: LedgerId) -> Option<(PartitionId, Hash, Vec<SetId>)> {
+        let summary = &self.side(ledger)?.decided().summary;
+        let (partition, addition) = summary.v2.approved?;
+        let sets = summary.channels.get(&partition).map(|channel| channel.peer_sets.first_ids());
+        let is_current = |sets: &Vec<SetId>| sets.len() > 1 && summary.rules.forgets_abandoned_partners();
+        Some((partition, addition, sets.filter(is_current).unwrap_or_default()))
+    }
+
+    /// Whether the ledger has decided a joint block here. Until then no booking can have been committed.
+    pub fn has_traded(&self, ledger: LedgerId) -> bool {
+        self.side(ledger).is_none_or(|side| self.book.height(&side.decided().summary.book) != Some(0))
     }
 
     /// Those too that it has approved, and not yet heard from.

@@ -76,6 +76,10 @@ impl Side {
             self.sending.remove(partition);
             self.add_channel(Added(introduction, false));
             self.greet(*partition);
+        } else if self.summary.rules.forgets_abandoned_partners() && channels.contains_key(partition) {
+            let alone = Introduction { peer: *partition, first: vec![own.clone()], last: Vec::new() };
+            self.sending.remove(partition);
+            self.add_channel(Added(alone, false));
         }
         self.summary.v2.approved = Some(place);
         Ok(())

@@ -60,6 +60,17 @@ fn reweigh(world: &mut World) {
 }
 
 #[test]
+fn a_proposal_that_was_given_up_says_nothing_of_the_next() {
+    let mut world = World::new(u64::MAX);
+    let [first, rival] = [[AIR, RAIL], [HOTEL, RAIL]].map(|ledgers| proposal(&world, &ledgers));
+    approve(&mut world, &first, "first", false);
+    let sets = [AIR, RAIL].map(|ledger| SetId { ledger, epoch: 0 }).into();
+    assert_eq!(world.chain("air").app.last_approval(AIR), Some((ADDED, first.hash(), sets)));
+    approve(&mut world, &rival, "rival", true);
+    assert_eq!(world.chain("air").app.last_approval(AIR), Some((ADDED, rival.hash(), Vec::new())));
+}
+
+#[test]
 fn a_base_chain_approves_one_addition_in_each_place_and_only_with_its_present_validators() {
     let mut world = World::new(u64::MAX);
     let stale = proposal(&world, &[AIR, RAIL]);

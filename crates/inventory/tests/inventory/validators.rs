@@ -113,3 +113,27 @@ fn evidence_of_double_signing_drops_the_offender() {
     world.carry();
     assert_eq!(weights(world.main(), HOTEL), [("v0", 3), ("v3", 1)]);
 }
+
+#[test]
+fn a_change_takes_effect_only_on_the_set_that_it_was_checked_against() {
+    let mut world = World::stocked();
+    let base = world.chain("hotel");
+    // A batch that is to make the set with this number.
+    let removal = |name: &str, epoch| {
+        let command = operation(change(name, "hotel", json!([{"name": name, "weight": 0}]))).compile(&NETWORK, None);
+        let mut signer =
+            BatchSigner::new(NETWORK.clone(), NETWORK.base_chain(HOTEL), Author::Operator(HOTEL), secret(111).clone());
+        signer.seal(epoch, [&command.unwrap()]).0
+    };
+    let put_off = |base: &mut Chain, batches: Vec<Entry>| {
+        let (count, block) = (batches.len(), base.commit(batches));
+        Vec::from_iter((0..count).map(|entry| base.app.receipts(&block).unwrap().put_off(entry, 0)))
+    };
+    let outrun = Some(Reason::ValidatorsChanged);
+    assert_eq!(put_off(base, vec![removal("v0", 1), removal("v1", 1)]), [None, outrun]);
+    // A repeat gets its first outcome, and a key that was put off can be used after another check.
+    assert_eq!(put_off(base, vec![removal("v1", 1), removal("v0", 1)]), [outrun, None]);
+    assert_eq!(weights(base, HOTEL).len(), 2);
+    assert_eq!(put_off(base, vec![removal("v1", 2)]), [None]);
+    assert_eq!(weights(base, HOTEL).len(), 1);
+}

@@ -292,6 +292,9 @@ bodies! {
         pub min_margin: Option<u32>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub require_overlap: Option<bool>,
+        /// Skips the gateway's check that the new set has a running quorum. If it has none, the ledger ends.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub force: bool,
     }
 
     /// Gives the ledger's consent to newer rules. A partition takes them up once all of its ledgers have consented.

@@ -6,28 +6,28 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use chimera_gateway::status::{Absence, Status};
+use chimera_gateway::succession::{self, Prospects, SILENCE_WAIT_MAX};
 use chimera_localnet::Manifest;
 use chimera_ops::limits::CARDS_MAX;
-use chimera_ops::{Operation, SetValidators, ValidatorChange};
+use chimera_ops::{Operation, Outcome, SetValidators, ValidatorChange};
 use chimera_types::{Validator, ValidatorSet};
 use serde_json::{Value, json};
 
-use super::How;
-use super::quorum::{self, Prospects};
+use super::{How, repeats};
 use crate::commands::output::{EXIT_REFUSED, print_json, printable, show};
-use crate::commands::status::unseen_partitions;
 use crate::commands::target::{Connection, Operator, Target};
 use crate::margins::{self, Pair};
 
 const HANDOVER_WAIT_MAX: Duration = Duration::from_secs(15);
-/// Time for three roll calls.
-const SILENCE_WAIT_MAX: Duration = Duration::from_secs(7);
+const NEWCOMER_WAIT_MAX: Duration = Duration::from_secs(5);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Draft {
     connection: Connection,
     ledger: String,
     key: String,
+    /// The user has chosen the key, so an earlier run may have made the change.
+    may_repeat: bool,
     status: Status,
     /// The members whom an earlier status of this run showed able to vote.
     able: Prospects,
@@ -52,7 +52,7 @@ impl Draft {
         }
         let own = usize::from(connection.ledger(&ledger)?.0);
         ensure!(!sets[own].validators.is_empty(), "the gateway doesn't follow {ledger}");
-        Ok(Draft { connection, ledger, key, status, able: Prospects::new(), sets, own })
+        Ok(Draft { connection, ledger, key, may_repeat: by.has_key(), status, able: Prospects::new(), sets, own })
     }
 
     pub fn set(&self) -> &ValidatorSet {
@@ -63,9 +63,20 @@ impl Draft {
         format!("{} is not a validator of {}", printable(name), self.ledger)
     }
 
+    /// Whether an earlier run with this key may have removed a validator that the ledger no longer has.
+    pub async fn may_have_removed(&self, name: &str) -> Result<bool> {
+        let past = || repeats::cards_through_time(&self.connection, self.set().id.ledger, vec![name]);
+        Ok(self.may_repeat && past().await?.iter().flatten().any(Option::is_some))
+    }
+
     /// An operation that changes nothing yet.
     pub fn change(&self) -> SetValidators {
         SetValidators { key: self.key.clone(), ledger: self.ledger.clone(), ..SetValidators::default() }
+    }
+
+    /// Whether the gateway's own check is all that the change needs. Unlike this machine, it surely reaches the validators.
+    pub fn is_left_to_gateway(&self, change: &SetValidators) -> bool {
+        self.status.checks_changes && steps(change.clone()).len() == 1
     }
 
     /// One roll call may miss members who are busy, or who are still taking up the last handover of any ledger. So while
@@ -89,11 +100,11 @@ impl Draft {
     fn misses_members(&self, next: &ValidatorSet) -> bool {
         let mut prospects: Prospects = next.validators.iter().map(|v| (v.card.identity, None)).collect();
         prospects.extend(self.members());
-        quorum::shortfall(next, &prospects).is_some()
+        succession::shortfall(next, &prospects).is_some()
     }
 
     fn unseen_partition(&self) -> Option<&str> {
-        unseen_partitions(&self.connection.network, self.set().id.ledger, &self.status).next()
+        self.status.unseen_partitions(&self.connection.network, self.set().id.ledger).next()
     }
 
     /// Shows people the margins and warnings now, and returns them for the JSON at the end.
@@ -114,7 +125,7 @@ impl Draft {
 
     fn members(&self) -> Prospects {
         let seen = self.status.ledgers.iter().filter(|seen| seen.name == self.ledger);
-        seen.flat_map(quorum::of_members).chain(self.able.clone()).collect()
+        seen.flat_map(succession::of_members).chain(self.able.clone()).collect()
     }
 
     /// A key that isn't in the ledger yet has to catch up before it votes.
@@ -124,49 +135,41 @@ impl Draft {
         let names: Vec<_> = absent.map(|validator| printable(&validator.card.name)).collect();
         let text =
             format!("{} will decide nothing until enough of these have caught up: {}", self.ledger, names.join(", "));
-        quorum::shortfall(next, &members).map(|_| text)
+        succession::shortfall(next, &members).map(|_| text)
     }
 
     /// Why the change, or one of its steps, could end the ledger. Those named in `unmade` are taken to be running.
     pub fn objection(&self, change: &SetValidators, unmade: &[String]) -> Result<Option<String>> {
-        let (network, ledger) = (&self.connection.network, self.set().id.ledger);
-        // It takes a quorum of the same validators to decide such a change.
-        if change.validators.is_empty() {
-            return Ok(None);
+        if let Some(unseen) = self.unseen_partition().filter(|_| !change.validators.is_empty()) {
+            return Ok(Some(self.refusal(&succession::unseen(unseen))));
         }
-        if let Some(unseen) = self.unseen_partition() {
-            return Ok(Some(format!("the gateway has no word of {unseen}, and so of who could vote there")));
-        }
-        let (mut set, mut prospects) = (self.set().clone(), self.members());
+        let (network, mut set, mut prospects) = (&self.connection.network, self.set().clone(), self.members());
+        let cards = change.validators.iter().filter_map(|change| change.card.as_ref());
+        prospects.extend(cards.filter(|card| unmade.contains(&card.name)).map(|card| (card.identity, None)));
         for step in steps(change.clone()) {
-            for card in step.validators.iter().filter_map(|change| change.card.as_ref()) {
-                if unmade.contains(&card.name) {
-                    prospects.insert(card.identity, None);
-                } else if set.validators.iter().all(|validator| validator.card != *card) {
-                    // A member's new card may have a wrong address, at which the others would look for it.
-                    prospects.remove(&card.identity);
-                }
+            let next = apply(&set, &step)?;
+            if let Some(objection) = succession::objection(network, &set, &next, &mut prospects, NEWCOMER_WAIT_MAX)? {
+                return Ok(Some(self.refusal(&objection)));
             }
-            set = apply(&set, &step)?;
-            if quorum::shortfall(&set, &prospects).is_some() {
-                let cards = set.validators.iter().map(|validator| &validator.card);
-                let newcomers: Vec<_> = cards.filter(|card| !prospects.contains_key(&card.identity)).collect();
-                prospects.extend(quorum::of_newcomers(network, ledger, &newcomers)?);
-            }
-            if let Some(shortfall) = quorum::shortfall(&set, &prospects) {
-                return Ok(Some(shortfall));
-            }
+            set = next;
         }
         Ok(None)
     }
 
-    /// Says why the change is not made.
-    pub fn refuse(&self, objection: &str, mut report: Value, json: bool) -> Result<ExitCode> {
-        let text = format!("this could leave {} without a running quorum for good: {objection}", self.ledger);
+    fn refusal(&self, objection: &str) -> String {
+        succession::refusal(&self.connection.network, self.set().id.ledger, objection)
+    }
+
+    /// Says why the change is not made, or not made further than the set of `epoch`.
+    pub fn refuse(&self, refusal: &str, epoch: Option<u32>, mut report: Value, json: bool) -> Result<ExitCode> {
+        let (text, done) =
+            (printable(refusal), epoch.map(|epoch| format!("only its first steps were made, up to set {epoch}")));
+        let done = done.unwrap_or_else(|| "nothing was changed".into());
+        epoch.into_iter().for_each(|epoch| report["epoch"] = epoch.into());
         report["refused"] = text.clone().into();
         match json {
             true => print_json(&report)?,
-            false => println!("Refused, and nothing was changed: {text}. `--force` changes it all the same."),
+            false => println!("Refused, and {done}: {text}. `--force` changes it all the same."),
         }
         Ok(EXIT_REFUSED.into())
     }
@@ -179,14 +182,23 @@ impl Draft {
     ) -> Result<ExitCode> {
         report["dry_run"] = (*dry_run).into();
         if !dry_run {
-            let mut epoch = 0;
-            for step in steps(change) {
-                let outcome = self.connection.send(Operation::SetValidators(step)).await?;
-                if outcome.status != chimera_ops::Status::Committed {
-                    return show(&outcome, by.target.json);
+            let (mut epoch, mut outcome) = self.send(change.clone()).await?;
+            if self.may_repeat && repeats::is_other_body(&outcome) {
+                for earlier in repeats::earlier_forms(&self.connection, self.set().id.ledger, &change).await? {
+                    (epoch, outcome) = self.send(earlier).await?;
+                    if !repeats::is_other_body(&outcome) {
+                        break;
+                    }
                 }
-                epoch = outcome.epoch.unwrap_or(0);
             }
+            // The gateway checks too, against the set that the change would really be made in.
+            if let Some(refusal) = outcome.error.as_ref().and_then(|error| error.message.strip_prefix("validators: ")) {
+                return self.refuse(refusal, epoch, report, by.target.json);
+            }
+            if outcome.status != chimera_ops::Status::Committed {
+                return show(&outcome, by.target.json);
+            }
+            let epoch = epoch.unwrap_or(0);
             let adopted = self.await_handovers(&by.target, epoch).await;
             (report["epoch"], report["handed_over"]) = (epoch.into(), adopted.into());
         }
@@ -201,6 +213,19 @@ impl Draft {
         Ok(ExitCode::SUCCESS)
     }
 
+    /// Sends the change's steps while they commit. Returns the last set that they have made, and the last outcome.
+    async fn send(&self, change: SetValidators) -> Result<(Option<u32>, Outcome)> {
+        let (mut epoch, mut outcome) = (None, Outcome::default());
+        for step in steps(change) {
+            outcome = self.connection.send(Operation::SetValidators(step)).await?;
+            if outcome.status != chimera_ops::Status::Committed {
+                break;
+            }
+            epoch = outcome.epoch;
+        }
+        Ok((epoch, outcome))
+    }
+
     /// Whether every partition of the ledger adopted the set in time, and a localnet's manifest shows it.
     async fn await_handovers(&self, target: &Target, epoch: u32) -> bool {
         let published = || {
@@ -212,7 +237,7 @@ impl Draft {
             if let Ok(status) = self.connection.status().await {
                 let mut sides = status.partitions.iter().flat_map(|partition| &partition.sides);
                 let sees_all =
-                    unseen_partitions(&self.connection.network, self.set().id.ledger, &status).next().is_none();
+                    status.unseen_partitions(&self.connection.network, self.set().id.ledger).next().is_none();
                 if sees_all && sides.all(|side| side.ledger != self.ledger || side.epoch >= epoch) && published() {
                     return true;
                 }
@@ -253,7 +278,7 @@ fn steps(mut last: SetValidators) -> Vec<SetValidators> {
     last.validators.extend(groups.pop().unwrap_or_default());
     let step = |(validators, number)| {
         let (key, ledger) = (format!("{}/{number}", last.key), last.ledger.clone());
-        SetValidators { key, ledger, validators, ..SetValidators::default() }
+        SetValidators { key, ledger, validators, force: last.force, ..SetValidators::default() }
     };
     let earlier: Vec<_> = groups.into_iter().zip(0..).map(step).collect();
     earlier.into_iter().chain([last]).collect()

@@ -1,7 +1,7 @@
 //! `chimera validators`: changes a ledger's validators, their keys, and its policy on overlap.
 
 mod draft;
-mod quorum;
+mod repeats;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -80,16 +80,17 @@ pub async fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Set(args) => {
             let mut draft = Draft::begin(&args.how.by).await?;
-            let (validators, newcomers) = args.changes(&draft)?;
+            let (validators, newcomers) = args.changes(&draft).await?;
             let Args { min_margin, require_overlap, .. } = args;
-            let change = SetValidators { validators, min_margin, require_overlap, ..draft.change() };
-            args.how.await_members(&mut draft, &change).await?;
+            let change =
+                SetValidators { validators, min_margin, require_overlap, force: args.how.force, ..draft.change() };
+            args.how.await_members(&mut draft, &change, &newcomers).await?;
             let preview = draft.preview(&change, args.how.by.target.json)?;
             if args.how.dry_run || newcomers.is_empty() {
                 return args.how.finish(&draft, change, &newcomers, preview).await;
             }
             if let Some(objection) = args.how.objection(&draft, &change, &newcomers)? {
-                return draft.refuse(&objection, preview, args.how.by.target.json);
+                return draft.refuse(&objection, None, preview, args.how.by.target.json);
             }
             args.how.finish(&draft, args.start_newcomers(change, &newcomers)?, &[], preview).await
         }
@@ -97,8 +98,8 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             let (card, mut draft) = (PublicCard::read_validator(&card)?, Draft::begin(&how.by).await?);
             let weight = member(draft.set(), &card.name).with_context(|| draft.no_member(&card.name))?.weight;
             let validators = vec![ValidatorChange { name: card.name.clone(), weight, card: Some(card) }];
-            let change = SetValidators { validators, ..draft.change() };
-            how.await_members(&mut draft, &change).await?;
+            let change = SetValidators { validators, force: how.force, ..draft.change() };
+            how.await_members(&mut draft, &change, &[]).await?;
             let preview = draft.preview(&change, how.by.target.json)?;
             how.finish(&draft, change, &[], preview).await
         }
@@ -123,17 +124,22 @@ pub async fn run(command: Command) -> Result<ExitCode> {
 }
 
 impl How {
-    async fn await_members(&self, draft: &mut Draft, change: &SetValidators) -> Result<()> {
-        if self.force { Ok(()) } else { draft.await_members(change).await }
+    /// A localnet makes no validator for a change that would be refused.
+    fn checks_here(&self, draft: &Draft, change: &SetValidators, unmade: &[String]) -> bool {
+        !self.force && (self.dry_run || !unmade.is_empty() || !draft.is_left_to_gateway(change))
+    }
+
+    async fn await_members(&self, draft: &mut Draft, change: &SetValidators, unmade: &[String]) -> Result<()> {
+        if self.checks_here(draft, change, unmade) { draft.await_members(change).await } else { Ok(()) }
     }
 
     fn objection(&self, draft: &Draft, change: &SetValidators, unmade: &[String]) -> Result<Option<String>> {
-        if self.force { Ok(None) } else { draft.objection(change, unmade) }
+        if self.checks_here(draft, change, unmade) { draft.objection(change, unmade) } else { Ok(None) }
     }
 
     async fn finish(&self, draft: &Draft, change: SetValidators, unmade: &[String], report: Value) -> Result<ExitCode> {
         match self.objection(draft, &change, unmade)? {
-            Some(objection) => draft.refuse(&objection, report, self.by.target.json),
+            Some(objection) => draft.refuse(&objection, None, report, self.by.target.json),
             None => draft.commit(change, report, self).await,
         }
     }
@@ -141,7 +147,7 @@ impl How {
 
 impl Args {
     /// Also returns the names that a localnet has yet to make, whose cards are stand-ins until then.
-    fn changes(&self, draft: &Draft) -> Result<(Vec<ValidatorChange>, Vec<String>)> {
+    async fn changes(&self, draft: &Draft) -> Result<(Vec<ValidatorChange>, Vec<String>)> {
         let given = self.cards.iter().map(|path| PublicCard::read_validator(path)).collect::<Result<Vec<_>>>()?;
         if let Some(card) = given.iter().find(|card| !self.weights.iter().any(|(name, w)| *name == card.name && *w > 0))
         {
@@ -151,11 +157,11 @@ impl Args {
         for (name, weight) in self.weights.iter().cloned() {
             ensure!(changes.iter().all(|change| change.name != name), "{name} is named twice");
             let is_member = member(draft.set(), &name).is_some();
-            ensure!(is_member || weight > 0, draft.no_member(&name));
+            ensure!(is_member || weight > 0 || draft.may_have_removed(&name).await?, draft.no_member(&name));
             let known: Vec<_> = draft.sets.iter().filter_map(|set| Some(&member(set, &name)?.card)).collect();
             let card = match given.iter().find(|card| card.name == name) {
                 Some(card) => Some(card.clone()),
-                None if is_member => None,
+                None if is_member || weight == 0 => None,
                 None if !known.is_empty() => {
                     ensure!(known.iter().all(|card| *card == known[0]), "{name} has several cards: choose with --card");
                     Some(known[0].clone())

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use chimera_consensus::Standing;
+use chimera_node::particulars::{Approved, Particulars};
 use chimera_node::roll::{Attendance, Call, Presence, RollCall, Seat};
 use chimera_types::{Identity, LEDGERS_PER_PARTITION_MAX, ValidatorSet};
 
@@ -51,10 +52,25 @@ pub(super) fn seats(context: &Context) -> Vec<Seat> {
     let (replica, lagging) = (&*context.replica, context.is_lagging);
     let seat = |side: chimera_consensus::LedgerStatus| {
         let handover = replica.sets().handover(side.set).map_or(0, |handover| handover.header.draft.height);
-        let votes = side.standing == Some(Standing::Ready) && side.ready && side.decided >= handover && !lagging;
+        let has_caught_up = side.ready && side.decided >= handover && !lagging;
+        let votes = side.standing == Some(Standing::Ready) && has_caught_up && !replica.has_left_epoch(side.set.ledger);
         Seat { set: side.set, votes, lost: replica.is_lost(side.set.ledger) }
     };
     replica.status().ledgers.into_iter().map(seat).collect()
+}
+
+fn particulars(context: &Context) -> Vec<Particulars> {
+    let (replica, app) = (&*context.replica, context.replica.app());
+    let handovers = context.shared.node().and_then(|node| node.handovers(context.partition));
+    let of = |&ledger| Particulars {
+        ledger,
+        has_left_epoch: replica.has_left_epoch(ledger),
+        has_begun: replica.decided(ledger).0 > 0,
+        has_all_handovers: handovers.as_ref().is_some_and(|handovers| handovers.has_all_of(ledger)),
+        oldest_trusted: app.peers(ledger).map(|peer| app.channel(ledger, peer).peer_epoch).min(),
+        approved: app.last_approval(ledger).map(|(partition, addition, sets)| Approved { partition, addition, sets }),
+    };
+    context.ledgers().iter().map(of).collect()
 }
 
 impl Attendant {
@@ -91,6 +107,10 @@ impl Attendant {
             caller_has_twin,
             attendance: self.attendance,
         };
+        if names_leaders {
+            let particulars = RollCall::Particulars(call.sent_ms, particulars(context));
+            context.replica.send_roll_call([from], particulars.encode());
+        }
         context.replica.send_roll_call([from], RollCall::Presence(presence).encode());
         self.probed_ms.retain(|_, probed_ms| now_ms < *probed_ms + PROBE_GAP_MS);
         unreached.retain(|leader| !self.probed_ms.contains_key(leader));

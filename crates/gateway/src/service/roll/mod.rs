@@ -8,12 +8,13 @@ mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use chimera_node::particulars::Particulars;
 use chimera_node::roll::{Call, Presence, RollCall};
 use chimera_types::{Identity, LedgerId, SetId};
 
 use self::attendant::{Attendant, LEADERS_PER_LEDGER, WATCH_INTERVAL_MS, attendance, seats};
 use self::verdict::{Answer, Verdict};
-use crate::router::Roll;
+use crate::router::{Roll, Statements};
 use crate::shared::Findings;
 use crate::status::{Absence, CLOCK_ERROR_MAX_MS};
 use crate::view::Context;
@@ -48,6 +49,8 @@ pub(super) struct Roster {
     attendant: Attendant,
     /// The last answer to any call, of each validator whose connection hasn't broken since.
     heard: BTreeMap<Identity, Answer>,
+    /// Those that await the answer with this `sent_ms`.
+    particulars: BTreeMap<Identity, (u64, Vec<Particulars>)>,
     round: Option<Round>,
     poll_due_ms: u64,
     watch_due_ms: u64,
@@ -84,6 +87,17 @@ impl Round {
         }
         roll
     }
+
+    fn statements(&self, context: &Context) -> Statements {
+        let said =
+            self.answers.iter().flat_map(|(&from, answer)| answer.particulars.iter().map(move |said| (from, said)));
+        let is_member = |from: &Identity, ledger: LedgerId| {
+            context.ledgers().contains(&ledger) && context.replica.sets().latest(ledger).weight_of(from) > 0
+        };
+        said.filter(|(from, said)| is_member(from, said.ledger))
+            .map(|(from, said)| ((said.ledger, from), said.clone()))
+            .collect()
+    }
 }
 
 impl Roster {
@@ -92,6 +106,9 @@ impl Roster {
             Some(RollCall::Call(call)) => {
                 let unreached = self.attendant.answer(from, call, &self.heard, context);
                 self.call(unreached, Vec::new(), context);
+            }
+            Some(RollCall::Particulars(sent_ms, particulars)) if context.replica.is_validator(&from) => {
+                self.particulars.insert(from, (sent_ms, particulars));
             }
             Some(RollCall::Presence(presence)) if context.replica.is_validator(&from) => {
                 self.on_presence(from, presence, context)
@@ -117,7 +134,9 @@ impl Roster {
         let is_for =
             |round: &&mut Round| !round.finished && presence.reaches.is_some() && presence.sent_ms >= round.begun_ms;
         let round = self.round.as_mut().filter(is_for);
-        let answer = Answer { presence, lead_ms, doubt_ms };
+        let particulars = self.particulars.remove(&from).filter(|(sent_ms, _)| *sent_ms == presence.sent_ms);
+        let particulars = particulars.map(|(_, particulars)| particulars).unwrap_or_default();
+        let answer = Answer { presence, particulars, lead_ms, doubt_ms };
         if let Some(round) = round {
             round.idle.insert(from);
             round.answers.insert(from, answer.clone());
@@ -127,6 +146,7 @@ impl Roster {
 
     pub fn peer_down(&mut self, peer: &Identity) {
         self.heard.remove(peer);
+        self.particulars.remove(peer);
         self.round.iter_mut().for_each(|round| drop(round.answers.remove(peer)));
     }
 
@@ -142,7 +162,7 @@ impl Roster {
     }
 
     /// The result of a recent roll call. If there is none, one is begun.
-    pub fn roll(&mut self, context: &mut Context) -> Option<Roll> {
+    pub fn roll(&mut self, context: &mut Context) -> Option<(Roll, Statements)> {
         let (now_ms, sets) = (context.now_ms, context.replica.sets().latest_ids());
         let is_usable =
             |round: &Round| round.sets == sets && (!round.finished || now_ms < round.begun_ms + ROLL_LIFE_MS);
@@ -151,7 +171,10 @@ impl Roster {
             let leaders = leaders(context).map(|(ledger, leader)| (ledger, vec![leader])).collect();
             self.round = Some(Round { begun_ms: now_ms, sets, leaders, ..Round::default() });
         }
-        self.round.as_ref().filter(|round| round.finished).map(|round| round.judge(context))
+        self.round
+            .as_ref()
+            .filter(|round| round.finished)
+            .map(|round| (round.judge(context), round.statements(context)))
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {

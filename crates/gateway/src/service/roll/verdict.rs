@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use chimera_node::particulars::Particulars;
 use chimera_node::roll::Presence;
 use chimera_types::{Identity, Validator, ValidatorSet};
 
@@ -11,6 +12,7 @@ use crate::status::{Absence, CLOCK_ERROR_MAX_MS};
 #[derive(Clone)]
 pub struct Answer {
     pub presence: Presence,
+    pub particulars: Vec<Particulars>,
     /// How far its clock is ahead of this process's, give or take `doubt_ms`.
     pub lead_ms: i64,
     pub doubt_ms: u64,
@@ -69,6 +71,8 @@ impl<'a> Verdict<'a> {
             Some(Absence::LostDisk)
         } else if seat.is_none_or(|seat| seat.set < self.set.id) {
             Some(Absence::CatchingUp)
+        } else if answer.particulars.iter().any(|said| said.ledger == self.set.id.ledger && said.has_left_epoch) {
+            Some(Absence::LeftEpoch)
         } else if !self.leader.is_some_and(|leader| answer.reaches(&leader)) {
             // One that was behind when it was cut off stays behind, and the cut is the cause to name.
             Some(Absence::CutOff)
@@ -94,7 +98,7 @@ mod tests {
         let answer = |(n, &(lead_ms, reached)): (usize, &(i64, usize))| {
             let sides = vec![Seat { set: id, votes: reached < 2, lost: false }];
             let presence = Presence { sides, reaches: Some(vec![identity(reached)]), ..Presence::default() };
-            (identity(n), Answer { presence, lead_ms, doubt_ms: 100 })
+            (identity(n), Answer { presence, particulars: Vec::new(), lead_ms, doubt_ms: 100 })
         };
         let answers = validators.iter().enumerate().map(answer).collect();
         let set = ValidatorSet { id, validators: members.clone(), min_margin: 1, require_overlap: false };

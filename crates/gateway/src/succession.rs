@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use chimera_gateway::status::{Absence, CLOCK_ERROR_MAX_MS, LedgerStatus};
 use chimera_node::roll::{Presence, call_from_outside};
 use chimera_types::{Card, Identity, LedgerId, Network, ValidatorSet};
 
-use crate::commands::output::printable;
+use crate::status::{Absence, CLOCK_ERROR_MAX_MS, LedgerStatus, ValidatorStatus};
 
-const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// How long members that a change needs may seem absent, which is time for three roll calls.
+pub const SILENCE_WAIT_MAX: Duration = Duration::from_secs(7);
 
 /// Why each key would not vote, or `None` for one that would.
 pub type Prospects = BTreeMap<Identity, Option<String>>;
@@ -19,15 +19,48 @@ pub type Prospects = BTreeMap<Identity, Option<String>>;
 pub fn of_members(ledger: &LedgerStatus) -> Prospects {
     let members = ledger.set.validators.iter().zip(&ledger.validators);
     let why = |absence: Option<Absence>| absence.map_or("may not be running", Absence::words).into();
-    members.map(|(member, seen)| (member.card.identity, (!seen.reachable).then(|| why(seen.absence)))).collect()
+    let will_vote = |seen: &ValidatorStatus| seen.reachable || seen.absence == Some(Absence::LeftEpoch);
+    members.map(|(member, seen)| (member.card.identity, (!will_vote(seen)).then(|| why(seen.absence)))).collect()
+}
+
+/// Why a change from `set` to `next` could end the ledger. If the members aren't enough, it calls the others, and adds
+/// what they say to `prospects`.
+pub fn objection(
+    network: &Network,
+    set: &ValidatorSet,
+    next: &ValidatorSet,
+    prospects: &mut Prospects,
+    wait_max: Duration,
+) -> Result<Option<String>> {
+    // It takes a quorum of the same validators to decide such a change.
+    if next.validators.len() == set.validators.len() && next.validators.iter().all(|v| set.validators.contains(v)) {
+        return Ok(None);
+    }
+    let cards = || next.validators.iter().map(|validator| &validator.card);
+    // A member's new card may have a wrong address, at which the others would look for it.
+    let has_moved = |card: &&Card| set.validators.iter().any(|v| v.card.identity == card.identity && v.card != **card);
+    cards().filter(has_moved).for_each(|card| drop(prospects.remove(&card.identity)));
+    if shortfall(next, prospects).is_some() {
+        let newcomers: Vec<_> = cards().filter(|card| !prospects.contains_key(&card.identity)).collect();
+        prospects.extend(of_newcomers(network, set.id.ledger, &newcomers, wait_max)?);
+    }
+    Ok(shortfall(next, prospects))
+}
+
+/// The objection when the status lacks one of the ledger's partitions.
+pub fn unseen(partition: &str) -> String {
+    format!("the gateway has no word of {partition}, and so of who could vote there")
+}
+
+pub fn refusal(network: &Network, ledger: LedgerId, objection: &str) -> String {
+    format!("this could leave {} without a running quorum for good: {objection}", network.ledger(ledger).name)
 }
 
 /// Calls keys that aren't in the ledger yet, at their cards' addresses, in each of its partitions.
-pub fn of_newcomers(network: &Network, ledger: LedgerId, cards: &[&Card]) -> Result<Prospects> {
+fn of_newcomers(network: &Network, ledger: LedgerId, cards: &[&Card], wait_max: Duration) -> Result<Prospects> {
     let partitions = network.partitions().filter(|&partition| network.ledgers_of(partition).contains(&ledger));
     let answers = std::thread::scope(|scope| {
-        let call =
-            |partition| anyhow::Ok((partition, call_from_outside(network, partition, cards, None, ANSWER_WAIT_MAX)?));
+        let call = |partition| anyhow::Ok((partition, call_from_outside(network, partition, cards, None, wait_max)?));
         let calls: Vec<_> = partitions.map(|partition| scope.spawn(move || call(partition))).collect();
         calls.into_iter().map(|call| call.join().expect("a call doesn't panic")).collect::<Result<Vec<_>>>()
     })?;
@@ -45,7 +78,7 @@ fn flaw(presence: &Presence, ledger: LedgerId, lead_ms: i64) -> Option<&'static 
     if presence.seat(ledger).is_none_or(|seat| seat.lost) {
         Some("started without `init`, so it votes only after the others have decided a block without it")
     } else if lead_ms.unsigned_abs() > CLOCK_ERROR_MAX_MS {
-        Some("has a clock that differs from this machine's")
+        Some("has a clock that differs from the caller's")
     } else {
         presence.disk_is_stuck.then(|| Absence::StuckDisk.words())
     }
@@ -65,6 +98,5 @@ pub fn shortfall(set: &ValidatorSet, prospects: &Prospects) -> Option<String> {
         }
     }
     let quorum = chimera_types::trust::quorum(total);
-    (running < quorum)
-        .then(|| printable(&format!("weight {running} of {total} can vote, and it needs {quorum}{reasons}")))
+    (running < quorum).then(|| format!("weight {running} of {total} can vote, and it needs {quorum}{reasons}"))
 }

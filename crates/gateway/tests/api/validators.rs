@@ -1,0 +1,75 @@
+//! Changes of validators that could end a ledger. Hotel has four validators of equal weight.
+
+use chimera_ops::{Outcome, Status};
+use chimera_types::Card;
+use serde_json::{Value, json};
+
+use crate::cluster::*;
+
+fn change(key: &str, validator: Value) -> Value {
+    json!({"op": "set_validators", "key": key, "ledger": "hotel", "validators": [validator], "wait_ms": 4_000})
+}
+
+/// Repeats the change, as clients do, until its answer is final.
+fn settle(cluster: &Cluster, gateway: &str, op: &Value) -> Outcome {
+    let mut outcome = Outcome::default();
+    eventually("a change is answered", || {
+        outcome = cluster.post(gateway, HOTEL, op);
+        outcome.status != Status::Pending && outcome.error.as_ref().is_none_or(|error| !error.code.is_transient())
+    });
+    outcome
+}
+
+#[track_caller]
+fn assert_refused(outcome: &Outcome, why: &str) {
+    assert_eq!(at(outcome, "/error/field"), "validators", "{outcome:?}");
+    assert!(outcome.error.as_ref().unwrap().message.contains(why), "{outcome:?}");
+}
+
+#[test]
+fn a_change_without_a_running_quorum_is_an_error_unless_it_is_a_repeat_or_forced() {
+    let mut cluster = Cluster::start();
+    let card = Card::new("absent".into(), "here".into(), "127.0.0.1:1".into(), &secret("absent"));
+    let absent = change("absent", json!({"name": "absent", "weight": 4, "card": card}));
+    assert_refused(&settle(&cluster, "gateway", &absent), "absent doesn't answer");
+
+    let heavy = change("heavy", json!({"name": "h", "weight": 3}));
+    assert_eq!(settle(&cluster, "gateway", &heavy).epoch, Some(1));
+    cluster.commit(HOTEL, &change("light", json!({"name": "h", "weight": 1})));
+    eventually("every partition has handed over", || {
+        cluster.get::<Value>("gateway", "/v1/status")["handovers"] == json!([])
+    });
+    cluster.stop("h");
+    assert_refused(&settle(&cluster, "gateway", &with(heavy.clone(), json!({"key": "anew"}))), "h doesn't answer");
+    assert_eq!(settle(&cluster, "gateway", &heavy).epoch, Some(1));
+    assert_eq!(settle(&cluster, "gateway", &with(absent, json!({"force": true}))).epoch, Some(3));
+}
+
+#[test]
+fn of_two_changes_that_are_safe_only_alone_one_is_refused() {
+    for other in ["gateway", "other"] {
+        let mut cluster = Cluster::start();
+        cluster.start_gateway("other", |_| {});
+        cluster.await_ready("other");
+        cluster.commit(HOTEL, &change("five", json!({"name": "s0", "weight": 2})));
+        eventually("every partition has handed over", || {
+            cluster.get::<Value>("gateway", "/v1/status")["handovers"] == json!([])
+        });
+        cluster.stop("h");
+        // Either leaves weight 3 of 4 running, and both 2 of 3.
+        let mut outcomes = std::thread::scope(|scope| {
+            let remove = |(gateway, name)| {
+                let cluster = &cluster;
+                scope.spawn(move || settle(cluster, gateway, &change(name, json!({"name": name, "weight": 0}))))
+            };
+            [("gateway", "s1"), (other, "s2")].map(remove).map(|thread| thread.join().unwrap())
+        });
+        outcomes.sort_by_key(|outcome| outcome.epoch);
+        assert_refused(&outcomes[0], "weight 2 of 3 can vote");
+        assert_eq!(outcomes[1].epoch, Some(2));
+        cluster.commit(
+            HOTEL,
+            &json!({"op": "stock", "key": "k", "ledger": "hotel", "pool": "p", "units": "0", "partition": "hotel"}),
+        );
+    }
+}
