@@ -62,7 +62,7 @@ pub trait File: Send {
 
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
-    /// Sets disk space aside for the first `length` bytes, where the file system can.
+    /// Sets disk space aside for the first `length` bytes, where the file system can. The file may grow to that length.
     fn reserve(&mut self, length: u64) -> io::Result<()>;
 
     fn sync(&mut self) -> io::Result<()>;

@@ -1,10 +1,10 @@
 //! The log on disk. Numbers are little-endian and checksums are CRC-32C.
 //!
 //! ```text
-//! NNNNNNNNNN.log         a segment: its header, then frames, then whatever the file held before it was recycled
-//! NNNNNNNNNN-HEX.header  a copy of that header: an empty file, whose name has the last 16 bytes
-//! HASH.piece             a snapshot piece, exactly
-//! *.spare, *.tmp         hold nothing of value
+//! NNNNNNNNNN.log              a segment: its header, then frames, then whatever the file held before it was recycled
+//! NNNNNNNNNN-HEX-SIZE.header  a copy of that header: an empty file, whose name has the last 16 bytes and the segment's size
+//! HASH.piece                  a snapshot piece, exactly
+//! *.spare, *.tmp              hold nothing of value
 //!
 //! header   "CHIMELOG" | version u32 | number u32 | previous_end u64 | salt u32 | checksum u32
 //! frame    checksum u32 | kind u8, length u24 | synced u32 | body checksum u32 | body, padded to 8 bytes
@@ -17,7 +17,8 @@
 //! tells damage from a torn tail.
 //!
 //! A header is copied once its segment is durable, and before the first frame. The copy stands in for a damaged header,
-//! and shows that a missing segment existed. Segments of 0.1.0 have none.
+//! and shows that a missing segment existed. A segment has its full size by then, so one that is shorter was cut off.
+//! Segments of 0.1.0 have no copy, and those of 0.2.0 have one without the size.
 
 use chimera_types::Position;
 use crc32c::{crc32c, crc32c_append};
@@ -108,19 +109,6 @@ impl Header {
         [&MAGIC[..], &VERSION.to_le_bytes(), &number.to_le_bytes()].concat()
     }
 
-    pub fn copy_name(&self) -> String {
-        let bytes = self.encode();
-        let second_half = u128::from_be_bytes(std::array::from_fn(|i| bytes[HEADER_BYTES / 2 + i]));
-        format!("{:010}-{second_half:032x}{COPY_SUFFIX}", self.number)
-    }
-
-    pub fn from_copy_name(name: &str) -> Option<Header> {
-        let (number, second_half) = name.strip_suffix(COPY_SUFFIX)?.split_once('-')?;
-        let (number, second_half) = (number.parse().ok()?, u128::from_str_radix(second_half, 16).ok()?);
-        let bytes = [&Header::first_half(number)[..], &second_half.to_be_bytes()].concat();
-        Header::decode(number, &bytes).ok().filter(|header| header.copy_name() == name)
-    }
-
     /// A header with one wrong bit, which without a copy would take its whole segment with it.
     pub fn correct(number: SegmentNumber, bytes: &[u8]) -> Option<Header> {
         let damaged: [u8; HEADER_BYTES] = *bytes.first_chunk()?;
@@ -129,6 +117,31 @@ impl Header {
             bytes[bit / 8] ^= 1 << (bit % 8);
             Header::decode(number, &bytes).ok()
         })
+    }
+}
+
+/// What the name of a header's copy says.
+#[derive(Debug, Clone, Copy)]
+pub struct HeaderCopy {
+    pub header: Header,
+    /// That of the segment's file, before its first frame.
+    pub size: Option<u32>,
+}
+
+impl HeaderCopy {
+    pub fn name(&self) -> String {
+        let bytes = self.header.encode();
+        let second_half = u128::from_be_bytes(std::array::from_fn(|i| bytes[HEADER_BYTES / 2 + i]));
+        let size = self.size.map(|size| format!("-{size}")).unwrap_or_default();
+        format!("{:010}-{second_half:032x}{size}{COPY_SUFFIX}", self.header.number)
+    }
+
+    pub fn named(name: &str) -> Option<HeaderCopy> {
+        let mut parts = name.strip_suffix(COPY_SUFFIX)?.split('-');
+        let (number, second_half) = (parts.next()?.parse().ok()?, u128::from_str_radix(parts.next()?, 16).ok()?);
+        let bytes = [&Header::first_half(number)[..], &second_half.to_be_bytes()].concat();
+        let (header, size) = (Header::decode(number, &bytes).ok()?, parts.next().and_then(|size| size.parse().ok()));
+        Some(HeaderCopy { header, size }).filter(|copy| copy.name() == name)
     }
 }
 

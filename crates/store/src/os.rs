@@ -204,9 +204,13 @@ impl File for OsFile {
             self.blank = first_hole(&self.file)..length;
         }
         match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, length) {
-            Err(rustix::io::Errno::OPNOTSUPP | rustix::io::Errno::INTR) => Ok(()),
-            reserved => Ok(reserved?),
+            Err(rustix::io::Errno::OPNOTSUPP | rustix::io::Errno::INTR) => {
+                self.file.set_len(self.size()?.max(length))?
+            }
+            reserved => reserved?,
         }
+        // A write that syncs itself needn't sync a size that lies beyond it.
+        if self.syncs_itself { self.file.sync_data() } else { Ok(()) }
     }
 
     fn sync(&mut self) -> io::Result<()> {

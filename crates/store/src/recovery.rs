@@ -7,7 +7,9 @@ use std::ops::Range;
 use chimera_types::Position;
 
 use crate::directory::{PAGE_BYTES, is_damage, read_whole};
-use crate::format::{self, BadHeader, FRAME_ALIGNMENT, FRAME_BYTES, Frame, HEADER_BYTES, Header, Kind, SegmentNumber};
+use crate::format::{
+    self, BadHeader, FRAME_ALIGNMENT, FRAME_BYTES, Frame, HEADER_BYTES, Header, HeaderCopy, Kind, SegmentNumber,
+};
 use crate::{Access, Directory, File, StoreError};
 
 /// What it takes to read a segment.
@@ -35,10 +37,10 @@ impl Recovered {
     pub fn read(
         directory: &dyn Directory,
         files: &[SegmentNumber],
-        copies: &[Header],
+        copies: &[HeaderCopy],
     ) -> Result<Recovered, StoreError> {
         let mut log = Recovered::default();
-        let numbers: BTreeSet<_> = files.iter().copied().chain(copies.iter().map(|copy| copy.number)).collect();
+        let numbers: BTreeSet<_> = files.iter().copied().chain(copies.iter().map(|copy| copy.header.number)).collect();
         // How far the log had been synced when the earliest segment read so far was begun.
         let mut synced: Option<Position> = None;
         for &number in numbers.iter().rev() {
@@ -56,8 +58,9 @@ impl Recovered {
                 own => own.ok(),
             };
             // The copy comes first, since the page may be a stale one. A folder that was restored over another has several.
-            let copy = copies.iter().filter(|copy| copy.number == number).max_by_key(|&&copy| Some(copy) == own);
-            let header = copy.copied().or(own).or_else(|| Header::correct(number, &bytes));
+            let copy = copies.iter().filter(|copy| copy.header.number == number);
+            let copy = copy.max_by_key(|copy| Some(copy.header) == own);
+            let header = copy.map(|copy| copy.header).or(own).or_else(|| Header::correct(number, &bytes));
             let Some(header) = header.filter(|_| !bytes.is_empty()) else {
                 // A segment gets its name only once its header is synced.
                 log.end = log.end.max(at(u32::MAX as usize));
@@ -73,8 +76,9 @@ impl Recovered {
             // If the next header is lost too, the frames beyond a gap may be all that is left of what they hold.
             let guess = || (!last).then(|| last_frame_end(number, header.salt, &bytes));
             let scan = Scan::of(number, header.salt, &bytes, known_end.or_else(guess));
-            // A page that the disk can't read may have held later frames.
-            let end = if known_end.is_none() { scan.end.max(bad_end) } else { scan.end };
+            // A page that the disk can't read, or that was cut off, may have held later frames.
+            let cut_end = copy.and_then(|copy| Some(copy.size? as usize)).filter(|&size| size > bytes.len());
+            let end = if known_end.is_none() { scan.end.max(cut_end.unwrap_or(bad_end)) } else { scan.end };
             log.gaps.extend(scan.gaps);
             log.gaps.push(at(scan.end)..synced.unwrap_or(at(end)));
             log.records.extend(scan.records);

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use chimera_types::{Hash, Position};
 
 use crate::directory::is_damage;
-use crate::format::{self, Header, SegmentNumber};
+use crate::format::{self, Header, HeaderCopy, SegmentNumber};
 use crate::recovery::{Scan, Segment, salvage};
 use crate::{Access, Directory, Pieces, lock};
 
@@ -62,7 +62,8 @@ fn check_segment(directory: &dyn Directory, segment: Segment, start: Position) -
     let mut gaps = Scan::of(number, header.salt, &bytes[..end.min(bytes.len())], Some(end)).gaps;
     if Header::decode(number, &bytes).ok() != Some(header) {
         // The next start won't know the salt, unless it has the copy or can correct the header.
-        let has_copy = !directory.open(&header.copy_name(), Access::Read).is_err_and(|cause| is_damage(&cause));
+        let Ok(names) = directory.list() else { return (gaps, bytes.len()) };
+        let has_copy = names.iter().filter_map(|name| HeaderCopy::named(name)).any(|copy| copy.header == header);
         if !bytes.is_empty() && (has_copy || Header::correct(number, &bytes) == Some(header)) {
             gaps.push(at(0)..at(1));
         } else {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use chimera_types::{Damage, Disk, Hash, PieceStore, Position};
 
 use crate::directory::is_damage;
-use crate::format::{self, FRAME_BYTES, Frame, HEADER_BYTES, Header, Kind, SPARE_SUFFIX, SegmentNumber};
+use crate::format::{self, FRAME_BYTES, Frame, HEADER_BYTES, Header, HeaderCopy, Kind, SPARE_SUFFIX, SegmentNumber};
 use crate::os::OsDirectory;
 use crate::pieces::TEMPORARY_SUFFIX;
 use crate::recovery::{Recovered, Segment};
@@ -45,6 +45,8 @@ pub struct Store {
     gaps: Gaps,
     segments: BTreeMap<SegmentNumber, Segment>,
     scrubbed: Option<Target>,
+    /// The last segment of this pass. A busy log grows faster than it is checked.
+    scrub_up_to: SegmentNumber,
     floor: Position,
     end: Position,
     /// Zero at first: each start begins a segment, so that nothing is ever written over a torn tail.
@@ -74,7 +76,7 @@ impl Store {
     pub fn open_in(directory: Arc<dyn Directory>, durability: Durability) -> Result<Store, StoreError> {
         let names = tidy(&*directory).map_err(|cause| StoreError::io(directory.name(), "open the log", cause))?;
         let segments: Vec<_> = names.iter().filter_map(|name| format::segment_named(name)).collect();
-        let copies: Vec<_> = names.iter().filter_map(|name| Header::from_copy_name(name)).collect();
+        let copies: Vec<_> = names.iter().filter_map(|name| HeaderCopy::named(name)).collect();
         let log = Recovered::read(&*directory, &segments, &copies)?;
         let pieces = Pieces::open(directory.clone(), &names);
         let writer = Writer {
@@ -95,6 +97,7 @@ impl Store {
             gaps: Arc::new(Mutex::new(log.gaps)),
             segments: log.segments,
             scrubbed: None,
+            scrub_up_to: 0,
             floor: log.floor,
             end: log.end,
             segment_bytes: 0,
@@ -119,7 +122,10 @@ impl Store {
     /// The check of the next file. After the last one comes `None`, and then the first again.
     pub fn next_scrub(&mut self) -> Option<Scrub> {
         let written = self.written_end();
-        let mut segments = self.segments.range(..=format::segment_of(written));
+        if self.scrubbed.is_none() {
+            self.scrub_up_to = format::segment_of(written);
+        }
+        let mut segments = self.segments.range(..=self.scrub_up_to);
         if let Some((&number, &segment)) = segments.find(|(number, _)| Some(Target::Segment(**number)) > self.scrubbed)
         {
             self.scrubbed = Some(Target::Segment(number));
@@ -198,7 +204,7 @@ impl Store {
             let (number, salt) = (format::segment_of(self.end) + 1, self.directory.salt());
             self.segment_bytes = (self.segment_bytes * 4).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX);
             let header = Header { number, previous_end: self.end, salt };
-            self.buffered.segments.insert(number, (header, self.segment_bytes));
+            self.buffered.segments.insert(number, (header, self.segment_bytes.max(HEADER_BYTES + length)));
             self.segments.insert(number, Segment { header, end: HEADER_BYTES });
             self.end = format::position(number, HEADER_BYTES);
         }

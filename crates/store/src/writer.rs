@@ -9,7 +9,7 @@ use bytes::Bytes;
 use chimera_types::{Hash, Position};
 
 use crate::directory::{PAGE_BYTES, pages_in};
-use crate::format::{self, FRAME_BYTES, Frame, HEADER_BYTES, Header, Kind, SPARE_SUFFIX, SegmentNumber};
+use crate::format::{self, FRAME_BYTES, Frame, HEADER_BYTES, Header, HeaderCopy, Kind, SPARE_SUFFIX, SegmentNumber};
 use crate::{Access, Directory, Durability, File, Pieces, StoreError, Ticket, lock};
 
 /// Dropped segments are used again, because overwriting changes no metadata and so syncs fastest.
@@ -87,8 +87,7 @@ pub(crate) struct Writer {
     pub durability: Durability,
     pub pieces: Pieces,
     pub segments: VecDeque<SegmentNumber>,
-    /// The headers that have a copy.
-    pub copies: VecDeque<Header>,
+    pub copies: VecDeque<HeaderCopy>,
     pub spares: Vec<String>,
     pub open: Option<OpenSegment>,
 }
@@ -139,10 +138,11 @@ impl Writer {
         self.directory.rename(&spare, &format::segment_name(header.number))?;
         self.directory.sync()?;
         // Only now, or a power loss could keep the copy and not the segment.
-        self.directory.open(&header.copy_name(), Access::Write)?;
+        let copy = HeaderCopy { header: *header, size: segment.file.size()?.try_into().ok() };
+        self.directory.open(&copy.name(), Access::Write)?;
         self.directory.sync()?;
         self.segments.push_back(header.number);
-        self.copies.push_back(*header);
+        self.copies.push_back(copy);
         self.open = Some(segment);
         Ok(())
     }
@@ -151,8 +151,8 @@ impl Writer {
     ///
     /// Needs no sync: a segment that comes back after a power loss lies below the floor, and is ignored.
     fn drop_segments(&mut self, first_kept: SegmentNumber) -> io::Result<Vec<String>> {
-        let copies = std::iter::from_fn(|| self.copies.pop_front_if(|copy| copy.number < first_kept));
-        let mut surplus: Vec<_> = copies.map(|copy| copy.copy_name()).collect();
+        let copies = std::iter::from_fn(|| self.copies.pop_front_if(|copy| copy.header.number < first_kept));
+        let mut surplus: Vec<_> = copies.map(|copy| copy.name()).collect();
         while let Some(number) = self.segments.pop_front_if(|number| *number < first_kept) {
             let (name, spare) = (format::segment_name(number), format!("{number}{SPARE_SUFFIX}"));
             if self.spares.len() < SPARES_MAX && !self.spares.contains(&spare) {

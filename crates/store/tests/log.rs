@@ -122,6 +122,35 @@ fn a_missing_last_segment_is_damage_at_every_start() {
 }
 
 #[test]
+fn a_last_segment_that_is_cut_off_anywhere_is_damage_at_every_start() {
+    for (count, length, cut) in [(20, 1_008, 32), (20, 1_008, 4_096), (20, 1_008, 32 + 19 * 1_024), (1, 99_999, 65_536)]
+    {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Store::open(folder.path(), Durability::Synced).unwrap();
+        let (&last, _) = fill(&mut open(), count, length).last_key_value().unwrap();
+        assert!(!open().damaged());
+        std::fs::File::options().write(true).open(folder.path().join(FIRST_SEGMENT)).unwrap().set_len(cut).unwrap();
+        let mut store = open();
+        let gaps = store.take_damage().gaps;
+        assert!(gaps.len() == 1 && gaps[0].contains(&last), "{cut}: {gaps:x?}");
+        assert!(fill(&mut store, 1, 8).keys().all(|&later| later > last));
+        drop(store);
+        assert_eq!(open().take_damage().gaps, gaps);
+    }
+}
+
+#[test]
+fn a_copy_without_a_size_still_shows_a_missing_segment() {
+    let directory = MemoryDirectory::default();
+    fill(&mut open(&directory), 1, 3);
+    let name = &directory.list().unwrap()[0];
+    directory.rename(name, &name.replace("-4096.", ".")).unwrap();
+    assert!(!open(&directory).damaged());
+    directory.forget(FIRST_SEGMENT).unwrap();
+    assert!(open(&directory).damaged());
+}
+
+#[test]
 fn a_bad_first_page_takes_only_its_own_records() {
     let (directory, other) = (MemoryDirectory::default(), MemoryDirectory::default());
     let mut running = open(&directory);
@@ -233,6 +262,20 @@ fn the_scrub_finds_what_the_next_start_would() {
 }
 
 #[test]
+fn the_scrub_reaches_the_pieces_of_a_log_that_outruns_it() {
+    let (directory, hash) = (MemoryDirectory::default(), Hash::of_bulk(b"piece"));
+    let mut store = open(&directory);
+    store.put_piece(hash, "piece".into());
+    fill(&mut store, 1, 8);
+    directory.tamper(&format!("{hash}.piece"), |bytes| bytes[0] ^= 1).unwrap();
+    for _ in 0..2 {
+        store.next_scrub().unwrap().run();
+        fill(&mut store, 1, 1 << 20);
+    }
+    assert_eq!(store.take_damage().pieces, [hash]);
+}
+
+#[test]
 fn a_snapshot_writes_again_a_piece_that_was_damaged_or_lost_since_the_last() {
     let (directory, hash) = (MemoryDirectory::default(), Hash::of_bulk(b"piece"));
     let (mut store, name) = (open(&directory), format!("{hash}.piece"));
@@ -248,7 +291,7 @@ fn a_snapshot_writes_again_a_piece_that_was_damaged_or_lost_since_the_last() {
 fn the_format_is_pinned_and_another_version_is_refused() {
     let directory = MemoryDirectory::default();
     fill(&mut open(&directory), 1, 3);
-    assert_eq!(directory.list().unwrap(), ["0000000001-000000000000000001000000d9a4da1f.header", FIRST_SEGMENT]);
+    assert_eq!(directory.list().unwrap(), ["0000000001-000000000000000001000000d9a4da1f-4096.header", FIRST_SEGMENT]);
     let change = |bytes: &mut [u8]| {
         let text: String = bytes[..56].iter().map(|byte| format!("{byte:02x}")).collect();
         assert_eq!(&text[..64], "4348494d454c4f470100000001000000000000000000000001000000d9a4da1f");
