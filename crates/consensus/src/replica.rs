@@ -532,6 +532,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
         replaying!(replica).start(survey)?;
         Ok(replica)
     }
+
+    /// Whether the log says that it may lack votes, for every ledger.
+    pub fn has_lost_all_votes(&self) -> bool {
+        self.cx.ledgers().iter().all(|&ledger| self.rejoin.standing(ledger) == crate::Standing::Lost)
+    }
+
+    /// Takes a vote that this key may have sent, as if a peer had shown it. If it has, and the log lacks it, the log is old.
+    pub fn show_own_vote(&mut self, vote: &Vote, now: Now) {
+        self.set_clock(now);
+        if let Some(statement) = rejoin::Claim::Vote(vote).prove(&self.cx, &self.voter, &mut self.penalties, self.cx.me)
+        {
+            rejoining!(self).on_unlogged_vote(statement);
+        }
+    }
 }
 
 /// The recovery of a ledger by its operator.

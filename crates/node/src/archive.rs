@@ -173,7 +173,7 @@ impl DiskArchive {
     /// Puts the staged steps of these epochs.
     pub fn promote(&self, ledger: LedgerId, epochs: Range<Epoch>) -> Result<()> {
         for id in epochs.rev().map(|epoch| SetId { ledger, epoch }) {
-            read(&file_of(&self.path.join(STAGING), id), id)?.inspect(|step| self.put(step));
+            read_in(&self.path.join(STAGING), id)?.inspect(|step| self.put(step));
         }
         Ok(())
     }
@@ -188,7 +188,7 @@ impl DiskArchive {
         if !self.ledgers.lock().get(&id.ledger).is_some_and(|kept| kept.holds(id.epoch)) {
             return Ok(None);
         }
-        let step = read(&file_of(&self.path, id), id)?;
+        let step = read_in(&self.path, id)?;
         if step.is_none()
             && let Some(kept) = self.ledgers.lock().get_mut(&id.ledger).filter(|kept| kept.holds(id.epoch))
         {
@@ -208,12 +208,12 @@ impl DiskArchive {
     }
 }
 
-fn read(file: &Path, id: SetId) -> Result<Option<Step>> {
+pub(crate) fn read_in(root: &Path, id: SetId) -> Result<Option<Step>> {
     let parse = |bytes: &[u8]| {
         let (_, step) = bytes.split_first_chunk().filter(|(sum, step)| Hash::of_bulk(step).0 == **sum)?;
         borsh::from_slice(step).ok().filter(|step: &Step| step.id() == id)
     };
-    Ok(Stored::read(file, parse)?.whole())
+    Ok(Stored::read(&file_of(root, id), parse)?.whole())
 }
 
 impl HandoverArchive for DiskArchive {

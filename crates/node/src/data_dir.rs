@@ -1,13 +1,13 @@
-//! A process's data directory, format 1.
+//! A process's data directory.
 //!
 //! ```text
 //! node.toml           the format, the network and the identity that the directory belongs to
 //! unused              `init` has begun here, and no process has started since
-//! additions           the hash of the last addition to the network that the process has taken on, or of the genesis
+//! additions           the last addition to the network that the process has taken on, and since when the key has this disk
 //! LEDGER.joined       empty: the validator has been in that ledger, so it runs the ledger's partitions
 //! PARTITION.store/    a partition's log and snapshot, and in `owner.toml` whose they are
 //!   parties           in a gateway's, a digest of the accounts and operators whose records it has
-//! PARTITION.handovers/  its handovers
+//! PARTITION.handovers/  its handovers, and their `owner.toml`
 //! ```
 
 use std::collections::BTreeSet;
@@ -16,55 +16,24 @@ use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use chimera_consensus::Record;
 use chimera_ops::Author;
 use chimera_store::{Durability, Store};
-use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId};
+use chimera_types::{Disk, HandoverArchive, Hash, Identity, LedgerId, Network, PartitionId, Sets};
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
 
 use crate::files::{self, Existing, PRIVATE, Stored};
+use crate::label::{self, Age};
 use crate::owner;
 
-const FORMAT: u32 = 1;
-const LABEL: &str = "node.toml";
 pub const ADDITIONS: &str = "additions";
 const JOINED_SUFFIX: &str = ".joined";
+const STORE_SUFFIX: &str = ".store";
 const PARTIES: &str = "parties";
 const UNUSED: &str = "unused";
 /// What [`UNUSED`] holds once `init` has done all its work.
 const PREPARED: &[u8] = b"prepared\n";
-
-#[derive(Deserialize)]
-struct Format {
-    format: u32,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Label {
-    format: u32,
-    network: Hash,
-    identity: Identity,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Recorded {
-    head: Hash,
-    /// A damaged file counts as none.
-    check: Hash,
-}
-
-impl Recorded {
-    fn new(head: Hash) -> Recorded {
-        Recorded { head, check: Hash::of("chimera/2/additions", &head) }
-    }
-
-    fn is_whole(&self) -> bool {
-        self.check == Recorded::new(self.head).check
-    }
-}
 
 /// Holds the directory's lock until it is dropped or the process ends.
 pub(crate) struct DataDir {
@@ -79,6 +48,18 @@ pub(crate) struct DataDir {
 fn names_in(folder: &Path) -> Result<BTreeSet<OsString>> {
     let list = || std::fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<Result<_>>();
     list().with_context(|| format!("cannot list {}", folder.display()))
+}
+
+/// Has `sets` adopt the handovers in a log. 0.1.0 kept them nowhere else.
+fn archive_handovers(folder: &Path, mut sets: Sets) -> Result<()> {
+    let mut store = Store::open(folder, Durability::Lazy)?;
+    for position in store.recovered() {
+        if let Some(Record::Handover(handover)) = Record::read(&mut store, position) {
+            // One that damage has cut off from the first set is of no use.
+            let _ = sets.adopt(&handover);
+        }
+    }
+    store.check().map_err(anyhow::Error::msg)
 }
 
 impl DataDir {
@@ -105,41 +86,20 @@ impl DataDir {
         self.network.read().clone()
     }
 
-    /// Records the network's additions. A validator has never voted in those that its disk hadn't recorded, unless the disk
-    /// has no such record at all, as after its loss.
-    pub fn take_on(&self, network: Arc<Network>, validates: bool) -> Result<()> {
-        let path = self.path.join(ADDITIONS);
-        let recorded = Stored::read(&path, |bytes| files::parse_toml(bytes).filter(Recorded::is_whole))?.whole();
-        *self.network.write() = network.clone();
-        match recorded.map(|recorded| recorded.head) {
-            Some(head) if head == network.head() => return Ok(()),
-            Some(head) => {
-                let first = network.additions().iter().position(|addition| addition.previous == head);
-                let first = first.with_context(|| {
-                    format!(
-                        "{} has the addition {head}, which directory.json beside the genesis lacks",
-                        self.path.display()
-                    )
-                })?;
-                network.additions()[first..]
-                    .iter()
-                    .filter(|_| validates)
-                    .try_for_each(|new| self.mark_born(new.partition))?;
-            }
-            None => {}
-        }
-        files::write_file(
-            &path,
-            toml::to_string(&Recorded::new(network.head()))?.as_bytes(),
-            PRIVATE,
-            Existing::Replace,
-        )
+    pub fn set_network(&self, network: Arc<Network>) {
+        *self.network.write() = network;
     }
 
-    /// Begins a partition's log by saying that the key has never voted there.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Begins a partition's log by saying that the key has never voted there. A log that has begun says for itself.
     pub fn mark_born(&self, partition: PartitionId) -> Result<()> {
         let mut store = Store::open(&self.store(partition)?, Durability::Synced)?;
-        Record::Born.append_to(&mut store);
+        if store.recovered().is_empty() && !store.damaged() {
+            Record::Born.append_to(&mut store);
+        }
         Ok(store.close()?)
     }
 
@@ -149,9 +109,40 @@ impl DataDir {
         Ok(names.iter().all(|name| name == "lost+found" || name == UNUSED || name.as_encoded_bytes().starts_with(b".")))
     }
 
-    /// Labels an empty directory, and checks the label of any other.
-    pub fn claim(&self) -> Result<()> {
-        if self.is_empty()? { self.write_label() } else { self.check_label() }
+    /// Labels an empty directory, and checks the label of any other. One that is damaged or lost is written again.
+    pub fn claim(&self) -> Result<Age> {
+        if !self.is_empty()? {
+            let shown = self.path.display();
+            match label::check(&self.path, self.network().id(), self.identity)? {
+                Stored::Whole(age) => return Ok(age),
+                // A backup that was interrupted has neither file, and its logs may not yet say that they are copies.
+                Stored::Absent if !files::exists(&self.path.join(ADDITIONS))? => {
+                    bail!("{shown} is not empty and has no {}, so it is not a data directory", label::NAME)
+                }
+                _ => self.check_owners().with_context(|| format!("the {} of {shown} is damaged", label::NAME))?,
+            }
+            tracing::warn!("found damage on the disk, and repaired it: {} is written again", label::NAME);
+        }
+        self.write_label().map(|()| Age::Current)
+    }
+
+    /// From now on older programs refuse the directory.
+    pub fn write_label(&self) -> Result<()> {
+        label::write(&self.path, self.network().id(), self.identity)
+    }
+
+    /// The partitions' folders say what the label did.
+    fn check_owners(&self) -> Result<()> {
+        let mut is_own = false;
+        for name in names_in(&self.path)? {
+            if let Some(partition) = name.to_str().and_then(|name| name.strip_suffix(STORE_SUFFIX)) {
+                is_own |= owner::check(&self.path.join(&name), self.network().id(), partition, Some(self.identity))?;
+            }
+        }
+        if !is_own {
+            bail!("no folder in it says whose it is. Start on an empty directory, without `init`");
+        }
+        Ok(())
     }
 
     /// Whether `init` has begun here, and no process has started since.
@@ -178,22 +169,6 @@ impl DataDir {
         Ok(())
     }
 
-    fn write_label(&self) -> Result<()> {
-        let label = Label { format: FORMAT, network: self.network().id(), identity: self.identity };
-        files::write_file(&self.path.join(LABEL), toml::to_string(&label)?.as_bytes(), PRIVATE, Existing::Refuse)
-    }
-
-    fn check_label(&self) -> Result<()> {
-        let (path, shown) = (self.path.join(LABEL), self.path.display());
-        ensure!(files::exists(&path)?, "{shown} is not empty and has no {LABEL}, so it is not a data directory");
-        let Format { format } = files::read_toml(&path)?;
-        ensure!(format == FORMAT, "{shown} has format {format}, and this program reads {FORMAT}");
-        let Label { network, identity, .. } = files::read_toml(&path)?;
-        ensure!(network == self.network().id(), "{shown} belongs to another network, {network}");
-        ensure!(identity == self.identity, "{shown} belongs to another key, {identity}");
-        Ok(())
-    }
-
     /// A partition's folder, which is created if need be. One that was made for another owner is refused.
     pub fn store(&self, partition: PartitionId) -> Result<PathBuf> {
         let path = self.store_path(partition);
@@ -202,7 +177,14 @@ impl DataDir {
     }
 
     pub fn store_path(&self, partition: PartitionId) -> PathBuf {
-        self.path.join(format!("{}.store", self.network().partition_name(partition)))
+        self.path.join(format!("{}{STORE_SUFFIX}", self.network().partition_name(partition)))
+    }
+
+    /// The same for a partition's handovers.
+    pub fn handovers(&self, partition: PartitionId) -> Result<PathBuf> {
+        let path = self.handovers_path(partition);
+        owner::claim_handovers(&path, &self.network(), partition, self.identity)?;
+        Ok(path)
     }
 
     pub fn handovers_path(&self, partition: PartitionId) -> PathBuf {
@@ -214,12 +196,18 @@ impl DataDir {
     }
 
     /// The same for a gateway, which keeps only what concerns these parties. A folder that was filled for other keys, or by
-    /// 0.1.0 with everybody's bookings, is emptied. Validators have all that it held.
-    pub fn mirror_store(&self, partition: PartitionId, parties: &[(Author, Identity)]) -> Result<PathBuf> {
+    /// 0.1.0 with everybody's bookings, is emptied. Validators have all that it held, but only its handovers lead to them.
+    pub fn mirror_store(
+        &self,
+        partition: PartitionId,
+        parties: &[(Author, Identity)],
+        archive: Arc<dyn HandoverArchive>,
+    ) -> Result<PathBuf> {
         let (path, parties) = (self.store(partition)?, format!("{}\n", Hash::of("chimera/2/parties", &parties)));
         if Stored::read(&path.join(PARTIES), |found| Some(found == parties.as_bytes()))? == Stored::Whole(true) {
             return Ok(path);
         }
+        archive_handovers(&path, Sets::new(self.network(), partition).with_archive(archive, 1))?;
         std::fs::remove_dir_all(&path).with_context(|| format!("cannot empty {}", path.display()))?;
         files::sync_name(&path)?;
         files::write_file(&self.store(partition)?.join(PARTIES), parties.as_bytes(), PRIVATE, Existing::Replace)?;

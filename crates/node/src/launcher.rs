@@ -1,15 +1,17 @@
 //! Decides which partitions run, starts their threads, and keeps the parcels between them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Release;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use chimera_net::{Transport, Waker};
 use chimera_types::{Checkpoint, PartitionId, Secret, Sets};
 
+use crate::additions::Additions;
 use crate::data_dir::DataDir;
 use crate::duties::Duties;
 use crate::handle::Shared;
@@ -17,6 +19,8 @@ use crate::partition::Partition;
 use crate::peers::NewestSets;
 use crate::relayer::Slot;
 use crate::{Config, Hook, Parcel, REQUESTS_QUEUED_MAX, Replica, Role};
+
+const UPGRADE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 type MakeHook<H> = Box<dyn Fn(PartitionId, &mut Replica) -> H + Send + Sync>;
 
@@ -26,11 +30,16 @@ pub(crate) struct Launcher<H: Hook> {
     pub secret: Secret,
     pub checkpoint: Option<Checkpoint>,
     pub data: DataDir,
+    pub additions: Additions,
+    /// While the directory has an older format: the partitions whose logs have yet to be opened.
+    pub unopened: Mutex<BTreeSet<PartitionId>>,
     pub transport: Transport,
     pub make_hook: MakeHook<H>,
     pub threads: Mutex<BTreeMap<PartitionId, Thread<H::Request>>>,
     /// The newest parcel of each slot, for partitions that may not be running yet.
     pub parcels: Mutex<BTreeMap<PartitionId, BTreeMap<Slot, Parcel>>>,
+    /// Those that were taken, for a partition that is opened again.
+    pub taken_parcels: Mutex<BTreeMap<PartitionId, BTreeMap<Slot, Parcel>>>,
     pub newest_sets: NewestSets,
 }
 
@@ -67,9 +76,34 @@ impl<H: Hook> Launcher<H> {
         Ok(())
     }
 
+    /// No partition writes to a directory of an older format until all have opened their logs. If one can't, the program that
+    /// wrote them still can.
+    pub fn begin_upgrade(&self) -> Result<()> {
+        let mut unopened = lock(&self.unopened);
+        unopened.extend(self.shared.duties().allowed.iter().filter(|&&partition| self.is_wanted(partition)));
+        if unopened.is_empty() { self.data.write_label() } else { Ok(()) }
+    }
+
+    /// Waits for that, once this partition's log is open. Returns whether it may now write.
+    fn await_upgrade(&self, partition: PartitionId) -> Result<bool> {
+        let mut unopened = lock(&self.unopened);
+        if unopened.iter().eq([&partition]) {
+            self.data.write_label()?;
+        }
+        unopened.remove(&partition);
+        drop(unopened);
+        while !lock(&self.unopened).is_empty() {
+            if self.shared.shutdown.has_ended() {
+                return Ok(false);
+            }
+            std::thread::sleep(UPGRADE_POLL_INTERVAL);
+        }
+        Ok(true)
+    }
+
     /// Takes on the duties in a network that has grown.
     pub fn grow(self: &Arc<Self>, duties: Duties) -> Result<()> {
-        self.data.take_on(duties.network.clone(), self.validates())?;
+        self.additions.take_on(&self.data, duties.network.clone())?;
         let count = duties.network.partitions().len();
         *self.shared.duties.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(duties);
         self.shared.partition_count.store(count, Release);
@@ -125,12 +159,16 @@ impl<H: Hook> Launcher<H> {
         shutdown.wake_at_end(partition, waker.clone());
         let launcher = self.clone();
         let work = move || {
-            Partition::open(launcher.clone(), partition, endpoint, queue)?.run()?;
+            let opened = Partition::open(launcher.clone(), partition, endpoint, queue)?;
+            if launcher.await_upgrade(partition)? {
+                opened.run()?;
+            }
             if launcher.shared.shutdown.has_ended() {
                 return Ok(());
             }
+            launcher.put_back_parcels(partition);
             lock(&launcher.threads).remove(&partition);
-            // The validator may have joined just as the probation ran out.
+            // It may be due to open again, or the validator may have joined just as the probation ran out.
             launcher.start_wanted()
         };
         // The level makes warnings name their partition even when the log shows nothing less.
@@ -146,7 +184,18 @@ impl<H: Hook> Launcher<H> {
     }
 
     pub fn take_parcels(&self, partition: PartitionId) -> impl Iterator<Item = Parcel> + use<H> {
-        lock(&self.parcels).remove(&partition).unwrap_or_default().into_values()
+        let parcels = lock(&self.parcels).remove(&partition).unwrap_or_default();
+        if !parcels.is_empty() {
+            lock(&self.taken_parcels).entry(partition).or_default().extend(parcels.clone());
+        }
+        parcels.into_values()
+    }
+
+    fn put_back_parcels(&self, partition: PartitionId) {
+        let mut taken = lock(&self.taken_parcels).remove(&partition).unwrap_or_default();
+        let mut parcels = lock(&self.parcels);
+        taken.extend(parcels.remove(&partition).unwrap_or_default());
+        parcels.insert(partition, taken);
     }
 
     /// Waits for the partitions' threads, once the node has ended.

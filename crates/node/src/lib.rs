@@ -4,6 +4,7 @@
 //! works, and a second thread that writes its log. `partition.rs` has the loop. Partitions exchange nothing but the
 //! parcels of their [`Relayer`]s.
 
+mod additions;
 mod archive;
 mod backup;
 mod census;
@@ -15,6 +16,8 @@ mod files;
 mod frames;
 mod handle;
 mod hook;
+mod label;
+mod last_votes;
 mod launcher;
 mod load;
 mod metrics;

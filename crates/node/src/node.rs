@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use chimera_net::{Listener, Settings, Transport};
 use chimera_ops::Author;
 use chimera_types::{Card, Identity, Network, PartitionId, Secret};
 
+use crate::additions::Additions;
 use crate::data_dir::DataDir;
 use crate::duties::Duties;
 use crate::handle::Shared;
+use crate::label::Age;
 use crate::launcher::Launcher;
 use crate::metrics::Metrics;
-use crate::{Config, Handle, Hook, Replica, read_checkpoint, read_key, read_network};
+use crate::{Config, Handle, Hook, Replica, last_votes, read_checkpoint, read_key, read_network};
 
 pub enum Role {
     Validator,
@@ -43,17 +45,21 @@ pub struct Node<R> {
 /// Prepares an empty data directory for a validator's key that has never voted, so that its log counts as intact.
 ///
 /// Without this step an empty directory is taken for a lost disk, which is always safe. With it, a key that *has* voted
-/// could contradict itself, and no disk can tell: the caller must make sure that it happens once for each key.
+/// could contradict itself, and on another machine nothing can tell: the caller must make sure that it happens once for each key.
 /// It can be repeated until the first start.
 pub fn initialize(config: &Config) -> Result<()> {
     let (data, partitions) = lock_validators_disk(config)?;
     let shown = config.data_dir.display();
     ensure!(data.is_empty()? || data.is_unused()?, "{shown} is not empty, so this is not the key's first start");
+    if let Some(path) = last_votes::find(&config.data_dir, &data.network(), &read_key(&config.key)?)? {
+        bail!("{} has a vote of this key, so this is not its first start. Start it without `init`", path.display());
+    }
     data.mark_unused(false)?;
     data.claim()?;
+    data.write_label()?;
     // Those of other ledgers too, which the validator may join later.
     partitions.into_iter().try_for_each(|partition| data.mark_born(partition))?;
-    data.take_on(data.network(), true)?;
+    Additions::open(&data, &config.genesis)?;
     data.mark_unused(true)
 }
 
@@ -90,8 +96,9 @@ impl<R: Send + 'static> Node<R> {
         let data = DataDir::lock(&config.data_dir, network.clone(), identity)?;
         let listener = validates.then(|| TcpListener::bind(config.listen)).transpose();
         let listener = listener.with_context(|| format!("cannot listen for peers on {}", config.listen))?;
-        claim(&data, validates)?;
-        data.take_on(network.clone(), validates)?;
+        let age = claim(&data, validates)?;
+        let additions = Additions::open(&data, &config.genesis)?;
+        data.mark_used()?;
 
         let (connected, shutdown, doors, handovers, grow) = Default::default();
         let (duties, genesis, metrics) = (Arc::new(duties).into(), config.genesis.clone(), Metrics::new());
@@ -115,10 +122,13 @@ impl<R: Send + 'static> Node<R> {
             secret,
             checkpoint,
             data,
+            additions,
+            unopened: Default::default(),
             transport,
             make_hook: Box::new(make_hook),
             threads: Default::default(),
             parcels: Default::default(),
+            taken_parcels: Default::default(),
             newest_sets: Default::default(),
         });
         let weak = Arc::downgrade(&launcher);
@@ -128,6 +138,9 @@ impl<R: Send + 'static> Node<R> {
         let (joined, woken) = (launcher.clone(), launcher.clone());
         let mut node = Node { handle: Handle(shared), acceptor: None, join: Box::new(move || joined.join()) };
         launcher.warn_of_unserved_ledgers();
+        if age == Age::Older {
+            launcher.begin_upgrade()?;
+        }
         launcher.start_wanted()?;
         let listen = |listener| launcher.transport.listen(listener, move |partition| woken.wake(partition));
         node.acceptor = listener.map(listen).transpose()?;
@@ -152,12 +165,11 @@ fn first_card<'a>(network: &'a Network, identity: &Identity) -> Option<&'a Card>
     validators.map(|validator| &validator.card).find(|card| card.identity == *identity)
 }
 
-fn claim(data: &DataDir, validates: bool) -> Result<()> {
+fn claim(data: &DataDir, validates: bool) -> Result<Age> {
     if validates && data.is_empty()? {
         tracing::warn!(
             "the data directory is empty: taking it for a lost disk, and abstaining until peers have vouched"
         );
     }
-    data.claim()?;
-    data.mark_used()
+    data.claim()
 }

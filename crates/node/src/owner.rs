@@ -12,6 +12,7 @@ use chimera_store::{Durability, Store};
 use chimera_types::{Disk, Hash, Identity, Network, PartitionId, ProofError, Sets};
 use serde::{Deserialize, Serialize};
 
+use crate::archive;
 use crate::files::{self, Existing, PRIVATE, Stored};
 
 const OWNER: &str = "owner.toml";
@@ -39,48 +40,75 @@ impl Owner {
     }
 }
 
-pub(crate) fn claim(folder: &Path, network: &Arc<Network>, partition: PartitionId, identity: Identity) -> Result<()> {
-    let (own, path) = (Owner::new(network.id(), network.partition_name(partition), identity), folder.join(OWNER));
+/// Whether the folder names an owner. It is refused if that is another, or has another key than the one given.
+pub(crate) fn check(folder: &Path, network: Hash, partition: &str, identity: Option<Identity>) -> Result<bool> {
     let check = || {
-        match Stored::read(&path, Owner::parse)?.whole() {
-            Some(found) => {
-                ensure!(found.network == own.network, "it belongs to another network, {}", found.network);
-                ensure!(found.partition == own.partition, "it belongs to another partition, {}", found.partition);
-                ensure!(found.identity == own.identity, "it belongs to another key, {}", found.identity);
-            }
-            None => {
-                ensure!(!is_foreign(folder, network, partition)?, "it belongs to another network or partition");
-                files::write_file(&path, toml::to_string(&own)?.as_bytes(), PRIVATE, Existing::Replace)?;
-            }
-        }
-        Ok(())
+        let Some(found) = Stored::read(&folder.join(OWNER), Owner::parse)?.whole() else { return Ok(false) };
+        ensure!(found.network == network, "it belongs to another network, {}", found.network);
+        ensure!(found.partition == partition, "it belongs to another partition, {}", found.partition);
+        ensure!(identity.is_none_or(|own| found.identity == own), "it belongs to another key, {}", found.identity);
+        Ok(true)
     };
-    check().with_context(|| format!("cannot use {}", folder.display()))?;
-    if !files::has_direct_io(&path) {
+    check().with_context(|| format!("cannot use {}", folder.display()))
+}
+
+/// Makes a folder that names no owner this one's, unless what it holds is foreign.
+fn adopt(folder: &Path, own: Owner, is_foreign: impl FnOnce() -> Result<bool>) -> Result<()> {
+    let adopt = || {
+        ensure!(!is_foreign()?, "it belongs to another network or partition");
+        chimera_store::create_durably(folder)?;
+        files::write_file(&folder.join(OWNER), toml::to_string(&own)?.as_bytes(), PRIVATE, Existing::Replace)
+    };
+    adopt().with_context(|| format!("cannot use {}", folder.display()))
+}
+
+pub(crate) fn claim(folder: &Path, network: &Arc<Network>, partition: PartitionId, identity: Identity) -> Result<()> {
+    let name = network.partition_name(partition);
+    if !check(folder, network.id(), name, Some(identity))? {
+        adopt(folder, Owner::new(network.id(), name, identity), || is_foreign(folder, network, partition))?;
+    }
+    if !files::has_direct_io(&folder.join(OWNER)) {
         tracing::warn!("the file system has no direct IO, so after a failed write treat this disk as damaged");
     }
     Ok(())
 }
 
-/// Judges a folder that names no owner, as those of 0.1.0 don't. Every signature covers its network and partition.
+/// Handovers are the same for every key, so another's will do.
+pub(crate) fn claim_handovers(
+    folder: &Path,
+    network: &Arc<Network>,
+    partition: PartitionId,
+    identity: Identity,
+) -> Result<()> {
+    let name = network.partition_name(partition);
+    if check(folder, network.id(), name, None)? {
+        return Ok(());
+    }
+    // Those of 0.2.0 name no owner. The partition's first handover needs no other to be verified.
+    adopt(folder, Owner::new(network.id(), name, identity), || {
+        let sets = Sets::new(network.clone(), partition);
+        let firsts = sets.first_ids().into_iter().map(|id| archive::read_in(folder, id.next()));
+        let firsts: Vec<_> = firsts.filter_map(Result::transpose).collect::<Result<_>>()?;
+        Ok(are_foreign(firsts.iter().map(|step| sets.clone().adopt(&step.handover).map(drop))))
+    })
+}
+
+/// Judges a folder that names no owner, as those of 0.1.0 don't.
 fn is_foreign(folder: &Path, network: &Arc<Network>, partition: PartitionId) -> Result<bool> {
     let (mut store, mut sets) = (Store::open(folder, Durability::Synced)?, Sets::new(network.clone(), partition));
-    let mut wrong = 0;
-    for position in store.recovered() {
-        let verdict = match Record::read(&mut store, position) {
-            Some(Record::Handover(handover)) if handover.set.id.epoch == 1 => sets.adopt(&handover).map(drop),
-            Some(Record::Quorum(quorum) | Record::Authenticated(quorum)) => sets.verify(&quorum).map(drop),
-            _ => continue,
-        };
-        match verdict {
-            Ok(()) => return Ok(false),
-            Err(ProofError::UnknownSet(set)) if set.epoch > 0 => {}
-            Err(_) => wrong += 1,
-        }
-        if wrong == SIGNATURES_TRIED_MAX {
-            break;
-        }
-    }
+    let verdicts = store.recovered().into_iter().filter_map(|position| match Record::read(&mut store, position)? {
+        Record::Handover(handover) if handover.set.id.epoch == 1 => Some(sets.adopt(&handover).map(drop)),
+        Record::Quorum(quorum) | Record::Authenticated(quorum) => Some(sets.verify(&quorum).map(drop)),
+        _ => None,
+    });
+    let is_foreign = are_foreign(verdicts);
     store.check().map_err(anyhow::Error::msg)?;
-    Ok(wrong > 0)
+    Ok(is_foreign)
+}
+
+/// Every signature covers its network and partition, so one that is right settles it. Those of later sets can't be judged.
+fn are_foreign(verdicts: impl Iterator<Item = Result<(), ProofError>>) -> bool {
+    let judged = verdicts.filter(|verdict| !matches!(verdict, Err(ProofError::UnknownSet(set)) if set.epoch > 0));
+    let mut judged = judged.take(SIGNATURES_TRIED_MAX).peekable();
+    judged.peek().is_some() && judged.all(|verdict| verdict.is_err())
 }

@@ -11,11 +11,13 @@ use chimera_consensus::{History, Message, Now, Output, Timing};
 use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
 use chimera_net::{Endpoint, Event, Lane};
 use chimera_store::{Durability, OsDirectory, Store};
-use chimera_types::{Disk, Hash, Identity, PartitionId};
+use chimera_types::{Disk, Hash, Identity, LedgerId, PartitionId};
 use parking_lot::{ArcMutexGuard, RawMutex};
 
+use crate::additions::Sighting;
 use crate::archive::{DiskArchive, FOREIGN_BYTES_MAX};
 use crate::frames::Frames;
+use crate::last_votes::LastVotes;
 use crate::launcher::Launcher;
 use crate::load::Load;
 use crate::old_handovers::Keeper;
@@ -41,8 +43,11 @@ pub(crate) struct Partition<H: Hook> {
     rate_limiter: RateLimiter,
     frames: Frames,
     storage: Storage,
-    /// Only a validator has one.
+    /// Only a validator has these two.
     relayer: Option<Relayer>,
+    last_votes: Option<LastVotes>,
+    /// A validator's base chain: its ledger, until it has caught up.
+    unsighted: Option<LedgerId>,
     hook: H,
     requests: Receiver<H::Request>,
     report: Report,
@@ -75,7 +80,7 @@ fn open_replica<H: Hook>(
     let roles: Vec<_> = keys.iter().map(|(author, key)| (author.clone(), key.identity())).collect();
     let path = match launcher.validates() {
         true => launcher.data.store(partition)?,
-        false => launcher.data.mirror_store(partition, &roles)?,
+        false => launcher.data.mirror_store(partition, &roles, archive.clone())?,
     };
     let timing = Timing::of(&network, partition, config.block_interval_ms.map(Duration::from_millis));
     let store = Store::open_in(Arc::new(OsDirectory::open(&path)?.with_zeros_ahead(!timing.on_one_host)), durability)?;
@@ -116,9 +121,15 @@ impl<H: Hook> Partition<H> {
         requests: Receiver<H::Request>,
     ) -> Result<Partition<H>> {
         let (shared, started) = (&launcher.shared, Instant::now());
-        let (path, served) = (launcher.data.handovers_path(id), shared.duties().served.iter().copied().collect());
+        let (path, served) = (launcher.data.handovers(id)?, shared.duties().served.iter().copied().collect());
         let archive = Arc::new(DiskArchive::open(path, served, FOREIGN_BYTES_MAX, shared.shutdown.clone())?);
         let mut replica = SharedReplica::new(open_replica(&launcher, id, &archive, started)?.into()).lock_arc();
+        let open_votes = || LastVotes::open(launcher.data.path(), &mut replica, read_clocks(started));
+        let last_votes = launcher.validates().then(open_votes).transpose()?;
+        let unsighted = match replica.sets().ledgers() {
+            &[ledger] if launcher.validates() => Some(ledger),
+            _ => None,
+        };
         let keeper = Keeper::new(archive, &replica);
         shared.handovers.write().unwrap_or_else(PoisonError::into_inner).insert(id, keeper.handovers.clone());
         tracing::info!(seconds = started.elapsed().as_secs_f64(), "opened the log");
@@ -136,6 +147,8 @@ impl<H: Hook> Partition<H> {
             storage: Storage::start(shared.shutdown.clone(), endpoint.waker(), meters.clone())?,
             endpoint,
             relayer: launcher.validates().then(|| Relayer::new(shared.identity)),
+            last_votes,
+            unsighted,
             requests,
             report: Report::new(meters, id, shared.connected.clone()),
             load: Load::new(shared.loads.clone(), id),
@@ -144,7 +157,7 @@ impl<H: Hook> Partition<H> {
         })
     }
 
-    /// Runs until the node ends, this validator turns out to have no business here, or a gateway must start afresh.
+    /// Runs until the node ends, this validator turns out to have no business here, or the replica must be opened again.
     pub fn run(mut self) -> Result<()> {
         self.hook.share(ArcMutexGuard::mutex(&self.replica));
         let outcome = self.repeat_turns();
@@ -168,6 +181,12 @@ impl<H: Hook> Partition<H> {
             if must_start_afresh(&self.replica) {
                 tracing::info!("starting afresh: a key is accepted again, or the snapshot on the disk is damaged");
                 return self.launcher.data.disown_mirror(self.id);
+            }
+            if self.storage.has_found_wrong_memory() {
+                tracing::error!(
+                    "the state differs from the snapshot on the disk, and is read from that again; check the memory"
+                );
+                break;
             }
             let due = if unfinished { now } else { self.deadline() };
             self.take_inputs_until(due, &mut events)?;
@@ -225,6 +244,10 @@ impl<H: Hook> Partition<H> {
         self.hook.turn(&mut self.replica, now);
         let news = self.handle_outputs()?;
 
+        if let Some(ledger) = self.unsighted.take_if(|ledger| self.replica.has_started(*ledger)) {
+            let (epoch, height) = (self.replica.sets().latest(ledger).id.epoch, self.replica.decided(ledger).0);
+            self.launcher.additions.note(Sighting { ledger, epoch, height })?;
+        }
         self.storage.scrub(self.replica.disk_mut(), now.monotonic)?;
         self.report.turn(&self.replica, &self.endpoint, now.monotonic);
         self.load.turn(now.monotonic).into_iter().for_each(|busiest| self.replica.give_way(busiest));
@@ -271,6 +294,7 @@ impl<H: Hook> Partition<H> {
     /// Sends first, and then tells the hook. Returns whether there was anything to tell.
     fn handle_outputs(&mut self) -> Result<bool> {
         self.replica.disk_mut().check().map_err(anyhow::Error::msg)?;
+        self.last_votes.iter_mut().for_each(|votes| votes.forget_once_back(&self.replica));
         let changed = self.peers.update(&mut self.replica, &self.launcher.newest_sets, &mut self.endpoint);
         self.keeper.turn(&self.replica, changed, &self.launcher.shared.shutdown, self.replica.now().monotonic)?;
         if changed {
@@ -306,6 +330,9 @@ impl<H: Hook> Partition<H> {
 
     fn release_synced(&mut self) {
         while let Some(letter) = self.storage.release(self.replica.disk_mut()) {
+            if let (Some(last_votes), Message::Vote(vote, _)) = (&mut self.last_votes, &letter.1) {
+                last_votes.note(vote);
+            }
             self.send(letter);
         }
     }

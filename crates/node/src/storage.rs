@@ -1,7 +1,7 @@
 //! Runs a partition's log writes and snapshots on other threads, and holds back messages until their sync.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use chimera_consensus::{Manifest, Message, SnapshotJob};
 use chimera_net::Waker;
-use chimera_store::{Job, Pieces, Store, Ticket};
+use chimera_store::{Job, Pieces, Store, StoreError, Ticket};
 use chimera_types::{Identity, PieceStore};
 
 use crate::metrics::Meters;
@@ -57,6 +57,7 @@ pub(crate) struct Storage {
     /// A thread that is still checking pieces stops when the next begins.
     snapshot_threads: Vec<JoinHandle<()>>,
     snapshots_begun: Arc<AtomicU64>,
+    wrong_memory: Arc<AtomicBool>,
     scrub: Option<(JoinHandle<()>, Receiver<usize>)>,
     scrub_at: Duration,
 }
@@ -87,6 +88,7 @@ impl Storage {
             snapshot: None,
             snapshot_threads: Vec::new(),
             snapshots_begun: Arc::default(),
+            wrong_memory: Arc::default(),
             scrub: None,
             // Replicas have the same files, and shouldn't all read them at the same time.
             scrub_at: SCRUB_PAUSE_MIN.mul_f64(1.0 + f64::from(random()?[0]) / 256.0),
@@ -141,8 +143,8 @@ impl Storage {
         let (finished, manifest) = sync_channel(1);
         let (shutdown, waker, meters) = (self.shutdown.clone(), self.waker.clone(), self.runner.meters.clone());
         let number = self.snapshots_begun.fetch_add(1, Relaxed) + 1;
-        let begun = self.snapshots_begun.clone();
-        let thread = self.shutdown.spawn("snapshot".into(), move || {
+        let (begun, wrong_memory, alarm) = (self.snapshots_begun.clone(), self.wrong_memory.clone(), waker.clone());
+        let write = move || {
             lower_priority();
             let (start, mut shared) = (Instant::now(), Vec::new());
             let mut due = start;
@@ -181,7 +183,15 @@ impl Storage {
                 }
                 pieces.put(hash, &piece).and_then(|()| pieces.sync())?;
             }
-            Ok(())
+            anyhow::Ok(())
+        };
+        let thread = self.shutdown.spawn("snapshot".into(), move || match write() {
+            Err(error) if matches!(error.downcast_ref(), Some(StoreError::WrongMemory { .. })) => {
+                wrong_memory.store(true, Relaxed);
+                alarm.wake();
+                Ok(())
+            }
+            written => written,
         })?;
         self.snapshot_threads.retain(|thread| !thread.is_finished());
         self.snapshot_threads.push(thread);
@@ -191,6 +201,11 @@ impl Storage {
 
     pub fn finished_snapshot(&mut self) -> Option<Arc<Manifest>> {
         self.snapshot.as_ref()?.try_recv().ok().inspect(|_| self.snapshot = None)
+    }
+
+    /// Whether a part of the state no longer has the bytes that it was hashed and stored with.
+    pub fn has_found_wrong_memory(&self) -> bool {
+        self.wrong_memory.load(Relaxed)
     }
 
     /// Has the next file checked when it is time. The replica learns of any damage from the store.
@@ -215,8 +230,9 @@ impl Storage {
         Ok(())
     }
 
-    /// Waits for the running write, snapshot, scrub and removals.
+    /// Gives up a snapshot, and waits for the running write, scrub and removals.
     pub fn finish(self) {
+        self.snapshots_begun.fetch_add(1, Relaxed);
         drop(self.jobs);
         let scrub = self.scrub.map(|(thread, _)| thread);
         for thread in self.snapshot_threads.into_iter().chain(scrub).chain([self.writer]) {

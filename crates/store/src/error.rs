@@ -12,6 +12,8 @@ pub enum StoreError {
     /// The disk isn't at fault, so another start may help.
     #[error("cannot {action} in {directory}: {cause}; nothing was lost")]
     Unavailable { directory: String, action: &'static str, cause: String },
+    #[error("a snapshot piece in memory differs from its sound copy in {directory}; check the machine's memory")]
+    WrongMemory { directory: String },
     #[error("{directory} is in use by another process")]
     InUse { directory: String },
     #[error("the log in {directory} has format {found}, and this program reads {}", crate::format::VERSION)]

@@ -66,11 +66,14 @@ impl Pieces {
     }
 
     /// Writes a piece under its [`Hash::of_bulk`], unless a whole copy is there already, and reads it back. It counts as
-    /// stored after [`Self::sync`].
+    /// stored after [`Self::sync`]. If that copy differs, it is the piece that is wrong: [`StoreError::WrongMemory`].
     pub fn put(&self, hash: Hash, piece: &[u8]) -> Result<(), StoreError> {
         // Its records may be dropped from memory next, so a damaged file must not stand in for it.
-        let whole = self.read_if(&hash, |stored| stored == piece)?.is_some();
-        if let Some(status) = lock(&self.0.files).get_mut(&hash).filter(|_| whole) {
+        let whole = self.read_if(&hash, |stored| stored == piece || Hash::of_bulk(stored) == hash)?;
+        if whole.as_ref().is_some_and(|stored| stored != piece) {
+            return Err(StoreError::WrongMemory { directory: self.0.directory.name() });
+        }
+        if let Some(status) = lock(&self.0.files).get_mut(&hash).filter(|_| whole.is_some()) {
             if *status != Status::Named {
                 *status = Status::Stored;
             }

@@ -288,6 +288,14 @@ fn a_snapshot_writes_again_a_piece_that_was_damaged_or_lost_since_the_last() {
 }
 
 #[test]
+fn a_piece_that_went_wrong_in_memory_is_reported_and_never_replaces_its_sound_copy() {
+    let (mut store, hash) = (open(&MemoryDirectory::default()), Hash::of_bulk(b"piece"));
+    store.pieces().put(hash, b"piece").unwrap();
+    assert!(matches!(store.pieces().put(hash, b"piecd"), Err(StoreError::WrongMemory { .. })));
+    assert_eq!((store.piece(&hash).unwrap(), store.take_damage()), ("piece".into(), Damage::default()));
+}
+
+#[test]
 fn the_format_is_pinned_and_another_version_is_refused() {
     let directory = MemoryDirectory::default();
     fill(&mut open(&directory), 1, 3);

@@ -135,7 +135,9 @@ fn hosts_that_are_set_up_again_with_copies_of_their_passes_count_as_old_disks() 
     site.run("account", "book --key first hotel:home").ok();
     for name in ["a", "b", "c"] {
         site.kill(name);
-        std::fs::remove_dir_all(site.path(&format!("data/{name}"))).unwrap();
+        for folder in [format!("data/{name}"), format!("data/{name}.votes")] {
+            std::fs::remove_dir_all(site.path(&folder)).unwrap();
+        }
         copy(&site, &format!("{name}.pass"), &format!("{name}.key.unused"));
         site.local(&format!("validator init --config {name}.validator.toml")).ok();
     }

@@ -8,6 +8,7 @@ mod first_start;
 mod handovers;
 mod health;
 mod joining;
+mod late_directory;
 mod operators;
 mod processes;
 mod recovery;

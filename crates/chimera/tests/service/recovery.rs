@@ -104,6 +104,7 @@ impl Site {
         let kept: Vec<_> = kept.collect();
         drop(old);
         std::fs::remove_dir_all(self.path(&format!("data/{name}/hotel.handovers"))).unwrap();
+        std::fs::remove_file(self.path(&format!("data/{name}.votes/hotel"))).unwrap();
         let files = std::fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path());
         files.filter(|file| !file.ends_with("owner.toml")).for_each(|file| std::fs::remove_file(file).unwrap());
         let mut new = Store::open(&path, Durability::Synced).unwrap();

@@ -1,0 +1,47 @@
+//! A validator that lost its disk gets an addition to the network. It is alone in the new ledger, which so runs only if
+//! the validator takes itself never to have voted there.
+
+use crate::joining::{approve_by_all, install};
+use crate::site::*;
+
+/// Starts `a` on an empty directory and an empty `DATA_DIR.votes`, and waits until it votes again.
+fn replace_machine(site: &mut Site) {
+    site.kill("a");
+    ["data/a", "data/a.votes"].iter().for_each(|folder| std::fs::remove_dir_all(site.path(folder)).unwrap());
+    site.start("a");
+    site.await_ready("a");
+}
+
+fn approve_ferry(site: &Site) {
+    site.local("keygen operator ferry").ok();
+    site.run("account", "ledger add ferry a=1 --cards ferry.operator.card.json").ok();
+    approve_by_all(site, "ferry.proposal.json", &["hotel", "rail"], "");
+}
+
+/// What `a` makes of its log in the new ledger, once it has opened that.
+fn standing_in_ferry(site: &Site) -> String {
+    install(site, "ferry.proposal.json").ok();
+    crate::common::eventually("the new ledger's log to be opened", || {
+        let log = site.read("a.log");
+        Some(log.split_once("ledger=\"ferry\" standing=Some(")?.1.split_once(')')?.0.to_owned())
+    })
+}
+
+#[test]
+fn a_disk_that_began_after_the_approval_counts_as_lost_in_the_new_partition() {
+    let mut site = Site::up(&["a", "b", "c", "d"]);
+    approve_ferry(&site);
+    replace_machine(&mut site);
+    assert_eq!(standing_in_ferry(&site), "Lost");
+}
+
+#[test]
+fn a_disk_that_had_caught_up_before_the_approval_has_never_voted_there() {
+    let mut site = Site::up(&["a", "b", "c", "d"]);
+    replace_machine(&mut site);
+    approve_ferry(&site);
+    site.kill("a");
+    site.start("a");
+    site.await_ready("a");
+    assert_ne!(standing_in_ferry(&site), "Lost");
+}

@@ -1,0 +1,136 @@
+//! Which additions to the network a process has taken on, and in which later ones its key can't have voted.
+//!
+//! That a disk knows nothing of a partition proves nothing, since the key may have run it on an earlier disk. It takes one
+//! of two facts: this is the key's first disk, or the key had it before the partition was approved.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use borsh::BorshSerialize;
+use chimera_ops::Proposal;
+use chimera_types::{Epoch, Hash, Height, LedgerId, Network};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::data_dir::{ADDITIONS, DataDir};
+use crate::files::{self, Existing, PRIVATE, Stored};
+use crate::{directory_path, read_directory};
+
+/// Where a base chain stood once this disk had caught up with it. A recovery may use a height again, but not an epoch.
+#[derive(Clone, PartialEq, Serialize, Deserialize, BorshSerialize)]
+pub(crate) struct Sighting {
+    pub ledger: LedgerId,
+    pub epoch: Epoch,
+    pub height: Height,
+}
+
+impl Sighting {
+    fn precedes(&self, network: &Network, proposal: &Proposal) -> bool {
+        let approval = || {
+            let certificate =
+                proposal.approvals.get(&network.ledger(self.ledger).name)?.outcome.certificate.as_ref()?;
+            let epoch = proposal.addition.sets.get(usize::from(self.ledger))?.id.epoch;
+            Some((epoch, certificate.proof.as_ref()?.header.draft.height))
+        };
+        approval() > Some((self.epoch, self.height))
+    }
+}
+
+/// Since when the key has had this disk. 0.2.0 recorded nothing of that.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize, BorshSerialize)]
+struct Tenure {
+    is_first_disk: bool,
+    sightings: Vec<Sighting>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Recorded {
+    /// The hash of the last addition that was taken on, or of the genesis.
+    head: Hash,
+    /// A damaged file counts as none.
+    check: Hash,
+    #[serde(default)]
+    tenure: Tenure,
+}
+
+impl Recorded {
+    fn new(head: Hash, tenure: Tenure) -> Recorded {
+        let check = match tenure == Tenure::default() {
+            true => Hash::of("chimera/2/additions", &head),
+            false => Hash::of("chimera/3/additions", &(head, &tenure)),
+        };
+        Recorded { head, check, tenure }
+    }
+
+    fn parse(bytes: &[u8]) -> Option<Recorded> {
+        let found: Recorded = files::parse_toml(bytes)?;
+        (found.check == Recorded::new(found.head, found.tenure.clone()).check).then_some(found)
+    }
+}
+
+pub(crate) struct Additions {
+    path: PathBuf,
+    genesis: PathBuf,
+    recorded: Mutex<Recorded>,
+}
+
+impl Additions {
+    /// Takes on the directory's network. That must come before the directory is marked as used.
+    pub fn open(data: &DataDir, genesis: &Path) -> Result<Additions> {
+        let (path, network) = (data.path().join(ADDITIONS), data.network());
+        let found = Stored::read(&path, Recorded::parse)?.whole();
+        let is_there = found.is_some();
+        let mut recorded = found.unwrap_or_else(|| Recorded::new(network.head(), Tenure::default()));
+        let is_new_key = data.is_unused()?;
+        recorded.tenure.is_first_disk |= is_new_key;
+        let additions = Additions { path, genesis: genesis.into(), recorded: recorded.into() };
+        additions.take_on(data, network)?;
+        if !is_there || is_new_key {
+            additions.write(&additions.recorded.lock())?;
+        }
+        Ok(additions)
+    }
+
+    /// Begins the logs of the new partitions in which the key can't have voted. In the others it counts as having lost its disk.
+    pub fn take_on(&self, data: &DataDir, network: Arc<Network>) -> Result<()> {
+        let mut recorded = self.recorded.lock();
+        data.set_network(network.clone());
+        let Recorded { head, tenure, .. } = &*recorded;
+        if *head == network.head() {
+            return Ok(());
+        }
+        let first = network.additions().iter().position(|addition| addition.previous == *head);
+        let first = first.with_context(|| {
+            format!("{} has the addition {head}, which directory.json beside the genesis lacks", data.path().display())
+        })?;
+        let proposals = read_directory(&directory_path(&self.genesis))?.additions;
+        for addition in &network.additions()[first..] {
+            let is_later = |proposal: &Arc<Proposal>| {
+                let all_precede = || tenure.sightings.iter().all(|sighting| sighting.precedes(&network, proposal));
+                proposal.addition == *addition && !tenure.sightings.is_empty() && all_precede()
+            };
+            if tenure.is_first_disk || proposals.iter().any(is_later) {
+                data.mark_born(addition.partition)?;
+            }
+        }
+        recorded.head = network.head();
+        self.write(&recorded)
+    }
+
+    /// A validator has caught up with a base chain since it started. Only the first time counts.
+    pub fn note(&self, sighting: Sighting) -> Result<()> {
+        let mut recorded = self.recorded.lock();
+        let Tenure { is_first_disk, sightings } = &mut recorded.tenure;
+        if *is_first_disk || sightings.iter().any(|earlier| earlier.ledger == sighting.ledger) {
+            return Ok(());
+        }
+        sightings.push(sighting);
+        self.write(&recorded)
+    }
+
+    fn write(&self, Recorded { head, tenure, .. }: &Recorded) -> Result<()> {
+        let text = toml::to_string(&Recorded::new(*head, tenure.clone()))?;
+        files::write_file(&self.path, text.as_bytes(), PRIVATE, Existing::Replace)
+    }
+}
