@@ -180,11 +180,13 @@ impl DataDir {
         self.path.join(format!("{}{STORE_SUFFIX}", self.network().partition_name(partition)))
     }
 
-    /// The same for a partition's handovers.
-    pub fn handovers(&self, partition: PartitionId) -> Result<PathBuf> {
+    /// The same for the folder of a partition's handovers, once it has one.
+    pub fn claim_handovers(&self, partition: PartitionId) -> Result<()> {
         let path = self.handovers_path(partition);
-        owner::claim_handovers(&path, &self.network(), partition, self.identity)?;
-        Ok(path)
+        if files::exists(&path)? {
+            owner::claim_handovers(&path, &self.network(), partition, self.identity)?;
+        }
+        Ok(())
     }
 
     pub fn handovers_path(&self, partition: PartitionId) -> PathBuf {

@@ -56,7 +56,6 @@ pub(crate) fn check(folder: &Path, network: Hash, partition: &str, identity: Opt
 fn adopt(folder: &Path, own: Owner, is_foreign: impl FnOnce() -> Result<bool>) -> Result<()> {
     let adopt = || {
         ensure!(!is_foreign()?, "it belongs to another network or partition");
-        chimera_store::create_durably(folder)?;
         files::write_file(&folder.join(OWNER), toml::to_string(&own)?.as_bytes(), PRIVATE, Existing::Replace)
     };
     adopt().with_context(|| format!("cannot use {}", folder.display()))

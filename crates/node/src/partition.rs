@@ -121,7 +121,8 @@ impl<H: Hook> Partition<H> {
         requests: Receiver<H::Request>,
     ) -> Result<Partition<H>> {
         let (shared, started) = (&launcher.shared, Instant::now());
-        let (path, served) = (launcher.data.handovers(id)?, shared.duties().served.iter().copied().collect());
+        launcher.data.claim_handovers(id)?;
+        let (path, served) = (launcher.data.handovers_path(id), shared.duties().served.iter().copied().collect());
         let archive = Arc::new(DiskArchive::open(path, served, FOREIGN_BYTES_MAX, shared.shutdown.clone())?);
         let mut replica = SharedReplica::new(open_replica(&launcher, id, &archive, started)?.into()).lock_arc();
         let open_votes = || LastVotes::open(launcher.data.path(), &mut replica, read_clocks(started));
@@ -298,6 +299,7 @@ impl<H: Hook> Partition<H> {
         let changed = self.peers.update(&mut self.replica, &self.launcher.newest_sets, &mut self.endpoint);
         self.keeper.turn(&self.replica, changed, &self.launcher.shared.shutdown, self.replica.now().monotonic)?;
         if changed {
+            self.launcher.data.claim_handovers(self.id)?;
             self.launcher.notice_membership(self.replica.sets())?;
         }
         let mut news = Vec::new();

@@ -61,7 +61,7 @@ impl Report {
                 }
             }
             Output::Noted(Note::Rejoined(ledger)) => info!(ledger = name(*ledger), "votes again"),
-            Output::Noted(Note::RolledBack) => warn!("the disk is older than a vote that a peer has; abstaining"),
+            Output::Noted(Note::RolledBack) => warn!("the disk is older than a vote of this key; abstaining"),
             Output::Noted(Note::InvalidBlock(problem)) => warn!(problem, "refused a block"),
             Output::Noted(Note::UnknownRules(rules)) => {
                 error!(rules, "the partition's ledgers have agreed on newer rules than this program knows; upgrade it");
