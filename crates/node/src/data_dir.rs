@@ -134,10 +134,9 @@ impl DataDir {
     /// The partitions' folders say what the label did.
     fn check_owners(&self) -> Result<()> {
         let mut is_own = false;
-        for name in names_in(&self.path)? {
-            if let Some(partition) = name.to_str().and_then(|name| name.strip_suffix(STORE_SUFFIX)) {
-                is_own |= owner::check(&self.path.join(&name), self.network().id(), partition, Some(self.identity))?;
-            }
+        for partition in self.stores()? {
+            let folder = self.path.join(format!("{partition}{STORE_SUFFIX}"));
+            is_own |= owner::check(&folder, self.network().id(), &partition, Some(self.identity))?;
         }
         if !is_own {
             bail!("no folder in it says whose it is. Start on an empty directory, without `init`");
@@ -193,8 +192,10 @@ impl DataDir {
         self.path.join(format!("{}.handovers", self.network().partition_name(partition)))
     }
 
-    pub fn has_store(&self, partition: PartitionId) -> Result<bool> {
-        files::exists(&self.store_path(partition))
+    /// The names of the partitions that have a folder here, whether or not the network knows them.
+    pub fn stores(&self) -> Result<Vec<String>> {
+        let partition = |name: &OsString| Some(name.to_str()?.strip_suffix(STORE_SUFFIX)?.to_owned());
+        Ok(names_in(&self.path)?.iter().filter_map(partition).collect())
     }
 
     /// The same for a gateway, which keeps only what concerns these parties. A folder that was filled for other keys, or by

@@ -148,3 +148,13 @@ fn a_gateway_keeps_the_handovers_of_a_log_that_it_empties() {
     assert_eq!(cluster.ask(GATEWAY, HOTEL, |replica| replica.sets().latest(0).id.epoch), Some(1));
     cluster.wait(GATEWAY, HOTEL, |replica| replica.has_started(0));
 }
+
+#[test]
+fn a_backup_leaves_out_no_partition_that_the_directory_lacks() {
+    let (cluster, data) = stopped();
+    std::fs::create_dir(data.join("ferry.store")).unwrap();
+    let backup = cluster.dir.path().join("backup");
+    assert!(back_up(&cluster.config(0), &backup).unwrap_err().to_string().contains("has the partition ferry"));
+    std::fs::remove_dir(data.join("ferry.store")).unwrap();
+    back_up(&cluster.config(0), &backup).unwrap();
+}
