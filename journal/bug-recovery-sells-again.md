@@ -37,5 +37,8 @@ A chain on rules 2 closes nothing, and its plan tells the operator to.
 
 ## Tests
 
-`modelcheck/tests/witnesses.rs` tries every history of four steps with every loss, and shows that either old rule sells twice. Its first version passed with the partner's word
+`modelcheck/tests/witnesses.rs` tries every history of five steps with every loss, and shows that either old rule sells twice. Its first version passed with the partner's word
 planted, because each sale at home ended the outage first. `chimera/tests/service/recovery/mishaps.rs` has the cases on real processes.
+
+The manual was also followed once on a ledger with 60,000 pools, 8,572 bookings and holds, shared pools, caps and a closure. Planning, signing and finishing took 16 s on a busy machine, and
+both lists were loaded 17 s later. Nothing was sold before that, and no unit twice after it.

@@ -21,7 +21,7 @@ const HOME: &str = "hotel";
 const SHARED: &str = "hotel+rail";
 const PLACES: [&str; 2] = [HOME, SHARED];
 const HOLD_MS: u64 = 60_000;
-const STEPS_MAX: usize = 4;
+const STEPS_MAX: usize = 5;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Step {

@@ -125,6 +125,13 @@ fn each_partition_takes_the_operators_key_that_it_knows() {
     site.approve("plan", "new/hotel").ok();
     site.sign("a", "plan").ok();
     site.finish("plan", &["a"]).ok();
+    // The base chain's key is in force again.
+    site.kill(GATEWAY);
+    site.write("gateway.gateway.toml", config);
+    site.start(GATEWAY);
+    site.await_ready(GATEWAY);
+    site.run("hotel", "stock import plan.csv --restock").ok();
+    assert_eq!(site.book("after")["holds"][0]["units"], json!([1]));
 }
 
 #[test]
