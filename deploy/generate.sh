@@ -21,7 +21,8 @@ API_PORT           a host's first port for HTTP (default: 8400)
 ROUND_TRIPS        a CSV file of milliseconds between regions
 MARKETPLACES       how many accounts the gateways are dealt among, in turn (default: 1)
                    The gateways of a single one act for the operators too. With more, each gets only its own key and
-                   token, and each operator has a gateway on the host of its ledger's first validator.
+                   token, each operator has a gateway on the host of its ledger's first validator, and a host's
+                   validators have a token of their own.
 BLOCK_INTERVAL_MS  the least time between blocks
 TEXT
     exit 2
@@ -98,6 +99,21 @@ make_gateway() {
     configure gateway "$host" "$name" "$name.gateway.key" "$tokens" --region "$region" "${flags[@]}"
 }
 
+# Prints the tokens file of a host's validators. A rival's gateway may share the host, so with several marketplaces it
+# lists only a token that is good nowhere else.
+validator_tokens() {
+    local file=$keys/$1/tokens.toml token ledger
+    if ((${#accounts[@]} == 1)); then
+        file=$out/tokens.toml
+    elif [[ ! -e $file ]]; then
+        mkdir "$keys/$1"
+        token=$("$chimera" token add --file "$file")
+        echo "$token" >"$out/$1.validators.token"
+        for ledger in "${ledgers[@]}"; do printf '%s = ["%s"]\n' "$ledger" "$token" >>"$file"; done
+    fi
+    echo "$file"
+}
+
 echo "role,name,region,url" >"$out/urls.csv"
 declare -A home
 while IFS=, read -r -a row; do
@@ -106,7 +122,8 @@ while IFS=, read -r -a row; do
     next_ports "$host"
     "$chimera" keygen validator "$name" --region "$region" --address "$host:$peer_port" --out "$out/$host" >/dev/null
     mv "$out/$host/$name.card.json" "$keys"
-    configure validator "$host" "$name" "$name.key" "$out/tokens.toml" --listen "${LISTEN:-127.0.0.1}:$peer_port"
+    tokens=$(validator_tokens "$host")
+    configure validator "$host" "$name" "$name.key" "$tokens" --listen "${LISTEN:-127.0.0.1}:$peer_port"
     list validator "$name"
     for ledger in "${ledgers[@]}"; do
         if [[ ${row[column[$ledger]]:-} =~ [1-9] ]]; then : "${home[$ledger]:=$region=$host}"; fi

@@ -95,6 +95,26 @@ fn a_tokens_file_keeps_its_owner() {
 }
 
 #[test]
+fn a_tokens_file_stays_readable_for_its_group() {
+    let home = tempfile::tempdir().unwrap();
+    let (path, add) = (home.path().join("tokens.toml"), || run(home.path(), "token add --file tokens.toml".split(' ')));
+    add().ok();
+    let group = if rustix::process::geteuid().is_root() { 4_321 } else { rustix::process::getegid().as_raw() };
+    std::os::unix::fs::chown(&path, None, Some(group)).unwrap();
+    std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o640)).unwrap();
+    add().ok();
+    assert_eq!((std::fs::metadata(&path).unwrap().gid(), mode(&path)), (group, 0o640));
+}
+
+#[test]
+fn no_tokens_file_is_written_that_a_process_would_refuse() {
+    let home = tempfile::tempdir().unwrap();
+    std::fs::write(home.path().join("tokens.toml"), "account = ['short']").unwrap();
+    run(home.path(), "token add --file tokens.toml".split(' ')).fails_with("at least 16");
+    assert_eq!(std::fs::read_to_string(home.path().join("tokens.toml")).unwrap(), "account = ['short']");
+}
+
+#[test]
 fn a_token_is_not_called_revoked_while_a_links_target_has_it() {
     let home = tempfile::tempdir().unwrap();
     let path = |name: &str| home.path().join(name);
@@ -200,7 +220,7 @@ fn evidence_of_double_signing_is_verified_offline() {
 #[test]
 fn the_deployment_script_gives_rivals_only_their_own_secrets() {
     let home = tempfile::tempdir().unwrap();
-    let network = "name,region,host,hotel,rail\na,eu,a.test,1,\nb,us,b.test,1,1\n";
+    let network = "name,region,host,hotel,rail\na,eu,a.test,1,\nb,us,b.test,1,1\nc,us,two.test,,1\n";
     std::fs::write(home.path().join("network.csv"), network).unwrap();
     let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/generate.sh"));
     script.current_dir(home.path()).args(["network.csv", "out", "eu=one.test", "us=two.test"]);
@@ -218,6 +238,10 @@ fn the_deployment_script_gives_rivals_only_their_own_secrets() {
     };
     assert_eq!(held_by("one.test"), ["account.token", "keys/marketplace.account.key"]);
     assert_eq!(held_by("two.test"), ["marketplace-2.token", "keys/marketplace-2.account.key"]);
+    let tokens_of = |file: &str| chimera_gateway::Tokens::parse(&std::fs::read_to_string(out.join(file)).unwrap());
+    let own = vec![std::fs::read_to_string(out.join("two.test.validators.token")).unwrap().trim().to_owned()];
+    let validators = tokens_of("two.test/tokens.toml").unwrap();
+    assert_eq!((&validators.account, &validators.operators["rail"]), (&own, &own));
     let rail = chimera_gateway::GatewayConfig::read(&out.join("b.test/operator-rail.gateway.toml")).unwrap();
     assert!(
         rail.account_key.is_none() && rail.operator_keys.keys().eq(["rail"]) && rail.files().all(|file| file.exists())

@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 
 pub const PRIVATE: u32 = 0o600;
 pub const PUBLIC: u32 = 0o644;
+const GROUP_READS: u32 = 0o040;
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
@@ -57,7 +58,6 @@ pub fn read_genesis(path: &Path) -> Result<Arc<Network>> {
     read().with_context(|| format!("cannot read the genesis {}", path.display()))
 }
 
-/// Reads a key file, which is a 32-byte seed in hexadecimal. One that isn't private is refused.
 pub fn read_checkpoint(path: &Path, network: &Network) -> Result<Checkpoint> {
     let read = || {
         let checkpoint: Checkpoint =
@@ -67,6 +67,7 @@ pub fn read_checkpoint(path: &Path, network: &Network) -> Result<Checkpoint> {
     read().with_context(|| format!("cannot use the checkpoint {}", path.display()))
 }
 
+/// Reads a key file, which is a 32-byte seed in hexadecimal. One that isn't private is refused.
 pub fn read_key(path: &Path) -> Result<Secret> {
     let read = || {
         let (mut file, mut text, mut seed) = (File::open(path)?, String::new(), [0; 32]);
@@ -100,7 +101,7 @@ pub fn random() -> Result<[u8; 32]> {
 /// What to do about a file that is there already.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Existing {
-    /// The new file keeps the old one's owner, so that a service can read what root has changed.
+    /// The new file keeps the old one's owner, and a group that was let in to a private one, so that a service can read what root has changed.
     Replace,
     Refuse,
 }
@@ -112,7 +113,9 @@ pub fn write_file(path: &Path, bytes: &[u8], mode: u32, existing: Existing) -> R
         if let (Existing::Replace, Ok(old)) = (existing, path.symlink_metadata()) {
             // A rename would replace the link, and whoever reads its target would never see the change.
             ensure!(!old.is_symlink(), "it is a symbolic link; give the file that it points to");
-            fchown(file.as_file(), Some(old.uid()), None)?;
+            let let_in = old.mode() & GROUP_READS & !mode;
+            fchown(file.as_file(), Some(old.uid()), (let_in != 0).then(|| old.gid()))?;
+            file.as_file().set_permissions(Permissions::from_mode(mode | let_in))?;
         }
         file.write_all(bytes)?;
         file.as_file().sync_all()?;

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use chimera_gateway::Tokens;
 
 use crate::files::{self, PRIVATE};
@@ -66,8 +66,7 @@ fn revoke(path: &Path, token: &str) -> Result<()> {
 }
 
 pub fn read(path: &Path) -> Result<Tokens> {
-    // The parser's message would quote the tokens.
-    toml::from_str(&files::read_text(path)?).map_err(|_| anyhow!("{} is not a tokens file", path.display()))
+    Tokens::parse(&files::read_text(path)?).with_context(|| format!("{} is not a tokens file", path.display()))
 }
 
 /// Commands take turns, or one could write back a token that another has just revoked.
@@ -75,5 +74,6 @@ fn edit(path: &Path, change: impl FnOnce(&mut Tokens) -> Result<()>) -> Result<(
     let _lock = files::lock(path)?;
     let mut tokens = read(path)?;
     change(&mut tokens)?;
+    tokens.check().with_context(|| format!("{} is unchanged, since no process would load it", path.display()))?;
     files::replace(path, &toml::to_string(&tokens)?, PRIVATE)
 }

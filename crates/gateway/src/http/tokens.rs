@@ -1,6 +1,7 @@
 //! Bearer tokens, and what each one allows.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use chimera_types::{Hash, LedgerId, Network};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
+use toml::de::{DeTable, DeValue};
 
 use crate::shared::Shared;
 
@@ -28,6 +30,23 @@ pub struct Tokens {
     pub operators: BTreeMap<String, Vec<String>>,
 }
 
+impl Tokens {
+    pub fn parse(text: &str) -> anyhow::Result<Tokens> {
+        // The parser's own message quotes the file, and so the tokens.
+        toml::from_str(text).map_err(|_| anyhow!("it must be TOML with a list `account` and a table `operators` of lists"))
+    }
+
+    /// Whether a process would take these.
+    pub fn check(&self) -> anyhow::Result<()> {
+        let sound = |token: &String| token.len() >= TOKEN_BYTES_MIN && token.bytes().all(|byte| byte.is_ascii_graphic());
+        ensure!(
+            self.operators.values().flatten().chain(&self.account).all(sound),
+            "a token is at least {TOKEN_BYTES_MIN} printable ASCII characters, with no spaces"
+        );
+        Ok(())
+    }
+}
+
 /// What a token allows. One token may be listed under several roles.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Roles {
@@ -38,6 +57,12 @@ pub struct Roles {
 /// A token's digest. Digests have one length, so comparing them tells nothing of a token's.
 #[derive(Clone, Copy)]
 pub struct Credential(Hash);
+
+impl PartialEq for Credential {
+    fn eq(&self, other: &Credential) -> bool {
+        self.0.0.ct_eq(&other.0.0).into()
+    }
+}
 
 impl Credential {
     pub fn of(token: &str) -> Credential {
@@ -55,9 +80,11 @@ pub struct Keyring {
 struct Loaded {
     at: Instant,
     stamp: Stamp,
-    /// Each token, with the ledger that it operates, or `None` for the account.
-    grants: Vec<(Credential, Option<LedgerId>)>,
+    grants: Vec<Grant>,
 }
+
+/// A token, with the ledger that it operates, or `None` for the account.
+type Grant = (Credential, Option<LedgerId>);
 
 /// Tells cheaply whether reading the file again may give other grants. It may name a ledger that has yet to be added.
 #[derive(PartialEq, Eq)]
@@ -73,22 +100,14 @@ impl Stamp {
     }
 }
 
-impl Loaded {
-    fn roles(&self, credential: &Credential) -> Option<Roles> {
-        let mut roles = Roles::default();
-        for (_, ledger) in self.grants.iter().filter(|(known, _)| known.0.0.ct_eq(&credential.0.0).into()) {
-            roles.account |= ledger.is_none();
-            roles.operator_of.extend(ledger);
-        }
-        (roles != Roles::default()).then_some(roles)
-    }
-}
-
 impl Keyring {
     pub fn open(path: &Path, shared: Arc<Shared>) -> anyhow::Result<Keyring> {
         let network = shared.network();
         let stamp = Stamp::of(path, &network);
-        let loaded = Loaded { at: Instant::now(), stamp, grants: read_grants(path, &network)? };
+        let listing = Listing::read(path).with_context(|| describe(path))?;
+        let tokens = listing.tokens().with_context(|| describe(path))?;
+        warn_of_unknown_ledgers(&tokens, &network);
+        let loaded = Loaded { at: Instant::now(), stamp, grants: grants(&tokens, &network) };
         Ok(Keyring { path: path.to_owned(), shared, loaded: Mutex::new(loaded) })
     }
 
@@ -99,37 +118,91 @@ impl Keyring {
             return Some(roles);
         }
         // Anybody can send an unknown token, so that costs no more than a look at the file, outside the lock.
-        let stamp = Stamp::of(&self.path, &self.shared.network());
+        let network = self.shared.network();
+        let stamp = Stamp::of(&self.path, &network);
         let mut loaded = self.loaded.lock();
-        if loaded.stamp != stamp || loaded.at.elapsed() >= RELOAD_AFTER {
-            (loaded.at, loaded.stamp) = (Instant::now(), stamp);
-            match read_grants(&self.path, &self.shared.network()) {
-                Ok(grants) => loaded.grants = grants,
-                Err(error) => tracing::warn!("keeping the tokens in force: {error:#}"),
-            }
+        if (loaded.stamp != stamp || loaded.at.elapsed() >= RELOAD_AFTER)
+            && let Err(error) = loaded.reload(&self.path, stamp, &network)
+        {
+            tracing::warn!("accepting only earlier tokens that are known to be listed: {}: {error:#}", describe(&self.path));
         }
         loaded.roles(credential)
     }
 }
 
-fn read_grants(path: &Path, network: &Network) -> anyhow::Result<Vec<(Credential, Option<LedgerId>)>> {
-    let read = || {
-        let file = std::fs::File::open(path)?;
-        chimera_node::check_private(&file)?;
-        // The parser's own message quotes the file, and so the tokens.
-        let tokens: Tokens = toml::from_str(&std::io::read_to_string(file)?)
-            .map_err(|_| anyhow!("it must be TOML with a list `account` and a table `operators` of lists"))?;
-        let mut grants: Vec<_> = tokens.account.iter().map(|token| (token, None)).collect();
-        for (name, tokens) in &tokens.operators {
-            let ledger = network.ledger_named(name).with_context(|| format!("there is no ledger {name:?}"))?;
-            grants.extend(tokens.iter().map(|token| (token, Some(ledger))));
+impl Loaded {
+    fn roles(&self, credential: &Credential) -> Option<Roles> {
+        let mut roles = Roles::default();
+        for (_, ledger) in self.grants.iter().filter(|(known, _)| known == credential) {
+            roles.account |= ledger.is_none();
+            roles.operator_of.extend(ledger);
         }
-        let sound = |token: &str| token.len() >= TOKEN_BYTES_MIN && token.bytes().all(|byte| byte.is_ascii_graphic());
-        ensure!(
-            grants.iter().all(|(token, _)| sound(token)),
-            "a token is at least {TOKEN_BYTES_MIN} printable ASCII characters, with no spaces"
-        );
-        Ok(grants.into_iter().map(|(token, ledger)| (Credential::of(token), ledger)).collect())
-    };
-    read().with_context(|| format!("the tokens file {}", path.display()))
+        (roles != Roles::default()).then_some(roles)
+    }
+
+    /// A faulty file grants nothing new, and a token stays in force only on evidence that the file still lists it.
+    fn reload(&mut self, path: &Path, stamp: Stamp, network: &Network) -> anyhow::Result<()> {
+        let has_changed = self.stamp != stamp;
+        (self.at, self.stamp) = (Instant::now(), stamp);
+        let listing = Listing::read(path).inspect_err(|_| self.grants.retain(|_| !has_changed))?;
+        let tokens = listing.tokens().inspect_err(|_| {
+            let listed = grants(&listing.legible_tokens(), network);
+            self.grants.retain(|grant| listed.contains(grant));
+        })?;
+        if has_changed {
+            warn_of_unknown_ledgers(&tokens, network);
+        }
+        self.grants = grants(&tokens, network);
+        Ok(())
+    }
+}
+
+/// A tokens file as it was read.
+struct Listing {
+    file: File,
+    text: String,
+}
+
+impl Listing {
+    fn read(path: &Path) -> std::io::Result<Listing> {
+        let file = File::open(path)?;
+        std::io::read_to_string(&file).map(|text| Listing { file, text })
+    }
+
+    fn tokens(&self) -> anyhow::Result<Tokens> {
+        chimera_node::check_private(&self.file)?;
+        let tokens = Tokens::parse(&self.text)?;
+        tokens.check().map(|()| tokens)
+    }
+
+    /// What can be made out of a file that has mistakes.
+    fn legible_tokens(&self) -> Tokens {
+        let table = DeTable::parse_recoverable(&self.text).0.into_inner();
+        let list = |value: &DeValue| {
+            let items = value.as_array().into_iter().flatten();
+            Vec::from_iter(items.filter_map(|item| item.get_ref().as_str().map(String::from)))
+        };
+        let operators = table.get("operators").and_then(|value| value.get_ref().as_table()).into_iter().flatten();
+        Tokens {
+            account: table.get("account").map(|value| list(value.get_ref())).unwrap_or_default(),
+            operators: operators.map(|(name, value)| (name.get_ref().to_string(), list(value.get_ref()))).collect(),
+        }
+    }
+}
+
+/// The tokens of a ledger that the network lacks grant nothing until it is added.
+fn grants(tokens: &Tokens, network: &Network) -> Vec<Grant> {
+    let operators = tokens.operators.iter().filter_map(|(name, list)| Some((Some(network.ledger_named(name)?), list)));
+    let lists = operators.chain([(None, &tokens.account)]);
+    lists.flat_map(|(ledger, list)| list.iter().map(move |token| (Credential::of(token), ledger))).collect()
+}
+
+fn warn_of_unknown_ledgers(tokens: &Tokens, network: &Network) {
+    for name in tokens.operators.keys().filter(|name| network.ledger_named(name).is_none()) {
+        tracing::warn!("the tokens file names {name:?}, which is no ledger of this network, so those tokens allow nothing");
+    }
+}
+
+fn describe(path: &Path) -> String {
+    format!("the tokens file {}", path.display())
 }

@@ -44,7 +44,7 @@ fn a_gateway_without_an_account_serves_each_operator_whose_key_it_has() {
 }
 
 #[test]
-fn tokens_rotate_without_a_restart_and_a_bad_file_changes_nothing() {
+fn tokens_rotate_without_a_restart_and_a_bad_file_adds_none() {
     let mut cluster = Cluster::unstarted();
     cluster.start_gateway("gateway", |_| {});
     let accepts = |token| cluster.call("gateway", token, "/v1/ops", Some("{}")).status() != 401;
@@ -55,7 +55,7 @@ fn tokens_rotate_without_a_restart_and_a_bad_file_changes_nothing() {
     cluster.set_account_tokens(&[new]);
     eventually("the old one is gone", || !accepts(ACCOUNT));
 
-    cluster.set_account_tokens(&["short"]);
+    cluster.set_account_tokens(&[new, "short"]);
     std::thread::sleep(std::time::Duration::from_millis(1_200));
     assert!(accepts(new) && !accepts("short"));
 
@@ -63,6 +63,38 @@ fn tokens_rotate_without_a_restart_and_a_bad_file_changes_nothing() {
     let config = cluster.gateway_config("other");
     std::fs::set_permissions(&config.api.tokens, PermissionsExt::from_mode(0o644)).unwrap();
     assert!(format!("{:#}", Server::gateway(&config).err().unwrap()).contains("chmod 600"));
+}
+
+#[test]
+fn a_faulty_tokens_file_leaves_no_revoked_token_in_force() {
+    let mut cluster = Cluster::unstarted();
+    cluster.start_gateway("gateway", |_| {});
+    let (path, kept) = (cluster.dir.path().join("tokens.toml"), "the-token-that-stays");
+    // An unknown token makes the process look at the file at once.
+    let accepts = |token| ["none", token].map(|token| cluster.call("gateway", token, "/v1/me", None).status())[1] == 200;
+    for (text, mode) in [
+        (format!("account = ['{kept}']\noperators.hotels = ['{HOTEL}']"), PRIVATE),
+        (format!("account = ['{kept}', 'short']"), PRIVATE),
+        (format!("account = ['{kept}', # '{ACCOUNT}'\n]\n[operators"), PRIVATE),
+        (format!("account = ['{kept}']\nacount = ['{ACCOUNT}']"), PRIVATE),
+        (format!("account = ['{kept}']"), PUBLIC),
+    ] {
+        cluster.set_account_tokens(&[ACCOUNT, kept]);
+        assert!(accepts(ACCOUNT));
+        write_file(&path, text.as_bytes(), mode, Existing::Replace).unwrap();
+        assert_eq!([ACCOUNT, HOTEL, kept].map(accepts), [false, false, true], "{text}");
+    }
+    std::fs::remove_file(&path).unwrap();
+    assert!(!accepts(kept));
+}
+
+#[test]
+fn a_gateway_starts_with_a_token_for_a_ledger_that_is_yet_to_be_added() {
+    let mut cluster = Cluster::unstarted();
+    let text = format!("account = ['{ACCOUNT}']\noperators.ferry = ['{HOTEL}']");
+    write_file(&cluster.dir.path().join("tokens.toml"), text.as_bytes(), PRIVATE, Existing::Replace).unwrap();
+    cluster.start_gateway("gateway", |_| {});
+    assert_eq!([ACCOUNT, HOTEL].map(|token| cluster.call("gateway", token, "/v1/me", None).status()), [200, 401]);
 }
 
 #[test]
