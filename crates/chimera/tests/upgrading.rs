@@ -10,8 +10,9 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use chimera_client::{Client, Config, Verifier};
+use chimera_client::{Client, Config};
 use chimera_ops::{BookingState, Operation, Outcome, Request, Status};
+use chimera_types::Rules;
 use common::*;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -75,6 +76,7 @@ impl Running {
             let expected = match book.key.rsplit('-').next().unwrap() {
                 "refused" | "preempted" => BookingState::Refused,
                 "cancelled" => BookingState::Cancelled,
+                "revoked" => BookingState::Revoked,
                 "replaced" => BookingState::Replaced,
                 "confirmed" | "past" => BookingState::Booked,
                 _ => match outcome.expires_ms {
@@ -86,7 +88,8 @@ impl Running {
             let read = self.ask(json!({"op": "read_booking", "partition": SHARED, "booking": book.key}));
             let booking = read.booking.unwrap();
             let is_live = matches!(expected, BookingState::Booked | BookingState::Held);
-            let holds = if is_live { &outcome.holds[..] } else { &[] };
+            let legs = if book.key.ends_with("halved") { 1 } else { outcome.holds.len() };
+            let holds = if is_live { &outcome.holds[..legs] } else { &[] };
             assert_eq!((booking.state, &booking.holds[..]), (expected, holds), "{}", book.key);
             holds.iter().for_each(|h| taken.entry((h.ledger.clone(), h.pool.clone())).or_default().extend(&h.units));
         }
@@ -95,7 +98,8 @@ impl Running {
                 json!(self.ask(json!({"op": "read_pool", "partition": partition, "ledger": ledger, "pool": pool})))
             });
             assert_eq!(shared["booked"], json!(BTreeSet::from_iter(&units)));
-            units.extend([shared, home].iter().flat_map(|read| Vec::<u16>::deserialize(&read["free"]).unwrap()));
+            let lists = [&shared, &home].into_iter().flat_map(|read| [read.get("free"), read.get("closed")]).flatten();
+            units.extend(lists.flat_map(|list| Vec::<u16>::deserialize(list).unwrap()));
             units.sort_unstable();
             assert_eq!(units, Vec::from_iter(0..220), "{ledger}:{pool}");
         }
@@ -118,18 +122,21 @@ fn a_network_that_was_killed_under_an_earlier_release_starts_whole() {
         let legs = ["hotel", "rail"].map(|ledger| json!({"ledger": ledger, "pools": ["p"], "count": 1}));
         let mut answers = Vec::new();
 
-        // The second life starts from the snapshot that the first one wrote.
-        for life in ["first", "second"] {
+        // The ledgers consent to the latest rules in the second life, and the third starts from a snapshot under those.
+        for life in ["first", "second", "third"] {
             let net = Running::start(home.path());
-            let verifier = Verifier::new(net.client.network().clone());
             for Attempt { op, outcome: before } in &attempts {
                 let after = net.send(op);
                 if let Some(before) = before {
-                    verifier.check(before, Some(op)).unwrap();
+                    net.client.verifier().check(before, Some(op)).unwrap();
                     let gist = |o: &Outcome| (o.reason, o.effect, o.height, o.index, o.holds.clone(), o.expires_ms);
                     assert_eq!(gist(&after), gist(before), "{op:?}");
                 }
                 answers.extend((life == "first").then(|| (op.clone(), after)));
+            }
+            for ledger in ["hotel", "rail"].into_iter().filter(|_| life == "second") {
+                let consent = json!({"op": "upgrade", "key": "up", "ledger": ledger, "rules": Rules::LATEST.number()});
+                assert_eq!(net.ask(consent).status, Status::Committed);
             }
             let op = Request::from_value(json!({"op": "book", "key": life, "legs": legs})).unwrap().op;
             let new = net.send(&op);
