@@ -33,12 +33,14 @@ pub struct Tokens {
 impl Tokens {
     pub fn parse(text: &str) -> anyhow::Result<Tokens> {
         // The parser's own message quotes the file, and so the tokens.
-        toml::from_str(text).map_err(|_| anyhow!("it must be TOML with a list `account` and a table `operators` of lists"))
+        toml::from_str(text)
+            .map_err(|_| anyhow!("it must be TOML with a list `account` and a table `operators` of lists"))
     }
 
     /// Whether a process would take these.
     pub fn check(&self) -> anyhow::Result<()> {
-        let sound = |token: &String| token.len() >= TOKEN_BYTES_MIN && token.bytes().all(|byte| byte.is_ascii_graphic());
+        let sound =
+            |token: &String| token.len() >= TOKEN_BYTES_MIN && token.bytes().all(|byte| byte.is_ascii_graphic());
         ensure!(
             self.operators.values().flatten().chain(&self.account).all(sound),
             "a token is at least {TOKEN_BYTES_MIN} printable ASCII characters, with no spaces"
@@ -124,7 +126,10 @@ impl Keyring {
         if (loaded.stamp != stamp || loaded.at.elapsed() >= RELOAD_AFTER)
             && let Err(error) = loaded.reload(&self.path, stamp, &network)
         {
-            tracing::warn!("accepting only earlier tokens that are known to be listed: {}: {error:#}", describe(&self.path));
+            tracing::warn!(
+                "accepting only earlier tokens that are known to be listed: {}: {error:#}",
+                describe(&self.path)
+            );
         }
         loaded.roles(credential)
     }
@@ -199,7 +204,9 @@ fn grants(tokens: &Tokens, network: &Network) -> Vec<Grant> {
 
 fn warn_of_unknown_ledgers(tokens: &Tokens, network: &Network) {
     for name in tokens.operators.keys().filter(|name| network.ledger_named(name).is_none()) {
-        tracing::warn!("the tokens file names {name:?}, which is no ledger of this network, so those tokens allow nothing");
+        tracing::warn!(
+            "the tokens file names {name:?}, which is no ledger of this network, so those tokens allow nothing"
+        );
     }
 }
 

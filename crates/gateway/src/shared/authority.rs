@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use chimera_node::read_key;
 use chimera_ops::{Author, TravelerKey};
-use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Secret};
+use chimera_types::{Hash, Identity, Ledger, LedgerId, Network, PartitionId, Secret};
 
 use crate::config::{GatewayConfig, ValidatorConfig};
 
@@ -68,11 +68,11 @@ impl Authority {
         authority.add_operators(config, network, 0)?;
         let Some(account_key) = &config.account_key else { return Ok(authority) };
         let secret = read_key(account_key)?;
-        let founder = accounts(network).find(|(_, identity)| **identity == secret.identity()).map(|(name, _)| name);
-        let account = config.api.account.as_ref().or(founder);
+        let account = config.api.account.as_ref().or(account_of(&secret.identity(), network.ledgers()));
         let account = account.context("the genesis does not name the account key: set api.account to its account")?;
+        // An added ledger names the key that the account had by then, which need not be its first.
         ensure!(
-            founder.is_some() || config.traveler_key.is_some(),
+            account_of(&secret.identity(), &network.genesis().ledgers).is_some() || config.traveler_key.is_some(),
             "the account key is not the genesis's: set traveler_key to the file of the account's first key"
         );
         let seed = *read_key(config.traveler_key.as_ref().unwrap_or(account_key))?.seed();
@@ -83,6 +83,46 @@ impl Authority {
     }
 }
 
-fn accounts(network: &Network) -> impl Iterator<Item = (&String, &Identity)> {
-    network.ledgers().iter().flat_map(|ledger| &ledger.accounts)
+fn account_of<'a>(key: &Identity, ledgers: &'a [Ledger]) -> Option<&'a String> {
+    ledgers.iter().flat_map(|ledger| &ledger.accounts).find(|(_, named)| *named == key).map(|(name, _)| name)
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_types::{Card, GENESIS_FORMAT, Genesis, SetId, Validator, ValidatorSet};
+
+    use super::*;
+    use crate::ApiConfig;
+
+    #[test]
+    fn a_key_that_only_an_added_ledger_names_does_not_pass_for_the_accounts_first() {
+        let (dir, keys) = (tempfile::tempdir().unwrap(), [1, 2].map(|seed| Secret::from_seed([seed; 32])));
+        let ledger = |name: &str, ledger: LedgerId| {
+            let key = &keys[usize::from(ledger)];
+            let validators = vec![Validator { card: Card::new(name.into(), "r".into(), "v:1".into(), key), weight: 1 }];
+            let set =
+                ValidatorSet { id: SetId { ledger, epoch: 0 }, validators, min_margin: 1, require_overlap: false };
+            let accounts = [("market".into(), key.identity())].into();
+            Ledger { name: name.into(), operator: key.identity(), accounts, set: set.into() }
+        };
+        let (ledgers, ferry, round_trips_ms) = (vec![ledger("hotel", 0)], ledger("ferry", 1), Default::default());
+        let sets = vec![ledgers[0].set.clone()];
+        let genesis =
+            Genesis { format: GENESIS_FORMAT, name: "n".into(), ledgers, partitions: vec![vec![0]], round_trips_ms };
+        let network = Network::new(genesis).unwrap();
+        let network = network.with(network.propose(Vec::new(), Some(ferry), sets).into()).unwrap();
+
+        let starts = keys.map(|key| {
+            let path = dir.path().join(key.identity().to_string());
+            chimera_node::write_key(&path, &key).unwrap();
+            let node = chimera_node::Config::new(path.clone(), path.clone(), path.clone());
+            let api = ApiConfig::new(([127, 0, 0, 1], 0).into(), path.clone());
+            let (account_key, traveler_key, operator_keys) = (Some(path), None, Default::default());
+            let config = GatewayConfig { account_key, traveler_key, operator_keys, node, api };
+            Authority::of_gateway(&config, &network)
+                .map(drop)
+                .map_err(|error| error.to_string().contains("traveler_key"))
+        });
+        assert_eq!(starts, [Ok(()), Err(true)]);
+    }
 }

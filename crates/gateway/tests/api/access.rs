@@ -71,7 +71,8 @@ fn a_faulty_tokens_file_leaves_no_revoked_token_in_force() {
     cluster.start_gateway("gateway", |_| {});
     let (path, kept) = (cluster.dir.path().join("tokens.toml"), "the-token-that-stays");
     // An unknown token makes the process look at the file at once.
-    let accepts = |token| ["none", token].map(|token| cluster.call("gateway", token, "/v1/me", None).status())[1] == 200;
+    let accepts =
+        |token| ["none", token].map(|token| cluster.call("gateway", token, "/v1/me", None).status())[1] == 200;
     for (text, mode) in [
         (format!("account = ['{kept}']\noperators.hotels = ['{HOTEL}']"), PRIVATE),
         (format!("account = ['{kept}', 'short']"), PRIVATE),
