@@ -6,11 +6,13 @@
 
 // Each group imports only from those above it.
 pub mod admission;
+mod budget;
 mod config;
 mod errors;
 mod log;
-mod reply;
 pub mod status;
+
+mod reply;
 
 mod shared;
 pub mod succession;

@@ -7,10 +7,12 @@ use std::time::Instant;
 
 use chimera_inventory::Receipts;
 use chimera_ops::wire::Key;
-use chimera_ops::{Assurance, OpError, Operation, Outcome, Place, PoolNames, Salt, Status, Tally, Token};
+use chimera_ops::{Assurance, Hold, OpError, Operation, Outcome, Place, PoolNames, Salt, Status, Tally, Token};
 use chimera_types::{Height, LedgerId, Network, PartitionId, Proof};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+
+use crate::budget::{Held, Holder};
 
 /// A client with this many bytes of answers waiting gets no more reads, whose answers can be far larger than they are.
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
@@ -102,12 +104,11 @@ pub struct Letter {
 }
 
 /// Collects the answers for one HTTP request or stream.
-#[derive(Default)]
 pub struct Mailbox {
     letters: Mutex<Vec<Letter>>,
     arrived: Notify,
-    /// An estimate of the JSON that the posted answers will become.
-    posted_bytes: AtomicUsize,
+    /// An estimate of the JSON that the answers will become, from their posting until they are opened.
+    posted: Held,
     unsent_bytes: AtomicUsize,
     closed: AtomicBool,
 }
@@ -147,13 +148,23 @@ impl Answer {
         Outcome::pending(&key.to_string(), network.partition_name(partition)).into()
     }
 
+    /// About the length of its JSON, as far as that can be much more than its request's.
     fn estimated_bytes(&self) -> usize {
+        const UNIT: usize = 6;
+        const ROW: usize = 150;
         let Answer::Ready(outcome) = self else { return 0 };
+        let Outcome { free, booked, pending, closed, booking, bookings, pools, changes, moves, .. } = &**outcome;
         let listed = |tally: &Option<Tally>| if let Some(Tally::Units(units)) = tally { units.len() } else { 0 };
-        let holds = outcome.changes.iter().flatten().map(|change| 1 + change.holds.len()).sum::<usize>()
-            + outcome.booking.as_ref().map_or(0, |booking| booking.holds.len());
-        6 * (listed(&outcome.free) + listed(&outcome.booked) + listed(&outcome.pending))
-            + 150 * (outcome.pools.as_ref().map_or(0, Vec::len) + holds)
+        let of_holds = |holds: &[Hold]| -> usize {
+            ROW + holds.iter().map(|hold| ROW / 3 + hold.pool.len() + UNIT * hold.units.len()).sum::<usize>()
+        };
+        let bookings = booking.iter().chain(bookings.iter().flatten().map(|listed| &listed.details));
+        let changes = changes.iter().flatten().flat_map(|change| [&change.holds, &change.released]);
+        let lots = moves.iter().flatten().flat_map(|movement| &movement.moved);
+        let rows = (bookings.map(|booking| &booking.holds).chain(changes).map(|holds| of_holds(holds)))
+            .chain(pools.iter().flatten().map(|pool| ROW + pool.pool.len() + ROW / 3 * pool.elsewhere.len()))
+            .chain(lots.map(|lot| ROW + lot.pool.len() + 2 * UNIT * lot.units.runs().len()));
+        UNIT * [free, booked, pending, closed].map(listed).iter().sum::<usize>() + rows.sum::<usize>()
     }
 }
 
@@ -164,15 +175,23 @@ impl From<Outcome> for Answer {
 }
 
 impl Mailbox {
+    pub fn new(holder: &Arc<Holder>) -> Arc<Mailbox> {
+        let (letters, arrived, unsent_bytes, closed) = Default::default();
+        Arc::new(Mailbox { letters, arrived, posted: holder.hold(0), unsent_bytes, closed })
+    }
+
     /// Waits until there may be letters.
     pub async fn arrival(&self) {
         self.arrived.notified().await;
     }
 
     pub fn take(&self) -> Vec<Letter> {
-        let mut letters = self.letters.lock();
-        self.unsent_bytes.fetch_add(self.posted_bytes.swap(0, Relaxed), Relaxed);
-        std::mem::take(&mut letters)
+        std::mem::take(&mut self.letters.lock())
+    }
+
+    /// Notes that a letter which was taken is about to become JSON.
+    pub fn open(&self, letter: &Letter) {
+        self.posted.free(letter.answer.estimated_bytes());
     }
 
     pub fn set_unsent(&self, bytes: usize) {
@@ -185,20 +204,22 @@ impl Mailbox {
         self.take();
     }
 
-    pub fn is_congested(&self) -> bool {
+    pub fn is_closed(&self) -> bool {
         self.closed.load(Relaxed)
-            || self.posted_bytes.load(Relaxed) + self.unsent_bytes.load(Relaxed) > BACKLOG_BYTES_MAX
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.is_closed() || self.posted.bytes() + self.unsent_bytes.load(Relaxed) > BACKLOG_BYTES_MAX
     }
 }
 
 impl Outbox {
     pub fn post(&mut self, Reply { mailbox, label }: Reply, answer: Answer) {
-        if mailbox.closed.load(Relaxed) {
+        if mailbox.is_closed() {
             return;
         }
-        let bytes = answer.estimated_bytes();
+        mailbox.posted.add(answer.estimated_bytes());
         let mut letters = mailbox.letters.lock();
-        mailbox.posted_bytes.fetch_add(bytes, Relaxed);
         letters.push(Letter { label, answer });
         // Whoever posted an earlier letter wakes the mailbox for this one too.
         let first = letters.len() == 1;

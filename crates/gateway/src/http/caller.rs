@@ -12,6 +12,7 @@ use chimera_ops::{ErrorCode, OpError, Outcome};
 use super::api::Api;
 use super::seats::Seat;
 use super::tokens::{Credential, Roles};
+use crate::budget::Holder;
 use crate::errors::unauthorized;
 
 const JSON: &str = "application/json";
@@ -57,6 +58,8 @@ pub fn respond(status: u16, json: Vec<u8>) -> Response {
 pub struct Caller {
     pub credential: Credential,
     pub roles: Roles,
+    /// What its request makes the process hold counts here.
+    pub holder: Arc<Holder>,
 }
 
 impl FromRequestParts<Arc<Api>> for Caller {
@@ -66,15 +69,15 @@ impl FromRequestParts<Arc<Api>> for Caller {
         let caller = || {
             let (scheme, token) = parts.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
             let credential = scheme.eq_ignore_ascii_case("bearer").then(|| Credential::of(token.trim()))?;
-            Some(Caller { roles: api.keyring.roles(&credential)?, credential })
+            Some((api.keyring.roles(&credential)?, credential))
         };
         let advice = "send a token of this node as `Authorization: Bearer TOKEN`";
-        let caller = caller().ok_or_else(|| Failure(unauthorized(advice)))?;
+        let (roles, credential) = caller().ok_or_else(|| Failure(unauthorized(advice)))?;
         // Each new connection would make the process wait a little longer.
         api.shared.drain.admit().map_err(Failure)?;
-        match parts.extensions.get::<Weak<Seat>>().and_then(Weak::upgrade).is_some_and(|seat| seat.admit_client()) {
-            true => Ok(caller),
-            false => Err(Failure(OpError::new(ErrorCode::Overloaded, "this node has too many connections"))),
+        match parts.extensions.get::<Weak<Seat>>().and_then(Weak::upgrade).filter(|seat| seat.admit_client()) {
+            Some(seat) => Ok(Caller { credential, roles, holder: seat.holder().clone() }),
+            None => Err(Failure(OpError::new(ErrorCode::Overloaded, "this node has too many connections"))),
         }
     }
 }

@@ -20,6 +20,10 @@ impl Lines {
         Lines { bytes_max, partial: Vec::new(), skipping: false }
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.partial.capacity()
+    }
+
     /// Hands over each line that `chunk` completes, leaving out blank ones.
     pub fn feed(&mut self, mut chunk: &[u8], mut take: impl FnMut(Line<'_>)) {
         while !chunk.is_empty() {

@@ -9,6 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::Router;
+use futures_util::TryFutureExt;
+use http_body_util::BodyExt;
+use hyper::Version;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
@@ -30,6 +33,11 @@ use crate::shared::Shared;
 const HTTP2_STREAMS_MAX: u32 = 1_024;
 /// A connection's window is that of all its streams, so that one which isn't being read holds up no other.
 const HTTP2_STREAM_WINDOW: u32 = 1 << 20;
+/// The most that is buffered for an HTTP/1 connection each way, and so the longest head of a request.
+const HTTP1_BUFFER_BYTES_MAX: usize = 64 << 10;
+/// What a request takes besides its headers' text and its body: its task and state, and for each header an entry.
+const REQUEST_BYTES: usize = 4 << 10;
+const HEADER_BYTES: usize = 128;
 /// For a handshake. Any other client that is silent for this long is probed.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// Between HTTP/1 requests. A load balancer must be the one to close an idle connection, or a request could be lost on
@@ -118,7 +126,7 @@ impl Listener {
         seat: &Arc<Seat>,
     ) -> Result<(), axum::BoxError> {
         let mut http = Builder::new(TokioExecutor::new());
-        http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_MAX);
+        http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_MAX).max_buf_size(HTTP1_BUFFER_BYTES_MAX);
         http.http2()
             .timer(TokioTimer::new())
             .keep_alive_interval(SILENCE_MAX)
@@ -126,9 +134,14 @@ impl Listener {
             .initial_stream_window_size(HTTP2_STREAM_WINDOW)
             .initial_connection_window_size(HTTP2_STREAM_WINDOW * HTTP2_STREAMS_MAX);
         let (router, place) = (TowerToHyperService::new(self.router.clone()), Arc::downgrade(seat));
+        let holder = seat.holder().clone();
         let service = service_fn(move |mut request: hyper::Request<_>| {
+            let (held, place, version) = (holder.hold(head_bytes(&request)), place.clone(), request.version());
             request.extensions_mut().insert(place.clone());
-            router.call(request)
+            router.call(request).map_ok(move |response| {
+                place.upgrade().filter(|_| version == Version::HTTP_2).inspect(|seat| seat.note_multiplexed_answer());
+                response.map(|body| body.map_frame(move |frame| frame.map_data(|data| held.attach(data))))
+            })
         });
         let (lender, returned) = oneshot::channel();
         let socket = Lent { socket: Some(socket), lender: Some(lender) };
@@ -150,6 +163,11 @@ impl Listener {
         let _ = timeout(LINGER_MAX, tokio::io::copy(&mut returned.await?, &mut tokio::io::sink())).await;
         Ok(())
     }
+}
+
+fn head_bytes<B>(request: &hyper::Request<B>) -> usize {
+    let headers = request.headers().iter().map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
+    REQUEST_BYTES + request.uri().path_and_query().map_or(0, |target| target.as_str().len()) + headers.sum::<usize>()
 }
 
 /// A socket that goes back to its lender when it is dropped.

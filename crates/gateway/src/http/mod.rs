@@ -11,6 +11,7 @@ mod render;
 mod retirement;
 pub mod routes;
 pub mod seats;
+mod session;
 mod sets;
 mod status;
 mod stream;

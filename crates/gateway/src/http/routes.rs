@@ -1,7 +1,7 @@
 //! The routes. The OpenAPI document is generated from them.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use chimera_ops::limits::OPERATION_BYTES_MAX;
 use chimera_ops::{ErrorCode, OpError, Outcome, Request};
+use futures_util::TryStreamExt;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::{Deserialize, Serialize};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -20,11 +21,12 @@ use utoipa_axum::routes;
 
 use super::api::Api;
 use super::caller::{Caller, Failure, error_json, respond};
-use super::intake::{Intake, Scratch};
 use super::metrics::exposition;
 use super::render::Renderer;
+use super::session::Session;
 use super::{console, sets, status, stream};
-use crate::reply::{Class, Mailbox};
+use crate::budget::Holder;
+use crate::reply::Class;
 use crate::status::{Status, TroubleKind};
 use crate::troubles::troubles;
 
@@ -75,29 +77,43 @@ pub fn router(api: Arc<Api>) -> Router {
     (status = 503, description = "`partition_unavailable` or `behind`", body = Outcome, headers(("Retry-After" = u32))),
 ))]
 async fn operate(State(api): State<Arc<Api>>, caller: Caller, body: Body) -> Response {
-    let body = tokio::time::timeout(BODY_WAIT_MAX, Limited::new(body, OPERATION_BYTES_MAX).collect()).await;
-    let (mailbox, mut scratch) = (Arc::<Mailbox>::default(), Scratch::default());
-    let mut intake = Intake::new(&api, &caller.roles, &mailbox, &mut scratch);
-    match body {
-        Ok(Ok(body)) => intake.take(0, &body.to_bytes()),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => intake.refuse_too_large(0),
-        Err(_) => {
-            let late = OpError::new(ErrorCode::Overloaded, "the body did not arrive in time; send it again");
-            intake.refuse(0, Class::Unparsed, None, late)
+    let body = tokio::time::timeout(BODY_WAIT_MAX, receive(body, &caller.holder)).await;
+    let mut session = Session::new(api.clone(), caller, Renderer::for_one(api));
+    session.take(|intake, received| {
+        *received = 1;
+        match body {
+            Ok(Ok(body)) => intake.take(0, &body),
+            Ok(Err(error)) if error.is::<LengthLimitError>() => intake.refuse_too_large(0),
+            Err(_) => {
+                let late = OpError::new(ErrorCode::Overloaded, "the body did not arrive in time; send it again");
+                intake.refuse(0, Class::Unparsed, None, late)
+            }
+            Ok(Err(_)) => intake.refuse(
+                0,
+                Class::Unparsed,
+                None,
+                OpError::new(ErrorCode::Invalid, "the body did not arrive whole"),
+            ),
         }
-        Ok(Err(_)) => {
-            intake.refuse(0, Class::Unparsed, None, OpError::new(ErrorCode::Invalid, "the body did not arrive whole"))
-        }
-    }
-    intake.dispatch();
+    });
     loop {
-        mailbox.arrival().await;
-        if let Some(letter) = mailbox.take().pop() {
-            let mut json = Vec::new();
-            let status = Renderer::for_one(api.clone()).write(letter, &api.shared.network(), Instant::now(), &mut json);
+        session.mailbox.arrival().await;
+        let mut json = Vec::new();
+        if let Some(status) = session.answer(&mut session.mailbox.take().into_iter(), &mut json, usize::MAX) {
             return respond(status, json);
         }
     }
+}
+
+/// Copies each part as it comes, since a short one can keep a whole buffer of the connection alive.
+async fn receive(body: Body, holder: &Arc<Holder>) -> Result<Vec<u8>, axum::BoxError> {
+    let (mut parts, mut whole, mut held) =
+        (Limited::new(body, OPERATION_BYTES_MAX).into_data_stream(), Vec::new(), holder.hold(0));
+    while let Some(part) = parts.try_next().await? {
+        whole.extend_from_slice(&part);
+        held.set(whole.capacity());
+    }
+    Ok(whole)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -126,7 +142,7 @@ async fn operate_many(
 ) -> Result<impl IntoResponse, Failure> {
     // Without the second, nginx holds answers back until it has a buffer full.
     let headers = [(header::CONTENT_TYPE, JSON_LINES), (HeaderName::from_static("x-accel-buffering"), "no")];
-    Ok((headers, stream::open(api, caller.credential, body, options?.share_proofs)))
+    Ok((headers, stream::open(api, caller, body, options?.share_proofs)))
 }
 
 /// The partitions and ledgers, as this node sees them.

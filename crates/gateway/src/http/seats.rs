@@ -1,7 +1,7 @@
-//! Shares out the API's connections, so that clients can use up neither the process's files nor the room for its
-//! health checks. A connection is *anonymous* until a valid token comes on it.
+//! Shares out the API's connections, so that clients can use up neither the process's files, nor its memory, nor the
+//! room for its health checks. A connection is *anonymous* until a valid token comes on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -11,13 +11,20 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
+use crate::budget::{Budget, Holder};
+
 const CLIENTS_MAX: usize = 8_192;
 /// The connections that clients with a token can never take.
 const ANONYMOUS_MIN: usize = 256;
+/// What the requests and unread answers of all clients may take, and those of all anonymous connections.
+const CLIENTS_BYTES_MAX: usize = 1 << 30;
+const ANONYMOUS_BYTES_MAX: usize = 64 << 20;
 
 pub struct Seats {
     free: Arc<Semaphore>,
     clients_max: usize,
+    clients_budget: Arc<Budget>,
+    anonymous_budget: Arc<Budget>,
     opened: Instant,
     state: Mutex<State>,
 }
@@ -27,6 +34,8 @@ struct State {
     arrivals: u64,
     /// By order of arrival.
     anonymous: BTreeMap<u64, Arc<Signals>>,
+    /// The anonymous ones that have had an answer over HTTP/2.
+    multiplexed: BTreeSet<u64>,
     clients: BTreeMap<u64, Arc<Signals>>,
 }
 
@@ -35,7 +44,7 @@ struct Signals {
     is_client: AtomicBool,
     /// When its last request came, or the greatest value once it has been asked to leave.
     used_ms: AtomicU64,
-    evicted: Notify,
+    holder: Arc<Holder>,
     asked_to_leave: Notify,
 }
 
@@ -57,7 +66,15 @@ impl Seats {
             tracing::info!(files, connections = clients_max, "the limit on open files limits the API's connections");
         }
         let free = Arc::new(Semaphore::new(total));
-        Arc::new(Seats { free, clients_max, opened: Instant::now(), state: Mutex::default() })
+        let [clients_budget, anonymous_budget] = [CLIENTS_BYTES_MAX, ANONYMOUS_BYTES_MAX].map(Budget::new);
+        Arc::new(Seats {
+            free,
+            clients_max,
+            clients_budget,
+            anonymous_budget,
+            opened: Instant::now(),
+            state: Mutex::default(),
+        })
     }
 
     /// Closes the oldest anonymous connection if there is no other room.
@@ -65,10 +82,11 @@ impl Seats {
         if self.free.available_permits() == 0
             && let Some((_, oldest)) = self.state.lock().anonymous.pop_first()
         {
-            oldest.evicted.notify_one();
+            oldest.holder.evict();
         }
         let _permit = self.free.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (mut state, signals) = (self.state.lock(), Arc::<Signals>::default());
+        signals.holder.join(&self.anonymous_budget);
         state.arrivals += 1;
         let number = state.arrivals;
         state.anonymous.insert(number, signals.clone());
@@ -92,6 +110,8 @@ impl Seat {
         if state.clients.len() < self.seats.clients_max {
             if let Some(signals) = state.anonymous.remove(&self.number) {
                 signals.is_client.store(true, Relaxed);
+                signals.holder.join(&self.seats.clients_budget);
+                state.multiplexed.remove(&self.number);
                 state.clients.insert(self.number, signals);
             }
         } else if let Some(quietest) = state.clients.values().min_by_key(|client| client.used_ms.load(Relaxed)) {
@@ -101,13 +121,32 @@ impl Seat {
         self.is_client()
     }
 
+    /// Notes an answer over HTTP/2. The library keeps state for each of such a connection's streams that no budget can
+    /// see, so only the newest few that are still anonymous stay.
+    pub fn note_multiplexed_answer(&self) {
+        if self.is_client() {
+            return;
+        }
+        let state = &mut *self.seats.state.lock();
+        state.multiplexed.insert(self.number);
+        if state.multiplexed.len() > ANONYMOUS_MIN
+            && let Some(oldest) = state.multiplexed.pop_first().and_then(|oldest| state.anonymous.remove(&oldest))
+        {
+            oldest.holder.evict();
+        }
+    }
+
+    pub fn holder(&self) -> &Arc<Holder> {
+        &self.signals.holder
+    }
+
     fn is_client(&self) -> bool {
         self.signals.is_client.load(Relaxed)
     }
 
     /// The connection must close at once.
     pub async fn evicted(&self) {
-        self.signals.evicted.notified().await;
+        self.holder().evicted().await;
     }
 
     /// The connection must close once its requests are answered.
@@ -120,6 +159,8 @@ impl Drop for Seat {
     fn drop(&mut self) {
         let mut state = self.seats.state.lock();
         state.anonymous.remove(&self.number);
+        state.multiplexed.remove(&self.number);
         state.clients.remove(&self.number);
+        self.holder().leave();
     }
 }

@@ -1,22 +1,24 @@
 //! `/v1/stream`: one task for each stream reads lines, hands them to the partitions in batches, and writes the answers.
 
-use std::convert::Infallible;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
 use bytes::Bytes;
 use chimera_ops::limits::OPERATION_BYTES_MAX;
-use futures_util::StreamExt;
+use futures_util::{FutureExt, StreamExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::api::Api;
-use super::intake::{Intake, Scratch};
+use super::caller::Caller;
 use super::lines::{Line, Lines};
 use super::render::Renderer;
-use super::tokens::Credential;
-use crate::reply::{Letter, Mailbox};
+use super::session::Session;
+use crate::budget::Held;
+use crate::reply::Letter;
+use crate::shared::Shared;
 
 /// A stream is not read while it has this many lines unanswered, or this many bytes of answers that the client
 /// hasn't taken.
@@ -31,57 +33,53 @@ const ANSWER_BYTES: usize = 160;
 const STALL_MAX: Duration = Duration::from_secs(60);
 
 struct Stream {
-    api: Arc<Api>,
-    credential: Credential,
-    mailbox: Arc<Mailbox>,
-    renderer: Renderer,
+    session: Session,
     lines: Lines,
-    scratch: Scratch,
-    received: u64,
-    answered: u64,
     unparsed: Bytes,
     unrendered: std::vec::IntoIter<Letter>,
-    unsent: Vec<u8>,
+    /// In slices, so that a slow reader is seen to go on.
+    unsent: VecDeque<Vec<u8>>,
+    unsent_bytes: usize,
+    held: Held,
 }
 
 /// Starts serving `input`, and returns the body of the response.
-pub fn open(api: Arc<Api>, credential: Credential, input: Body, share_proofs: bool) -> Body {
+pub fn open(api: Arc<Api>, caller: Caller, input: Body, share_proofs: bool) -> Body {
     let (output, mut chunks) = mpsc::channel(1);
+    let (shared, renderer) = (api.shared.clone(), Renderer::for_stream(api.clone(), share_proofs));
     let stream = Stream {
-        renderer: Renderer::for_stream(api.clone(), share_proofs),
-        api,
-        credential,
-        mailbox: Arc::default(),
+        held: caller.holder.hold(0),
+        session: Session::new(api, caller, renderer),
         lines: Lines::new(OPERATION_BYTES_MAX),
-        scratch: Scratch::default(),
-        received: 0,
-        answered: 0,
         unparsed: Bytes::new(),
         unrendered: Default::default(),
-        unsent: Vec::new(),
+        unsent: VecDeque::new(),
+        unsent_bytes: 0,
     };
-    tokio::spawn(stream.run(input.into_data_stream(), output));
-    Body::from_stream(futures_util::stream::poll_fn(move |context| chunks.poll_recv(context)).map(Ok::<_, Infallible>))
+    let served = tokio::spawn(stream.run(shared, input.into_data_stream(), output));
+    // A response that lacks answers must not look complete.
+    let ending = served.into_stream().filter_map(async |is_whole| {
+        (!is_whole.unwrap_or(false)).then_some(Err("the stream was given up with lines unanswered"))
+    });
+    Body::from_stream(futures_util::stream::poll_fn(move |context| chunks.poll_recv(context)).map(Ok).chain(ending))
 }
 
 impl Stream {
-    async fn run(mut self, mut input: BodyDataStream, output: mpsc::Sender<Bytes>) {
-        let (mailbox, mut ended, mut drained_at) = (self.mailbox.clone(), false, Instant::now());
+    /// Returns whether every line was answered.
+    async fn run(mut self, shared: Arc<Shared>, mut input: BodyDataStream, output: mpsc::Sender<Bytes>) -> bool {
+        let (mailbox, mut ended, mut taken_at) = (self.session.mailbox.clone(), false, Instant::now());
         let mut watchdog = tokio::time::interval(STALL_MAX / 4);
         watchdog.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let shared = self.api.shared.clone();
         let mut drain = std::pin::pin!(shared.drain.begun());
-        while !(ended && self.unparsed.is_empty() && self.answered == self.received && self.unsent.is_empty()) {
-            if self.unsent.is_empty() {
-                drained_at = Instant::now();
-            }
-            let has_room = self.received - self.answered < UNANSWERED_MAX && self.unsent.len() < UNSENT_BYTES_MAX;
+        while !(ended && self.unparsed.is_empty() && self.session.unanswered() == 0 && self.unsent.is_empty()) {
+            let has_room = self.session.unanswered() < UNANSWERED_MAX && self.unsent_bytes < UNSENT_BYTES_MAX;
             let idle = self.unsent.is_empty();
             tokio::select! {
                 biased;
                 slot = output.reserve(), if !idle => {
-                    let Ok(slot) = slot else { break };
-                    slot.send(std::mem::take(&mut self.unsent).into());
+                    let Ok(slot) = slot else { return false };
+                    slot.send(self.take_slice());
+                    taken_at = Instant::now();
                     self.pause().await;
                 }
                 () = mailbox.arrival(), if self.unrendered.len() == 0 => {
@@ -94,20 +92,24 @@ impl Stream {
                 () = &mut drain, if !ended => ended = true,
                 chunk = input.next(), if has_room && !ended && self.unparsed.is_empty() => match chunk {
                     Some(Ok(chunk)) => self.unparsed = chunk,
-                    Some(Err(_)) => break,
+                    Some(Err(_)) => return false,
                     // The last line needs no ending.
                     None => (self.unparsed, ended) = (Bytes::from_static(b"\n"), true),
                 },
-                () = output.closed() => break,
-                _ = watchdog.tick() => if !idle && drained_at.elapsed() > STALL_MAX { break },
+                () = output.closed() => return false,
+                _ = watchdog.tick() => if !idle && taken_at.elapsed() > STALL_MAX { return false },
+            }
+            if idle {
+                taken_at = Instant::now();
             }
             if has_room && !self.unparsed.is_empty() {
                 self.parse_slice();
                 self.pause().await;
             }
-            mailbox.set_unsent(self.unsent.len());
+            mailbox.set_unsent(self.unsent_bytes);
+            self.held.set(self.unsent_bytes + self.unparsed.len() + self.lines.held_bytes());
         }
-        mailbox.close();
+        true
     }
 
     /// Lets this connection write, and others run, before more is parsed or rendered.
@@ -119,28 +121,34 @@ impl Stream {
 
     fn parse_slice(&mut self) {
         let slice = self.unparsed.split_to(self.unparsed.len().min(SLICE_BYTES_MAX));
-        // Asking again for each slice makes a revoked token useless on streams that are already open.
-        let roles = self.api.keyring.roles(&self.credential).unwrap_or_default();
-        let mut intake = Intake::new(&self.api, &roles, &self.mailbox, &mut self.scratch);
-        self.lines.feed(&slice, |line| {
-            match line {
-                Line::Whole(json) => intake.take(self.received, json),
-                Line::TooLong => intake.refuse_too_large(self.received),
-            }
-            self.received += 1;
+        self.session.take(|intake, received| {
+            self.lines.feed(&slice, |line| {
+                match line {
+                    Line::Whole(json) => intake.take(*received, json),
+                    Line::TooLong => intake.refuse_too_large(*received),
+                }
+                *received += 1;
+            })
         });
-        intake.dispatch();
     }
 
     fn render_slice(&mut self) {
-        let (now, end) = (Instant::now().into_std(), self.unsent.len() + SLICE_BYTES_MAX);
-        let network = self.api.shared.network();
-        self.unsent.reserve(SLICE_BYTES_MAX.min(ANSWER_BYTES * self.unrendered.len()));
-        while self.unsent.len() < end
-            && let Some(letter) = self.unrendered.next()
-        {
-            self.answered += 1;
-            self.renderer.write(letter, &network, now, &mut self.unsent);
+        let mut slice = self.unsent.pop_back_if(|last| last.len() < SLICE_BYTES_MAX).unwrap_or_default();
+        self.unsent_bytes -= slice.len();
+        slice.reserve(SLICE_BYTES_MAX.min(ANSWER_BYTES * self.unrendered.len()));
+        self.session.answer(&mut self.unrendered, &mut slice, SLICE_BYTES_MAX);
+        if slice.len() >= SLICE_BYTES_MAX {
+            slice.shrink_to_fit();
         }
+        if !slice.is_empty() {
+            self.unsent_bytes += slice.len();
+            self.unsent.push_back(slice);
+        }
+    }
+
+    fn take_slice(&mut self) -> Bytes {
+        let slice = self.unsent.pop_front().unwrap_or_default();
+        self.unsent_bytes -= slice.len();
+        self.held.attach(slice.into())
     }
 }

@@ -56,6 +56,12 @@ pub struct Roles {
     pub operator_of: Vec<LedgerId>,
 }
 
+impl Roles {
+    pub fn include(&self, others: &Roles) -> bool {
+        self.account >= others.account && others.operator_of.iter().all(|ledger| self.operator_of.contains(ledger))
+    }
+}
+
 /// A token's digest. Digests have one length, so comparing them tells nothing of a token's.
 #[derive(Clone, Copy)]
 pub struct Credential(Hash);

@@ -114,6 +114,11 @@ impl<T: Task> Queries<T> {
         }
     }
 
+    /// Has the reads that nobody awaits dropped, with the next that expire.
+    pub fn note_hangup(&mut self, context: &Context) {
+        self.expire_by(context.now_ms + EXPIRY_INTERVAL_MS);
+    }
+
     /// Those that still wait, once the partition has stopped.
     pub fn into_queries(self) -> impl Iterator<Item = Query<T>> {
         let at_barriers = self.barriers.into_values().flatten().flat_map(|(_, group)| group);
@@ -209,7 +214,9 @@ impl<T: Task> Queries<T> {
     /// Fails the reads whose barrier is late, and gives the other late queries a last try.
     fn expire(&mut self, context: &mut Context) {
         let now_ms = context.now_ms;
-        let late = |waiting: &mut Waiting<T>| waiting.deadline_ms <= now_ms;
+        let late = |Waiting { deadline_ms, query }: &mut Waiting<T>| {
+            *deadline_ms <= now_ms || (query.task.as_read().is_some() && query.reply.mailbox.is_closed())
+        };
         self.runnable.extend(self.blocked.extract_if(.., late));
         for groups in self.barriers.values_mut() {
             for waiting in groups.iter_mut().flat_map(|(_, group)| group.extract_if(.., late)) {

@@ -22,6 +22,8 @@ pub enum Job {
     Write(Box<Write>),
     Query(Query<Workflow>),
     PullTask(Box<PullTask>),
+    /// A client has hung up, and its reads may be waiting here.
+    Hangup,
     /// A roll call asks every validator, to see who is reachable.
     Report {
         sender: oneshot::Sender<Report>,
@@ -78,7 +80,7 @@ impl Job {
             Job::Write(write) => write.fail(error),
             Job::PullTask(task) => task.write.fail(error),
             Job::Query(query) => Some((query.reply, query.task.give_up(network, error))),
-            Job::Report { .. } | Job::Recall { .. } => None,
+            Job::Hangup | Job::Report { .. } | Job::Recall { .. } => None,
         }
     }
 }

@@ -105,6 +105,12 @@ impl Router {
         }
     }
 
+    pub fn drop_abandoned_queries(&self) {
+        for partition in self.running() {
+            self.send(partition, &mut vec![Job::Hangup], &mut Outbox::default());
+        }
+    }
+
     fn turn_away(&self, jobs: &mut Vec<Job>, error: impl Fn() -> OpError, outbox: &mut Outbox) {
         for (reply, answer) in jobs.drain(..).filter_map(|job| job.turn_away(&self.shared.network(), error())) {
             outbox.post(reply, answer);

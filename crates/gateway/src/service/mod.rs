@@ -117,6 +117,7 @@ impl Turn<'_> {
                 }
                 Job::PullTask(task) => pulls.enqueue(task, peers, context),
                 Job::Query(query) => queries.enqueue(query, context),
+                Job::Hangup => queries.note_hangup(context),
                 Job::Report { sender, roll_call } => reporter.enqueue(sender, roll_call),
                 Job::Recall { ledger, key, sender } => recalls.enqueue(ledger, key, sender, context),
             }

@@ -73,6 +73,57 @@ fn a_stream_answers_while_it_is_open_and_follows_revocations() {
     eventually("the stream's token is refused", || read().http_status() == 401);
 }
 
+fn follow() -> serde_json::Value {
+    json!({"op": "feed", "partition": SHARED, "follow": true, "limit": 1_024, "wait_ms": 600_000})
+}
+
+#[test]
+fn a_waiting_read_shows_nothing_to_a_token_that_was_revoked_meanwhile() {
+    let (cluster, other) = (Cluster::start(), "the-token-that-stays");
+    cluster.stock("0-9");
+    let mut socket = open(&cluster);
+    writeln!(socket, "{}\n{}", follow(), read_rooms(SHARED)).unwrap();
+    let lines = BufReader::new(socket).lines();
+    let mut outcomes = lines.filter_map(|line| serde_json::from_str::<Outcome>(&line.unwrap()).ok());
+    assert_eq!(outcomes.next().unwrap().line, Some(1));
+    cluster.set_account_tokens(&[other]);
+    let later = with(bundle("later"), json!({"wait_ms": 60_000})).to_string();
+    assert_eq!(cluster.call("gateway", other, "/v1/ops", Some(&later)).status(), 200);
+    let feed = outcomes.next().unwrap();
+    assert_eq!((feed.line, feed.http_status(), feed.changes), (Some(0), 401, None));
+}
+
+#[test]
+fn the_reads_of_a_client_that_has_hung_up_give_their_room_back() {
+    let cluster = Cluster::start();
+    let read = json!({"op": "read_booking", "partition": SHARED, "booking": "b"});
+    let mut socket = open(&cluster);
+    socket.write_all(format!("{}\n", follow()).repeat(200).as_bytes()).unwrap();
+    eventually("the feeds take all the room", || cluster.send(&read).http_status() == 429);
+    drop(socket);
+    eventually("there is room again", || cluster.send(&read).http_status() == 200);
+}
+
+/// Only a whole chunk counts as progress, so a large one would make a slow reader look as if it had stopped.
+#[test]
+fn a_backlog_of_answers_goes_out_in_small_chunks() {
+    let cluster = Cluster::start();
+    let mut socket = open(&cluster);
+    socket.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+    let junk = format!("{{\"op\":\"{}\"}}\n", "x".repeat(50)).repeat(1 << 10);
+    while socket.write_all(junk.as_bytes()).is_ok() {}
+    let lines = BufReader::new(socket).lines().map(Result::unwrap);
+    let mut total = 0;
+    for size in lines.filter_map(|line| usize::from_str_radix(&line, 16).ok()) {
+        assert!(size < 100_000, "a chunk has {size} bytes");
+        total += size;
+        if total > 12 << 20 {
+            return;
+        }
+    }
+    panic!("the stream ended after {total} bytes");
+}
+
 #[test]
 fn a_client_that_never_reads_is_stopped_and_others_are_served() {
     let cluster = Cluster::start();
