@@ -6,7 +6,10 @@
 
 **Cause.** The railway's chain had settled a block that the hotel's had dropped, and a merge can't void a settled block.
 
-**Fix.** A plan that may lose bundles waits for every validator of its partners, unless `--without` gives one up. No plan builds on a chain that has settled what a partner's recovery has dropped.
+**Fix.** A plan that may lose bundles waits for every validator of its partners, unless `--without` gives one up. No plan builds on a chain that has settled what a partner's recovery has dropped, unless `--without` names that partner, whose word could be false.
+
+The first version looked for a recovery on the partner's chain as the planner had decided it. The test failed now and then, because a planner that got the saved disk's blocks first never
+executed that recovery. The check now needs only the handover's height.
 
 **Cost.** The operator must name a partner's validators that are gone for good.
 

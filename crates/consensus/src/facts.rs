@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, Height, LedgerId, Quorum};
+use chimera_types::{Application, Ballot, Hash, Height, LedgerId, Quorum};
 
 use crate::Standing;
 use crate::acceptor::Chains;
@@ -109,15 +109,19 @@ impl Facts<'_> {
     /// that returns after a recovery can have those. A partner's word could be false, so it counts only if every ledger
     /// says the same.
     pub fn is_on_dropped_fork(&self, ledger: LedgerId) -> bool {
+        let is_on_one = |&ledger: &LedgerId| self.is_dropped(ledger, self.chain.decided(ledger).1);
         match self.cx.mine().contains(&ledger) {
-            true => self.has_outrun_handover(ledger),
-            false => self.cx.ledgers().iter().all(|&ledger| self.has_outrun_handover(ledger)),
+            true => is_on_one(&ledger),
+            false => self.cx.ledgers().iter().all(is_on_one),
         }
     }
 
-    fn has_outrun_handover(&self, ledger: LedgerId) -> bool {
-        let ((height, block), sets) = (self.chain.decided(ledger), self.cx.sets());
-        let Some(link) = self.chain.tree().get(&block).and_then(|node| node.draft().link(ledger)) else { return false };
+    /// Whether an executed block is beside or beyond the handover that has ended its epoch on a ledger.
+    pub fn is_dropped(&self, ledger: LedgerId, block: Hash) -> bool {
+        let (sets, draft) = (self.cx.sets(), self.chain.tree().get(&block).map(|node| node.draft()));
+        let Some((height, link)) = draft.and_then(|draft| Some((draft.height, draft.link(ledger)?))) else {
+            return false;
+        };
         let last = || sets.last_handover(ledger).filter(|last| last.set.id > link.set).cloned();
         let next = sets.handover(link.set.next()).or_else(last);
         next.is_some_and(|handover| height >= handover.header.draft.height && block != handover.header.hash())

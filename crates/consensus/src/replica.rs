@@ -583,7 +583,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// A partner's blocks that the ledger's chain up to the anchor lacks, unless this replica lacks some too.
     pub fn beyond_anchor(&self, ledger: LedgerId, anchor: &Anchor, partner: LedgerId) -> Option<Vec<Stride>> {
-        salvage::parting(facts!(self), (ledger, anchor.block), partner).map(|(_, beyond)| beyond)
+        salvage::beyond(facts!(self), (ledger, anchor.block), partner)
+    }
+
+    /// Whether that chain has settled a block that the partner has dropped, so that the two can never merge.
+    pub fn bars_merge(&self, ledger: LedgerId, anchor: &Anchor, partner: LedgerId) -> bool {
+        salvage::bars_merge(facts!(self), (ledger, anchor.block), partner)
     }
 
     /// Executes and logs the block of `entry` on top of the anchor, if that is this replica's too. Every signer gets the same.

@@ -82,18 +82,22 @@ fn tip(facts: Facts, ledger: LedgerId) -> (Height, Hash) {
     best.map_or(decided, |best| (best.height, best.block))
 }
 
-/// The height at which a partner's chain parts from the one that ends in `kept`, and its blocks above that. There is no
-/// answer while some are missing.
-pub(crate) fn parting(
-    facts: Facts,
-    (ledger, kept): (LedgerId, Hash),
-    partner: LedgerId,
-) -> Option<(Height, Vec<Stride>)> {
+/// Whether the chain that ends in `kept` has settled a block that a partner's handover has dropped. No merge can void that.
+pub(crate) fn bars_merge(facts: Facts, (ledger, kept): (LedgerId, Hash), partner: LedgerId) -> bool {
+    let tree = facts.chain.tree();
+    let settled = tree.get(&kept).map_or(0, |node| node.draft().settled).max(tree.root().height());
+    let last = tree.chain(ledger, &kept).find(|node| node.height() <= settled && node.draft().link(partner).is_some());
+    last.is_some_and(|node| facts.is_dropped(partner, node.hash))
+}
+
+/// A partner's blocks that the chain which ends in `kept` lacks. There is no answer while some are missing.
+pub(crate) fn beyond(facts: Facts, (ledger, kept): (LedgerId, Hash), partner: LedgerId) -> Option<Vec<Stride>> {
+    let is_known = facts.has_caught_up(partner) && !facts.is_dropped(partner, facts.chain.decided(partner).1);
     let (tree, mut beyond) = (facts.chain.tree(), Vec::new());
     let own: BTreeSet<_> = tree.chain(ledger, &kept).map(|node| node.hash).collect();
     for node in tree.chain(partner, &tip(facts, partner).1) {
         if own.contains(&node.hash) {
-            return facts.has_caught_up(partner).then_some((node.height(), beyond));
+            return is_known.then_some(beyond);
         }
         beyond.push(match node.draft().links.len() {
             _ if node.concerns.is_recovery => Stride::Recovery,
@@ -119,16 +123,6 @@ pub(crate) fn anchor(facts: Facts, ledger: LedgerId) -> Result<Anchor, String> {
     let own_set = if next_set.is_some() { node.draft().link(ledger).copied() } else { node.child_link(ledger) };
     if own_set.is_none_or(|link| link.set != set) {
         return Err("the highest polka is not of the latest validators".into());
-    }
-    for &partner in cx.ledgers().iter().filter(|&&partner| partner != ledger) {
-        let Some((shared, beyond)) = parting(facts, (ledger, block), partner) else { continue };
-        if shared < node.draft().settled && beyond.contains(&Stride::Recovery) {
-            let partner = &cx.sets().network().ledger(partner).name;
-            return Err(format!(
-                "these disks have bundles that the recovery of {partner} has dropped, so the two chains could never merge. \
-                 Keep a copy as a record, and put every validator back on a disk that lacks the blocks above height {shared}"
-            ));
-        }
     }
     let (term, round) = facts.pacemaker.view(ledger);
     let round = if cx.ledgers().len() > 1 { round.max(1) } else { 0 };

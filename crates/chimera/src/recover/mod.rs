@@ -23,7 +23,8 @@ pub enum Command {
         config: PathBuf,
         #[arg(long)]
         ledger: String,
-        /// A validator that can't vouch for anything: one that won't sign, or a partner's whose disk is given up
+        /// A validator that can't vouch for anything: one that won't sign, or a partner's whose disk is given up. A
+        /// partner's own name allows a plan whose chain can never merge with that partner's
         #[arg(long, value_name = "VALIDATOR")]
         without: Vec<String>,
         /// The units that would go off sale are listed beside it, in FILE.csv and FILE.closed.csv

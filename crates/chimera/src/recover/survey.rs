@@ -22,7 +22,7 @@ struct Finding {
     /// With no repair yet, and with the same validators next unless its anchor is a handover.
     part: Part,
     unheard: BTreeSet<Identity>,
-    /// The names of the partition's validators, of every ledger.
+    /// The names of the partition's validators, of every ledger, and of the partners.
     known: BTreeSet<String>,
     census: Census,
 }
@@ -53,6 +53,16 @@ fn examine(
     let (witnesses, unheard) = (members(&set, Some(false), without), members(&set, None, &[]));
     let partners = replica.sets().ledgers().iter().filter(|&&partner| partner != ledger);
     let partners = Vec::from_iter(partners.map(|&partner| replica.sets().latest(partner)));
+    let name_of = |set: &ValidatorSet| replica.sets().network().ledger(set.id.ledger).name.clone();
+    // A partner's word may be false, so it can't bar a recovery for good.
+    let barred = partners.iter().filter(|set| replica.bars_merge(ledger, &anchor, set.id.ledger));
+    if let Some(partner) = barred.map(|set| name_of(set)).find(|partner| !without.contains(partner)) {
+        return Err(format!(
+            "these disks have bundles that a recovery of {partner} has dropped, so the two chains could never merge. Keep a \
+             copy as a record, and put every validator back on a disk without them. Or keep the bundles, and give up all \
+             new ones with that partner here, by --without {partner}"
+        ));
+    }
     let testimonies = Vec::from_iter(partners.iter().map(|&set| Testimony {
         set,
         intact: members(set, Some(false), without),
@@ -60,7 +70,7 @@ fn examine(
     }));
     let loss = Loss::of(&set, &witnesses, &testimonies);
     for &set in partners.iter().filter(|_| loss == Loss::AnyBlock) {
-        let (partner, silent) = (&replica.sets().network().ledger(set.id.ledger).name, members(set, None, without));
+        let (partner, silent) = (name_of(set), members(set, None, without));
         if !is_quorum(set, |validator| is_lost(validator, set.id.ledger).is_some()) {
             return Err(format!(
                 "no quorum of {partner} answers, and it may have decided bundles that nobody here has"
@@ -73,8 +83,9 @@ fn examine(
             ));
         }
     }
-    let sets = partners.into_iter().chain([&set]);
-    let known = sets.flat_map(|set| &set.validators).map(|validator| validator.card.name.clone()).collect();
+    let validators = partners.iter().copied().chain([&set]).flat_map(|set| &set.validators);
+    let known =
+        validators.map(|member| member.card.name.clone()).chain(partners.iter().map(|set| name_of(set))).collect();
     let sets = replica.sets().clone();
     let census = replica.app_mut().census(ledger, anchor.block, &sets);
     let (census, operators) =

@@ -92,6 +92,7 @@ fn no_plan_leaves_two_chains_that_can_never_merge() {
     let mut site = started(&[("a", 1, 0), ("e", 0, 3), ("saved", 0, 1)]);
     ["a", "e"].iter().for_each(|name| site.back_up(name));
     (0..5).for_each(|key| drop(site.book(&format!("k{key}"))));
+    site.run_at(site.api("saved"), "account", "booking k4 --partition hotel+rail").ok();
     site.kill("saved");
     site.lose(&[GATEWAY, "a", "e"]);
     site.without("a", PLAN)
@@ -100,8 +101,9 @@ fn no_plan_leaves_two_chains_that_can_never_merge() {
     site.approve("recovery.plan", "hotel").ok();
     site.sign("a", "recovery.plan").ok();
     site.finish("recovery.plan", &["a"]).ok();
-    site.start("saved");
-    site.without("e", "recover plan --config e.validator.toml --ledger rail --out rail.plan").exits(1);
+    let plan = "recover plan --config saved.validator.toml --ledger rail --out rail.plan";
+    site.local(plan).fails_with("the two chains could never merge");
+    site.local(&format!("{plan} --without hotel")).ok();
 }
 
 #[test]
