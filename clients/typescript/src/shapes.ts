@@ -163,7 +163,7 @@ export interface FinalOutcome {
   time_ms?: number;
   pruned_ms?: number;
   unsettled?: boolean;
-  /** In a refusal: the partitions that may have had what it lacked, but gave nothing in time. */
+  /** With `pending`: the partitions that a booking waits for. In a refusal: those that are closed to the account. */
   passed_over?: string[];
   more?: boolean;
   assurance?: Assurance;

@@ -82,8 +82,6 @@ pub struct Write<'h> {
     pub was_called_reused: bool,
     /// When its first attempt was sent, and when it was last seen open.
     pub attempted_ms: [f64; 2],
-    /// Its outcome is the answer to the only attempt that had been sent by then.
-    pub is_first_hand: bool,
     /// When it may first have been put in a block, even one that ended void.
     pub tried_ms: f64,
     /// When the first attempt that may have taken effect was sent.
@@ -162,10 +160,9 @@ fn merge_key<'h>(attempts: &[&'h Attempt], writes: &mut Vec<Write<'h>>, report: 
     let place = Place { height: outcome.height.unwrap_or_default(), index: outcome.index.unwrap_or_default() };
     let known_ms = finals().map(|(attempt, _)| attempt.done_ms).fold(f64::INFINITY, f64::min);
     let done_ms = if outcome.is_overlap() { f64::INFINITY } else { first.done_ms };
-    let is_first_hand = same_body.iter().all(|other| other.line == first.line || first.done_ms < other.sent_ms);
     let write = unanswered(first, &same_body);
     let attempted_ms = [write.attempted_ms[0], known_ms];
-    writes.push(Write { outcome: Some(outcome), place, known_ms, done_ms, is_first_hand, attempted_ms, ..write });
+    writes.push(Write { outcome: Some(outcome), place, known_ms, done_ms, attempted_ms, ..write });
 }
 
 /// Any one of the bodies may have taken the key.
@@ -197,7 +194,6 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
         is_unresolved: false,
         was_called_reused: attempts.iter().any(|attempt| matches!(attempt.reply, Reply::Error("key_reused"))),
         attempted_ms: [first_sent(|_| true), attempts.iter().map(last_seen).fold(f64::NEG_INFINITY, f64::max)],
-        is_first_hand: false,
         tried_ms: first_sent(|reply| !matches!(reply, Reply::Error(code) if *code != "partition_unavailable")),
         sent_ms: first_sent(|reply| !matches!(reply, Reply::Error(_))),
         known_ms: f64::INFINITY,

@@ -168,8 +168,8 @@ impl Client {
         match outcome.status {
             // Nothing proves such an answer, so it keeps nothing that could be taken for a result.
             Status::Pending | Status::Error => {
-                let Outcome { key, partition, status, error, reason, .. } = std::mem::take(outcome);
-                *outcome = Outcome { key, partition, status, error, reason, ..Outcome::default() };
+                let Outcome { key, partition, status, error, reason, passed_over, .. } = std::mem::take(outcome);
+                *outcome = Outcome { key, partition, status, error, reason, passed_over, ..Outcome::default() };
                 let is_explained = (status == Status::Error) == outcome.error.is_some();
                 return if is_explained { Ok(()) } else { Err(VerifyError::Outcome("its status and error disagree")) };
             }

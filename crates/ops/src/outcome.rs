@@ -327,8 +327,8 @@ pub struct Outcome {
     /// A move or a withdrawal left free units whose release awaits a verdict.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unsettled: bool,
-    /// In a refusal: the partitions that may have had the units, or the part of a cap, but gave none in time. It is only
-    /// the gateway's word.
+    /// With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
+    /// refusal: those that are closed to the account. It is only the gateway's word.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub passed_over: Vec<String>,
     /// The number of the validator set that `set_validators` made.

@@ -10,12 +10,20 @@ use crate::{Reason, Units};
 /// Goes with a booking, and is no part of its digest. So one key can be sent with other advice, or with none.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Advice {
-    /// In place of a refusal that a pull could avert, the booking is put off and its key stays unused.
+    /// In place of a refusal that a pull could avert, the booking is put off and its key stays unused. A gateway clears it
+    /// only once it has seen that no pull can.
     pub may_pull: bool,
     /// That of its pulls. While it may pull, it leaves alone the units that more senior bookings have just pulled.
     pub seniority: Option<Seniority>,
     pub neighbours: Vec<Neighbours>,
+    /// With this, the booking is refused for a cap only if the account's units here and these reach it. The bundle encodes
+    /// it, since only [`chimera_types::Rules::proves_refusals`] allows it.
+    #[borsh(skip)]
+    pub held: Option<HeldElsewhere>,
 }
+
+/// How many units of some capped pools an account has been seen to hold in the other partitions, in ascending order.
+pub type HeldElsewhere = Vec<((LedgerId, PoolDigest), u32)>;
 
 /// The pools just before and after those of an option with `same_units`, such as the nights around a stay.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -71,6 +79,16 @@ impl Reason {
     /// Whether a pull could avert such a refusal of a booking.
     pub fn can_be_pulled_for(self) -> bool {
         matches!(self, Reason::SoldOut | Reason::UnitUnavailable | Reason::MaxPerAccount)
+    }
+}
+
+impl Ask {
+    /// Keeps one half, for an ask that is too large for one pull. Nothing if it can't be divided.
+    pub fn split_off_half(&mut self) -> Option<Ask> {
+        match self {
+            Ask::Units(needs) => (needs.len() > 1).then(|| Ask::Units(needs.split_off(needs.len() / 2))),
+            Ask::Quota(pools) => (pools.len() > 1).then(|| Ask::Quota(pools.split_off(pools.len() / 2))),
+        }
     }
 }
 

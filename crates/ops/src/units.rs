@@ -147,6 +147,19 @@ impl Units {
         common
     }
 
+    pub fn union(&self, other: &Units) -> Units {
+        let (mut all, mut runs) = (Units::default(), [self.runs(), other.runs()].concat());
+        // This sort only merges the two, and each run then goes at the end.
+        runs.sort_by_key(|run| run.first);
+        for run in runs {
+            match all.0.last_mut().filter(|last| u32::from(run.first) <= u32::from(last.last) + 1) {
+                Some(last) => last.last = last.last.max(run.last),
+                None => all.0.push(run),
+            }
+        }
+        all
+    }
+
     pub fn without(&self, other: &Units) -> Units {
         let (mut gaps, mut next) = (Units::default(), Some(0));
         for run in &other.0 {

@@ -23,6 +23,8 @@ const LIFE: Micros = 18 * SECOND;
 pub struct Pulls {
     /// Where each was to send its units, and until when it may take effect.
     sent: BTreeMap<String, (PartitionId, Micros)>,
+    /// Those that ask for quota. Their holds only count the account's units.
+    of_quota: BTreeSet<String>,
     decided: BTreeSet<String>,
     served: BTreeSet<String>,
     /// Where and at which height each unit was last pulled.
@@ -71,7 +73,8 @@ impl World {
         let asks: Vec<_> = if self.dice.percent(40) {
             sources.into_iter().map(|at| (at, Ask::Quota(vec![(PoolDigest::of(RULED), 2)]))).collect()
         } else {
-            let supply = |at| Some((at, self.replica(self.gateway_seat(at))?.app().shared_supply(&bundle, now_ms).0));
+            let supply =
+                |at| Some((at, self.replica(self.gateway_seat(at))?.app().sight(&bundle, ledger, now_ms).possible));
             let others: Vec<_> = sources.into_iter().filter(|&at| at != home).filter_map(supply).collect();
             let own = bundle
                 .choices
@@ -83,11 +86,13 @@ impl World {
         for (source, ask) in asks {
             let (key, seat) = (format!("pull {}", self.pulls.sent.len()), self.gateway_seat(source));
             let seniority = Seniority { since_ms: now_ms.saturating_sub(AGE_MS), lot: self.dice.below(9) as u64 };
+            let is_for_quota = matches!(ask, Ask::Quota(_));
             let body = Body::Pull(Pull { ledger, to: home, seniority, ask }.into());
             let command = [Command { key: Key::new(&key).expect("it is short"), body }];
             let Some(place) = self.replica(seat).is_some().then(|| self.valid_key(seat, &author)).flatten() else {
                 continue;
             };
+            self.pulls.of_quota.extend(is_for_quota.then(|| key.clone()));
             self.pulls.sent.insert(key, (home, self.now + LIFE));
             (0..self.dice.pick(&[1, 1, 2])).try_for_each(|_| self.submit(seat, &author, place, &command))?;
         }
@@ -98,7 +103,8 @@ impl World {
     /// P3: a pull runs once, and takes only units of a shared pool that are there and that no booking holds.
     /// The ledger's rules had this many `versions` before the block.
     pub fn enter_pull(&mut self, leaf: &Leaf, ledger: LedgerId, draft: &Draft, versions: usize) -> Verdict {
-        let (key, units) = (leaf.key.to_string(), units_of(leaf, ledger));
+        let key = leaf.key.to_string();
+        let units = if self.pulls.of_quota.contains(&key) { Default::default() } else { units_of(leaf, ledger) };
         let &(to, _) = self.pulls.sent.get(&key).ok_or_else(|| format!("nobody sent {key}"))?;
         self.pulls.decided.insert(key.clone());
         if leaf.is_put_off() {

@@ -186,6 +186,19 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// Whether a booking is refused for a cap only if the account's units reach it, and for a shared pool only on its
+    /// gateway's advice. A pull of quota then says what the account holds, and counts only the account's own releases.
+    /// `V2` refused whatever lacked quota or units here, unless the gateway said that it would pull.
+    pub fn proves_refusals(self) -> bool {
+        self >= Rules::V3
+    }
+
+    /// Whether the pass that finds whose a newly capped pool's units are takes small steps, in solo blocks too. `V2` read a
+    /// whole chunk of records in each joint block.
+    pub fn finds_owners_in_steps(self) -> bool {
+        self >= Rules::V3
+    }
+
     // Snapshots.
 
     /// Whether this program can write the state of a block under these rules. It never writes format 1.

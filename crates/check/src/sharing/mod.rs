@@ -3,13 +3,15 @@
 
 mod census;
 mod refusals;
+mod serving;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use crate::bookings::Fates;
 use crate::history::History;
 use crate::json::{Chain, Hold, Kind, Request};
 use crate::keys::{Place, Write};
+use crate::name::Name;
 use crate::report::Report;
 use crate::rulebook::Rulebook;
 use crate::stock::{Origins, Pool};
@@ -25,6 +27,8 @@ struct Uses<'a> {
     blind_moves: Vec<&'a Write<'a>>,
     /// For each partition's places, in order: when that or a later one was first known to be final.
     reached: HashMap<Chain, Vec<(Place, f64)>>,
+    /// Each account, with the ledgers that have answered one of its bookings.
+    admitted: HashSet<(Option<Name>, Name)>,
 }
 
 pub fn check(history: &History, writes: &[Write], fates: &Fates, origins: &Origins, rules: &Rulebook) -> Report {
@@ -66,7 +70,9 @@ impl<'a> Uses<'a> {
             (1..places.len()).rev().for_each(|at| places[at - 1].1 = places[at - 1].1.min(places[at].1));
         }
         let blind_moves = writes.iter().filter(|write| write.op.all && write.is_unresolved).collect();
-        Self { writes, fates, origins, rules, by_pool, blind_moves, reached }
+        let answered = writes.iter().filter(|write| write.op.op == Kind::Book && write.outcome.is_some());
+        let admitted = answered.flat_map(|write| write.op.legs.iter().map(|leg| (write.account, leg.ledger))).collect();
+        Self { writes, fates, origins, rules, by_pool, blind_moves, reached, admitted }
     }
 
     fn of(&self, pool: Pool) -> impl Iterator<Item = (usize, &'a Write<'a>)> {

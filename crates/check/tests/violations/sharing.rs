@@ -12,18 +12,41 @@ fn after(seconds: u64, line: Value) -> Value {
 }
 
 #[test]
-fn a_refusal_needs_every_partition_to_lack_the_units_or_to_be_named() {
+fn a_refusal_needs_every_partition_to_lack_the_units() {
     let (shared, sold_out) = (rules(json!({"shared": true})), refused(room_alone("late", 9, 0), "sold_out"));
     let with_taken = |rooms, last: &[Value]| [&[shared.clone(), book("a", 1, rooms, &[0])], last].concat();
     let late = after(60, sold_out.clone());
     passes(&with_taken(&[0, 1, 2, 3], std::slice::from_ref(&late)));
     breaks(Promise::JustifiedRefusals, &with_taken(&[0, 1, 2], std::slice::from_ref(&late)));
-    passes(&with_taken(&[0, 1, 2], &[with(late.clone(), json!({"outcome": {"passed_over": [JOINT]}}))]));
-    passes(&with_taken(&[0, 1, 2], &[after(59, pending(sold_out)), late.clone()]));
+    let passing = |partition| [with(late.clone(), json!({"outcome": {"passed_over": [partition]}}))];
+    breaks(Promise::JustifiedRefusals, &with_taken(&[0, 1, 2], &passing(JOINT)));
+    // The airline may never have admitted the account.
+    passes(&with_taken(&[0, 1, 2], &passing("air+hotel")));
+    breaks(Promise::JustifiedRefusals, &with_taken(&[0, 1, 2], &[after(59, pending(sold_out)), late.clone()]));
+    let refused_too = after(60, refused(book("rival", 2, &[3], &[1, 2, 3, 4]), "sold_out"));
+    breaks(Promise::JustifiedRefusals, &with_taken(&[0, 1, 2], &[refused_too, late.clone()]));
     passes(&with_taken(&[0, 1, 2], &[after(59, pending(book("rival", 2, &[3], &[1]))), late.clone()]));
     let cancelled = |seconds| [after(seconds, about("cancel", "a", 2, "released")), late.clone()];
-    passes(&with_taken(&[0, 1, 2, 3], &cancelled(59)));
-    breaks(Promise::JustifiedRefusals, &with_taken(&[0, 1, 2, 3], &cancelled(1)));
+    passes(&with_taken(&[0, 1, 2, 3], &cancelled(60)));
+    breaks(Promise::JustifiedRefusals, &with_taken(&[0, 1, 2, 3], &cancelled(59)));
+}
+
+#[test]
+fn legs_that_compete_are_refused_only_if_no_choice_serves_them_all() {
+    let history = |legs: Value, reason, rule| {
+        let late = with(refused(room_alone("late", 9, 0), reason), json!({"op": {"legs": legs}}));
+        [rules(rule), book("a", 1, &[0, 1], &[0]), after(60, late)]
+    };
+    let (any, listed) = (
+        |count: u32| json!({"ledger": "hotel", "pools": ["room"], "count": count}),
+        json!({"ledger": "hotel", "pools": ["room"], "units": [2]}),
+    );
+    let shared = || json!({"shared": true});
+    passes(&history(json!([any(2), listed]), "sold_out", shared()));
+    breaks(Promise::JustifiedRefusals, &history(json!([any(1), listed]), "sold_out", shared()));
+    let capped = |cap: u32| history(json!([any(1), listed]), "max_per_account", json!({"max_per_account": cap}));
+    passes(&capped(3));
+    breaks(Promise::JustifiedRefusals, &capped(4));
 }
 
 #[test]
@@ -38,7 +61,9 @@ fn a_cap_refuses_only_who_may_have_reached_it() {
     let (cap, late) =
         (rules(json!({"max_per_account": 2})), after(60, refused(room_alone("b", 9, 0), "max_per_account")));
     passes(&[cap.clone(), book("a", 1, &[0, 1], &[0]), late.clone()]);
-    breaks(Promise::JustifiedRefusals, &[cap, book("a", 1, &[0], &[0]), late]);
+    breaks(Promise::JustifiedRefusals, &[cap.clone(), book("a", 1, &[0], &[0]), late.clone()]);
+    let cancel = after(59, about("cancel", "a", 2, "released"));
+    breaks(Promise::JustifiedRefusals, &[cap, book("a", 1, &[0, 1], &[0]), cancel, late]);
 }
 
 #[test]

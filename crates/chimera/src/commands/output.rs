@@ -21,7 +21,10 @@ pub fn show(outcome: &Outcome, json: bool) -> Result<ExitCode> {
     }
     if !outcome.passed_over.is_empty() && !json {
         let sources = printable(&outcome.passed_over.join(", "));
-        println!("  {sources} gave nothing in time, so a later booking with a new key may succeed");
+        match outcome.status {
+            Status::Pending => println!("  it waits for {sources}"),
+            _ => println!("  this takes no account of {sources}, where the account can't book"),
+        }
     }
     Ok(match outcome.status {
         Status::Committed | Status::Ok => ExitCode::SUCCESS,

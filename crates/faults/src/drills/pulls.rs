@@ -4,7 +4,6 @@ use std::cell::Cell;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use super::moves::{Convoy, UNITS};
@@ -19,14 +18,8 @@ use crate::target::entries;
 /// There is a unit for every client, and all begin in another partition.
 pub async fn run(scene: &mut Scene<'_, '_>, victim: Victim, ledger: &str) -> Result<()> {
     let session = scene.striker.session;
-    let Convoy { pool, from, to, gateway, kind, fault } = Convoy::prepare(scene, victim, ledger).await?;
+    let Convoy { pool, to, gateway, kind, fault, .. } = Convoy::prepare(scene, victim, ledger).await?;
     probes::decree(session, share(ledger, std::slice::from_ref(&pool), Some(UNITS as u32)), &mut scene.rng).await?;
-    // A gateway pulls only once it has seen the rule, which it has if it can answer a `latest` read.
-    for gateway in &session.target().gateways {
-        for partition in [&from, &to] {
-            probes::demand(session, gateway, &read_pool(partition, ledger, &pool)).await?;
-        }
-    }
 
     let (in_flight, seed) = (Cell::new(0), scene.rng.u64(..));
     let client = async |number: usize| {
@@ -34,34 +27,27 @@ pub async fn run(scene: &mut Scene<'_, '_>, victim: Victim, ledger: &str) -> Res
         let first = if victim == Victim::Gateway { gateway.clone() } else { session.any_gateway(&mut rng) };
         in_flight.update(|count| count + 1);
         let mut outcome = session.attempt(&first, &op, "rush").await;
-        let is_honest = outcome["status"] != "refused" || outcome["passed_over"].is_array();
-        ensure!(is_honest, "{op} got {outcome}, although there was a unit for everybody");
         if !is_final(&outcome) {
             outcome = probes::insist(session, &op, &mut rng).await?;
         }
         in_flight.update(|count| count - 1);
-        Ok(outcome["status"] == "refused")
+        ensure!(outcome["status"] != "refused", "{op} got {outcome}, although there was a unit for everybody");
+        Ok(())
     };
     let kill = async {
         sleep(RUSH_BEFORE_FAULT).await;
         scene.note("pulls in flight", in_flight.get());
         scene.strike(kind, &fault).await
     };
-    let (refusals, killed) = tokio::join!(rush(UNITS, client), kill);
+    let (answers, killed) = tokio::join!(rush(UNITS, client), kill);
     killed?;
-    let refused = refusals.into_iter().collect::<Result<Vec<_>>>()?.into_iter().filter(|&refused| refused).count();
-    scene.note("refused", refused);
+    answers.into_iter().collect::<Result<()>>()?;
 
-    // A booking whose source stayed silent for too long has left its unit to a later one.
     let mut rng = Rng::with_seed(seed);
-    let sell_the_rest = probes::wait_for("every shared unit to be sold", async || {
+    let are_sold = probes::wait_for("every shared unit to be sold", async || {
         let shown = probes::insist(session, &read_pool(&to, ledger, &pool), &mut rng).await.ok()?;
-        let left = UNITS - entries(&shown["booked"]).count();
-        let gateway = session.any_gateway(&mut rng);
-        let book = async |_| session.attempt(&gateway, &booking_of(session, &to, ledger, &pool), "rush").await;
-        join_all((0..left).map(book)).await;
-        (left == 0).then_some(())
+        (entries(&shown["booked"]).count() == UNITS).then_some(())
     });
-    scene.endure(sell_the_rest).await?;
+    scene.endure(are_sold).await?;
     scene.undo().await
 }

@@ -384,7 +384,7 @@ impl Batch {
         self.expires_ms = u64::MAX;
         for write in &mut self.writes {
             if let Some(reply) = write.reply.take_if(|_| write.wait_ms <= now_ms) {
-                context.answer(reply, Answer::pending(context.network, context.partition, &write.command.key));
+                context.answer(reply, write.pending(context.network, context.partition));
             } else if write.reply.is_some() {
                 self.expires_ms = self.expires_ms.min(write.wait_ms);
             }

@@ -1,13 +1,13 @@
 //! One write, from its admission to its outcome.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
 use chimera_inventory::Receipts;
 use chimera_ops::wire::{Body, Command};
 use chimera_ops::{Assurance, OpError, Outcome, PoolNames, Reason, Salt, Seniority};
-use chimera_types::{Epoch, Height, LedgerId, PartitionId};
+use chimera_types::{Epoch, Height, LedgerId, Network, PartitionId};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::admission::Permit;
@@ -42,21 +42,39 @@ pub struct Vetted {
     pub _turn: OwnedMutexGuard<()>,
 }
 
-/// What a booking keeps from one attempt to pull to the next.
+/// What a booking keeps from one round of pulling to the next.
 pub struct Pulling {
     pub seniority: Seniority,
-    pub until: Instant,
-    pub attempts: usize,
+    pub begun: Instant,
+    pub rounds: usize,
     pub pulls: u32,
-    /// The partitions that will serve it no pull.
-    pub barred: Vec<PartitionId>,
-    /// Those that may have what it lacks, and gave no answer in its last attempt.
+    /// By partition, the read that it began when it first came there.
+    pub reads: BTreeMap<PartitionId, u64>,
+    /// Why its last round could neither serve nor refuse it.
+    pub doubt: Reason,
+    /// The partitions that this is due to.
     pub passed_over: BTreeSet<PartitionId>,
-    /// When last asked, some partition could not yet count the account's units.
-    pub is_cap_unknown: bool,
+    /// Those that a refusal takes no account of, since they are closed to the account.
+    pub closed: BTreeSet<PartitionId>,
+}
+
+impl Pulling {
+    pub fn new(seniority: Seniority) -> Pulling {
+        let (rounds, pulls, reads, passed_over, closed) = Default::default();
+        Pulling { seniority, begun: Instant::now(), rounds, pulls, reads, doubt: Reason::Busy, passed_over, closed }
+    }
 }
 
 impl Write {
+    /// Its answer while it has no outcome in `partition`.
+    pub fn pending(&self, network: &Network, partition: PartitionId) -> Answer {
+        let Some(pulling) = &self.pulling else { return Answer::pending(network, partition, &self.command.key) };
+        let known = pulling.passed_over.iter().filter(|source| network.partitions().contains(source));
+        let passed_over = known.map(|&source| network.partition_name(source).into()).collect();
+        let plain = Outcome::pending(&self.command.key.to_string(), network.partition_name(partition));
+        Outcome { reason: Some(pulling.doubt), passed_over, ..plain }.into()
+    }
+
     /// One that was put off is `pending` instead, since it may yet take effect.
     pub fn fail(self, error: OpError) -> Option<(Reply, Answer)> {
         let key = self.command.key.to_string();
@@ -87,7 +105,7 @@ impl Write {
     ) -> Certified {
         let (names, salt, sealed) = (std::mem::take(&mut self.names), self.salt, self.sealed);
         let (receipts, proof) = (receipts.clone(), proof.clone());
-        let passed_over = self.pulling.iter().flat_map(|pulling| &pulling.passed_over).copied().collect();
+        let passed_over = self.pulling.iter().flat_map(|pulling| &pulling.closed).copied().collect();
         Certified { names, salt, assurance, receipts, entry, command, proof, sealed, arrivals: Vec::new(), passed_over }
     }
 

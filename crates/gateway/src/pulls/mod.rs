@@ -4,11 +4,14 @@
 //! the sources' [`Sender`]s pull, and is sent once the blocks that bring its units are executed. All that it goes by is
 //! availability and the account's own receipts. A booking that fits is only given [`chimera_ops::Advice`].
 
+mod quota;
 mod sender;
 mod task;
+mod units;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use chimera_consensus::Output;
 use chimera_inventory::plan;
@@ -20,12 +23,15 @@ use self::sender::Sender;
 use self::task::Progress;
 pub use self::task::{Peers, PullTask};
 use crate::batcher::Write;
-use crate::reply::Answer;
 use crate::shared::Shared;
 use crate::view::Context;
 
 /// How often tasks that wait are looked at for their time's sake.
 const REVIEW_INTERVAL_MS: u64 = 25;
+/// A booking is tried for this long even if its client doesn't wait, and after that only while it does.
+const PATIENCE: Duration = Duration::from_secs(6);
+/// While more than this many wait in a partition, none outlasts that. Each holds a permit that other bookings need.
+const CROWD: usize = 256;
 
 /// The tasks that are in one partition. While one is here, its write's `wait_ms` counts from the service's time 0.
 #[derive(Default)]
@@ -54,7 +60,7 @@ impl Pulls {
         let Some(advice) = app.advice_for(bundle) else { return Some(write) };
         bundle.advice = Some(advice.into());
         let account = context.shared.authority.account.as_deref().unwrap_or_default();
-        if plan(bundle, &app.own_supply(account, bundle, context.wall_ms), &[], 0).is_some() {
+        if plan(bundle, &app.own_supply(account, bundle), &[], 0).is_ok() {
             return Some(write);
         }
         self.begin(write, Reason::SoldOut, peers, context);
@@ -63,7 +69,7 @@ impl Pulls {
 
     /// For a booking of this partition that would be refused for this reason.
     pub fn begin(&mut self, write: Box<Write>, reason: Reason, peers: Peers, context: &mut Context) {
-        self.enqueue(PullTask::new(write, reason, peers, context), peers, context);
+        self.enqueue(PullTask::new(write, reason, context), peers, context);
     }
 
     pub fn enqueue(&mut self, mut task: Box<PullTask>, peers: Peers, context: &mut Context) {
@@ -80,21 +86,12 @@ impl Pulls {
             Progress::Wait => self.waiting.push(task),
             Progress::Forward(partition) => self.forwarded.push((partition, task)),
             Progress::Book => self.ready.push(task.write),
-            Progress::GiveUp => {
-                let answer = Answer::pending(context.network, task.home, &task.write.command.key);
-                task.write
-                    .reply
-                    .take()
-                    .into_iter()
-                    .zip([answer])
-                    .for_each(|(reply, answer)| context.answer(reply, answer));
-            }
         }
     }
 
     pub fn observe(&mut self, output: &Output, context: &Context) {
         self.senders.values_mut().for_each(|sender| sender.observe(output, context));
-        if matches!(output, Output::Executed { .. } | Output::Restored) {
+        if matches!(output, Output::Executed { .. } | Output::Decided { .. } | Output::ReadsFresh | Output::Restored) {
             self.next_review_ms = 0;
         }
     }
@@ -102,13 +99,18 @@ impl Pulls {
     pub fn turn(&mut self, peers: Peers, context: &mut Context) {
         if !self.waiting.is_empty() && context.now_ms >= self.next_review_ms {
             self.next_review_ms = context.now_ms + REVIEW_INTERVAL_MS;
+            let is_crowded = self.waiting.len() > CROWD;
             for mut task in std::mem::take(&mut self.waiting) {
+                let is_old = task.pulling().begun.elapsed() >= PATIENCE;
                 let PullTask { write, home, .. } = &mut *task;
                 // The booking goes on, as one does that is in a batch.
-                if let Some(reply) = write.reply.take_if(|_| write.wait_ms <= context.now_ms) {
-                    context.answer(reply, Answer::pending(context.network, *home, &write.command.key));
+                let is_over = write.wait_ms <= context.now_ms || (is_old && is_crowded);
+                if let Some(reply) = write.reply.take_if(|_| is_over) {
+                    context.answer(reply, write.pending(context.network, *home));
                 }
-                self.advance(task, peers, context);
+                if !is_old || write.reply.is_some() {
+                    self.advance(task, peers, context);
+                }
             }
         }
         self.senders.values_mut().for_each(|sender| sender.turn(context));

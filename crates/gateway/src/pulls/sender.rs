@@ -5,22 +5,37 @@ use std::sync::{Arc, OnceLock};
 
 use chimera_consensus::Output;
 use chimera_inventory::Transit;
-use chimera_ops::wire::Command;
-use chimera_ops::{BatchSigner, Reason};
-use chimera_types::{Entry, Hash, LedgerId, PartitionId};
+use chimera_ops::wire::{Body, Command, PoolDigest};
+use chimera_ops::{Ask, BatchSigner, Reason};
+use chimera_types::{Entry, Hash, Height, LedgerId, PartitionId};
 
 use crate::view::Context;
 
 const SEAL_INTERVAL_MS: u64 = 2;
 /// A source that has left a pull undecided for this long offers nothing until it has decided that one. It is longer than a
 /// change of leader takes, or a ledger's going on without its partner.
-const DARK_AFTER_MS: u64 = 3_000;
+pub const DARK_AFTER_MS: u64 = 3_000;
 
-/// Gets what a pull has set on its way, or why it brought nothing.
-pub type Ticket = Arc<OnceLock<Result<Transit, Reason>>>;
+pub type Ticket = Arc<OnceLock<Heard>>;
 
-/// A pull's ticket, and the partition that it sends something to first.
-type Awaited = (Ticket, PartitionId);
+/// The answer to a pull.
+pub struct Heard {
+    /// What it has set on its way, or why it brought nothing.
+    pub result: Result<Transit, Reason>,
+    /// That of its block, or 0 if it had none.
+    pub height: Height,
+    /// For a pull of quota: how many units of each pool the account holds there.
+    pub held: Vec<(PoolDigest, u32)>,
+    /// The rules of its block count those.
+    pub is_counted: bool,
+}
+
+struct Awaited {
+    ticket: Ticket,
+    /// The partition that it sends something to first.
+    to: PartitionId,
+    is_for_quota: bool,
+}
 
 pub struct Sender {
     ledger: LedgerId,
@@ -34,8 +49,8 @@ pub struct Sender {
 struct Batch {
     sealed_ms: u64,
     awaited: Vec<Awaited>,
-    /// The executed blocks that hold it.
-    blocks: Vec<Hash>,
+    /// The executed blocks that hold it, each with the answers that stand once it is decided.
+    blocks: BTreeMap<Hash, Vec<(Ticket, Heard)>>,
 }
 
 impl Sender {
@@ -45,7 +60,8 @@ impl Sender {
 
     pub fn enqueue(&mut self, pull: Command, first_stop: PartitionId) -> Ticket {
         let ticket = Ticket::default();
-        self.queued.push((pull, (ticket.clone(), first_stop)));
+        let is_for_quota = matches!(&pull.body, Body::Pull(pull) if matches!(pull.ask, Ask::Quota(_)));
+        self.queued.push((pull, Awaited { ticket: ticket.clone(), to: first_stop, is_for_quota }));
         ticket
     }
 
@@ -65,53 +81,60 @@ impl Sender {
         while !self.queued.is_empty() {
             let (entry, count) = self.signer.seal(0, self.queued.iter().map(|(command, _)| command));
             let awaited = self.queued.drain(..count).map(|(_, awaited)| awaited).collect();
-            let batch = Batch { sealed_ms: context.now_ms, awaited, blocks: Vec::new() };
+            let batch = Batch { sealed_ms: context.now_ms, awaited, blocks: BTreeMap::new() };
             if let Entry::Application(bytes) = &entry {
                 context.replica.app_mut().note_own_batch(bytes);
             }
             match context.replica.submit(entry) {
                 Ok(hash) => _ = self.batches.insert(hash, batch),
-                Err(_) => batch.lose(),
+                Err(_) => batch.close(),
             }
         }
     }
 
-    /// A ticket is answered as soon as a block has the pull. Its units leave only once that is decided.
+    /// A pull of units is answered as soon as a block has it, though they leave only once that is decided. One of quota is
+    /// answered then, since a refusal may rest on its counts.
     pub fn observe(&mut self, output: &Output, context: &Context) {
         let app = context.replica.app();
         match output {
             _ if self.batches.is_empty() => {}
-            Output::Executed { hash, .. } if let Some(receipts) = app.receipts(hash) => {
+            Output::Executed { hash, block } if let Some(receipts) = app.receipts(hash) => {
+                let (height, is_counted) = (block.header.draft.height, app.latest_rules(self.ledger).proves_refusals());
                 for (entry, id) in receipts.entries().enumerate() {
                     let Some(batch) = self.batches.get_mut(&id) else { continue };
-                    batch.blocks.push(*hash);
-                    for (command, (ticket, to)) in
-                        batch.awaited.iter().enumerate().filter(|_| receipts.had_effect(entry))
-                    {
-                        _ = ticket
-                            .set(receipts.put_off(entry, command).map_or(Ok(app.sent_so_far(self.ledger, *to)), Err));
+                    let later = batch.blocks.entry(*hash).or_default();
+                    for (command, awaited) in batch.awaited.iter().enumerate().filter(|_| receipts.had_effect(entry)) {
+                        let result =
+                            receipts.put_off(entry, command).map_or(Ok(app.sent_so_far(self.ledger, awaited.to)), Err);
+                        let mut heard = Heard { result, height, held: Vec::new(), is_counted };
+                        if awaited.is_for_quota {
+                            let receipt = receipts.receipt(entry, command);
+                            let holds = receipt.iter().flat_map(|receipt| receipt.leaf.holds.iter());
+                            heard.held.extend(holds.map(|held| (held.pool, held.units.len() as u32)));
+                            later.push((awaited.ticket.clone(), heard));
+                        } else {
+                            _ = awaited.ticket.set(heard);
+                        }
                     }
                 }
             }
-            Output::Decided { ledger, hash, .. } if *ledger == self.ledger => self
-                .batches
-                .extract_if(.., |_, batch| batch.blocks.contains(hash))
-                .for_each(|(_, batch)| batch.close(Reason::Expired)),
-            Output::Dropped(hash) => self.batches.remove(hash).into_iter().for_each(Batch::lose),
-            Output::Restored => std::mem::take(&mut self.batches).into_values().for_each(Batch::lose),
+            Output::Decided { ledger, hash, .. } if *ledger == self.ledger => {
+                for (_, mut batch) in self.batches.extract_if(.., |_, batch| batch.blocks.contains_key(hash)) {
+                    batch.blocks.remove(hash).into_iter().flatten().for_each(|(ticket, heard)| _ = ticket.set(heard));
+                    batch.close();
+                }
+            }
+            Output::Dropped(hash) => self.batches.remove(hash).into_iter().for_each(Batch::close),
+            Output::Restored => std::mem::take(&mut self.batches).into_values().for_each(Batch::close),
             _ => {}
         }
     }
 }
 
 impl Batch {
-    /// Its fate is unknown, and the source may be asked again.
-    fn lose(self) {
-        self.close(Reason::Busy);
-    }
-
-    /// Gives this reason to those that have no answer yet.
-    fn close(self, reason: Reason) {
-        self.awaited.into_iter().for_each(|(ticket, _)| _ = ticket.set(Err(reason)));
+    /// The fate of those that have no answer yet is unknown, and the source may be asked again.
+    fn close(self) {
+        let lost = || Heard { result: Err(Reason::Busy), height: 0, held: Vec::new(), is_counted: true };
+        self.awaited.into_iter().for_each(|awaited| _ = awaited.ticket.set(lost()));
     }
 }

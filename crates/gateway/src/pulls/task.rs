@@ -1,55 +1,78 @@
 //! One booking's way through the partitions, from finding that it lacks something to being sent.
+//!
+//! It goes in rounds. One ends with the booking being sent, or else leaves a doubt, and another follows. No limit on
+//! time leads to a refusal.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use chimera_inventory::{Supply, Transit, plan};
-use chimera_ops::wire::{Body, Bundle, Command, Key};
+use chimera_inventory::{PULL_LIFE_MS, Supply, Transit};
+use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
 use chimera_ops::{Ask, Pull, Reason, Seniority};
-use chimera_types::{Hash, LedgerId, PartitionId};
+use chimera_types::{Hash, Height, LedgerId, PartitionId};
 
-use super::sender::{Sender, Ticket};
+use super::sender::{DARK_AFTER_MS, Heard, Sender, Ticket};
 use crate::batcher::{Pulling, Write};
 use crate::view::Context;
 
-/// After this long a booking goes without. It outlasts a source's going dark, and the claims of an account that pulls a
-/// unit as often as it may.
-const PATIENCE: Duration = Duration::from_secs(6);
-/// For this much of that, a booking waits for a source that seems dark, since the fault may be its gateway's and be over.
-const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(3);
+/// The first rounds follow each other at once. Later ones are apart by a share of the time so far.
+const QUICK_ROUNDS: usize = 3;
+const PAUSE_SHARE: u32 = 8;
+const PAUSE_MAX: Duration = Duration::from_secs(1);
 
 pub struct PullTask {
     pub write: Box<Write>,
     pub home: PartitionId,
     /// The next is last.
-    steps: Vec<(PartitionId, Step)>,
-    /// The other partitions of the ledgers whose units or quota it seeks.
-    sources: BTreeSet<PartitionId>,
-    sights: Sights,
-    /// Some pull has brought something, or may if it is tried again.
-    has_hope: bool,
-    met_busy_source: bool,
+    pub(super) steps: Vec<(PartitionId, Step)>,
+    pub(super) round: Round,
+    /// When the round stops waiting for any one partition.
+    until: Instant,
 }
 
-/// What the other partitions have shown.
+/// What one round has found.
 #[derive(Default)]
-struct Sights {
-    supplies: Vec<(PartitionId, Supply)>,
-    transits: Vec<Transit>,
-    /// How many transfers had arrived, by ledger, source and destination.
-    received: BTreeMap<(LedgerId, PartitionId, PartitionId), u64>,
+pub(super) struct Round {
+    /// The other partitions of each ledger whose units or quota it seeks, but for those that are closed to the account.
+    pub sources: Vec<(PartitionId, LedgerId)>,
+    /// Those of them that the gateway follows.
+    pub followed: Vec<(PartitionId, LedgerId)>,
+    /// The partitions that are closed to it.
+    pub closed: BTreeSet<PartitionId>,
+    /// The sources whose present state it has seen, or that have answered its pull of quota.
+    pub heard: BTreeSet<(PartitionId, LedgerId)>,
+    pub pullable: BTreeMap<PartitionId, Supply>,
+    pub possible: BTreeMap<PartitionId, Supply>,
+    pub transits: Vec<(usize, Transit)>,
+    /// How many transfers were decided to have arrived, by ledger, source and destination.
+    pub received: BTreeMap<(LedgerId, PartitionId, PartitionId), u64>,
+    /// The latest block of each source in which some units are neither surely booked nor pullable.
+    pub unsettled: BTreeMap<PartitionId, Height>,
+    /// The account's units of capped pools in the sources.
+    pub held: BTreeMap<(LedgerId, PoolDigest), u32>,
+    /// Some source's rules don't count those.
+    pub is_uncounted: bool,
+    /// Some pull has brought something, or may if it is tried again.
+    pub has_hope: bool,
 }
 
-enum Step {
-    Look,
+pub(super) enum Step {
+    SeekUnits,
+    SeekQuota,
+    Pause(Instant),
+    Look(LedgerId),
     Decide,
+    /// Waits until the gateway is known to be up to date, and the block at this height is committed.
+    Confirm(LedgerId, Height),
     Ask(LedgerId, Ask),
     Hear(LedgerId, Ticket),
+    /// Waits for the answer to a pull of quota for these pools.
+    Count(LedgerId, Vec<PoolDigest>, Ticket),
     Await(Transit),
+    /// Waits until the arrival is decided.
+    AwaitDecided(Transit),
     /// At a base chain: follows what that has granted.
     FollowGrant(LedgerId),
-    /// The booking has its units, unless another has been quicker.
-    Review,
     BookWithQuota,
 }
 
@@ -59,240 +82,192 @@ pub enum Progress {
     Wait,
     /// It is at home, and ready to be sent.
     Book,
-    /// Its time is up, and a refusal might be unjust.
-    GiveUp,
 }
 
-/// The partitions other than `home` in which the gateway follows this ledger.
+/// The partitions other than the present one in which the gateway follows this ledger.
 pub type Peers<'a> = &'a dyn Fn(LedgerId) -> Vec<PartitionId>;
-
-fn bundle_of(write: &mut Write) -> &mut Bundle {
-    let Body::Book(bundle) = &mut write.command.body else { unreachable!("only bookings pull") };
-    bundle
-}
+pub(super) type Senders = BTreeMap<LedgerId, Sender>;
 
 impl PullTask {
     /// For a booking in this partition that lacks units, or quota if that is the `reason`.
-    pub fn new(mut write: Box<Write>, reason: Reason, peers: Peers, context: &Context) -> Box<PullTask> {
+    pub fn new(mut write: Box<Write>, reason: Reason, context: &Context) -> Box<PullTask> {
         let lot = Hash::of("chimera/2/lot", &write.command.key);
         let seniority =
             Seniority { since_ms: context.wall_ms, lot: u64::from_le_bytes(std::array::from_fn(|at| lot.0[at])) };
-        let begun = || {
-            Pulling {
-                seniority,
-                until: Instant::now() + PATIENCE,
-                attempts: 0,
-                pulls: 0,
-                barred: Vec::new(),
-                passed_over: BTreeSet::new(),
-                is_cap_unknown: false,
-            }
-            .into()
-        };
-        write.pulling.get_or_insert_with(begun);
-        context.replica.app().lengthen(bundle_of(&mut write));
-        let (steps, sources, sights, has_hope, met_busy_source) = Default::default();
-        let mut task =
-            Box::new(PullTask { write, home: context.partition, steps, sources, sights, has_hope, met_busy_source });
-        if reason == Reason::MaxPerAccount {
-            task.seek_quota(peers, context)
-        } else {
-            task.seek_units(peers, context)
-        }
+        write.pulling.get_or_insert_with(|| Pulling::new(seniority).into());
+        let (steps, round) = Default::default();
+        let mut task = Box::new(PullTask { write, home: context.partition, steps, round, until: Instant::now() });
+        context.replica.app().lengthen(task.bundle());
+        task.next_round(if reason == Reason::MaxPerAccount { Step::SeekQuota } else { Step::SeekUnits });
         task
     }
 
-    fn pulling(&mut self) -> &mut Pulling {
+    pub(super) fn bundle(&mut self) -> &mut Bundle {
+        let Body::Book(bundle) = &mut self.write.command.body else { unreachable!("only bookings pull") };
+        bundle
+    }
+
+    pub fn pulling(&mut self) -> &mut Pulling {
         self.write.pulling.as_mut().expect("a task's write is pulling")
     }
 
-    /// Once an attempt's steps are laid out: any source that has none is passed over.
-    fn note_sources(&mut self, ledgers: &[LedgerId], context: &Context) {
-        self.sources = ledgers.iter().flat_map(|&ledger| context.view().peers(ledger)).collect();
-        let is_unvisited = |source: &PartitionId| self.steps.iter().all(|(place, _)| place != source);
-        self.pulling().passed_over = self.sources.iter().copied().filter(is_unvisited).collect();
-    }
-
-    fn pass_over(&mut self, context: &Context) {
-        self.pulling().passed_over.insert(context.partition);
-    }
-
-    fn seek_units(&mut self, peers: Peers, context: &Context) {
-        let (app, mut ledgers) = (context.replica.app(), context.ledgers().to_vec());
-        ledgers.retain(|&ledger| app.names_shared_pool(bundle_of(&mut self.write), ledger));
-        let mut sources: BTreeSet<_> = ledgers.iter().flat_map(|&ledger| peers(ledger)).collect();
-        sources.retain(|source| !self.pulling().barred.contains(source));
-        self.sights = Sights::default();
-        self.steps.push((self.home, Step::Decide));
-        self.steps.extend(sources.into_iter().rev().map(|source| (source, Step::Look)));
-        self.note_sources(&ledgers, context);
-    }
-
-    /// No gateway is shown quotas, so every partition is asked.
-    fn seek_quota(&mut self, peers: Peers, context: &Context) {
-        self.steps.push((self.home, Step::BookWithQuota));
-        let (mut asks, mut capped) = (Vec::new(), Vec::new());
-        for &ledger in context.ledgers() {
-            let pools = context.replica.app().capped_pools(bundle_of(&mut self.write), ledger);
-            let (base, mut sources) = (context.network.base_chain(ledger), peers(ledger));
-            sources.push(self.home);
-            capped.extend((!pools.is_empty()).then_some(ledger));
-            if !pools.is_empty() && sources.contains(&base) {
-                self.steps.push((base, Step::FollowGrant(ledger)));
-                asks.extend(sources.into_iter().map(|source| (source, Step::Ask(ledger, Ask::Quota(pools.clone())))));
-            }
+    /// Has another round follow the steps that are laid out from here on.
+    pub(super) fn next_round(&mut self, first: Step) {
+        self.steps.push((self.home, first));
+        let Pulling { rounds, begun, seniority, .. } = self.pulling();
+        *rounds += 1;
+        if *rounds > QUICK_ROUNDS {
+            // Bookings that have taken from each other don't come back in step.
+            let luck = (seniority.lot.rotate_left(*rounds as u32 * 7) % 128) as f64 / 128.0;
+            let pause = (begun.elapsed() / PAUSE_SHARE).min(PAUSE_MAX).mul_f64(0.5 + luck);
+            self.steps.push((self.home, Step::Pause(Instant::now() + pause)));
         }
-        self.steps.extend(asks);
-        self.note_sources(&capped, context);
+    }
+
+    /// Begins a round for these ledgers' sake, and returns the sources that the gateway follows.
+    ///
+    /// An account has no business in a partition with a ledger that doesn't admit it. Its gateway then follows nothing of
+    /// that ledger, or is turned away.
+    pub(super) fn begin_round(
+        &mut self,
+        ledgers: impl Iterator<Item = LedgerId>,
+        peers: Peers,
+        context: &Context,
+    ) -> Vec<(PartitionId, LedgerId)> {
+        (self.round, self.until) = (Round::default(), Instant::now() + Duration::from_millis(DARK_AFTER_MS));
+        let is_foreign = |ledger: &LedgerId| !context.ledgers().contains(ledger) && peers(*ledger).is_empty();
+        let is_closed = |&source: &PartitionId| {
+            context.network.partitions().contains(&source)
+                && (context.network.ledgers_of(source).iter().any(is_foreign)
+                    || context.shared.health.is_unknown_in(source))
+        };
+        let mut followed = Vec::new();
+        for ledger in ledgers {
+            let (closed, open): (Vec<_>, Vec<_>) = context.replica.app().peers(ledger).partition(is_closed);
+            self.round.closed.extend(closed);
+            self.round.sources.extend(open.iter().map(|&source| (source, ledger)));
+            followed.extend(peers(ledger).into_iter().filter(|own| open.contains(own)).map(|own| (own, ledger)));
+        }
+        self.round.followed.clone_from(&followed);
+        followed
     }
 
     /// Takes the steps that are in this partition. `senders` are those of the ledgers that it can pull from now.
-    pub fn advance(&mut self, senders: &mut BTreeMap<LedgerId, Sender>, peers: Peers, context: &Context) -> Progress {
-        if self.pulling().until <= Instant::now() {
-            return match context.partition == self.home {
-                _ if self.pulling().is_cap_unknown => Progress::GiveUp,
-                true => {
-                    self.pulling().passed_over = std::mem::take(&mut self.sources);
-                    self.book(false)
-                }
-                false => Progress::Forward(self.home),
-            };
-        }
-        let app = context.replica.app();
-        let is_early = Instant::now() + (PATIENCE - BENEFIT_OF_DOUBT) < self.pulling().until;
+    pub fn advance(&mut self, senders: &mut Senders, peers: Peers, context: &mut Context) -> Progress {
         while let Some((_, step)) = self.steps.pop_if(|(place, _)| *place == context.partition) {
-            let is_open = |senders: &BTreeMap<_, Sender>, ledger| {
-                senders.get(&ledger).is_some_and(|sender| !sender.is_dark(context.now_ms))
-                    && context.view().is_ready(Some(ledger))
-                    && !context.is_lagging
-            };
+            if self.must_wait(&step, senders, context) {
+                self.steps.push((context.partition, step));
+                return Progress::Wait;
+            }
             match step {
-                Step::Look => {
-                    let legs = &bundle_of(&mut self.write).choices;
-                    if legs.iter().all(|leg| !context.ledgers().contains(&leg.ledger) || is_open(senders, leg.ledger)) {
-                        let supply = self.look(context);
-                        self.sights.supplies.push((context.partition, supply));
-                    } else if is_early {
-                        return self.wait(step, context);
-                    } else {
-                        self.pass_over(context);
-                    }
+                Step::SeekUnits => self.seek_units(peers, context),
+                Step::SeekQuota => self.seek_quota(peers, context),
+                Step::Look(ledger) => self.look(ledger, can_pull(senders, ledger, context), context),
+                Step::Decide => self.decide(context),
+                Step::Ask(ledger, ask) if can_pull(senders, ledger, context) => self.ask(ledger, ask, senders, context),
+                Step::Hear(ledger, ticket) => ticket.get().into_iter().for_each(|own| self.hear(ledger, own, context)),
+                Step::Count(ledger, pools, ticket) => self.count(ledger, &pools, ticket.get(), context),
+                Step::FollowGrant(ledger) if self.round.has_hope => {
+                    self.steps.push((self.home, Step::Await(context.replica.app().sent_so_far(ledger, self.home))))
                 }
-                Step::Decide => match self.decide(context) {
-                    Some(may_pull) => return self.book(may_pull),
-                    None => self.pulling().attempts += 1,
-                },
-                Step::Ask(ledger, ask) if is_open(senders, ledger) => self.ask(ledger, ask, senders, context),
-                Step::Ask(..) if is_early => return self.wait(step, context),
-                Step::Ask(..) => self.pass_over(context),
-                Step::Hear(ledger, ticket) => match ticket.get() {
-                    Some(&answer) => self.hear(answer, context),
-                    None if is_early || is_open(senders, ledger) => {
-                        return self.wait(Step::Hear(ledger, ticket), context);
-                    }
-                    None => self.pass_over(context),
-                },
-                Step::Await(transit) if transit.from != transit.to => {
-                    if app.received_so_far(transit.ledger, transit.from) < transit.count {
-                        return self.wait(step, context);
-                    }
-                }
-                Step::Await(_) => {}
-                Step::FollowGrant(ledger) => self
-                    .steps
-                    .extend(self.has_hope.then(|| (self.home, Step::Await(app.sent_so_far(ledger, self.home))))),
-                Step::Review => self.seek_units(peers, context),
-                Step::BookWithQuota => {
-                    self.pulling().is_cap_unknown = self.met_busy_source;
-                    return self.book(self.has_hope);
-                }
+                Step::BookWithQuota => self.advise_on_quota(context),
+                _ => {}
             }
         }
-        Progress::Forward(self.steps.last().map_or(self.home, |(place, _)| *place))
+        self.steps.last().map_or(Progress::Book, |(place, _)| Progress::Forward(*place))
     }
 
-    fn wait(&mut self, step: Step, context: &Context) -> Progress {
-        self.steps.push((context.partition, step));
-        Progress::Wait
+    fn must_wait(&mut self, step: &Step, senders: &Senders, context: &mut Context) -> bool {
+        let (app, now) = (context.replica.app(), Instant::now());
+        let is_committed = |height| height <= app.height(None) || !context.replica.is_joint();
+        match *step {
+            Step::Pause(until) => now < until,
+            Step::Hear(ledger, ref ticket) | Step::Count(ledger, _, ref ticket) if ticket.get().is_none() => {
+                can_pull(senders, ledger, context)
+            }
+            _ if now >= self.until => false,
+            Step::Count(.., ref ticket) => ticket.get().is_some_and(|heard| !is_committed(heard.height)),
+            Step::Confirm(ledger, height) => !(is_committed(height) && self.is_up_to_date(ledger, context)),
+            Step::Await(Transit { ledger, from, to, count }) => from != to && app.received_so_far(ledger, from) < count,
+            Step::AwaitDecided(Transit { ledger, from, count, .. }) => app.channel(ledger, from).received < count,
+            _ => false,
+        }
     }
 
-    fn book(&mut self, may_pull: bool) -> Progress {
+    /// Whether the gateway has all that the ledger had decided here when the booking first came by.
+    pub(super) fn is_up_to_date(&mut self, ledger: LedgerId, context: &mut Context) -> bool {
+        let read = *self.pulling().reads.entry(context.partition).or_insert_with(|| context.replica.begin_read());
+        let is_fresh = context.replica.read_is_fresh(read, ledger);
+        if !is_fresh {
+            context.replica.renew_reads();
+        }
+        is_fresh && context.view().is_ready(Some(ledger))
+    }
+
+    /// Notes what a `pending` is to say.
+    pub(super) fn doubt(&mut self, reason: Reason, partitions: impl IntoIterator<Item = PartitionId>) {
+        let others = partitions.into_iter().filter(|&partition| partition != self.home).collect();
+        let pulling = self.pulling();
+        (pulling.doubt, pulling.passed_over) = (reason, others);
+    }
+
+    /// The sources that the round has no news of.
+    pub(super) fn silent(&self) -> Vec<(PartitionId, LedgerId)> {
+        self.round.sources.iter().copied().filter(|source| !self.round.heard.contains(source)).collect()
+    }
+
+    /// Has the booking sent, once no step is left.
+    pub(super) fn advise(&mut self, may_pull: bool, context: &Context) {
         let seniority = Some(self.pulling().seniority);
-        let advice = bundle_of(&mut self.write).advice.get_or_insert_default();
+        let advice = self.bundle().advice.get_or_insert_default();
         (advice.may_pull, advice.seniority) = (may_pull, seniority);
-        Progress::Book
+        if context.replica.app().committed_rules().proves_refusals() {
+            advice.held.get_or_insert_default();
+        }
     }
 
-    fn look(&mut self, context: &Context) -> Supply {
-        let (app, here) = (context.replica.app(), context.partition);
-        let (supply, transits) = app.shared_supply(bundle_of(&mut self.write), context.wall_ms);
-        self.sights.transits.extend(transits);
-        for &ledger in context.ledgers() {
-            let counts =
-                context.view().peers(ledger).map(|from| ((ledger, from, here), app.received_so_far(ledger, from)));
-            self.sights.received.extend(counts);
-        }
-        supply
-    }
-
-    /// Lays out the next steps, or else says whether the booking, which is to be sent now, may come back for a pull.
-    fn decide(&mut self, context: &Context) -> Option<bool> {
-        let account = context.shared.authority.account.as_deref().unwrap_or_default();
-        if !context.replica.is_joint() || context.replica.app().is_foregone(account, &self.write.command.key) {
-            return Some(true);
-        }
-        self.look(context);
-        let (attempts, bundle) = (self.pulling().attempts, bundle_of(&mut self.write));
-        let own = context.replica.app().own_supply(account, bundle, context.wall_ms);
-        let Sights { supplies, transits, received } = &self.sights;
-        let steps: Vec<_> = match plan(bundle, &own, supplies, attempts) {
-            Some(plan) if plan.is_empty() => return Some(true),
-            Some(plan) => plan
-                .into_iter()
-                .map(|((source, ledger), needs)| (source, Step::Ask(ledger, Ask::Units(needs))))
-                .collect(),
-            // Units on their way are shown by no partition.
-            None => {
-                let is_on_its_way = |Transit { ledger, from, to, count }: &&Transit| {
-                    received.get(&(*ledger, *from, *to)).is_some_and(|received| received < count)
-                };
-                transits.iter().filter(is_on_its_way).map(|&transit| (transit.to, Step::Await(transit))).collect()
-            }
-        };
-        if steps.is_empty() {
-            return Some(false);
-        }
-        self.steps.extend([(self.home, Step::Review)].into_iter().chain(steps));
-        None
-    }
-
-    fn ask(&mut self, ledger: LedgerId, ask: Ask, senders: &mut BTreeMap<LedgerId, Sender>, context: &Context) {
+    fn ask(&mut self, ledger: LedgerId, mut ask: Ask, senders: &mut Senders, context: &Context) {
         let first_stop = if matches!(ask, Ask::Units(_)) { self.home } else { context.network.base_chain(ledger) };
-        let (to, Pulling { seniority, pulls, barred, .. }) = (self.home, self.pulling());
+        let (to, Pulling { seniority, pulls, .. }) = (self.home, self.pulling());
+        // A pull counts only near the time of its block, however long the booking has waited and whatever the clock says.
+        let time_ms = context.replica.app().latest_time_ms(ledger);
+        if seniority.since_ms + PULL_LIFE_MS / 2 < time_ms {
+            seniority.since_ms = time_ms;
+        }
         *pulls += 1;
         let key = Key::new(&format!("{:x}{:016x}/{pulls}", seniority.since_ms, seniority.lot)).expect("it is short");
-        let body = Body::Pull(Pull { ledger, to, seniority: *seniority, ask }.into());
-        let Some(sender) = senders.get_mut(&ledger).filter(|_| body.is_valid(context.network, context.partition, None))
-        else {
-            barred.push(context.partition);
-            return self.pass_over(context);
-        };
+        let body = Body::Pull(Pull { ledger, to, seniority: *seniority, ask: ask.clone() }.into());
+        if !body.is_valid(context.network, context.partition, None) {
+            let halves = ask.split_off_half().map(|rest| [ask, rest]).into_iter().flatten();
+            return self.steps.extend(halves.map(|half| (context.partition, Step::Ask(ledger, half))));
+        }
+        let Some(sender) = senders.get_mut(&ledger) else { return };
         let ticket = sender.enqueue(Command { key, body }, first_stop);
+        let step = match ask {
+            Ask::Units(_) => Step::Hear(ledger, ticket),
+            Ask::Quota(pools) => Step::Count(ledger, pools.into_iter().map(|(pool, _)| pool).collect(), ticket),
+        };
         // All sources are asked before any is waited for.
         let asks = self.steps.iter().rev().take_while(|(_, step)| matches!(step, Step::Ask(..))).count();
-        self.steps.insert(self.steps.len() - asks, (context.partition, Step::Hear(ledger, ticket)));
+        self.steps.insert(self.steps.len() - asks, (context.partition, step));
     }
 
-    fn hear(&mut self, answer: Result<Transit, Reason>, context: &Context) {
-        self.has_hope |= matches!(answer, Ok(_) | Err(Reason::Busy | Reason::Unsettled));
-        self.met_busy_source |= answer == Err(Reason::Busy);
-        match answer {
-            Ok(transit) => self.steps.push((transit.to, Step::Await(transit))),
-            Err(Reason::Expired | Reason::AccountSuspended | Reason::AccountLimit) => {
-                self.pulling().barred.push(context.partition);
-                self.pass_over(context);
+    pub(super) fn hear(&mut self, ledger: LedgerId, heard: &Heard, context: &Context) {
+        self.round.has_hope |= !matches!(heard.result, Err(Reason::SoldOut | Reason::MaxPerAccount));
+        match heard.result {
+            Ok(transit) if transit.to == self.home || self.round.followed.contains(&(transit.to, ledger)) => {
+                self.steps.push((transit.to, Step::Await(transit)))
             }
-            Err(_) => {}
+            Err(Reason::Expired) => self.pulling().seniority.since_ms = context.replica.app().latest_time_ms(ledger),
+            // Its own partition refuses the booking for that, once it knows.
+            Err(Reason::AccountSuspended) => self.steps = vec![(self.home, Step::Pause(Instant::now()))],
+            _ => {}
         }
     }
+}
+
+fn can_pull(senders: &Senders, ledger: LedgerId, context: &Context) -> bool {
+    senders.get(&ledger).is_some_and(|sender| !sender.is_dark(context.now_ms))
+        && context.view().is_ready(Some(ledger))
+        && !context.is_lagging
 }

@@ -1,8 +1,6 @@
 //! Units and quotas follow demand, between the hotel's base chain and its partition with rail.
 
-use std::time::{Duration, Instant};
-
-use chimera_ops::{Reason, Status};
+use chimera_ops::{Outcome, Reason, Status};
 use serde_json::{Value, json};
 
 use crate::cluster::*;
@@ -70,14 +68,12 @@ fn the_last_room_goes_back_and_forth_and_is_sold_while_rail_is_dark() {
     cancel("nothing", SHARED);
 
     cluster.stop("r");
-    let mut keys = 0..;
-    eventually("the room is pulled out of the solo partition", || {
-        cluster.send(&room_alone(&format!("dark {:?}", keys.next()))).status == Status::Committed
-    });
+    cluster.commit(ACCOUNT, &room_alone("dark"));
+    assert_eq!(cluster.send(&room_alone("darker")).reason, Some(Reason::SoldOut));
 }
 
 #[test]
-fn a_silent_source_is_waited_for_and_then_named_in_the_refusal() {
+fn a_silent_source_leaves_a_booking_pending_at_every_gateway_until_it_answers() {
     let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
     let away = json!({"op": "move", "key": "m", "ledger": "hotel", "pools": ["room"], "count": 1, "from": "hotel", "to": SHARED});
     cluster.commit(HOTEL, &away);
@@ -94,25 +90,64 @@ fn a_silent_source_is_waited_for_and_then_named_in_the_refusal() {
     restart(&mut cluster, Some("hotel"));
     // The first gateway sees the room and gets no answer. The other can't catch up with the source.
     cluster.start_gateway("late", |_| {});
-    for gateway in ["gateway", "late"] {
-        let (mut refusal, mut waited) = Default::default();
+    // A gateway that doesn't follow the source can't know either.
+    cluster.start_gateway("narrow", |config| config.node.partitions = Some(vec!["hotel".into(), "rail".into()]));
+    for (gateway, wait_ms) in [("gateway", 7_000), ("late", 1_000), ("narrow", 1_000)] {
+        let mut answer = Outcome::default();
         eventually("the base chain is ready", || {
-            let began = Instant::now();
-            refusal = cluster.post(gateway, ACCOUNT, &room_alone(gateway));
-            waited = began.elapsed();
-            refusal.is_final()
+            answer = cluster.post(gateway, ACCOUNT, &with(room_alone("stay"), json!({"wait_ms": wait_ms})));
+            answer.error.is_none()
         });
-        assert_eq!((refusal.reason, refusal.passed_over), (Some(Reason::SoldOut), vec![SHARED.into()]));
-        assert!(waited >= Duration::from_secs(3), "{gateway} gave the source only {waited:?}");
+        assert_eq!(
+            (answer.status, answer.reason, answer.passed_over),
+            (Status::Pending, Some(Reason::Busy), vec![SHARED.into()])
+        );
     }
     restart(&mut cluster, None);
-    let mut keys = 0..;
-    let mut book = || cluster.post("late", ACCOUNT, &room_alone(&format!("again {:?}", keys.next())));
-    eventually("the room is sold", || book().status == Status::Committed);
-    eventually("a refusal is plain", || {
-        let refusal = book();
-        refusal.reason == Some(Reason::SoldOut) && refusal.passed_over.is_empty()
-    });
+    assert_eq!(cluster.post("late", ACCOUNT, &room_alone("stay")).status, Status::Committed);
+    let refusal = cluster.post("late", ACCOUNT, &room_alone("another"));
+    assert_eq!((refusal.status, refusal.reason, refusal.passed_over), (Status::Refused, Some(Reason::SoldOut), vec![]));
+}
+
+#[test]
+fn an_account_that_has_cancelled_can_use_its_cap_again_at_once_anywhere() {
+    let cluster = with_rooms_at_home("0-9", json!({"shared": true, "max_per_account": 1}));
+    for round in 0..12 {
+        let (book, partition) =
+            if round % 4 < 2 { (bundle as fn(&str) -> Value, SHARED) } else { (room_alone as _, "hotel") };
+        let key = format!("stay {round}");
+        cluster.commit(ACCOUNT, &book(&key));
+        let over = if round % 2 == 0 { bundle(&format!("over {round}")) } else { room_alone(&format!("over {round}")) };
+        let refusal = cluster.send(&over);
+        assert_eq!((refusal.status, refusal.reason), (Status::Refused, Some(Reason::MaxPerAccount)));
+        cluster.commit(
+            ACCOUNT,
+            &json!({"op": "cancel", "key": format!("no {key}"), "partition": partition, "booking": key}),
+        );
+    }
+}
+
+#[test]
+fn a_cap_refuses_no_booking_for_how_many_options_it_has_or_for_the_order_of_its_legs() {
+    let cluster = with_rooms_at_home("0-9", json!({"max_per_account": 2}));
+    let seat_0 = json!({"ledger": "hotel", "pools": ["room"], "units": [0]});
+    let legs = json!([{"ledger": "hotel", "pools": ["room"], "count": 1}, seat_0]);
+    let out = json!({"op": "move", "key": "m", "ledger": "hotel", "pools": ["room"], "units": [9], "from": "hotel", "to": SHARED});
+    cluster.commit(HOTEL, &out);
+    cluster.commit(ACCOUNT, &json!({"op": "book", "key": "party", "legs": legs}));
+
+    let nights = |kind| Vec::from_iter((0..14).map(|night| format!("{kind}/{night}")));
+    let pools = Vec::from_iter((0..32).flat_map(nights));
+    cluster.commit(
+        HOTEL,
+        &json!({"op": "stock", "key": "s", "ledger": "hotel", "pools": pools, "units": "0-9", "partition": SHARED}),
+    );
+    let rules = json!({"max_per_account": 2});
+    cluster
+        .commit(HOTEL, &json!({"op": "set_rules", "key": "wide", "ledger": "hotel", "pools": pools, "rules": rules}));
+    let options = Vec::from_iter((0..32).map(|kind| json!({"pools": nights(kind), "count": 2})));
+    let legs = json!([{"ledger": "hotel", "any_of": options}, {"ledger": "rail", "pools": ["seat"], "count": 1}]);
+    cluster.commit(ACCOUNT, &json!({"op": "book", "key": "any", "legs": legs}));
 }
 
 #[test]

@@ -240,6 +240,11 @@ impl Channel {
         self.head.sent - self.outbox.len() as u64
     }
 
+    /// The same at a mirror too, which has no outbox.
+    pub fn acknowledged_as_seen(&self) -> u64 {
+        self.head.sent.saturating_sub(self.backlog().0)
+    }
+
     /// Whether the outbox holds more than `times` its limit.
     pub fn is_beyond(&self, times: usize) -> bool {
         let (transfers, bytes) = self.backlog();

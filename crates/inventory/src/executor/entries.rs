@@ -4,7 +4,7 @@ use chimera_ops::codec::Var;
 use chimera_ops::limits::ACCOUNT_BATCH_WORK_MAX;
 use chimera_ops::wire::{Body, Command};
 use chimera_ops::{Author, Batch, SIGNATURE_WORK};
-use chimera_types::{Admission, BLOCK_WORK_MAX, Entry, LedgerId, PartitionId, Rejection};
+use chimera_types::{Admission, BLOCK_WORK_MAX, Entry, LedgerId, PartitionId, Rejection, Rules};
 
 use crate::channels::peer_sets::PeerHandover;
 use crate::inventory::Inventory;
@@ -112,6 +112,9 @@ impl Inventory {
         }
         let work = batch.decode(&self.network, self.partition, &mut self.commands);
         let work = work.filter(|_| self.signatures.check(self.network.scheme(), batch)).ok_or(Rejection::Invalid)?;
+        if self.needs_newer_rules(self.committed_rules()) {
+            return Err(Rejection::Early);
+        }
         if let Author::Operator(ledger) = head.author {
             if self.names_weak_key() {
                 return Err(Rejection::Invalid);
@@ -139,6 +142,13 @@ impl Inventory {
         let congested =
             side.summary.channels.iter().find(|&(&peer, channel)| channel.holds_up(body, peer == side.base));
         congested.map(|(&peer, _)| peer).or_else(|| side.unreached_by(body))
+    }
+
+    /// Whether the batch just decoded has something that the programs of these rules can't read.
+    pub(crate) fn needs_newer_rules(&self, rules: Rules) -> bool {
+        let is_new =
+            |command: &Command| matches!(&command.body, Body::Book(bundle) if bundle.held_elsewhere().is_some());
+        !rules.proves_refusals() && self.commands.iter().any(is_new)
     }
 
     /// Whether the batch just decoded would give authority to a key for which anybody can sign.

@@ -18,7 +18,7 @@ use crate::local::import::Checks;
 use crate::local::opened::Opened;
 use crate::local::{Local, validators};
 use crate::policy::expiry::LAPSE_BYTES;
-use crate::policy::retention::Pace;
+use crate::policy::retention::{Pace, STEP_GAP_MS};
 use crate::records::receipts::{Leaves, Placed, Receipts};
 use crate::state::book::Book;
 use crate::state::pruning::QUIET_MS;
@@ -115,6 +115,9 @@ impl Inventory {
             side.let_holds_lapse(&mut self.book, draft.time_ms)?;
             footprint.released = extent(side).saturating_sub(before);
         }
+        if parts.len() < self.sides.len() && rules.finds_owners_in_steps() {
+            self.sides[parts[0].slot].state.find_owners_alone(&mut self.book, parts[0].slot)?;
+        }
         let lacks_overlap = trades && validators::lacks_overlap(self.sides.iter().map(|side| &*side.state.summary.set));
         let bytes = entries.iter().map(Entry::size).sum();
         let leaves = Leaves::new(rules, self.config.keep_receipts, entries.len(), bytes);
@@ -191,6 +194,9 @@ impl Inventory {
 
     fn run_batch(&mut self, run: &mut Run, batch: &Batch, link: usize) -> Result<(), String> {
         let work = batch.decode(&self.network, self.partition, &mut self.commands).ok_or("a batch is malformed")?;
+        if self.needs_newer_rules(run.rules) {
+            return Err("a batch is malformed".into());
+        }
         run.spend(work)?;
         if self.commands.is_empty() || !self.is_authorized(batch) {
             return Ok(());
@@ -319,7 +325,10 @@ impl Inventory {
         };
         let bookings = summary.sweep.due_ms(records, self.sides.iter().any(|side| side.state.has_retired()));
         let retired_ms = self.sides.iter().map(|side| side.state.summary.v2.retired_ms).max().unwrap_or(0);
-        let step = self.sides.iter().flat_map(own).chain([bookings, summary.v2.recount.due_ms(retired_ms)]).flatten();
+        let seeks = self.sides.iter().enumerate().any(|(slot, side)| side.state.seeks_owners(&summary.v2.owners, slot));
+        let owners = seeks.then(|| summary.time_ms + STEP_GAP_MS);
+        let passes = [bookings, summary.v2.recount.due_ms(retired_ms), owners];
+        let step = self.sides.iter().flat_map(own).chain(passes).flatten();
         let step = step.map(|due_ms| due_ms.max(summary.busy_ms.saturating_add(QUIET_MS)));
         step.chain(summary.v2.owed.due_ms()).min()
     }

@@ -70,7 +70,9 @@ impl Inventory {
         let (records, chunks) = book.records.freeze_with(self.digester());
         let mut parts =
             vec![private(later(book.summary.rules.number())), (Section::Public, self.public_state(extracts))];
-        parts.extend([later(book.summary.clone()), later(book.summary.v2.clone()), part(records)].map(private));
+        parts.extend([later(book.summary.clone()), later(book.summary.v2.clone())].map(private));
+        parts.extend((book.summary.rules >= Rules::V3).then(|| private(later(book.summary.v3.clone()))));
+        parts.push(private(part(records)));
         self.sides.iter_mut().for_each(|side| side.state.freeze(&mut parts));
         Box::new(FrozenState { parts, assemble: Box::new(self.indexer(chunks)) })
     }

@@ -3,9 +3,8 @@
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Bundle, Command, PoolRef};
 use chimera_ops::{BookingState, Held, Reason, Verdict};
-use chimera_types::LEDGERS_PER_PARTITION_MAX;
 
-use crate::joint::options::{named, offers};
+use crate::joint::options::{Offer, Shelves, named, offers};
 use crate::joint::{Market, Permissions, Refusal};
 use crate::policy::usage::Room;
 use crate::pools::change::{Change, UNKNOWN_POOL};
@@ -19,12 +18,6 @@ use crate::storage::Probe;
 
 /// Each leaves a record under the old booking's key, and looking a key up reads all of its records.
 const HELD_REPLACEMENTS_MAX: usize = 32;
-
-/// Whether a command that can't be carried out for this reason is to be sent again, in place of being refused.
-fn is_put_off(body: &Body, reason: Reason) -> bool {
-    let may_pull = matches!(body, Body::Book(Bundle { advice: Some(advice), .. }) if advice.may_pull);
-    reason == Reason::Busy || (may_pull && reason.can_be_pulled_for())
-}
 
 impl Market<'_> {
     /// Executes a batch whose pool numbers exist.
@@ -101,7 +94,7 @@ impl Market<'_> {
             Body::Book(bundle) => (Role::Booking, self.book(permissions, bundle, numbers, preempted, answer)),
             other => (self.amend(permissions, other, &mut answer.verdict), None),
         };
-        if let Some(reason) = answer.verdict.reason.filter(|&reason| is_put_off(body, reason)) {
+        if let Some(reason) = answer.verdict.reason.filter(|_| self.is_put_off(body, numbers, &answer.verdict)) {
             return Err(reason);
         }
         if rules.dates_outcomes() {
@@ -121,6 +114,28 @@ impl Market<'_> {
             self.link(*original, head.name);
         }
         Ok(head.height)
+    }
+
+    /// Whether a command that can't be carried out is to be sent again, in place of being refused.
+    fn is_put_off(&self, body: &Body, numbers: &[u32], verdict: &Verdict) -> bool {
+        let (Body::Book(bundle), Some(reason)) = (body, verdict.reason.filter(|reason| reason.can_be_pulled_for()))
+        else {
+            return verdict.reason == Some(Reason::Busy);
+        };
+        let may_pull = bundle.advice.as_ref().map(|advice| advice.may_pull);
+        if !self.book.summary.rules.proves_refusals() {
+            return may_pull == Some(true);
+        }
+        // A gateway that gives no advice may not have heard yet that the pool is shared.
+        let is_shared = |offer: Offer| {
+            let side = &self.sides[self.slot(offer.choice.ledger)].state;
+            offer.numbers.iter().any(|&pool| side.is_shared(pool))
+        };
+        match reason {
+            Reason::MaxPerAccount => verdict.leg.is_none(),
+            // No pull helps with a pool that is withheld, and that refusal names no leg.
+            _ => verdict.leg.is_some() && may_pull.unwrap_or_else(|| offers(bundle, numbers).any(is_shared)),
+        }
     }
 
     #[inline]
@@ -228,7 +243,7 @@ impl Market<'_> {
         self.free(released);
         let taken = self.take_allowed(bundle, numbers, answer).map_err(|(reason, leg)| (reason, Some(leg)));
         let allowed = taken.and_then(|()| self.check_limits(permissions, counted, &answer.holds));
-        if let Err(refusal) = allowed.and_then(|()| self.draw_on_quotas(permissions, released, &answer.holds)) {
+        if let Err(refusal) = allowed.and_then(|()| self.draw_on_quotas(permissions, bundle, released, &answer.holds)) {
             self.undo_to(before);
             return Err(refusal);
         }
@@ -254,22 +269,11 @@ impl Market<'_> {
         chosen.map_err(|(reason, leg)| (reason, Some(leg)))?;
         let added = only_in([&answer.holds[..]], [old.holds()]);
         self.check_limits(permissions, &[], &added)?;
-        self.draw_on_quotas(permissions, &[], &added)?;
+        self.draw_on_quotas(permissions, bundle, &[], &added)?;
         self.end_claims(&added);
         added.iter().for_each(|held| self.pools_mut(held.ledger).change(held.pool.0 as u32, Change::Take, &held.units));
         self.count(permissions.account, &added, u64::saturating_add);
         Ok(())
-    }
-
-    /// The length of each side's journal.
-    pub fn journals(&self) -> [u64; LEDGERS_PER_PARTITION_MAX] {
-        let mut lengths = [0; LEDGERS_PER_PARTITION_MAX];
-        self.sides.iter().zip(&mut lengths).for_each(|(side, length)| *length = side.state.pools.mark().journal);
-        lengths
-    }
-
-    pub fn undo_to(&mut self, journals: [u64; LEDGERS_PER_PARTITION_MAX]) {
-        self.sides.iter_mut().zip(journals).for_each(|(side, journal)| side.state.pools.undo_to(journal));
     }
 
     pub fn free(&mut self, holds: &[Held<Var>]) {

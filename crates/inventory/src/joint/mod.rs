@@ -12,11 +12,13 @@ pub mod search;
 pub mod snug;
 pub mod sweep;
 pub mod taking;
+pub mod trial;
 
 use chimera_ops::codec::Var;
 use chimera_ops::{Author, Reason};
 use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, LedgerId};
 
+use crate::joint::options::{Journals, Shelves};
 use crate::pools::Pools;
 use crate::state::book::Book;
 use crate::state::side::Side;
@@ -62,5 +64,22 @@ impl Market<'_> {
     #[inline]
     pub fn pools_mut(&mut self, ledger: LedgerId) -> &mut Pools {
         &mut self.sides[self.slot(ledger)].state.pools
+    }
+}
+
+impl Shelves for Market<'_> {
+    #[inline]
+    fn pools_mut(&mut self, ledger: LedgerId) -> &mut Pools {
+        Market::pools_mut(self, ledger)
+    }
+
+    fn journals(&self) -> Journals {
+        let mut lengths = Journals::default();
+        self.sides.iter().zip(&mut lengths).for_each(|(side, length)| *length = side.state.pools.mark().journal);
+        lengths
+    }
+
+    fn undo_to(&mut self, journals: Journals) {
+        self.sides.iter_mut().zip(journals).for_each(|(side, journal)| side.state.pools.undo_to(journal));
     }
 }

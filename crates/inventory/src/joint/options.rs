@@ -3,6 +3,7 @@
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Bundle, Choice, Want};
 use chimera_ops::{Held, Reason, Units};
+use chimera_types::{LEDGERS_PER_PARTITION_MAX, LedgerId};
 
 use crate::pools::Pools;
 use crate::pools::change::UNKNOWN_POOL;
@@ -11,6 +12,16 @@ use crate::records::format::Answer;
 
 /// Why a bundle can't be had, and the leg at fault.
 pub type Refused = (Reason, u8);
+
+/// The length of each side's journal.
+pub type Journals = [u64; LEDGERS_PER_PARTITION_MAX];
+
+/// The pools that a bundle's units are taken from: a partition's, or those of a gateway's [trial](crate::joint::trial).
+pub trait Shelves {
+    fn pools_mut(&mut self, ledger: LedgerId) -> &mut Pools;
+    fn journals(&self) -> Journals;
+    fn undo_to(&mut self, journals: Journals);
+}
 
 /// An option, and the numbers of its pools.
 #[derive(Clone, Copy)]

@@ -6,7 +6,7 @@ use chimera_ops::{Held, Reason, Units};
 use chimera_types::LedgerId;
 
 use crate::joint::Market;
-use crate::joint::options::{Offer, Refused, named, offers};
+use crate::joint::options::{Offer, Refused, Shelves, named, offers};
 use crate::policy::policies::Policy;
 use crate::pools::change::{Change, UNKNOWN_POOL};
 use crate::pools::work::RUNS_PER_WORK;

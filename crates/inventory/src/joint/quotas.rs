@@ -3,33 +3,43 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
+use chimera_ops::wire::Bundle;
 use chimera_ops::{Author, Held, Reason, Units};
 
 use crate::joint::{Market, Permissions, Refusal};
-use crate::policy::owners::{Owners, Pass, TIDIED_PER_BLOCK};
+use crate::policy::cessions::Cession;
+use crate::policy::owners::{Owners, TIDIED_PER_BLOCK};
 use crate::policy::quotas::Share;
 use crate::pools::work::RUNS_PER_WORK;
-use crate::records::format::Ordinal;
-use crate::records::live::Live;
+use crate::state::book::Book;
 
 impl Market<'_> {
     /// Takes out of the account's quotas what a booking's `new` units are more than the `old` ones that it gives up.
+    ///
+    /// A refusal for a cap names a leg if it is final, and none if quota may be had elsewhere.
     #[inline]
     pub fn draw_on_quotas(
         &mut self,
         permissions: &Permissions,
+        bundle: &Bundle,
         old: &[Held<Var>],
         new: &[Held<Var>],
     ) -> Result<(), Refusal> {
         match permissions.author {
             Author::Account(name) if self.sides.iter().any(|side| side.state.summary.v2.policies.has_caps()) => {
-                self.draw((name, permissions.account), old, new)
+                self.draw((name, permissions.account), bundle, old, new)
             }
             _ => Ok(()),
         }
     }
 
-    fn draw(&mut self, (name, number): (&str, Var), old: &[Held<Var>], new: &[Held<Var>]) -> Result<(), Refusal> {
+    fn draw(
+        &mut self,
+        (name, number): (&str, Var),
+        bundle: &Bundle,
+        old: &[Held<Var>],
+        new: &[Held<Var>],
+    ) -> Result<(), Refusal> {
         let place = |held: &Held<Var>| (self.slot(held.ledger), held.pool.0 as u32);
         let capped = new.iter().filter(|held| self.sides[place(held).0].state.cap_of(place(held).1).is_some());
         let (capped, mut added): (Vec<_>, BTreeMap<_, (usize, u8)>) = (capped.collect(), BTreeMap::new());
@@ -37,23 +47,63 @@ impl Market<'_> {
         for held in old {
             added.entry(place(held)).and_modify(|(count, _)| *count = count.saturating_sub(held.units.len()));
         }
-        let mut shares = Vec::new();
+        let (mut shares, mut short) = (Vec::new(), None);
         for ((slot, pool), (count, leg)) in added {
             let cap = self.sides[slot].state.summary.v2.quotas.caps.get(&pool);
             let share = cap.filter(|cap| cap.is_open).ok_or((Reason::Busy, None))?.share(name);
-            let quota = share.quota.checked_sub(count as u32).ok_or((Reason::MaxPerAccount, Some(leg)))?;
-            shares.push((slot, pool, Share { quota, ..share }));
+            match share.quota.checked_sub(count as u32) {
+                Some(quota) => shares.push((slot, pool, Share { quota, ..share })),
+                None if self.is_final(number, bundle, (slot, pool), new) => {
+                    return Err((Reason::MaxPerAccount, Some(leg)));
+                }
+                None => short = Some((Reason::MaxPerAccount, None)),
+            }
         }
+        short.map_or(Ok(()), Err)?;
         for (slot, pool, share) in shares {
             self.sides[slot].state.summary.v2.quotas.set_share(pool, name, share);
         }
-        capped.into_iter().for_each(|held| self.note_owner(number, held));
+        for held in capped {
+            self.note_cessions(number, held);
+            self.note_owner(number, held);
+        }
         Ok(())
+    }
+
+    /// Whether a booking of these `new` units, which lacks quota for a pool, is to be refused.
+    fn is_final(&mut self, account: Var, bundle: &Bundle, (slot, pool): (usize, u32), new: &[Held<Var>]) -> bool {
+        // Where some partition can't count the account's units yet, its gateway's word is all there is.
+        let is_given_up = bundle.advice.as_ref().is_some_and(|advice| !advice.may_pull && advice.held.is_none());
+        if is_given_up || !self.book.summary.rules.proves_refusals() {
+            return true;
+        }
+        let side = &mut self.sides[slot].state;
+        let mut here = side.held_by(Some(account.0 as u32), pool, (&self.book.summary, slot));
+        let new = new.iter().filter(|held| (held.ledger, held.pool.0) == (side.ledger, pool.into()));
+        new.for_each(|held| here = here.union(&held.units));
+        let (held, key) =
+            (bundle.held_elsewhere().map_or(&[][..], |held| held), (side.ledger, side.pools.digest(pool)));
+        let elsewhere = held.binary_search_by_key(&key, |&(pool, _)| pool).map_or(0, |at| held[at].1);
+        side.cap_of(pool).is_some_and(|cap| here.len() as u64 + u64::from(elsewhere) > cap.into())
     }
 }
 
 impl Market<'_> {
-    pub fn note_owner(&mut self, account: Var, held: &Held<Var>) {
+    /// Before an account becomes the owner of these units.
+    fn note_cessions(&mut self, account: Var, held: &Held<Var>) {
+        let (place, summary) = ((self.slot(held.ledger), held.pool.0 as u32), &mut self.book.summary);
+        let can_be_voided = self.sides.len() > 1 && summary.v3.cessions.since > 0;
+        let side = &self.sides[place.0].state.summary;
+        let Some(cap) = side.v2.quotas.caps.get(&place.1).filter(|_| can_be_voided) else { return };
+        let others = summary.v2.owners.all(place, cap.round).iter().filter(|(owner, _)| u64::from(*owner) != account.0);
+        for (from, units) in others.map(|(owner, units)| (*owner, units.intersection(&held.units))) {
+            if !units.is_empty() {
+                summary.v3.cessions.note(place, Cession { height: self.height, from, units }, side.settled);
+            }
+        }
+    }
+
+    fn note_owner(&mut self, account: Var, held: &Held<Var>) {
         let (place, account) = ((self.slot(held.ledger), held.pool.0 as u32), account.0 as u32);
         let (side, pools) = (&mut self.sides[place.0].state, &mut self.book.summary.v2.owners.pools);
         let Some(round) = side.summary.v2.quotas.round(place.1) else { return };
@@ -72,35 +122,15 @@ impl Market<'_> {
 
     /// At the start of a joint block: takes one step of each pass that is due.
     pub fn find_owners(&mut self) {
-        for slot in 0..self.sides.len() {
-            let mut pass = self.book.summary.v2.owners.passes[slot];
-            let (ledger, quotas) = (self.ledgers[slot], &self.sides[slot].state.summary.v2.quotas);
-            if pass.done >= quotas.round_to_scan {
-                continue;
-            }
-            if pass.begun == pass.done {
-                pass.begun = quotas.round_to_scan;
-            }
-            let is_sought = |held: &Held<Var>| {
-                held.ledger == ledger && quotas.round(held.pool.0 as u32).is_some_and(|round| round > pass.done)
-            };
-            let (records, mut found) = (&self.book.records, Vec::new());
-            let next = records.visit_bookings(pass.next..Ordinal::MAX, |ordinal, _, answer| {
-                let live = answer.holds.iter().any(is_sought).then(|| Live::at(records, ordinal, Ordinal::MAX));
-                for live in live.flatten().into_iter() {
-                    found.extend(
-                        live.holds()
-                            .iter()
-                            .filter(|held| is_sought(held))
-                            .map(|held| (live.name.account, held.clone())),
-                    );
-                }
-                true
-            });
-            pass =
-                if next == records.len() { Pass { done: pass.begun, next: 0, ..pass } } else { Pass { next, ..pass } };
-            self.book.summary.v2.owners.passes[slot] = pass;
-            found.iter().for_each(|(account, held)| self.note_owner(*account, held));
+        let Book { summary, records, .. } = &mut *self.book;
+        let mut is_in_doubt = summary.v3.cessions.since == 0;
+        for (slot, side) in self.sides.iter_mut().map(|side| &mut side.state).enumerate() {
+            side.summary.solo_owners = None;
+            is_in_doubt |= side.find_owners(&mut summary.v2.owners, slot, records);
+        }
+        // A pass finds nothing of the bookings that have ended, so whose releases are is known only from here on.
+        if is_in_doubt && summary.rules.proves_refusals() {
+            summary.v3.cessions.since = self.height;
         }
         self.tidy_owners();
     }
@@ -113,6 +143,10 @@ impl Market<'_> {
         for (place, round) in next {
             if self.sides[place.0].state.summary.v2.quotas.round(place.1) != Some(round) {
                 pools.remove_mut(&place);
+            }
+            let cessions = &mut self.book.summary.v3.cessions;
+            if cessions.above(place, self.sides[place.0].state.summary.settled).next().is_none() {
+                cessions.pools.remove_mut(&place);
             }
         }
     }

@@ -7,8 +7,7 @@ use chimera_ops::wire::{Bundle, Choice, Want};
 use chimera_ops::{Reason, Units};
 use smallvec::SmallVec;
 
-use crate::joint::Market;
-use crate::joint::options::{Offer, Refused, named, offers, take_option, telling, want_of};
+use crate::joint::options::{Offer, Refused, Shelves, named, offers, take_option, telling, want_of};
 use crate::pools::change::UNKNOWN_POOL;
 use crate::records::format::Answer;
 
@@ -68,24 +67,28 @@ fn members(legs: Legs) -> impl Iterator<Item = usize> {
 
 struct OutOfBudget;
 
-struct Search<'a, 'm> {
-    market: &'a mut Market<'m>,
+struct Search<'a, S> {
+    shelves: &'a mut S,
     answer: &'a mut Answer,
     budget: u64,
 }
 
-impl Market<'_> {
-    /// Like [`Market::take_legs`], but tries every choice. `failed` is the leg at which taking them in order stopped.
-    pub fn search(&mut self, bundle: &Bundle, numbers: &[u32], failed: u8, answer: &mut Answer) -> Result<(), Refused> {
-        let mut search = Search { market: self, answer, budget: budget(bundle) };
-        let result = search.run(bundle, numbers).unwrap_or(Err((Reason::TooComplex, failed)));
-        let spent = budget(bundle) - search.budget;
-        self.pools_mut(bundle.choices[0].ledger).work += spent;
-        result
-    }
+/// Takes a bundle's units, trying every choice. `failed` is the leg at which taking them in order stopped.
+pub fn search(
+    shelves: &mut impl Shelves,
+    bundle: &Bundle,
+    numbers: &[u32],
+    failed: u8,
+    answer: &mut Answer,
+) -> Result<(), Refused> {
+    let mut search = Search { shelves, answer, budget: budget(bundle) };
+    let result = search.run(bundle, numbers).unwrap_or(Err((Reason::TooComplex, failed)));
+    let spent = budget(bundle) - search.budget;
+    shelves.pools_mut(bundle.choices[0].ledger).work += spent;
+    result
 }
 
-impl Search<'_, '_> {
+impl<S: Shelves> Search<'_, S> {
     fn run(&mut self, bundle: &Bundle, numbers: &[u32]) -> Result<Result<(), Refused>, OutOfBudget> {
         let all: Vec<Offer> = offers(bundle, numbers).collect();
         let mut legs = Vec::new();
@@ -144,10 +147,11 @@ impl Search<'_, '_> {
     /// Whether these options, all of one ledger, can be had together. If so and if asked, keeps them taken.
     fn try_out(&mut self, chosen: &[Offer], keep: bool) -> Result<Result<(), Reason>, OutOfBudget> {
         let ledger = chosen[0].choice.ledger;
-        let (journal, work) = (self.market.pools(ledger).mark().journal, self.market.pools(ledger).work);
+        let pools = self.shelves.pools_mut(ledger);
+        let (journal, work) = (pools.mark().journal, pools.work);
         let holds = self.answer.holds.len();
         let result = self.take(chosen)?;
-        let pools = self.market.pools_mut(ledger);
+        let pools = self.shelves.pools_mut(ledger);
         if !keep || result.is_err() {
             pools.undo_to(journal);
             self.answer.holds.truncate(holds);
@@ -158,7 +162,7 @@ impl Search<'_, '_> {
     }
 
     fn take(&mut self, chosen: &[Offer]) -> Result<Result<(), Reason>, OutOfBudget> {
-        let (pools, answer) = (self.market.pools_mut(chosen[0].choice.ledger), &mut *self.answer);
+        let (pools, answer) = (self.shelves.pools_mut(chosen[0].choice.ledger), &mut *self.answer);
         let of_kind = |kind: fn(&Want) -> bool| chosen.iter().copied().filter(move |offer| kind(&offer.choice.want));
         let same: SmallVec<[Offer; 4]> = of_kind(|want| matches!(want, Want::Same(_))).collect();
         let mut listed = of_kind(|want| matches!(want, Want::Units(_)));

@@ -3,59 +3,70 @@
 use chimera_ops::Reason;
 use chimera_ops::wire::Bundle;
 
-use crate::joint::options::{Refused, named, offers, take_option, telling};
+use crate::joint::options::{Refused, Shelves, named, offers, take_option, telling};
 use crate::joint::{Market, search};
 use crate::pools::change::UNKNOWN_POOL;
 use crate::records::format::Answer;
 
 impl Market<'_> {
-    /// Takes the first available option of each leg. If a later leg then fails, and the legs compete for a pool, they try
-    /// their other choices. `numbers` are those of the bundle's pools.
-    ///
-    /// After a refusal the caller undoes the earlier legs.
+    /// See [`take`]. `numbers` are those of the bundle's pools.
     pub fn take_legs(&mut self, bundle: &Bundle, numbers: &[u32], answer: &mut Answer) -> Result<(), Refused> {
         if !self.book.summary.rules.tries_every_choice() {
-            return self.take_in_order(bundle, numbers, answer);
+            return take_in_order(self, bundle, numbers, answer);
         }
         if may_have_repeat(numbers)
             && let Some(offer) = offers(bundle, numbers).find(|offer| has_repeat(offer.numbers))
         {
             return Err((Reason::Invalid, offer.choice.leg));
         }
-        let before = self.journals();
-        match self.take_in_order(bundle, numbers, answer) {
-            Err((_, leg @ 1..)) if search::may_compete(bundle) && search::compete(bundle, numbers) => {
-                self.undo_to(before);
-                answer.holds.clear();
-                answer.others.clear();
-                self.search(bundle, numbers, leg, answer)
-            }
-            result => result,
-        }
+        take(self, bundle, numbers, answer)
     }
+}
 
-    #[inline]
-    fn take_in_order(&mut self, bundle: &Bundle, numbers: &[u32], answer: &mut Answer) -> Result<(), Refused> {
-        let mut offers = offers(bundle, numbers);
-        for options in bundle.legs() {
-            let pools = self.pools_mut(options[0].ledger);
-            let mut refusal = Some(Reason::UnknownPool);
-            for offer in offers.by_ref().take(options.len()) {
-                if let Some(earlier) = refusal {
-                    let taken = take_option(pools, offer, &offer.choice.want, answer);
-                    refusal = taken.err().map(|reason| telling(earlier, reason));
-                    if refusal.is_none() {
-                        continue;
-                    }
-                }
-                answer.others.extend(named(offer.choice.ledger, offer.numbers));
-            }
-            if let Some(reason) = refusal {
-                return Err((reason, options[0].leg));
-            }
+/// Takes the first available option of each leg. If a later leg then fails, and the legs compete for a pool, they try
+/// their other choices.
+///
+/// After a refusal the caller undoes the earlier legs.
+#[inline]
+pub fn take(shelves: &mut impl Shelves, bundle: &Bundle, numbers: &[u32], answer: &mut Answer) -> Result<(), Refused> {
+    let before = shelves.journals();
+    match take_in_order(shelves, bundle, numbers, answer) {
+        Err((_, leg @ 1..)) if search::may_compete(bundle) && search::compete(bundle, numbers) => {
+            shelves.undo_to(before);
+            answer.holds.clear();
+            answer.others.clear();
+            search::search(shelves, bundle, numbers, leg, answer)
         }
-        Ok(())
+        result => result,
     }
+}
+
+#[inline]
+fn take_in_order(
+    shelves: &mut impl Shelves,
+    bundle: &Bundle,
+    numbers: &[u32],
+    answer: &mut Answer,
+) -> Result<(), Refused> {
+    let mut offers = offers(bundle, numbers);
+    for options in bundle.legs() {
+        let pools = shelves.pools_mut(options[0].ledger);
+        let mut refusal = Some(Reason::UnknownPool);
+        for offer in offers.by_ref().take(options.len()) {
+            if let Some(earlier) = refusal {
+                let taken = take_option(pools, offer, &offer.choice.want, answer);
+                refusal = taken.err().map(|reason| telling(earlier, reason));
+                if refusal.is_none() {
+                    continue;
+                }
+            }
+            answer.others.extend(named(offer.choice.ledger, offer.numbers));
+        }
+        if let Some(reason) = refusal {
+            return Err((reason, options[0].leg));
+        }
+    }
+    Ok(())
 }
 
 /// Whether two of the numbers end in the same six bits.

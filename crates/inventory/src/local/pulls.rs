@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
-use chimera_ops::wire::{Body, Command};
+use chimera_ops::wire::{Body, Command, PoolDigest};
 use chimera_ops::{Ask, Author, Held, Need, Pull, Reason, Seniority, Units};
 use chimera_types::Hash;
 
@@ -36,13 +36,15 @@ impl Local<'_> {
                 true => Err(Reason::Busy),
                 false => self.pull((&subject, account, pull), book, &mut report),
             };
+            let (index, holds) = (leaves.next_index(), report.holds.into_iter().collect());
+            let (answer, digest) =
+                (Answer { index, holds, ..Answer::default() }, |_, pool| self.side.pools.digest(pool));
             match served {
                 Ok(()) => {
-                    let (index, holds) = (leaves.next_index(), report.holds.into_iter().collect());
-                    let answer = Answer { index, holds, time_ms: Var(self.side.pools.time_ms), ..Answer::default() };
-                    leaves.push(&subject, Var(self.height), &answer, |_, pool| self.side.pools.digest(pool));
+                    let answer = Answer { time_ms: Var(self.side.pools.time_ms), ..answer };
+                    leaves.push(&subject, Var(self.height), &answer, digest);
                 }
-                Err(reason) => leaves.put_off(&subject, self.height, reason),
+                Err(reason) => leaves.put_off_with(&subject, self.height, reason, answer, digest),
             }
             scratch.meter.count(self.side.pools.work - before);
         }
@@ -77,6 +79,11 @@ impl Local<'_> {
             Ask::Units(needs) => self.send_units(pull, needs, puller, report)?,
             Ask::Quota(pools) => {
                 let slot = self.network.ledgers_of(self.partition).partition_point(|&other| other < pull.ledger);
+                if self.side.summary.rules.proves_refusals() {
+                    report
+                        .holds
+                        .extend(pools.iter().filter_map(|(pool, _)| self.side.tally(account, pool, (book, slot))));
+                }
                 self.side.return_quota((account, pull.to), pools, (book, slot), self.awaited.start)?
             }
         }
@@ -89,6 +96,7 @@ impl Local<'_> {
         for need in needs {
             let Some(chosen) = self.side.choose(need, claimant, self.awaited.start) else {
                 self.side.pools.undo_to(journal);
+                report.holds.clear();
                 return Err(Reason::SoldOut);
             };
             for (pool, units) in chosen {
@@ -110,6 +118,13 @@ impl Local<'_> {
 }
 
 impl Side {
+    /// How many units of a capped pool an account holds here, as that many from 0 on, which keeps a leaf small.
+    fn tally(&mut self, account: &str, pool: &PoolDigest, (book, slot): (&BookSummary, usize)) -> Option<Held<Var>> {
+        let pool = self.pools.find(pool)?;
+        let units = Units::every().lowest(self.held_by(book.accounts.get(account).copied(), pool, (book, slot)).len());
+        (!units.is_empty()).then(|| Held { leg: 0, ledger: self.ledger, pool: Var(pool.into()), units })
+    }
+
     /// What meets a need, by pool. The blocks that aren't settled start at `unsettled` in the journal.
     fn choose(&mut self, need: &Need, claimant: (Puller, Seniority), unsettled: u64) -> Option<BTreeMap<u32, Units>> {
         let mut offered = Vec::new();

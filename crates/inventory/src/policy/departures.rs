@@ -4,8 +4,9 @@ use chimera_types::{LedgerId, PartitionId};
 
 use crate::storage::Tree;
 
-/// Units that haven't arrived this long after they left are stuck, and no booking waits for them.
-const TRANSIT_MS: u64 = 5_000;
+const SWEEP_INTERVAL_MS: u64 = 5_000;
+/// Stands for every pool.
+const ANY_POOL: u32 = u32::MAX;
 
 /// Something is on its way until partition `to` has received `count` transfers of `ledger` from `from`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -16,33 +17,38 @@ pub struct Transit {
     pub count: u64,
 }
 
-/// A mirror's note of the shared pools that units have left lately, since units on their way show in no partition.
+/// A mirror's note of the shared pools that units have left, since units on their way show in no partition.
 #[derive(Clone, Default)]
 pub struct Departures {
-    /// By pool and by where the block sent anything: the count of transfers, and the time.
-    by_pool: Tree<(u32, PartitionId), (u64, u64)>,
-    last_ms: u64,
+    /// By pool and by where the block sent anything: the count of transfers.
+    by_pool: Tree<(u32, PartitionId), u64>,
+    swept_ms: u64,
 }
 
 impl Departures {
-    pub fn sweep(&mut self, now_ms: u64) {
-        if now_ms > self.last_ms.saturating_add(TRANSIT_MS) {
-            let recent = self.by_pool.iter().filter(|(_, (_, ms))| ms.saturating_add(TRANSIT_MS) > now_ms);
-            *self.by_pool = recent.map(|(&key, &value)| (key, value)).collect();
-            self.last_ms = now_ms;
+    /// Now and then forgets those that have arrived, going by how many transfers each peer has `acknowledged`.
+    pub fn sweep(&mut self, now_ms: u64, acknowledged: impl Fn(PartitionId) -> u64) {
+        if now_ms > self.swept_ms.saturating_add(SWEEP_INTERVAL_MS) {
+            let open = self.by_pool.iter().filter(|((_, to), count)| **count > acknowledged(*to));
+            *self.by_pool = open.map(|(&key, &count)| (key, count)).collect();
+            self.swept_ms = now_ms;
         }
     }
 
     /// Units of a pool have left, and will have arrived once `to` has received `count` transfers.
-    pub fn note(&mut self, pool: u32, to: PartitionId, count: u64, now_ms: u64) {
-        self.by_pool.insert_mut((pool, to), (count, now_ms));
+    pub fn note(&mut self, pool: u32, to: PartitionId, count: u64) {
+        self.by_pool.insert_mut((pool, to), count);
+    }
+
+    /// A snapshot doesn't say what the first `count` transfers had.
+    pub fn note_unseen(&mut self, to: PartitionId, count: u64) {
+        self.note(ANY_POOL, to, count);
     }
 
     /// Where units of a pool may be going, each with that count.
-    pub fn of(&self, pool: u32, now_ms: u64) -> impl Iterator<Item = (PartitionId, u64)> {
-        let all = self.by_pool.range((pool, 0)..=(pool, PartitionId::MAX));
-        let recent = all.filter(move |(_, (_, left_ms))| now_ms < left_ms.saturating_add(TRANSIT_MS));
-        recent.map(|(&(_, to), &(count, _))| (to, count))
+    pub fn of(&self, pool: u32) -> impl Iterator<Item = (PartitionId, u64)> {
+        let all = [pool, ANY_POOL].map(|pool| self.by_pool.range((pool, 0)..=(pool, PartitionId::MAX)));
+        all.into_iter().flatten().map(|(&(_, to), &count)| (to, count))
     }
 }
 
@@ -51,11 +57,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn nobody_waits_for_units_that_left_long_ago() {
+    fn units_are_on_their_way_until_they_are_acknowledged_however_long_that_takes() {
         let mut departures = Departures::default();
-        departures.note(7, 2, 5, 1_000);
-        departures.note(8, 2, 6, 1_000);
-        assert_eq!(departures.of(7, 1_000).collect::<Vec<_>>(), [(2, 5)]);
-        assert_eq!(departures.of(7, 1_000 + TRANSIT_MS).count(), 0);
+        departures.note(7, 2, 5);
+        departures.note(8, 2, 6);
+        departures.note_unseen(3, 9);
+        departures.sweep(1_000_000, |_| 4);
+        assert_eq!(Vec::from_iter(departures.of(7)), [(2, 5), (3, 9)]);
+        departures.sweep(2_000_000, |to| if to == 2 { 5 } else { 9 });
+        assert_eq!([7, 8].map(|pool| Vec::from_iter(departures.of(pool))), [vec![], vec![(2, 6)]]);
     }
 }

@@ -3,6 +3,7 @@
 //! These are values that every block copies. What changes them is in `state`, `local` and `joint`.
 
 pub mod authority;
+pub mod cessions;
 pub mod claims;
 pub mod departures;
 pub mod expiry;

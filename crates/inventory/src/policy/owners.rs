@@ -1,7 +1,7 @@
 //! Which account has booked each unit of a capped pool. It is a part of the book, and so is voided with the bookings.
 //!
-//! Bookings have no index by pool. So when a pool that has bookings gets a cap, a pass goes over the records, one chunk in
-//! a block, and finds out whose they are.
+//! Bookings have no index by pool. So when a pool that has bookings gets a cap, a pass goes over the records, a part in
+//! each block, and finds out whose they are.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::Units;
@@ -15,7 +15,7 @@ use crate::storage::Tree;
 pub const TIDIED_PER_BLOCK: usize = 16;
 
 /// A side's position in the partition, and a pool.
-type Place = (usize, u32);
+pub type Place = (usize, u32);
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Pass {
@@ -37,8 +37,16 @@ pub struct Owners {
 impl Owners {
     /// Nothing while the owners of some units are unknown.
     pub fn units_of(&self, place: Place, cap: &Cap, account: Option<u32>) -> Option<Units> {
-        let all = self.pools.get(&place).filter(|(round, _)| *round == cap.round).map_or(&[][..], |(_, all)| all);
-        let own = all.iter().find(|(owner, _)| Some(*owner) == account).map(|(_, units)| units.clone());
-        (!cap.has_older_bookings || self.passes[place.0].done >= cap.round).then(|| own.unwrap_or_default())
+        let is_known = !cap.has_older_bookings || self.passes[place.0].done >= cap.round;
+        is_known.then(|| self.found_so_far(place, cap.round, account))
+    }
+
+    pub fn found_so_far(&self, place: Place, round: Round, account: Option<u32>) -> Units {
+        let own = self.all(place, round).iter().find(|(owner, _)| Some(*owner) == account);
+        own.map(|(_, units)| units.clone()).unwrap_or_default()
+    }
+
+    pub fn all(&self, place: Place, round: Round) -> &[(u32, Units)] {
+        self.pools.get(&place).filter(|(own, _)| *own == round).map_or(&[], |(_, all)| all)
     }
 }

@@ -31,6 +31,7 @@ pub enum News {
     Open(u32),
     /// An account is charged this much less, and wants its remainder in that partition.
     Return(String, u32, PartitionId),
+    /// A grant of nothing is a [recall](crate::state::recalls), which older rules take no notice of.
     Grant(String, u32),
 }
 

@@ -8,7 +8,7 @@ use crate::storage::Tree;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Sealed {
-    /// See `id_of` in [`crate::state::seals`].
+    /// See [`id_of`].
     pub id: Hash,
     pub tags: Vec<Hash>,
     pub nonce: Hash,
@@ -22,6 +22,10 @@ pub struct Seals {
     /// Elsewhere, by id: the latest of each account that is still unknown, and the keys of the others.
     pub closed: Tree<Hash, Sealed>,
     pub revealed: Tree<Hash, Hash>,
+}
+
+pub fn id_of(key: &Hash) -> Hash {
+    Hash::of("chimera/2/seal-id", key)
 }
 
 /// A bitmap by pool number. Only a base chain has any.

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use chimera_ops::limits::{CANDIDATE_RANGES, CANDIDATES};
 use chimera_ops::wire::{Bundle, PoolDigest, PoolRef, Want};
-use chimera_ops::{Candidates, Need, Units};
+use chimera_ops::{Candidates, Need, Reason, Units};
 use chimera_types::{LedgerId, PartitionId};
 
+use crate::joint::search;
+use crate::joint::trial::{self, Chosen};
 use crate::reads::supply::Supply;
 
 /// Only this many of the units that are free somewhere for a whole stay are sorted by where their nights are.
@@ -21,6 +23,9 @@ struct Offer {
     places: Vec<Supply>,
 }
 
+/// The units of each pool that earlier legs have been given.
+type Taken = BTreeMap<(LedgerId, PoolDigest), Units>;
+
 /// Units, and for each of the option's pools the place that has them.
 type Group = (Units, Vec<usize>);
 
@@ -30,36 +35,95 @@ struct Taking {
     needs: Vec<(usize, Need)>,
 }
 
-/// Nothing if some leg can't be had. An option that fits goes before any that needs a pull. Later attempts start with
-/// other units, since a source doesn't show which ones another booking has claimed.
-pub fn plan(bundle: &Bundle, own: &[Option<Units>], others: &[(PartitionId, Supply)], attempt: usize) -> Option<Plan> {
-    let (mut plan, mut taken) = (Plan::new(), BTreeMap::<(LedgerId, PoolDigest), Units>::new());
-    let (mut options, mut start) = (bundle.options().peekable(), 0);
-    while let Some(&(leg, _)) = options.peek() {
-        let mut offers = Vec::new();
-        while let Some((choice, references)) = options.next_if(|(choice, _)| choice.leg == leg.leg) {
-            let span = start..start + references.len();
-            start = span.end;
-            let digest = |pool: &PoolRef| if let PoolRef::Digest(digest) = pool { Some(*digest) } else { None };
-            let pools: Vec<_> = references.iter().map(digest).collect::<Option<_>>()?;
-            let Some(own) = own.get(span.clone())?.iter().cloned().collect::<Option<Supply>>() else { continue };
-            let mut places: Vec<_> =
-                [own].into_iter().chain(others.iter().map(|(_, all)| all[span.clone()].to_vec())).collect();
-            for (units, pool) in places.iter_mut().flat_map(|place| place.iter_mut().zip(&pools)) {
-                taken.get(&(leg.ledger, *pool)).into_iter().for_each(|gone| *units = units.without(gone));
-            }
-            offers.push((&choice.want, Offer { pools, places }));
-        }
-        let within = |places| offers.iter().find_map(|(want, offer)| Some((offer, offer.take(want, places, attempt)?)));
-        let (offer, Taking { units, needs }) = within(1).or_else(|| within(1 + others.len()))?;
-        for (pool, units) in offer.pools.iter().zip(units) {
-            units.runs().iter().for_each(|&run| taken.entry((leg.ledger, *pool)).or_default().insert(run));
-        }
-        needs
-            .into_iter()
-            .for_each(|(place, need)| plan.entry((others[place - 1].0, leg.ledger)).or_default().push(need));
+/// `own` is what the booking's partition has, or nothing for the pools of an option that is barred. It fails with `SoldOut`
+/// if no choice among all these units serves the booking, and with `TooComplex` if the search for one is cut short.
+///
+/// An option that fits goes before any that needs a pull. Later attempts start with other units, since a source doesn't
+/// show which ones another booking has claimed.
+pub fn plan(
+    bundle: &Bundle,
+    own: &[Option<Units>],
+    others: &[(PartitionId, Supply)],
+    attempt: usize,
+) -> Result<Plan, Reason> {
+    let planner = Planner { bundle, own, others, attempt };
+    if !(search::may_compete(bundle) && search::compete(bundle, &trial::numbers(bundle, own))) {
+        let options = Vec::from_iter(bundle.choices.iter().enumerate().map(|(at, choice)| (at, choice.want.clone())));
+        let legs = options.chunk_by(|(one, _), (other, _)| bundle.choices[*one].leg == bundle.choices[*other].leg);
+        return planner.serve(legs).ok_or(Reason::SoldOut);
     }
-    Some(plan)
+    if trial::choose(bundle, own).is_ok() {
+        return Ok(Plan::new());
+    }
+    let mut all = own.to_vec();
+    for (at, more) in others.iter().flat_map(|(_, supply)| supply.iter().enumerate()) {
+        all[at].iter_mut().for_each(|units| *units = units.union(more));
+    }
+    let mut chosen = trial::choose(bundle, &all).map_err(|reason| match reason {
+        Reason::TooComplex => reason,
+        _ => Reason::SoldOut,
+    })?;
+    // As in the search, listed units go first and plain counts last.
+    chosen.sort_by_key(|&(at, _)| match bundle.choices[at].want {
+        Want::Units(_) => 0,
+        Want::Same(_) => 1,
+        Want::Lowest(_) => 2,
+    });
+    // Sources are left the choice of units where they can be, or bookings that pull at once would all ask for the same.
+    let wants = |is_listed| {
+        let want = |(at, units): &Chosen| match &bundle.choices[*at].want {
+            Want::Same(_) if is_listed => (*at, Want::Units(units.clone())),
+            want => (*at, want.clone()),
+        };
+        Vec::from_iter(chosen.iter().map(want))
+    };
+    [false, true].into_iter().find_map(|is_listed| planner.serve(wants(is_listed).chunks(1))).ok_or(Reason::TooComplex)
+}
+
+struct Planner<'a> {
+    bundle: &'a Bundle,
+    own: &'a [Option<Units>],
+    others: &'a [(PartitionId, Supply)],
+    attempt: usize,
+}
+
+impl Planner<'_> {
+    /// Finds the units of one leg after another, and never goes back. Each has options, by their positions among the
+    /// bundle's choices, and wants something of each.
+    fn serve<'w>(&self, legs: impl Iterator<Item = &'w [(usize, Want)]>) -> Option<Plan> {
+        let (mut plan, mut taken) = (Plan::new(), Taken::new());
+        for options in legs {
+            let ledger = self.bundle.choices[options[0].0].ledger;
+            let offers = Vec::from_iter(options.iter().filter_map(|(at, want)| Some((want, self.offer(*at, &taken)?))));
+            let within =
+                |places| offers.iter().find_map(|(want, offer)| Some((offer, offer.take(want, places, self.attempt)?)));
+            let (offer, Taking { units, needs }) = within(1).or_else(|| within(1 + self.others.len()))?;
+            for (pool, units) in offer.pools.iter().zip(units) {
+                let gone = taken.entry((ledger, *pool)).or_default();
+                *gone = gone.union(&units);
+            }
+            for (place, need) in needs {
+                plan.entry((self.others[place - 1].0, ledger)).or_default().push(need);
+            }
+        }
+        Some(plan)
+    }
+
+    /// What is left of an option's pools, unless it is barred.
+    fn offer(&self, at: usize, taken: &Taken) -> Option<Offer> {
+        let (choice, references) = self.bundle.options().nth(at)?;
+        let start: usize = self.bundle.choices[..at].iter().map(|earlier| usize::from(earlier.pools)).sum();
+        let span = start..start + references.len();
+        let digest = |pool: &PoolRef| if let PoolRef::Digest(digest) = pool { Some(*digest) } else { None };
+        let pools: Vec<_> = references.iter().map(digest).collect::<Option<_>>()?;
+        let own = self.own.get(span.clone())?.iter().cloned().collect::<Option<Supply>>()?;
+        let others = self.others.iter().map(|(_, all)| all[span.clone()].to_vec());
+        let mut places: Vec<_> = [own].into_iter().chain(others).collect();
+        for (units, pool) in places.iter_mut().flat_map(|place| place.iter_mut().zip(&pools)) {
+            taken.get(&(choice.ledger, *pool)).into_iter().for_each(|gone| *units = units.without(gone));
+        }
+        Some(Offer { pools, places })
+    }
 }
 
 impl Offer {
@@ -78,7 +142,7 @@ impl Offer {
         for (at, &pool) in self.pools.iter().enumerate() {
             let mut taken = self.places[0][at].lowest(count);
             for place in (1..places).map(|place| 1 + (place - 1 + attempt) % (places - 1)) {
-                let more = self.places[place][at].lowest(count - taken.len());
+                let more = self.places[place][at].without(&taken).lowest(count - taken.len());
                 more.runs().iter().for_each(|&run| taken.insert(run));
                 let candidates = vec![Candidates { units: Units::every(), lacking: 1 }];
                 let need = Need { pools: vec![pool], count: more.len() as u8, candidates };

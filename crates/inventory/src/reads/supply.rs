@@ -1,12 +1,16 @@
-//! What a gateway sees of a booking's pools in one partition. It looks at the latest block, decided or not: whatever it
-//! concludes is only a guess, which validators check.
+//! What a gateway sees of a booking's pools in one partition. It plans by the latest block, decided or not, since
+//! validators check a pull. It lets a booking be refused only if no block that may yet be dropped has the units.
+
+use std::collections::BTreeMap;
 
 use chimera_ops::wire::{Bundle, Key, PoolDigest, PoolRef, Want};
 use chimera_ops::{Advice, Neighbours, Units};
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{Height, LedgerId, PartitionId, Rules};
 
 use crate::inventory::Inventory;
+use crate::joint::trial;
 use crate::policy::departures::Transit;
+use crate::pools::change::UNKNOWN_POOL;
 use crate::pools::numbers::number_of;
 use crate::records::format::{Name, Ordinal};
 use crate::records::live::Live;
@@ -14,6 +18,16 @@ use crate::state::side::Side;
 
 /// The units of each of a bundle's pools that are for sale, in the order of [`Bundle::pools`].
 pub type Supply = Vec<Units>;
+
+/// What one ledger's shared pools have in a partition, for another partition's booking. Other pools have nothing.
+pub struct Sight {
+    /// What a pull can take now.
+    pub pullable: Supply,
+    /// That, and what one might take once the recent blocks are settled or dropped.
+    pub possible: Supply,
+    /// What has left each pool, by the pool's position in the bundle, and may not have arrived.
+    pub transits: Vec<(usize, Transit)>,
+}
 
 impl Inventory {
     /// For each of a bundle's pools: its side here, if the partition has that ledger, and its number.
@@ -36,7 +50,7 @@ impl Inventory {
         let neighbours = same.filter_map(|((option, references), choice)| {
             Some(Neighbours { choice, pools: self.neighbours(self.slot(option.ledger)?, references)? })
         });
-        Some(Advice { may_pull: true, seniority: None, neighbours: neighbours.collect() })
+        Some(Advice { may_pull: true, seniority: None, neighbours: neighbours.collect(), held: None })
     }
 
     /// The pools before and after these in order of name, if these are shared.
@@ -62,26 +76,45 @@ impl Inventory {
     }
 
     /// What a booking of this partition could take, with the units of the booking that it replaces. An option that
-    /// breaks a rule has nothing, here or anywhere, and its pools are `None`.
-    pub fn own_supply(&self, account: &str, bundle: &Bundle, now_ms: u64) -> Vec<Option<Units>> {
+    /// breaks a rule has nothing, here or anywhere, and its pools are `None`. That goes by the chain's time.
+    pub fn own_supply(&self, account: &str, bundle: &Bundle) -> Vec<Option<Units>> {
         let replaced = bundle.replaces.as_deref().and_then(|key| self.live_now(account, key));
+        // Its held replacement ends with it.
+        let partner = replaced.as_ref().and_then(|old| old.partner(&self.book.state.records, Ordinal::MAX));
         let (mut pools, mut supply) = (self.find_pools(bundle), Vec::with_capacity(bundle.pools.len()));
         for choice in bundle.choices.iter() {
             let start = supply.len();
             let mut is_allowed = true;
             for (side, pool) in pools.by_ref().take(choice.pools.into()).flatten() {
                 let (mut units, policy) = (side.units_for_sale(pool), side.summary.v2.policies.get(pool));
-                let holds = replaced.iter().flat_map(Live::holds);
+                let holds = replaced.iter().chain(&partner).flat_map(Live::holds);
                 for held in holds.filter(|held| (held.ledger, held.pool.0) == (side.ledger, pool.into())) {
                     let open = policy.map_or(held.units.clone(), |policy| held.units.without(&policy.closed));
                     open.runs().iter().for_each(|&run| units.insert(run));
                 }
-                is_allowed &= policy.is_none_or(|policy| policy.broken_rule(bundle, choice, now_ms).is_none());
+                is_allowed &=
+                    policy.is_none_or(|policy| policy.broken_rule(bundle, choice, side.pools.time_ms).is_none());
                 supply.push(Some(units));
             }
             supply[start..].iter_mut().filter(|_| !is_allowed).for_each(|units| *units = None);
         }
         supply
+    }
+
+    /// Adds to [`Inventory::own_supply`] what the recent blocks may yet give back.
+    pub fn widen(&self, own: &mut [Option<Units>], bundle: &Bundle, now_ms: u64) {
+        for (units, (side, pool)) in own.iter_mut().zip(self.find_pools(bundle).flatten()) {
+            units.iter_mut().for_each(|units| *units = units.union(&self.not_surely_booked(side, pool, now_ms)));
+        }
+    }
+
+    /// The units that a read shows as free or pending, but for those that are closed.
+    fn not_surely_booked(&self, side: &Side, pool: u32, now_ms: u64) -> Units {
+        if pool == UNKNOWN_POOL || side.pools.get(pool).is_retired() {
+            return Units::default();
+        }
+        let view = self.read_pool_by_digest(now_ms, side.ledger, &side.pools.digest(pool));
+        view.free.union(&view.pending).without(&side.summary.v2.policies.get_or_default(pool).closed)
     }
 
     fn live_now(&self, account: &str, key: &Key) -> Option<Live> {
@@ -99,39 +132,72 @@ impl Inventory {
         found.is_some_and(|found| found.first.is_some() || found.preempted)
     }
 
-    /// What another partition's booking could pull from this one, and what has left its pools here lately.
-    pub fn shared_supply(&self, bundle: &Bundle, now_ms: u64) -> (Supply, Vec<Transit>) {
-        let (mut supply, mut transits) = (Supply::with_capacity(bundle.pools.len()), Vec::new());
-        for found in self.find_pools(bundle) {
-            supply.push(found.and_then(|(side, pool)| side.shared_units(pool)).unwrap_or_default());
-            let Some((side, pool)) = found else { continue };
-            for (to, count) in side.summary.departures.of(pool, now_ms) {
-                let transit = Transit { ledger: side.ledger, from: self.partition, to, count };
-                if !transits.contains(&transit) {
-                    transits.push(transit);
-                }
-            }
+    /// `now_ms` says which holds are overdue.
+    pub fn sight(&self, bundle: &Bundle, ledger: LedgerId, now_ms: u64) -> Sight {
+        let nothing = vec![Units::default(); bundle.pools.len()];
+        let mut sight = Sight { pullable: nothing.clone(), possible: nothing, transits: Vec::new() };
+        for (at, found) in self.find_pools(bundle).enumerate() {
+            let Some((side, pool)) = found.filter(|(side, _)| side.ledger == ledger) else { continue };
+            let Some(free) = side.shared_units(pool) else { continue };
+            sight.pullable[at] = free.without(&side.released_above(pool, self.height(None)));
+            sight.possible[at] = free.union(&self.not_surely_booked(side, pool, now_ms));
+            let transit = |(to, count)| (at, Transit { ledger, from: self.partition, to, count });
+            // Departures are forgotten once they are acknowledged, but the gateway may not have seen them arrive yet.
+            let acknowledged = side.summary.channels.iter().map(|(&to, channel)| (to, channel.acknowledged_as_seen()));
+            sight.transits.extend(side.summary.departures.of(pool).chain(acknowledged).map(transit));
         }
-        (supply, transits)
+        sight
     }
 
-    /// Whether a booking names a shared pool of `ledger`.
-    pub fn names_shared_pool(&self, bundle: &Bundle, ledger: LedgerId) -> bool {
-        self.find_pools(bundle).flatten().any(|(side, pool)| side.ledger == ledger && side.is_shared(pool))
+    /// The positions of a booking's shared pools on `ledger`.
+    pub fn shared_pools(&self, bundle: &Bundle, ledger: LedgerId) -> Vec<usize> {
+        let is_shared = |(side, pool): (&Side, u32)| side.ledger == ledger && side.is_shared(pool);
+        self.find_pools(bundle)
+            .enumerate()
+            .filter(|(_, found)| found.is_some_and(is_shared))
+            .map(|(at, _)| at)
+            .collect()
     }
 
-    /// How many units a booking may need of each of its pools on `ledger` that has a cap for accounts.
-    pub fn capped_pools(&self, bundle: &Bundle, ledger: LedgerId) -> Vec<(PoolDigest, u8)> {
-        let counts = bundle.choices.iter().flat_map(|choice| vec![choice.want.count() as u8; choice.pools.into()]);
-        let mut capped = std::collections::BTreeMap::<PoolDigest, u8>::new();
-        for ((side, pool), count) in self.find_pools(bundle).zip(counts).filter_map(|(found, n)| Some((found?, n))) {
-            let has_cap = side.summary.v2.policies.get(pool).is_some_and(|own| own.rules.max_per_account.is_some());
-            if has_cap && side.ledger == ledger {
-                let total = capped.entry(side.pools.digest(pool)).or_default();
-                *total = total.saturating_add(count);
+    /// How many units a booking would now get of each pool that has a cap for accounts. Nothing if it lacks units.
+    pub fn capped_pools(&self, account: &str, bundle: &Bundle) -> BTreeMap<LedgerId, Vec<(PoolDigest, u8)>> {
+        let (options, mut counts) = (Vec::from_iter(bundle.options()), BTreeMap::<_, u8>::new());
+        for (at, _) in trial::choose(bundle, &self.own_supply(account, bundle)).unwrap_or_default() {
+            let (choice, references) = options[at];
+            let Some(side) = self.side(choice.ledger).map(|side| &side.state) else { continue };
+            let pools = references.iter().map(|reference| number_of(&side.pools, reference));
+            for pool in pools.filter(|&pool| side.cap_of(pool).is_some()) {
+                *counts.entry((side.ledger, side.pools.digest(pool))).or_default() += choice.want.count() as u8;
             }
         }
-        capped.into_iter().take(chimera_ops::limits::NEEDS.most).collect()
+        let mut capped = BTreeMap::<_, Vec<_>>::new();
+        counts.into_iter().for_each(|((ledger, pool), count)| capped.entry(ledger).or_default().push((pool, count)));
+        capped
+    }
+
+    /// Whether the next block may find that units of this pool were released by one that isn't settled.
+    pub fn has_unsettled_releases(&self, ledger: LedgerId, pool: &PoolDigest) -> bool {
+        let found = self.side(ledger).and_then(|side| Some((&side.state, side.state.pools.find(pool)?)));
+        found.is_some_and(|(side, pool)| !side.released_above(pool, 0).is_empty())
+    }
+
+    /// The height of the latest block that has or may have bookings, decided or not.
+    pub fn latest_height(&self, ledger: LedgerId) -> Height {
+        self.side(ledger).and_then(|side| self.book.height(&side.state.summary.book)).unwrap_or_default()
+    }
+
+    /// The time of a ledger's latest block. The next is no earlier.
+    pub fn latest_time_ms(&self, ledger: LedgerId) -> u64 {
+        self.side(ledger).map_or(0, |side| side.state.pools.time_ms)
+    }
+
+    pub fn latest_rules(&self, ledger: LedgerId) -> Rules {
+        self.side(ledger).map(|side| side.state.summary.rules).unwrap_or_default()
+    }
+
+    /// Those of the last committed block. No later booking is under older ones.
+    pub fn committed_rules(&self) -> Rules {
+        self.book.decided().summary.rules
     }
 
     /// All that `ledger` has sent from here to partition `to`.

@@ -265,9 +265,21 @@ impl Leaves {
 
     /// Adds the leaf of a command that changed nothing, and left its key unused.
     pub fn put_off(&mut self, subject: &Subject, height: Height, reason: Reason) {
+        self.put_off_with(subject, height, reason, Answer::default(), |_, _| PoolDigest([0; 16]));
+    }
+
+    /// The same, with the holds of `answer`.
+    pub fn put_off_with(
+        &mut self,
+        subject: &Subject,
+        height: Height,
+        reason: Reason,
+        answer: Answer,
+        digest: impl Fn(LedgerId, u32) -> PoolDigest,
+    ) {
         self.put_off.push((Var(self.leaves.len() as u64 - self.first), reason));
-        let answer = Answer { index: self.next_index(), verdict: Verdict::refused(reason), ..Answer::default() };
-        self.write(subject, Var(height), &answer, |_, _| PoolDigest([0; 16]), true);
+        let answer = Answer { index: self.next_index(), verdict: Verdict::refused(reason), ..answer };
+        self.write(subject, Var(height), &answer, digest, true);
     }
 
     fn write(

@@ -10,6 +10,7 @@ use chimera_ops::codec::Var;
 use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, Rules};
 
 use crate::config::Config;
+use crate::policy::cessions::Cessions;
 use crate::policy::expiry::Deadline;
 use crate::policy::orders::Progress;
 use crate::policy::owners::Owners;
@@ -36,6 +37,12 @@ pub struct BookV2 {
     pub owners: Owners,
 }
 
+/// What the book has had since [`Rules::V3`].
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct BookV3 {
+    pub cessions: Cessions,
+}
+
 /// The small part of the book, which every block copies. Its encoding is that of snapshot format 1.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct BookSummary {
@@ -44,6 +51,8 @@ pub struct BookSummary {
     pub rules: Rules,
     #[borsh(skip)]
     pub v2: BookV2,
+    #[borsh(skip)]
+    pub v3: BookV3,
     #[borsh(skip)]
     pub mirrored: MirroredBook,
     /// The time of the last block that had entries. It only tells a leader when to make an empty one.
@@ -122,6 +131,7 @@ impl Book {
     pub fn restore(&mut self, reader: &mut BlobReader, digests: Option<&Digester>) -> Result<(), String> {
         self.summary = reader.value()?;
         (self.summary.rules, self.summary.v2) = (reader.rules, reader.since(Rules::V2)?);
+        self.summary.v3 = reader.since(Rules::V3)?;
         self.restore_records(reader, digests)
     }
 

@@ -7,8 +7,9 @@ use chimera_ops::{Reason, Units};
 use chimera_types::PartitionId;
 
 use crate::channels::Item;
+use crate::policy::owners::Owners;
 use crate::policy::quotas::{Cap, News, Round, Share, TRANSIT_MS};
-use crate::pools::work::RUNS_PER_WORK;
+use crate::pools::work::{RUNS_PER_WORK, lookup_work};
 use crate::state::book::BookSummary;
 use crate::state::side::Side;
 
@@ -41,7 +42,46 @@ impl Side {
         (booked, releases.into_iter().map(|(_, run)| run).collect())
     }
 
-    fn tell(&mut self, to: PartitionId, (pool, round): (u32, Round), news: News) {
+    fn owners<'a>(&'a self, book: &'a BookSummary) -> &'a Owners {
+        self.summary.solo_owners.as_ref().unwrap_or(&book.v2.owners)
+    }
+
+    /// The units of a capped pool that an account is known to hold. `slot` is the side's place in `book`.
+    pub fn held_by(&mut self, account: Option<u32>, pool: u32, (book, slot): (&BookSummary, usize)) -> Units {
+        let Some(round) = self.summary.v2.quotas.round(pool) else { return Units::default() };
+        let own = self.owners(book).found_so_far((slot, pool), round, account);
+        self.pools.work += lookup_work(self.pools.fragments(pool)) + (own.runs().len() / RUNS_PER_WORK) as u64;
+        let present = self.pools.present(pool).intersection(&own);
+        present.without(&self.pools.free(pool).intersection(&present))
+    }
+
+    /// Those of a pool's `released` units that a merge may give back to this account.
+    fn released_by(
+        &mut self,
+        account: Option<u32>,
+        (pool, round): (u32, Round),
+        released: Units,
+        (book, slot): (&BookSummary, usize),
+    ) -> Units {
+        let (cessions, first_unsettled) = (&book.v3.cessions, self.summary.unsettled.first());
+        let is_noted = cessions.since > 0 && first_unsettled.is_none_or(|block| block.height >= cessions.since);
+        if !is_noted || self.seeks_owners(&book.v2.owners, slot) || released.is_empty() {
+            return released;
+        }
+        let (mut others, mut runs) = (Units::default(), 0);
+        for (_, units) in book.v2.owners.all((slot, pool), round).iter().filter(|(owner, _)| Some(*owner) != account) {
+            (others, runs) = (others.union(&units.intersection(&released)), runs + released.runs().len());
+        }
+        for cession in cessions.above((slot, pool), self.summary.settled) {
+            if Some(cession.from) == account {
+                (others, runs) = (others.without(&cession.units), runs + cession.units.runs().len());
+            }
+        }
+        self.pools.work += (runs / RUNS_PER_WORK) as u64;
+        released.without(&others)
+    }
+
+    pub(super) fn tell(&mut self, to: PartitionId, (pool, round): (u32, Round), news: News) {
         let item = Item::Quota(self.pools.digest(pool), round, news);
         self.summary.v2.pulls.urgent_sends += u64::from(to != self.partition);
         if to == self.partition { self.receive(item) } else { _ = self.send(to, &item) }
@@ -57,8 +97,20 @@ impl Side {
         }
         let is_here = self.partition == self.base || !news.is_for_base();
         let Some(mut cap) = known.filter(|cap| cap.round == round && is_here).cloned() else { return };
-        let mut told = Vec::new();
+        let (mut told, recalls) = (Vec::new(), self.summary.rules.proves_refusals());
         match news {
+            News::Grant(account, 0) if cap.is_open && recalls => {
+                let returned = self.give_back(&account, &mut cap);
+                told.extend((returned > 0).then_some((self.base, News::Return(account, returned, self.base))));
+            }
+            News::Return(alias, units, _)
+                if recalls
+                    && cap.shares.contains_key(&alias)
+                    && !self.summary.authority.accounts.contains_key(&alias) =>
+            {
+                let recalled = cap.remainders.get(&alias).copied().unwrap_or(0);
+                cap.remainders.insert_mut(alias, recalled.saturating_add(units.into()));
+            }
             News::Report(from, booked) => {
                 cap.first_remainder = cap.first_remainder.saturating_sub(booked.into());
                 if cap.awaited.remove(&from) && cap.awaited.is_empty() {
@@ -140,9 +192,15 @@ impl Side {
             };
             let ((booked, released), Share { quota, charged, sent_ms }) =
                 (self.booked_units(pool, unsettled), cap.share(account));
-            let own = book.v2.owners.units_of((slot, pool), &cap, book.accounts.get(account).copied());
+            let number = book.accounts.get(account).copied();
+            let own = self.owners(book).units_of((slot, pool), &cap, number);
             let used = own.as_ref().map_or(booked.clone(), |own| own.intersection(&booked));
+            let released = self.released_by(number, (pool, cap.round), released, (book, slot));
             let used = (used.len() + released.without(&used).len()) as u32;
+            if self.summary.rules.proves_refusals() && self.partition == self.base {
+                self.recall(account, pool);
+            }
+            let cap = self.summary.v2.quotas.caps.get(&pool).cloned().unwrap_or(cap);
             let spared = if to == self.partition { 0 } else { quota.min(count.into()).max(quota / 2) };
             let returned = spared + charged.saturating_sub(quota).saturating_sub(used);
             if returned > 0 || (self.partition == self.base && cap.remainder(account) > 0) {

@@ -12,7 +12,7 @@ use chimera_types::{Hash, Identity, LedgerId, encode};
 
 use crate::channels::Item;
 use crate::policy::authority::{ACCOUNTS_MAX, Account, Authority};
-use crate::policy::sealed::{Sealed, Seals};
+use crate::policy::sealed::{Sealed, Seals, id_of};
 use crate::state::side::{Side, SideSummary};
 use crate::storage::Tree;
 
@@ -34,10 +34,6 @@ pub struct SealKeys {
     pub ledger: LedgerId,
     pub keys: Tree<String, Hash>,
     pub authority: Arc<Authority>,
-}
-
-fn id_of(key: &Hash) -> Hash {
-    Hash::of("chimera/2/seal-id", key)
 }
 
 /// It names the ledger, so that a partner can't have an account revealed by copying its tags.
@@ -125,6 +121,9 @@ impl Side {
         if let Some(sealed) = closed.get(&id_of(key)).cloned() {
             closed.remove_mut(&sealed.id);
             revealed.insert_mut(sealed.id, *key);
+            if let Some(Item::Account(name, _)) = sealed.open(key).filter(|_| self.summary.rules.proves_refusals()) {
+                self.drop_alias(&sealed.id, &name);
+            }
             self.receive_sealed(sealed);
         }
     }

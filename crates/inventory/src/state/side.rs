@@ -15,6 +15,7 @@ use crate::policy::departures::Departures;
 use crate::policy::expiry::Lapses;
 use crate::policy::fences::Fences;
 use crate::policy::orders::Orders;
+use crate::policy::owners::Owners;
 use crate::policy::policies::Policies;
 use crate::policy::quotas::Quotas;
 use crate::policy::retention::{Clearing, Pass, Sweep};
@@ -82,6 +83,8 @@ pub struct SideSummary {
     pub lapses: Lapses,
     /// On a base chain, of the pools that are pruned.
     pub tombstones: Tombstones,
+    /// What the solo blocks since the last joint one have found of the book's owners, so no snapshot has it.
+    pub solo_owners: Option<Owners>,
     /// Only a mirror has any.
     pub departures: Departures,
 }
@@ -150,6 +153,7 @@ impl Side {
             solo_work: 0,
             lapses: Lapses::default(),
             tombstones: Tombstones::default(),
+            solo_owners: None,
             departures: Departures::default(),
         };
         let (pools, keys) = (Pools::new(&config.seed, base == partition), Records::new(config));

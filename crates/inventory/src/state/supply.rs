@@ -1,10 +1,10 @@
 //! The units that a side can give to a pull.
 
 use chimera_ops::Units;
-use chimera_types::PartitionId;
+use chimera_types::{Height, PartitionId};
 
 use crate::pools::change::{Change, UNKNOWN_POOL};
-use crate::state::side::Side;
+use crate::state::side::{Side, SideSummary};
 
 impl Side {
     pub fn is_shared(&self, pool: u32) -> bool {
@@ -23,14 +23,20 @@ impl Side {
         self.is_shared(pool).then(|| self.units_for_sale(pool))
     }
 
+    /// The units of a pool that the unsettled blocks above `height` have released.
+    pub fn released_above(&self, pool: u32, height: Height) -> Units {
+        let releases = self.summary.unsettled_above(height).map(|start| self.pools.releases(pool, start).0);
+        releases.into_iter().flatten().map(|(_, run)| run).collect()
+    }
+
     /// Notes the departures among a mirrored block's `effects`. It has sent transfers to the peers `sent_to`.
     pub(crate) fn note_departures<T>(&mut self, effects: &[(u32, Change, T)], sent_to: &[PartitionId]) {
         let left = effects.iter().filter(|(pool, change, _)| *change == Change::Leave && self.is_shared(*pool));
         let left: Vec<_> = left.take_while(|_| !sent_to.is_empty()).map(|&(pool, ..)| pool).collect();
-        let (now_ms, departures) = (self.pools.time_ms, &mut self.summary.departures);
-        departures.sweep(now_ms);
+        let SideSummary { departures, channels, .. } = &mut self.summary;
+        departures.sweep(self.pools.time_ms, |to| channels[&to].acknowledged_as_seen());
         for (pool, to) in left.into_iter().flat_map(|pool| sent_to.iter().map(move |&to| (pool, to))) {
-            departures.note(pool, to, self.summary.channels[&to].head.sent, now_ms);
+            departures.note(pool, to, channels[&to].head.sent);
         }
     }
 }

@@ -88,7 +88,10 @@ impl Inventory {
             if with_keys.contains(&side.ledger) {
                 side.keys.restore(reader, None, |_, _| {})?;
             }
-            saved.channels.into_iter().for_each(|(peer, status)| side.mirrored_channel(peer).mirror(status));
+            for (peer, status) in saved.channels {
+                side.mirrored_channel(peer).mirror(status);
+                side.summary.departures.note_unseen(peer, status.head.sent);
+            }
             let Side { summary, ledger, .. } = side;
             (summary.rules, summary.book, summary.settled, summary.set) =
                 (public.rules, root.hash(), saved.settled, saved.set);

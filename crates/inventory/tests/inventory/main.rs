@@ -4,6 +4,7 @@ mod agreeing;
 mod authority;
 mod back_office;
 mod booking;
+mod capping;
 mod certificates;
 mod cold;
 mod competing;

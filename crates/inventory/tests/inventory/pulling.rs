@@ -1,6 +1,6 @@
-//! Pulls of shared units, and of an account's quota under a cap. The test plays the gateway.
+//! Pulls of shared units. The test plays the gateway.
 
-use chimera_inventory::{Inventory, plan};
+use chimera_inventory::plan;
 use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
 use chimera_ops::*;
 use chimera_types::{Application, Entry, Hash, PartitionId, Rejection};
@@ -9,13 +9,11 @@ use serde_json::{Value, json};
 use crate::harness::*;
 use crate::merging::split;
 
-const PARTITIONS: [&str; 4] = ["hotel", "air+hotel", "hotel+rail", "air+hotel+rail"];
-
 fn id(name: &str) -> PartitionId {
     NETWORK.partition_named(name).unwrap()
 }
 
-fn set_rules(world: &mut World, pools: &[&str], rules: Value) {
+pub fn set_rules(world: &mut World, pools: &[&str], rules: Value) {
     let key = format!("rules/{}", world.chain("hotel").time_ms);
     world.send(json!({"op": "set_rules", "key": key, "ledger": "hotel", "pools": pools, "rules": rules}));
 }
@@ -36,7 +34,7 @@ pub fn any_rooms(count: u8) -> Ask {
     Ask::Units(vec![Need { pools: vec![PoolDigest::of("room")], count, candidates }])
 }
 
-fn refusal(chain: &Chain, block: Hash) -> Option<Reason> {
+pub fn refusal(chain: &Chain, block: Hash) -> Option<Reason> {
     chain.app.receipts(&block).unwrap().put_off(0, 0)
 }
 
@@ -63,16 +61,16 @@ fn shared_world() -> World {
     world
 }
 
-fn by_air(key: &str, mut rooms: Value) -> Value {
+pub fn by_air(key: &str, mut rooms: Value) -> Value {
     rooms["ledger"] = "hotel".into();
     json!({"op": "book", "key": key, "legs": [{"ledger": "air", "pools": ["flight"], "count": 1}, rooms]})
 }
 
-fn rooms_by_air(key: &str, count: u32) -> Value {
+pub fn rooms_by_air(key: &str, count: u32) -> Value {
     by_air(key, json!({"pools": ["room"], "count": count}))
 }
 
-fn compile(op: &Value) -> (Key, Bundle) {
+pub fn compile(op: &Value) -> (Key, Bundle) {
     let op = operation(op.clone());
     let Command { key, body: Body::Book(bundle) } = op.compile(&NETWORK, salt(&op)).unwrap() else { panic!() };
     (key, bundle)
@@ -83,9 +81,9 @@ fn book(world: &mut World, op: Value) -> (Outcome, usize) {
     let ((key, mut bundle), home) = (compile(&op), operation(op.clone()).partition(&NETWORK).unwrap());
     let (app, name, now_ms) =
         (|at: PartitionId| &world.chains[usize::from(at)].app, NETWORK.partition_name(home), 1_000_000);
-    let others = NETWORK.partitions().filter(|&at| at != home).map(|at| (at, app(at).shared_supply(&bundle, now_ms).0));
-    let plan =
-        plan(&bundle, &app(home).own_supply(ACCOUNT, &bundle, now_ms), &Vec::from_iter(others), 0).unwrap_or_default();
+    let others =
+        NETWORK.partitions().filter(|&at| at != home).map(|at| (at, app(at).sight(&bundle, HOTEL, now_ms).pullable));
+    let plan = plan(&bundle, &app(home).own_supply(ACCOUNT, &bundle), &Vec::from_iter(others), 0).unwrap_or_default();
     let pulls = plan.len();
     for ((from, _), needs) in plan {
         let command = pull(&key.to_string(), name, now_ms, Ask::Units(needs));
@@ -224,97 +222,58 @@ fn a_claim_yields_only_to_an_older_booking_and_no_account_keeps_a_unit_moving() 
     assert_eq!(hop(&mut world, "afresh", back, since_ms + 9), None);
 }
 
-/// Books in `hotel+rail` or in `air+hotel`, and pulls quota for as long as that brings any.
-fn book_capped(world: &mut World, op: Value) -> Option<Reason> {
-    let home = NETWORK.partition_name(operation(op.clone()).partition(&NETWORK).unwrap());
-    for round in 0.. {
-        let ((key, mut bundle), chain) = (compile(&op), world.chain(home));
-        let wanted = chain.app.capped_pools(&bundle, HOTEL);
-        bundle.advice = chain.app.advice_for(&bundle).map(Box::new);
-        let outcome = chain.send_batch(batch(chain, &[Command { key: key.clone(), body: Body::Book(bundle) }]), &op);
-        if outcome.is_final() {
-            return outcome.reason;
+#[test]
+fn legs_that_compete_pull_whatever_choice_serves_them_all() {
+    let either = json!({"any_of": [{"pools": ["double"], "count": 1}, {"pools": ["suite"], "count": 1}]});
+    let nights = |pools: [&str; 2]| json!({"pools": pools, "count": 1, "same_units": true});
+    let cases = [
+        (vec![("double", "0-0"), ("suite", "0-0")], [either, json!({"pools": ["double"], "count": 1})]),
+        (
+            vec![("double", "0-1")],
+            [json!({"pools": ["double"], "count": 1}), json!({"pools": ["double"], "units": [0]})],
+        ),
+        (vec![("mon", "0-1"), ("tue", "0-1"), ("wed", "0-0")], [nights(["mon", "tue"]), nights(["tue", "wed"])]),
+    ];
+    for (stock, [first, second]) in cases {
+        // Each pool in turn is at home already.
+        for at_home in 0..=stock.len() {
+            let mut world = shared_world();
+            for (at, (pool, units)) in stock.iter().enumerate() {
+                world.stock("hotel", pool, units, if at == at_home { "air+hotel" } else { "hotel" });
+                set_rules(&mut world, &[pool], json!({"shared": true}));
+            }
+            let mut op = by_air("party", first.clone());
+            op["legs"].as_array_mut().unwrap().push(with(second.clone(), "ledger", "hotel"));
+            assert_eq!(book(&mut world, op.clone()).0.reason, None, "{op} with pool {at_home} at home");
+            let (again, pulls) = book(&mut world, with(op, "key", "again"));
+            assert_eq!((again.status, pulls), (Status::Refused, 0));
         }
-        let ask = || pull(&format!("{key}/{round}"), home, 1_000_000, Ask::Quota(wanted.clone()));
-        if PARTITIONS.map(|from| send(world, from, ask())).iter().all(Option::is_some) {
-            break;
-        }
-    }
-    world.send(op).reason
-}
-
-fn capped_world() -> World {
-    let mut world = World::new(1);
-    for (ledger, pool, units, partition) in [
-        ("hotel", "room", "0-19", "hotel+rail"),
-        ("hotel", "room", "20-39", "air+hotel"),
-        ("rail", "seat", "0-99", "hotel+rail"),
-        ("air", "flight", "0-99", "air+hotel"),
-    ] {
-        world.stock(ledger, pool, units, partition);
-    }
-    world
-}
-
-fn restore_all(world: &mut World) {
-    for chain in &mut world.chains {
-        let block = chain.commit(vec![]);
-        let app: &mut Inventory = &mut chain.app;
-        app.restore(&chain.blocks[&block].header, &mut chain.snapshots[&block].iter().cloned()).unwrap();
     }
 }
 
 #[test]
-fn an_account_can_use_all_of_its_cap_anywhere_and_no_more() {
-    let mut world = capped_world();
-    set_rules(&mut world, &["room"], json!({"max_per_account": 10}));
-    assert_eq!(world.send(trip("first", 2)).reason, None);
-    assert_eq!(book_capped(&mut world, trip("a", 7)), None);
-    restore_all(&mut world);
-    assert_eq!(book_capped(&mut world, rooms_by_air("b", 2)), Some(Reason::MaxPerAccount));
-    assert_eq!(book_capped(&mut world, rooms_by_air("c", 1)), None);
-    assert_eq!(book_capped(&mut world, trip("d", 1)), Some(Reason::MaxPerAccount));
-    assert_eq!(world.send(with(trip("e", 7), "replaces", "a")).reason, None);
-    world.send(amend("cancel", "n", "e"));
-    assert_eq!(book_capped(&mut world, rooms_by_air("f", 8)), Some(Reason::MaxPerAccount));
-    assert_eq!(book_capped(&mut world, rooms_by_air("g", 7)), None);
-    set_rules(&mut world, &["room"], json!({}));
-    assert_eq!(world.send(trip("h", 9)).reason, None);
+fn a_gateway_that_has_not_heard_that_a_pool_is_shared_gets_no_refusal() {
+    let mut world = shared_world();
+    assert_eq!(world.send(rooms_by_air("a", 1)).status, Status::Pending);
+    assert_eq!(book(&mut world, rooms_by_air("a", 1)).0.status, Status::Committed);
 }
 
 #[test]
-fn a_new_cap_counts_the_accounts_older_bookings_and_not_those_of_others() {
-    let mut world = capped_world();
-    for ledger in ["hotel", "rail"] {
-        let identities = [secret(101).identity()];
-        world.send(
-            json!({"op": "admit_account", "key": "k", "ledger": ledger, "account": "rival", "identities": identities}),
-        );
-    }
+fn units_of_a_block_that_may_be_voided_are_possible_but_not_pullable() {
+    let mut world = shared_world();
+    world.send(trip("old", 2));
     let chain = world.main();
-    chain.commit(vec![chain.batch_by(Author::Account("rival".into()), 101, &[trip("theirs", 9)])]);
-    [trip("a", 5), rooms_by_air("b", 4), rooms_by_air("c", 1)].into_iter().for_each(|op| _ = world.send(op));
-    set_rules(&mut world, &["room"], json!({"max_per_account": 6}));
-    let cancel_by_air = |key, booking| with(amend("cancel", key, booking), "partition", "air+hotel");
-    world.send(cancel_by_air("n", "c"));
-    assert_eq!(book_capped(&mut world, rooms_by_air("over", 1)), Some(Reason::MaxPerAccount));
-    world.send(cancel_by_air("m", "b"));
-    assert_eq!(book_capped(&mut world, trip("too many", 2)), Some(Reason::MaxPerAccount));
-    assert_eq!(book_capped(&mut world, trip("last", 1)), None);
+    split(chain, HOTEL, &[trip("new", 8), amend("cancel", "n", "old")]);
+    let sight = chain.app.sight(&compile(&rooms_by_air("a", 1)).1, HOTEL, 0);
+    assert_eq!([&sight.pullable[1], &sight.possible[1]].map(Units::to_string), ["", "0-9"]);
 }
 
 #[test]
-fn a_cancellation_that_may_be_voided_returns_no_quota() {
-    let mut world = capped_world();
-    set_rules(&mut world, &["room"], json!({"max_per_account": 2}));
-    assert_eq!(book_capped(&mut world, trip("a", 2)), None);
-    let chain = world.main();
-    split(chain, HOTEL, &[amend("cancel", "n", "a")]);
-    chain.time_ms += 2_000;
-    let ask = pull("q", "air+hotel", 1_000_000, Ask::Quota(vec![(PoolDigest::of("room"), 1)]));
-    let solo = chain.solo(HOTEL, vec![batch(chain, &[ask])]);
-    assert_eq!(refusal(chain, solo), Some(Reason::MaxPerAccount));
-    chain.commit(vec![]);
-    chain.commit(vec![]);
-    assert_eq!(book_capped(&mut world, rooms_by_air("b", 1)), Some(Reason::MaxPerAccount));
+fn a_replacement_counts_on_the_units_of_the_held_one_that_it_ends() {
+    let mut world = shared_world();
+    world.send(trip("most", 7));
+    book(&mut world, rooms_by_air("a", 1));
+    book(&mut world, with(with(rooms_by_air("held", 2), "replaces", "a"), "hold_ms", 60_000));
+    let (outcome, pulls) = book(&mut world, with(rooms_by_air("b", 3), "replaces", "a"));
+    assert_eq!((outcome.status, pulls), (Status::Committed, 1));
 }

@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 pub use self::key::Key;
 use crate::codec::{List, Var, append, malformed};
 use crate::limits::*;
-use crate::{Advice, OpKind, PoolRules, Pull, Units, ValidatorChange};
+use crate::{Advice, HeldElsewhere, OpKind, PoolRules, Pull, Units, ValidatorChange};
 
 byte_string!(
     /// Stands for a pool's name wherever the name itself would be too long.
@@ -235,17 +235,20 @@ pub struct Command {
 const HAS_TRAVELER: u8 = 1;
 const HAS_TERMS: u8 = 2;
 const HAS_ADVICE: u8 = 4;
+const HAS_HELD: u8 = 8;
 
 impl BorshSerialize for Bundle {
     #[inline]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let Bundle { traveler, terms, hold_ms, replaces, choices, pools, advice } = self;
         let parts = traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS);
-        (parts | advice.as_ref().map_or(0, |_| HAS_ADVICE)).serialize(writer)?;
+        let held = self.held_elsewhere();
+        (parts | advice.as_ref().map_or(0, |_| HAS_ADVICE) | held.map_or(0, |_| HAS_HELD)).serialize(writer)?;
         traveler.iter().try_for_each(|traveler| traveler.serialize(writer))?;
         terms.iter().try_for_each(|terms| terms.serialize(writer))?;
         (hold_ms, replaces, choices, pools).serialize(writer)?;
-        advice.iter().try_for_each(|advice| advice.serialize(writer))
+        advice.iter().try_for_each(|advice| advice.serialize(writer))?;
+        held.iter().try_for_each(|held| held.serialize(writer))
     }
 }
 
@@ -276,7 +279,7 @@ impl Bundle {
     #[inline]
     fn read_over(&mut self, reader: &mut impl Read) -> io::Result<()> {
         let parts = u8::deserialize_reader(reader)?;
-        if parts > HAS_TRAVELER | HAS_TERMS | HAS_ADVICE {
+        if parts > HAS_TRAVELER | HAS_TERMS | HAS_ADVICE | HAS_HELD || parts & (HAS_ADVICE | HAS_HELD) == HAS_HELD {
             return Err(malformed("a booking has unknown parts"));
         }
         self.traveler =
@@ -287,7 +290,14 @@ impl Bundle {
         self.choices.read_over(reader)?;
         self.pools.read_over(reader)?;
         self.advice = (parts & HAS_ADVICE != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        if let Some(advice) = self.advice.as_mut().filter(|_| parts & HAS_HELD != 0) {
+            advice.held = Some(BorshDeserialize::deserialize_reader(reader)?);
+        }
         Ok(())
+    }
+
+    pub fn held_elsewhere(&self) -> Option<&HeldElsewhere> {
+        self.advice.as_ref()?.held.as_ref()
     }
 
     /// Each option, and its pools.
@@ -328,6 +338,7 @@ impl Bundle {
         }
         (self.hold_ms.0 == 0 || HOLD.allows(self.hold_ms.0 as usize))
             && self.advice.as_ref().is_none_or(|advice| advice.neighbours.len() <= self.choices.len())
+            && self.held_elsewhere().is_none_or(|held| held.len() <= self.pools.len())
             && (pools, named + 1) == (self.pools.len(), 1 << ledgers.len())
     }
 }

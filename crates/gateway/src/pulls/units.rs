@@ -1,0 +1,113 @@
+//! A round that seeks units of shared pools.
+//!
+//! A booking is let be refused only if no choice serves it even when every unit in doubt counts as free: those of blocks
+//! that may be dropped or voided, those on their way, and all of a source whose present state the gateway hasn't seen.
+
+use chimera_inventory::{Sight, Supply, Transit, plan};
+use chimera_ops::{Ask, Reason, Units};
+use chimera_types::{LedgerId, PartitionId};
+
+use super::task::{Peers, PullTask, Step};
+use crate::view::Context;
+
+impl PullTask {
+    pub(super) fn seek_units(&mut self, peers: Peers, context: &Context) {
+        let (app, mut ledgers) = (context.replica.app(), context.ledgers().to_vec());
+        ledgers.retain(|&ledger| !app.shared_pools(self.bundle(), ledger).is_empty());
+        let mut sources = self.begin_round(ledgers.into_iter(), peers, context);
+        sources.sort_unstable();
+        self.steps.push((self.home, Step::Decide));
+        self.steps.extend(sources.into_iter().rev().map(|(source, ledger)| (source, Step::Look(ledger))));
+    }
+
+    pub(super) fn look(&mut self, ledger: LedgerId, can_pull: bool, context: &mut Context) {
+        let here = context.partition;
+        if self.is_up_to_date(ledger, context) {
+            self.round.heard.insert((here, ledger));
+        }
+        let app = context.replica.app();
+        let Sight { pullable, possible, transits } = app.sight(self.bundle(), ledger, context.wall_ms);
+        let round = &mut self.round;
+        round.transits.extend(transits);
+        round.received.extend(app.peers(ledger).map(|from| ((ledger, from, here), app.channel(ledger, from).received)));
+        if here == self.home {
+            return;
+        }
+        if pullable != possible {
+            round.unsettled.insert(here, app.latest_height(ledger));
+        }
+        for (supplies, more) in
+            [(&mut round.possible, possible)].into_iter().chain(can_pull.then_some((&mut round.pullable, pullable)))
+        {
+            let known = supplies.entry(here).or_insert_with(|| vec![Units::default(); more.len()]);
+            known.iter_mut().zip(more).filter(|(_, more)| !more.is_empty()).for_each(|(known, more)| *known = more);
+        }
+    }
+
+    /// At home, once it has looked at every source: lays out the next steps, or has the booking sent.
+    pub(super) fn decide(&mut self, context: &mut Context) {
+        let account = context.shared.authority.account.as_deref().unwrap_or_default();
+        if !context.replica.is_joint() || context.replica.app().is_foregone(account, &self.write.command.key) {
+            return self.advise(true, context);
+        }
+        let own = context.replica.app().own_supply(account, self.bundle());
+        let (attempt, pullable) = (self.pulling().rounds - 1, Vec::from_iter(std::mem::take(&mut self.round.pullable)));
+        match plan(self.bundle(), &own, &pullable, attempt) {
+            Ok(plan) if plan.is_empty() => self.advise(true, context),
+            Ok(plan) => {
+                self.doubt(Reason::Busy, plan.keys().map(|&(source, _)| source));
+                self.next_round(Step::SeekUnits);
+                let ask = |((source, ledger), needs)| (source, Step::Ask(ledger, Ask::Units(needs)));
+                self.steps.extend(plan.into_iter().map(ask));
+            }
+            Err(_) => self.refuse_unless_in_doubt(own, context),
+        }
+    }
+
+    fn refuse_unless_in_doubt(&mut self, mut own: Vec<Option<Units>>, context: &mut Context) {
+        context.ledgers().iter().for_each(|&ledger| self.look(ledger, false, context));
+        let (app, home, free) = (context.replica.app(), self.home, own.clone());
+        app.widen(&mut own, self.bundle(), context.wall_ms);
+        if own != free {
+            self.round.unsettled.insert(home, app.latest_height(context.ledgers()[0]));
+        }
+        let (silent, moving) = (self.silent(), self.on_their_way());
+        let mut unseen: Supply = vec![Units::default(); own.len()];
+        let of_silent = Vec::from_iter(silent.iter().flat_map(|&(_, ledger)| app.shared_pools(self.bundle(), ledger)));
+        of_silent.into_iter().chain(moving.iter().map(|&(at, _)| at)).for_each(|at| unseen[at] = Units::every());
+        let possible = Vec::from_iter(std::mem::take(&mut self.round.possible).into_iter().chain([(home, unseen)]));
+        let verdict = plan(self.bundle(), &own, &possible, 0);
+
+        let behind =
+            context.ledgers().iter().map(|&ledger| (home, ledger)).filter(|own| !self.round.heard.contains(own));
+        let silent = Vec::from_iter(silent.into_iter().filter(|_| verdict != Err(Reason::SoldOut)).chain(behind));
+        if verdict == Err(Reason::SoldOut) && silent.is_empty() {
+            self.pulling().closed = std::mem::take(&mut self.round.closed);
+            return self.advise(false, context);
+        }
+        let unsettled = std::mem::take(&mut self.round.unsettled);
+        let unheard = silent.iter().map(|&(source, _)| source).chain(moving.iter().map(|(_, transit)| transit.to));
+        match (Vec::from_iter(unheard), verdict) {
+            (unheard, _) if !unheard.is_empty() => self.doubt(Reason::Busy, unheard),
+            (_, Err(reason)) => self.doubt(reason, []),
+            _ => self.doubt(Reason::Unsettled, unsettled.keys().copied()),
+        }
+        self.next_round(Step::SeekUnits);
+        let visited = silent.into_iter().filter(|source| source.0 == home || self.round.followed.contains(source));
+        let mut waits = Vec::from_iter(visited.map(|(source, ledger)| (source, Step::Confirm(ledger, 0))));
+        let ledger_in = |place: PartitionId| self.round.heard.iter().find(|(own, _)| *own == place);
+        waits.extend(
+            unsettled.into_iter().filter_map(|(at, height)| Some((at, Step::Confirm(ledger_in(at)?.1, height)))),
+        );
+        waits.extend(moving.into_iter().map(|(_, transit)| (transit.to, Step::AwaitDecided(transit))));
+        self.steps.extend(waits);
+    }
+
+    /// The transits whose destinations had not received them. Those to a source that wasn't seen change nothing.
+    fn on_their_way(&self) -> Vec<(usize, Transit)> {
+        let is_due = |(_, Transit { ledger, from, to, count }): &(usize, Transit)| {
+            self.round.received.get(&(*ledger, *from, *to)).is_some_and(|received| received < count)
+        };
+        self.round.transits.iter().copied().filter(is_due).collect()
+    }
+}

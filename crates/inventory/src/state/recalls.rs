@@ -1,0 +1,73 @@
+//! Getting back the parts of a cap that lie in partitions where the account can't pull, since a ledger there doesn't admit it.
+//!
+//! The base chain can't tell which those are. So whenever the account asks it for quota, it *recalls* that from all which
+//! might be, and those that don't know the account answer. A sealed account goes by an *alias*, the id of its seals.
+
+use chimera_types::{Hash, PartitionId};
+
+use crate::policy::quotas::{Cap, News, Share};
+use crate::policy::sealed::id_of;
+use crate::state::side::Side;
+
+/// A recall is repeated after this long, since a partition may have had older rules, or no open round, at the last.
+const RECALL_INTERVAL_MS: u64 = 10_000;
+
+impl Side {
+    /// On the base chain: adds what has come back to the account's remainder, and asks for the rest.
+    pub(super) fn recall(&mut self, account: &str, pool: u32) {
+        let Some(mut cap) = self.summary.v2.quotas.caps.get(&pool).cloned() else { return };
+        let seal = self.summary.v2.seals.keys.get(account).map(id_of);
+        let may_be_closed = |peer: &PartitionId| {
+            // The network may know of further partitions by now, but the genesis never changes.
+            let ledgers = self.network.genesis().partitions.get(usize::from(*peer));
+            let admits = |&ledger| self.network.ledger(ledger).accounts.contains_key(account);
+            seal.is_some() || ledgers.is_none_or(|ledgers| !ledgers.iter().all(admits))
+        };
+        let peers = Vec::from_iter(self.summary.peers().filter(may_be_closed));
+        if peers.is_empty() || self.is_private(pool) {
+            return;
+        }
+        let (alias, now_ms) =
+            (seal.unwrap_or_else(|| Hash::of("chimera/3/alias", account)).to_string(), self.pools.time_ms);
+        if let Some(recalled) = cap.remainders.get(&alias).copied() {
+            let remainder = cap.remainder(account).saturating_add(recalled);
+            cap.remainders.insert_mut(account.into(), remainder);
+            cap.remainders.remove_mut(&alias);
+        }
+        let is_due = cap.shares.get(&alias).is_none_or(|last| last.sent_ms + RECALL_INTERVAL_MS <= now_ms);
+        if is_due {
+            cap.shares.insert_mut(alias.clone(), Share { sent_ms: now_ms, ..Share::default() });
+        }
+        let (round, name) = (cap.round, if seal.is_some() { alias } else { account.into() });
+        self.summary.v2.quotas.set(pool, cap);
+        for peer in peers.into_iter().filter(|_| is_due) {
+            if self.summary.serves_pulls_to(peer) {
+                self.tell(peer, (pool, round), News::Grant(name.clone(), 0));
+            }
+        }
+    }
+
+    /// Answers a recall, and returns how much less the partition is charged.
+    ///
+    /// An account that is still sealed here has never booked here. Of one that is known, only unused quota can go.
+    pub(super) fn give_back(&self, account: &str, cap: &mut Cap) -> u32 {
+        let share = cap.share(account);
+        let is_sealed = account.parse().is_ok_and(|id: Hash| self.summary.v2.seals.closed.contains_key(&id));
+        let returned = match self.summary.authority.accounts.contains_key(account) {
+            true => share.quota,
+            false if is_sealed => share.charged,
+            false => 0,
+        };
+        if returned > 0 {
+            cap.shares.insert_mut(account.into(), Share { quota: 0, charged: share.charged - returned, ..share });
+        }
+        returned
+    }
+
+    /// An account that was sealed is known from now on, and has only what is left under its alias.
+    pub(super) fn drop_alias(&mut self, id: &Hash, account: &str) {
+        let (alias, quotas) = (id.to_string(), &mut self.summary.v2.quotas);
+        let left = quotas.caps.iter().filter_map(|(&pool, cap)| Some((pool, *cap.shares.get(&alias)?)));
+        Vec::from_iter(left).into_iter().for_each(|(pool, share)| quotas.set_share(pool, account, share));
+    }
+}

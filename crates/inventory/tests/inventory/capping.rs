@@ -1,0 +1,271 @@
+//! An account's quota under a cap, and when a booking is refused for it. The test plays the gateway.
+
+use chimera_inventory::Inventory;
+use chimera_ops::wire::{Body, Command, PoolDigest};
+use chimera_ops::*;
+use chimera_types::{Application, Entry, Rejection, Rules};
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::merging::split;
+use crate::pulling::{batch, compile, pull, refusal, rooms_by_air, set_rules};
+
+const PARTITIONS: [&str; 4] = ["hotel", "air+hotel", "hotel+rail", "air+hotel+rail"];
+const RIVAL_SEED: u8 = 101;
+
+/// Books in `hotel+rail` or in `air+hotel`. In between it pulls quota, and tells the booking what the pulls have counted.
+fn book_capped(world: &mut World, op: Value) -> Option<Reason> {
+    let outcome = try_capped(world, op, &PARTITIONS);
+    assert!(outcome.is_final(), "{outcome:?}");
+    outcome.reason
+}
+
+fn try_capped(world: &mut World, op: Value, sources: &[&str]) -> Outcome {
+    let (home, mut held) = (NETWORK.partition_name(operation(op.clone()).partition(&NETWORK).unwrap()), 0);
+    for round in 0.. {
+        let ((key, mut bundle), chain) = (compile(&op), world.chain(home));
+        let wanted = chain.app.capped_pools(ACCOUNT, &bundle).remove(&HOTEL).unwrap();
+        let advice = Advice { held: Some(vec![((HOTEL, PoolDigest::of("room")), held)]), ..Advice::default() };
+        bundle.advice = Some(advice.into());
+        let outcome = chain.send_batch(batch(chain, &[Command { key: key.clone(), body: Body::Book(bundle) }]), &op);
+        if outcome.is_final() || round == 4 {
+            return outcome;
+        }
+        let ask = pull(&format!("{key}/{round}"), home, 1_000_000, Ask::Quota(wanted));
+        held = 0;
+        for &from in sources {
+            let chain = world.chain(from);
+            let block = chain.commit(vec![batch(chain, std::slice::from_ref(&ask))]);
+            let leaf = chain.app.receipts(&block).unwrap().receipt(0, 0).unwrap().leaf;
+            held += leaf.holds.iter().filter(|_| from != home).map(|held| held.units.len() as u32).sum::<u32>();
+            world.carry();
+        }
+    }
+    unreachable!()
+}
+
+fn capped_world() -> World {
+    let mut world = World::new(1);
+    for (ledger, pool, units, partition) in [
+        ("hotel", "room", "0-19", "hotel+rail"),
+        ("hotel", "room", "20-39", "air+hotel"),
+        ("rail", "seat", "0-99", "hotel+rail"),
+        ("air", "flight", "0-99", "air+hotel"),
+    ] {
+        world.stock(ledger, pool, units, partition);
+    }
+    world
+}
+
+fn restore_all(world: &mut World) {
+    for chain in &mut world.chains {
+        let block = chain.commit(vec![]);
+        let app: &mut Inventory = &mut chain.app;
+        app.restore(&chain.blocks[&block].header, &mut chain.snapshots[&block].iter().cloned()).unwrap();
+    }
+}
+
+#[test]
+fn an_account_can_use_all_of_its_cap_anywhere_and_no_more() {
+    let mut world = capped_world();
+    set_rules(&mut world, &["room"], json!({"max_per_account": 10}));
+    assert_eq!(world.send(trip("first", 2)).reason, None);
+    assert_eq!(book_capped(&mut world, trip("a", 7)), None);
+    restore_all(&mut world);
+    assert_eq!(book_capped(&mut world, rooms_by_air("b", 2)), Some(Reason::MaxPerAccount));
+    assert_eq!(book_capped(&mut world, rooms_by_air("c", 1)), None);
+    assert_eq!(book_capped(&mut world, trip("d", 1)), Some(Reason::MaxPerAccount));
+    assert_eq!(world.send(with(trip("e", 7), "replaces", "a")).reason, None);
+    world.send(amend("cancel", "n", "e"));
+    assert_eq!(book_capped(&mut world, rooms_by_air("f", 8)), Some(Reason::MaxPerAccount));
+    assert_eq!(book_capped(&mut world, rooms_by_air("g", 7)), None);
+    set_rules(&mut world, &["room"], json!({}));
+    assert_eq!(world.send(trip("h", 9)).reason, None);
+}
+
+#[test]
+fn a_new_cap_counts_the_accounts_older_bookings_and_not_those_of_others() {
+    let mut world = capped_world();
+    for ledger in ["hotel", "rail"] {
+        let identities = [secret(101).identity()];
+        world.send(
+            json!({"op": "admit_account", "key": "k", "ledger": ledger, "account": "rival", "identities": identities}),
+        );
+    }
+    let chain = world.main();
+    chain.commit(vec![chain.batch_by(Author::Account("rival".into()), 101, &[trip("theirs", 9)])]);
+    [trip("a", 5), rooms_by_air("b", 4), rooms_by_air("c", 1)].into_iter().for_each(|op| _ = world.send(op));
+    set_rules(&mut world, &["room"], json!({"max_per_account": 6}));
+    let cancel_by_air = |key, booking| with(amend("cancel", key, booking), "partition", "air+hotel");
+    world.send(cancel_by_air("n", "c"));
+    assert_eq!(book_capped(&mut world, rooms_by_air("over", 1)), Some(Reason::MaxPerAccount));
+    world.send(cancel_by_air("m", "b"));
+    assert_eq!(book_capped(&mut world, trip("too many", 2)), Some(Reason::MaxPerAccount));
+    assert_eq!(book_capped(&mut world, trip("last", 1)), None);
+}
+
+#[test]
+fn a_cancellation_that_may_be_voided_returns_no_quota() {
+    let mut world = capped_world();
+    set_rules(&mut world, &["room"], json!({"max_per_account": 2}));
+    assert_eq!(book_capped(&mut world, trip("a", 2)), None);
+    let chain = world.main();
+    split(chain, HOTEL, &[amend("cancel", "n", "a")]);
+    chain.time_ms += 2_000;
+    let ask = pull("q", "air+hotel", 1_000_000, Ask::Quota(vec![(PoolDigest::of("room"), 1)]));
+    let solo = chain.solo(HOTEL, vec![batch(chain, &[ask])]);
+    assert_eq!(refusal(chain, solo), Some(Reason::MaxPerAccount));
+    chain.commit(vec![]);
+    chain.commit(vec![]);
+    assert_eq!(book_capped(&mut world, rooms_by_air("b", 1)), Some(Reason::MaxPerAccount));
+}
+
+fn admit_rival(world: &mut World, ledgers: &[&str]) {
+    for ledger in ledgers {
+        let identities = [secret(RIVAL_SEED).identity()];
+        world.send(
+            json!({"op": "admit_account", "key": "k", "ledger": ledger, "account": "rival", "identities": identities}),
+        );
+    }
+}
+
+fn by_rival(chain: &Chain, op: Value) -> Entry {
+    chain.batch_by(Author::Account("rival".into()), RIVAL_SEED, &[op])
+}
+
+fn ask_for_rooms(key: &str, to: &str) -> Command {
+    pull(key, to, 1_000_000, Ask::Quota(vec![(PoolDigest::of("room"), 8)]))
+}
+
+/// Has the rival pull quota to `hotel+rail` from these partitions.
+fn pull_as_rival(world: &mut World, key: &str, sources: &[&str]) {
+    for from in sources {
+        let chain = world.chain(from);
+        let (author, secret) = (Author::Account("rival".into()), secret(RIVAL_SEED).clone());
+        let mut signer = BatchSigner::new(NETWORK.clone(), chain.id, author, secret);
+        chain.commit(vec![signer.seal(0, &[ask_for_rooms(key, "hotel+rail")]).0]);
+        world.carry();
+    }
+}
+
+fn book_as_rival(world: &mut World, op: Value) -> Status {
+    let chain = world.main();
+    chain.send_batch(by_rival(chain, op.clone()), &op).status
+}
+
+#[test]
+fn quota_that_is_out_of_reach_refuses_nothing_and_units_that_are_held_do() {
+    let mut world = capped_world();
+    set_rules(&mut world, &["room"], json!({"max_per_account": 4}));
+    assert_eq!(book_capped(&mut world, rooms_by_air("a", 3)), None);
+    let without_air = ["hotel", "hotel+rail", "air+hotel+rail"];
+    assert_eq!(try_capped(&mut world, trip("b", 2), &without_air).status, Status::Pending);
+    assert_eq!(try_capped(&mut world, trip("c", 5), &[]).status, Status::Refused, "it is above the cap by itself");
+    assert_eq!(try_capped(&mut world, trip("d", 2), &["air+hotel"]).status, Status::Refused);
+    world.send(with(amend("cancel", "n", "a"), "partition", "air+hotel"));
+    assert_eq!(try_capped(&mut world, trip("b", 2), &without_air).status, Status::Pending);
+    assert_eq!(book_capped(&mut world, trip("b", 2)), None);
+}
+
+#[test]
+fn only_an_accounts_own_unsettled_releases_count_even_if_another_has_booked_the_units_since() {
+    // The account cancels, and the rival takes its rooms. That may be settled by the time that the rival gives them up.
+    for is_settled in [true, false] {
+        let mut world = capped_world();
+        admit_rival(&mut world, &["hotel", "rail"]);
+        set_rules(&mut world, &["room"], json!({"max_per_account": 8}));
+        assert_eq!(book_capped(&mut world, trip("a", 2)), None);
+        let chain = world.main();
+        let entries = vec![chain.batch(&[amend("cancel", "n", "a")]), by_rival(chain, trip("theirs", 2))];
+        _ = if is_settled { chain.commit(entries) } else { chain.joint(entries) };
+        chain.joint(vec![by_rival(chain, amend("cancel", "n", "theirs"))]);
+        let asked = chain.joint(vec![batch(chain, &[ask_for_rooms("q", "hotel+rail")])]);
+        assert_eq!(refusal(chain, asked).is_none(), is_settled);
+    }
+}
+
+#[test]
+fn an_account_gets_the_parts_of_its_cap_that_lie_where_it_is_unknown_and_never_twice() {
+    let mut world = capped_world();
+    admit_rival(&mut world, &["hotel", "rail"]);
+    // Every account is charged for these at first.
+    world.send(rooms_by_air("older", 4));
+    set_rules(&mut world, &["room"], json!({"max_per_account": 8}));
+    for round in ["a", "b", "c"] {
+        pull_as_rival(&mut world, round, &["hotel", "hotel+rail"]);
+    }
+    assert_eq!(book_as_rival(&mut world, trip("all", 8)), Status::Committed);
+    assert_eq!(book_as_rival(&mut world, trip("more", 1)), Status::Refused);
+    let blocks = world.chain("air+hotel").blocks.values().map(chimera_types::encode).collect::<Vec<_>>().concat();
+    assert!(!blocks.windows(5).any(|bytes| bytes == b"rival"));
+
+    restore_all(&mut world);
+    admit_rival(&mut world, &["air"]);
+    pull_as_rival(&mut world, "d", &["air+hotel", "air+hotel+rail", "hotel"]);
+    let (chain, op) = (world.chain("air+hotel"), rooms_by_air("by air", 1));
+    assert_eq!(chain.send_batch(by_rival(chain, op.clone()), &op).status, Status::Pending);
+    assert_eq!(book_as_rival(&mut world, trip("yet more", 1)), Status::Refused);
+}
+
+#[test]
+fn a_partition_whose_partner_is_dark_finds_out_whose_units_count_against_a_new_cap() {
+    let mut world = capped_world();
+    admit_rival(&mut world, &["hotel", "rail"]);
+    world.stock("hotel", "room", "40-49", "hotel");
+    assert_eq!(book_as_rival(&mut world, trip("theirs", 8)), Status::Committed);
+    world.send(trip("own", 2));
+    let rules = json!({"max_per_account": 6});
+    world.order(json!({"op": "set_rules", "key": "r", "ledger": "hotel", "pools": ["room"], "rules": rules}));
+    // The partitions with rail take only solo blocks.
+    let step = |world: &mut World, partition: &str, entries: Vec<Entry>| match partition.contains("rail") {
+        true => world.chain(partition).solo(HOTEL, entries),
+        false => world.chain(partition).commit(entries),
+    };
+    for round in 0..5 {
+        for partition in PARTITIONS {
+            for (from, to) in [("hotel", partition), (partition, "hotel")] {
+                let entries = world.imports(HOTEL, from, to);
+                step(&mut world, to, entries);
+            }
+            let ask = batch(world.chain(partition), &[ask_for_rooms(&format!("q{round}"), "hotel")]);
+            step(&mut world, partition, vec![ask]);
+        }
+    }
+    let rooms = |key, count| json!({"op": "book", "key": key, "legs": [{"ledger": "hotel", "pools": ["room"], "count": count}]});
+    assert_eq!(world.order(rooms("a", 4)).status, Status::Committed);
+    assert_eq!(world.order(rooms("b", 1)).status, Status::Pending);
+}
+
+#[test]
+fn the_owners_of_many_units_are_found_in_steps() {
+    let mut world = World::new(u64::MAX);
+    let pools = Vec::from_iter((0..248).map(|pool| pool.to_string()));
+    world.send(
+        json!({"op": "stock", "key": "s", "ledger": "hotel", "pools": pools, "units": "0-999", "partition": "hotel"}),
+    );
+    let wide = |number: u32| {
+        let leg = |pools: &[String]| json!({"ledger": "hotel", "pools": pools, "units": [2 * number]});
+        json!({"op": "book", "key": format!("k{number}"), "legs": Vec::from_iter(pools.chunks(31).map(leg))})
+    };
+    let chain = world.chain("hotel");
+    (0..450).for_each(|number| _ = chain.commit(vec![chain.batch(&[wide(number)])]));
+    let rules = json!({"max_per_account": 1_000});
+    world.order(json!({"op": "set_rules", "key": "r", "ledger": "hotel", "pools": pools, "rules": rules}));
+    let chain = world.chain("hotel");
+    let counts = [0, 1, 2, 3].map(|step| {
+        let ask = pull(&step.to_string(), "hotel", 1_000_000, Ask::Quota(vec![(PoolDigest::of("7"), 1)]));
+        let block = chain.commit(vec![batch(chain, &[ask])]);
+        chain.app.receipts(&block).unwrap().receipt(0, 0).unwrap().leaf.holds[0].units.len()
+    });
+    assert_eq!(counts, [202, 404, 450, 450]);
+}
+
+#[test]
+fn older_rules_take_no_counts_since_their_programs_cant_read_them() {
+    let mut world = World::stocked_under(Rules::V2);
+    let ((key, mut bundle), chain) = (compile(&trip("a", 1)), world.main());
+    bundle.advice = Some(Advice { held: Some(Vec::new()), ..Advice::default() }.into());
+    let entry = batch(chain, &[Command { key, body: Body::Book(bundle) }]);
+    assert_eq!(chain.app.admit(&entry), Err(Rejection::Early));
+    assert!(chain.try_extend(&chain.ledgers(), vec![entry]).is_err());
+}
