@@ -418,6 +418,7 @@ impl World {
                 matches!(reason, Reason::Expired | Reason::Replaced | Reason::Revoked | Reason::UnknownBooking);
             let live = book.replaces.as_ref().is_some_and(|old| self.is_surely_live(old, leaf, draft));
             ensure!(!(denied && live), "{key} was refused as {reason:?}, and what it replaces is live");
+            self.check_lack(book, leaf, draft)?;
             return Ok(None);
         }
         let wanted: u32 = book.legs.iter().filter_map(|leg| Some(leg.count? * leg.pools.len() as u32)).sum();

@@ -135,6 +135,7 @@ impl World {
                 if let Body::Book(bundle) = &mut command.body {
                     let advice = self.processes[seat.process].hosts[&seat.partition].replica.app().advice_for(bundle);
                     bundle.advice = advice.map(|advice| Advice { may_pull: self.dice.percent(50), ..advice }.into());
+                    self.pulls.note_advice(&command.key, bundle);
                 }
                 match batches.iter_mut().find(|(at, author, _)| *at == seat && *author == order.author) {
                     Some((.., commands)) => commands.push(command),

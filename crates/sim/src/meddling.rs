@@ -168,7 +168,12 @@ impl World {
         // A new leader may abandon blocks. What it orders in their place was never ahead of anything in them.
         let ahead = first_holders.map(|block| count_held(flood, self.ancestors(block))).max().unwrap_or(ordered);
         ensure!(ahead <= FLOOD_BATCHES_AHEAD_MAX, "P7: a batch waited for {ahead} of another account's");
-        if ordered == FLOOD_BATCHES {
+        // Only that leader had the flood, and few order all of it. A gateway offers the rest to whoever leads now.
+        self.turn(gateway)?;
+        flood.iter().skip(ordered).for_each(|batch| _ = self.host(gateway).replica.submit(batch.clone()));
+        self.turn(gateway)?;
+        self.run_for(2 * SECOND)?;
+        if count_held(flood, self.chains.blocks.values().map(|known| &*known.block)) == FLOOD_BATCHES {
             self.coverage.reach(Path::AccountFlood);
         }
         Ok(())

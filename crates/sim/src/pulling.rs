@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_inventory::plan;
-use chimera_ops::wire::{Body, Command, Key, PoolDigest};
-use chimera_ops::{Ask, Author, Book, Leaf, OpKind, Operation, PoolRules, Pull, Seniority, SetRules, Units};
+use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
+use chimera_ops::{Ask, Author, Book, Leaf, OpKind, Operation, PoolRules, Pull, Reason, Seniority, SetRules, Units};
 use chimera_types::{Draft, Height, LedgerId, PartitionId};
 
 use crate::books::{Unit, units_of};
@@ -27,11 +27,17 @@ pub struct Pulls {
     of_quota: BTreeSet<String>,
     decided: BTreeSet<String>,
     served: BTreeSet<String>,
+    /// The bookings that were sent at least once as unable to pull, or with no advice.
+    given_up: BTreeSet<String>,
     /// Where and at which height each unit was last pulled.
     units: BTreeMap<Unit, (PartitionId, Height)>,
 }
 
 impl Pulls {
+    pub fn note_advice(&mut self, key: &Key, bundle: &Bundle) {
+        self.given_up.extend(bundle.advice.as_ref().is_none_or(|advice| !advice.may_pull).then(|| key.to_string()));
+    }
+
     /// The units that were pulled, but for those of [`World::forget_seen_pulls`].
     pub fn units(&self) -> impl Iterator<Item = Unit> {
         self.units.keys().copied()
@@ -134,6 +140,23 @@ impl World {
         let is_open =
             |(key, (_, until)): &(&String, &(_, Micros))| !self.pulls.decided.contains(*key) && self.now < *until;
         self.pulls.sent.iter().find(is_open).map_or(Ok(()), |(key, _)| Err(format!("{key} may yet be served")))
+    }
+
+    /// Unless its gateway has given up, a booking is never refused for units, and for a cap only if its account's units in
+    /// its own partition reach that.
+    pub fn check_lack(&self, book: &Book, leaf: &Leaf, draft: &Draft) -> Verdict {
+        let (key, lack) = (&book.key, leaf.verdict.reason.filter(|reason| reason.can_be_pulled_for()));
+        let Some((reason, leg)) = lack.zip(leaf.verdict.leg).filter(|_| !self.pulls.given_up.contains(key)) else {
+            return Ok(());
+        };
+        ensure!(reason == Reason::MaxPerAccount, "{key} could pull, and was refused as {reason:?}");
+        let (ledger, wanted) = (draft.links[usize::from(leg)].set.ledger, book.legs[usize::from(leg)].count);
+        let own =
+            self.books.bookings.values().filter(|own| own.author == leaf.author && own.partition == draft.partition);
+        let units = own.flat_map(|own| &own.units).filter(|unit| (unit.0, unit.1) == (ledger, pool_named(RULED)));
+        let (total, cap) = (units.count() as u32 + wanted.unwrap_or(0), self.rules.tightest_cap(ledger));
+        ensure!(cap.is_some_and(|cap| total > cap), "{key} was refused for {total} units, and the cap is {cap:?}");
+        Ok(())
     }
 
     /// A booking that has just been entered hasn't taken its account beyond a cap, counting every partition.

@@ -217,6 +217,11 @@ impl Rules {
             .try_fold(0, |most, rules| Some(rules.sale.max_per_account?.max(most)))
     }
 
+    /// The lowest cap that the ledger has ever had.
+    pub fn tightest_cap(&self, ledger: LedgerId) -> Option<u32> {
+        self.versions[usize::from(ledger)].iter().filter_map(|rules| rules.sale.max_per_account).min()
+    }
+
     fn arrived_before(&self, partition: PartitionId, ledger: LedgerId, height: Height) -> u64 {
         let mut earlier = self.arrivals.range((partition, ledger, 0)..(partition, ledger, height));
         earlier.next_back().map_or(0, |(_, count)| *count)
