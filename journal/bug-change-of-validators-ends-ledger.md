@@ -15,6 +15,7 @@ A key that is used skips the check, and gets its first outcome.
 **What was weighed.** An expected epoch in the operation would be part of what a repeat compares, so a repeat after the change would be `key_reused`. Validators of 0.2.0 couldn't
 decode it either, and programs that send no epoch would stay unprotected. Waiting for members that are catching up, as the command did, would cost each of a row of changes the
 three seconds for which a roll call is kept, since most members are in that state just after a handover. They have shown all that a newcomer must, so they count.
+At first the gateway judged by each roll call alone, and on an overloaded machine a sound change in a fault run was refused. It now adds up the roll calls of its seven seconds, as the command does.
 
 **Cost.** A change takes a read barrier and a roll call longer, which is a second while any member is silent. Under rules 2, two gateways can still race. `force` still skips the check.
 

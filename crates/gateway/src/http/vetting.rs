@@ -2,12 +2,13 @@
 //!
 //! The change then leaves with the number of the set that it was checked against, and has no effect on any other.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_ops::wire::Body;
 use chimera_ops::{ErrorCode, OpError};
-use chimera_types::{Epoch, LedgerId, PartitionId};
+use chimera_types::{Epoch, Identity, LedgerId, PartitionId};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -62,8 +63,9 @@ async fn check(
     if is_repeat {
         return Ok(epoch);
     }
+    let mut able = BTreeSet::new();
     loop {
-        let verdict = attempt(router, ledger, &write.command.body).await;
+        let verdict = attempt(router, ledger, &write.command.body, &mut able).await;
         if verdict.is_ok() || start.elapsed() >= SILENCE_WAIT_MAX || Instant::now() + ATTEMPT_TIME_MAX > deadline {
             return verdict;
         }
@@ -71,7 +73,13 @@ async fn check(
     }
 }
 
-async fn attempt(router: &Router, ledger: LedgerId, body: &Body) -> Result<Epoch, OpError> {
+/// One roll call may miss members who are busy, so `able` keeps those that the earlier ones have found.
+async fn attempt(
+    router: &Router,
+    ledger: LedgerId,
+    body: &Body,
+    able: &mut BTreeSet<Identity>,
+) -> Result<Epoch, OpError> {
     let (mut status, network) = (gather(router, true).await, router.shared().network());
     let refusal = |objection: &str| OpError::invalid("validators", succession::refusal(&network, ledger, objection));
     if let Some(unseen) = status.unseen_partitions(&network, ledger).next() {
@@ -84,8 +92,13 @@ async fn attempt(router: &Router, ledger: LedgerId, body: &Body) -> Result<Epoch
     let (Some(mut seen), false, Body::SetValidators { changes, .. }) = (seen, is_cut_off, body.clone()) else {
         return Err(errors::behind());
     };
-    // Such a member has shown all that a newcomer must. Right after a change, most are in that state.
-    seen.validators.iter_mut().for_each(|member| member.reachable |= member.absence == Some(Absence::CatchingUp));
+    for (validator, member) in seen.set.validators.iter().zip(&mut seen.validators) {
+        // One that catches up has shown all that a newcomer must. Right after a change, most are in that state.
+        if member.reachable || member.absence == Some(Absence::CatchingUp) {
+            able.insert(validator.card.identity);
+        }
+        member.reachable = able.contains(&validator.card.identity);
+    }
     let (epoch, known) = (seen.epoch, network.clone());
     let objection = tokio::task::spawn_blocking(move || {
         // The ledger itself refuses a change that makes no valid set.
