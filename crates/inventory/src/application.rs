@@ -7,6 +7,7 @@ use chimera_types::{
 };
 
 use crate::config::HOT_CHUNKS_DEFAULT;
+use crate::executor::execute::Failure;
 use crate::inventory::Inventory;
 use crate::local::import::Checks;
 use crate::state::track::Track;
@@ -21,7 +22,11 @@ impl Application for Inventory {
     }
 
     fn execute_hashed(&mut self, draft: &Draft, entries: &[Entry], hashes: &[Hash]) -> Result<Execution, String> {
-        self.execute_block(draft, (entries, hashes), Checks::All)
+        self.execute_block(draft, (entries, hashes), Checks::All, None).map_err(Failure::problem)
+    }
+
+    fn follow(&mut self, header: &Header, entries: &[Entry], hashes: &[Hash]) -> Result<Execution, String> {
+        self.follow_block(header, (entries, hashes), Checks::All).map_err(Failure::problem)
     }
 
     fn is_affordable(&self, entries: &[Entry]) -> bool {
@@ -30,12 +35,7 @@ impl Application for Inventory {
 
     /// A valid block can have an import whose proof is bad. Its header then counts that, and so differs from ours.
     fn replay(&mut self, header: &Header, entries: &[Entry], hashes: &[Hash]) -> Result<Execution, String> {
-        match self.execute_block(&header.draft, (entries, hashes), Checks::None) {
-            Ok(execution) if execution.results == header.results => return Ok(execution),
-            Ok(Execution { results, .. }) => self.discard(&Header { draft: header.draft.clone(), results }.hash()),
-            Err(_) => {}
-        }
-        self.execute_hashed(&header.draft, entries, hashes)
+        self.follow_block(header, (entries, hashes), Checks::None).or_else(|_| self.follow(header, entries, hashes))
     }
 
     fn discard(&mut self, block: &Hash) {

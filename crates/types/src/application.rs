@@ -9,6 +9,8 @@ use crate::{Draft, Entry, Hash, Header, Identity, LedgerId, Results, ValidatorSe
 /// The most bytes in one piece of a snapshot.
 pub const PIECE_BYTES_MAX: usize = 2 << 20;
 
+pub const RESULTS_DIFFER: &str = "its results differ from ours";
+
 /// Whom a key speaks for. Shares of a validator's time and room go by party, since new keys cost nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Party {
@@ -140,9 +142,15 @@ pub trait Application {
         self.execute(draft, entries)
     }
 
+    /// Like that, for another replica's block. Where its rules leave the results open, the header settles them. If they
+    /// differ from the header's, it may fail with [`RESULTS_DIFFER`].
+    fn follow(&mut self, header: &Header, entries: &[Entry], hashes: &[Hash]) -> Result<Execution, String> {
+        self.execute_hashed(&header.draft, entries, hashes)
+    }
+
     /// Like that, for a block that is known to be valid: it was logged, or every ledger has decided it.
     fn replay(&mut self, header: &Header, entries: &[Entry], hashes: &[Hash]) -> Result<Execution, String> {
-        self.execute_hashed(&header.draft, entries, hashes)
+        self.follow(header, entries, hashes)
     }
 
     /// Forgets an executed block that has no children.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use chimera_types::{
     Application, Applied, Ballot, Block, CLOCK_TOLERANCE_MS, Disk, Draft, Entry, Execution, Hash, Header, Height,
-    Identity, Kind, LedgerId, Link, Rules,
+    Identity, Kind, LedgerId, Link, RESULTS_DIFFER, Rules,
 };
 
 use self::anchors::Anchors;
@@ -260,7 +260,7 @@ impl Executor {
         }
         let executed = around.chain.tree().check_shape(&header.draft, entries).and_then(|()| match checked {
             true => around.app.replay(header, entries, &whole.entry_hashes),
-            false => around.app.execute_hashed(&header.draft, entries, &whole.entry_hashes),
+            false => around.app.follow(header, entries, &whole.entry_hashes),
         });
         match executed {
             Ok(execution) if execution.results == header.results => {
@@ -272,7 +272,7 @@ impl Executor {
                 if !around.chain.tree().contains(&ours) {
                     around.app.discard(&ours);
                 }
-                around.outbox.note(Note::InvalidBlock("its results differ from ours".into()));
+                around.outbox.note(Note::InvalidBlock(RESULTS_DIFFER.into()));
             }
             Err(problem) => around.outbox.note(Note::InvalidBlock(problem)),
         }

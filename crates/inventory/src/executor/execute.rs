@@ -5,8 +5,8 @@ use std::sync::Arc;
 use chimera_ops::{Author, Batch, Reason};
 use chimera_types::merkle::Tree;
 use chimera_types::{
-    BLOCK_WORK_MAX, Concerns, Draft, EXTRACT_BYTES_MAX, Entry, Execution, Footprint, Hash, Header, Results, Rules,
-    ValidatorSet,
+    BLOCK_WORK_MAX, Concerns, Draft, EXTRACT_BYTES_MAX, Entry, Execution, Footprint, Hash, Header, RESULTS_DIFFER,
+    Results, Rules, ValidatorSet,
 };
 
 use crate::channels::Commitment;
@@ -53,13 +53,36 @@ impl Run<'_> {
     }
 }
 
+/// Why a block wasn't kept.
+pub enum Failure {
+    Invalid(String),
+    /// It has these results, and not the expected ones.
+    Differs(Results),
+}
+
+impl<T: Into<String>> From<T> for Failure {
+    fn from(problem: T) -> Failure {
+        Failure::Invalid(problem.into())
+    }
+}
+
+impl Failure {
+    pub fn problem(self) -> String {
+        match self {
+            Failure::Invalid(problem) => problem,
+            Failure::Differs(_) => RESULTS_DIFFER.into(),
+        }
+    }
+}
+
 impl Inventory {
     pub(crate) fn execute_block(
         &mut self,
         draft: &Draft,
         (entries, hashes): (&[Entry], &[Hash]),
         checks: Checks,
-    ) -> Result<Execution, String> {
+        expected: Option<&Results>,
+    ) -> Result<Execution, Failure> {
         let rules = Rules::of(draft, hashes).ok_or("the block has other entries, or rules that this program lacks")?;
         let open = |entry| Opened::new(&self.network, self.partition, entry).ok_or("an entry is malformed");
         let mut opened = Vec::with_capacity(entries.len());
@@ -67,7 +90,8 @@ impl Inventory {
             opened.push(open(entry)?);
         }
         let checked = if checks == Checks::All { &opened[..] } else { &[] };
-        let result = self.signatures.check_block(self.network.scheme(), rules, checked, hashes).and_then(|()| {
+        let signed = self.signatures.check_block(self.network.scheme(), rules, checked, hashes);
+        let result = signed.map_err(Failure::from).and_then(|()| {
             let mut run = self.begin(draft, rules, entries)?;
             self.read_ahead(&opened);
             let mut batches = Vec::with_capacity(entries.len());
@@ -80,7 +104,7 @@ impl Inventory {
             if run.place.trades {
                 self.market(draft).carry_out_orders();
             }
-            Ok(self.finish(run, hashes, batches, entries.contains(&Entry::SnapshotRequest)))
+            self.finish(run, hashes, batches, entries.contains(&Entry::SnapshotRequest), expected)
         });
         self.end_block(result.is_ok());
         result
@@ -122,6 +146,10 @@ impl Inventory {
         let bytes = entries.iter().map(Entry::size).sum();
         let leaves = Leaves::new(rules, self.config.keep_receipts, entries.len(), bytes);
         self.scratch.meter.begin_block();
+        for Track { state: side, .. } in &mut self.sides {
+            side.pools.lookups.are_doubtful = side.summary.is_unsettled_at(side.summary.frozen_at);
+            side.pools.lookups.skips_inferred = self.scratch.meter.guess.skips_inferred;
+        }
         let (work, bytes, is_recovery) = (0, bytes as u64, false);
         Ok(Run { draft, rules, place, lacks_overlap, leaves, work, bytes, pruned, footprint, is_recovery })
     }
@@ -258,7 +286,8 @@ impl Inventory {
         entries: &[Hash],
         batches: Vec<(Author, Placed)>,
         requests_snapshot: bool,
-    ) -> Execution {
+        expected: Option<&Results>,
+    ) -> Result<Execution, Failure> {
         let Run { draft, rules, mut place, mut leaves, work, bytes, pruned, mut footprint, is_recovery, .. } = run;
         let mut next_sets = Vec::new();
         for part in &mut place.parts {
@@ -281,6 +310,7 @@ impl Inventory {
                 false => side.state.summary.solo_work += log_work,
             }
         }
+        self.note_doubtful_work(&place);
         let work = batches.iter().map(|(author, placed)| (author.party(), placed.work.0)).collect();
         let mut making = rules.has_extracts().then(|| self.begin_extracts(draft, &place, entries, &next_sets, batches));
         // A follower gets past a block whose extract may be too large for it by way of a snapshot.
@@ -292,26 +322,49 @@ impl Inventory {
         // A chunk that was pruned stays in memory until a snapshot has it.
         let requests = (u64::from(requests_snapshot || !next_sets.is_empty()) * CHUNK_ITEMS).max(pruned);
         let due = trades && self.count_toward_snapshot(log_work, requests);
-        let freezes = due && next_sets.is_empty() && rules.takes_snapshots();
-        making.iter_mut().filter(|_| freezes).for_each(Making::mark_snapshot);
-
         let heads = self.heads(parts.iter().map(|part| part.slot));
-        let commitment = Commitment { heads, extracts: making.as_ref().map(Making::root) };
+        let mut commitment = Commitment { heads, extracts: making.as_ref().map(Making::root) };
+        let due = match expected.filter(|_| trades && self.is_snapshot_in_doubt()) {
+            Some(expected) => expected.channels != commitment.digest(),
+            None => due,
+        };
+        let freezes = due && next_sets.is_empty() && rules.takes_snapshots();
+        if let Some(making) = making.as_mut().filter(|_| freezes) {
+            making.mark_snapshot();
+            commitment.extracts = Some(making.root());
+        }
+
         leaves.hash();
         let tree = Tree::new(std::mem::take(&mut leaves.hashes));
         let (outcome_count, handovers) = (tree.leaf_count(), next_sets.iter().map(|set| set.hash()).collect());
         let results = Results { outcomes: tree.root(), outcome_count, channels: commitment.digest(), handovers };
+        if expected.is_some_and(|expected| *expected != results) {
+            return Err(Failure::Differs(results));
+        }
         let block = Header { draft: draft.clone(), results: results.clone() }.hash();
 
         let (crowds_out, prunes) = (self.scratch.meter.has_crowded_out(), self.has_pruned(&place));
         let concerns = Concerns { crowds_out, is_recovery, prunes };
         self.note_block(&place, draft, block);
-        let frozen = commitment.extracts.filter(|_| freezes).map(|extracts| self.freeze(extracts));
+        let frozen = commitment.extracts.filter(|_| freezes).map(|extracts| self.freeze(draft.height, extracts));
         let tree = self.history.recent.feeds_gateway().then_some(tree);
         let receipts = self.config.keep_receipts.then(|| Arc::new(Receipts::new(self.partition, block, tree, leaves)));
         making.into_iter().for_each(|making| self.history.keep(block, making, receipts.clone()));
         self.commit_block(&place, draft, block, Executed { commitment, deciders: 0, receipts, lacking: Vec::new() });
-        Execution { results, next_sets, frozen, footprint, work, concerns }
+        Ok(Execution { results, next_sets, frozen, footprint, work, concerns })
+    }
+
+    /// It goes the way of the block's work: to the book, or in a solo block to its side until the next joint one.
+    fn note_doubtful_work(&mut self, place: &Place) {
+        let (own, book) = (self.scratch.meter.doubtful_work(), &mut self.book.state.summary);
+        for part in &place.parts {
+            let solo = &mut self.sides[part.slot].state.summary.doubtful_solo_work;
+            match place.trades {
+                true => book.doubtful_work += std::mem::take(solo),
+                false => *solo += own,
+            }
+        }
+        book.doubtful_work += if place.trades { own } else { 0 };
     }
 }
 

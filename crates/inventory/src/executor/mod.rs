@@ -3,6 +3,7 @@
 pub mod entries;
 pub mod execute;
 pub mod export;
+pub mod following;
 pub mod prepare;
 pub mod snapshot;
 pub mod work;

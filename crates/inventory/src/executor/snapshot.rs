@@ -48,6 +48,13 @@ impl Inventory {
         self.config.snapshot_work.max(size)
     }
 
+    /// Whether other replicas may differ on whether a snapshot is due.
+    pub(crate) fn is_snapshot_in_doubt(&self) -> bool {
+        let summary = &self.book.state.summary;
+        let certain = summary.work_since_snapshot.saturating_sub(summary.doubtful_work);
+        summary.doubtful_work > 0 && certain < self.work_between_snapshots()
+    }
+
     /// Counts a joint block's work, and its share of a request, where [`CHUNK_ITEMS`] is a whole one. Returns whether a
     /// snapshot is due.
     pub(crate) fn count_toward_snapshot(&mut self, work: u64, request: u64) -> bool {
@@ -64,8 +71,9 @@ impl Inventory {
     }
 
     /// `extracts` is the root of the block's.
-    pub(crate) fn freeze(&mut self, extracts: Hash) -> Box<dyn Frozen> {
-        self.book.state.summary.work_since_snapshot = 0;
+    pub(crate) fn freeze(&mut self, height: Height, extracts: Hash) -> Box<dyn Frozen> {
+        (self.book.state.summary.work_since_snapshot, self.book.state.summary.doubtful_work) = (0, 0);
+        self.sides.iter_mut().for_each(|side| side.state.summary.frozen_at = height);
         let (book, private) = (&self.book.state, |part| (Section::Validators, part));
         let (records, chunks) = book.records.freeze_with(self.digester());
         let mut parts =
@@ -94,7 +102,7 @@ impl Inventory {
         let (mut book, mut sides) = Inventory::empty_state(&self.network, self.partition, &self.config);
         let public: Option<PublicState> = reader.rules.has_extracts().then(|| reader.value()).transpose()?;
         Book::restore(&mut book, &mut reader, Some(&self.digester()))?;
-        sides.iter_mut().try_for_each(|side| side.restore(root.hash(), &mut reader))?;
+        sides.iter_mut().try_for_each(|side| side.restore(root, &book, &mut reader))?;
         // The indexes and the directory are read only when a follower asks.
         (0..2).take_while(|_| public.is_some()).try_for_each(|_| reader.blob().map(drop))?;
         let (network, config, place) = (self.network.clone(), self.config.clone(), (root.hash(), root.draft.height));
@@ -131,20 +139,26 @@ impl Side {
     }
 
     /// Fills a side that is still as the genesis made it.
-    fn restore(&mut self, root: Hash, reader: &mut BlobReader) -> Result<(), String> {
+    fn restore(&mut self, root: &Header, book: &Book, reader: &mut BlobReader) -> Result<(), String> {
         self.pools.restore(reader)?;
         self.keys.restore(reader, None, |_, _| {})?;
         let SavedSide { settled, unsettled, authority, set, channels, sweep } = reader.value()?;
         let summary = &mut self.summary;
         (summary.rules, summary.v2, summary.sweep) = (reader.rules, reader.since(Rules::V2)?, sweep);
-        (summary.book, summary.settled, summary.authority, summary.set) = (root, settled, authority, set);
+        (summary.book, summary.settled, summary.authority, summary.set) = (root.hash(), settled, authority, set);
+        (summary.frozen_at, self.restored_at) = (root.draft.height, root.draft.height);
+        let first = unsettled.first().filter(|_| !reader.rules.counts_only_releases());
+        let mut inferred = first.map(|(height, _)| self.infer_effects(book, *height)).unwrap_or_default();
         for (height, freed) in unsettled {
             let start = self.pools.mark();
+            for (pool, run) in inferred.remove(&height).unwrap_or_default() {
+                self.pools.note(pool, Change::Inferred, run);
+            }
             for (pool, run) in freed {
                 let pool = u32::try_from(pool.0).ok().filter(|&pool| pool < start.count);
                 self.pools.note(pool.ok_or("the snapshot frees units of no pool")?, Change::Free, run);
             }
-            summary.unsettled.push(Unsettled { height, effects: start.journal..self.pools.mark().journal });
+            self.summary.unsettled.push(Unsettled { height, effects: start.journal..self.pools.mark().journal });
         }
         reader.since::<Vec<Added>>(Rules::V2)?.into_iter().for_each(|added| self.add_channel(added));
         for (channel, (head, outbox)) in self.summary.channels.values_mut().zip(channels) {

@@ -29,13 +29,14 @@ impl Local<'_> {
         let work = |side: &Side| side.keys.work() + side.pools.work + effects(side) / EFFECTS_PER_WORK;
         for Command { key, body } in commands {
             let subject = Subject { author, key, operation: body.digest(&mut scratch.bytes), kind: body.kind() };
-            let before = work(self.side);
+            let (before, lookups) = (work(self.side), self.side.pools.lookups.doubtful());
             let is_spent = rules.meters_work() && scratch.meter.puts_off();
             match if is_spent { Err(Reason::Busy) } else { self.answer(&subject, body, leaves.next_index()) } {
                 Ok((height, answer)) => leaves.push(&subject, height, &answer, |_, pool| self.side.pools.digest(pool)),
                 Err(reason) => leaves.put_off(&subject, self.height, reason),
             }
             scratch.meter.count(work(self.side) - before);
+            scratch.meter.count_doubtful(self.side.pools.lookups.doubtful() - lookups);
         }
         if rules.meters_work() {
             self.side.keys.close_large_chunk(self.side.pools.time_ms);

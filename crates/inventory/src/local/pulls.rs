@@ -32,6 +32,7 @@ impl Local<'_> {
             let (Body::Pull(pull), Author::Account(account)) = (body, author) else { continue };
             let subject = Subject { author, key, operation: body.digest(&mut scratch.bytes), kind: body.kind() };
             let (before, mut report) = (self.side.pools.work, Report::default());
+            let lookups = self.side.pools.lookups.doubtful();
             let served = match scratch.meter.puts_off() {
                 true => Err(Reason::Busy),
                 false => self.pull((&subject, account, pull), book, &mut report),
@@ -47,6 +48,7 @@ impl Local<'_> {
                 Err(reason) => leaves.put_off_with(&subject, self.height, reason, answer, digest),
             }
             scratch.meter.count(self.side.pools.work - before);
+            scratch.meter.count_doubtful(self.side.pools.lookups.doubtful() - lookups);
         }
     }
 

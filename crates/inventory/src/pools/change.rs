@@ -25,6 +25,8 @@ pub enum Change {
     /// A solo ledger frees the units of an overdue hold. That is its own business, and never voided.
     Lapse,
     Unlapse,
+    /// Stands for an effect that a snapshot left out, so that it is counted. It changes nothing.
+    Inferred,
 }
 
 impl Change {
@@ -40,6 +42,7 @@ impl Change {
             Change::Reopen => Change::Retire,
             Change::Lapse => Change::Unlapse,
             Change::Unlapse => Change::Lapse,
+            Change::Inferred => Change::Inferred,
         }
     }
 

@@ -2,6 +2,7 @@
 
 pub mod catalog;
 pub mod change;
+pub mod guess;
 pub mod numbers;
 pub mod packed;
 pub mod picking;
@@ -25,6 +26,7 @@ use memchr::memmem::Finder;
 use smallvec::SmallVec;
 
 use crate::pools::change::{Change, Effect, PRUNED_POOL};
+use crate::pools::guess::Lookups;
 use crate::pools::pruned::{PAGE_POOLS, PrunedPages, pools_of, unpruned};
 use crate::pools::table::{Pool, Row, STAMP_MASK, Table};
 use crate::pools::unit_set::UnitSet;
@@ -79,6 +81,7 @@ pub struct Pools {
     pub rules: Rules,
     /// Grows by the work that fragmented pools and searches take. It is no part of the state.
     pub work: u64,
+    pub lookups: Lookups,
 }
 
 impl Pools {
@@ -94,6 +97,7 @@ impl Pools {
             time_ms: 0,
             rules: Rules::default(),
             work: 0,
+            lookups: Lookups::default(),
         }
     }
 

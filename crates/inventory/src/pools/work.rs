@@ -3,6 +3,7 @@
 use chimera_ops::Author;
 use chimera_types::BLOCK_WORK_MAX;
 
+use crate::pools::guess::Guess;
 use crate::pools::unit_set::LISTED_RUNS_MAX;
 
 /// Runs of units that are copied or compared in one unit of work.
@@ -21,31 +22,39 @@ pub fn lookup_work(fragments: usize) -> u64 {
 pub struct Meter {
     /// In place of [`BLOCK_WORK_MAX`].
     pub lower_budget: Option<u64>,
+    pub guess: Guess,
     extra: u64,
-    /// The last is that of the batch being executed.
+    /// In the order of their first batches.
     shares: Vec<Share>,
-    /// What the batch being executed has paid for and not used, unless it has overrun.
+    /// The share of the batch being executed.
+    current: usize,
+    /// What that batch has paid for and not used, unless it has overrun.
     batch_credit: Option<u64>,
     has_crowded_out: bool,
+    is_doubtful: bool,
 }
 
 struct Share {
     author: Author,
     paid: u64,
     extra: u64,
+    doubtful_lookups: u64,
+    /// The least rate for those at which the block would have put off one more operation.
+    next_rate: Option<u64>,
 }
 
 impl Meter {
     pub fn begin_block(&mut self) {
-        (self.extra, self.has_crowded_out) = (0, false);
+        (self.extra, self.has_crowded_out, self.is_doubtful) = (0, false, false);
         self.shares.clear();
     }
 
     pub fn begin_batch(&mut self, author: &Author, paid: u64) {
-        let known = self.shares.iter().rposition(|share| share.author == *author).map(|at| self.shares.swap_remove(at));
-        let mut share = known.unwrap_or_else(|| Share { author: author.clone(), paid: 0, extra: 0 });
-        share.paid += paid;
-        self.shares.push(share);
+        self.current = self.shares.iter().rposition(|share| share.author == *author).unwrap_or_else(|| {
+            self.shares.push(Share { author: author.clone(), paid: 0, extra: 0, doubtful_lookups: 0, next_rate: None });
+            self.shares.len() - 1
+        });
+        self.shares[self.current].paid += paid;
         self.batch_credit = Some(paid);
     }
 
@@ -62,16 +71,53 @@ impl Meter {
     pub fn count(&mut self, extra: u64) {
         self.extra += extra;
         self.batch_credit = self.batch_credit.and_then(|credit| credit.checked_sub(extra));
-        self.shares.last_mut().into_iter().for_each(|share| share.extra += extra);
+        self.shares[self.current].extra += extra;
     }
 
     /// Whether the author's further operations must wait for another block. That takes a block beyond its budget, and
     /// an author that has cost twice what it paid, so nobody's ordinary operations wait because of another's.
     #[inline]
     pub fn puts_off(&mut self) -> bool {
-        let budget = self.lower_budget.unwrap_or(BLOCK_WORK_MAX);
-        let is_spent = self.extra > budget && self.shares.last().is_some_and(|share| share.extra > share.paid);
+        let (share, budget) = (&self.shares[self.current], self.lower_budget.unwrap_or(BLOCK_WORK_MAX));
+        let (in_block, in_share) =
+            ((budget + 1).saturating_sub(self.extra), (share.paid + 1).saturating_sub(share.extra));
+        let is_spent = in_block == 0 && in_share == 0;
         self.has_crowded_out |= is_spent && self.batch_credit.is_some();
+        if self.is_doubtful && !is_spent {
+            self.note_next_rates(in_block, in_share);
+        }
         is_spent
+    }
+}
+
+/// Only blocks of rules 2 have doubtful lookups.
+impl Meter {
+    /// Adds what the guess says for an operation's lookups.
+    pub fn count_doubtful(&mut self, lookups: u64) {
+        let own = &mut self.shares[self.current].doubtful_lookups;
+        let before = std::mem::replace(own, *own + lookups);
+        self.is_doubtful |= lookups > 0;
+        self.count(self.guess.work(self.current, before + lookups) - self.guess.work(self.current, before));
+    }
+
+    /// How much of the extra work other replicas may not have counted. Unless that is 0, they may also have counted more.
+    pub fn doubtful_work(&self) -> u64 {
+        if self.is_doubtful { self.extra.max(1) } else { 0 }
+    }
+
+    /// The operation in hand would be put off with this much more work in the block and in its author's share.
+    fn note_next_rates(&mut self, in_block: u64, in_share: u64) {
+        for (author, share) in self.shares.iter_mut().enumerate() {
+            if share.doubtful_lookups > 0 && (author == self.current || in_share == 0) {
+                let rate = self.guess.rate_for(author, share.doubtful_lookups, in_block.max(in_share));
+                share.next_rate = Some(share.next_rate.map_or(rate, |least| least.min(rate)));
+            }
+        }
+    }
+
+    /// The nearest guesses under which the last block would have put off more.
+    pub fn next_guesses(&self) -> impl Iterator<Item = Guess> {
+        let shares = self.shares.iter().enumerate();
+        shares.filter_map(|(author, share)| Some(self.guess.with_rate(author, share.next_rate?)))
     }
 }

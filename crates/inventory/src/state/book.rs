@@ -58,6 +58,9 @@ pub struct BookSummary {
     /// The time of the last block that had entries. It only tells a leader when to make an empty one.
     #[borsh(skip)]
     pub busy_ms: u64,
+    /// The part of `work_since_snapshot` that a restored replica may have counted otherwise. Only rules 2 have any.
+    #[borsh(skip)]
+    pub doubtful_work: u64,
     /// The height of the last merge that took effect.
     pub era: Height,
     pub time_ms: u64,

@@ -80,6 +80,10 @@ pub struct SideSummary {
     pub sweep: Sweep,
     /// The work of the solo blocks since the last joint one, which the next counts toward a snapshot.
     pub solo_work: u64,
+    /// The part of that which is doubtful, as in [`crate::state::book::BookSummary::doubtful_work`].
+    pub doubtful_solo_work: u64,
+    /// The height of the last block that had a snapshot.
+    pub frozen_at: Height,
     pub lapses: Lapses,
     /// On a base chain, of the pools that are pruned.
     pub tombstones: Tombstones,
@@ -105,6 +109,8 @@ pub struct Side {
     pub base: PartitionId,
     /// Where the effects of the block being executed start in the journal.
     pub block_start: u64,
+    /// The height of the snapshot that this replica has it from, or 0.
+    pub restored_at: Height,
     pub summary: SideSummary,
     pub pools: Pools,
     pub keys: Records,
@@ -121,6 +127,10 @@ impl SideSummary {
 
     pub fn is_congested(&self) -> bool {
         self.channels.values().any(|channel| channel.is_beyond(1))
+    }
+
+    pub fn is_unsettled_at(&self, height: Height) -> bool {
+        self.unsettled.first().is_some_and(|first| first.height <= height)
     }
 
     /// Where in the journal the unsettled blocks above `height` start, if there are any.
@@ -151,6 +161,8 @@ impl Side {
             channels: Side::first_channels(network, partition, ledger),
             sweep: Sweep::default(),
             solo_work: 0,
+            doubtful_solo_work: 0,
+            frozen_at: 0,
             lapses: Lapses::default(),
             tombstones: Tombstones::default(),
             solo_owners: None,
@@ -163,6 +175,7 @@ impl Side {
             partition,
             base,
             block_start: 0,
+            restored_at: 0,
             summary,
             pools,
             keys,

@@ -9,7 +9,7 @@ use std::fmt::Debug;
 use chimera_inventory::{Inventory, LAPSE_WAIT_MS, RETENTION_MS};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::*;
-use chimera_types::{Application, Block, Entry, Hash, LedgerId, Rules};
+use chimera_types::{Application, BLOCK_WORK_MAX, Block, Entry, Execution, Hash, LedgerId, Rules};
 use proptest::prelude::*;
 use proptest::sample::{select, subsequence};
 use proptest::test_runner::RngSeed;
@@ -125,7 +125,7 @@ struct History {
 }
 
 impl History {
-    fn new(rules: Rules, snapshot_work: u64, budget: u64) -> History {
+    fn of(rules: Rules, snapshot_work: u64, budget: u64, steps: Vec<Step>) -> History {
         let mut world = World::new(snapshot_work);
         world.set_rules(rules);
         for (ledger, pool) in ["hotel", "hotel", "rail"].into_iter().zip(POOLS) {
@@ -136,7 +136,9 @@ impl History {
             json!({"op": "set_rules", "key": "s", "ledger": "hotel", "pools": ["room"], "rules": {"shared": true}}),
         );
         world.main().app.lower_work_budget(budget);
-        History { world, budget, keys: 0, bookings: Vec::new(), committed: None }
+        let mut history = History { world, budget, keys: 0, bookings: Vec::new(), committed: None };
+        steps.into_iter().for_each(|step| history.step(step));
+        history
     }
 
     fn key(&mut self) -> String {
@@ -221,6 +223,18 @@ impl History {
         (partition == MAIN).then(|| replica.lower_work_budget(self.budget));
         replica
     }
+
+    fn compare_restored_replicas(&mut self) {
+        for partition in [MAIN, "hotel"] {
+            let (mut replica, chain) = (self.replica(partition), self.world.chain(partition));
+            let work = follow(&mut replica, chain, NETWORK.origin(chain.id));
+            for &root in chain.snapshots.keys() {
+                for (block, counted) in follow(&mut replica, chain, root) {
+                    assert_eq!(counted, work[&block], "from {} at {}", chain.height(&root), chain.height(&block));
+                }
+            }
+        }
+    }
 }
 
 /// The blocks that have no ancestor beside `root`, parents first.
@@ -249,6 +263,10 @@ pub fn follow(replica: &mut Inventory, chain: &Chain, root: Hash) -> BTreeMap<Ha
     work.collect()
 }
 
+fn snapshot_work() -> impl Strategy<Value = u64> {
+    prop_oneof![Just(1), 500..20_000u64]
+}
+
 /// `PROPTEST_CASES` and `PROPTEST_RNG_SEED` give other histories.
 fn config() -> ProptestConfig {
     ProptestConfig { cases: 48, max_shrink_iters: 300, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() }
@@ -259,21 +277,99 @@ proptest! {
 
     #[test]
     fn a_replica_restored_at_any_snapshot_agrees_on_every_later_header_and_unit_of_work(
-        snapshot_work in prop_oneof![Just(1), 500..6_000u64],
+        snapshot_work in snapshot_work(),
         budget in 0..2_000u64,
         steps in prop::collection::vec(step(), 1..40),
     ) {
-        let mut history = History::new(Rules::LATEST, snapshot_work, budget);
-        steps.into_iter().for_each(|step| history.step(step));
-        for partition in [MAIN, "hotel"] {
-            let mut replica = history.replica(partition);
-            let chain = history.world.chain(partition);
-            let work = follow(&mut replica, chain, NETWORK.origin(chain.id));
-            for &root in chain.snapshots.keys() {
-                for (block, counted) in follow(&mut replica, chain, root) {
-                    prop_assert_eq!(counted, work[&block], "from {} at {}", chain.height(&root), chain.height(&block));
-                }
+        History::of(Rules::LATEST, snapshot_work, budget, steps).compare_restored_replicas();
+    }
+
+    #[test]
+    fn under_rules_2_the_records_give_the_same_work_unless_units_were_pulled_or_arrived(
+        snapshot_work in snapshot_work(),
+        budget in 0..2_000u64,
+        mut steps in prop::collection::vec(step(), 1..30),
+    ) {
+        steps.retain(|step| !matches!(step, Step::Decree(op) if op["op"] == "move"));
+        for step in &mut steps {
+            if let Step::Joint(_, batches) | Step::Solo(batches) = step {
+                batches.retain(|batch| !matches!(batch, Batch::Pulls(_)));
+            }
+        }
+        History::of(Rules::V2, snapshot_work, budget, steps).compare_restored_replicas();
+    }
+
+    #[test]
+    fn under_rules_2_a_restored_replica_follows_the_headers_of_those_that_went_through(
+        snapshot_work in snapshot_work(),
+        budget in 0..2_000u64,
+        steps in prop::collection::vec(step(), 1..40),
+    ) {
+        let mut history = History::of(Rules::V2, snapshot_work, budget, steps);
+        let (mut replica, chain) = (history.replica(MAIN), history.world.main());
+        for (&root, snapshot) in &chain.snapshots {
+            replica.restore(&chain.blocks[&root].header, &mut snapshot.iter().cloned()).unwrap();
+            for (hash, block) in blocks_after(chain, root) {
+                let frozen = offer(&mut replica, block).unwrap().frozen;
+                prop_assert!(frozen.map(pieces).as_ref() == chain.snapshots.get(&hash));
             }
         }
     }
+}
+
+fn joint(op: Value, count: usize) -> Step {
+    Step::Joint(BOTH.into(), vec![Batch::Of(vec![op; count])])
+}
+
+fn offer(replica: &mut Inventory, Block { header, entries }: &Block) -> Result<Execution, String> {
+    let execution = replica.follow(header, entries, &Vec::from_iter(entries.iter().map(Entry::hash)))?;
+    assert_eq!(execution.results, header.results);
+    Ok(execution)
+}
+
+/// A leader that counts otherwise is played by one that has another threshold.
+#[test]
+fn the_header_says_where_a_snapshot_falls_only_as_far_as_rules_2_leave_that_in_doubt() {
+    const THRESHOLD: u64 = 12_000;
+    let (early, late) = (1, u64::MAX);
+    let moves = |count| joint(move_rooms("", 1, MAIN, "hotel"), count);
+    for (rules, is_settled, count, leader, is_followed) in [
+        (Rules::V2, false, 1, early, true),
+        (Rules::V2, true, 1, early, false),
+        (Rules::V3, false, 1, early, false),
+        // These pass the threshold with their doubtful work, and the last without it too.
+        (Rules::V2, false, 400, late, true),
+        (Rules::V2, false, 1_000, late, false),
+    ] {
+        let mut history = History::of(rules, THRESHOLD, BLOCK_WORK_MAX, Vec::new());
+        while !history.committed.is_some_and(|block| history.world.main().snapshots.contains_key(&block)) {
+            history.step(joint(trip("", 1), 500));
+        }
+        is_settled.then(|| history.step(Step::Settle));
+        let (mut running, chain) = (history.replica(MAIN), history.world.main());
+        follow(&mut running, chain, NETWORK.origin(chain.id));
+        chain.app.config.snapshot_work = leader;
+        history.step(moves(count));
+        let chain = history.world.main();
+        let (tip, case) = (chain.tips[&HOTEL], format!("{rules:?}, {is_settled}, {count}"));
+        let froze = offer(&mut running, &chain.blocks[&tip]).map(|execution| execution.frozen.is_some());
+        assert_eq!(froze.ok(), is_followed.then_some(leader == early), "{case}");
+    }
+}
+
+#[test]
+fn a_block_that_0_2_0_made_after_a_restore_is_followed_by_a_replica_restored_there_too() {
+    let mut history = History::of(Rules::V2, 1, 0, vec![joint(trip("", 1), 500)]);
+    let (mut replica, chain) = (history.replica(MAIN), history.world.main());
+    let root = chain.tips[&HOTEL];
+    for app in [&mut replica, &mut chain.app] {
+        app.restore(&chain.blocks[&root].header, &mut chain.snapshots[&root].iter().cloned()).unwrap();
+    }
+    // With no effects to count it puts nothing off.
+    chain.app.lower_work_budget(BLOCK_WORK_MAX);
+    history.step(joint(move_rooms("", 1, MAIN, "hotel"), 100));
+    let chain = history.world.main();
+    let block = &chain.blocks[&chain.tips[&HOTEL]];
+    assert_ne!(replica.execute(&block.header.draft, &block.entries).unwrap().results, block.header.results);
+    offer(&mut replica, block).unwrap();
 }
