@@ -109,12 +109,16 @@ impl Books {
 
     /// Holds with a unit that is `in_doubt` may be passed over.
     fn let_holds_lapse(&mut self, ledger: LedgerId, solo: &Draft, in_doubt: &BTreeSet<Unit>) {
+        let is_due = |booking: &Booking| booking.expires_ms.is_some_and(|at| at + LAPSE_WAIT_MS <= solo.time_ms);
+        let due: BTreeSet<_> =
+            self.bookings.iter().filter(|(_, booking)| is_due(booking)).map(|(key, _)| key.clone()).collect();
         for booking in self.bookings.values_mut().filter(|booking| booking.partition == solo.partition) {
-            if booking.expires_ms.is_some_and(|at| at + LAPSE_WAIT_MS <= solo.time_ms) {
+            // A held replacement goes with its original.
+            if is_due(booking) || booking.original.as_ref().is_some_and(|original| due.contains(original)) {
                 booking.lapsed.insert(ledger);
                 let own = booking.units.iter().filter(|unit| unit.0 == ledger);
                 self.lapsed.extend(own.map(|&unit| ((solo.partition, unit), solo.height)));
-                if booking.units.iter().all(|unit| !in_doubt.contains(unit)) {
+                if is_due(booking) && booking.units.iter().all(|unit| !in_doubt.contains(unit)) {
                     booking.ends_above = Some(booking.ends_above.unwrap_or(solo.height).min(solo.height));
                 }
             }

@@ -33,7 +33,9 @@ pub struct Sighting {
 
 struct SideSighting {
     ledger: LedgerId,
-    /// Its pools, if the ledger had decided that block, and its chain recorded no later verdict.
+    /// Its own ledger had decided that block. If not, the block's units may be pending.
+    has_decided: bool,
+    /// Its pools, if its chain recorded no later verdict.
     pools: Vec<PoolView>,
     /// The last change of each booking in the operator's feed, if that was whole.
     feed: Option<BTreeMap<String, Change>>,
@@ -57,13 +59,14 @@ impl World {
         let mut sighting =
             Sighting { seat, height, committed: app.height(None), is_last, sides: Vec::new(), bookings: Vec::new() };
         for &ledger in ledgers {
-            let has_it = replica.decided(ledger).0 >= height && recorded_height(replica, ledger) <= height;
+            let (has_decided, has_it) =
+                (replica.decided(ledger).0 >= height, recorded_height(replica, ledger) <= height);
             let pools = POOLS.iter().filter(|_| has_it).map(|name| app.read_pool(view, ledger, name)).collect();
             let page = app.feed_in(view, Audience::Ledger(ledger), FeedCursor::START, 1_000);
             let is_whole = !page.more && app.pruned_ms().is_none() && self.covers(seat, &Author::Operator(ledger))?;
             let feed =
                 is_whole.then(|| page.changes.into_iter().map(|change| (change.booking.clone(), change)).collect());
-            sighting.sides.push(SideSighting { ledger, pools, feed });
+            sighting.sides.push(SideSighting { ledger, has_decided, pools, feed });
         }
         for (key, order) in self.clients.orders.iter().filter(|(_, order)| order.partition == seat.partition) {
             if let (Operation::Book(_), Author::Account(account)) = (&order.operation, &order.author)
@@ -98,7 +101,7 @@ impl World {
             let booked = self.books.booked_at(seat.partition, height, side.ledger, pool).without(&freed);
             let agrees = shown.booked == booked.without(&shown.pending)
                 && shown.free.intersection(&booked).is_empty()
-                && (shown.pending.is_empty() || !is_last);
+                && (shown.pending.is_empty() || !is_last || !side.has_decided);
             ensure!(agrees, "saw {shown:?} where ledger {} has {booked:?} of {} booked", side.ledger, POOLS[pool]);
         }
         let Some(feed) = &side.feed else { return Ok(()) };

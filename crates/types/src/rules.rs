@@ -171,6 +171,17 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// A held replacement lapses with its original, and its units have that deadline. Under `V2` it kept them until its own.
+    pub fn lapses_replacements(self) -> bool {
+        self >= Rules::V3
+    }
+
+    /// The revocation of a booking is put off until that booking's block is settled. Under `V2` it was taken at once, and
+    /// came to nothing if a merge voided the block and the booking was made again.
+    pub fn revokes_settled_bookings(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// A booking that lacks units is put off while overdue holds have yet to expire. It used to be refused.
     pub fn refusals_await_expiries(self) -> bool {
         self >= Rules::V2

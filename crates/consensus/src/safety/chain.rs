@@ -341,7 +341,8 @@ impl Chain {
 
     /// The blocks, lowest first, to which the quorums on `through` newly give overlap assurance.
     pub fn assure_by_overlap(&mut self, sets: &Sets, through: &Hash) -> Vec<Hash> {
-        let is_open = |node: &&Node| !node.committed && !node.decisions.is_empty();
+        // A merge has nothing for readers to count, and must not displace the block that has.
+        let is_open = |node: &&Node| !node.committed && !node.decisions.is_empty() && !node.draft().is_merge();
         if self.tree.get(through).filter(is_open).and_then(|node| node.overlap_quorums(sets)).is_none() {
             return Vec::new();
         }
@@ -415,9 +416,12 @@ impl Chain {
 
 #[cfg(test)]
 mod tests {
+    use chimera_types::testing::signed_by;
+    use chimera_types::{Network, Scheme};
+
     use super::Consequence::*;
     use super::*;
-    use crate::testing::{A, B, Forest, joint_ballot, solo_ballot, verified};
+    use crate::testing::{A, B, Forest, JOINT, NETWORK, joint_ballot, secret, set, solo_ballot, verified};
 
     fn decide(chain: &mut Chain, ballot: Ballot, block: Hash, voters: std::ops::Range<u8>) -> Vec<Consequence> {
         let height = chain.tree.get(&block).unwrap().height();
@@ -453,6 +457,28 @@ mod tests {
             block: joint,
             committed: true
         }));
+    }
+
+    #[test]
+    fn a_merge_does_not_displace_the_block_that_has_overlap_assurance() {
+        let mut genesis = NETWORK.genesis().clone();
+        genesis.ledgers[usize::from(B)].set = set(B, 0, 0..5);
+        let sets = Sets::new(Network::with_scheme(genesis, Scheme::Simulated).unwrap(), JOINT);
+        let mut forest = Forest::new();
+        let bundles = forest.joint(forest.root(), 0);
+        let solo = forest.solo(A, bundles, 0);
+        let (merge, mut chain) = (forest.merge([solo, bundles], 0), Chain::new(forest.tree));
+        for (term, block) in [(0, bundles), (1, merge)] {
+            let height = chain.tree.get(&block).unwrap().height();
+            let cert = |kind, voters: std::ops::Range<u8>| {
+                let statement = Statement { kind, ballot: joint_ballot(term), height, block };
+                Verified::check(&sets, &signed_by(&sets, statement, voters.map(secret))).unwrap()
+            };
+            chain.record_polka(&cert(Kind::OneB, 0..5));
+            chain.record_decision(&cert(Kind::TwoA, 0..3), 0);
+            chain.assure_by_overlap(&sets, &block);
+            assert_eq!(chain.assured().map(|node| node.hash), Some(bundles));
+        }
     }
 
     #[test]

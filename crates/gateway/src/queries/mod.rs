@@ -21,7 +21,7 @@ const WORK_PER_TURN_MAX: u64 = 5_000;
 /// Anything that only waits for partitions' state.
 pub trait Task: Sized {
     /// The read that it begins with, which may need a barrier.
-    fn as_read(&self) -> Option<&Read>;
+    fn as_read(&mut self) -> Option<&mut Read>;
 
     /// Takes it as far as it goes here. A `patient` one still has time to wait.
     fn step(self, reply: &Reply, patient: bool, view: ReadView) -> Step<Self>;
@@ -64,6 +64,8 @@ pub struct Queries<T> {
     express: VecDeque<Waiting<T>>,
     runnable: VecDeque<Waiting<T>>,
     blocked: Vec<Waiting<T>>,
+    /// Some of those may be waiting for further ledgers to confirm their barriers.
+    awaits_partners: bool,
     next_expiry_ms: Option<u64>,
     forwarded: Vec<(PartitionId, Query<T>)>,
 }
@@ -88,14 +90,14 @@ impl<T> Step<T> {
 
 impl<T> Default for Queries<T> {
     fn default() -> Queries<T> {
-        let (barriers, express, runnable, blocked, next_expiry_ms, forwarded) = Default::default();
-        Queries { barriers, express, runnable, blocked, next_expiry_ms, forwarded }
+        let (barriers, express, runnable, blocked, awaits_partners, next_expiry_ms, forwarded) = Default::default();
+        Queries { barriers, express, runnable, blocked, awaits_partners, next_expiry_ms, forwarded }
     }
 }
 
 impl<T: Task> Queries<T> {
     pub fn enqueue(&mut self, query: Query<T>, context: &mut Context) {
-        let waiting = Waiting { deadline_ms: context.now_ms + query.wait_ms, query };
+        let mut waiting = Waiting { deadline_ms: context.now_ms + query.wait_ms, query };
         match waiting.query.task.as_read() {
             Some(read) if read.needs_barrier() || !read.is_ready(context.view()) => {
                 self.expire_by(waiting.deadline_ms);
@@ -105,6 +107,7 @@ impl<T: Task> Queries<T> {
                     None => Quorums::All,
                 };
                 let (barrier, groups) = (context.replica.begin_read(), self.barriers.entry(quorums).or_default());
+                read.barrier = barrier;
                 match groups.back_mut() {
                     Some((last, group)) if *last == barrier => group.push(waiting),
                     _ => groups.push_back((barrier, vec![waiting])),
@@ -136,6 +139,15 @@ impl<T: Task> Queries<T> {
             waiting.query.task.as_read().is_some_and(|read| read.assurance == Assurance::Overlap)
         };
         self.runnable.extend(self.blocked.extract_if(.., accepts));
+    }
+
+    /// A ledger has confirmed barriers, or the partition may have gone solo.
+    pub fn unblock_on_partners(&mut self) {
+        if std::mem::take(&mut self.awaits_partners) {
+            let awaits =
+                |waiting: &mut Waiting<T>| waiting.query.task.as_read().is_some_and(|read| read.awaits_partners);
+            self.runnable.extend(self.blocked.extract_if(.., awaits));
+        }
     }
 
     pub fn turn(&mut self, context: &mut Context) {
@@ -172,7 +184,7 @@ impl<T: Task> Queries<T> {
                 self.runnable.extend(group);
             }
         }
-        if self.barriers.values().any(|groups| !groups.is_empty()) {
+        if self.awaits_partners || self.barriers.values().any(|groups| !groups.is_empty()) {
             context.replica.renew_reads();
         }
     }
@@ -197,6 +209,7 @@ impl<T: Task> Queries<T> {
             Step::Wait(task) => {
                 let deadline_ms = task.wait_max_ms().map_or(deadline_ms, |ms| deadline_ms.min(context.now_ms + ms));
                 query.task = task;
+                self.awaits_partners |= query.task.as_read().is_some_and(|read| read.awaits_partners);
                 self.expire_by(deadline_ms);
                 self.blocked.push(Waiting { deadline_ms, query });
             }

@@ -2,12 +2,12 @@
 
 use std::time::SystemTime;
 
-use chimera_inventory::{Audience, PoolView, View};
+use chimera_inventory::{Audience, Moment, PoolView, View};
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{
-    Assurance, Author, BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Places, PoolRules, Request,
-    Tally, Units,
+    Assurance, Author, BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Place, Places, PoolRules,
+    Request, Tally, Token, Units,
 };
 use chimera_types::{Height, LedgerId};
 
@@ -31,6 +31,11 @@ pub struct Read {
     /// By the clock. Holds that were overdue then don't read as live.
     begun_ms: u64,
     undecided: Option<Undecided>,
+    pub(super) barrier: u64,
+    /// It would show a hold, and waits for the other ledgers to confirm its barrier too.
+    pub(super) awaits_partners: bool,
+    /// How many orders to revoke a base chain had when it reached the tokens.
+    orders: Option<u64>,
 }
 
 enum Subject {
@@ -45,11 +50,11 @@ enum Subject {
 /// The heights at which a read found part of its answer awaiting a verdict.
 #[derive(Clone, Copy)]
 struct Undecided {
-    /// The side's, the first time. Once that is committed the committed state will do, which spares a read of a busy
-    /// pool from chasing ever newer blocks.
-    side: Height,
-    /// That of the last block that stood for this reader, the last time.
-    standing: Height,
+    /// That of the highest block that bore on it, the first time. Once that is committed the committed state will do,
+    /// which spares a read of a busy pool from chasing ever newer blocks.
+    horizon: Height,
+    /// The sum of all the heights that it depends on, the last time.
+    progress: Height,
 }
 
 /// How far a read has come.
@@ -63,6 +68,11 @@ pub enum Progress {
     Page(Read, LedgerId, View, Box<Outcome>),
 }
 
+/// The ledger whose operator reads, if one does.
+fn operator(op: &Operation, view: ReadView) -> Option<LedgerId> {
+    op.operator_role().and_then(|name| view.network.ledger_named(name))
+}
+
 impl Read {
     pub fn new(request: Request, side: Option<LedgerId>, after: Places) -> Read {
         let (consistency, assurance) = (request.consistency.unwrap_or_default(), request.assurance.unwrap_or_default());
@@ -71,8 +81,22 @@ impl Read {
             op => Subject::Other(Box::new(op)),
         };
         let begun_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let (lister, restarts, is_fresh, undecided) = Default::default();
-        Read { subject, side, lister, consistency, assurance, restarts, is_fresh, after, begun_ms, undecided }
+        let (lister, restarts, is_fresh, undecided, barrier, awaits_partners, orders) = Default::default();
+        Read {
+            subject,
+            side,
+            lister,
+            consistency,
+            assurance,
+            restarts,
+            is_fresh,
+            after,
+            begun_ms,
+            undecided,
+            barrier,
+            awaits_partners,
+            orders,
+        }
     }
 
     pub fn needs_barrier(&self) -> bool {
@@ -101,7 +125,7 @@ impl Read {
     }
 
     pub fn step(mut self, patient: bool, view: ReadView) -> Progress {
-        let (app, partition) = (view.replica.app(), view.partition);
+        let app = view.replica.app();
         if self.lister.take_if(|&mut ledger| app.has_traded(ledger)).is_some() {
             self.is_fresh = false;
             return Progress::Yield(self);
@@ -113,31 +137,48 @@ impl Read {
             let message = "this gateway has no key for that which the ledgers accept, so it is not shown those records";
             return Progress::Answer(Answer::error(None, OpError::new(ErrorCode::Unauthorized, message)));
         }
-        let committed = app.height(None);
-        let assured = view.replica.assured().filter(|_| self.assurance == Assurance::Overlap);
-        let assured = assured.and_then(|block| Some((block, app.assured_height(&block)?)));
-        let standing = assured.map_or(committed, |(_, height)| height);
-        let unchanged = patient && self.undecided.is_some_and(|undecided| undecided.standing == standing);
-        if unchanged || !self.after.iter().all(|place| app.has_reached(place)) {
+        let assured = (self.assurance == Assurance::Overlap).then(|| view.replica.assured());
+        let widest = app.view_for(self.side, assured, &self.after);
+        let heights = view.ledgers().iter().map(|&ledger| app.height(Some(ledger)));
+        let progress = heights.sum::<Height>() + app.height_in(widest, None);
+        let unchanged = patient && self.undecided.is_some_and(|undecided| undecided.progress == progress);
+        self.awaits_partners = false;
+        if unchanged || !self.has_tokens(widest, view) {
             return Progress::Wait(self);
         }
-        let (state, ledger) = match self.undecided {
-            Some(undecided) if undecided.side <= committed => (View::Committed, None),
-            _ => (assured.map_or(View::Decided, |(block, _)| View::Assured(block)), self.side),
-        };
-        let source = Source { partition, ledger, height: app.height(ledger), committed };
-        let (mut answer, awaits_verdict) = self.look(state, source, view);
-        // The token still names the committed block, so that it holds up no reader who wants full assurance.
-        if let (View::Assured(_), Answer::Ready(outcome)) = (state, &mut answer)
-            && outcome.error.is_none()
-        {
-            outcome.assurance = Some(Assurance::Overlap);
-            outcome.height = outcome.height.max(self.side.is_none().then_some(standing));
-        }
-        if patient && self.consistency == Consistency::Latest && awaits_verdict {
-            let side = self.undecided.map_or(source.height, |undecided| undecided.side);
-            self.undecided = Some(Undecided { side, standing });
+        let horizon = self.undecided.map(|undecided| undecided.horizon);
+        let look = |state: View| (state, self.look(state, state.at(self.begun_ms), view));
+        let committed = horizon.filter(|&horizon| horizon <= app.height(None)).map(|_| look(View::Committed));
+        let (state, (mut answer, awaits_verdict)) =
+            committed.filter(|(_, (_, awaits_verdict))| !awaits_verdict).unwrap_or_else(|| look(widest));
+        let has_failed = matches!(&answer, Answer::Ready(outcome) if outcome.error.is_some());
+        let is_incomplete = !has_failed && self.is_incomplete(state, view);
+        if patient && self.consistency == Consistency::Latest && (awaits_verdict || is_incomplete) {
+            let horizon = horizon.unwrap_or_else(|| app.horizon(widest, self.side));
+            self.undecided = Some(Undecided { horizon, progress });
             return Progress::Wait(self);
+        }
+        if is_incomplete {
+            match &mut answer {
+                Answer::Ready(page) if page.changes.as_ref().is_some_and(|changes| !changes.is_empty()) => {
+                    page.more = Some(true)
+                }
+                _ => return Progress::Answer(Answer::error(None, errors::unconfirmed())),
+            }
+        }
+        if self.doubts_holds(state, view) {
+            // Partners soon answer in a joint term. A validator would have to index every hold to see if that matters.
+            let can_wait = patient && view.replica.is_joint();
+            let has_to_look = !can_wait || view.shared.authority.is_gateway();
+            match has_to_look.then(|| self.look(state, state.doubting_holds(), view)) {
+                Some((doubting, has_holds)) if !(can_wait && has_holds) => answer = doubting,
+                _ => {
+                    // No height changes when they do, so the next look mustn't be skipped.
+                    self.undecided = horizon.map(|horizon| Undecided { horizon, progress: Height::MAX });
+                    self.awaits_partners = true;
+                    return Progress::Wait(self);
+                }
+            }
         }
         if patient && let Some(step) = self.look_further(&answer, view) {
             return step(self);
@@ -148,6 +189,51 @@ impl Read {
             }
             (answer, _) => Progress::Answer(answer),
         }
+    }
+
+    /// Whether the answer would include all that `after` names.
+    fn has_tokens(&mut self, state: View, view: ReadView) -> bool {
+        let app = view.replica.app();
+        let mut own = self.after.iter().filter(|place| place.partition == view.partition).peekable();
+        if own.peek().is_none() {
+            return true;
+        }
+        // A feed has the moves that its ledger has decided, whatever else it counts.
+        let mover = self.op().filter(|op| matches!(op, Operation::Feed(_))).and_then(|op| operator(op, view));
+        let is_decided =
+            |place: &Place| mover.is_none() || app.has_reached(&Place { ledger: place.ledger.or(mover), ..*place });
+        if !own.all(|place| app.includes(state, self.side, place) && is_decided(place)) {
+            return false;
+        }
+        // The token of a revocation names the block with the order, and later blocks may carry that out.
+        let &[ledger] = view.ledgers() else { return true };
+        let (ordered, done) = app.revocations(ledger);
+        done >= *self.orders.get_or_insert(ordered)
+    }
+
+    /// Whether a partner may have let holds lapse unknown to this replica. No clock can rule that out, only its quorum.
+    fn doubts_holds(&self, state: View, view: ReadView) -> bool {
+        let shows_holds = !matches!(self.op(), Some(Operation::Feed(_) | Operation::ReadAccount(_)));
+        let is_heard = |&ledger: &LedgerId| view.replica.read_is_fresh(self.barrier, ledger);
+        (self.consistency == Consistency::Latest && shows_holds && view.ledgers().len() > 1)
+            && view.replica.app().has_open_holds(state)
+            && !view.ledgers().iter().all(is_heard)
+    }
+
+    /// Whether a `latest` answer that has no way to say `pending` may lack a committed change. One ledger's word doesn't
+    /// tell which of its last blocks the others have decided.
+    fn is_incomplete(&self, state: View, view: ReadView) -> bool {
+        let account = view.shared.authority.account.as_deref().unwrap_or_default();
+        let audience = match self.op().filter(|_| self.consistency == Consistency::Latest && self.takes_any_ledger()) {
+            Some(op @ Operation::Feed(_)) => operator(op, view).map_or(Audience::Account(account), Audience::Ledger),
+            Some(Operation::ReadAccount(read)) => Audience::Account(read.account.as_deref().unwrap_or(account)),
+            _ => return false,
+        };
+        view.replica.app().has_unjudged_changes(state, audience)
+    }
+
+    fn op(&self) -> Option<&Operation> {
+        if let Subject::Other(op) = &self.subject { Some(op) } else { None }
     }
 
     /// Moves the cursor past an empty page that the client would rather not get, and says how the read goes on.
@@ -183,15 +269,35 @@ impl Read {
         }
     }
 
-    /// The answer, and whether some of it awaits a verdict.
-    fn look(&self, state: View, source: Source, view: ReadView) -> (Answer, bool) {
+    /// The answer with its height and token, and whether some of it awaits a verdict.
+    fn look(&self, state: View, at: Moment, view: ReadView) -> (Answer, bool) {
+        let (app, ledger) = (view.replica.app(), self.side.filter(|_| state != View::Committed));
+        let source =
+            Source { partition: view.partition, ledger, height: app.height(ledger), committed: app.height(None) };
+        let (places, is_assured) =
+            (app.partners_places(state, self.side, &self.after), matches!(state, View::Assured(_)));
+        let (mut answer, awaits_verdict) = self.show(state, at, source, places.is_empty() && !is_assured, view);
+        if let Answer::Ready(outcome) = &mut answer
+            && outcome.error.is_none()
+        {
+            outcome.token = outcome.token.take().map(|token| places.into_iter().fold(token, Token::and));
+            if is_assured {
+                outcome.assurance = Some(Assurance::Overlap);
+                outcome.height = outcome.height.max(Some(app.height_in(state, self.side)));
+            }
+        }
+        (answer, awaits_verdict)
+    }
+
+    /// An answer `is_plain` if `source` says all about where it is from.
+    fn show(&self, state: View, at: Moment, source: Source, is_plain: bool, view: ReadView) -> (Answer, bool) {
         match (&self.subject, self.side) {
             (Subject::Pool { digest, counts }, Some(ledger)) => {
                 let PoolView { free, booked, pending, closed, rules, .. } =
-                    view.replica.app().read_pool_by_digest(state.at(self.begun_ms), ledger, digest);
+                    view.replica.app().read_pool_by_digest(at, ledger, digest);
                 let (awaits_verdict, units) = (!pending.is_empty(), [free, booked, pending]);
                 let rules = Some(rules).filter(|rules| *rules != PoolRules::default());
-                if *counts && closed.is_empty() && rules.is_none() && !matches!(state, View::Assured(_)) {
+                if *counts && closed.is_empty() && rules.is_none() && is_plain {
                     return (Answer::Counts(units.map(|units| units.len() as u32), source), awaits_verdict);
                 }
                 let tally = |units: Units| {
@@ -205,7 +311,7 @@ impl Read {
                 )
             }
             (Subject::Other(op), _) => {
-                let outcome = self.fill(source, op, state, view);
+                let outcome = self.fill(source, op, (state, at), view);
                 let awaits_verdict = outcome.pools.iter().flatten().any(|pool| pool.pending > 0)
                     || outcome.booking.as_ref().is_some_and(|booking| booking.state == BookingState::Pending)
                     || outcome.bookings.iter().flatten().any(|listed| listed.details.state == BookingState::Pending);
@@ -215,11 +321,10 @@ impl Read {
         }
     }
 
-    fn fill(&self, source: Source, op: &Operation, state: View, view: ReadView) -> Outcome {
+    fn fill(&self, source: Source, op: &Operation, (state, at): (View, Moment), view: ReadView) -> Outcome {
         let mut outcome = source.outcome(view.network);
         let (app, account) = (view.replica.app(), view.shared.authority.account.as_deref().unwrap_or_default());
-        let (network, at) = (view.network, state.at(self.begun_ms));
-        let operator = op.operator_role().and_then(|name| network.ledger_named(name));
+        let (network, operator) = (view.network, operator(op, view));
         match (op, self.side) {
             (Operation::ListBookings(list), _)
                 if let (Some(ledger), Ok((_, start))) = (operator, list.start(network)) =>
@@ -233,7 +338,8 @@ impl Read {
             }
             (Operation::ReadAccount(read), _) => {
                 let name = read.account.as_deref().unwrap_or(account);
-                outcome.account = network.ledger_named(&read.ledger).and_then(|ledger| app.read_account(ledger, name));
+                outcome.account =
+                    network.ledger_named(&read.ledger).and_then(|ledger| app.read_account_in(state, ledger, name));
                 if outcome.account.is_none() {
                     return Outcome::error(
                         None,

@@ -143,6 +143,9 @@ impl Turn<'_> {
         if matches!(output, Output::Decided { .. } | Output::Restored) {
             queries.unblock();
         }
+        if matches!(output, Output::ReadsFresh | Output::Changed) {
+            queries.unblock_on_partners();
+        }
         if matches!(output, Output::Overlap { .. }) {
             queries.unblock_on_overlap();
         }

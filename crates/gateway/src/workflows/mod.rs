@@ -35,7 +35,7 @@ impl From<Stage> for Workflow {
 }
 
 impl Task for Workflow {
-    fn as_read(&self) -> Option<&Read> {
+    fn as_read(&mut self) -> Option<&mut Read> {
         if let Workflow::Read(read) = self { Some(read) } else { None }
     }
 

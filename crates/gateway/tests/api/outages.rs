@@ -113,7 +113,10 @@ fn a_hold_runs_out_and_its_room_comes_home_while_rail_is_dark() {
     let state = |cluster: &Cluster| at(&cluster.send(&local(booking.clone())), "/booking/state");
     eventually("the hold is overdue", || at(&cluster.send(&local(read_rooms(SHARED))), "/pending") == json!([0]));
     assert_eq!(state(&cluster), "pending");
-    eventually("the hold has lapsed", || at(&cluster.send(&local(read_rooms(SHARED))), "/free") == json!([0]));
+    let asked = std::time::Instant::now();
+    assert_eq!(at(&cluster.send(&read_rooms(SHARED)), "/free"), json!([0]));
+    assert!(asked.elapsed() < PATIENCE, "a read that waits for the hold is woken by its lapse");
+    assert_eq!(at(&cluster.send(&local(read_rooms(SHARED))), "/free"), json!([0]));
     assert_eq!(state(&cluster), "expired");
 
     let home = json!({"op": "move", "key": "home", "ledger": "hotel", "all": true, "from": SHARED, "to": "hotel"});
@@ -127,6 +130,31 @@ fn a_hold_runs_out_and_its_room_comes_home_while_rail_is_dark() {
     cluster.start_validator("r");
     let confirm = json!({"op": "confirm", "key": "late", "partition": SHARED, "booking": "held"});
     eventually("the confirmation is refused", || cluster.send(&confirm).reason == Some(Reason::Expired));
+}
+
+#[test]
+fn a_latest_read_shows_a_hold_only_on_the_word_of_every_ledger() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    cluster.commit(ACCOUNT, &bundle("booked"));
+    cluster.commit(ACCOUNT, &with(bundle("held"), json!({"hold_ms": 3_600_000})));
+    let rooms = |cluster: &Cluster, node, wait_ms: u64| {
+        let answer = json!(cluster.post(node, ACCOUNT, &with(read_rooms(SHARED), json!({"wait_ms": wait_ms}))));
+        json!([answer["booked"], answer["pending"]])
+    };
+    let (nodes, patience_ms) = (["gateway", "h"], PATIENCE.as_millis() as u64);
+    cluster.set_round_trip_to_r(100.0);
+    nodes.iter().for_each(|node| assert_eq!(rooms(&cluster, node, patience_ms), json!([[0, 1], []])));
+
+    // For all that the others know, rail is solo with clocks that are an hour ahead.
+    cluster.stop("r");
+    for node in nodes {
+        eventually("the held room is pending", || rooms(&cluster, node, 500) == json!([[0], [1]]));
+    }
+    cluster.start_validator("r");
+    for node in nodes {
+        eventually("it is booked again", || rooms(&cluster, node, patience_ms) == json!([[0, 1], []]));
+    }
 }
 
 #[test]
@@ -228,6 +256,13 @@ fn a_reader_who_accepts_overlap_sees_the_bundle_booked_while_rail_is_dark() {
         let rooms = cluster.send(&accepting(read_rooms(SHARED)));
         assert_eq!(at(&rooms, "/pending"), json!([]));
         assert!(at(&rooms, "/booked").as_array().unwrap().contains(&json!(room)));
+        let after = json!({"consistency": "local", "after": [early.token, rooms.token]});
+        let seats = with(read_rooms(SHARED), json!({"ledger": "rail", "pool": "seat"}));
+        for pool in [read_rooms(SHARED), seats] {
+            assert_eq!(cluster.send(&accepting(with(pool, after.clone()))).booked, rooms.booked);
+        }
+        let account = cluster.send(&accepting(json!({"op": "read_account", "partition": SHARED, "ledger": "hotel"})));
+        assert_eq!(at(&account, "/account/units"), at(&rooms, "/booked").as_array().unwrap().len());
         let page = cluster.send(&accepting(feed.clone()));
         assert!(has_it(&page));
 

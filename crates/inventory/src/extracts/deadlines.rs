@@ -12,9 +12,9 @@ use chimera_types::LedgerId;
 use crate::extracts::radix;
 use crate::extracts::sparse::{self, Sparse};
 use crate::policy::expiry::STEP_MS;
+use crate::records::KEYS_PREFETCHED;
 use crate::records::format::{Answer, Head, Link, Ordinal, Role, head_of};
 use crate::records::live::{Live, only_in};
-use crate::records::{KEYS_PREFETCHED, Records};
 use crate::state::book::Book;
 use crate::state::deadlines::{Changes, Step, keep_last, unit_of};
 
@@ -38,13 +38,23 @@ impl Unsorted {
         }
     }
 
-    /// Adds a hold's deadline, if it is open. A unit that two bookings share has the later one's.
-    fn add(&mut self, records: &Records, hold: Ordinal) {
+    /// Adds a hold's deadline, if it is open. A unit that two bookings share has that of the one which ends later.
+    fn add(&mut self, book: &Book, hold: Ordinal) {
+        let records = &book.records;
         let Some(hold) = &Live::at(records, hold, Ordinal::MAX).filter(|live| live.hold_until.0 > 0) else { return };
-        let outlasts = |partner: &Live| partner.hold_until.0 == 0 || partner.hold_until > hold.hold_until;
-        match hold.partner(records, Ordinal::MAX).filter(outlasts) {
-            Some(partner) => self.set(&only_in([hold.holds()], [partner.holds()]), hold.hold_until.0),
-            None => self.set(hold.holds(), hold.hold_until.0),
+        let Some(partner) = &hold.partner(records, Ordinal::MAX) else {
+            return self.set(hold.holds(), hold.hold_until.0);
+        };
+        let ends_ms = |one: &Live, other: &Live| {
+            let follows =
+                book.summary.rules.lapses_replacements() && one.replaces(other) && other.is_overdue(one.hold_until.0);
+            if follows { other.hold_until.0 } else { one.hold_until.0 }
+        };
+        let (own_ms, partners_ms) = (ends_ms(hold, partner), ends_ms(partner, hold));
+        if partners_ms == 0 || partners_ms > own_ms {
+            self.set(&only_in([hold.holds()], [partner.holds()]), own_ms)
+        } else {
+            self.set(hold.holds(), own_ms)
         }
     }
 
@@ -88,7 +98,7 @@ impl Changes {
                 }
             }
             for &(hold, _) in probes.iter().filter(|(_, probe)| records.may_have_several(*probe)) {
-                Unsorted::add(others.entry(hold).or_default(), records, hold);
+                Unsorted::add(others.entry(hold).or_default(), book, hold);
             }
         }
         move || {
@@ -104,8 +114,8 @@ impl Changes {
     }
 
     /// What the newest records have changed.
-    pub fn since(records: &Records, appended: Range<Ordinal>) -> Changes {
-        let count = (appended.end - appended.start) as usize;
+    pub fn since(book: &Book, appended: Range<Ordinal>) -> Changes {
+        let (records, count) = (&book.records, (appended.end - appended.start) as usize);
         let (mut changes, mut begun) = (Unsorted(Vec::with_capacity(3 * count)), Vec::with_capacity(count));
         let mut touched = Vec::new();
         records.for_each_raw(appended.clone(), |ordinal, record| {
@@ -136,12 +146,12 @@ impl Changes {
         let (mut touched, mut answer) = (&touched[..], Answer::default());
         for hold in begun {
             let earlier = touched.split_off(..touched.partition_point(|&other| other <= hold)).unwrap_or_default();
-            earlier.iter().for_each(|&hold| changes.add(records, hold));
+            earlier.iter().for_each(|&hold| changes.add(book, hold));
             if earlier.last() != Some(&hold) {
                 changes.add_untouched(&records.raw(hold), &mut answer);
             }
         }
-        touched.iter().for_each(|&hold| changes.add(records, hold));
+        touched.iter().for_each(|&hold| changes.add(book, hold));
         changes.sort()
     }
 

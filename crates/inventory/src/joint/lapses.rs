@@ -41,7 +41,7 @@ impl Side {
                 due_ms = Some(if is_early { lapses_at(deadline_ms).max(time_ms + gap_ms) } else { time_ms });
                 break;
             }
-            pools += self.lapse(&book.state.records, hold).unwrap_or(1);
+            pools += self.lapse(&book.state.records, hold, time_ms).unwrap_or(1);
             self.summary.lapses.scanned = Some((basis, (deadline_ms, hold)));
         }
         self.summary.lapses.due_ms = due_ms;
@@ -49,7 +49,7 @@ impl Side {
     }
 
     /// Returns how many pools the hold has, unless it can't lapse.
-    fn lapse(&mut self, records: &Records, ordinal: Ordinal) -> Option<usize> {
+    fn lapse(&mut self, records: &Records, ordinal: Ordinal, time_ms: u64) -> Option<usize> {
         let (lapses, settled) = (&mut self.summary.lapses, self.summary.settled);
         let is_unsettled = |booking: Ordinal| {
             let newest = records.head(booking).and_then(|head| records.find(&head.name, Ordinal::MAX).newest);
@@ -63,8 +63,14 @@ impl Side {
             return None;
         }
         let partner = hold.partner(records, Ordinal::MAX).filter(|partner| !lapses.contains(partner.ordinal));
-        lapses.insert(ordinal);
-        let freed = only_in([hold.holds()], partner.as_ref().map(Live::holds));
+        lapses.insert(ordinal, time_ms);
+        let freed = if self.summary.rules.lapses_replacements() {
+            let replacement = partner.iter().filter(|partner| partner.replaces(&hold));
+            replacement.for_each(|replacement| lapses.insert(replacement.ordinal, time_ms));
+            hold.ending_with(partner.as_ref())
+        } else {
+            only_in([hold.holds()], partner.as_ref().map(Live::holds))
+        };
         for held in freed.iter().filter(|held| held.ledger == self.ledger) {
             self.pools.change(held.pool.0 as u32, Change::Lapse, &held.units);
         }

@@ -32,7 +32,7 @@ impl Local<'_> {
         Ok(())
     }
 
-    /// It is put off in a solo block, and when a refusal would rest on a block that may yet be voided.
+    /// It is put off in a solo block, and when its answer would rest on a block that may yet be voided.
     pub fn revoke_booking(
         &mut self,
         account: &str,
@@ -46,8 +46,16 @@ impl Local<'_> {
         };
         let number = book.summary.accounts.get(account).ok_or(Reason::UnknownBooking)?;
         let name = Name { account: Var((*number).into()), key: key.clone() };
+        let can_be_voided = self.network.ledgers_of(self.partition).len() > 1;
+        let (rules, settled) = (self.side.summary.rules, self.side.summary.settled);
+        let is_unsettled =
+            |record| can_be_voided && book.records.head(record).is_some_and(|head| head.height.0 > settled);
         let refusal = match Live::find(&book.records, name.clone(), Ordinal::MAX) {
             Ok(live) if live.holds().iter().any(|held| held.ledger == self.side.ledger) => {
+                if rules.revokes_settled_bookings() && is_unsettled(live.ordinal) {
+                    report.is_put_off = true;
+                    return Err(Reason::Unsettled);
+                }
                 let covered = Covered::Booking { account: account.into(), key: key.clone() };
                 self.side.summary.v2.orders.push(Order { covered, reason: reason.into() });
                 return Ok(());
@@ -55,9 +63,7 @@ impl Local<'_> {
             Ok(_) => Reason::Cancelled,
             Err((state, _)) => why_not_live(state),
         };
-        let newest = book.records.find(&name, Ordinal::MAX).newest.and_then(|newest| book.records.head(newest));
-        let can_be_voided = self.network.ledgers_of(self.partition).len() > 1;
-        report.is_put_off = can_be_voided && newest.is_some_and(|head| head.height.0 > self.side.summary.settled);
+        report.is_put_off = book.records.find(&name, Ordinal::MAX).newest.is_some_and(is_unsettled);
         Err(refusal)
     }
 }

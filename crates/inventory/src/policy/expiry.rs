@@ -6,7 +6,7 @@ use rpds::RedBlackTreeSetSync;
 use crate::records::format::Ordinal;
 
 /// How long after its deadline a hold lapses. The block's time may be ahead of one correct clock by the tolerance, and
-/// that clock ahead of a reader's by as much. By then no ledger's reader shows the hold as live.
+/// that clock ahead of a reader's by as much. By then even a reader who has heard of no lapse shows the hold as pending.
 pub const LAPSE_WAIT_MS: u64 = 2 * CLOCK_TOLERANCE_MS + OVERDUE_GRACE_MS;
 /// Solo blocks use up a quota. So those made only for holds are this far apart, or this share of the time since
 /// the last joint block. That makes about 800 in the day that the longest hold lasts.
@@ -30,6 +30,8 @@ pub struct Lapses {
     holds: RedBlackTreeSetSync<Ordinal>,
     /// The height of the merge's child that ended them all. It may yet be voided, so they stay until it is settled.
     ended_at: Option<Height>,
+    /// The latest time of a block in which one lapsed.
+    time_ms: u64,
     /// The last hold that was looked at, and the side's joint block and settled height at the time.
     pub scanned: Option<((Hash, Height), Deadline)>,
     pub due_ms: Option<u64>,
@@ -50,9 +52,15 @@ impl Lapses {
         self.holds.iter().take_while(move |_| any).copied().filter(|&hold| !earlier.contains(hold))
     }
 
-    pub fn insert(&mut self, hold: Ordinal) {
+    pub fn insert(&mut self, hold: Ordinal, time_ms: u64) {
         self.holds.insert_mut(hold);
-        self.ended_at = None;
+        (self.ended_at, self.time_ms) = (None, self.time_ms.max(time_ms));
+    }
+
+    /// A reader's time by which they are all overdue, unless the blocks up to `standing` have ended them.
+    pub fn overdue_at_ms(&self, standing: Height) -> Option<u64> {
+        let are_open = !self.holds.is_empty() && self.ended_at.is_none_or(|ended_at| ended_at > standing);
+        are_open.then(|| self.time_ms.saturating_sub(LAPSE_WAIT_MS) + OVERDUE_GRACE_MS)
     }
 
     /// The merge's child at this height ends them all.

@@ -66,6 +66,14 @@ pub struct PoolsStash {
     pruned: Vec<u32>,
 }
 
+impl PoolsStash {
+    /// What the block's bookings took from a pool or gave back.
+    pub fn bookings_of(&self, pool: u32) -> impl Iterator<Item = Run> {
+        let own = self.effects.iter().filter(move |effect| effect.pool == pool && effect.change.is_marketplace());
+        own.map(|effect| effect.run)
+    }
+}
+
 /// Pools are numbered in order of creation, and no number is used twice.
 pub struct Pools {
     table: Table,

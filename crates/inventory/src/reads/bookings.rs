@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::BorshDeserialize;
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Key, PoolDigest};
 use chimera_ops::{AccountStanding, Booking, BookingState, Held, Hold, Listed, Units};
@@ -9,7 +10,8 @@ use chimera_types::{Hash, LedgerId};
 
 use crate::inventory::Inventory;
 use crate::reads::{Moment, View};
-use crate::records::format::{Name, Ordinal, head_of};
+use crate::records::format::{Answer, Head, Name, Ordinal, Role, head_of};
+use crate::records::live::Live;
 use crate::state::mirrored::AccountState;
 
 /// One page of a list of bookings.
@@ -23,10 +25,10 @@ pub struct BookingsPage {
 impl Inventory {
     /// A booking as the blocks have it.
     pub fn read_booking(&self, account: &str, key: &str) -> Booking {
-        self.read_booking_at(account, key, 0)
+        self.read_booking_at(account, key, View::Decided)
     }
 
-    /// A hold that is overdue at `now_ms` is pending, until it has expired or has lapsed on some side.
+    /// A hold that is overdue is pending, until it has expired or has lapsed on some side. So is its open replacement.
     pub fn read_booking_at(&self, account: &str, key: &str, at: impl Into<Moment>) -> Booking {
         let Moment { view, now_ms } = at.into();
         let only = |state| Booking { state, holds: Vec::new(), expires_ms: None, cancel_until_ms: None, terms: None };
@@ -36,11 +38,20 @@ impl Inventory {
         let (committed, records) = (self.last_standing(view).0, &self.book.state.records);
         let name = committed.summary.accounts.get(account).map(|&number| Name { account: Var(number.into()), key });
         let found = name.map(|name| records.find(&name, committed.records.end)).unwrap_or_default();
-        match found.booking(records) {
-            Some((hold, .., BookingState::Held)) if sides().any(|side| side.lapses.contains(hold)) => {
-                only(BookingState::Expired)
+        let booking = found.booking(records);
+        if let Some((hold, .., BookingState::Held)) = booking
+            && let Some(hold) = Live::at(records, hold, committed.records.end)
+        {
+            let original = hold.partner(records, committed.records.end).filter(|partner| hold.replaces(partner));
+            let ends = || [&hold].into_iter().chain(original.iter().filter(|original| original.hold_until.0 > 0));
+            if ends().any(|hold| sides().any(|side| side.lapses.contains(hold.ordinal))) {
+                return only(BookingState::Expired);
             }
-            Some((_, head, _, BookingState::Held)) if head.hold_until.0 <= now_ms => only(BookingState::Pending),
+            if ends().any(|hold| now_ms.is_some_and(|now_ms| hold.is_overdue(now_ms))) {
+                return only(BookingState::Pending);
+            }
+        }
+        match booking {
             _ if is_pending => only(BookingState::Pending),
             Some((_, _, answer, state @ (BookingState::Booked | BookingState::Held))) => Booking {
                 state,
@@ -77,7 +88,8 @@ impl Inventory {
     }
 
     /// The live bookings that have any of these `units` of these pools, with only this ledger's legs, oldest first.
-    /// A page looks at one chunk of records at most, and so may be short.
+    /// A page looks at one chunk of records at most, and so may be short. Those whose own blocks await a verdict have no
+    /// lasting position, so they all come with the last page.
     pub fn list_bookings(
         &self,
         (ledger, pools, units): (LedgerId, &[String], Option<&Units>),
@@ -88,9 +100,13 @@ impl Inventory {
         let at = at.into();
         let (committed, mut page) = (self.last_standing(at.view).0, BookingsPage::default());
         let is_in_use = |name: &&String| {
-            [View::Committed, at.view].iter().any(|&view| !self.read_pool(view, ledger, name).booked.is_empty())
+            let shown = [View::Committed, at.view].into_iter().map(|view| self.read_pool(view, ledger, name));
+            shown.flat_map(|pool| [pool.booked, pool.pending]).any(|units| !units.is_empty())
         };
-        let pools = pools.iter().filter(is_in_use).filter_map(|name| self.pool_number(ledger, &PoolDigest::of(name)));
+        let Some(side) = self.side(ledger) else { return page };
+        let number =
+            |name: &String| side.state.pools.find_before(self.mark(at.view, side).pools, &PoolDigest::of(name));
+        let pools = pools.iter().filter(is_in_use).filter_map(number);
         let pools: BTreeSet<u64> = pools.map(u64::from).collect();
         if pools.is_empty() {
             return page;
@@ -101,33 +117,52 @@ impl Inventory {
         };
         let accounts: BTreeMap<u64, &String> =
             committed.summary.accounts.iter().map(|(name, &number)| (number.into(), name)).collect();
-        let next = self.book.state.records.visit_bookings(start..committed.records.end, |_, head, answer| {
+        let listed = |account: &str, head: &Head, answer: &Answer| {
             let wanted = || answer.holds.iter().filter(|held| is_wanted(held));
-            if let Some(&account) = wanted().next().and(accounts.get(&head.name.account.0)) {
-                let key = head.name.key.to_string();
-                let booking = self.read_legs(ledger, account, &key, at);
-                let stands = booking.holds.iter().any(|hold| wanted().any(|held| held.leg == hold.leg));
-                if stands || booking.state == BookingState::Pending {
-                    let partition = self.network.partition_name(self.partition).into();
-                    page.bookings.push(Listed { account: account.clone(), booking: key, partition, details: booking });
-                }
-            }
+            let key = wanted().next().map(|_| head.name.key.to_string())?;
+            let details = self.read_legs(ledger, account, &key, at);
+            let stands = details.holds.iter().any(|hold| wanted().any(|held| held.leg == hold.leg));
+            let partition = self.network.partition_name(self.partition).into();
+            (stands || details.state == BookingState::Pending).then(|| Listed {
+                account: account.into(),
+                booking: key,
+                partition,
+                details,
+            })
+        };
+        let next = self.book.state.records.visit_bookings(start..committed.records.end, |_, head, answer| {
+            page.bookings.extend(accounts.get(&head.name.account.0).and_then(|account| listed(account, head, answer)));
             page.bookings.len() < limit
         });
         page.next = Some(next).filter(|&next| next < committed.records.end);
+        if page.next.is_none() {
+            let mut seen = BTreeSet::new();
+            self.visit_unjudged(at.view, |account, head, mut record| {
+                let answer = (head.role == Role::Booking)
+                    .then(|| Head::deserialize(&mut record).and_then(|_| Answer::read(record)));
+                let booking = answer.and_then(|answer| listed(account, head, &*answer.ok()?));
+                page.bookings.extend(booking.filter(|new| seen.insert((new.account.clone(), new.booking.clone()))));
+            });
+        }
         page
     }
 
-    /// A booking as a ledger's operator may see it.
+    /// A booking as a ledger's operator may see it. A refusal has no legs, so no ledger's gateway is told of one.
     pub fn read_legs(&self, ledger: LedgerId, account: &str, key: &str, at: impl Into<Moment>) -> Booking {
         let (mut booking, name) = (self.read_booking_at(account, key, at), &self.network.ledger(ledger).name);
         booking.holds.retain(|hold| hold.ledger == *name);
-        Booking { cancel_until_ms: None, ..booking }
+        let state = if booking.state == BookingState::Refused { BookingState::Unknown } else { booking.state };
+        Booking { state, cancel_until_ms: None, ..booking }
     }
 
     /// Nothing if the ledger has never admitted the account.
     pub fn read_account(&self, ledger: LedgerId, name: &str) -> Option<AccountStanding> {
-        let (slot, book) = (self.slot(ledger)?, &self.book.decided().summary);
+        self.read_account_in(View::Decided, ledger, name)
+    }
+
+    /// The same, with the units of the blocks that stand in `view`.
+    pub fn read_account_in(&self, view: View, ledger: LedgerId, name: &str) -> Option<AccountStanding> {
+        let (slot, book) = (self.slot(ledger)?, &self.last_standing(view).0.summary);
         let authority = &self.sides[slot].decided().summary.authority;
         let mirrored = book.mirrored.standings.get(&(ledger, name.into())).copied();
         let AccountState { suspended, max_units, units } =

@@ -114,6 +114,16 @@ impl Inventory {
         page
     }
 
+    /// Whether a block that isn't counted, and may be committed, has changes of the audience's bookings.
+    pub fn has_unjudged_changes(&self, view: View, audience: Audience) -> bool {
+        let mut found = false;
+        self.visit_unjudged(view, |account, head, _| {
+            let is_own = !matches!(audience, Audience::Account(own) if own != account);
+            found |= is_own && matches!(head.role, Role::Booking | Role::Status(..) | Role::Legs(..));
+        });
+        found
+    }
+
     /// The time up to which accounts' records may have been pruned, if any were.
     pub fn pruned_ms(&self) -> Option<u64> {
         Some(self.book.state.summary.v2.pruned.time_ms).filter(|&time_ms| time_ms > 0)

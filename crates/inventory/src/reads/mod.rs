@@ -1,9 +1,10 @@
-//! Reads of decided state: a side as its ledger has decided it, and bookings as all ledgers have.
+//! Reads of decided state: a side as its ledger has decided it, and bookings as all ledgers have. `counted` says exactly how far.
 //!
 //! The tracks are usually some blocks ahead of that. A read steps back over the later effects on its own pool only.
 
 pub mod audit;
 pub mod bookings;
+mod counted;
 pub mod feed;
 pub mod plan;
 pub mod supply;
@@ -15,17 +16,17 @@ use std::sync::Arc;
 use chimera_ops::codec::Var;
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::{Key, PoolDigest};
-use chimera_ops::{Author, Place, PoolCounts, Search, Units};
+use chimera_ops::{Author, PoolCounts, Search, Units};
 use chimera_types::{Epoch, Hash, Height, Identity, LedgerId, PartitionId, SetId, ValidatorSet};
 use memchr::memmem::Finder;
 
+pub use self::counted::{Moment, View};
 use crate::inventory::Inventory;
 use crate::local::validators;
 use crate::policy::policies::Policy;
 use crate::pools::PoolView;
 use crate::records::format::Name;
 use crate::records::receipts::Receipts;
-use crate::state::book::BookMark;
 use crate::state::side::{Side, SideMark, SideSummary};
 use crate::state::track::Track;
 
@@ -53,45 +54,6 @@ impl Inventory {
     }
 }
 
-/// The block as of which a side is read.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum View {
-    /// The last that its own ledger decided.
-    Decided,
-    /// The last that every ledger decided, where nothing is pending. It serves when a busy pool always has pending
-    /// units, because one ledger keeps deciding a little before another.
-    Committed,
-    /// Like `Decided`, but this joint block, which has overlap assurance, counts as committed.
-    Assured(Hash),
-}
-
-/// A view, and the reader's clock. A hold that is overdue by that clock reads as pending until a block has ended it.
-#[derive(Debug, Clone, Copy)]
-pub struct Moment {
-    pub(crate) view: View,
-    pub(crate) now_ms: u64,
-}
-
-impl View {
-    pub fn at(self, now_ms: u64) -> Moment {
-        Moment { view: self, now_ms }
-    }
-}
-
-/// With no clock, a read shows just what the blocks say.
-impl From<View> for Moment {
-    fn from(view: View) -> Moment {
-        view.at(0)
-    }
-}
-
-/// A bare clock reads what is decided.
-impl From<u64> for Moment {
-    fn from(now_ms: u64) -> Moment {
-        View::Decided.at(now_ms)
-    }
-}
-
 /// One end of a channel, in transfers.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Counts {
@@ -115,19 +77,6 @@ impl Inventory {
         self.book.decided().summary.era
     }
 
-    /// The height that a ledger has decided, or for `None` that of the last committed block.
-    pub fn height(&self, ledger: Option<LedgerId>) -> Height {
-        match ledger {
-            Some(ledger) => self.side(ledger).map_or(0, Track::decided_height),
-            None => self.book.decided_height(),
-        }
-    }
-
-    /// Whether reads include that block, or know that it is void. A place in another partition doesn't matter.
-    pub fn has_reached(&self, place: &Place) -> bool {
-        place.partition != self.partition || self.height(place.ledger) >= place.height
-    }
-
     /// Kept only if [`crate::config::Config::keep_receipts`] is set, and until the block is pruned or discarded.
     pub fn receipts(&self, block: &Hash) -> Option<Arc<Receipts>> {
         self.blocks.get(block)?.receipts.clone()
@@ -146,32 +95,6 @@ impl Inventory {
 
     pub fn may_sign(&self, author: &Author, identity: &Identity) -> bool {
         self.sides_allow(|side| &side.decided().summary, author, identity)
-    }
-
-    fn mark<'a>(&self, view: View, side: &'a Track<Side>) -> &'a SideMark {
-        let committed = (view == View::Committed).then(|| side.mark(&self.book.decided_block()));
-        committed.flatten().unwrap_or_else(|| side.decided())
-    }
-
-    /// The height of a block that has overlap assurance, if it is executed here and not yet committed.
-    pub fn assured_height(&self, block: &Hash) -> Option<Height> {
-        // Records name pools by number. A side that has executed a rival lacks the block's new pools, or has others there.
-        let names_its_pools = |side: &Track<Side>| {
-            let count = |block: &Hash| side.mark(block).map(|mark| mark.pools.count);
-            side.is_applied(block) || count(block).is_some_and(|pools| Some(pools) == count(&self.book.decided_block()))
-        };
-        let is_readable = || self.book.is_applied(block) && self.sides.iter().all(names_its_pools);
-        self.book.height(block).filter(|&height| height > self.book.decided_height() && is_readable())
-    }
-
-    /// The last block whose bookings stand in this view, with its height.
-    pub(crate) fn last_standing(&self, view: View) -> (&BookMark, Height) {
-        let assured = if let View::Assured(block) = view {
-            self.book.mark(&block).zip(self.assured_height(&block))
-        } else {
-            None
-        };
-        assured.unwrap_or_else(|| (self.book.decided(), self.book.decided_height()))
     }
 
     pub fn validators(&self, ledger: LedgerId) -> Option<&Arc<ValidatorSet>> {
@@ -239,23 +162,31 @@ impl Inventory {
         let at = at.into();
         let mark = self.mark(at.view, side);
         let number = side.state.pools.find_before(mark.pools, digest);
-        number.map_or_else(PoolView::default, |number| self.pool_view(&side.state, mark, number, at))
+        number.map_or_else(PoolView::default, |number| self.pool_view(side, mark, number, at))
     }
 
-    fn pool_view(&self, side: &Side, mark: &SideMark, pool: u32, Moment { view, now_ms }: Moment) -> PoolView {
-        let mut view = side.pools.view(pool, self.pending(view, mark));
-        let overdue = match self.mirror {
-            Some(_) => self.book.decided().summary.mirrored.overdue(side.ledger, pool, now_ms),
-            None => self.overdue.units(&self.book, side.ledger, pool, now_ms),
-        };
-        if let Some(overdue) = overdue {
-            view.booked.intersection(&overdue).runs().iter().for_each(|&run| view.pending.insert(run));
-            view.booked = view.booked.without(&overdue);
+    fn pool_view(&self, side: &Track<Side>, mark: &SideMark, pool: u32, at: Moment) -> PoolView {
+        let mut view = side.state.pools.view(pool, self.pending(at.view, mark));
+        let mut unknown = self.awaited_units(at.view, side, pool);
+        if let Some(overdue) = self.overdue_units(at, side.state.ledger, pool) {
+            view.booked.intersection(&overdue).runs().iter().for_each(|&run| unknown.insert(run));
+        }
+        if !unknown.is_empty() {
+            unknown.runs().iter().for_each(|&run| view.pending.insert(run));
+            (view.free, view.booked) = (view.free.without(&unknown), view.booked.without(&unknown));
         }
         if let Some(Policy { closed, rules }) = mark.summary.v2.policies.get(pool) {
             (view.closed, view.free, view.rules) = (view.free.intersection(closed), view.free.without(closed), *rules);
         }
         view
+    }
+
+    fn overdue_units(&self, at: Moment, ledger: LedgerId, pool: u32) -> Option<Units> {
+        let now_ms = self.overdue_at_ms(at)?;
+        match self.mirror {
+            Some(_) => self.last_standing(at.view).0.summary.mirrored.overdue(ledger, pool, now_ms),
+            None => self.overdue.units(&self.book, self.standing_block(at.view), (ledger, pool), now_ms),
+        }
     }
 
     /// The span of a side's journal that awaits a verdict. It ends at `mark`.
@@ -291,7 +222,7 @@ impl Inventory {
         };
         let (pools, mark) = (&side.state.pools, self.mark(at.view, side));
         let found = |number| {
-            let units = (number < mark.pools.count).then(|| self.pool_view(&side.state, mark, number, at));
+            let units = (number < mark.pools.count).then(|| self.pool_view(side, mark, number, at));
             (pools.name_text(number), units.filter(|units| !units.retired))
         };
         if let Some(text) = &search.containing {

@@ -70,6 +70,14 @@ impl Live {
         self.ordinal > partner.ordinal
     }
 
+    /// The units that come free if it ends: its open replacement's too, and none of the booking's that it would replace.
+    pub fn ending_with(&self, partner: Option<&Live>) -> Vec<Held<Var>> {
+        match partner {
+            Some(replacement) if replacement.replaces(self) => only_in([self.holds(), replacement.holds()], None),
+            original => only_in([self.holds()], original.map(Live::holds)),
+        }
+    }
+
     pub fn is_overdue(&self, time_ms: u64) -> bool {
         (1..=time_ms).contains(&self.hold_until.0)
     }

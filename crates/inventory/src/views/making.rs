@@ -88,7 +88,7 @@ impl Inventory {
             end: Var(appended.end),
             revoked: book.summary.v2.revoking[..self.sides.len()].iter().map(|progress| Var(progress.done)).collect(),
             pruned: book.summary.v2.pruned,
-            deadlines: if has_holds { Changes::since(&book.records, appended.clone()) } else { Changes::default() },
+            deadlines: if has_holds { Changes::since(book, appended.clone()) } else { Changes::default() },
             first_deadline_ms: book.first_deadline_ms().map(|ms| ms.next_multiple_of(STEP_MS)),
         };
         let pruned = self.history.note_pruning(&book.records, before.records);

@@ -48,7 +48,7 @@ impl Side {
         news.keys.into_iter().for_each(|keys| keys.apply(Arc::make_mut(&mut summary.authority)));
         news.policies.into_iter().for_each(|(pool, policy)| summary.v2.policies.set(pool, policy));
         summary.v2.orders = Orders::counted(news.orders.0);
-        news.lapsed.into_iter().for_each(|hold| summary.lapses.insert(hold.0));
+        news.lapsed.into_iter().for_each(|hold| summary.lapses.insert(hold.0, self.pools.time_ms));
         self.note_departures(&effects, &sent_to);
         Ok(())
     }

@@ -13,13 +13,13 @@ fn hold(world: &mut World, key: &str, rooms: &[u16], hold_ms: u64) -> u64 {
 }
 
 /// A solo block with this time. The next block's is as it would have been, since a merge doesn't inherit it.
-fn solo_at(chain: &mut Chain, ledger: LedgerId, time_ms: u64) {
+pub fn solo_at(chain: &mut Chain, ledger: LedgerId, time_ms: u64) {
     let before = std::mem::replace(&mut chain.time_ms, time_ms - 1);
     chain.solo(ledger, vec![]);
     chain.time_ms = before;
 }
 
-fn merge(chain: &mut Chain) {
+pub fn merge(chain: &mut Chain) {
     chain.commit(vec![]);
     chain.commit(vec![]);
 }
@@ -89,12 +89,12 @@ fn a_hold_lapses_once_a_solo_block_has_settled_it() {
 
 #[test]
 fn shared_units_come_free_only_when_both_holds_have_lapsed() {
-    let mut world = World::stocked();
+    let mut world = World::stocked_under(Rules::V2);
     let first = hold(&mut world, "a", &[0, 1], 500);
     let second = world.send(change("b", &[1, 2], "a", 9_000)).expires_ms.unwrap();
     let chain = world.main();
     solo_at(chain, HOTEL, first + LAPSE_WAIT_MS);
-    assert_eq!((&*chain.pool(HOTEL, "room")[1], chain.state("b")), ("1-2", BookingState::Held));
+    assert_eq!((&*chain.pool(HOTEL, "room")[1], chain.state("b")), ("1-2", BookingState::Expired));
     solo_at(chain, RAIL, first + LAPSE_WAIT_MS);
     solo_at(chain, HOTEL, second + LAPSE_WAIT_MS);
     assert_eq!([chain.pool(HOTEL, "room"), chain.pool(RAIL, "seat")], [["0-9", "", ""], ["1-9", "0", ""]]);

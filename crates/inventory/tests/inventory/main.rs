@@ -10,6 +10,7 @@ mod cold;
 mod competing;
 mod congestion;
 mod costs;
+mod counting;
 mod disclosing;
 mod harness;
 mod holds;

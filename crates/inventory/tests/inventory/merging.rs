@@ -54,7 +54,7 @@ fn a_reader_who_counts_a_merges_child_sees_nothing_of_what_it_voids() {
     let child = chain.joint(vec![]);
     chain.decide(&[RAIL], child);
     let rooms = chain.app.read_pool(View::Assured(child), HOTEL, "room");
-    assert_eq!([rooms.booked, rooms.pending].map(|units| units.to_string()), ["", "0-2"]);
+    assert_eq!([rooms.free, rooms.booked, rooms.pending].map(|units| units.to_string()), ["0-9", "", ""]);
     assert_eq!(chain.app.read_booking_at(ACCOUNT, "void", View::Assured(child)).state, BookingState::Unknown);
 }
 

@@ -9,6 +9,7 @@ use chimera_types::*;
 use serde_json::{Value, json};
 
 use crate::harness::*;
+use crate::replacing::{change, stay};
 
 const RIVAL: &str = "rival";
 const RIVAL_SEED: u8 = 101;
@@ -176,6 +177,20 @@ fn every_party_reads_what_a_validator_does_from_the_start_or_from_a_snapshot() {
             gateway.follow(chain, tip(chain));
             gateway.assert_agrees_with(chain);
         }
+    }
+}
+
+#[test]
+fn a_gateway_is_told_that_a_held_replacements_units_have_its_originals_deadline() {
+    let mut world = World::stocked();
+    let chain = world.main();
+    let mut gateway = Gateway::new(&[operator(RAIL)]);
+    let (old, new) = (with(stay("old", &[0]), "hold_ms", 5_000), change("new", &[1], "old", 3_600_000));
+    for (op, pending) in [(old, "0"), (new, "0-1"), (amend("confirm", "y", "old"), "")] {
+        order(chain, acme(), op);
+        gateway.follow(chain, tip(chain));
+        let rooms = [&gateway.app, &chain.app].map(|app| app.read_pool(chain.time_ms + 60_000, HOTEL, "room").pending);
+        assert_eq!(rooms.map(String::from), [pending; 2]);
     }
 }
 
