@@ -154,6 +154,11 @@ impl BatchSigner {
         BatchSigner { network, partition, author, secret, previous: Hash::ZERO }
     }
 
+    /// Has the first batch name a `nonce` in place of the one before.
+    pub fn starting_from(self, nonce: Hash) -> BatchSigner {
+        BatchSigner { previous: nonce, ..self }
+    }
+
     /// Signs as many of the first `commands` as fit in a batch, and says how many that is: at least one, if there is one.
     pub fn seal<'a>(&mut self, era: Height, commands: impl IntoIterator<Item = &'a Command>) -> (Entry, usize) {
         let (signer, author) = (self.secret.identity(), self.author.clone());

@@ -17,6 +17,7 @@ pub use self::write::{Pulling, Vetted, Write};
 use crate::admission::{Gate, Permit, Throttle};
 use crate::errors;
 use crate::reply::{Answer, Certified, Reply, SharedProof};
+use crate::shared::batch_signer;
 use crate::view::Context;
 
 /// The least time between two batches is a share of that between two blocks, within this range. Each batch costs the
@@ -93,7 +94,7 @@ impl Batcher {
     ) -> Batcher {
         Batcher {
             identity: secret.identity(),
-            signer: BatchSigner::new(network.clone(), partition, author.clone(), secret),
+            signer: batch_signer(network, partition, author.clone(), secret),
             author,
             gate,
             throttle: Throttle::default(),

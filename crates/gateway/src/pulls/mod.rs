@@ -15,15 +15,15 @@ use std::time::Duration;
 
 use chimera_consensus::Output;
 use chimera_inventory::plan;
+use chimera_ops::Reason;
 use chimera_ops::wire::Body;
-use chimera_ops::{BatchSigner, Reason};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use self::sender::Sender;
 use self::task::Progress;
 pub use self::task::{Peers, PullTask};
 use crate::batcher::Write;
-use crate::shared::Shared;
+use crate::shared::{Shared, batch_signer};
 use crate::view::Context;
 
 /// How often tasks that wait are looked at for their time's sake.
@@ -49,7 +49,7 @@ impl Pulls {
     pub fn new(shared: &Shared, network: &Arc<Network>, partition: PartitionId) -> Pulls {
         let sender = |&ledger: &LedgerId| {
             let (author, secret) = shared.authority.signers.get(&None)?.clone();
-            Some((ledger, Sender::new(ledger, BatchSigner::new(network.clone(), partition, author, secret))))
+            Some((ledger, Sender::new(ledger, batch_signer(network, partition, author, secret))))
         };
         Pulls { senders: network.ledgers_of(partition).iter().filter_map(sender).collect(), ..Pulls::default() }
     }

@@ -3,6 +3,7 @@
 mod authority;
 mod drain;
 mod health;
+mod signing;
 
 use std::sync::{Arc, OnceLock};
 
@@ -13,6 +14,7 @@ use parking_lot::RwLock;
 pub use self::authority::Authority;
 pub use self::drain::{Drain, Phase};
 pub use self::health::{Findings, Health, Vitals, probe_disk};
+pub(crate) use self::signing::batch_signer;
 use crate::status::Role;
 
 pub struct Shared {
