@@ -25,6 +25,8 @@ pub(crate) fn tells_of_blocks(message: &Message) -> bool {
             | Piece(_)
             | Export { .. }
             | ExportedPiece(_)
+            | LongBlocks(_)
+            | Slice { .. }
             | Submit(_)
             | Complain(_)
             | Quorum(_)

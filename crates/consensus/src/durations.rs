@@ -189,6 +189,8 @@ pub const FOLLOWER_LEASE: Duration = ms(3_000);
 pub const READER_LEASE: Duration = ms(750);
 /// A proposal is relayed before it is executed. One that isn't executed by then is left for the follower to fetch.
 pub const EXTRACT_WAIT_MAX: Duration = ms(1_000);
+/// How long a validator keeps an extract that it serves in slices, after the last question for it.
+pub const LONG_EXTRACT_KEPT: Duration = ms(10_000);
 /// How long a follower takes no proposals from a validator that has sent a false or incomplete extract.
 pub const EXTRACT_DISTRUST: Duration = ms(30_000);
 /// How long it prefers others to a feeder that has sent it too few.
@@ -210,6 +212,8 @@ pub const RESENT_LOST_AFTER: Duration = ms(2_000);
 pub const FETCH_GRACE: Duration = ms(10);
 /// The same while proposals are coming. The next few are probably queued, and fetching them would lengthen the queue.
 pub const FEED_PATIENCE: Duration = ms(150);
+/// A replica that fetches hears from validators more often than this, unless they are gone.
+pub const IN_TOUCH_FOR: Duration = ms(5_000);
 /// How long a peer has to answer a fetch.
 pub const FETCH_TIMEOUT: Duration = ms(750);
 /// The pause after an answer that didn't help.

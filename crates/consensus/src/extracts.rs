@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Block, Disk, EXTRACT_BYTES_MAX, Entry, Hash, Identity, Views};
+use bytes::Bytes;
+use chimera_types::{Block, Disk, EXTRACT_BYTES_MAX, Entry, Hash, Height, Identity, Quorum, Rules, Views};
 
 use crate::durations::{EXTRACT_DISTRUST, EXTRACT_WAIT_MAX};
 use crate::safety::tree::Tree;
-use crate::sync::{FETCH_BYTES_MAX, Snapshots};
-use crate::{Message, Proposal};
+use crate::sync::{Assembly, FETCH_BYTES_MAX, LongExtracts, Snapshots};
+use crate::{LongBlocks, Message, Proposal};
 
 const WAITING_MAX: usize = 1_024;
 
@@ -28,6 +29,8 @@ pub(crate) struct Sources<'a, D> {
 pub(crate) struct Extracts {
     /// At a validator: proposals that wait for their execution, each with its block's hash and its end of waiting.
     waiting: VecDeque<(Audience, Arc<Proposal>, Hash, Duration)>,
+    pub long: LongExtracts,
+    pub assembly: Assembly,
     /// At a follower: until when each is distrusted.
     distrusted: BTreeMap<Identity, Duration>,
 }
@@ -37,12 +40,18 @@ pub(crate) fn has_contents(message: &Message) -> bool {
     matches!(message, Message::Proposal(_) | Message::Blocks { .. } | Message::Snapshot { .. } | Message::Piece(_))
 }
 
-impl<D: Disk> Sources<'_, D> {
-    fn block(&self, block: &Block, hash: &Hash, keys: &[Identity]) -> Option<Arc<Block>> {
-        let entries = vec![Entry::Extract(self.views.extract(hash, keys)?)];
-        Some(Arc::new(Block { header: block.header.clone(), entries }))
-    }
+/// A block as a follower has it.
+fn with_extract(block: &Block, extract: Bytes) -> Arc<Block> {
+    Arc::new(Block { header: block.header.clone(), entries: vec![Entry::Extract(extract)] })
+}
 
+/// The end of an answer whose blocks stop at `height`.
+fn cut_at(height: Height, quorums: &[Quorum], settled_to: Height) -> (Vec<Quorum>, Height) {
+    let is_kept = |quorum: &&Quorum| settled_to == 0 || quorum.statement.height <= height;
+    (quorums.iter().filter(is_kept).cloned().collect(), settled_to.min(height))
+}
+
+impl<D: Disk> Sources<'_, D> {
     fn export(&mut self, keys: &[Identity]) -> Option<Message> {
         let Message::Snapshot { manifest, quorum } = self.snapshots.offer()? else { return None };
         let guide = self.views.guide(&manifest.pieces, keys, &mut |hash| self.disk.piece(hash))?;
@@ -57,27 +66,10 @@ impl<D: Disk> Sources<'_, D> {
         found.map(Message::ExportedPiece).or_else(|| self.export(keys))
     }
 
-    /// As many of the first blocks as fit in one answer. If the very first has no extract, a snapshot must do.
-    fn blocks(&mut self, message: &Message, keys: &[Identity]) -> Option<Message> {
-        let Message::Blocks { blocks: whole, quorums, settled_to } = message else { return None };
-        let (mut blocks, mut bytes, mut quorums, mut settled_to) = (Vec::new(), 0, quorums.clone(), *settled_to);
-        for block in whole {
-            let extract = (bytes < FETCH_BYTES_MAX).then(|| self.block(block, &block.header.hash(), keys)).flatten();
-            let Some(extract) = extract.filter(|extract| bytes == 0 || bytes + extract.size() <= EXTRACT_BYTES_MAX)
-            else {
-                if blocks.is_empty() {
-                    return self.export(keys);
-                }
-                if settled_to > 0 {
-                    settled_to = block.header.draft.height - 1;
-                    quorums.retain(|quorum| quorum.statement.height <= settled_to);
-                }
-                break;
-            };
-            bytes += extract.size();
-            blocks.push(extract);
-        }
-        Some(Message::Blocks { blocks, quorums, settled_to })
+    /// Whether a follower that can't take slices may still be sent this block, and a snapshot gets it past that.
+    fn is_better_skipped(&self, Block { header, entries }: &Block) -> bool {
+        let rules = || Rules::of(&header.draft, &Vec::from_iter(entries.iter().map(Entry::hash)));
+        self.snapshots.certified_height() >= header.draft.height && !rules().is_some_and(Rules::slices_extracts)
     }
 }
 
@@ -102,8 +94,47 @@ impl Extracts {
                 None
             }
             Message::Snapshot { .. } => sources.export(&audience.0),
-            _ => sources.blocks(message, &audience.0),
+            _ => self.blocks(sources, message, &audience.0, now),
         }
+    }
+
+    /// As many of the first heights as fit in one answer, each with all its blocks. The very first is announced if it
+    /// doesn't fit, and if it has no extracts a snapshot must do.
+    fn blocks<D: Disk>(
+        &mut self,
+        sources: &mut Sources<D>,
+        message: &Message,
+        keys: &[Identity],
+        now: Duration,
+    ) -> Option<Message> {
+        let Message::Blocks { blocks: whole, quorums, settled_to } = message else { return None };
+        let (mut blocks, mut bytes, mut last) = (Vec::new(), 0, Height::MAX);
+        for level in whole.chunk_by(|one, other| one.header.draft.height == other.header.draft.height) {
+            let extract = |block: &Arc<Block>| self.long.get(sources.views, (&block.header.hash(), keys), false, now);
+            let extracts: Option<Vec<_>> =
+                (bytes < FETCH_BYTES_MAX).then(|| level.iter().map(extract).collect()).flatten();
+            let size: usize = extracts.iter().flatten().map(Bytes::len).sum();
+            let height = level[0].header.draft.height;
+            match extracts {
+                Some(extracts) if bytes + size <= EXTRACT_BYTES_MAX => {
+                    blocks.extend(level.iter().zip(extracts).map(|(block, extract)| with_extract(block, extract)));
+                    bytes += size;
+                }
+                _ if !blocks.is_empty() => {
+                    last = height - 1;
+                    break;
+                }
+                Some(extracts) if !level.iter().any(|block| sources.is_better_skipped(block)) => {
+                    let lengths = extracts.iter().map(|extract| extract.len() as u64);
+                    let blocks = level.iter().map(|block| block.header.clone()).zip(lengths).collect();
+                    let (quorums, settled_to) = cut_at(height, quorums, *settled_to);
+                    return Some(Message::LongBlocks(LongBlocks { blocks, quorums, settled_to }));
+                }
+                _ => return sources.export(keys),
+            }
+        }
+        let (quorums, settled_to) = cut_at(last, quorums, *settled_to);
+        Some(Message::Blocks { blocks, quorums, settled_to })
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -114,9 +145,12 @@ impl Extracts {
     pub fn take_executed<D: Disk>(&mut self, sources: &Sources<D>, now: Duration) -> Vec<(Vec<Identity>, Message)> {
         let mut ready = Vec::new();
         self.waiting.retain(|((keys, to), proposal, hash, until)| {
-            let block = sources.tree.contains(hash).then(|| sources.block(&proposal.block, hash, keys));
-            let waits = block.is_none() && now < *until;
-            let proposal = block.flatten().map(|block| Proposal { block, ..Proposal::clone(proposal) });
+            let extract = sources.tree.contains(hash).then(|| self.long.get(sources.views, (hash, keys), false, now));
+            let waits = extract.is_none() && now < *until;
+            // A longer one is fetched, once its follower hears of a quorum or a child.
+            let extract = extract.flatten().filter(|extract| extract.len() <= EXTRACT_BYTES_MAX);
+            let block = extract.map(|extract| with_extract(&proposal.block, extract));
+            let proposal = block.map(|block| Proposal { block, ..Proposal::clone(proposal) });
             ready.extend(proposal.map(|proposal| (to.clone(), Message::Proposal(Arc::new(proposal)))));
             waits
         });

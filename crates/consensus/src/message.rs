@@ -127,6 +127,27 @@ pub enum Message {
         after: Vec<SetId>,
         steps: Vec<Step>,
     },
+    /// Answers a follower's fetch when no frame holds the first extracts.
+    LongBlocks(LongBlocks),
+    FetchSlice {
+        block: Hash,
+        offset: u64,
+    },
+    /// A part of a block's extract, which has this `length` in all.
+    Slice {
+        block: Hash,
+        length: u64,
+        offset: u64,
+        bytes: Bytes,
+    },
+}
+
+/// Like [`Message::Blocks`], with the length of each extract in its place.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LongBlocks {
+    pub blocks: Vec<(Header, u64)>,
+    pub quorums: Vec<Quorum>,
+    pub settled_to: Height,
 }
 
 impl Message {
@@ -165,7 +186,9 @@ impl Message {
                 change(quorum)
             }
             Message::Status(status) => status.quorums.iter_mut().for_each(change),
-            Message::Blocks { quorums, .. } => quorums.iter_mut().for_each(change),
+            Message::Blocks { quorums, .. } | Message::LongBlocks(LongBlocks { quorums, .. }) => {
+                quorums.iter_mut().for_each(change)
+            }
             Message::Handovers(handovers) => {
                 handovers.iter_mut().for_each(|handover| change(&mut Arc::make_mut(handover).decision))
             }

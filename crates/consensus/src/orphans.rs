@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use chimera_types::{BLOCK_BYTES_MAX, Block, Draft, EXTRACT_BYTES_MAX, Entry, Hash, Height, Identity, Rules};
+use chimera_types::{BLOCK_BYTES_MAX, Block, Draft, Entry, Hash, Height, Identity, Rules};
 
 use crate::WINDOW;
 use crate::context::Context;
@@ -35,9 +35,11 @@ impl Whole {
         let (bytes, entries) = (block.size(), &block.entries[..]);
         let entry_hashes: Vec<Hash> = entries.iter().filter(|_| !cx.mirrors).map(Entry::hash).collect();
         let whole = match cx.mirrors {
-            true => matches!(entries, [Entry::Extract(extract)] if extract.len() <= EXTRACT_BYTES_MAX),
+            true => matches!(entries, [Entry::Extract(_)]),
             false => bytes <= BLOCK_BYTES_MAX && Rules::of(&block.header.draft, &entry_hashes).is_some(),
         };
+        // However long an extract is, it must be able to wait beside its ancestors.
+        let bytes = bytes.min(BYTES_MAX / 4);
         whole.then(|| Whole { hash: block.header.hash(), block, entry_hashes, bytes, sender, is_proposed: false })
     }
 }

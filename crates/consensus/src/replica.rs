@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Block, Disk, Entry, Hash, Header, Height, Identity, LedgerId, Party, Proof, SetId, Sets, Vote,
+    Application, Block, Disk, Entry, Hash, Header, Height, Identity, LedgerId, Party, Proof, SetId, Sets, Validator,
+    Vote,
 };
 
 use crate::acceptor::Chains;
 use crate::aggregator::Aggregator;
 use crate::context::Context;
 use crate::credentials::Credentials;
+use crate::durations::IN_TOUCH_FOR;
 use crate::executor::{Executor, surroundings};
 use crate::extracts::Extracts;
 use crate::facts::facts;
@@ -135,6 +137,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Blocks { blocks, quorums, settled_to } => {
                 receiving!(self).on_blocks(from, blocks, quorums, settled_to)
             }
+            Message::LongBlocks(announced) => receiving!(self).on_long_blocks(from, announced),
+            Message::FetchSlice { block, offset } => {
+                let answer = egress!(self).answer_fetch_slice(&from, &block, offset);
+                answer.into_iter().for_each(|answer| self.outbox.send([from], answer));
+            }
+            Message::Slice { block, length, offset, bytes } => {
+                receiving!(self).on_slice(from, (block, length, offset), &bytes)
+            }
             Message::Snapshot { manifest, quorum } => {
                 storing!(self).on_offer(from, Offer { manifest, quorum, guide: None })
             }
@@ -168,7 +178,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// driver should limit all others by the time that they take.
     pub fn is_routine(&self, from: &Identity, message: &Message) -> bool {
         let is_routine = match message {
-            Message::Blocks { .. } => self.fetcher.was_asked(from),
+            Message::Blocks { .. } | Message::Slice { .. } => self.fetcher.was_asked(from),
             Message::Piece(_) => !self.storage.wanted_pieces().is_empty(),
             _ => message.is_routine(|ballot| self.cx.members.placement_of(&ballot.sets).is_some()),
         };
@@ -431,6 +441,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether this replica has decided blocks of an old epoch that don't lead to the handover which ended it.
     pub fn is_on_dropped_fork(&self, ledger: LedgerId) -> bool {
         facts!(self).is_on_dropped_fork(ledger)
+    }
+
+    /// Whether a ledger has decided more than this replica has executed, and some validator of it is in touch.
+    pub fn lags(&self, ledger: LedgerId) -> bool {
+        let is_heard = |peer: &Validator| self.detector.heard_within(&self.cx, &peer.card.identity, IN_TOUCH_FOR);
+        !facts!(self).has_caught_up(ledger) && self.sets().latest(ledger).validators.iter().any(is_heard)
     }
 
     /// Whether damage has taken a piece of a follower's own snapshot. No peer has that, so it must start from an empty disk.

@@ -6,6 +6,7 @@ mod fetcher;
 mod manifest;
 mod parked;
 mod pieces;
+mod slices;
 mod snapshots;
 mod sources;
 
@@ -15,4 +16,5 @@ pub(crate) use self::fetcher::{Aim, Answer, Fetcher, Question};
 pub use self::manifest::{Manifest, SnapshotJob};
 pub(crate) use self::parked::ParkedFetches;
 pub(crate) use self::pieces::WantedPieces;
+pub(crate) use self::slices::{Assembly, LongExtracts, Next};
 pub(crate) use self::snapshots::{Certified, Snapshots};

@@ -12,6 +12,7 @@ use crate::shared::Shared;
 use crate::status::{Trouble, TroubleKind};
 
 const TURN_GAP_MAX: Duration = Duration::from_secs(5);
+const STANDSTILL_MAX: Duration = Duration::from_secs(10);
 const LOG_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn cut_off() -> Trouble {
@@ -50,6 +51,8 @@ pub fn troubles(shared: &Shared) -> Vec<Trouble> {
         let mut add = |kind, text| add(kind, Some(name), text);
         if vitals.at.elapsed() > TURN_GAP_MAX {
             add(Stalled, format!("{name} has stood still on this node for seconds"));
+        } else if vitals.stuck_since.is_some_and(|since| since.elapsed() > STANDSTILL_MAX) {
+            add(Stalled, format!("this node lacks decided blocks of {name}, and has got no further for seconds"));
         }
         if let Some(ahead_ms) = vitals.time_ahead_ms.filter(|_| clock_error_ms.is_none()) {
             add(TimeAhead, format!("the time of {name} is {} s ahead of this node's clock", ahead_ms / 1_000));

@@ -126,7 +126,11 @@ impl RateLimiter {
 fn is_fetch(message: &Message) -> bool {
     matches!(
         message,
-        Message::Fetch { .. } | Message::FetchPiece(_) | Message::FetchLine(_) | Message::FetchHeaders { .. }
+        Message::Fetch { .. }
+            | Message::FetchPiece(_)
+            | Message::FetchLine(_)
+            | Message::FetchHeaders { .. }
+            | Message::FetchSlice { .. }
     )
 }
 

@@ -63,6 +63,12 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// Whether every gateway can fetch an extract in slices, so that a long one only counts toward the next snapshot. Under
+    /// `V2` it brought one at once, by which gateways got past the block.
+    pub fn slices_extracts(self) -> bool {
+        self >= Rules::V3
+    }
+
     // Channels, keys and validator sets.
 
     /// Whether a batch vouches for the one before together with its signature. Under `V1` it named only the digest, so a

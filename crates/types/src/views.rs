@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::{Execution, Hash, Header, Height, Identity};
 
-/// The most bytes in an extract, which leaves room in a frame.
+/// The most bytes of extracts in one message, which leaves room in a frame. A longer one is fetched in slices.
 pub const EXTRACT_BYTES_MAX: usize = 7 << 20;
 
 /// Reads a piece of a snapshot from the replica's disk.

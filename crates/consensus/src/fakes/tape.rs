@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
-    Admission, Application, Concerns, Draft, Entry, Execution, Footprint, Frozen, Hash, Header, Height, Identity,
-    LedgerId, Party, Piece, Rejection, Results, Secret, ValidatorSet, encode,
+    Admission, Application, Applied, Concerns, Draft, Entry, Execution, Footprint, Frozen, Hash, Header, Height,
+    Identity, LedgerId, Party, Piece, PieceSource, Rejection, Results, Secret, ValidatorSet, Views, encode,
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -56,11 +56,22 @@ pub struct Tape {
     pub due_ms: Option<u64>,
     /// Whether every key may follow, and not only the two accounts'.
     pub admits_all: bool,
+    /// With this, followers are sent extracts. It is the length of those of blocks that have a [`Command::Own`].
+    pub extract_bytes: Option<usize>,
+    /// The last such blocks.
+    pub long_blocks: [Hash; 8],
 }
 
 impl Default for Tape {
     fn default() -> Tape {
-        Tape { flaw: None, snapshot_every: 200, due_ms: None, admits_all: false }
+        Tape {
+            flaw: None,
+            snapshot_every: 200,
+            due_ms: None,
+            admits_all: false,
+            extract_bytes: None,
+            long_blocks: [Hash::ZERO; 8],
+        }
     }
 }
 
@@ -101,13 +112,14 @@ impl Application for Tape {
             is_recovery: has(|command| matches!(command, Command::Recovery(_))),
             prunes: has(|command| matches!(command, Command::Pruning)),
         };
+        let outcome_count = (self.flaw == Some(Flaw::InResults)).into();
+        let results = Results { outcomes: draft.body, outcome_count, channels: Hash::ZERO, handovers };
+        if self.extract_bytes.is_some() && has(|command| matches!(command, Command::Own(..))) {
+            self.long_blocks.rotate_right(1);
+            self.long_blocks[0] = Header { draft: draft.clone(), results: results.clone() }.hash();
+        }
         Ok(Execution {
-            results: Results {
-                outcomes: draft.body,
-                outcome_count: (self.flaw == Some(Flaw::InResults)).into(),
-                channels: Hash::ZERO,
-                handovers,
-            },
+            results,
             frozen: (due && next_set.is_none()).then(|| Box::new(*self) as Box<dyn Frozen>),
             next_sets: next_set.into_iter().collect(),
             footprint: Footprint::default(),
@@ -135,8 +147,47 @@ impl Application for Tape {
             .map(|(_, name)| Party::account(name))
             .or(self.admits_all.then_some(Party::Operator(0)))
     }
+    fn views(&mut self) -> Option<&mut dyn Views> {
+        self.extract_bytes.map(|_| self as _)
+    }
     fn restore(&mut self, _: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
         self.flaw = None;
         if pieces.count() == 20 { Ok(()) } else { Err("a piece is missing".into()) }
     }
+}
+
+/// An extract repeats its block's hash and its own length. No follower is offered a snapshot.
+impl Views for Tape {
+    fn extract(&self, block: &Hash, _: &[Identity]) -> Option<Bytes> {
+        Some(extract_of(block, if self.long_blocks.contains(block) { self.extract_bytes? } else { 0 }))
+    }
+
+    fn apply(&mut self, header: &Header, extract: &[u8]) -> Result<Applied, String> {
+        if extract != extract_of(&header.hash(), extract.len()) {
+            return Err("the extract is not that of this block".into());
+        }
+        let execution =
+            Execution { results: header.results.clone(), frozen: None, ..self.execute(&header.draft, &[])? };
+        Ok(Applied { execution, entries: Vec::new(), has_outcomes: true })
+    }
+
+    fn forget_extracts(&mut self, _: Height) {}
+    fn guide(&mut self, _: &[Hash], _: &[Identity], _: PieceSource) -> Option<Bytes> {
+        None
+    }
+    fn exported_piece(&mut self, _: &[Hash], _: &Hash, _: &[Identity], _: PieceSource) -> Option<Bytes> {
+        None
+    }
+    fn recheck(&self, _: &Hash, _: &[u8]) -> Option<Bytes> {
+        None
+    }
+    fn open_guide(&self, _: &[Hash], _: &[u8]) -> Option<(Vec<Bytes>, Vec<Hash>)> {
+        None
+    }
+}
+
+/// It has about this many `bytes`.
+fn extract_of(block: &Hash, bytes: usize) -> Bytes {
+    let count = (bytes / size_of::<(Hash, u64)>()).max(1);
+    encode(&(block, count as u64)).repeat(count).into()
 }

@@ -99,9 +99,10 @@ impl Lead {
         let frugal = self.is_frugal(facts, ballot);
         let work = merging
             || is_padding(facts, ballot, tip.height())
-            || needs_snapshot(facts, ballot)
+            || needs_snapshot(facts, ballot, tip)
             || mempool.has_work_for(cx, ballot, frugal)
-            || (!frugal && facts.owes_verdict(ballot, tip, Asker::Leader));
+            || (!frugal && facts.owes_verdict(ballot, tip, Asker::Leader))
+            || can_settle_snapshot(facts, ballot, tip);
         let expiry = facts.block_due_ms(app, ballot, Asker::Leader).filter(|_| !frugal);
         let expiry = expiry.map(|due| cx.now.monotonic + Duration::from_millis(due.saturating_sub(cx.now.wall_ms)));
         self.block_due(cx, facts.detector, work, expiry)
@@ -159,11 +160,12 @@ impl Lead {
             true => Default::default(),
             false => mempool.pick(cx, ballot, frugal, aim, tree.chain(ledger, &parent.hash)),
         };
-        if !bare && needs_snapshot(facts, ballot) {
+        if !bare && needs_snapshot(facts, ballot, parent) {
             picked.add_if_room(Entry::SnapshotRequest);
         }
         let early = picked.has_own_business && may_be_early;
-        let wanted = stale || early || facts.owes_verdict(ballot, parent, Asker::Leader);
+        let is_owed = facts.owes_verdict(ballot, parent, Asker::Leader) || can_settle_snapshot(facts, ballot, parent);
+        let wanted = stale || early || is_owed;
         draft.settled = height_to_settle(facts, ballot, &draft, parent, wanted);
         // Under rules that this program lacks, execution fails and the lead is given up.
         let rules = Rules::for_new_block(app.agreed_rules(&draft));
@@ -180,8 +182,31 @@ fn is_padding(facts: Facts, ballot: &Ballot, height: Height) -> bool {
     ballot.ledgers().any(|ledger| height < facts.executor.pad_to(ledger))
 }
 
-fn needs_snapshot(facts: Facts, ballot: &Ballot) -> bool {
-    ballot.is_joint() && facts.quota.is_log_long() && !facts.snapshots.is_pending(facts.cx)
+fn needs_snapshot(facts: Facts, ballot: &Ballot, tip: &Node) -> bool {
+    let is_missed = || facts.snapshots.is_missed() && last_to_settle(facts, ballot, tip).is_none();
+    ballot.is_joint() && (facts.quota.is_log_long() || is_missed()) && !facts.snapshots.is_pending(facts.cx)
+}
+
+/// The last block above the root that waits to be written as a snapshot, or else the child of the last merge. Whether
+/// that merge has forestalled a snapshot shows only when the root passes it.
+fn last_to_settle<'a>(facts: Facts<'a>, ballot: &Ballot, tip: &Node) -> Option<&'a Node> {
+    let (tree, mut child) = (facts.chain.tree(), None);
+    for node in tree.chain(ballot.sets[0].ledger, &tip.hash).take_while(|node| node.height() > tree.root().height()) {
+        if node.draft().is_merge() {
+            return child;
+        } else if node.frozen.is_some() {
+            return Some(node);
+        }
+        child = Some(node);
+    }
+    None
+}
+
+/// A shared partition writes a snapshot only once a later block has settled it, and an idle one would make none.
+fn can_settle_snapshot(facts: Facts, ballot: &Ballot, tip: &Node) -> bool {
+    let is_due =
+        |last: &Node| last.height() > tip.draft().settled && settleable(facts.chain, tip.draft(), tip) >= last.height();
+    ballot.sets.len() > 1 && tip.draft().links.len() > 1 && last_to_settle(facts, ballot, tip).is_some_and(is_due)
 }
 
 /// How high a leader may propose before more is decided.

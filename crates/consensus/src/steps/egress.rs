@@ -32,6 +32,7 @@ impl<D: Disk> Egress<'_, D> {
             outputs.push(output);
         }
         outputs.extend(self.executed_for_followers());
+        self.extracts.long.expire(cx.now.monotonic);
         // Last of all, since a follower's offer of a snapshot is made only here.
         for output in &mut outputs {
             if let Output::Send { message, .. } = output {
@@ -79,9 +80,19 @@ impl<D: Disk> Egress<'_, D> {
         ready.into_iter().map(|(to, message)| Output::Send { to, message, durable: false }).collect()
     }
 
+    fn is_served_as_follower(&mut self, peer: &Identity) -> bool {
+        !self.cx.mirrors && self.is_shown_extracts(peer) && self.takes_part(peer)
+    }
+
+    pub fn answer_fetch_slice(&mut self, from: &Identity, block: &Hash, offset: u64) -> Option<Message> {
+        let (follows, keys) = (self.is_served_as_follower(from), self.followers.keys_of(from));
+        let views = self.app.views().filter(|_| follows)?;
+        self.extracts.long.slice(views, (block, &keys), offset, self.cx.now.monotonic)
+    }
+
     /// A follower gets only pieces of its own share.
     pub fn answer_fetch_piece(&mut self, from: &Identity, piece: &Hash) -> Option<Message> {
-        let follows = !self.cx.mirrors && self.is_shown_extracts(from) && self.takes_part(from);
+        let follows = self.is_served_as_follower(from);
         match self.app.views().filter(|_| follows) {
             Some(views) => self.storage.sources(views, self.chain.tree()).piece(piece, &self.followers.keys_of(from)),
             None => self.storage.answer_fetch_piece(piece),

@@ -16,8 +16,8 @@ use crate::facts::facts;
 use crate::gossip;
 use crate::orphans::Whole;
 use crate::rejoin::Claim;
-use crate::sync::FETCH_BLOCKS_MAX;
-use crate::{Heartbeat, Proposal, Status};
+use crate::sync::{Assembly, FETCH_BLOCKS_MAX, Next};
+use crate::{Heartbeat, LongBlocks, Proposal, Status};
 
 steps! {
     Receiving<D>, built by receiving!;
@@ -126,6 +126,9 @@ impl<D: Disk> Receiving<'_, D> {
 
     pub fn advance_fetches(&mut self) {
         self.executor.fetch_wanted(&mut surroundings!(self), self.detector, self.overlay);
+        if !self.fetcher.is_fetching() {
+            self.extracts.assembly = Assembly::default();
+        }
         for (peer, above, block) in self.parked.take_due(self.cx, self.chain.tree(), self.fetcher.is_fetching()) {
             self.outbox.send([peer], self.storage.answer_fetch(self.cx, self.chain.tree(), above, Some(block)));
         }
@@ -148,6 +151,34 @@ impl<D: Disk> Receiving<'_, D> {
             deciding!(self).on_quorums(from, &arrival.decisions);
             self.execute_wanted();
             self.executor.judge(&mut surroundings!(self), from, arrival);
+        }
+    }
+
+    /// It counts even if it is late, since making a long extract can take every validator longer than a fetch may.
+    pub fn on_long_blocks(&mut self, from: Identity, announced: LongBlocks) {
+        let is_busy = self.extracts.assembly.source().is_some_and(|source| self.fetcher.awaits_slice(&source));
+        if !self.cx.mirrors || is_busy || !self.fetcher.take_question(&from) {
+            return;
+        }
+        match self.extracts.assembly.begin(self.cx, from, announced) {
+            true => self.assemble(from),
+            false => self.fetcher.give_up_on(&from),
+        }
+    }
+
+    /// `place` is its block, the extract's length and the offset.
+    pub fn on_slice(&mut self, from: Identity, place: (Hash, u64, u64), bytes: &[u8]) {
+        if self.fetcher.awaits_slice(&from) && self.extracts.assembly.add(from, place, bytes) {
+            self.assemble(from);
+        }
+    }
+
+    fn assemble(&mut self, from: Identity) {
+        let Some(next) = self.extracts.assembly.next(self.chain.tree()) else { return };
+        self.fetcher.stay_with(self.cx, self.detector, from);
+        match next {
+            Next::Ask(question) => self.outbox.send([from], question),
+            Next::Take(blocks, quorums, settled_to) => self.on_blocks(from, blocks, quorums, settled_to),
         }
     }
 }

@@ -142,8 +142,13 @@ impl<D: Disk> Storage<D> {
         // Below a merge, a block may be no root for the blocks that follow.
         let frozen = settled.iter().take_while(|node| !node.draft().is_merge()).find(|node| node.frozen.is_some());
         let frozen = frozen.map(|node| node.hash);
+        if frozen.is_none() && settled.iter().any(|node| node.frozen.is_some()) {
+            self.snapshots.note_missed();
+        }
         for node in settled.iter().rev() {
-            self.archive.add_block(node.height(), node.hash, node.position);
+            if !Record::omits(&node.block) {
+                self.archive.add_block(node.height(), node.hash, node.position);
+            }
             node.decisions.iter().for_each(|decision| self.archive.add_decision(node.height(), decision.position));
         }
         if let Some(hash) = frozen {

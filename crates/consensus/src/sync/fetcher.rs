@@ -23,6 +23,10 @@ pub(crate) struct Fetcher {
     asked: Option<Identity>,
     /// That peer was silent already when it was asked, for want of a better one. Its silence is then no reason to ask again.
     was_silent: bool,
+    /// That peer is sending its answer in slices.
+    is_sliced: bool,
+    /// Those who have been asked since nothing was last missing, and have announced no long answer since.
+    questioned: BTreeSet<Identity>,
     /// The peer whose last answer helped.
     helper: Option<Identity>,
     /// Settled blocks up to here have been fetched, though not all executed.
@@ -108,6 +112,7 @@ impl Fetcher {
     pub fn finish(&mut self) {
         (self.asked, self.helper, self.cursor, self.next_at, self.from_root) = (None, None, 0, None, false);
         self.tried.clear();
+        self.questioned.clear();
         self.highest_fed = None;
     }
 
@@ -117,6 +122,21 @@ impl Fetcher {
 
     pub fn was_asked(&self, peer: &Identity) -> bool {
         self.asked == Some(*peer)
+    }
+
+    /// Whether a peer has been asked, now or earlier. Each question counts once.
+    pub fn take_question(&mut self, peer: &Identity) -> bool {
+        self.questioned.remove(peer)
+    }
+
+    /// Gives a peer time for the next slice of its answer.
+    pub fn stay_with(&mut self, cx: &Context, detector: &FailureDetector, peer: Identity) {
+        (self.asked, self.is_sliced, self.was_silent) = (Some(peer), true, false);
+        self.next_at = Some(cx.now.monotonic + answer_timeout(cx, detector));
+    }
+
+    pub fn awaits_slice(&self, peer: &Identity) -> bool {
+        self.is_sliced && self.was_asked(peer)
     }
 
     /// Whether it is time to ask for these blocks.
@@ -202,7 +222,8 @@ impl Fetcher {
         let recent = question.executed.unwrap_or(question.decided).max(question.root);
         let above = self.cursor.max(if feeder == Some(peer) { recent } else { executed.unwrap_or(question.root) });
         self.was_silent = detector.is_silent(cx, &peer);
-        (self.asked, self.target) = (Some(peer), Some(question.target));
+        (self.asked, self.target, self.is_sliced) = (Some(peer), Some(question.target), false);
+        self.questioned.insert(peer);
         self.next_at = Some(cx.now.monotonic + answer_timeout(cx, detector));
         // The answer may be large, so a probe shows sooner that none will come.
         detector.probe(cx, outbox, [peer]);

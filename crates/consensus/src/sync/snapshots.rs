@@ -44,6 +44,8 @@ struct Divergence {
 #[derive(Default)]
 pub(crate) struct Snapshots {
     due: Option<SnapshotJob>,
+    /// The last that was due could not be written, since a merge came before its block was settled.
+    is_missed: bool,
     writing: bool,
     /// What is being written was frozen from a state that has since been replaced.
     writing_is_stale: bool,
@@ -142,7 +144,15 @@ impl Snapshots {
     }
 
     pub fn queue(&mut self, job: SnapshotJob) {
-        self.due = Some(job);
+        (self.due, self.is_missed) = (Some(job), false);
+    }
+
+    pub fn note_missed(&mut self) {
+        self.is_missed = true;
+    }
+
+    pub fn is_missed(&self) -> bool {
+        self.is_missed
     }
 
     /// The job to run now. One runs at a time.
@@ -169,6 +179,7 @@ impl Snapshots {
             self.reinstalled = manifest.header.draft.height;
         }
         (self.written, self.due, self.writing_is_stale) = (Some(manifest.clone()), None, self.writing);
+        self.is_missed = false;
     }
 
     /// The pieces that this disk should have.

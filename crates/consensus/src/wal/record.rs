@@ -2,7 +2,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Block, Disk, Handover, Hash, Height, LedgerId, PartitionId, Position, Quorum, Step, encode};
+use chimera_types::{
+    Block, Disk, EXTRACT_BYTES_MAX, Entry, Handover, Hash, Height, LedgerId, PartitionId, Position, Quorum, Step,
+    encode,
+};
 
 use crate::acceptor::Acceptor;
 use crate::{Manifest, Payer};
@@ -42,11 +45,20 @@ pub enum Record {
     Repaired(Vec<Range<Position>>),
     /// One of a ledger's last handovers, which needs none before it.
     Step(Step),
+    /// Stands for a block whose extract is too long for a log. After a start it is fetched again.
+    Omitted(Hash),
 }
 
 impl Record {
     pub fn append_to(&self, disk: &mut impl Disk) -> Position {
-        disk.append(encode(self).into())
+        match self {
+            Record::Block(block) if Record::omits(block) => Record::Omitted(block.header.hash()).append_to(disk),
+            _ => disk.append(encode(self).into()),
+        }
+    }
+
+    pub(crate) fn omits(block: &Block) -> bool {
+        matches!(&block.entries[..], [Entry::Extract(extract)] if extract.len() > EXTRACT_BYTES_MAX)
     }
 
     /// The height of the block in a record that was recovered, without reading the rest. Blocks are most of a log.

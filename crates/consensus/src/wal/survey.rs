@@ -102,6 +102,7 @@ impl Survey {
                 self.authenticated.extend(polka.statement.ballot.ledgers().map(|l| (l, polka.clone())))
             }
             Record::Repaired(gaps) => self.repaired = gaps,
+            Record::Omitted(_) => {}
         }
     }
 

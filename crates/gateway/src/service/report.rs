@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use chimera_types::{CLOCK_TOLERANCE_MS, Secret};
+use chimera_types::{CLOCK_TOLERANCE_MS, Height, Secret};
 use tokio::sync::oneshot;
 
 use super::roll::Roster;
@@ -21,7 +21,19 @@ pub(super) struct Reporter {
     waiting: Vec<(oneshot::Sender<Report>, bool)>,
     /// The last write that the log had finished, and since when others have waited behind it.
     unwritten: Option<(u64, Instant)>,
+    progress: Progress,
     next_poll_ms: u64,
+}
+
+/// The sum of the decided heights at which a replica began to lag, and when.
+#[derive(Default)]
+struct Progress(Option<(Height, Instant)>);
+
+impl Progress {
+    fn stuck_since(&mut self, lags: bool, heights: Height, now: Instant) -> Option<Instant> {
+        self.0 = lags.then(|| self.0.filter(|&(before, _)| before == heights).unwrap_or((heights, now)));
+        self.0.map(|(_, since)| since)
+    }
 }
 
 impl Reporter {
@@ -57,7 +69,13 @@ impl Reporter {
         let tips = context.ledgers().iter().filter_map(|&ledger| replica.block(&replica.decided(ledger).1));
         let ahead_ms = tips.map(|block| block.header.draft.time_ms.saturating_sub(context.wall_ms)).max();
         let refused = |(author, secret): &(_, Secret)| !replica.app().may_sign(author, &secret.identity());
+        // A faulty partner can sign a decision for a block that nobody has, so its word alone doesn't count.
+        let (ledgers, signers) = (context.ledgers(), &context.shared.authority.signers);
+        let lags = ledgers.iter().all(|&ledger| replica.lags(ledger))
+            || ledgers.iter().any(|&ledger| signers.get(&Some(ledger)).is_some() && replica.lags(ledger));
+        let heights = ledgers.iter().map(|&ledger| replica.decided(ledger).0).sum();
         let vitals = Vitals {
+            stuck_since: self.progress.stuck_since(lags, heights, at),
             at,
             findings: roster.findings,
             unwritten_since: self.unwritten.map(|(_, since)| since),
@@ -94,5 +112,22 @@ fn report(
         planned_channels: planned.map(counted).collect(),
         reachable,
         particulars,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_replica_is_stuck_only_since_it_last_advanced_or_began_to_lag() {
+        let (mut progress, start) = (Progress::default(), Instant::now());
+        let at = |second| start + Duration::from_secs(second);
+        let steps = [(false, 4, None), (true, 4, Some(1)), (true, 4, Some(1)), (true, 5, Some(3)), (false, 5, None)];
+        for (second, (lags, heights, since)) in (0..).zip(steps) {
+            assert_eq!(progress.stuck_since(lags, heights, at(second)), since.map(at));
+        }
     }
 }

@@ -47,6 +47,8 @@ pub struct Vitals {
     pub account_is_refused: bool,
     pub repairs: Repairs,
     pub is_on_dropped_fork: bool,
+    /// Since when it has got no further, although it lacks decided blocks.
+    pub stuck_since: Option<Instant>,
 }
 
 pub struct Health {

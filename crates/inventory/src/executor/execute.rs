@@ -313,9 +313,11 @@ impl Inventory {
         self.note_doubtful_work(&place);
         let work = batches.iter().map(|(author, placed)| (author.party(), placed.work.0)).collect();
         let mut making = rules.has_extracts().then(|| self.begin_extracts(draft, &place, entries, &next_sets, batches));
-        // A follower gets past a block whose extract may be too large for it by way of a snapshot.
         let size = making.as_ref().map_or(0, Making::size);
-        log_work = if size > EXTRACT_BYTES_MAX / 2 { u64::MAX / 2 } else { log_work };
+        if size > EXTRACT_BYTES_MAX / 2 {
+            // Extracts stay in memory until a snapshot.
+            log_work = if rules.slices_extracts() { log_work + size as u64 / BYTES_PER_WORK } else { u64::MAX / 2 };
+        }
         footprint.other += size as u64;
         let is_owed = trades && rules.prunes_pools() && self.end_pruning(draft.time_ms);
         log_work = if is_owed { u64::MAX / 2 } else { log_work };

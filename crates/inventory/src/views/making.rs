@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_ops::codec::{Var, append};
-use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Height, Identity, ValidatorSet, encode};
+use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Height, Identity, Rules, ValidatorSet, encode};
 
 use crate::extracts::effects::BUFFER_BYTES_MAX;
 use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, shown_to};
@@ -219,8 +220,11 @@ impl Inventory {
         let outcomes = receipts.as_ref().map(|receipts| receipts.prove(batches));
         let (public, siblings) = (source.public.clone(), tree.siblings(&positions));
         let mut extract = Extract { public, leaf_count: tree.leaf_count(), parts, siblings, outcomes };
-        let fitting = |extract: &Extract| Some(encode(extract)).filter(|bytes| bytes.len() <= EXTRACT_BYTES_MAX);
-        let bytes = fitting(&extract).or_else(|| extract.outcomes.take().and_then(|_| fitting(&extract)));
-        bytes.map(Into::into)
+        let whole = encode(&extract);
+        // Gateways of 0.2.0 take no slices, and do without the outcomes if that makes it fit.
+        let is_old = Rules::deserialize(&mut &source.public[..]).is_ok_and(|rules| !rules.slices_extracts());
+        let bare =
+            (is_old && whole.len() > EXTRACT_BYTES_MAX).then(|| extract.outcomes.take().map(|_| encode(&extract)));
+        Some(bare.flatten().filter(|bare| bare.len() <= EXTRACT_BYTES_MAX).unwrap_or(whole).into())
     }
 }

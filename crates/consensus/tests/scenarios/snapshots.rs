@@ -1,0 +1,71 @@
+//! A snapshot that is due gets written, though no entry calls for a block.
+
+use chimera_consensus::{Record, Timing};
+use chimera_types::{Height, Kind};
+
+use crate::cluster::{A, Cluster};
+use crate::disjoint;
+use crate::fakes::{Command, Records};
+
+const DUE: Height = 101;
+
+/// A cluster whose next block is due for a snapshot.
+fn just_before_a_snapshot() -> Cluster {
+    let mut cluster = disjoint();
+    cluster.tape.snapshot_every = DUE;
+    cluster.restart_with(Timing::default());
+    while height(&mut cluster) < DUE - 1 {
+        order(&mut cluster);
+    }
+    cluster.run(500);
+    assert_eq!(height(&mut cluster), DUE - 1);
+    cluster
+}
+
+fn height(cluster: &mut Cluster) -> Height {
+    cluster.replica(0).decided(A).0
+}
+
+/// Returns as soon as one more block is decided.
+fn order(cluster: &mut Cluster) {
+    let before = height(cluster);
+    cluster.submit(Command::Bundle(before));
+    while height(cluster) == before {
+        cluster.run(1);
+    }
+}
+
+fn is_certified(cluster: &mut Cluster) -> bool {
+    let is_it = |record: &Record| matches!(record, Record::Quorum(quorum) if quorum.statement.kind == Kind::Snapshot);
+    !cluster.disks[0].find(is_it).is_empty()
+}
+
+fn assert_idle(cluster: &mut Cluster) {
+    let before = height(cluster);
+    cluster.run(3_000);
+    assert_eq!(height(cluster), before);
+}
+
+#[test]
+fn an_idle_partition_writes_the_snapshot_that_is_due() {
+    let mut cluster = just_before_a_snapshot();
+    order(&mut cluster);
+    cluster.run(2_000);
+    assert!(is_certified(&mut cluster));
+    assert_idle(&mut cluster);
+}
+
+#[test]
+fn a_snapshot_that_an_outage_forestalls_is_made_up_for_after_the_merge() {
+    let mut cluster = just_before_a_snapshot();
+    order(&mut cluster);
+    cluster.cut.extend(4..8);
+    for ledger in [0, 1] {
+        cluster.replica(4 * usize::from(ledger)).submit(Command::Own(ledger, 0).entry()).unwrap();
+    }
+    cluster.run(5_000);
+    cluster.cut.clear();
+    cluster.run(20_000);
+    assert!(cluster.replica(0).is_joint() && is_certified(&mut cluster));
+    assert_idle(&mut cluster);
+}
