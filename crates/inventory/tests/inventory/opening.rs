@@ -209,3 +209,21 @@ fn a_recovery_is_only_for_signing_by_hand() {
     chain.solo(AIR, vec![entry]);
     assert_eq!((chain.sets.latest(AIR).validators.len(), chain.concerns.is_recovery), (1, true));
 }
+
+/// A known bug: with rules on millions of pools, that block takes too long to be voted for.
+#[test]
+#[should_panic(expected = "the whole policy left in one block")]
+fn a_new_partition_is_sent_the_policy_in_steps() {
+    let mut world = greeted();
+    for page in 0..64 {
+        let pools = Vec::from_iter((0..256).map(|pool| format!("{page}/{pool}")));
+        let (key, rules) = (page.to_string(), json!({"shared": true}));
+        world.order(
+            json!({"op": "set_rules", "key": key, "ledger": "air", "pools": pools, "create": true, "rules": rules}),
+        );
+    }
+    assert_eq!(world.chain("air").app.channel(AIR, ADDED).sent, 1);
+    carry(&mut world, ADDED, 0);
+    // A transfer has up to 1,024 items.
+    assert!(world.chain("air").app.channel(AIR, ADDED).sent < 16, "the whole policy left in one block");
+}
