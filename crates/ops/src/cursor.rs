@@ -1,6 +1,6 @@
 //! Where a feed goes on.
 
-use chimera_types::{Network, PartitionId};
+use chimera_types::{LEDGERS_PER_PARTITION_MAX, Network, PartitionId};
 
 use std::fmt;
 
@@ -11,6 +11,8 @@ use crate::{Feed, OpError};
 pub struct FeedCursor {
     pub changes: Bookmark,
     pub moves: Bookmark,
+    /// For each of the partition's ledgers, how many recoveries that may have lost blocks the reader has come past.
+    pub rewinds: [u8; LEDGERS_PER_PARTITION_MAX],
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -26,7 +28,7 @@ impl FeedCursor {
     pub const NOW: FeedCursor = FeedCursor::both(Bookmark { next: Bookmark::END, gaps_end: 0 });
 
     const fn both(place: Bookmark) -> FeedCursor {
-        FeedCursor { changes: place, moves: place }
+        FeedCursor { changes: place, moves: place, rewinds: [0; _] }
     }
 }
 
@@ -46,19 +48,19 @@ impl Feed {
             Some(text) => text,
         };
         let (mut numbers, invalid) =
-            ([0; 4], || OpError::invalid("cursor", "must be `now` or an earlier page's `next`"));
+            ([0; 5], || OpError::invalid("cursor", "must be `now` or an earlier page's `next`"));
         for (at, part) in text.split('.').enumerate() {
             *numbers.get_mut(at).ok_or_else(invalid)? = part.parse().map_err(|_| invalid())?;
         }
         let bookmark = |at: usize| Bookmark { next: numbers[at], gaps_end: numbers[at + 2] };
-        Ok(FeedCursor { changes: bookmark(0), moves: bookmark(1) })
+        Ok(FeedCursor { changes: bookmark(0), moves: bookmark(1), rewinds: numbers[4].to_le_bytes() })
     }
 }
 
-/// Up to four numbers with dots between them. Those at the end that are 0 are left out.
+/// Up to five numbers with dots between them. Those at the end that are 0 are left out.
 impl fmt::Display for FeedCursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let rest = [self.moves.next, self.changes.gaps_end, self.moves.gaps_end];
+        let rest = [self.moves.next, self.changes.gaps_end, self.moves.gaps_end, u64::from_le_bytes(self.rewinds)];
         let shown = rest.iter().rposition(|&number| number != 0).map_or(0, |last| last + 1);
         write!(f, "{}", self.changes.next)?;
         rest[..shown].iter().try_for_each(|number| write!(f, ".{number}"))

@@ -165,6 +165,12 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Whether a recovery that may have lost blocks records where the book ended, so that a feed can refuse a cursor from
+    /// beyond. Before `V3` that cursor skipped later changes.
+    pub fn recovery_dates_cursors(self) -> bool {
+        self >= Rules::V3
+    }
+
     // Holds and bookings.
 
     /// A booking stands until its held replacement is confirmed. It used to end at once.

@@ -374,9 +374,15 @@ impl Read {
                 if let Some(last) = page.moves.last().filter(|last| last.height > source.height) {
                     outcome = Source { ledger, height: last.height, ..source }.outcome(view.network);
                 }
-                if page.is_cursor_pruned {
-                    let message =
-                        "changes after this cursor were pruned; read what is left with no cursor, or go on from `now`";
+                if page.is_cursor_pruned || page.is_cursor_dropped {
+                    let message = match page.is_cursor_dropped {
+                        true => {
+                            "a recovery may have dropped changes that this cursor has passed; read again with no cursor"
+                        }
+                        false => {
+                            "changes after this cursor were pruned; read what is left with no cursor, or go on from `now`"
+                        }
+                    };
                     let error = OpError::new(ErrorCode::CursorPruned, message);
                     return Outcome { pruned_ms: page.pruned_ms, ..Outcome::error(None, error) };
                 }

@@ -210,7 +210,7 @@ impl Inventory {
                 }
             }
             Opened::Recovery(approved) => {
-                side.recover(&self.network, run.draft, &approved)?;
+                side.recover(&self.book, run.draft, &approved)?;
                 run.is_recovery = true;
                 *next_set = Some(ValidatorSet::clone(&approved.recovery.next_set));
             }

@@ -103,6 +103,8 @@ impl Inventory {
         let public: Option<PublicState> = reader.rules.has_extracts().then(|| reader.value()).transpose()?;
         Book::restore(&mut book, &mut reader, Some(&self.digester()))?;
         sides.iter_mut().try_for_each(|side| side.restore(root, &book, &mut reader))?;
+        let rewinds = public.iter().flat_map(|public| public.rewinds.0.clone());
+        sides.iter_mut().zip(rewinds).for_each(|(side, rewinds)| side.summary.rewinds = rewinds);
         // The indexes and the directory are read only when a follower asks.
         (0..2).take_while(|_| public.is_some()).try_for_each(|_| reader.blob().map(drop))?;
         let (network, config, place) = (self.network.clone(), self.config.clone(), (root.hash(), root.draft.height));

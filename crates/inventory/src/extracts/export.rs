@@ -13,6 +13,7 @@ use crate::channels::ChannelStatus;
 use crate::extracts::extract::{Holder, Keys};
 use crate::extracts::frozen::Section;
 use crate::policy::policies::Policies;
+use crate::policy::rewinds::AllRewinds;
 use crate::records::format::{Ordinal, Pruned};
 use crate::state::deadlines::Changes;
 use crate::state::mirrored::Listed;
@@ -42,6 +43,7 @@ pub struct PublicState {
     pub deadlines: Changes,
     pub first_deadline_ms: Option<u64>,
     pub sides: Vec<PublicSide>,
+    pub rewinds: AllRewinds,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

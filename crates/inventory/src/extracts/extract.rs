@@ -42,7 +42,16 @@ pub struct Public {
     pub sides: Vec<SideNews>,
     /// Unless it is a solo block or a merge.
     pub book: Option<BookNews>,
-    pub is_snapshot: bool,
+    pub sequel: Sequel,
+}
+
+/// What else a follower must know of a block. The first two are encoded as older releases encode a `bool`.
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Sequel {
+    Nothing,
+    Snapshot,
+    /// It is a recovery that may have lost blocks, and the book's records ended here.
+    Rewind(u64),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

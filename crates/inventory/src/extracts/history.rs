@@ -104,10 +104,10 @@ impl Making {
         self.source.public.len() + self.made.lacking_bytes + self.made.parts.iter().map(Part::size).sum::<usize>()
     }
 
-    /// Says in the public part that the block has a snapshot. That is its last byte.
+    /// Says in the public part that the block has a snapshot. That is its last byte, since no recovery has one.
     pub fn mark_snapshot(&mut self) {
         let mut public = self.source.public.to_vec();
-        public.last_mut().into_iter().for_each(|is_snapshot| *is_snapshot = 1);
+        public.last_mut().into_iter().for_each(|sequel| *sequel = 1);
         self.source.public = public.into();
         self.made.tree = tree(&self.source.public, &self.made.parts);
     }

@@ -11,7 +11,9 @@ use chimera_types::{Draft, Entry, Hash, Identity, LedgerId, Network, PartitionId
 use crate::channels::Item;
 use crate::channels::introduction::Introduction;
 use crate::pools::change::Change;
+use crate::state::book::Book;
 use crate::state::side::Side;
+use crate::state::track::Track;
 
 pub const RECOVERY_TAG: u8 = 4;
 /// Half of what a pool's closures may have.
@@ -95,8 +97,8 @@ impl Side {
         self.pools.free(pool).to_units().without(&unsettled)
     }
 
-    pub(crate) fn recover(&mut self, network: &Network, draft: &Draft, approved: &Approved) -> Result<(), String> {
-        let recovery = &approved.recovery;
+    pub(crate) fn recover(&mut self, book: &Track<Book>, draft: &Draft, approved: &Approved) -> Result<(), String> {
+        let (network, recovery) = (&self.network.clone(), &approved.recovery);
         if !(matches!(draft.links[..], [link] if link.parent == recovery.parent) && self.accepts(network, approved)) {
             return Err("the recovery is not for this block, or not signed by the ledger's operator".into());
         }
@@ -126,6 +128,10 @@ impl Side {
         }
         if repair.withdraw_all {
             self.withdraw_all((draft.partition != base).then_some(base));
+            if self.summary.rules.recovery_dates_cursors() {
+                let kept = book.mark(&self.summary.book).ok_or("the last joint block is unknown")?;
+                Arc::make_mut(&mut self.summary.rewinds).push(kept.records.end);
+            }
         }
         if draft.partition == base {
             self.summary.v2.approved = repair.approved.or(self.summary.v2.approved);

@@ -14,5 +14,6 @@ pub mod policies;
 pub mod quotas;
 pub mod recount;
 pub mod retention;
+pub mod rewinds;
 pub mod sealed;
 pub mod usage;

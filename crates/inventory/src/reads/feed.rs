@@ -34,6 +34,8 @@ pub struct FeedPage {
     pub pruned_ms: Option<u64>,
     /// Records were pruned that the cursor's reader has not seen, and does not know to be missing. The page is empty.
     pub is_cursor_pruned: bool,
+    /// The cursor may have passed records that a recovery has dropped, and so would skip their successors. The page is empty.
+    pub is_cursor_dropped: bool,
 }
 
 impl FeedPage {
@@ -90,7 +92,18 @@ impl Inventory {
         let book = &self.book.state;
         page.face(start.changes, book.summary.v2.pruned);
         side.into_iter().for_each(|side| page.face(start.moves, side.state.summary.v2.pruned));
-        if page.is_cursor_pruned {
+        for (seen, track) in page.next.rewinds.iter_mut().zip(&self.sides) {
+            let ends = &track.decided().summary.rewinds;
+            let is_own = matches!(audience, Audience::Ledger(own) if own == track.state.ledger);
+            // Only the operator may know where its own records ended.
+            let is_beyond = |&end: &Ordinal| {
+                (end + 1..Bookmark::END).contains(&start.changes.next)
+                    || (is_own && (1..Bookmark::END).contains(&start.moves.next))
+            };
+            page.is_cursor_dropped |= ends.iter().skip(usize::from(*seen)).any(is_beyond);
+            *seen = u8::try_from(ends.len()).unwrap_or(u8::MAX).max(*seen);
+        }
+        if page.is_cursor_pruned || page.is_cursor_dropped {
             return page;
         }
         let records = (&book.records, committed.records.end, book.summary.v2.pruned);

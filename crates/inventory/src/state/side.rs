@@ -19,6 +19,7 @@ use crate::policy::owners::Owners;
 use crate::policy::policies::Policies;
 use crate::policy::quotas::Quotas;
 use crate::policy::retention::{Clearing, Pass, Sweep};
+use crate::policy::rewinds::Rewinds;
 use crate::policy::sealed::{PrivatePools, Seals};
 use crate::pools::{Pools, PoolsMark, PoolsStash};
 use crate::records::format::Pruned;
@@ -89,6 +90,7 @@ pub struct SideSummary {
     pub tombstones: Tombstones,
     /// What the solo blocks since the last joint one have found of the book's owners, so no snapshot has it.
     pub solo_owners: Option<Owners>,
+    pub rewinds: Rewinds,
     /// Only a mirror has any.
     pub departures: Departures,
 }
@@ -166,6 +168,7 @@ impl Side {
             lapses: Lapses::default(),
             tombstones: Tombstones::default(),
             solo_owners: None,
+            rewinds: Rewinds::default(),
             departures: Departures::default(),
         };
         let (pools, keys) = (Pools::new(&config.seed, base == partition), Records::new(config));

@@ -20,6 +20,7 @@ use crate::extracts::shares::Reader;
 use crate::inventory::Inventory;
 use crate::policy::expiry::STEP_MS;
 use crate::policy::orders::Progress;
+use crate::policy::rewinds::AllRewinds;
 use crate::state::deadlines::Changes;
 use crate::state::mirrored::Listed;
 use crate::state::side::Side;
@@ -59,6 +60,7 @@ impl Inventory {
             deadlines: Changes::default(),
             first_deadline_ms,
             sides: self.sides.iter().map(|track| &track.state).zip(book.summary.v2.revoking).map(side).collect(),
+            rewinds: AllRewinds(self.sides.iter().map(|track| track.state.summary.rewinds.clone()).collect()),
         };
         Box::new(move || later(PublicState { deadlines: held.map_or_else(|| told.all(), |held| held()), ..state })())
     }

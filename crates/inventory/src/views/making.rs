@@ -13,7 +13,7 @@ use chimera_ops::codec::{Var, append};
 use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Height, Identity, Rules, ValidatorSet, encode};
 
 use crate::extracts::effects::BUFFER_BYTES_MAX;
-use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, shown_to};
+use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, Sequel, shown_to};
 use crate::extracts::history::{BookSource, Kept, Made, Making, OwnRecords, SideSource, Source, tree};
 use crate::extracts::shares::Owners;
 use crate::extracts::sparse::Sparse;
@@ -67,9 +67,12 @@ impl Inventory {
         }
         let (book_news, book) = place.trades.then(|| self.book_news(draft.height)).unzip();
         let rules = self.sides[place.parts[0].slot].state.summary.rules;
+        let first = &self.sides[place.parts[0].slot];
+        let rewind = first.state.summary.rewinds.get(first.start().summary.rewinds.len());
+        let sequel = rewind.map_or(Sequel::Nothing, |&end| Sequel::Rewind(end));
         // It is kept until the next snapshot, so it gets no room to spare.
         let mut public = Vec::new();
-        append(&mut public, &Public { rules, sides: news, book: book_news, is_snapshot: false });
+        append(&mut public, &Public { rules, sides: news, book: book_news, sequel });
         let public = Bytes::copy_from_slice(&public);
         let source = Source { height: draft.height, time_ms: draft.time_ms, public, secret, batches, sides, book };
         let own =

@@ -9,7 +9,7 @@ use chimera_ops::Author;
 use chimera_types::{Applied, Concerns, Execution, Footprint, Header};
 
 use crate::channels::Commitment;
-use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, SideNews};
+use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, Sequel, SideNews};
 use crate::extracts::{effects, shares};
 use crate::inventory::{Executed, Inventory};
 use crate::policy::orders::{Orders, Progress};
@@ -79,7 +79,7 @@ impl Inventory {
     fn mirror_block(&mut self, header: &Header, extract: Extract) -> Result<Applied, String> {
         let (draft, block) = (&header.draft, header.hash());
         let root = extract.root().ok_or("the extract does not match its own hashes")?;
-        let Public { rules, sides, book, is_snapshot } = borsh::from_slice(&extract.public).or(Err(MALFORMED))?;
+        let Public { rules, sides, book, sequel } = borsh::from_slice(&extract.public).or(Err(MALFORMED))?;
         let place = self.enter(draft, rules)?;
         let next_sets: Vec<_> = sides.iter().filter_map(|side| side.next_set.clone()).collect();
         let follows = |(news, link): (&SideNews, &chimera_types::Link)| {
@@ -98,6 +98,9 @@ impl Inventory {
         let positions: Vec<_> = extract.parts.iter().filter(is_owed).map(|(position, _)| *position).collect();
         for (part, news) in place.parts.iter().zip(sides) {
             self.sides[part.slot].state.mirror(news)?;
+        }
+        if let Sequel::Rewind(end) = sequel {
+            Arc::make_mut(&mut self.sides[place.parts[0].slot].state.summary.rewinds).push(end);
         }
         let heads = self.heads(place.parts.iter().map(|part| part.slot));
         let commitment = Commitment { heads, extracts: Some(root) };
@@ -132,7 +135,8 @@ impl Inventory {
         let lacking: Vec<_> = lacking.map(|(author, _)| author.clone()).collect();
         let concerns = Concerns { prunes: self.has_pruned(&place), ..Concerns::default() };
         self.note_block(&place, draft, block);
-        let frozen = (is_snapshot && place.trades && next_sets.is_empty()).then(|| self.freeze_mirror(root, &lacking));
+        let frozen = (sequel == Sequel::Snapshot && place.trades && next_sets.is_empty())
+            .then(|| self.freeze_mirror(root, &lacking));
         self.commit_block(&place, draft, block, Executed { commitment, deciders: 0, receipts, lacking });
         if let Some(mirror) = &mut self.mirror {
             mirror.applied.insert(block, (draft.height, root, positions));

@@ -102,6 +102,7 @@ impl Inventory {
             let operator = parties.iter().find(|party| party.author == Author::Operator(*ledger));
             summary.v2.pruned = operator.map(|party| party.pruned).unwrap_or_default();
         }
+        sides.iter_mut().zip(public.rewinds.0).for_each(|(side, rewinds)| side.summary.rewinds = rewinds);
         match shares {
             Some(chunks) => book.restore_shares(reader, chunks, public.end)?,
             None => book.restore_records(reader, None)?,

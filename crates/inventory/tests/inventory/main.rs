@@ -28,6 +28,7 @@ mod releasing;
 mod replacing;
 mod restoring;
 mod retention;
+mod rewinding;
 mod room;
 mod suppliers;
 mod tombstones;

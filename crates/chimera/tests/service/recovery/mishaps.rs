@@ -213,3 +213,22 @@ fn finish_refuses_a_plan_that_another_has_replaced_or_a_returning_disk_has_overt
     assert_eq!(site.state("late", "hotel"), "booked");
     site.finish("second", &["a"]).fails_with("another handover has ended the epoch");
 }
+
+#[test]
+fn a_gateway_refuses_a_cursor_from_dropped_blocks() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    let read_on = |site: &Site, cursor: serde_json::Value| {
+        site.write("feed.json", json!({"op": "feed", "partition": "hotel", "cursor": cursor}).to_string());
+        site.run("account", "send feed.json --json")
+    };
+    site.back_up("a");
+    site.run("account", "book hotel:home").ok();
+    let dropped = read_on(&site, json!("now")).ok().json()["next"].take();
+    site.lose(&[GATEWAY, "a"]);
+    site.recover("plan", &["a"]);
+    site.await_ready(GATEWAY);
+    let refused = read_on(&site, dropped).exits(1);
+    assert!((refused.out + &refused.err).contains("a recovery may have dropped changes"));
+    let fresh = read_on(&site, json!("now")).ok().json()["next"].take();
+    read_on(&site, fresh).ok();
+}
