@@ -97,10 +97,14 @@ fn a_waiting_read_shows_nothing_to_a_token_that_was_revoked_meanwhile() {
 fn the_reads_of_a_client_that_has_hung_up_give_their_room_back() {
     let cluster = Cluster::start();
     let read = json!({"op": "read_booking", "partition": SHARED, "booking": "b"});
-    let mut socket = open(&cluster);
-    socket.write_all(format!("{}\n", follow()).repeat(200).as_bytes()).unwrap();
+    let (feed, head) = (follow().to_string(), format!("POST /v1/ops HTTP/1.1\r\nauthorization: Bearer {ACCOUNT}"));
+    let sockets = [(); 120].map(|()| {
+        let mut socket = TcpStream::connect(cluster.address("gateway")).unwrap();
+        write!(socket, "{head}\r\nhost: test\r\ncontent-length: {}\r\n\r\n{feed}", feed.len()).unwrap();
+        socket
+    });
     eventually("the feeds take all the room", || cluster.send(&read).http_status() == 429);
-    drop(socket);
+    drop(sockets);
     eventually("there is room again", || cluster.send(&read).http_status() == 200);
 }
 
