@@ -144,13 +144,15 @@ class Checkout:
 
     async def resend(self) -> None:
         while True:
-            rows = self.database.execute("SELECT key, op FROM writes WHERE outcome IS NULL").fetchall()
-            await asyncio.gather(*(self.resend_one(key, op) for key, op in rows))
+            rows = self.database.execute("SELECT key FROM writes WHERE outcome IS NULL").fetchall()
+            await asyncio.gather(*(self.resend_one(key) for (key,) in rows))
             await asyncio.sleep(RESEND_S)
 
-    async def resend_one(self, key: str, op: str) -> None:
-        if key not in self.sending:
-            await self.settle(json.loads(op))
+    async def resend_one(self, key: str) -> None:
+        # The write may have been turned down and dropped since it was listed.
+        row = self.database.execute("SELECT op FROM writes WHERE key = ? AND outcome IS NULL", [key]).fetchone()
+        if row and key not in self.sending:
+            await self.settle(json.loads(row[0]))
 
     async def reconcile(self) -> None:
         while True:
@@ -164,6 +166,10 @@ class Checkout:
                 with self.database:
                     self.database.executemany("REPLACE INTO orders VALUES (?, ?, ?)", rows)
                     self.database.execute("REPLACE INTO feeds VALUES (?, ?)", [PARTITION, page["next"]])
+            elif page["status"] == "error" and page["error"]["code"] == "cursor_pruned":
+                log.error("changes of orders on retired pools were pruned unread, so those keep their last known state")
+                with self.database:
+                    self.database.execute("DELETE FROM feeds WHERE partition = ?", [PARTITION])
             else:
                 log.warning("cannot read the feed: %s", page.get("error"))
             if not page.get("more"):

@@ -1,8 +1,10 @@
 """Retries, tokens and validator changes, against gateways on loopback whose answers the test chooses."""
 
 import asyncio
+import contextlib
 import json
 import multiprocessing
+import subprocess
 import sys
 import threading
 import time
@@ -232,6 +234,80 @@ def test_a_client_works_on_both_sides_of_a_fork(start: Start) -> None:
     child.start()
     child.join(30)
     assert (child.exitcode, sender.send(read(2))["height"]) == (7, 2)
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_a_fork_inherits_no_lock_of_a_thread_that_is_verifying(start: Start) -> None:
+    sender, done = client(start(BUNDLE["outcome"])), threading.Event()
+
+    def keep_verifying() -> None:
+        while not done.is_set():
+            with contextlib.suppress(VerifyError):
+                sender.verifier.adopt(VECTORS["sets"]["decided by the other ledger"]["answer"])
+
+    threading.Thread(target=keep_verifying).start()
+    children = [multiprocessing.get_context("fork").Process(target=sender.send, args=[BUNDLE["op"]]) for _ in range(8)]
+    try:
+        for child in children:
+            time.sleep(0.01)
+            child.start()
+        for child in children:
+            child.join(30)
+            assert child.exitcode == 0
+    finally:
+        done.set()
+        for child in children:
+            child.kill()
+
+
+SEND = "await AsyncClient(genesis, [url], 'secret').send(op)"
+AFTER_THE_MAIN_THREAD = f"""
+async def main():
+    await asyncio.sleep(0.3)
+    print(({SEND})["height"])
+threading.Thread(target=asyncio.run, args=[main()]).start()
+"""
+WHILE_TASKS_ARE_CANCELLED = """
+sender = AsyncClient(genesis, [url], "secret")
+async def book():
+    try:
+        await sender.send(op | {"booking": "0"})
+    finally:
+        print((await sender.send(op))["height"])
+async def main():
+    main.task = asyncio.create_task(book())
+    await asyncio.sleep(0.3)
+asyncio.run(main())
+"""
+
+
+@pytest.mark.parametrize("program", [AFTER_THE_MAIN_THREAD, *[WHILE_TASKS_ARE_CANCELLED] * 4])
+def test_an_asyncio_call_ends_while_the_program_does(start: Start, program: str) -> None:
+    url = start(lambda request: HANG if request["booking"] == "0" else echo(request)).url
+    head = "import asyncio, threading\nfrom chimera_client import AsyncClient\n"
+    head += f"genesis, url, op = {(VECTORS['genesis'], url, read(7))!r}\n"
+    assert subprocess.check_output([sys.executable, "-c", head + program], timeout=30, text=True) == "7\n"
+
+
+def test_the_results_before_an_operation_that_is_no_json_are_yielded(start: Start) -> None:
+    url, ops = start(echo).url, [read(1), read(2), read(3) | {"booking": object()}, read(4)]
+    results: list[Json] = []
+
+    async def with_asyncio() -> None:
+        async for result in AsyncClient(VECTORS["genesis"], [url], "secret").send_all(ops):
+            results.append(result)
+
+    with pytest.raises(TypeError):
+        results.extend(Client(VECTORS["genesis"], [url], "secret").send_all(ops))
+    with pytest.raises(TypeError):
+        asyncio.run(with_asyncio())
+    assert results == [echo(op) for op in ops[:2]] * 2
+
+
+def test_an_operation_s_size_is_that_of_its_utf_8(start: Start) -> None:
+    pools = [f"{'Ж' * 50}{number}" for number in range(1_024)]
+    op: Json = {"op": "search", "partition": "hotel", "ledger": "hotel", "pools": pools}
+    assert client(start({"status": "ok"})).send(op) == {"status": "ok"}
 
 
 def test_the_environment_s_proxy_is_sent_nothing(start: Start, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -74,11 +74,17 @@ export class Client {
    */
   async *sendAll(ops: Iterable<Operation>): AsyncGenerator<Result> {
     const window: Promise<Result>[] = [];
-    for (const op of ops) {
-      const result = this.send(op).catch(asResult);
-      // Any other error is thrown at its turn, and must not count as unhandled until then.
-      result.catch(() => {});
-      if (window.push(result) === WINDOW) yield* window.splice(0, 1);
+    try {
+      for (const op of ops) {
+        const result = this.send(op).catch(asResult);
+        // Any other error is thrown at its turn, and must not count as unhandled until then.
+        result.catch(() => {});
+        if (window.push(result) === WINDOW) yield* window.splice(0, 1);
+      }
+    } catch (error) {
+      // What was sent before `ops` threw still has its results.
+      yield* window;
+      throw error;
     }
     yield* window;
   }

@@ -2,19 +2,16 @@
 
 import { randomUUID } from "node:crypto";
 
-/** Stands in front of a bigint's digits while they pass as a string. Nobody else can guess it. */
+/** Stands in front of a bigint's digits, or a number that JSON lacks, while they pass as a string. Nobody else can guess it. */
 const MARK = randomUUID();
-const MARKED = new RegExp(`"${MARK}(-?\\d+)"`, "g");
+const MARKED = new RegExp(`"${MARK}([^"]+)"`, "g");
 const MAY_BE_LARGE = /[:,[]\s*-?\d{16}/;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
+/** `NaN` and `Infinity` are written as they are, which is no JSON. A `null` in their place would mean "left out". */
 export function stringify(value: unknown): string {
-  try {
-    return JSON.stringify(value);
-  } catch {
-    const text = JSON.stringify(value, (_, part) => (typeof part === "bigint" ? `${MARK}${part}` : part));
-    return text.replace(MARKED, "$1");
-  }
+  const isOdd = (part: unknown) => typeof part === "bigint" || (typeof part === "number" && !Number.isFinite(part));
+  return JSON.stringify(value, (_, part) => (isOdd(part) ? `${MARK}${part}` : part)).replace(MARKED, "$1");
 }
 
 export function parse<T>(text: string): T {

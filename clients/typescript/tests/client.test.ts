@@ -190,3 +190,22 @@ test("names are composed, and 64-bit integers are exact", async (context) => {
   const tooLong = await client([gateway]).send({ ...op, wait_ms: 2n ** 64n - 1n });
   assert.match(tooLong.status === "error" ? tooLong.error.message : "", /^wait_ms: .* not 18446744073709551615$/);
 });
+
+test("a number that is not finite is invalid, and never left out", async (context) => {
+  const gateway = await start(context, bundle.outcome);
+  for (const hold_ms of [Number.NaN, Number.POSITIVE_INFINITY]) {
+    const outcome = await client([gateway]).send({ ...bundle.op, hold_ms } as Operation);
+    assert.equal(outcome.status === "error" && outcome.error.code, "invalid");
+  }
+  assert.deepEqual(gateway.received, []);
+});
+
+test("what was sent before the operations' source threw is yielded first", async (context) => {
+  function* ops() {
+    yield read(1);
+    throw new Error("no more");
+  }
+  const results = client([await start(context, echo)]).sendAll(ops());
+  assert.deepEqual((await results.next()).value, echo(read(1)));
+  await assert.rejects(results.next(), /no more/);
+});

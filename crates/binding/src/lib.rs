@@ -4,7 +4,8 @@
 //! none of that work runs on their event loops.
 
 use std::fmt::Display;
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
 use std::time::Duration;
 
 use chimera_client::{Client, Config, Error, ReadTokens, Verifier};
@@ -52,6 +53,20 @@ fn json(value: &impl Serialize) -> Reply {
     serde_json::to_string(value).map_err(failure("doubt"))
 }
 
+/// Shared by whatever may take one of the locks in a [`Knowledge`].
+static WORKING: RwLock<()> = RwLock::new(());
+
+pub type Paused = RwLockWriteGuard<'static, ()>;
+
+/// Waits until no thread holds a lock of any [`Knowledge`], and keeps it so. A process can then fork.
+pub fn pause() -> Paused {
+    WORKING.write().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn working() -> impl Drop {
+    WORKING.read().unwrap_or_else(PoisonError::into_inner)
+}
+
 /// What a client knows of a network: its validator sets, and how far it has seen each chain.
 #[derive(Clone)]
 pub struct Knowledge {
@@ -70,20 +85,24 @@ impl Knowledge {
     }
 
     pub fn adopt(&self, sets: &str) -> Result<(), Failure> {
+        let _working = working();
         let history = serde_json::from_str(sets).map_err(failure("verify"))?;
         Ok(self.verifier.adopt(&history).map_err(VerifyError::Proof)?)
     }
 
     pub fn trust(&self, checkpoint: &str) -> Result<(), Failure> {
+        let _working = working();
         self.verifier.trust(&serde_json::from_str(checkpoint).map_err(failure("verify"))?).map_err(failure("verify"))
     }
 
     pub fn checkpoint(&self) -> Reply {
+        let _working = working();
         json(&self.verifier.checkpoint())
     }
 
     /// Verifies an outcome, and lists the sets behind it that have retired since.
     pub fn verify(&self, outcome: &str, op: Option<&str>, account: Option<&str>) -> Reply {
+        let _working = working();
         let outcome = Outcome::parse_exact(outcome).map_err(failure("verify"))?;
         let request = op.map(|op| Request::parse(op.as_bytes())).transpose().map_err(failure("verify"))?;
         self.verifier
@@ -94,11 +113,13 @@ impl Knowledge {
     }
 
     pub fn note(&self, token: String) {
+        let _working = working();
         self.read_tokens.learn_of(self.verifier.network());
         self.read_tokens.note(&Token(token));
     }
 
     pub fn latest(&self, partition: &str) -> Option<String> {
+        let _working = working();
         Some(self.read_tokens.latest(self.verifier.network().partition_named(partition)?)?.0)
     }
 }
@@ -141,6 +162,14 @@ impl Session {
                 Err(error) => Ok(Outcome::error(key_in(&op).as_deref(), error)),
             };
             done.complete(result.map_err(Failure::from).and_then(|outcome| json(&outcome)));
+        };
+        let call = async move {
+            let mut call = pin!(call);
+            std::future::poll_fn(|task| {
+                let _working = working();
+                call.as_mut().poll(task)
+            })
+            .await
         };
         self.runtime.as_ref().map(|runtime| runtime.spawn(call));
     }

@@ -1,22 +1,27 @@
 //! One operation at a time, and the checks that every answer goes through.
 
-use std::sync::Arc;
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chimera_ops::{Expected, Operation, Outcome, Request, Status, VerifyError};
-use chimera_types::{Network, ProofError};
+use chimera_ops::{ErrorCode, Expected, Operation, Outcome, Request, Status, VerifyError};
+use chimera_types::{Network, PartitionId, ProofError};
 use futures_util::StreamExt;
 use serde::de::DeserializeOwned;
 
 use crate::combiner::Combiner;
 use crate::http::Http;
 use crate::retry::{Retry, attempt_time_max};
-use crate::{Config, Error, IN_FLIGHT_MAX, Stream, Verifier};
+use crate::{Config, Error, IN_FLIGHT_MAX, Stream, Verifier, lock};
 
 const GET_WAIT_MAX: Duration = Duration::from_secs(10);
-const CATCH_UP_TURN_MAX: Duration = Duration::from_secs(1);
+
+/// When the last fetch of one partition's handovers from one gateway began, and how it ended. It is locked during the next.
+type CatchUp = tokio::sync::Mutex<Option<(Instant, Result<(), Error>)>>;
+/// By gateway, and by partition if that is known.
+type CatchUps = Mutex<HashMap<(usize, Option<PartitionId>), Arc<CatchUp>>>;
 
 /// Cheap to clone. Use it and its clones on one Tokio runtime, which runs their connections.
 #[derive(Clone)]
@@ -24,16 +29,15 @@ pub struct Client {
     pub(crate) config: Arc<Config>,
     pub(crate) http: Http,
     pub(crate) combiner: Combiner,
-    /// Held while handovers are fetched, so that concurrent calls fetch them once.
-    catching_up: Arc<tokio::sync::Mutex<()>>,
-    /// The gateway that last gave a final answer.
-    preferred: Arc<AtomicUsize>,
+    catch_ups: Arc<CatchUps>,
+    /// The gateway at which the next write starts, and the next read. A validator may serve only the second.
+    preferred: Arc<[AtomicUsize; 2]>,
 }
 
 impl Client {
     pub fn new(config: Config) -> Result<Client, Error> {
-        let (http, catching_up, preferred) = (Http::new(&config)?, Arc::default(), Arc::default());
-        Ok(Client { combiner: Combiner::new(http.clone()), http, config: Arc::new(config), catching_up, preferred })
+        let (http, catch_ups, preferred) = (Http::new(&config)?, Arc::default(), Arc::default());
+        Ok(Client { combiner: Combiner::new(http.clone()), http, config: Arc::new(config), catch_ups, preferred })
     }
 
     /// The same client with another bearer token, such as an operator's.
@@ -58,7 +62,9 @@ impl Client {
         let mut request = request.into();
         let mut attached = self.config.read_tokens.attach(&mut request);
         let (mut json, gateways) = (Bytes::from(encode(&request)), self.http.gateway_count());
-        let (mut retry, mut gateway) = (Retry::new(Instant::now()), self.preferred.load(Relaxed));
+        let preferred = self.preferred(request.op.is_read());
+        let (mut retry, first) = (Retry::new(Instant::now()), preferred.load(Relaxed));
+        let mut gateway = first;
         loop {
             let (answer, mut retry_after) = self.combiner.post(gateway, json.clone(), attempt_time_max(&request)).await;
             let result = match answer {
@@ -72,7 +78,9 @@ impl Client {
                 pause = retry.restart(self.config.patience, Instant::now());
             }
             let Some(mut pause) = pause else {
-                self.preferred.store(gateway, Relaxed);
+                let next = if has_served(&result) { gateway } else { (gateway + 1) % gateways };
+                // A call that began later knows better.
+                let _ = preferred.compare_exchange(first, next, Relaxed, Relaxed);
                 return retry.conclude(&request, result);
             };
             // `Retry-After` speaks for one gateway, so it matters once all have been asked.
@@ -82,6 +90,10 @@ impl Client {
             tokio::time::sleep(pause).await;
             gateway = (gateway + 1) % gateways;
         }
+    }
+
+    fn preferred(&self, for_reads: bool) -> &AtomicUsize {
+        &self.preferred[usize::from(for_reads)]
     }
 
     /// Opens a stream, whose operations each carry a `T` of the caller's.
@@ -106,7 +118,7 @@ impl Client {
 
     /// Fetches a route such as `/v1/status` from the first gateway that answers. Nothing certifies the answer.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        let (first, gateways) = (self.preferred.load(Relaxed), self.http.gateway_count());
+        let (first, gateways) = (self.preferred(true).load(Relaxed), self.http.gateway_count());
         let mut result = self.get_from(first, path).await;
         for step in 1..gateways {
             if result.is_err() {
@@ -134,11 +146,16 @@ impl Client {
     ) -> Result<Outcome, Error> {
         let mut verdict = self.accept(request, sent, &mut outcome);
         if is_behind(&verdict) {
-            // A gateway that is slow to give its handovers must not hold up the calls to others for long.
-            let _turn = tokio::time::timeout(CATCH_UP_TURN_MAX, self.catching_up.lock()).await;
+            // Calls share a fetch, but only from one gateway, so a slow one holds up no call to another.
+            let (answered, key) = (Instant::now(), (gateway, request.op.partition(self.network()).ok()));
+            let catch_up = lock(&self.catch_ups).entry(key).or_default().clone();
+            let mut last = catch_up.lock().await;
             verdict = self.accept(request, sent, &mut outcome);
             if is_behind(&verdict) {
-                self.catch_up(gateway, &request.op, &verdict).await?;
+                if last.as_ref().is_none_or(|(began, _)| *began < answered) {
+                    *last = Some((Instant::now(), self.catch_up(gateway, &request.op, &verdict).await));
+                }
+                last.iter().try_for_each(|(_, fetched)| fetched.clone())?;
                 verdict = self.accept(request, sent, &mut outcome);
             }
         }
@@ -170,6 +187,9 @@ impl Client {
             Status::Pending | Status::Error => {
                 let Outcome { key, partition, status, error, reason, passed_over, .. } = std::mem::take(outcome);
                 *outcome = Outcome { key, partition, status, error, reason, passed_over, ..Outcome::default() };
+                if outcome.key.as_deref().is_some_and(|key| Some(key) != request.op.key()) {
+                    return Err(VerifyError::Operation);
+                }
                 let is_explained = (status == Status::Error) == outcome.error.is_some();
                 return if is_explained { Ok(()) } else { Err(VerifyError::Outcome("its status and error disagree")) };
             }
@@ -185,6 +205,14 @@ impl Client {
         }
         Ok(())
     }
+}
+
+/// Whether the gateway that gave a call's last answer is one at which to start the next.
+fn has_served(result: &Result<Outcome, Error>) -> bool {
+    let is_own_failing = |code: ErrorCode| code.is_transient() || code == ErrorCode::Unauthorized;
+    result.as_ref().is_ok_and(|outcome| {
+        outcome.status != Status::Pending && outcome.error.as_ref().is_none_or(|error| !is_own_failing(error.code))
+    })
 }
 
 /// Whether newer handovers or a newer directory might change this verdict.

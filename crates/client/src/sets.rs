@@ -1,9 +1,10 @@
 //! Fetching the directory, and validator sets: newer ones by their handovers' signatures, and older ones by the hashes of the newer.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chimera_ops::{Outcome, SetHistory, VerifyError};
-use chimera_types::{Handover, PartitionId, ProofError, SetId, Sets, Step};
+use chimera_types::{Handover, PartitionId, ProofError, Quorum, SetId, Sets, Step};
 use serde::de::DeserializeOwned;
 
 use crate::{Client, Error};
@@ -45,18 +46,25 @@ impl Client {
         }
         let partition = Some(proof.header.draft.partition).filter(|id| self.network().partitions().contains(id));
         let partition = partition.ok_or(VerifyError::Proof(ProofError::Malformed))?;
-        let mut sets = self.sets(partition).await?;
-        let mut wanted: Vec<_> =
-            proof.quorums.iter().flat_map(|quorum| sets.forgotten(&quorum.statement.ballot)).collect();
-        wanted.sort_unstable();
-        wanted.dedup();
+        self.follow(None, partition).await?;
+        self.recall_for(partition, &proof.quorums).await
+    }
+
+    /// Gives the verifier the retired sets that it needs for these quorums.
+    async fn recall_for(&self, partition: PartitionId, quorums: &[Quorum]) -> Result<(), Error> {
+        let mut sets = Sets::clone(&self.config.verifier.sets(partition));
+        let named = quorums.iter().flat_map(|quorum| &quorum.statement.ballot.sets);
+        let wanted = BTreeSet::from_iter(named.filter(|&&id| sets.has_retired(id)).flat_map(|&id| [id, id.next()]));
         let mut recalled = Vec::new();
         for id in wanted.into_iter().rev() {
-            let step = self.recall(&sets, id).await?;
-            sets.trust(step.clone());
-            recalled.push(step);
+            if id > sets.first(id.ledger).id {
+                recalled.push(self.recall(&sets, id).await?);
+                sets.trust(recalled[recalled.len() - 1].clone());
+            }
         }
-        self.config.verifier.recall(partition, recalled);
+        if !recalled.is_empty() {
+            self.config.verifier.recall(partition, recalled);
+        }
         Ok(())
     }
 
@@ -83,6 +91,12 @@ impl Client {
         loop {
             let after = latest();
             let page = self.page(gateway, partition, &after).await?;
+            // A ledger's handover can come to light after its partner has left the set that it was decided with.
+            let (sets, handovers) = (self.config.verifier.sets(partition), page.partitions.values().flatten());
+            let new =
+                handovers.filter(|handover| !sets.has_reached(handover.set.id)).map(|handover| &handover.decision);
+            let late = new.filter(|decision| !sets.forgotten(&decision.statement.ballot).is_empty());
+            self.recall_for(partition, &Vec::from_iter(late.cloned())).await?;
             self.config.verifier.follow(&page).map_err(VerifyError::Proof)?;
             if !page.more || latest() == after {
                 return Ok(());

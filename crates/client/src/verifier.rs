@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use chimera_ops::{Certificate, Directory, Expected, Outcome, ProvenBlock, SetHistory, VerifyError, retired_sets};
+use chimera_ops::{
+    Certificate, Directory, Expected, Operation, Outcome, ProvenBlock, SetHistory, VerifyError, retired_sets,
+};
 use chimera_types::{Checkpoint, Handover, Hash, Network, PartitionId, Proof, ProofError, Quorum, SetId, Sets, Step};
 use smallvec::SmallVec;
 
@@ -44,9 +46,23 @@ struct Partition {
     sets: Mutex<Arc<Sets>>,
     /// When this verifier last learned of handovers, each time with the sets that it had until then.
     advances: Mutex<VecDeque<(Instant, Vec<SetId>)>>,
-    /// Held through pairings, so that threads check a proof once between them, and never with outdated sets. It holds how
-    /// many of each ledger's sets are kept.
-    proving: Mutex<usize>,
+    /// Held through pairings, so that threads check a proof once between them, and never with outdated sets.
+    proving: Mutex<Kept>,
+}
+
+/// Which of a partition's steps stay in memory.
+struct Kept {
+    /// Of each ledger.
+    last: usize,
+    /// Older ones that were needed lately, oldest first.
+    recalled: VecDeque<Step>,
+}
+
+impl Kept {
+    fn trim(&self, sets: &mut Sets) {
+        sets.keep_last(self.last);
+        self.recalled.iter().for_each(|step| sets.trust(step.clone()));
+    }
 }
 
 /// Verifies a history from the first sets on, and takes it unless it is known to lead elsewhere.
@@ -83,7 +99,8 @@ impl Verifier {
             let mut sets = Sets::new(network.clone(), id);
             sets.skip_to(&awaited.remove(network.partition_name(id)).unwrap_or_default());
             let sets = Mutex::new(Arc::new(sets));
-            self.partitions.push(Partition { sets, advances: Mutex::default(), proving: SETS_KEPT.into() });
+            let proving = Kept { last: SETS_KEPT, recalled: VecDeque::new() }.into();
+            self.partitions.push(Partition { sets, advances: Mutex::default(), proving });
         }
         self.networks.push(network);
     }
@@ -122,7 +139,7 @@ impl Verifier {
             } else {
                 history.iter().try_for_each(|handover| sets.adopt(handover).map(drop))
             };
-            *kept = sets.ledgers().iter().map(|&ledger| sets.in_memory(ledger).count()).fold(*kept, usize::max);
+            kept.last = sets.ledgers().iter().map(|&ledger| sets.in_memory(ledger).count()).fold(kept.last, usize::max);
             adopted
         })
     }
@@ -131,7 +148,7 @@ impl Verifier {
     pub(crate) fn follow(&self, handovers: &SetHistory) -> Result<(), ProofError> {
         self.take_in(handovers, |sets, history, kept| {
             let adopted = history.iter().try_for_each(|handover| sets.adopt(handover).map(drop));
-            sets.keep_last(*kept);
+            kept.trim(sets);
             adopted
         })
     }
@@ -139,7 +156,7 @@ impl Verifier {
     fn take_in(
         &self,
         handovers: &SetHistory,
-        step: impl Fn(&mut Sets, &[Arc<Handover>], &mut usize) -> Result<(), ProofError>,
+        step: impl Fn(&mut Sets, &[Arc<Handover>], &mut Kept) -> Result<(), ProofError>,
     ) -> Result<(), ProofError> {
         handovers.partitions.iter().filter(|(_, history)| !history.is_empty()).try_for_each(|(name, history)| {
             let id = self.network().partition_named(name).ok_or(ProofError::Malformed)?;
@@ -174,15 +191,18 @@ impl Verifier {
         Checkpoint { network: self.network().id(), partitions }
     }
 
-    /// Keeps old steps that a known one has proven, until the next call or the next handover.
+    /// Keeps old steps that a known one has proven, until as many others as are kept of new ones have followed.
     pub(crate) fn recall(&self, partition: PartitionId, steps: Vec<Step>) {
         self.change_sets(partition, |sets, kept| {
-            sets.keep_last(*kept);
-            steps.into_iter().for_each(|step| sets.trust(step));
+            kept.recalled.retain(|old| steps.iter().all(|step| step.id() != old.id()));
+            kept.recalled
+                .drain(..(kept.recalled.len() + steps.len()).saturating_sub(SETS_KEPT).min(kept.recalled.len()));
+            kept.recalled.extend(steps);
+            kept.trim(sets);
         });
     }
 
-    fn change_sets<T>(&self, id: PartitionId, change: impl FnOnce(&mut Sets, &mut usize) -> T) -> T {
+    fn change_sets<T>(&self, id: PartitionId, change: impl FnOnce(&mut Sets, &mut Kept) -> T) -> T {
         let partition = &self.partitions[usize::from(id)];
         let (mut kept, before) = (lock(&partition.proving), self.sets(id));
         let mut sets = Sets::clone(&before);
@@ -209,12 +229,22 @@ impl Verifier {
 
     /// Checks that the certificate, as it stands, proves this outcome and that it is the expected one.
     pub fn check<'a>(&self, outcome: &Outcome, expected: impl Into<Expected<'a>>) -> Result<(), VerifyError> {
-        self.check_known(outcome, expected.into()).map_err(|error| self.explain(outcome, error))
+        let expected = expected.into();
+        self.check_known(outcome, expected).map_err(|error| self.explain(outcome, expected, error))
     }
 
-    /// Puts a failure down to the directory, if the outcome names a partition that this verifier doesn't know.
-    fn explain(&self, outcome: &Outcome, error: VerifyError) -> VerifyError {
-        if outcome.is_ahead_of(self.network()) { VerifyError::UnknownPartition } else { error }
+    /// Puts a failure down to the directory, if the outcome or its operation names a partition that this verifier doesn't know.
+    fn explain(&self, outcome: &Outcome, expected: Expected, error: VerifyError) -> VerifyError {
+        let named = match expected.op {
+            Some(Operation::Move(op)) => Some(&op.to),
+            Some(Operation::Stock(op)) => Some(&op.partition),
+            Some(Operation::Revoke(op)) => op.partition.as_ref(),
+            _ => None,
+        };
+        let is_unknown = |name: &String| self.network().partition_named(name).is_none();
+        let is_ahead =
+            outcome.is_ahead_of(self.network()) || (error == VerifyError::Operation && named.is_some_and(is_unknown));
+        if is_ahead { VerifyError::UnknownPartition } else { error }
     }
 
     fn check_known(&self, outcome: &Outcome, expected: Expected) -> Result<(), VerifyError> {
@@ -233,7 +263,8 @@ impl Verifier {
     ///
     /// The certificate is then given the one that was verified, so that it passes offline too.
     pub fn verify<'a>(&self, outcome: &mut Outcome, expected: impl Into<Expected<'a>>) -> Result<(), VerifyError> {
-        self.verify_known(outcome, expected.into()).map_err(|error| self.explain(outcome, error))
+        let expected = expected.into();
+        self.verify_known(outcome, expected).map_err(|error| self.explain(outcome, expected, error))
     }
 
     fn verify_known(&self, outcome: &mut Outcome, expected: Expected) -> Result<(), VerifyError> {

@@ -50,7 +50,7 @@ pub struct Certificate {
 
 impl Certificate {
     /// The one ledger whose decision proves the outcome. With `None` it takes all of the partition's.
-    pub(crate) fn scope(&self) -> Option<LedgerId> {
+    pub fn scope(&self) -> Option<LedgerId> {
         deciding_ledger(&self.author, self.scope)
     }
 

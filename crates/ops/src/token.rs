@@ -46,8 +46,14 @@ impl Token {
         places.map(|place| place.filter(|place| place.fits(network)).ok_or("is a damaged token")).collect()
     }
 
+    /// Its places, with those in partitions that must have been added since.
+    pub fn claimed_places(&self, network: &Network) -> impl Iterator<Item = Place> {
+        let is_possible = |place: &Place| place.partition >= network.partitions().end || place.fits(network);
+        self.parse(network).into_iter().flatten().flatten().filter(is_possible)
+    }
+
     pub(crate) fn is_ahead_of(&self, network: &Network) -> bool {
-        self.parse(network).into_iter().flatten().flatten().any(|place| place.partition >= network.partitions().end)
+        self.claimed_places(network).any(|place| place.partition >= network.partitions().end)
     }
 
     fn parse(&self, network: &Network) -> Option<impl Iterator<Item = Option<Place>>> {

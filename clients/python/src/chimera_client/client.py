@@ -8,13 +8,12 @@ import os
 import ssl
 import threading
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Self, TypeAlias
 
-from ._native import Inbox, Session
+from ._native import Inbox, Session, pause, resume
 from .errors import ChimeraError, error_of, translated
 from .shapes import Json, Operation, Outcome
-from .verifier import ReadTokens, Verifier
+from .verifier import ReadTokens, Verifier, encode
 
 # How many operations `send_all` keeps in flight.
 _WINDOW = 2_048
@@ -23,7 +22,8 @@ _WAIT_MS = 100
 
 Result: TypeAlias = Outcome | ChimeraError
 
-_encode = json.JSONEncoder(separators=(",", ":")).encode
+# A lock that another thread holds at a fork would stay locked in the child.
+os.register_at_fork(before=pause, after_in_parent=resume, after_in_child=resume)
 
 
 def _result(kind: str, text: str) -> Result:
@@ -100,50 +100,56 @@ class Client(_Base):
     def send_all(self, ops: Iterable[Operation]) -> Iterator[Result]:
         """Sends independent operations many at a time, and yields their results in order. It sends as it is iterated.
 
-        Each is retried and verified as by `send`. What `send` would raise is yielded.
+        Each is retried and verified as by `send`. What `send` would raise is yielded. If `ops` raises, or has one that
+        is no JSON, that is raised after the results of those before it.
         """
         inbox, unsent, sent = Inbox(), iter(ops), 0
         replies: dict[int, tuple[str, str]] = {}
+        failure: Exception | None = None
         for due in itertools.count():
-            for op in itertools.islice(unsent, due + _WINDOW - sent):
-                self._session().send(_encode(op), inbox, sent)
-                sent += 1
+            try:
+                for op in itertools.islice(unsent, due + _WINDOW - sent):
+                    self._session().send(encode(op), inbox, sent)
+                    sent += 1
+            except Exception as error:  # noqa: BLE001 (it is raised below)
+                failure, unsent = error, iter(())
             if due == sent:
-                return
+                break
             while due not in replies:
                 replies.update((number, (kind, text)) for number, kind, text in inbox.take(_WAIT_MS))
             yield _result(*replies.pop(due))
+        if failure:
+            raise failure
 
 
 class _Calls:
-    """The open calls of one event loop."""
+    """The open calls of one event loop. The loop itself watches for their replies, so no task or thread can fail to."""
 
-    def __init__(self) -> None:
-        self.inbox, self._numbers = Inbox(), itertools.count()
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.loop, self.pid = loop, os.getpid()
+        self._inbox, self._numbers = Inbox(has_bell=True), itertools.count()
         self._futures: dict[int, asyncio.Future[Result]] = {}
-        self._collector: asyncio.Task[None] | None = None
-        # The loop's own executor may be busy with the application's work.
-        self._waiter = ThreadPoolExecutor(1, "chimera-replies")
 
     def start(self, session: Session, op: Operation) -> asyncio.Future[Result]:
-        loop, number = asyncio.get_running_loop(), next(self._numbers)
-        session.send(_encode(op), self.inbox, number)
-        future = self._futures[number] = loop.create_future()
-        if self._collector is None or self._collector.done():
-            self._collector = loop.create_task(self._collect(loop))
+        number = next(self._numbers)
+        session.send(encode(op), self._inbox, number)
+        if not self._futures:
+            self.loop.add_reader(self._inbox.fileno(), self._collect)
+        future = self._futures[number] = self.loop.create_future()
         return future
 
-    async def _collect(self, loop: asyncio.AbstractEventLoop) -> None:
-        while self._futures:
-            for number, kind, text in await loop.run_in_executor(self._waiter, self.inbox.take, _WAIT_MS):
-                if not (future := self._futures.pop(number)).cancelled():
-                    future.set_result(_result(kind, text))
+    def _collect(self) -> None:
+        for number, kind, text in self._inbox.take(0):
+            if not (future := self._futures.pop(number)).cancelled():
+                future.set_result(_result(kind, text))
+        if not self._futures:
+            self.loop.remove_reader(self._inbox.fileno())
 
 
 class AsyncClient(_Base):
     """For asyncio, on one event loop at a time. Connections and verification run on a thread of the client's own."""
 
-    _calls: tuple[asyncio.AbstractEventLoop, _Calls] | None = None
+    _calls: _Calls | None = None
 
     async def __aenter__(self) -> Self:
         return self
@@ -158,15 +164,20 @@ class AsyncClient(_Base):
     async def send_all(self, ops: Iterable[Operation]) -> AsyncIterator[Result]:
         """As `Client.send_all`."""
         window = collections.deque[asyncio.Future[Result]]()
-        for op in ops:
-            window.append(self._start(op))
-            if len(window) == _WINDOW:
-                yield await window.popleft()
-        while window:
+        unsent, failure = iter(ops), None
+        while True:
+            try:
+                window.extend(map(self._start, itertools.islice(unsent, _WINDOW - len(window))))
+            except Exception as error:  # noqa: BLE001 (it is raised below)
+                failure, unsent = error, iter(())
+            if not window:
+                break
             yield await window.popleft()
+        if failure:
+            raise failure
 
     def _start(self, op: Operation) -> asyncio.Future[Result]:
         loop = asyncio.get_running_loop()
-        if self._calls is None or self._calls[0] is not loop:
-            self._calls = loop, _Calls()
-        return self._calls[1].start(self._session(), op)
+        if self._calls is None or (self._calls.loop, self._calls.pid) != (loop, os.getpid()):
+            self._calls = _Calls(loop)
+        return self._calls.start(self._session(), op)

@@ -6,6 +6,9 @@ from ._native import Knowledge
 from .errors import translated
 from .shapes import Json, Operation, Outcome, RetiredSet
 
+# An operation's size is limited, so it gets no spaces or escapes that a gateway wouldn't be sent.
+encode = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False).encode
+
 
 class Verifier:
     """Verifies outcomes offline. It is safe to share between threads, and checks each block's signature once."""
@@ -33,7 +36,7 @@ class Verifier:
     def verify(self, outcome: Outcome, op: Operation | None = None, account: str | None = None) -> None:
         """Raises `VerifyError` unless the certificate proves exactly this outcome, of `op` and `account` if given."""
         with translated():
-            self._knowledge.verify(json.dumps(outcome), None if op is None else json.dumps(op), account)
+            self._knowledge.verify(json.dumps(outcome), None if op is None else encode(op), account)
 
     def retired(self, outcome: Outcome) -> list[RetiredSet]:
         """Verifies the outcome, and lists the validator sets behind it that have since handed over to others."""

@@ -10,29 +10,29 @@ use chimera_types::{ProofError, SetId, Sets};
 use crate::forge::*;
 use crate::gateway::{Gateway, TOKEN, error};
 
-static FORGE: LazyLock<Forge> = LazyLock::new(|| Forge::new("behaviour"));
-const BOTH_WAYS: [bool; 2] = [false, true];
+pub static FORGE: LazyLock<Forge> = LazyLock::new(|| Forge::new("behaviour"));
+pub const BOTH_WAYS: [bool; 2] = [false, true];
 
-fn config(urls: &[&str]) -> Config {
+pub fn config(urls: &[&str]) -> Config {
     Config::new(FORGE.network.clone(), urls.iter().map(|url| url.to_string()).collect(), TOKEN.into())
 }
 
-fn once(url: &str) -> Config {
+pub fn once(url: &str) -> Config {
     Config { patience: Duration::ZERO, ..config(&[url]) }
 }
 
-fn booking() -> Request {
+pub fn booking() -> Request {
     Record::bundle("order-81").op.into()
 }
 
-fn honest(request: &Request) -> Option<Outcome> {
+pub fn honest(request: &Request) -> Option<Outcome> {
     Some(match request.op.key() {
         Some(key) => FORGE.certify(&Record::bundle(key)),
         None => Outcome { status: Status::Ok, ..Outcome::default() },
     })
 }
 
-async fn send(config: &Config, streamed: bool, request: Request) -> Result<Outcome, Error> {
+pub async fn send(config: &Config, streamed: bool, request: Request) -> Result<Outcome, Error> {
     let (client, mut result) = (Client::new(config.clone())?, None);
     match streamed {
         true => {
@@ -65,6 +65,38 @@ async fn the_same_request_goes_to_each_gateway_until_one_proves_its_answer() {
         assert_eq!(send(&config(&urls), streamed, request.clone()).await.ok(), honest(&request));
         gateways.iter().for_each(|gateway| assert_eq!(gateway.received(), std::slice::from_ref(&request)));
     }
+}
+
+#[tokio::test]
+async fn an_error_that_names_another_key_is_not_believed() {
+    let stray = Gateway::start(|_| Some(Outcome { key: Some("order-80".into()), ..error(ErrorCode::KeyReused) })).await;
+    for streamed in BOTH_WAYS {
+        assert_eq!(send(&once(&stray.url), streamed, booking()).await, Err(VerifyError::Operation.into()));
+    }
+}
+
+#[tokio::test]
+async fn after_a_call_without_a_final_answer_the_next_starts_at_another_gateway() {
+    let (cut_off, healthy) = (Gateway::start(|_| Some(Outcome::default())).await, Gateway::start(honest).await);
+    let urls = [&Gateway::broken().await, &cut_off.url, &healthy.url].map(String::clone).into();
+    let (client, mut statuses) = (Client::new(Config { gateways: urls, ..once("") }).unwrap(), Vec::new());
+    for _ in 0..4 {
+        statuses.push(client.send(booking()).await.ok().map(|outcome| outcome.status));
+    }
+    assert_eq!(statuses, [None, Some(Status::Pending), Some(Status::Committed), Some(Status::Committed)]);
+}
+
+#[tokio::test]
+async fn a_read_at_a_validator_draws_no_write_there() {
+    let serving = |reads: bool, otherwise| {
+        Gateway::start(
+            move |request| if request.op.is_read() == reads { honest(request) } else { Some(error(otherwise)) },
+        )
+    };
+    let (gateway, validator) = (serving(false, ErrorCode::Behind).await, serving(true, ErrorCode::Unauthorized).await);
+    let client = Client::new(config(&[&gateway.url, &validator.url])).unwrap();
+    assert_eq!(client.send(local_read()).await.unwrap().status, Status::Ok);
+    assert_eq!(client.send(booking()).await.unwrap().status, Status::Committed);
 }
 
 #[tokio::test]
@@ -117,7 +149,7 @@ async fn an_answer_without_a_certificate_passes_on_nothing_that_looks_like_a_res
     }
 }
 
-fn local_read() -> Request {
+pub fn local_read() -> Request {
     let read = Operation::ReadBooking(ReadBooking {
         partition: "hotel+rail".into(),
         booking: "k".into(),
@@ -126,12 +158,12 @@ fn local_read() -> Request {
     Request { consistency: Some(Consistency::Local), ..read.into() }
 }
 
-fn token_at(height: u64) -> Token {
+pub fn token_at(height: u64) -> Token {
     Token::new(&FORGE.network, [Place { partition: HOTEL_RAIL, ledger: None, height }])
 }
 
 /// Has reached `height`, and answers each read with a token of `claim`.
-async fn replica(height: u64, claim: u64) -> Gateway {
+pub async fn replica(height: u64, claim: u64) -> Gateway {
     Gateway::start(move |request| {
         if request.places(&FORGE.network).unwrap().iter().any(|place| place.height > height) {
             return Some(error(ErrorCode::Behind));

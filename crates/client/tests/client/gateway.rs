@@ -4,14 +4,16 @@ use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::body::{Body, Bytes};
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use chimera_ops::{ErrorCode, OpError, Outcome, Request, SetHistory};
+use chimera_ops::{Directory, ErrorCode, OpError, Outcome, Request, SetHistory};
+use chimera_types::Step;
 use futures_util::StreamExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
@@ -28,6 +30,10 @@ pub struct Gateway {
     received: Arc<Mutex<Vec<Request>>>,
     streams: Arc<AtomicUsize>,
     pub sets: Arc<Mutex<SetHistory>>,
+    /// How often the sets were asked for, and how long each answer takes.
+    pub fetches: Arc<Mutex<(usize, Duration)>>,
+    pub steps: Arc<Mutex<Vec<Step>>>,
+    pub directory: Arc<Mutex<Option<Directory>>>,
 }
 
 impl Gateway {
@@ -60,10 +66,12 @@ impl Gateway {
 
     fn serve(listener: impl axum::serve::Listener<Addr = SocketAddr>, scheme: &str, answer: Arc<Answer>) -> Gateway {
         let url = format!("{scheme}://{}", listener.local_addr().unwrap());
-        let gateway = Gateway { url, answer, received: Arc::default(), streams: Arc::default(), sets: Arc::default() };
-        let sets = |State(gateway): State<Gateway>| async move { Json(gateway.sets.lock().unwrap().clone()) };
-        let routes =
-            Router::new().route("/v1/ops", post(one)).route("/v1/stream", post(many)).route("/v1/sets", get(sets));
+        let (received, streams, sets, fetches, steps, directory) = Default::default();
+        let gateway = Gateway { url, answer, received, streams, sets, fetches, steps, directory };
+        let directory = |State(gateway): State<Gateway>| async move { Json(gateway.directory.lock().unwrap().clone()) };
+        let routes = Router::new().route("/v1/ops", post(one)).route("/v1/stream", post(many));
+        let routes = routes.route("/v1/sets", get(history)).route("/v1/sets/step", get(step));
+        let routes = routes.route("/v1/directory", get(directory));
         tokio::spawn(axum::serve(listener, routes.with_state(gateway.clone())).into_future());
         gateway
     }
@@ -93,6 +101,18 @@ fn respond(outcome: Outcome) -> Response {
 
 fn lacks_token(headers: &HeaderMap) -> bool {
     headers["authorization"] != format!("Bearer {TOKEN}")
+}
+
+async fn history(State(gateway): State<Gateway>) -> Json<SetHistory> {
+    gateway.fetches.lock().unwrap().0 += 1;
+    let delay = gateway.fetches.lock().unwrap().1;
+    tokio::time::sleep(delay).await;
+    Json(gateway.sets.lock().unwrap().clone())
+}
+
+async fn step(State(gateway): State<Gateway>, RawQuery(query): RawQuery) -> Json<Option<Step>> {
+    let is_asked = |step: &&Step| query.as_ref().unwrap().ends_with(&format!("epoch={}", step.id().epoch));
+    Json(gateway.steps.lock().unwrap().iter().find(is_asked).cloned())
 }
 
 async fn one(State(gateway): State<Gateway>, headers: HeaderMap, json: Bytes) -> Response {

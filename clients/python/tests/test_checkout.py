@@ -1,0 +1,61 @@
+"""The checkout example's background work, with a client whose answers the test chooses."""
+
+import asyncio
+import json
+import runpy
+import sqlite3
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from chimera_client.shapes import Json
+
+EXAMPLE = runpy.run_path(str(Path(__file__).parents[1] / "examples" / "checkout.py"))
+
+
+class Scripted:
+    def __init__(self, answer: Callable[[Json], Json]) -> None:
+        self.answer, self.sent = answer, list[Json]()
+
+    async def send(self, op: Json) -> Json:
+        self.sent.append(op)
+        return self.answer(op)
+
+
+def checkout(client: Scripted) -> Any:
+    database = sqlite3.connect(":memory:")
+    database.executescript(EXAMPLE["SCHEMA"])
+    return EXAMPLE["Checkout"](client, database, 1_000)
+
+
+def test_a_write_that_was_dropped_after_it_was_listed_is_not_sent_again() -> None:
+    client = Scripted(lambda _: {"status": "pending"})
+    shop = checkout(client)
+    shop.database.executemany("INSERT INTO writes VALUES (?, ?, NULL)", [(k, json.dumps({"key": k})) for k in "ab"])
+
+    async def story() -> None:
+        resending = asyncio.create_task(shop.resend())
+        await asyncio.sleep(0)
+        shop.database.execute("DELETE FROM writes WHERE key = 'a'")
+        await asyncio.sleep(0.05)
+        resending.cancel()
+
+    asyncio.run(story())
+    assert client.sent == [{"key": "b"}]
+
+
+def test_a_pruned_cursor_is_given_up_for_what_is_left() -> None:
+    pruned = {"status": "error", "error": {"code": "cursor_pruned"}}
+    left = {"status": "ok", "changes": [{"booking": "order/1", "state": "booked", "holds": []}], "next": "new"}
+    client = Scripted(lambda op: pruned if op.get("cursor") == "old" else left)
+    shop = checkout(client)
+    shop.database.execute("INSERT INTO feeds VALUES ('hotel+rail', 'old')")
+
+    async def story() -> None:
+        reconciling = asyncio.create_task(shop.reconcile())
+        while len(client.sent) < 2:
+            await asyncio.sleep(0.01)
+        reconciling.cancel()
+
+    asyncio.run(story())
+    assert shop.database.execute("SELECT key, state FROM orders").fetchall() == [("order/1", "booked")]

@@ -1,0 +1,50 @@
+//! A local read never goes back behind what its client has seen, or was handed.
+
+use chimera_client::Config;
+use chimera_ops::*;
+
+use crate::behaviour::*;
+use crate::forge::*;
+use crate::gateway::{Gateway, TOKEN, error};
+
+#[tokio::test]
+async fn a_write_is_remembered_even_if_its_answer_has_no_token() {
+    let terse = Gateway::start(|request| Some(Outcome { token: None, ..honest(request)? })).await;
+    let config = once(&terse.url);
+    send(&config, false, booking()).await.unwrap();
+    send(&config, false, local_read()).await.unwrap();
+    assert_eq!(terse.received()[1].after, [After::Token(token_at(40))]);
+}
+
+#[tokio::test]
+async fn neither_the_callers_tokens_nor_the_clients_own_are_dropped_when_there_are_too_many() {
+    for (reached, highest, is_behind) in [(39, 39, true), (45, 46, true), (45, 45, false)] {
+        let replica = replica(reached, reached).await;
+        let (config, heights) = (once(&replica.url), (0..64).map(|nth| if nth == 20 { highest } else { 1 + nth / 2 }));
+        send(&config, false, booking()).await.unwrap();
+        let read = Request { after: heights.map(token_at).map(After::Token).collect(), ..local_read() };
+        assert_eq!(send(&config, false, read).await == Ok(error(ErrorCode::Behind)), is_behind, "{reached} {highest}");
+    }
+}
+
+#[tokio::test]
+async fn a_token_of_a_partition_that_was_added_counts_before_the_client_knows_of_it() {
+    let ((forge, first, _), gateway) = (Forge::grown("grown"), Gateway::start(honest).await);
+    let token = Token::new(&forge.network, [Place { partition: HOTEL_RAIL, ledger: None, height: 40 }]);
+    let config = Config::new(first, vec![gateway.url.clone()], TOKEN.into());
+    config.read_tokens.note(&token);
+    send(&config, false, local_read()).await.unwrap();
+    assert_eq!(gateway.received()[0].after, [After::Token(token)]);
+}
+
+#[tokio::test]
+async fn no_gateway_chooses_the_text_of_a_token_that_others_are_sent() {
+    let padded = Token(token_at(50).0.replace("-50", &format!("-{}50", "0".repeat(1_000))));
+    let gateway =
+        Gateway::start(move |request| Some(Outcome { token: Some(padded.clone()), ..honest(request)? })).await;
+    let config = once(&gateway.url);
+    for _ in 0..2 {
+        send(&config, false, local_read()).await.unwrap();
+    }
+    assert_eq!(gateway.received()[1].after, [After::Token(token_at(50))]);
+}
