@@ -24,7 +24,7 @@ restored a snapshot doubts all transfers that were open then. Under rules 3 a bl
 | Advice on every booking, in case its pool has just become shared | Every ordinary `sold_out` would take two commits. |
 | `pending` whenever the gateway doesn't follow a partition | An agency that one ledger has not admitted can't see that ledger's partitions, and would never get a refusal. They are taken to be closed to it. |
 
-**Cost.** A refusal of a shared or capped pool waits for one round of reads, which all refusals of that moment share. While a source is dark,
+**Cost.** A refusal of a shared or capped pool waits for one round of reads, which all refusals of that moment share. In the rush of `benchmarks/pulls`, on a very busy machine, their p50 went from 225 to 335 ms to 481 to 706. While a source is dark,
 bookings that only it could serve are `pending` where they were refused. A gateway that follows only some of its account's partitions gets no `sold_out`
 for a shared pool.
 
