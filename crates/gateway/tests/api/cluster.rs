@@ -115,6 +115,13 @@ impl Cluster {
         conditions.write(&self.dir.path().join("conditions.json")).unwrap();
     }
 
+    /// Cuts these processes off from all others.
+    pub fn cut_off(&self, names: &[&str]) {
+        let process = |name: &str| (secret(name).identity(), Process { name: name.into(), region: "near".into() });
+        let (processes, cut) = names.iter().map(|&name| (process(name), name.to_owned())).unzip();
+        Conditions { processes, cut, ..Conditions::default() }.write(&self.dir.path().join("conditions.json")).unwrap();
+    }
+
     pub fn key(&self, name: &str) -> PathBuf {
         let path = self.dir.path().join(format!("{name}.key"));
         if !path.exists() {

@@ -110,6 +110,40 @@ fn a_silent_source_leaves_a_booking_pending_at_every_gateway_until_it_answers() 
 }
 
 #[test]
+fn a_gateway_that_is_behind_lets_nothing_be_refused_for_what_it_has_not_seen() {
+    let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
+    let stock = |pool: &str, units| json!({"op": "stock", "key": format!("more {pool}"), "ledger": "hotel", "pool": pool, "units": units, "partition": "hotel"});
+    cluster.commit(HOTEL, &stock("suite", "0-0"));
+    cluster.commit(ACCOUNT, &room_alone("first"));
+    cluster.start_gateway("behind", |_| {});
+    cluster.await_ready("behind");
+    cluster.cut_off(&["behind"]);
+    let read = with(read_rooms(SHARED), json!({"consistency": "latest", "wait_ms": 200}));
+    eventually("the cut holds", || cluster.post("behind", ACCOUNT, &read).error.is_some());
+
+    cluster.commit(HOTEL, &stock("room", "1-1"));
+    let rules = json!({"shared": true});
+    cluster
+        .commit(HOTEL, &json!({"op": "set_rules", "key": "s", "ledger": "hotel", "pools": ["suite"], "rules": rules}));
+    let bookings = ["room", "suite"].map(|pool| {
+        let legs = json!([{"ledger": "hotel", "pools": [pool], "count": 1}, {"ledger": "rail", "pools": ["seat"], "count": 1}]);
+        json!({"op": "book", "key": pool, "legs": legs})
+    });
+    for booking in &bookings {
+        assert!(!cluster.post("behind", ACCOUNT, &with(booking.clone(), json!({"wait_ms": 50}))).is_final());
+    }
+    cluster.cut_off(&[]);
+    for booking in &bookings {
+        let mut answer = Outcome::default();
+        eventually("the gateway is back", || {
+            answer = cluster.post("behind", ACCOUNT, booking);
+            answer.is_final()
+        });
+        assert_eq!(answer.reason, None, "{booking}");
+    }
+}
+
+#[test]
 fn an_account_that_has_cancelled_can_use_its_cap_again_at_once_anywhere() {
     let cluster = with_rooms_at_home("0-9", json!({"shared": true, "max_per_account": 1}));
     for round in 0..12 {
