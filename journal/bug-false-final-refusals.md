@@ -30,5 +30,6 @@ for a shared pool.
 
 **Tests.** `a_silent_source_leaves_a_booking_pending_at_every_gateway_until_it_answers` and `a_gateway_that_is_behind_lets_nothing_be_refused_for_what_it_has_not_seen` in `gateway/tests/api/pulls.rs`, and
 `a_gateway_that_has_not_heard_that_a_pool_is_shared_gets_no_refusal` and `units_of_a_block_that_may_be_voided_are_possible_but_not_pullable` in `inventory/tests/inventory/pulling.rs`.
+`a_gateway_with_a_wrong_clock_still_pulls` is in `chimera/tests/service/health.rs`.
 `chimera check` now judges refusals that name a partition, answer a repeat, or are of replacements or competing legs. It used to excuse whatever other bookings had held in the
 30 s before, and whatever any concurrent booking had asked for. Now only what they held while the request was open counts.

@@ -22,6 +22,14 @@ fn a_validator_with_a_wrong_clock_or_a_hung_disk_is_named_and_not_counted() {
 }
 
 #[test]
+fn a_gateway_with_a_wrong_clock_still_pulls() {
+    let site = Site::up(&["a"]);
+    site.run("hotel", "rules --ledger hotel home --shared").ok();
+    std::fs::write(site.trouble(GATEWAY, "fast-clock"), "").unwrap();
+    site.run("account", "book hotel:home rail:seat").ok();
+}
+
+#[test]
 fn a_chain_whose_time_is_ahead_is_named() {
     let site = Site::up(&["a"]);
     std::fs::write(site.trouble("a", "fast-clock"), "").unwrap();
