@@ -12,6 +12,6 @@
 - The token of a read of bookings names the solo blocks with lapses, and a token passes on the partners' places that it was given.
 - A `latest` read shows a hold only if every ledger has confirmed its barrier. Otherwise all open holds are pending. A short timer for the partners was rejected, since a busy machine would then show `pending` for no reason.
 
-**Cost.** A `latest` read of a pool with holds waits for the slowest ledger's quorum, and at a validator so does every `latest` read of a pool while the partition has an open hold. While a partner is dark, holds read as pending there, and until the partition has gone solo that answer takes all of `wait_ms`. The added latency wasn't measured.
+**Cost.** A `latest` read of a pool with holds waits for the slowest ledger's quorum, and at a validator so does every `latest` read of a pool while the partition has an open hold. While a partner is dark, such a read takes all of `wait_ms`, and then shows the holds as pending. Answering at once in a solo partition was tried, and a run under faults showed that it breaks the promise that a `latest` read says `pending` only when its time is up. The added latency wasn't measured.
 
 **Test.** `a_hold_that_has_lapsed_on_one_side_is_booked_on_none_whatever_the_clock_says` in `crates/inventory/tests/inventory/counting.rs`, and `a_latest_read_shows_a_hold_only_on_the_word_of_every_ledger` in `crates/gateway/tests/api/outages.rs`.

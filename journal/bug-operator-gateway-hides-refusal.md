@@ -6,7 +6,7 @@
 
 **Cause.** A ledger's gateway is told only of its legs, and a refusal has none. A validator has every record, and showed it.
 
-**Fix.** An operator reads a refused booking as `unknown` everywhere. Sending refusals to operators would tell each ledger of attempts that never concerned it.
+**Fix.** An operator reads a refused booking as `unknown` everywhere. Sending refusals to operators would tell their gateways more than their legs, and change the shares of chunks that are already stored.
 
 **Cost.** An operator can no longer see a refusal at a validator.
 

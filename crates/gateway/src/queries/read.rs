@@ -168,10 +168,9 @@ impl Read {
         }
         if self.doubts_holds(state, view) {
             // Partners soon answer in a joint term. A validator would have to index every hold to see if that matters.
-            let can_wait = patient && view.replica.is_joint();
-            let has_to_look = !can_wait || view.shared.authority.is_gateway();
+            let has_to_look = !(patient && view.replica.is_joint()) || view.shared.authority.is_gateway();
             match has_to_look.then(|| self.look(state, state.doubting_holds(), view)) {
-                Some((doubting, has_holds)) if !(can_wait && has_holds) => answer = doubting,
+                Some((doubting, has_holds)) if !(patient && has_holds) => answer = doubting,
                 _ => {
                     // No height changes when they do, so the next look mustn't be skipped.
                     self.undecided = horizon.map(|horizon| Undecided { horizon, progress: Height::MAX });
