@@ -13,6 +13,8 @@ use crate::wire::{Body, Command, Key, PULL_TAG};
 
 /// The first byte of an entry that is a batch in this format.
 pub const BATCH_TAG: u8 = 1;
+/// Comes before a batch's date, in place of the first command's key. No key begins with it.
+const DATE_TAG: u8 = u8::MAX;
 /// Checking a batch's Ed25519 signature.
 pub const SIGNATURE_WORK: u64 = 160;
 
@@ -60,6 +62,8 @@ pub struct Batch<'a> {
     pub head: BatchHead,
     /// The ledger whose own business it is: an operator's, or the one that an account pulls from.
     pub owner: Option<LedgerId>,
+    /// When it was signed. In a partition that has pruned keys, an account's batch has no effect long after that.
+    pub date_ms: Option<u64>,
     signature: &'a [u8; 64],
     signed: &'a [u8],
     place: (Hash, PartitionId),
@@ -81,9 +85,12 @@ impl<'a> Batch<'a> {
         let (signature, signed) = entry.strip_prefix(&[BATCH_TAG])?.split_first_chunk()?;
         let mut commands = signed;
         let head: BatchHead = BorshDeserialize::deserialize(&mut commands).ok()?;
+        let is_dated = commands.first() == Some(&DATE_TAG);
+        let date = is_dated.then(|| <(u8, Var)>::deserialize(&mut commands)).transpose().ok()?;
+        let date_ms = date.map(|(_, date_ms)| date_ms.0);
         let owner = head.author.operator().or_else(|| pulled_ledger(commands));
         let local = owner.is_none_or(|ledger| network.ledgers_of(partition).contains(&ledger));
-        local.then(|| Batch { head, owner, signature, signed, place: (network.id(), partition), commands })
+        local.then(|| Batch { head, owner, date_ms, signature, signed, place: (network.id(), partition), commands })
     }
 
     /// What is signed. Most batches of a block need none, since a later one vouches for them.
@@ -99,7 +106,7 @@ impl<'a> Batch<'a> {
     /// Replaces the contents of `commands` with the batch's, and returns its work, unless anything in it is invalid.
     pub fn decode(&self, network: &Network, partition: PartitionId, commands: &mut Commands) -> Option<u64> {
         let (mut rest, mut work) = (self.commands, 0);
-        commands.len = 0;
+        (commands.len, commands.is_dated) = (0, self.date_ms.is_some());
         while !rest.is_empty() {
             match commands.slots.get_mut(commands.len) {
                 Some(slot) => slot.read_over(&mut rest).ok()?,
@@ -124,6 +131,8 @@ impl<'a> Batch<'a> {
 pub struct Commands {
     slots: Vec<Command>,
     len: usize,
+    /// Whether their batch has a date.
+    pub is_dated: bool,
 }
 
 impl Deref for Commands {
@@ -147,11 +156,13 @@ pub struct BatchSigner {
     author: Author,
     secret: Secret,
     previous: Hash,
+    /// That of the next batches. Only rules 3 allow one.
+    pub date_ms: Option<u64>,
 }
 
 impl BatchSigner {
     pub fn new(network: Arc<Network>, partition: PartitionId, author: Author, secret: Secret) -> BatchSigner {
-        BatchSigner { network, partition, author, secret, previous: Hash::ZERO }
+        BatchSigner { network, partition, author, secret, previous: Hash::ZERO, date_ms: None }
     }
 
     /// Has the first batch name a `nonce` in place of the one before.
@@ -163,6 +174,7 @@ impl BatchSigner {
     pub fn seal<'a>(&mut self, era: Height, commands: impl IntoIterator<Item = &'a Command>) -> (Entry, usize) {
         let (signer, author) = (self.secret.identity(), self.author.clone());
         let mut signed = encode(&BatchHead { signer, previous: self.previous, author, era: Var(era) });
+        self.date_ms.into_iter().for_each(|date_ms| append(&mut signed, &(DATE_TAG, Var(date_ms))));
         let (mut count, mut work) = (0, 0);
         let work_max = if self.author.operator().is_some() { BATCH_WORK_MAX } else { ACCOUNT_BATCH_WORK_MAX };
         for command in commands.into_iter().take(BATCH_COMMANDS_MAX) {

@@ -146,11 +146,14 @@ impl World {
         let (Some(process), [Some(flooder), Some(victim)]) = (leader, keys) else { return Ok(()) };
 
         let era = self.host(gateway).replica.app().era();
+        let wall_ms = self.processes[gateway.process].now(self.now).wall_ms;
+        let date_ms = self.host(gateway).replica.app().batch_date(wall_ms);
         let mut batches = Vec::new();
         for (author, secret, options, count) in [(&authors[0], flooder, 32, FLOOD_BATCHES), (&authors[1], victim, 1, 1)]
         {
             let commands = vec![self.hopeless_booking(partition, options); options.min(FLOOD_COMMANDS)];
             let mut signer = BatchSigner::new(self.network.clone(), partition, author.clone(), secret.clone());
+            signer.date_ms = date_ms;
             for _ in 0..count {
                 let (entry, _) = signer.seal(era, &commands);
                 let input = Input::Message(secret.identity(), Message::Submit(entry.clone()).into());

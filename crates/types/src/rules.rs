@@ -171,6 +171,12 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Whether an account's batch has a date, and lapses once keys are being pruned. Under `V2` an old cancellation could
+    /// end a new booking that had its pruned key.
+    pub fn dates_batches(self) -> bool {
+        self >= Rules::V3
+    }
+
     // Holds and bookings.
 
     /// A booking stands until its held replacement is confirmed. It used to end at once.

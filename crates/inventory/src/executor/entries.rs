@@ -101,6 +101,14 @@ impl Inventory {
 
     fn screen_batch(&mut self, batch: &Batch) -> Result<u64, Rejection> {
         let head = &batch.head;
+        let committed = &self.book.decided().summary;
+        if committed.has_outlived(batch) {
+            return Err(Rejection::Stale);
+        }
+        if self.book.state.summary.has_outlived(batch) || (batch.date_ms.is_some() && !committed.rules.dates_batches())
+        {
+            return Err(Rejection::Early);
+        }
         if !self.is_authorized(batch) {
             return Err(Rejection::Invalid);
         }
@@ -148,7 +156,8 @@ impl Inventory {
     pub(crate) fn needs_newer_rules(&self, rules: Rules) -> bool {
         let is_new =
             |command: &Command| matches!(&command.body, Body::Book(bundle) if bundle.held_elsewhere().is_some());
-        !rules.proves_refusals() && self.commands.iter().any(is_new)
+        (!rules.proves_refusals() && self.commands.iter().any(is_new))
+            || (self.commands.is_dated && !rules.dates_batches())
     }
 
     /// Whether the batch just decoded would give authority to a key for which anybody can sign.
@@ -156,8 +165,10 @@ impl Inventory {
         self.commands.iter().any(|command| command.body.names_weak_key())
     }
 
+    /// Whether its signer may speak for its author, and that word hasn't lapsed.
     pub(crate) fn is_authorized(&self, batch: &Batch) -> bool {
         match (&batch.head.author, batch.owner.and_then(|ledger| self.side(ledger))) {
+            _ if self.book.state.summary.has_outlived(batch) => false,
             // A pull is one ledger's business, and so is who may send it.
             (Author::Account(name), Some(side)) => side.state.summary.admits(name, &batch.head.signer),
             (author, _) => self.sides_allow(|side| &side.state.summary, author, &batch.head.signer),

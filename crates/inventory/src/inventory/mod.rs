@@ -1,5 +1,6 @@
 //! The state of one partition at every executed block, and the indexes and caches beside it.
 
+pub mod dates;
 pub mod disputes;
 pub mod key_index;
 pub mod overdue;

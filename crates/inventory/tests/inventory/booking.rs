@@ -71,6 +71,8 @@ fn a_repeated_key_gets_its_first_outcome_and_another_body_is_an_error() {
 #[test]
 fn a_body_is_the_same_whether_its_pools_travel_as_digests_or_numbers() {
     let mut world = World::new(u64::MAX);
+    // Batches have a date from the first block on.
+    world.main().commit(vec![]);
     let by_digest = world.main().batch(&[trip("a", 1)]);
     world.stock("hotel", "room", "0-9", "hotel+rail");
     world.stock("rail", "seat", "0-9", "hotel+rail");

@@ -164,6 +164,7 @@ impl Chain {
         };
         let commands: Vec<_> = ops.iter().map(command).collect();
         let mut signer = BatchSigner::new(NETWORK.clone(), self.id, author, secret(seed).clone());
+        signer.date_ms = self.app.batch_date(self.time_ms).filter(|_| self.rules.dates_batches());
         let (entry, count) = signer.seal(self.app.era(), &commands);
         assert_eq!(count, ops.len());
         entry

@@ -2,8 +2,8 @@
 
 use chimera_inventory::{Audience, PREEMPTION_MS, RETENTION_MS};
 use chimera_ops::*;
-use chimera_types::Rules;
-use serde_json::Value;
+use chimera_types::{Application, Rejection, Rules};
+use serde_json::{Value, json};
 
 use crate::harness::*;
 use crate::retention::{busy_world, retire, wait};
@@ -135,4 +135,51 @@ fn an_amendment_that_came_early_keeps_its_key_for_as_long_as_its_booking() {
     retire_both(&mut world);
     (0..3).for_each(|_| wait(world.main(), RETENTION_MS));
     assert_ne!(heights(&mut world, &early)[1], first[1]);
+}
+
+#[test]
+fn an_old_cancellation_does_not_end_a_new_booking_that_has_its_pruned_key() {
+    for first_rules in [Rules::V2, Rules::LATEST] {
+        let mut world = World::stocked_under(first_rules);
+        world.stock("hotel", "new", "0", "hotel+rail");
+        world.stock("rail", "new", "0", "hotel+rail");
+        world.send(trip("order", 1));
+        let cancel = amend("cancel", "undo", "order");
+        let first = world.main().batch(std::slice::from_ref(&cancel));
+        world.main().commit(vec![first.clone()]);
+        wait(world.main(), 10 * RETENTION_MS);
+        retire_both(&mut world);
+        // A client repeats it on the last day, at a gateway that is cut off.
+        wait(world.main(), RETENTION_MS - 3_600_000);
+        let repeat = world.main().batch(&[cancel]);
+        world.main().app.admit(&repeat).unwrap();
+        world.set_rules(Rules::LATEST);
+        wait(world.main(), RETENTION_MS);
+        assert_eq!(world.main().state("order"), BookingState::Unknown);
+
+        let legs = ["hotel", "rail"].map(|ledger| json!({"ledger": ledger, "pools": ["new"], "count": 1}));
+        assert_eq!(world.send(json!({"op": "book", "key": "order", "legs": legs})).status, Status::Committed);
+        for old in [first, repeat] {
+            let admission = world.main().app.admit(&old);
+            world.main().commit(vec![old]);
+            assert_eq!((world.main().state("order"), admission), (BookingState::Booked, Err(Rejection::Stale)));
+        }
+        assert_eq!(world.send(amend("cancel", "undo", "order")).effect, Some(Effect::Released));
+    }
+}
+
+#[test]
+fn a_batch_outlasts_any_wait_in_which_nothing_is_pruned() {
+    let mut world = World::stocked();
+    let batch = world.main().batch(&[trip("patient", 1)]);
+    wait(world.main(), 10 * RETENTION_MS);
+    assert_eq!(world.main().send_batch(batch, &trip("patient", 1)).status, Status::Committed);
+}
+
+#[test]
+fn a_dated_batch_waits_for_rules_3_since_0_2_0_finds_it_malformed() {
+    let dated = World::stocked().main().batch(&[trip("early", 1)]);
+    let mut world = World::stocked_under(Rules::V2);
+    assert_eq!(world.main().app.admit(&dated), Err(Rejection::Early));
+    assert!(world.main().try_extend(&[HOTEL, RAIL], vec![dated]).is_err());
 }
