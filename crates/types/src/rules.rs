@@ -200,6 +200,11 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// The holds that have lapsed end over several blocks after a merge, and commands wait. Its child used to end them all.
+    pub fn ends_lapses_in_steps(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// A booking that lacks units is put off while overdue holds have yet to expire. It used to be refused.
     pub fn refusals_await_expiries(self) -> bool {
         self >= Rules::V2

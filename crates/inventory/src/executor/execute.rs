@@ -101,7 +101,7 @@ impl Inventory {
                 let placed = run.leaves.end_entry(hash, run.work - before);
                 batches.extend(author.map(|author| (author, placed)));
             }
-            if run.place.trades {
+            if run.place.trades && !self.market(draft).has_lapsed_holds() {
                 self.market(draft).carry_out_orders();
             }
             self.finish(run, hashes, batches, entries.contains(&Entry::SnapshotRequest), expected)
@@ -120,16 +120,16 @@ impl Inventory {
         let (pace, mut pruned) = (if entries.is_empty() { Pace::Idle } else { Pace::Busy }, 0);
         if trades {
             let mut market = self.market(draft);
-            if follows_merge {
-                market.end_lapsed_holds();
-            }
+            market.end_lapsed_holds(follows_merge);
             if pace == Pace::Busy {
                 market.book.summary.busy_ms = draft.time_ms;
             }
-            pruned = if market.prune(pace) { pace.records() } else { 0 };
-            market.recount(pace);
-            market.expire();
-            market.find_owners();
+            if !market.has_lapsed_holds() {
+                pruned = if market.prune(pace) { pace.records() } else { 0 };
+                market.recount(pace);
+                market.expire();
+                market.find_owners();
+            }
         }
         let mut footprint = Footprint::default();
         if parts.len() < self.sides.len() && rules.lets_holds_lapse() {
@@ -330,7 +330,8 @@ impl Inventory {
             Some(expected) => expected.channels != commitment.digest(),
             None => due,
         };
-        let freezes = due && next_sets.is_empty() && rules.takes_snapshots();
+        let is_whole = self.book.state.summary.next_lapsed.is_none();
+        let freezes = due && is_whole && next_sets.is_empty() && rules.takes_snapshots();
         if let Some(making) = making.as_mut().filter(|_| freezes) {
             making.mark_snapshot();
             commitment.extracts = Some(making.root());

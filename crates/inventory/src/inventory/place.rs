@@ -54,9 +54,6 @@ impl Inventory {
             side.settle(draft.settled);
             part.journal = side.pools.mark().journal;
             side.block_start = part.journal;
-            if follows_merge {
-                side.summary.lapses.end_at(draft.height);
-            }
         }
         Ok(Place { parts, trades, follows_merge })
     }

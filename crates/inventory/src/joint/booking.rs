@@ -37,7 +37,7 @@ impl Market<'_> {
             let pools = if let Body::Book(bundle) = body { bundle.pools.len() } else { 0 };
             let own = numbers.split_off(..pools).unwrap_or_default();
             let subject = Subject { author: permissions.author, key, operation, kind: body.kind() };
-            let answered = match rules.meters_work() && meter.puts_off() {
+            let answered = match self.has_lapsed_holds() || (rules.meters_work() && meter.puts_off()) {
                 true => Err(Reason::Busy),
                 false => self.answer(permissions, (&subject, body, own, probe), leaves.next_index(), &mut answer),
             };

@@ -2,7 +2,7 @@
 //!
 //! A confirmation commits only in a block that every ledger decides. So a solo ledger whose chain has none for a hold
 //! knows that none can commit before the next merge. It lets the hold *lapse*: its own units come free at once, and the
-//! merge's child ends the hold on every ledger before anything can confirm it.
+//! blocks after the merge end the hold on every ledger before any account's command runs.
 
 use std::ops::Bound;
 
@@ -79,14 +79,34 @@ impl Side {
 }
 
 impl Market<'_> {
-    /// In a merge's child, once it has voided: ends every hold that has lapsed on any side.
-    pub fn end_lapsed_holds(&mut self) {
-        for slot in 0..self.sides.len() {
-            for ordinal in self.sides[slot].state.summary.lapses.clone().holds() {
-                if let Some(hold) = Live::at(&self.book.records, ordinal, Ordinal::MAX) {
-                    self.end(&hold, BookingState::Expired);
+    /// From a merge's child on, once it has voided: ends the next of the holds that have lapsed on any side.
+    pub fn end_lapsed_holds(&mut self, follows_merge: bool) {
+        let Some(next) = follows_merge.then_some((0, 0)).or(self.book.summary.next_lapsed) else { return };
+        let pools_max = if self.book.summary.rules.ends_lapses_in_steps() { EXPIRY_POOLS_MAX } else { usize::MAX };
+        let left = self.end_lapsed_from(next, pools_max);
+        self.book.summary.next_lapsed = left;
+        let ended_at = left.is_none().then_some(self.height);
+        self.sides.iter_mut().for_each(|side| side.state.summary.lapses.end_at(ended_at));
+    }
+
+    /// Returns where to go on, if any is left.
+    fn end_lapsed_from(&mut self, (side, mut first): (usize, Ordinal), pools_max: usize) -> Option<(usize, Ordinal)> {
+        let mut pools = 0;
+        for slot in side..self.sides.len() {
+            for ordinal in self.sides[slot].state.summary.lapses.clone().holds_from(std::mem::take(&mut first)) {
+                if pools >= pools_max {
+                    return Some((slot, ordinal));
                 }
+                let hold = Live::at(&self.book.records, ordinal, Ordinal::MAX);
+                pools += hold.as_ref().map_or(1, |hold| self.pools_ending_with(hold));
+                hold.into_iter().for_each(|hold| self.end(&hold, BookingState::Expired));
             }
         }
+        None
+    }
+
+    /// Until those have ended, a unit may be free and yet in an open hold, so nothing else touches the book.
+    pub fn has_lapsed_holds(&self) -> bool {
+        self.book.summary.next_lapsed.is_some()
     }
 }

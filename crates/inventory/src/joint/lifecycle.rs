@@ -187,6 +187,11 @@ impl Market<'_> {
         }
     }
 
+    /// What ending a hold counts toward a block's limit.
+    pub(super) fn pools_ending_with(&self, hold: &Live) -> usize {
+        hold.holds().len() + self.partner(hold).map_or(0, |partner| partner.holds().len())
+    }
+
     /// Ends the holds whose time has come, earliest first.
     pub fn expire(&mut self) {
         let due = self.book.open_holds(..=(self.book.summary.time_ms, Ordinal::MAX)).take(EXPIRIES_PREFETCHED);
@@ -196,7 +201,7 @@ impl Market<'_> {
             && let Some(ordinal) = self.book.first_overdue()
             && let Some(hold) = Live::at(&self.book.records, ordinal, Ordinal::MAX)
         {
-            pools += hold.holds().len() + self.partner(&hold).map_or(0, |partner| partner.holds().len());
+            pools += self.pools_ending_with(&hold);
             self.end(&hold, BookingState::Expired);
         }
     }

@@ -1,7 +1,7 @@
 //! When holds run out: in a joint block, on a solo ledger, and for a reader.
 
 use chimera_types::{CLOCK_TOLERANCE_MS, Hash, Height};
-use rpds::RedBlackTreeSetSync;
+use rpds::{ListSync, RedBlackTreeSetSync};
 
 use crate::records::format::Ordinal;
 
@@ -20,6 +20,9 @@ pub const EXPIRY_POOLS_MAX: usize = 20_000;
 pub const OVERDUE_GRACE_MS: u64 = 1_000;
 pub const STEP_MS: u64 = OVERDUE_GRACE_MS / 2;
 
+/// What a mirror is told in place of the first deadline, while lapsed holds are left for later blocks to end.
+pub const DUE_AT_ONCE_MS: u64 = 0;
+
 /// When a hold ends, and its ordinal.
 pub type Deadline = (u64, Ordinal);
 
@@ -28,7 +31,8 @@ pub type Deadline = (u64, Ordinal);
 pub struct Lapses {
     /// Every solo block keeps a copy, so the copies share their nodes.
     holds: RedBlackTreeSetSync<Ordinal>,
-    /// The height of the merge's child that ended them all. It may yet be voided, so they stay until it is settled.
+    newest_first: ListSync<Ordinal>,
+    /// The height of the block that ended the last of them. It may yet be voided, so they stay until it is settled.
     ended_at: Option<Height>,
     /// The latest time of a block in which one lapsed.
     time_ms: u64,
@@ -42,18 +46,21 @@ impl Lapses {
         self.holds.contains(&hold)
     }
 
-    pub fn holds(&self) -> impl Iterator<Item = Ordinal> {
-        self.holds.iter().copied()
+    /// In order, from `first` on.
+    pub fn holds_from(&self, first: Ordinal) -> impl Iterator<Item = Ordinal> {
+        self.holds.range(first..).copied()
     }
 
-    /// Those that an earlier state of the same side lacks.
-    pub fn beyond<'a>(&'a self, earlier: &'a Lapses) -> impl Iterator<Item = Ordinal> {
-        let any = self.count() != earlier.count() || earlier.ended_at.is_some();
-        self.holds.iter().take_while(move |_| any).copied().filter(|&hold| !earlier.contains(hold))
+    /// In order, those that an earlier state of the same side lacks.
+    pub fn beyond(&self, earlier: &Lapses) -> impl Iterator<Item = Ordinal> {
+        let mut new = Vec::from_iter(self.newest_first.iter().copied().take_while(|&hold| !earlier.contains(hold)));
+        new.sort_unstable();
+        new.into_iter()
     }
 
     pub fn insert(&mut self, hold: Ordinal, time_ms: u64) {
         self.holds.insert_mut(hold);
+        self.newest_first.push_front_mut(hold);
         (self.ended_at, self.time_ms) = (None, self.time_ms.max(time_ms));
     }
 
@@ -63,9 +70,9 @@ impl Lapses {
         are_open.then(|| self.time_ms.saturating_sub(LAPSE_WAIT_MS) + OVERDUE_GRACE_MS)
     }
 
-    /// The merge's child at this height ends them all.
-    pub fn end_at(&mut self, height: Height) {
-        (self.ended_at, self.due_ms) = (Some(height), None);
+    /// A joint block after a merge has ended some of them. It has a `height` here if it left none.
+    pub fn end_at(&mut self, height: Option<Height>) {
+        (self.ended_at, self.due_ms) = (height, None);
     }
 
     pub fn count(&self) -> u64 {

@@ -61,6 +61,9 @@ pub struct BookSummary {
     /// The part of `work_since_snapshot` that a restored replica may have counted otherwise. Only rules 2 have any.
     #[borsh(skip)]
     pub doubtful_work: u64,
+    /// The side and the hold to go on from, while lapsed holds are left to end. No snapshot is taken meanwhile.
+    #[borsh(skip)]
+    pub next_lapsed: Option<(usize, Ordinal)>,
     /// The height of the last merge that took effect.
     pub era: Height,
     pub time_ms: u64,

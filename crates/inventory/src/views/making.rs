@@ -20,7 +20,7 @@ use crate::extracts::sparse::Sparse;
 use crate::extracts::{extract, legs};
 use crate::inventory::Inventory;
 use crate::inventory::place::Place;
-use crate::policy::expiry::STEP_MS;
+use crate::policy::expiry::{DUE_AT_ONCE_MS, STEP_MS};
 use crate::pools::PoolsMark;
 use crate::records::receipts::Placed;
 use crate::state::deadlines::Changes;
@@ -93,7 +93,10 @@ impl Inventory {
             revoked: book.summary.v2.revoking[..self.sides.len()].iter().map(|progress| Var(progress.done)).collect(),
             pruned: book.summary.v2.pruned,
             deadlines: if has_holds { Changes::since(book, appended.clone()) } else { Changes::default() },
-            first_deadline_ms: book.first_deadline_ms().map(|ms| ms.next_multiple_of(STEP_MS)),
+            first_deadline_ms: match book.summary.next_lapsed {
+                Some(_) => Some(DUE_AT_ONCE_MS),
+                None => book.first_deadline_ms().map(|ms| ms.next_multiple_of(STEP_MS)),
+            },
         };
         let pruned = self.history.note_pruning(&book.records, before.records);
         let full = book.summary.accounts.keys().filter(|name| self.is_full_now(name)).cloned().collect();

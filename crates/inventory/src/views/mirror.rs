@@ -12,6 +12,7 @@ use crate::channels::Commitment;
 use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, Sequel, SideNews};
 use crate::extracts::{effects, shares};
 use crate::inventory::{Executed, Inventory};
+use crate::policy::expiry::DUE_AT_ONCE_MS;
 use crate::policy::orders::{Orders, Progress};
 use crate::records::format::Ordinal;
 use crate::records::receipts::Receipts;
@@ -116,6 +117,10 @@ impl Inventory {
             }
         }
         if let Some(news) = book {
+            if place.follows_merge || self.book.state.summary.mirrored.first_deadline_ms == Some(DUE_AT_ONCE_MS) {
+                let ended_at = (news.first_deadline_ms != Some(DUE_AT_ONCE_MS)).then_some(draft.height);
+                self.sides.iter_mut().for_each(|side| side.state.summary.lapses.end_at(ended_at));
+            }
             bytes += self.mirror_book(news, own().collect())?;
         }
         let batches: Vec<_> = extract.parts.iter().flat_map(|(_, part)| part.batches.iter().cloned()).collect();

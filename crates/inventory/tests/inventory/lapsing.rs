@@ -145,3 +145,57 @@ fn an_overdue_hold_reads_as_pending_by_the_readers_clock() {
     assert_eq!(rooms(chain, deadline + 1_000), ["0-1,5", ""]);
     assert_eq!(state(chain, deadline), BookingState::Expired);
 }
+
+/// 22,000 holds of two pools, more than two blocks end, have lapsed at the hotel, whose clocks are fast.
+pub fn let_a_backlog_lapse(world: &mut World) {
+    world.stock("hotel", "room", "10-29999", "hotel+rail");
+    world.stock("rail", "seat", "10-29999", "hotel+rail");
+    let chain = world.main();
+    for batch in 0..22 {
+        let holds: Vec<_> = (0..1_000).map(|n| with(trip(&format!("{batch}-{n}"), 1), "hold_ms", 60_000)).collect();
+        chain.commit(vec![chain.batch(&holds)]);
+    }
+    let late = chain.time_ms + 60_000 + LAPSE_WAIT_MS;
+    (0..3).for_each(|_| solo_at(chain, HOTEL, late));
+    assert_eq!([&chain.pool(HOTEL, "room")[0], &chain.pool(RAIL, "seat")[0]], ["0-29999", "22000-29999"]);
+}
+
+#[test]
+fn a_backlog_of_lapsed_holds_ends_in_steps_before_any_command_runs() {
+    for (rules, free, reason) in
+        [(Rules::V2, "0-29999", Reason::Expired), (Rules::V3, "0-19999,22000-29999", Reason::Busy)]
+    {
+        let mut world = World::stocked_under(rules);
+        let_a_backlog_lapse(&mut world);
+        let chain = world.main();
+        merge(chain);
+        let confirmation = chain.batch(&[amend("confirm", "y", "21-999")]);
+        let block = chain.commit(vec![confirmation]);
+        assert_eq!(chain.app.receipts(&block).unwrap().receipt(0, 0).unwrap().leaf.verdict.reason, Some(reason));
+        assert_eq!(chain.pool(RAIL, "seat")[0], free);
+        assert_eq!(chain.state("21-999"), BookingState::Expired);
+        assert_eq!(chain.app.due_ms() == Some(0), rules == Rules::V3);
+
+        assert_eq!(world.send(amend("confirm", "y", "21-999")).reason, Some(Reason::Expired));
+        let chain = world.main();
+        assert_eq!([chain.pool(HOTEL, "room"), chain.pool(RAIL, "seat")], [["0-29999", "", ""]; 2]);
+        assert!(chain.app.due_ms().is_none_or(|due_ms| due_ms > chain.time_ms));
+    }
+}
+
+#[test]
+fn lapsed_holds_end_although_an_outage_voids_the_block_that_ended_the_last() {
+    let mut world = World::stocked();
+    let_a_backlog_lapse(&mut world);
+    let chain = world.main();
+    merge(chain);
+    chain.commit(vec![]);
+    split(chain, HOTEL, &[]);
+    chain.solo(RAIL, vec![]);
+    merge(chain);
+    while chain.app.due_ms() == Some(0) {
+        chain.commit(vec![]);
+    }
+    assert_eq!([chain.pool(HOTEL, "room"), chain.pool(RAIL, "seat")], [["0-29999", "", ""]; 2]);
+    assert_eq!(world.send(amend("confirm", "y", "21-999")).reason, Some(Reason::Expired));
+}

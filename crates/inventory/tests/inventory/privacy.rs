@@ -131,6 +131,36 @@ fn order(chain: &mut Chain, (author, seed): Role, op: Value) {
     assert_eq!(outcome.reason, None, "{op}");
 }
 
+#[test]
+fn a_gateway_counts_holds_as_lapsed_until_the_last_step_after_the_merge_has_ended_them() {
+    let mut world = World::new(1);
+    world.stock("hotel", "room", "0-9", "hotel+rail");
+    world.stock("rail", "seat", "0-9", "hotel+rail");
+    crate::lapsing::let_a_backlog_lapse(&mut world);
+    let (chain, mut gateway) = (world.main(), Gateway::new(&[acme()]));
+    let last_solo = tip(chain);
+    gateway.follow(chain, last_solo - 3);
+    for header in (last_solo - 2..=last_solo).map(|height| header_at(chain, height)) {
+        gateway.app.apply(header, &chain.app.extract(&header.hash(), &gateway.keys()).unwrap()).unwrap();
+        gateway.app.decide(HOTEL, &header.hash());
+    }
+    let merge = chain.commit(vec![]);
+    gateway.app.apply(&chain.blocks[&merge].header, &chain.app.extract(&merge, &gateway.keys()).unwrap()).unwrap();
+    [HOTEL, RAIL].into_iter().for_each(|ledger| gateway.app.decide(ledger, &merge));
+    gateway.height = tip(chain);
+    for is_last in [false, false, true] {
+        let block = chain.commit(vec![]);
+        gateway.follow(chain, tip(chain));
+        assert_eq!(chain.snapshots.contains_key(&block), is_last);
+        for (ledger, pool) in [(HOTEL, "room"), (RAIL, "seat")] {
+            let read = |app: &Inventory| app.read_pool(View::Decided.at(chain.time_ms), ledger, pool);
+            assert_eq!(read(&gateway.app), read(&chain.app));
+        }
+        let read = |app: &Inventory| app.read_legs(RAIL, ACCOUNT, "21-999", 0);
+        assert_eq!(read(&gateway.app), read(&chain.app));
+    }
+}
+
 /// Both accounts book, hold, confirm, replace and cancel. Snapshots are frequent.
 fn traded() -> World {
     let mut world = World::new(1);
