@@ -4,12 +4,16 @@
 import { freshKey, partitionsOf } from "./api.js";
 import { certificateView } from "./certificate.js";
 import { badge, element, figure, find, muted, offer, show, table } from "./dom.js";
-import { explainError, explainRefusal, holdsTable, stands, stateBadge } from "./words.js";
+import { explainError, explainRefusal, holdsTable, stands, stateBadge, visible } from "./words.js";
 
 /** @typedef {{ledger: string, pools: string[], count: number}} Leg */
+/** @typedef {{key: string, legs: Leg[]}} Order */
 
 const LEGS_MAX = 8;
-const REPEAT = "It may still take effect. Press Book again, with the same key and legs, to learn the outcome.";
+const REPEAT =
+  "It may still take effect, and this page keeps looking. Press Book to send it again, or Give up to cancel it.";
+/** These errors hold for every attempt with the same key and legs. */
+const LASTING = ["key_reused", "invalid", "too_large"];
 /** Where a booking is kept, in this tab, from before it is sent until its outcome is known. */
 const UNDECIDED = "undecided booking";
 
@@ -25,9 +29,12 @@ export class Booking {
   #status;
   #booked;
   #fields = find("#booking-fields", HTMLFieldSetElement);
-  #legs = find("#legs", HTMLElement);
+  #legs = find("#legs", HTMLFieldSetElement);
   #key = find("#booking-key", HTMLInputElement);
   #add = find("#add-leg", HTMLButtonElement);
+  #giveUp = find("#give-up", HTMLButtonElement);
+  /** @type {Order | undefined} One that was sent, and may yet take effect. */
+  #undecided;
 
   /**
    * @param {Api} api
@@ -39,12 +46,14 @@ export class Booking {
     this.#status = status;
     this.#booked = booked;
     this.#add.onclick = () => this.#addLeg();
+    this.#giveUp.onclick = () => this.#cancel();
     find("#booking", HTMLFormElement).onsubmit = (event) => {
       event.preventDefault();
       void this.#book();
     };
     const undecided = JSON.parse(sessionStorage.getItem(UNDECIDED) ?? "null");
     this.#fill(undecided ?? {});
+    this.#await(undecided ?? undefined);
     if (undecided) showPending("This booking was sent, and its outcome is not known.");
   }
 
@@ -53,9 +62,36 @@ export class Booking {
   }
 
   /** @param {Status} status */
-  refresh(status) {
+  async refresh(status) {
     this.#status = status;
     for (const row of this.#legs.children) offer(fieldsOf(row).ledger, this.#ledgers);
+    const [order, partition] = [this.#undecided, this.#partitionOf(this.#undecided)];
+    if (!order || !partition || this.#fields.disabled) return;
+    // Only a booking that has been ordered is sent again unasked, to get its certificate.
+    const { state = "unknown" } = (await this.#api.booking(partition, order.key)) ?? {};
+    if (state !== "unknown" && state !== "pending" && order === this.#undecided && !this.#fields.disabled)
+      await this.#book();
+  }
+
+  /** @param {Order | undefined} order */
+  #partitionOf(order) {
+    const ledgers = new Set(order?.legs.map(({ ledger }) => ledger));
+    const fits = (/** @type {Status["partitions"][number]} */ { sides }) =>
+      sides.length === ledgers.size && sides.every(({ ledger }) => ledgers.has(ledger));
+    return this.#status.partitions.find(fits)?.name;
+  }
+
+  /**
+   * Locks the form for as long as an order is undecided. A key is unique only in its partition, so other legs could book twice.
+   * @param {Order | undefined} order
+   */
+  #await(order) {
+    this.#undecided = order;
+    if (order) sessionStorage.setItem(UNDECIDED, JSON.stringify(order));
+    else sessionStorage.removeItem(UNDECIDED);
+    this.#legs.disabled = this.#key.disabled = Boolean(order);
+    this.#add.disabled = Boolean(order) || this.#legs.children.length >= LEGS_MAX;
+    this.#giveUp.hidden = !order;
   }
 
   /**
@@ -63,7 +99,7 @@ export class Booking {
    * @type {(ledger: string, pool: string) => void}
    */
   pick(ledger, pool) {
-    if (this.#fields.disabled) return;
+    if (this.#fields.disabled || this.#undecided) return;
     const leg = [...this.#legs.children].map(fieldsOf).find((leg) => leg.pool.value === "") ?? this.#addLeg();
     if (!leg) return;
     leg.ledger.value = ledger;
@@ -106,32 +142,46 @@ export class Booking {
       pools: [pool.value],
       count: count.valueAsNumber,
     }));
-    const [key, start, earlier] = [this.#key.value, performance.now(), sessionStorage.getItem(UNDECIDED)];
-    sessionStorage.setItem(UNDECIDED, JSON.stringify({ key, legs }));
+    const [earlier, start] = [this.#undecided, performance.now()];
+    const order = earlier ?? { key: this.#key.value, legs };
+    this.#await(order);
     this.#fields.disabled = true;
     show("#outcome", muted("Booking…"));
     try {
-      const { outcome, text } = await this.#api.write({ op: "book", key, legs });
+      const { outcome, text } = await this.#api.write({ op: "book", ...order });
       if (outcome.certificate) {
-        const verdict = this.#verdict(outcome, legs, performance.now() - start);
+        const verdict = this.#verdict(outcome, order.legs, performance.now() - start);
         const parts = await Promise.all([verdict, certificateView(this.#api, outcome, outcome.certificate, text)]);
         show("#outcome", ...parts.flat());
-        sessionStorage.removeItem(UNDECIDED);
-        this.#fill(outcome.reason ? { legs } : {});
+        this.#fill(outcome.reason ? { legs: order.legs } : {});
+        this.#await(undefined);
         this.#booked(outcome.partition ?? "");
-      } else if (outcome.error) {
+      } else if (outcome.error && (!earlier || LASTING.includes(outcome.error.code))) {
         show("#outcome", badge("bad", "not booked"), element("p", "problem", explainError(outcome)));
-        // This attempt changed nothing, but an earlier one may have.
-        if (earlier === null) sessionStorage.removeItem(UNDECIDED);
-        else sessionStorage.setItem(UNDECIDED, earlier);
-        if (earlier !== null)
-          find("#outcome", HTMLElement).append(element("p", "", "The attempt before may still take effect."));
+        this.#await(undefined);
       } else {
-        showPending("There was no answer in time.");
+        showPending(outcome.error ? explainError(outcome) : "There was no answer in time.");
       }
     } finally {
       this.#fields.disabled = false;
     }
+  }
+
+  /** Cancels the undecided booking's key, whether the booking has arrived or not. */
+  async #cancel() {
+    const [order, partition] = [this.#undecided, this.#partitionOf(this.#undecided)];
+    if (!order || !partition) return this.#book();
+    if (!confirm(`Cancel whatever booking has the key ${order.key} in ${partition}?`)) return;
+    this.#fields.disabled = true;
+    show("#outcome", muted("Cancelling…"));
+    const { outcome } = await this.#api.write({ op: "cancel", key: freshKey(), partition, booking: order.key });
+    this.#fields.disabled = false;
+    // It stands and can't be cancelled, or could never have been made.
+    if (outcome.status === "refused" || outcome.error?.code === "invalid") return this.#book();
+    if (outcome.status !== "committed") return showPending("It is not known to be cancelled.");
+    show("#outcome", stateBadge("cancelled"), element("p", "", "That booking holds nothing, and never will."));
+    this.#fill({ legs: order.legs });
+    this.#await(undefined);
   }
 
   /** @type {(outcome: Outcome, legs: Leg[], waitMs: number) => Promise<HTMLElement[]>} */
@@ -139,7 +189,7 @@ export class Booking {
     const { key = "", partition = "", height, certificate, holds = [] } = outcome;
     /** @type {(state: HTMLElement) => HTMLElement} */
     const heading = (state) =>
-      element("div", "spread", state, element("code", "", key), muted(`in ${figure(waitMs)} ms`));
+      element("div", "spread", state, element("code", "", visible(key)), muted(`in ${figure(waitMs)} ms`));
     const isRepeat = height !== certificate?.proof.header.draft.height;
     const repeat = "This key was used before, so nothing new was booked. The certificate is of its first outcome.";
     const notes = isRepeat ? [element("p", "", repeat)] : [];
@@ -155,10 +205,14 @@ export class Booking {
     const leg = legs[outcome.leg ?? -1];
     if (!leg) return [element("p", "", `Nothing was booked: ${explainRefusal(outcome)}.`)];
     const { ledger, pools, count } = leg;
-    const wanted = `The bundle needs ${count} of ${ledger}'s ${pools[0]} in ${outcome.partition}`;
+    const wanted = `The bundle needs ${count} of ${ledger}'s ${visible(pools[0] ?? "")} in ${outcome.partition}`;
     const rows = partitionsOf(this.#status.partitions, ledger).map(async (partition) => {
       const found = await this.#api.read("search", { ledger, partition, pools }).catch(() => undefined);
-      return [partition, found?.pools ? figure(found.pools[0]?.free ?? 0) : "unknown"];
+      const { free = 0, closed = 0 } = found?.pools?.[0] ?? {};
+      return [
+        partition,
+        found?.pools ? `${figure(free)}${closed > 0 ? `, and ${figure(closed)} closed` : ""}` : "unknown",
+      ];
     });
     const left = table(["Partition", "Free now"], await Promise.all(rows));
     return [element("p", "", `Nothing was booked. ${wanted}, and ${explainRefusal(outcome)}.`), left];

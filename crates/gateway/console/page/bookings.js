@@ -3,7 +3,7 @@
 /** @import {Api, BookingState, Change, Me, Status} from "./api.js" */
 import { freshKey, partitionsOf } from "./api.js";
 import { element, find, muted, offer, show, table } from "./dom.js";
-import { explainError, holdsTable, NO_ANSWER, stands, stateBadge } from "./words.js";
+import { explainError, explainRefusal, holdsTable, NO_ANSWER, stands, stateBadge, visible } from "./words.js";
 
 const LISTED_MAX = 8;
 const PAGE_CHANGES = 1_024;
@@ -24,6 +24,11 @@ export class Bookings {
   #listing = Promise.resolve();
   /** The key whose state is shown. */
   #shown = "";
+  /** What was last shown for it, as JSON. */
+  #states = "";
+  /** Counts the look-ups, so that a late answer to an earlier one is dropped. */
+  #lookups = 0;
+  #open = 0;
 
   /**
    * @param {Api} api
@@ -39,7 +44,7 @@ export class Bookings {
     form.hidden = !me.books;
     form.onsubmit = (event) => {
       event.preventDefault();
-      void this.#find(this.#key.value.trim());
+      void this.#find(this.#key.value);
     };
   }
 
@@ -50,7 +55,7 @@ export class Bookings {
       this.#partition,
       names.sort((a, b) => Number(b.includes("+")) - Number(a.includes("+"))),
     );
-    await this.#list();
+    await Promise.all([this.#list(), this.#shown && this.#open === 0 && this.#lookUp()]);
   }
 
   /** @param {string} partition */
@@ -95,9 +100,9 @@ export class Bookings {
   /** @param {Feed} feed */
   #view({ latest, hasGaps }) {
     const rows = [...latest.values()].reverse().map(({ account, booking, state, holds }) => {
-      const open = Object.assign(element("button", "link", booking), { onclick: () => this.#find(booking) });
+      const open = Object.assign(element("button", "link", visible(booking)), { onclick: () => this.#find(booking) });
       const pools = `${holds.at(-1)?.pool ?? ""}${holds.length > 1 ? ` and ${holds.length - 1} more` : ""}`;
-      return [this.#ledger ? `${account}: ${booking}` : open, stateBadge(state), pools];
+      return [this.#ledger ? `${account}: ${visible(booking)}` : open, stateBadge(state), pools];
     });
     const note = hasGaps
       ? "Only bookings that change from now on are listed."
@@ -108,17 +113,22 @@ export class Bookings {
     return note ? [...list, element("p", "muted", note)] : list;
   }
 
-  /**
-   * A key is unique only within a partition, so each is asked.
-   * @param {string} key
-   */
+  /** @param {string} key */
   async #find(key) {
-    this.#key.value = key;
-    this.#shown = key;
+    [this.#key.value, this.#shown, this.#states] = [key, key, ""];
     show("#found", muted("Looking…"));
+    await this.#lookUp();
+  }
+
+  /** A key is unique only within a partition, so each is asked. */
+  async #lookUp() {
+    const [key, lookup] = [this.#shown, ++this.#lookups];
     const partitions = [...this.#partition.options].map(({ value }) => value);
+    this.#open += 1;
     const states = await Promise.all(partitions.map((partition) => this.#api.booking(partition, key)));
-    if (key !== this.#shown) return;
+    this.#open -= 1;
+    if (lookup !== this.#lookups || JSON.stringify(states) === this.#states) return;
+    this.#states = JSON.stringify(states);
     const found = partitions.flatMap((partition, at) => {
       const booking = states[at];
       return booking && booking.state !== "unknown" ? this.#booking(partition, key, booking) : [];
@@ -139,7 +149,7 @@ export class Bookings {
       "p",
       "spread",
       stateBadge(state),
-      element("code", "", key),
+      element("code", "", visible(key)),
       muted(`in ${partition}${until}`),
     );
     if (!stands(state)) return [heading];
@@ -150,10 +160,13 @@ export class Bookings {
       cancel.disabled = true;
       const { outcome } = await this.#api.write(op);
       cancel.disabled = false;
-      if (outcome.certificate) return void (await Promise.all([this.#find(key), this.#list()]));
-      problem.textContent = outcome.error
-        ? explainError(outcome)
-        : "There was no answer in time. Press again to learn the outcome.";
+      if (outcome.status === "committed") return void (await Promise.all([this.#lookUp(), this.#list()]));
+      if (outcome.status === "refused") {
+        // The same key would get the same refusal for good.
+        op.key = freshKey();
+        problem.textContent = `It was not cancelled: ${explainRefusal(outcome)}.`;
+      } else if (outcome.error) problem.textContent = explainError(outcome);
+      else problem.textContent = "There was no answer in time. Press again to learn the outcome.";
     };
     return [heading, holdsTable(holds), element("p", "", cancel, " ", problem)];
   }

@@ -3,7 +3,7 @@
 /** @import {Api, Outcome, Status} from "./api.js" */
 import { partitionsOf } from "./api.js";
 import { element, figure, find, muted, offer, show, table } from "./dom.js";
-import { explainError, NO_ANSWER } from "./words.js";
+import { explainError, NO_ANSWER, visible } from "./words.js";
 
 const PAGE_POOLS = 8;
 const SCAN_POOLS = 1_024;
@@ -133,7 +133,7 @@ export class Inventory {
 
   /** @type {(ledger: string, pool: string) => HTMLElement} */
   #name(ledger, pool) {
-    const button = element("button", "link", pool);
+    const button = element("button", "link", visible(pool));
     button.title = "Put it in the form";
     button.onclick = () => this.#pick(ledger, pool);
     return button;
@@ -148,5 +148,6 @@ function units(answer, name) {
   if (all === 0) return muted("–");
   const cell = element("span", "", element("b", free === 0 ? "bad" : "", figure(free)), muted(` / ${figure(all)}`));
   if (pending > 0) cell.append(element("div", "warn", `${figure(pending)} pending`));
+  if (closed > 0) cell.append(element("div", "warn", `${figure(closed)} closed`));
   return cell;
 }

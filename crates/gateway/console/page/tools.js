@@ -3,7 +3,7 @@
 /** @import {Api, Me, Status} from "./api.js" */
 import { freshKey, partitionsOf } from "./api.js";
 import { badge, element, find, muted, offer, show } from "./dom.js";
-import { explainError, explainRefusal, holdsTable } from "./words.js";
+import { explainError, explainRefusal, holdsTable, ranges } from "./words.js";
 
 export class Tools {
   #api;
@@ -68,7 +68,15 @@ export class Tools {
     if (outcome.certificate) this.#undecided = { request: "", key: "" };
     if (outcome.status === "committed") {
       this.#units.value = "";
-      show("#tools-outcome", badge("good", "committed"), ...(outcome.holds ? [holdsTable(outcome.holds)] : []));
+      const taken = new Set(outcome.holds?.flatMap(({ units }) => units));
+      const left = op === "stock" ? [] : unitsIn(request.units).filter((unit) => !taken.has(unit));
+      const note = element(
+        "p",
+        "",
+        `These units were not free in ${partition}, and were left as they are: ${ranges(left)}.`,
+      );
+      const verdict = left.length > 0 ? [badge("warn", "committed in part"), note] : [badge("good", "committed")];
+      show("#tools-outcome", ...verdict, ...(outcome.holds ? [holdsTable(outcome.holds)] : []));
     } else if (outcome.status === "refused") {
       show(
         "#tools-outcome",
@@ -85,4 +93,15 @@ export class Tools {
       );
     }
   }
+}
+
+/**
+ * The units of ranges that the node has accepted, ascending.
+ * @param {string} text
+ */
+function unitsIn(text) {
+  const units = [...text.matchAll(/(\d+)(?:\s*-\s*(\d+))?/g)].flatMap(([, first, last = first]) =>
+    Array.from({ length: Number(last) - Number(first) + 1 }, (_, at) => Number(first) + at),
+  );
+  return [...new Set(units)].sort((a, b) => a - b);
 }

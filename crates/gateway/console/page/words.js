@@ -36,6 +36,7 @@ const REASONS = new Map([
   ["already_stocked", "the ledger already has some of those units"],
   ["retired", "the pool is retired"],
   ["too_complex", "its legs compete for the same pools in too many ways"],
+  ["cancel_until_ms", "the time for cancelling it has passed"],
   ["unsettled", "those units await a verdict, so try again later"],
 ]);
 
@@ -52,6 +53,12 @@ export function explainError({ error }) {
 /** @type {(outcome: Outcome) => string} */
 export const explainRefusal = ({ reason = "" }) => REASONS.get(reason) ?? reason.replaceAll("_", " ");
 
+/**
+ * Spaces are part of a name, and a page would hide them at its ends or in a row.
+ * @type {(name: string) => string}
+ */
+export const visible = (name) => name.replace(/^\s+|\s+$|\s{2,}/g, (spaces) => "␣".repeat(spaces.length));
+
 /** @type {(state: string) => boolean} */
 export const stands = (state) => state === "booked" || state === "held";
 
@@ -63,12 +70,12 @@ export const stateBadge = (state) =>
 export function holdsTable(holds) {
   return table(
     ["Ledger", "Pool", "Unit numbers"],
-    holds.map(({ ledger, pool, units }) => [ledger, pool, ranges(units)]),
+    holds.map(({ ledger, pool, units }) => [ledger, visible(pool), ranges(units)]),
   );
 }
 
 /** @param {number[]} units Ascending. */
-function ranges(units) {
+export function ranges(units) {
   const firsts = units.filter((unit, at) => units[at - 1] !== unit - 1);
   const lasts = units.filter((unit, at) => units[at + 1] !== unit + 1);
   return firsts.map((first, at) => (first === lasts[at] ? first : `${first}-${lasts[at]}`)).join(", ");

@@ -14,6 +14,7 @@ const INVENTORY = [
   "hotel,room,0-9,hotel+rail",
   "hotel,room,10-14,hotel",
   "hotel,suite,0-0,hotel+rail",
+  ...["twin", "firm", "shut", "annex"].map((pool) => `hotel,zone/${pool},0-3,hotel+rail`),
   "hotel,single,0-9,hotel+rail",
   "hotel,zone/Graz/Harborline/Double/2027-07-14,0-39,air+hotel+rail",
   ...Array.from({ length: 3_000 }, (_, number) => `hotel,zone/Bern/${number},0-0,hotel`),
@@ -163,22 +164,75 @@ pageTest("a double click books once, however fast the answer", async (page) => {
   assert.equal(await booked("single"), 1);
 });
 
-pageTest("after a lost answer and a reload, booking again takes nothing more", async (page) => {
-  await fillTrip(page, "suite");
+/**
+ * Books with the answer lost, or with the request itself. No look-up is answered until the returned function is called.
+ * @type {(page: Page, room: string, arrives: boolean) => Promise<() => Promise<void>>}
+ */
+async function bookInDoubt(page, room, arrives) {
+  await fillTrip(page, room);
   await page.route("**/v1/ops", async (route) => {
-    if (route.request().postDataJSON().op !== "book") return route.continue();
-    await route.fetch();
-    await route.abort();
+    const { op } = route.request().postDataJSON();
+    if (op === "book" && arrives) await route.fetch();
+    await (op === "book" || op === "read_booking" ? route.abort() : route.continue());
   });
   await submit(page);
   await shows(page.locator("#outcome"), /^pending.*may still take effect/);
-  await page.unrouteAll({ behavior: "wait" });
+  return () => page.unrouteAll({ behavior: "wait" });
+}
+
+pageTest("after a lost answer and a reload, the form is locked until the page has found the booking", async (page) => {
+  const heal = await bookInDoubt(page, "suite", true);
   await page.reload();
   await connect(page, net.token);
   await shows(page.locator("#outcome"), /^pending.*outcome is not known/);
+  const fields = await page.locator(".leg input, .leg select, .leg button, #booking-key, #add-leg").all();
+  assert.deepEqual(await Promise.all(fields.map((field) => field.isDisabled())), Array(10).fill(true));
+  await heal();
   // There is only one suite, so a second booking would be refused.
-  await submit(page);
   await shows(page.locator("#outcome"), /^booked.*nothing new.*hotelsuite0/);
+  assert.ok(await page.getByLabel("Booking key").isEnabled());
+});
+
+pageTest("a booking that is given up can't arrive later, and the form gets a new key", async (page) => {
+  const key = await page.getByLabel("Booking key").inputValue();
+  await (await bookInDoubt(page, "zone/twin", false))();
+  await page.getByRole("button", { name: "Give up" }).click();
+  await shows(page.locator("#outcome"), /^cancelled/);
+  assert.notEqual(await page.getByLabel("Booking key").inputValue(), key);
+  await page.getByLabel("Booking key").fill(key);
+  await submit(page);
+  await shows(page.locator("#outcome"), /^refused.*cancelled before the booking arrived/);
+});
+
+/** @type {(...args: string[]) => Promise<unknown>} */
+const operate = (...args) => chimera(...args, "--dir", net.dir, "--ledger", "hotel");
+
+pageTest(
+  "a key keeps its spaces, a refused cancel says why, and a found booking shows its present state",
+  async (page) => {
+    await operate("rules", "zone/firm", "--cancel-until", "2020-01-01T00:00:00Z");
+    await fillTrip(page, "zone/firm");
+    await page.getByLabel("Booking key").fill("order-77 ");
+    await submit(page);
+    await shows(page.locator("#outcome"), /^committed/);
+    await page.getByLabel("Key to find").fill("order-77 ");
+    await page.getByRole("button", { name: "Find" }).click();
+    await shows(page.locator("#found"), /^bookedorder-77␣/);
+    await page.getByRole("button", { name: "Cancel booking" }).click();
+    await shows(page.locator("#found"), "not cancelled: the time for cancelling it has passed");
+    await operate("revoke", "zone/firm", "--reason", "flood");
+    await shows(page.locator("#found"), /^revokedorder-77␣/);
+  },
+);
+
+pageTest("closed units don't look sold out", async (page) => {
+  await operate("close", "zone/shut");
+  await fillTrip(page, "zone/shut");
+  await submit(page);
+  await shows(page.locator("#outcome tr"), /^hotel\+rail0, and 4 closed$/);
+  await page.locator("#inventory-ledger").selectOption("hotel");
+  await page.getByLabel("Pools with the words").fill("zone/shut");
+  await shows(page.locator("#inventory tr"), /^zone\/shut.*0 \/ 44 closed/);
 });
 
 pageTest("a booking is found by key or in the list, and stays cancelled when its key is repeated", async (page) => {
@@ -280,6 +334,20 @@ pageTest(
     await page.getByLabel("Unit numbers").fill("10");
     await page.getByRole("button", { name: "Send" }).click();
     await shows(page.locator("#tools-outcome"), "already has some of those units");
+  },
+  net.operator_tokens.hotel,
+);
+
+pageTest(
+  "a withdrawal names the units that it has left",
+  async (page) => {
+    await chimera("book", "--dir", net.dir, "hotel=2:zone/annex", "rail:train");
+    await page.getByLabel("Action").selectOption("withdraw");
+    await page.locator("#tools-pool").fill("zone/annex");
+    await page.getByLabel("Unit numbers").fill("0-3");
+    await page.locator("#tools-partition").selectOption("hotel+rail");
+    await page.getByRole("button", { name: "Send" }).click();
+    await shows(page.locator("#tools-outcome"), /^committed in part.*left as they are: 0-1\..*zone\/annex2-3/);
   },
   net.operator_tokens.hotel,
 );

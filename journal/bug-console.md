@@ -1,0 +1,17 @@
+# The console booked twice, and showed what was untrue
+
+**Found** on 2027-01-07 in a browser, by a model that had written none of the code.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After `pending`, removing a leg and pressing Book booked a second time. Changing the units said "not booked" of a booking that stood. | The form stayed open for changes, and a key is unique only in its partition. | The key and legs are locked until the booking is decided or given up. The page reads its state at each refresh, and fetches the certificate once it is ordered. |
+| A refused cancel was silent. | Any certificate counted as success. | The reason is shown. |
+| A booking that was found stayed green after it had ended. | It was read once. | It is read at each refresh. |
+| `order-77 ` couldn't be found. | Only finding trimmed its text. | Nothing trims, and spaces that a page would hide are shown as `␣`. Trimming everywhere would have hidden what the API had booked. |
+| A partial withdrawal was plain green, and closed units looked sold out. | The page showed only what was taken, and only free units. | Both are named. |
+
+The page never sends a booking that hasn't been ordered unless the user presses Book, so a tab that is reloaded days later books nothing by itself.
+
+**Cost.** While a booking is undecided or shown, the page makes a `latest` read of it every two seconds.
+
+**Tests.** Five in `crates/gateway/console/tests/page.test.js`, from "after a lost answer and a reload" on, and "a withdrawal names the units that it has left". The first replaces one that pressed Book to learn the outcome, and keeps its check that the only suite is booked once.
