@@ -6,8 +6,11 @@
 
 **Cause.** A ledger's gateway is told only of its legs, and a refusal has none. A validator has every record, and showed it.
 
-**Fix.** An operator reads a refused booking as `unknown` everywhere. Sending refusals to operators would tell their gateways more than their legs, and change the shares of chunks that are already stored.
+**Still open.** Two ways were looked at.
 
-**Cost.** An operator can no longer see a refusal at a validator.
+- Validators were made to answer `unknown` too. That made the two agree, and was taken back: it only hid the true answer, which the manual promises.
+- Sending refusals to operators would tell their gateways more than their legs, and change the shares of chunks that are already stored.
 
-**Test.** `an_operator_is_shown_no_refusal_at_a_validator_either` in `crates/inventory/tests/inventory/counting.rs`.
+What is left to try is a gateway that asks a validator about the one key when it has no record of it.
+
+**Test.** `known-issues/scripts/operator-gateway-hides-refusal` shows it. `a_validator_shows_an_operator_that_a_booking_was_refused` in `crates/inventory/tests/inventory/counting.rs` guards the true answer.

@@ -147,12 +147,11 @@ impl Inventory {
         page
     }
 
-    /// A booking as a ledger's operator may see it. A refusal has no legs, so no ledger's gateway is told of one.
+    /// A booking as a ledger's operator may see it.
     pub fn read_legs(&self, ledger: LedgerId, account: &str, key: &str, at: impl Into<Moment>) -> Booking {
         let (mut booking, name) = (self.read_booking_at(account, key, at), &self.network.ledger(ledger).name);
         booking.holds.retain(|hold| hold.ledger == *name);
-        let state = if booking.state == BookingState::Refused { BookingState::Unknown } else { booking.state };
-        Booking { state, cancel_until_ms: None, ..booking }
+        Booking { cancel_until_ms: None, ..booking }
     }
 
     /// Nothing if the ledger has never admitted the account.

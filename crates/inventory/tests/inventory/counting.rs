@@ -144,10 +144,10 @@ fn a_booking_that_may_be_voided_is_not_revoked_yet() {
 }
 
 #[test]
-fn an_operator_is_shown_no_refusal_at_a_validator_either() {
+fn a_validator_shows_an_operator_that_a_booking_was_refused() {
     let mut world = World::stocked();
     world.send(trip("a", 11));
     let chain = world.main();
     let states = [chain.state("a"), chain.app.read_legs(HOTEL, ACCOUNT, "a", 0).state];
-    assert_eq!(states, [BookingState::Refused, BookingState::Unknown]);
+    assert_eq!(states, [BookingState::Refused; 2]);
 }
