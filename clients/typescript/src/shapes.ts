@@ -95,6 +95,7 @@ export type PartitionRead = { partition: string } & (
       pools?: string[];
       prefix?: string;
       containing?: string;
+      retired?: boolean;
       same_units?: boolean;
       cursor?: string;
       limit?: number;

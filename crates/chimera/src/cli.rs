@@ -8,7 +8,7 @@ use chimera_ops::Operation;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commands::{
-    accounts, bookings, control, directory, feed, items, pools, rebalance, status, stock, validators, verify,
+    accounts, bookings, control, directory, ending, feed, items, pools, rebalance, status, stock, validators, verify,
 };
 use crate::setup::{configure, genesis, keygen, tokens};
 use crate::{demo, localnet, logging, recover, serve};
@@ -133,7 +133,7 @@ impl Cli {
         let (code, last_words) = match self.dispatch() {
             Ok(code) => (code, String::new()),
             Err(error) => {
-                let code = if error.is::<DiskFailure>() { EXIT_DISK_FAILED.into() } else { ExitCode::FAILURE };
+                let code = if error.is::<DiskFailure>() { EXIT_DISK_FAILED.into() } else { ending::exit_code(&error) };
                 (code, format!("error: {error:#}\n"))
             }
         };

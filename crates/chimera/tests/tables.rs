@@ -174,3 +174,32 @@ fn a_pools_rows_give_its_rules_together() {
         assert!(rules(rows).unwrap_err().contains(problem), "{rows}");
     }
 }
+
+#[test]
+fn rows_above_the_header_are_no_titles() {
+    let sorted =
+        "Stock, summer, 2027\nhotel,a,0-9,hotel\nhotel,b,9-0,hotel\nledger,pool,units,partition\nrail,c,0-9,rail";
+    let error = inventory(sorted.as_bytes()).unwrap_err();
+    assert!(error.contains("2 errors\n  row 2: it is above the header in row 4") && error.contains("row 3"), "{error}");
+    assert!(topology("a,eu,1\nname,region,rail\nx,eu,1").unwrap_err().contains("row 1: it is above the header"));
+    assert!(topology("Validators, 2027\nname,region,rail\nx,eu,1").is_ok());
+}
+
+#[test]
+fn a_rule_is_never_dropped_or_read_in_another_unit() {
+    let rules = |headings: &str, cells: &str| {
+        let text = format!("ledger,pool,units,partition,{headings}\nhotel,a,0-9,hotel,{cells}");
+        let rows = parse_inventory(&Source::new("rules", &text), &NETWORK).map_err(|error| format!("{error:#}"))?;
+        Ok::<_, String>(serde_json::to_string(&rows[0].rules()).unwrap())
+    };
+    let sound = rules("Max per account,Min-Pools,Sell until", "3,2,1815544800000");
+    assert_eq!(sound.unwrap(), r#"{"min_pools":2,"sell_until_ms":1815544800000,"max_per_account":3}"#);
+    for (headings, cells, problem) in [
+        ("sell_until_ms", "1815544800", "write milliseconds since 1970"),
+        ("cancel_until_ms", "46582", "write milliseconds since 1970"),
+        ("Max hold", "15", "has no unit"),
+        ("min_pools,Min pools", "2,3", "appears twice"),
+    ] {
+        assert!(rules(headings, cells).unwrap_err().contains(problem), "{headings}");
+    }
+}

@@ -214,6 +214,7 @@ class Search(_Paged):
     pools: NotRequired[list[str]]
     prefix: NotRequired[str]
     containing: NotRequired[str]
+    retired: NotRequired[bool]
     same_units: NotRequired[bool]
 
 

@@ -10,6 +10,7 @@ use chimera_ops::{
 };
 use chimera_types::{Identity, Rules};
 
+use super::ending::Undone;
 use super::output::{print_json, print_table, show, succeeded};
 use super::target::{Operator, Target};
 use crate::setup::keygen::PublicCard;
@@ -99,8 +100,7 @@ async fn show_account(ShowArgs { account, ledger, partition, target }: ShowArgs)
         let read = ReadAccount { partition: partition.clone(), ledger: ledger.clone(), account: account.clone() };
         let outcome = connection.send(Operation::ReadAccount(read)).await?;
         // A shared partition knows only the accounts that all of its ledgers admit.
-        let is_unknown = outcome.error.as_ref().is_some_and(|error| error.field.as_deref() == Some("account"));
-        if is_unknown && shows_all && partition != ledger {
+        if names_no_account(&outcome) && shows_all && partition != ledger {
             continue;
         }
         let outcome = succeeded(outcome)?;
@@ -125,6 +125,10 @@ async fn show_account(ShowArgs { account, ledger, partition, target }: ShowArgs)
     Ok(())
 }
 
+fn names_no_account(read: &Outcome) -> bool {
+    read.error.as_ref().is_some_and(|error| error.field.as_deref() == Some("account"))
+}
+
 async fn change_account(command: Change) -> Result<ExitCode> {
     use Change::*;
     let (Admit { of, .. } | Remove(of) | Limit { of, .. } | Suspend(of) | Resume(of)) = &command;
@@ -134,7 +138,17 @@ async fn change_account(command: Change) -> Result<ExitCode> {
             let identities = identities(cards, &format!("{account}.account"))?;
             Operation::AdmitAccount(AdmitAccount { key, ledger, account, identities })
         }
-        Remove(_) => Operation::AdmitAccount(AdmitAccount { key, ledger, account, identities: Vec::new() }),
+        Remove(_) => {
+            // The ledger would create an account that it doesn't know, with no keys.
+            let read =
+                ReadAccount { partition: ledger.clone(), ledger: ledger.clone(), account: Some(account.clone()) };
+            let standing = connection.send(Operation::ReadAccount(read)).await?;
+            if names_no_account(&standing) {
+                bail!(Undone::Refused(format!("{ledger} has no account {account:?}; nothing was changed")));
+            }
+            succeeded(standing)?;
+            Operation::AdmitAccount(AdmitAccount { key, ledger, account, identities: Vec::new() })
+        }
         &Limit { max_units, .. } => Operation::LimitAccount(LimitAccount { key, ledger, account, max_units }),
         Suspend(_) | Resume(_) => {
             Operation::SuspendAccount(SuspendAccount { key, ledger, account, suspended: matches!(command, Suspend(_)) })

@@ -7,12 +7,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::{
-    Amend, Book, BookingState, Consistency, Effect, Leg, ListBookings, Listed, Operation, ReadBooking, Request,
-    UnitList, Units,
+    Amend, Assurance, Book, BookingState, Consistency, Effect, Leg, ListBookings, Listed, Operation, ReadBooking,
+    Request, UnitList, Units,
 };
 use chimera_types::Hash;
+use futures_util::future::join_all;
 
-use super::output::{EXIT_REFUSED, counted, hold_line, print_json, printable, show, succeeded, words};
+use super::ending::is_out_of_reach;
+use super::output::{EXIT_PENDING, EXIT_REFUSED, counted, hold_line, print_json, printable, show, succeeded, words};
 use super::target::{Accept, Connection, Key, Target};
 use crate::files;
 
@@ -115,14 +117,22 @@ pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amen
     let amend = Amend { key: key.or_random()?, partition: partition.clone(), booking: booking.clone(), legs: None };
     let outcome = connection.send(operation(amend)).await?;
     let code = show(&outcome, of.target.json)?;
-    // A repeated cancel finds the key that the first one preempted.
-    if !matches!(outcome.effect, Some(Effect::Preempted | Effect::AlreadyCancelled)) {
+    // Keys are unique only within a partition, so whatever this one has under the key, a booking may stand in another.
+    if matches!(outcome.effect, None | Some(Effect::Released | Effect::Confirmed | Effect::AlreadyConfirmed)) {
         return Ok(code);
     }
-    let name = printable(&booking);
-    if let Some(home) = standing_elsewhere(&connection, &partition, &booking).await {
+    let (name, network) = (printable(&booking), &connection.network);
+    let others = network.partitions().map(|id| network.partition_name(id)).filter(|&name| name != partition);
+    let looks = join_all(others.map(async |other| (other, stands_in(&connection, other, &booking).await))).await;
+    if let Some((home, _)) = looks.iter().find(|(_, stands)| *stands == Some(true)) {
         eprintln!("No booking was cancelled: {name} stands in {home}. Repeat the command with --partition {home}");
         return Ok(EXIT_REFUSED.into());
+    }
+    if let Some((other, _)) = looks.iter().find(|(_, stands)| stands.is_none()) {
+        eprintln!(
+            "No booking was cancelled, and {name} may stand in {other}, which can't be read now. Repeat the command later"
+        );
+        return Ok(EXIT_PENDING.into());
     }
     if outcome.effect == Some(Effect::Preempted) {
         eprintln!("No booking was cancelled: {partition} has no {name}. One that arrives there will be refused.");
@@ -130,22 +140,19 @@ pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amen
     Ok(code)
 }
 
-/// Another partition in which the booking stands, of those that answer soon.
-async fn standing_elsewhere(connection: &Connection, own: &str, booking: &str) -> Option<String> {
-    let network = &connection.network;
-    let others = network.partitions().map(|id| network.partition_name(id)).filter(|&name| name != own);
-    let reads = others.map(async |partition| {
-        let read = Operation::ReadBooking(ReadBooking {
-            partition: partition.into(),
-            booking: booking.into(),
-            ..ReadBooking::default()
-        });
-        let outcome = tokio::time::timeout(LOOKUP_WAIT_MAX, connection.client.send(read)).await.ok()?.ok()?;
-        let stands =
-            matches!(outcome.booking?.state, BookingState::Booked | BookingState::Held | BookingState::Pending);
-        stands.then(|| partition.to_owned())
-    });
-    futures_util::future::join_all(reads).await.into_iter().flatten().next()
+/// Nothing if that can't be learned now. The gateway's own replica speaks for a partition that a dark ledger has stopped.
+async fn stands_in(connection: &Connection, partition: &str, booking: &str) -> Option<bool> {
+    let read = ReadBooking { partition: partition.into(), booking: booking.into(), ..ReadBooking::default() };
+    for (consistency, assurance) in [(Consistency::Latest, None), (Consistency::Local, Some(Assurance::Overlap))] {
+        let request =
+            Request { consistency: Some(consistency), assurance, ..Operation::ReadBooking(read.clone()).into() };
+        let answer = tokio::time::timeout(LOOKUP_WAIT_MAX, connection.client.send(request)).await;
+        if let Some(answer) = answer.ok().filter(|answer| !is_out_of_reach(answer)) {
+            let state = answer.ok()?.booking.map(|booking| booking.state);
+            return Some(matches!(state, Some(BookingState::Booked | BookingState::Held | BookingState::Pending)));
+        }
+    }
+    None
 }
 
 #[derive(clap::Args)]

@@ -1,12 +1,13 @@
 //! Sends many of an operator's operations side by side.
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use chimera_client::{Client, Error};
-use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
+use chimera_ops::limits::{OPERATION_BYTES_MAX, POOLS_PER_OPERATION_MAX};
 use chimera_ops::{Move, Operation, Outcome, Retire, SetRules, Stock, Withdraw};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 
-use super::output::headline;
+use super::ending::{Undone, is_pending, unanswered};
+use super::output::failure;
 use super::target::Connection;
 use crate::progress;
 
@@ -49,6 +50,21 @@ pub async fn send(
     }
 }
 
+/// The outcome of a write, if it is committed or refused.
+pub fn written(answer: Result<Outcome, Error>) -> Result<Outcome> {
+    match answer {
+        Ok(outcome) if outcome.is_final() => Ok(outcome),
+        Ok(outcome) if outcome.error.is_none() => Err(Undone::Pending("a part is still pending".into()).into()),
+        Ok(outcome) => Err(failure(&outcome)),
+        Err(error) => Err(unanswered(error, "the outcome of a part is unknown".into())),
+    }
+}
+
+/// Whether it can be sent as it is, with room for a request's other fields.
+pub fn fits(operation: &Operation) -> bool {
+    operation.validate().is_ok() && serde_json::to_vec(operation).is_ok_and(|json| json.len() < OPERATION_BYTES_MAX / 2)
+}
+
 /// Shows progress, and fails unless each write is committed or refused.
 pub async fn write(
     connection: &Connection,
@@ -60,11 +76,11 @@ pub async fn write(
     let (client, bar, mut result) = (connection.operator(ledger), progress::bar(title, writes.len()), Ok(()));
     let sent = send(client, writes, |_, answer| {
         bar.inc(1);
-        match answer {
-            Ok(outcome) if outcome.is_final() => done(outcome),
-            Ok(outcome) if outcome.error.is_none() => result = Err(anyhow!("a part is still pending")),
-            Ok(outcome) => result = Err(anyhow!(headline(&outcome))),
-            Err(error) => result = Err(error.into()),
+        match written(answer) {
+            Ok(outcome) => done(outcome),
+            // That a part may yet take effect matters more than why another has not.
+            Err(_) if result.as_ref().is_err_and(is_pending) => {}
+            Err(error) => result = Err(error),
         }
     });
     sent.await;

@@ -5,11 +5,9 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail, ensure};
-use chimera_ops::limits::PAGE_MAX;
+use anyhow::{Context, Result, bail};
 use chimera_ops::{
-    Close, Consistency, ListBookings, Operation, PoolRules, Request, Retire, Revoke, Search, SetRules, Status,
-    UnitList, Units,
+    Close, ListBookings, Operation, PoolRules, Retire, Revoke, Search, SetRules, Status, UnitList, Units,
 };
 use chimera_types::Hash;
 use clap::builder::NonEmptyStringValueParser;
@@ -17,7 +15,8 @@ use serde_json::json;
 
 use super::bookings::print_bookings;
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
-use super::output::{counted, headline, print_json, printable, show, succeeded};
+use super::catalog;
+use super::output::{counted, failure, print_json, printable, show};
 use super::target::{Connection, Operator};
 use crate::tables::{Source, parse_inventory};
 
@@ -45,18 +44,20 @@ struct Selected {
     ledger: String,
     key: String,
     pools: Vec<String>,
-    /// They were listed one by one, so one operation has them all.
+    /// They were listed one by one, so one operation has them all if it can.
     is_listed: bool,
     dry_run: bool,
     json: bool,
 }
 
 impl Selection {
-    async fn resolve(self) -> Result<Selected> {
+    /// With `retired`, a pattern also matches the pools that are retired.
+    async fn resolve(self, retired: bool) -> Result<Selected> {
         let Selection { mut pools, prefix, containing, dry_run, by } = self;
-        let ((connection, ledger, key), is_listed) = (by.connect().await?, !pools.is_empty());
+        let ((connection, ledger, key), is_listed) = (by.connect().await?, prefix.is_none() && containing.is_none());
         if !is_listed {
-            pools = matching(&connection, &ledger, prefix.unwrap_or_default(), &containing.unwrap_or_default()).await?;
+            let pattern = Search { prefix, containing, retired, ..Search::default() };
+            pools = catalog::matching(&connection, &ledger, pattern).await?;
         }
         Ok(Selected { connection, ledger, key, pools, is_listed, dry_run, json: by.target.json })
     }
@@ -70,9 +71,11 @@ impl Selected {
         operation: impl Fn(String, String, Vec<String>) -> Operation,
     ) -> Result<ExitCode> {
         let Selected { connection, ledger, key, pools, dry_run, .. } = self;
-        if self.is_listed && !dry_run {
-            return show(&connection.send(operation(key.clone(), ledger.clone(), pools.clone())).await?, self.json);
+        let whole = operation(key.clone(), ledger.clone(), pools.clone());
+        if self.is_listed && !dry_run && bulk::fits(&whole) {
+            return show(&connection.send(whole).await?, self.json);
         }
+        self.ensure_known().await?;
         if !dry_run {
             self.in_chunks(done, operation).await?;
         }
@@ -85,6 +88,12 @@ impl Selected {
             }
         }
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// For what the ledger doesn't judge as a whole: a dry run, or several operations.
+    async fn ensure_known(&self) -> Result<()> {
+        let listed = if self.is_listed { &self.pools[..] } else { &[] };
+        catalog::ensure_known(&self.connection, &self.ledger, listed).await.context("nothing was changed")
     }
 
     /// A second run may find other pools, so a chunk's key comes from its contents and not from its position.
@@ -105,31 +114,12 @@ async fn write_all(connection: &Connection, operations: Vec<Operation>) -> Resul
     let note = |outcome: chimera_ops::Outcome| refusals.extend((outcome.status == Status::Refused).then_some(outcome));
     let written = bulk::write(connection, "Sending", operations, note).await;
     written.context("some pools may be left; run the command again")?;
-    ensure!(refusals.is_empty(), headline(&refusals[0]));
-    Ok(())
-}
-
-/// The base chain lists every pool that isn't retired. Only the first page asks a quorum: the rest follow its token.
-async fn matching(connection: &Connection, ledger: &str, prefix: String, part: &str) -> Result<Vec<String>> {
-    let (prefix, limit, containing) = (Some(prefix), Some(PAGE_MAX), (!part.is_empty()).then(|| part.into()));
-    let mut search =
-        Search { partition: ledger.into(), ledger: ledger.into(), prefix, containing, limit, ..Search::default() };
-    let mut pools = Vec::new();
-    loop {
-        let consistency = search.cursor.is_some().then_some(Consistency::Local);
-        let request = Request { consistency, ..Operation::Search(search.clone()).into() };
-        let page = succeeded(connection.send(request).await?)?;
-        pools.extend(page.pools.into_iter().flatten().map(|counts| counts.pool));
-        search.cursor = page.next;
-        if search.cursor.is_none() {
-            return Ok(pools);
-        }
-    }
+    refusals.first().map_or(Ok(()), |refusal| Err(failure(refusal).context("some pools are left as they were")))
 }
 
 pub async fn retire(selection: Selection) -> Result<ExitCode> {
     selection
-        .resolve()
+        .resolve(false)
         .await?
         .apply("Retired", |key, ledger, pools| Operation::Retire(Retire { key, ledger, pools }))
         .await
@@ -155,7 +145,7 @@ pub async fn close(CloseArgs { list, units, selection }: CloseArgs, closes: bool
         return close_listed(&list, &selection.by, done, kind).await;
     }
     let operation = |key, ledger, pools| kind(Close { key, ledger, pools, units: units.clone().map(UnitList::Ranges) });
-    selection.resolve().await?.apply(done, operation).await
+    selection.resolve(false).await?.apply(done, operation).await
 }
 
 /// A pool's rows go as one operation, since its closures may be too scattered halfway through them.
@@ -229,7 +219,7 @@ pub async fn rules(args: RulesArgs) -> Result<ExitCode> {
     } = args;
     let rules = PoolRules { shared, min_pools, max_hold_ms, sell_until_ms, cancel_until_ms, max_per_account };
     let operation = |key, ledger, pools| Operation::SetRules(SetRules { key, ledger, pools, rules, create: false });
-    selection.resolve().await?.apply("Set the rules of", operation).await
+    selection.resolve(false).await?.apply("Set the rules of", operation).await
 }
 
 #[derive(clap::Args)]
@@ -249,19 +239,25 @@ pub struct RevokeArgs {
     /// Leaves the units on sale [default: closes them first]
     #[arg(long)]
     keep_open: bool,
+    /// Only these units, such as 101-102,110 [default: all]
+    #[arg(long)]
+    units: Option<String>,
     #[command(flatten)]
-    on: CloseArgs,
+    selection: Selection,
 }
 
-pub async fn revoke(RevokeArgs { reason, booking, account, partition, keep_open, on }: RevokeArgs) -> Result<ExitCode> {
-    let (reason, units) = (reason.unwrap_or_default(), on.units.map(UnitList::Ranges));
+pub async fn revoke(args: RevokeArgs) -> Result<ExitCode> {
+    let RevokeArgs { reason, booking, account, partition, keep_open, units, selection } = args;
+    let (reason, units) = (reason.unwrap_or_default(), units.map(UnitList::Ranges));
     if let Some(partition) = partition {
-        let (connection, ledger, key) = on.selection.by.connect().await?;
+        let (connection, ledger, key) = selection.by.connect().await?;
         let partition = Some(connection.partition(&partition)?);
         let revoke = Revoke { key, ledger, reason, partition, account, booking, ..Revoke::default() };
-        return show(&connection.send(Operation::Revoke(revoke)).await?, on.selection.by.target.json);
+        return show(&connection.send(Operation::Revoke(revoke)).await?, selection.by.target.json);
     }
-    let selected = on.selection.resolve().await?;
+    // The bookings on a retired pool stand until they are revoked.
+    let selected = selection.resolve(true).await?;
+    selected.ensure_known().await?;
     if selected.dry_run {
         let list = |pools: &[String]| ListBookings {
             ledger: selected.ledger.clone(),
@@ -291,5 +287,9 @@ pub async fn revoke(RevokeArgs { reason, booking, account, partition, keep_open,
             })
             .await?;
     }
-    selected.apply("Revoked the bookings on", revoke).await
+    let revoked = selected.apply("Revoked the bookings on", revoke).await;
+    if !keep_open && !revoked.as_ref().is_ok_and(|code| *code == ExitCode::SUCCESS) {
+        eprintln!("The pools are closed, and their bookings may still stand. It is safe to run the command again.");
+    }
+    revoked
 }

@@ -1,10 +1,10 @@
 //! `chimera feed`: the changes to an account's bookings, or to a ledger's items, for reconciliation.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::{Change, Consistency, Feed, Lot, Movement, Operation, Request};
 
-use super::output::{hold_line, pool_and_units, print_json, printable, succeeded, words};
+use super::output::{hold_line, pool_and_units, print_json, printable, pruned, succeeded, words};
 use super::target::{Accept, Target};
 
 #[derive(clap::Args)]
@@ -32,11 +32,21 @@ pub async fn run(Args { partition, ledger, cursor, follow, accept, target }: Arg
     let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
     let mut feed = Feed { partition: connection.partition(&partition)?, ledger, cursor, follow, limit: Some(PAGE_MAX) };
     // Only the first page asks a quorum: the rest follow its token.
-    let mut consistency = Consistency::Latest;
+    let (mut consistency, mut pruned_ms) = (Consistency::Latest, None);
     loop {
+        // `now` moves on, so a request that waits with it would skip what came before each new attempt.
+        feed.follow = follow && feed.cursor.as_deref() != Some(Feed::NOW);
         let request = Request { consistency: Some(consistency), ..Operation::Feed(feed.clone()).into() };
-        let page = succeeded(connection.send(request).await?)?;
+        let page = connection.send(request).await.and_then(succeeded).with_context(|| match &feed.cursor {
+            Some(cursor) => format!("the feed stopped at --cursor {}", printable(cursor)),
+            None => "the feed did not start".into(),
+        })?;
+        if let Some(until_ms) = page.pruned_ms.filter(|_| page.pruned_ms > pruned_ms) {
+            eprintln!("Note: earlier changes are missing, since {}.", pruned(until_ms));
+            pruned_ms = page.pruned_ms;
+        }
         match target.json {
+            true if feed.follow != follow => {}
             true => print_json(&page)?,
             false => {
                 let changes = page.changes.iter().flatten().map(describe_change);

@@ -29,8 +29,13 @@ struct Amount {
 }
 
 impl Amount {
+    /// Whether it takes one operation after another to get every unit.
+    fn needs_rounds(&self, conditions: &Conditions) -> bool {
+        conditions.same_units && self.count.is_none() && self.units.is_none()
+    }
+
     fn split(self, conditions: &Conditions, pools: &[String]) -> (Option<u32>, Option<UnitList>) {
-        // The same units can't be taken by several operations, so as many as one can take must do.
+        // The pools of the same units can't be split, so each operation takes as many as it can of them all.
         let most = if conditions.same_units { limits::moved_units(pools.len()).most } else { UNITS_PER_POOL_MAX };
         let all = self.units.is_none().then_some(most as u32);
         (self.count.or(all), self.units.map(UnitList::Ranges))
@@ -122,9 +127,15 @@ pub async fn move_items(args: MoveArgs) -> Result<ExitCode> {
     if all {
         return move_all(&connection, route, record.as_deref(), target.json).await;
     }
+    let until_empty = amount.needs_rounds(&conditions);
     let ((count, units), Conditions { same_units, all_or_none }) = (amount.split(&conditions, &pools), conditions);
-    release(&connection, Operation::Move(Move { pools, count, units, same_units, all_or_none, ..route }), target.json)
-        .await
+    release(
+        &connection,
+        Operation::Move(Move { pools, count, units, same_units, all_or_none, ..route }),
+        until_empty,
+        target.json,
+    )
+    .await
 }
 
 async fn move_all(connection: &Connection, route: Move, path: Option<&Path>, json: bool) -> Result<ExitCode> {
@@ -199,8 +210,9 @@ pub struct WithdrawArgs {
 }
 
 pub async fn withdraw(WithdrawArgs { pools, partition, amount, conditions, by }: WithdrawArgs) -> Result<ExitCode> {
+    let until_empty = amount.needs_rounds(&conditions);
     let ((connection, ledger, key), (count, units)) = (by.connect().await?, amount.split(&conditions, &pools));
     let (Conditions { same_units, all_or_none }, partition) = (conditions, connection.partition(&partition)?);
     let withdraw = Withdraw { key, ledger, pools, count, units, same_units, all_or_none, partition };
-    release(&connection, Operation::Withdraw(withdraw), by.target.json).await
+    release(&connection, Operation::Withdraw(withdraw), until_empty, by.target.json).await
 }

@@ -3,8 +3,11 @@
 pub mod accounts;
 pub mod bookings;
 pub mod bulk;
+mod catalog;
 pub mod control;
+mod departures;
 pub mod directory;
+pub mod ending;
 pub mod feed;
 pub mod items;
 mod known_sets;

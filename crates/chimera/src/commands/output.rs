@@ -2,12 +2,13 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Result, bail};
+use anyhow::{Error, Result, anyhow, bail};
 use chimera_ops::{Assurance, Hold, Outcome, Reason, Status, Units};
 use serde::Serialize;
 
-pub const EXIT_REFUSED: u8 = 3;
-pub const EXIT_PENDING: u8 = 4;
+use super::ending::Undone;
+pub use super::ending::{EXIT_PENDING, EXIT_REFUSED};
+
 pub const UNSETTLED: &str = "some free units can't leave until every ledger has decided the block that released them";
 
 pub fn show(outcome: &Outcome, json: bool) -> Result<ExitCode> {
@@ -26,6 +27,9 @@ pub fn show(outcome: &Outcome, json: bool) -> Result<ExitCode> {
             _ => println!("  this takes no account of {sources}, where the account can't book"),
         }
     }
+    if let Some(pruned_ms) = outcome.pruned_ms.filter(|_| outcome.status == Status::Ok && !json) {
+        println!("  {}", pruned(pruned_ms));
+    }
     Ok(match outcome.status {
         Status::Committed | Status::Ok => ExitCode::SUCCESS,
         Status::Refused => EXIT_REFUSED.into(),
@@ -43,7 +47,16 @@ pub fn print_json(value: &impl Serialize) -> Result<()> {
 pub fn succeeded(outcome: Outcome) -> Result<Outcome> {
     match outcome.status {
         Status::Committed | Status::Ok => Ok(outcome),
-        _ => bail!("{}", headline(&outcome)),
+        _ => Err(failure(&outcome)),
+    }
+}
+
+/// For an outcome that is neither a commit nor an answered read.
+pub fn failure(outcome: &Outcome) -> Error {
+    match outcome.status {
+        Status::Refused => Undone::Refused(headline(outcome)).into(),
+        Status::Pending => Undone::Pending(headline(outcome)).into(),
+        _ => anyhow!(headline(outcome)),
     }
 }
 
@@ -86,6 +99,16 @@ pub fn headline(outcome: &Outcome) -> String {
             None => format!("Read at height {}", outcome.height.unwrap_or(0)),
         },
     }
+}
+
+/// What an answer's `pruned_ms` means.
+pub fn pruned(until_ms: u64) -> String {
+    format!("records made up to {} may have been pruned", time(until_ms))
+}
+
+pub fn time(ms: u64) -> String {
+    let time = i64::try_from(ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    time.map_or(format!("{ms} ms after 1970"), |time| time.to_string())
 }
 
 /// An enumeration's JSON name, with spaces.

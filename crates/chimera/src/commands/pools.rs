@@ -101,7 +101,8 @@ pub async fn search(args: SearchArgs) -> Result<ExitCode> {
     let connection = target.connect().await?.accepting(accept);
     let (ledger, partition) = (connection.ledger(&ledger)?.1, connection.partition(&partition)?);
     let prefix = pools.is_empty().then(|| prefix.unwrap_or_default());
-    let mut search = Search { partition, ledger, pools, prefix, containing, same_units, cursor, limit: Some(limit) };
+    let (limit, retired) = (Some(limit), false);
+    let mut search = Search { partition, ledger, pools, prefix, containing, retired, same_units, cursor, limit };
     let mut outcome = connection.send(Operation::Search(search.clone())).await?;
     while outcome.next.is_some() && outcome.pools.as_ref().is_some_and(Vec::is_empty) {
         search.cursor = outcome.next;

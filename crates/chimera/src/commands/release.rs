@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
-use chimera_ops::limits::{OPERATION_BYTES_MAX, UNITS_PER_MOVE_MAX};
-use chimera_ops::{Move, Operation, Outcome, Status, UnitList, Units, Withdraw, nfc};
+use chimera_ops::limits::UNITS_PER_MOVE_MAX;
+use chimera_ops::{Move, Operation, Outcome, Reason, Status, UnitList, Units, Withdraw, nfc};
 use serde_json::json;
 
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
-use super::output::{UNSETTLED, counted, print_json, show};
+use super::catalog;
+use super::output::{UNSETTLED, counted, failure, print_json, show};
 use super::target::Connection;
 
 /// What several operations took together.
@@ -80,7 +81,7 @@ fn parts_of(op: &mut Operation) -> (&mut String, &mut Vec<String>, usize) {
 
 /// Operations within the limits that together do what `whole` asks.
 fn split(whole: &Operation) -> Result<Vec<Operation>> {
-    if whole.validate().is_ok() && serde_json::to_vec(whole)?.len() < OPERATION_BYTES_MAX / 2 {
+    if bulk::fits(whole) {
         return Ok(vec![whole.clone()]);
     }
     if let Operation::Move(Move { same_units, all_or_none, .. })
@@ -134,25 +135,55 @@ pub async fn send_all(connection: &Connection, mut ops: Vec<Operation>, mut done
 }
 
 /// Carries out a move or a withdrawal that lists its pools. Prints the outcome if there is only one, and else the total.
-pub async fn release(connection: &Connection, whole: Operation, json: bool) -> Result<ExitCode> {
-    let parts = split(&whole)?;
+/// With `until_empty`, one that takes all that it asks for is sent again.
+pub async fn release(connection: &Connection, mut whole: Operation, until_empty: bool, json: bool) -> Result<ExitCode> {
+    let (mut parts, ledger) = (split(&whole)?, whole.operator().unwrap_or_default().to_owned());
+    let (key, pools, most) = parts_of(&mut whole);
+    let (key, is_filled) = (key.clone(), |outcome: &Outcome| {
+        until_empty && outcome.holds.first().is_some_and(|hold| hold.units.len() == most)
+    });
+    // The ledger passes over an unknown pool if it knows another. It is asked afterwards, so that no read holds up the write.
+    let mut untouched = BTreeSet::from_iter(pools.iter().map(|pool| nfc(pool).into_owned()));
+    let check = async |untouched: BTreeSet<String>| {
+        catalog::ensure_known(connection, &ledger, &Vec::from_iter(untouched)).await.context("the other pools are done")
+    };
     if let [only] = &parts[..] {
         let outcome = connection.send(only.clone()).await?;
-        if outcome.more != Some(true) {
+        if outcome.more != Some(true) && !is_filled(&outcome) {
             note_unsettled(outcome.unsettled);
-            return show(&outcome, json);
+            let code = show(&outcome, json)?;
+            if outcome.status == Status::Committed {
+                outcome.holds.iter().for_each(|hold| _ = untouched.remove(&hold.pool));
+                check(untouched).await?;
+            }
+            return Ok(code);
         }
     }
     // A part that was sent above is answered again with the same outcome.
-    let (mut total, mut refusal) = (Total::default(), None);
-    let sent = send_all(connection, parts, |outcome| {
-        total.add(&outcome);
-        refusal = refusal.take().or((outcome.status == Status::Refused).then_some(outcome));
-    });
-    let key = whole.key().unwrap_or_default();
-    sent.await.with_context(|| format!("it is unfinished; repeat the command with --key {key}"))?;
-    match refusal.filter(|_| total.units == 0) {
-        Some(refusal) => show(&refusal, json),
-        None => total.report(&whole, json),
+    let (mut total, mut refusals) = (Total::default(), Vec::new());
+    for round in 1.. {
+        let mut may_have_more = false;
+        let sent = send_all(connection, parts.clone(), |outcome| {
+            total.add(&outcome);
+            may_have_more |= is_filled(&outcome);
+            refusals.extend((outcome.status == Status::Refused).then_some(outcome));
+        });
+        sent.await.with_context(|| format!("it is unfinished; repeat the command with --key {key}"))?;
+        if !may_have_more {
+            break;
+        }
+        *parts_of(&mut parts[0]).0 = format!("{key}+{round}");
+    }
+    if let Some(refusal) = refusals.first().filter(|_| total.units == 0) {
+        return show(refusal, json);
+    }
+    let code = total.report(&whole, json)?;
+    check(&untouched - &total.pools).await?;
+    let found_none = |refusal: &&Outcome| {
+        matches!(refusal.reason, Some(Reason::SoldOut | Reason::UnitUnavailable | Reason::UnknownPool))
+    };
+    match refusals.iter().find(|refusal| !found_none(refusal)) {
+        Some(refusal) => Err(failure(refusal).context("some free units are left")),
+        None => Ok(code),
     }
 }

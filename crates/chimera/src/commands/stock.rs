@@ -1,26 +1,31 @@
 //! `chimera stock import`: loads an inventory file, however often it is run.
 //!
-//! Rows with the same ledger, units and partition go as one operation for each chunk of pools, under a key that is the
-//! digest of its contents. So the same file again repeats the same keys. Where a changed file gives a chunk that the
-//! ledger has in part, its rows are taken one by one. A repeated key says only that its rows were once loaded, so the
-//! ledger is asked whether it still has them. Rules go first, so that no unit is on sale without them.
+//! Rows with units that were ever withdrawn are set aside first, since the ledger would take those as new stock. The
+//! others go as one operation for each chunk of pools with the same units and partition, under a key that is the digest
+//! of its contents. Where a changed file gives a chunk that the ledger has in part, its rows are taken one by one. A
+//! repeated key says only that its rows were once loaded, so the ledger is asked whether it still has them. Rules go
+//! first, so that no unit is on sale without them.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
-use chimera_ops::{Operation, Outcome, ReadPool, Reason, SetRules, Status, Stock, Units};
+use anyhow::{Error, Result, anyhow, bail};
+use chimera_ops::{Feed, Operation, Outcome, ReadPool, Reason, SetRules, Status, Stock, Units};
 use chimera_types::{Hash, LedgerId, Network, encode};
 use serde::Serialize;
 
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
-use super::output::{counted, headline, print_json, succeeded};
+use super::departures::{Departures, Kind, withdrawn_from};
+use super::ending::{Undone, is_pending};
+use super::output::{counted, failure, print_json, succeeded};
 use super::pools::units_in;
 use super::target::{Connection, Target, random_key};
 use crate::progress::{self, Progress};
 use crate::tables::{Source, StockRow, parse_inventory};
 
 const FAILURES_SHOWN_MAX: usize = 100;
+const ARRIVAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -31,7 +36,7 @@ pub enum Command {
         /// Only checks the file
         #[arg(long)]
         dry_run: bool,
-        /// Puts rows back on sale that an earlier import loaded and that were withdrawn since
+        /// Puts rows back on sale that were withdrawn
         #[arg(long)]
         restock: bool,
         #[command(flatten)]
@@ -55,6 +60,9 @@ pub struct Summary {
     already_loaded: usize,
     /// By row.
     failed: BTreeMap<usize, String>,
+    /// How many of those may yet be loaded.
+    #[serde(skip)]
+    pending: usize,
 }
 
 pub async fn run(Command::Import { file, dry_run, restock, target }: Command) -> Result<()> {
@@ -87,6 +95,12 @@ impl Summary {
         }
         let shown = self.failed.iter().take(FAILURES_SHOWN_MAX).map(|(row, why)| format!("\n  row {row}: {why}"));
         let rows = counted(self.failed.len(), "row");
+        if self.pending == self.failed.len() {
+            bail!(Undone::Pending(format!(
+                "{rows} may yet be loaded. Run the import again{}",
+                shown.collect::<String>()
+            )));
+        }
         bail!("{rows} failed. It is safe to run the import again{}", shown.collect::<String>())
     }
 }
@@ -101,6 +115,22 @@ pub async fn load(connection: &Connection, rows: &[StockRow], withdrawn: Withdra
 }
 
 type Rows<'a> = Vec<&'a StockRow>;
+/// Rows, each with those of its units that have not been found.
+type Lacking<'a> = Vec<(&'a StockRow, Units)>;
+
+fn whole(row: &StockRow) -> (&StockRow, Units) {
+    (row, row.units.clone())
+}
+
+/// The rows that were not loaded just now.
+#[derive(Default)]
+struct Sorted<'a> {
+    /// The ledger has their chunk in part.
+    mixed: Rows<'a>,
+    /// Their chunk's key was used before.
+    repeated: Rows<'a>,
+    retired: Rows<'a>,
+}
 
 struct Import<'a> {
     connection: &'a Connection,
@@ -110,31 +140,61 @@ struct Import<'a> {
 
 impl Import<'_> {
     async fn load_ledger(&mut self, ledger: LedgerId, rows: &[StockRow], withdrawn: Withdrawn) {
-        if let Err(error) = self.set_rules(ledger, rows).await {
-            return self.fail(&Vec::from_iter(rows), format!("the ledger's rules are not all set: {error:#}"));
+        let mut ever_withdrawn = match withdrawn {
+            Withdrawn::Restock => Ok(BTreeMap::new()),
+            _ => withdrawn_from(self.connection, ledger, rows.iter().map(|row| &*row.pool).collect()).await,
+        };
+        if ever_withdrawn.is_ok()
+            && let Err(error) = self.set_rules(ledger, rows).await
+        {
+            ever_withdrawn = Err(error.context("the ledger's rules are not all set"));
         }
-        let (mut mixed, mut repeated) = self.stock(ledger, chunks(rows), "").await;
-        match withdrawn {
-            Withdrawn::Ignore => self.succeed(std::mem::take(&mut repeated).len(), false),
-            Withdrawn::Restock => mixed.append(&mut repeated),
-            Withdrawn::Report => {}
+        let ever_withdrawn = match ever_withdrawn {
+            Ok(units) => units,
+            Err(error) => return self.fail(&Vec::from_iter(rows), error),
+        };
+        let was_withdrawn = |row: &StockRow, units: &Units| {
+            ever_withdrawn.get(&row.pool).map(|all| all.intersection(units)).filter(|units| !units.is_empty())
+        };
+        let (mut set_aside, others): (Rows, Rows) =
+            rows.iter().partition(|row| was_withdrawn(row, &row.units).is_some());
+
+        let Sorted { mut mixed, mut repeated, mut retired } = self.stock(ledger, chunks(&others), "").await;
+        let mut salt = String::new();
+        if withdrawn == Withdrawn::Restock {
+            mixed.append(&mut repeated);
+            // These rows' own keys may have been used before their units were withdrawn.
+            salt = jiff::Timestamp::now().as_nanosecond().to_string();
         }
-        for (row, gone) in self.find_absent(ledger, repeated).await {
-            let why = format!(
+        let absent = self.find_absent(ledger, mixed.into_iter().map(whole).collect()).await;
+        let (new, mut partial): (Vec<_>, Vec<_>) = absent.into_iter().partition(|(row, missing)| *missing == row.units);
+        let mut singly = self.stock(ledger, new.into_iter().map(|(row, _)| vec![row]).collect(), &salt).await;
+        partial.extend(singly.mixed.into_iter().map(whole));
+        repeated.append(&mut singly.repeated);
+        retired.append(&mut singly.retired);
+
+        if withdrawn == Withdrawn::Ignore {
+            self.succeed(
+                [&mut set_aside, &mut repeated, &mut retired].map(|rows| rows.drain(..).len()).iter().sum(),
+                false,
+            );
+        }
+        self.fail(&retired, anyhow!("the pool is retired"));
+        let has_left = |gone: Units| {
+            anyhow!(
                 "units {gone} were loaded before, and have been withdrawn or retired since; take them out of the file, \
                  or put them back on sale with --restock"
-            );
-            self.fail(&[row], why);
+            )
+        };
+        for (row, gone) in self.find_lost(ledger, repeated.into_iter().map(whole).collect()).await {
+            self.fail(&[row], has_left(gone));
         }
-        let absent = self.find_absent(ledger, mixed).await;
-        let (new, mut partial): (Vec<_>, _) = absent.into_iter().partition(|(row, missing)| *missing == row.units);
-        // These rows' own keys may have been used before their units were withdrawn.
-        let salt = jiff::Timestamp::now().as_nanosecond().to_string();
-        let (refused, repeated) = self.stock(ledger, new.into_iter().map(|(row, _)| vec![row]).collect(), &salt).await;
-        self.succeed(repeated.len(), true);
-        partial.extend(self.find_absent(ledger, refused).await);
-        for (row, missing) in partial {
-            let why = format!("the ledger has these units but for {missing}; to add those, give them their own row");
+        partial.extend(set_aside.into_iter().map(whole));
+        for (row, missing) in self.find_lost(ledger, partial).await {
+            let why = was_withdrawn(row, &missing).map_or_else(
+                || anyhow!("the ledger has these units but for {missing}; to add those, give them their own row"),
+                has_left,
+            );
             self.fail(&[row], why);
         }
     }
@@ -145,58 +205,104 @@ impl Import<'_> {
         for (row, rules) in rows.iter().filter_map(|row| Some((row, row.rules()?))) {
             alike.entry(encode(&rules)).or_insert((rules, Vec::new())).1.push(row.pool.clone());
         }
-        let (ledger, mut operations) = (&self.connection.network.ledger(ledger).name, Vec::new());
-        for (rules, pools) in alike.values() {
-            for pools in pools.chunks(POOLS_PER_CHUNK_MAX).map(<[_]>::to_vec) {
-                let (key, ledger) = (random_key()?, ledger.clone());
-                operations.push(Operation::SetRules(SetRules { key, ledger, pools, rules: *rules, create: true }));
+        let (ledger, mut refusal) = (&self.connection.network.ledger(ledger).name, None);
+        let mut unset = Vec::from_iter(alike.into_values());
+        // Before rules 3, one pruned pool has its whole chunk refused. Its row fails later, as that of a retired pool.
+        for size in [POOLS_PER_CHUNK_MAX, 1] {
+            let mut by_key = BTreeMap::new();
+            for (rules, pools) in std::mem::take(&mut unset) {
+                for pools in pools.chunks(size).map(<[_]>::to_vec) {
+                    let (key, ledger) = (random_key()?, ledger.clone());
+                    by_key.insert(Some(key.clone()), SetRules { key, ledger, pools, rules, create: true });
+                }
             }
+            let operations = by_key.values().cloned().map(Operation::SetRules).collect();
+            let note = |outcome: Outcome| match outcome.reason {
+                Some(Reason::UnknownPool) => unset.extend(by_key.remove(&outcome.key).map(|op| (op.rules, op.pools))),
+                Some(_) => refusal = Some(failure(&outcome)),
+                None => {}
+            };
+            bulk::write(self.connection, "Setting rules", operations, note).await?;
         }
-        let mut refusal = None;
-        let note = |outcome: Outcome| refusal = refusal.take().or(outcome.reason.map(|_| headline(&outcome)));
-        bulk::write(self.connection, "Setting rules", operations, note).await?;
-        refusal.map_or(Ok(()), |refusal| bail!(refusal))
+        refusal.map_or(Ok(()), Err)
+    }
+
+    /// Like [`Import::find_absent`], but not misled by units that are on their way between partitions, and so in none.
+    /// Once all earlier transfers have arrived, a unit that no partition shows is gone, or else has been moved since.
+    async fn find_lost<'r>(&mut self, ledger: LedgerId, rows: Lacking<'r>) -> Lacking<'r> {
+        let (mut rows, connection) = (self.find_absent(ledger, rows).await, self.connection);
+        let (name, deadline) = (&connection.network.ledger(ledger).name, Instant::now() + connection.patience());
+        let (mut departures, mut has_looked_in_calm) = (Departures::new(connection, ledger, Some(Feed::NOW)), false);
+        while !rows.is_empty() {
+            let moved = match departures.read(&rows.iter().map(|(row, _)| &*row.pool).collect(), Kind::Move).await {
+                Ok(moved) => moved,
+                Err(error) => {
+                    self.fail(&Vec::from_iter(rows.drain(..).map(|(row, _)| row)), error);
+                    break;
+                }
+            };
+            for (row, units) in &mut rows {
+                moved.get(&row.pool).into_iter().for_each(|moved| *units = units.without(moved));
+            }
+            self.succeed(rows.extract_if(.., |(_, units)| units.is_empty()).count(), false);
+            if has_looked_in_calm {
+                break;
+            }
+            let status = connection.operator(name).get::<chimera_gateway::status::Status>("/v1/status").await;
+            has_looked_in_calm = status.is_ok_and(|status| status.moves.iter().all(|moves| moves.ledger != *name));
+            rows = self.find_absent(ledger, rows).await;
+            if !has_looked_in_calm && Instant::now() > deadline {
+                for (row, units) in rows.drain(..) {
+                    let why = format!("units {units} are in no partition, but some of the ledger's are on their way");
+                    self.fail(&[row], Undone::Pending(why).into());
+                }
+            }
+            tokio::time::sleep(ARRIVAL_POLL_INTERVAL).await;
+        }
+        rows
     }
 
     /// Counts the rows whose units the ledger has, and returns the others with what they lack.
-    async fn find_absent<'r>(&mut self, ledger: LedgerId, rows: Rows<'r>) -> Vec<(&'r StockRow, Units)> {
+    async fn find_absent<'r>(&mut self, ledger: LedgerId, rows: Lacking<'r>) -> Lacking<'r> {
         let network = self.connection.network.clone();
         let own_partition = |row: &StockRow| vec![network.partition_name(row.partition).to_owned()];
         let not_in_place = self.drop_present(ledger, rows, own_partition).await;
         let everywhere = self.connection.partitions_of(ledger);
-        self.drop_present(ledger, not_in_place.into_iter().map(|(row, _)| row).collect(), |_| everywhere.clone()).await
+        self.drop_present(ledger, not_in_place, |_| everywhere.clone()).await
     }
 
-    /// Returns the rows of the chunks that the ledger has in part, and those of the chunks whose key was used before.
-    async fn stock<'r>(&mut self, ledger: LedgerId, chunks: Vec<Rows<'r>>, salt: &str) -> (Rows<'r>, Rows<'r>) {
+    async fn stock<'r>(&mut self, ledger: LedgerId, chunks: Vec<Rows<'r>>, salt: &str) -> Sorted<'r> {
         let Connection { network, .. } = self.connection;
-        let client = self.connection.operator(&network.ledger(ledger).name);
-        let (mut mixed, mut repeated) = (Vec::new(), Vec::new());
+        let (client, mut sorted) = (self.connection.operator(&network.ledger(ledger).name), Sorted::default());
         let operations = chunks.iter().map(|chunk| operation(network, chunk, salt));
         let sent = bulk::send(client, operations, |index, answer| {
             let chunk = &chunks[index];
-            match answer {
-                Ok(outcome) if outcome.status == Status::Committed && is_repeat(&outcome) => repeated.extend(chunk),
+            match bulk::written(answer) {
+                Ok(outcome) if outcome.status == Status::Committed && is_repeat(&outcome) => {
+                    sorted.repeated.extend(chunk)
+                }
                 Ok(outcome) if outcome.status == Status::Committed => self.succeed(chunk.len(), true),
-                Ok(Outcome { reason: Some(Reason::AlreadyStocked), .. }) => mixed.extend(chunk),
-                Ok(Outcome { reason: Some(Reason::Retired), .. }) if chunk.len() > 1 => mixed.extend(chunk),
-                Ok(Outcome { reason: Some(Reason::Retired), .. }) => self.fail(chunk, "the pool is retired".into()),
-                Ok(Outcome { status: Status::Pending, .. }) => self.fail(chunk, "no answer in time".into()),
-                Ok(outcome) => self.fail(chunk, headline(&outcome)),
-                Err(error) => self.fail(chunk, error.to_string()),
+                Ok(Outcome { reason: Some(Reason::Retired), .. }) if chunk.len() == 1 => sorted.retired.extend(chunk),
+                Ok(Outcome { reason: Some(Reason::AlreadyStocked | Reason::Retired), .. }) => {
+                    sorted.mixed.extend(chunk)
+                }
+                Ok(outcome) => self.fail(chunk, failure(&outcome)),
+                Err(error) => self.fail(chunk, error),
             }
         });
         sent.await;
-        (mixed, repeated)
+        sorted
     }
 
     /// Counts the rows whose units are all in the given partitions, and returns the others with what they lack.
     async fn drop_present<'r>(
         &mut self,
         ledger: LedgerId,
-        rows: Rows<'r>,
+        rows: Lacking<'r>,
         partitions: impl Fn(&StockRow) -> Vec<String>,
-    ) -> Vec<(&'r StockRow, Units)> {
+    ) -> Lacking<'r> {
+        let (rows, mut lacking): (Rows, Vec<Result<Units>>) =
+            rows.into_iter().map(|(row, units)| (row, Ok(units))).unzip();
         let ledger = &self.connection.network.ledger(ledger).name;
         let places = rows.iter().enumerate().flat_map(|(at, row)| partitions(row).into_iter().map(move |p| (at, p)));
         let places: Vec<(usize, String)> = places.collect();
@@ -204,7 +310,6 @@ impl Import<'_> {
             let (partition, ledger, pool) = (partition.clone(), ledger.clone(), rows[*at].pool.clone());
             Operation::ReadPool(ReadPool { partition, ledger, pool, counts: false })
         });
-        let mut lacking: Vec<Result<Units>> = rows.iter().map(|row| Ok(row.units.clone())).collect();
         let read = bulk::send(self.connection.operator(ledger), reads, |index, answer| {
             self.bar.inc(0);
             let lacks = &mut lacking[places[index].0];
@@ -223,7 +328,7 @@ impl Import<'_> {
             match lacks {
                 Ok(units) if units.is_empty() => self.succeed(1, false),
                 Ok(units) => absent.push((row, units)),
-                Err(error) => self.fail(&[row], format!("{error:#}")),
+                Err(error) => self.fail(&[row], error),
             }
         }
         absent
@@ -234,16 +339,18 @@ impl Import<'_> {
         self.bar.inc(rows as u64);
     }
 
-    fn fail(&mut self, rows: &[&StockRow], why: String) {
+    fn fail(&mut self, rows: &[&StockRow], error: Error) {
+        let why = format!("{error:#}");
+        self.summary.pending += if is_pending(&error) { rows.len() } else { 0 };
         self.summary.failed.extend(rows.iter().map(|row| (row.number, why.clone())));
         self.bar.inc(rows.len() as u64);
     }
 }
 
 /// A chunk ends after any pool whose digest starts with a zero byte, so a new row shifts no chunk far from its own.
-fn chunks(rows: &[StockRow]) -> Vec<Rows<'_>> {
+fn chunks<'r>(rows: &[&'r StockRow]) -> Vec<Rows<'r>> {
     let mut alike = BTreeMap::<_, Rows>::new();
-    rows.iter().for_each(|row| alike.entry((row.partition, row.units.to_string())).or_default().push(row));
+    rows.iter().for_each(|&row| alike.entry((row.partition, row.units.to_string())).or_default().push(row));
     let stretches =
         alike.values().flat_map(|rows| rows.split_inclusive(|row| Hash::of_bulk(row.pool.as_bytes()).0[0] == 0));
     stretches.flat_map(|stretch| stretch.chunks(POOLS_PER_CHUNK_MAX)).map(<[_]>::to_vec).collect()

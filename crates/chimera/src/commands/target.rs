@@ -12,7 +12,9 @@ use chimera_localnet::Manifest;
 use chimera_ops::{Assurance, Outcome, Request};
 use chimera_types::{LedgerId, Network, Sets};
 
+use super::ending::unanswered;
 use super::known_sets::KnownSets;
+use super::output::succeeded;
 use crate::files;
 use crate::tables::{ledger_named, partition_named};
 
@@ -189,10 +191,22 @@ impl Connection {
         op.validate()?;
         let client = op.operator_role().map_or(&self.client, |ledger| self.operator(ledger));
         let key = op.key().map(str::to_owned);
-        client.send(request).await.with_context(|| match key {
-            Some(key) => format!("the outcome is unknown; to learn it, repeat the command with the key {key}"),
-            None => "the read failed".into(),
+        client.send(request).await.map_err(|error| match key {
+            Some(key) => {
+                unanswered(error, format!("the outcome is unknown; to learn it, repeat the command with the key {key}"))
+            }
+            None => anyhow::Error::from(error).context("the read failed"),
         })
+    }
+
+    /// Reads where the ledger's operator writes, and fails unless the read is answered.
+    pub async fn read_as(&self, ledger: &str, read: Request) -> Result<Outcome> {
+        succeeded(self.operator(ledger).send(read).await?)
+    }
+
+    /// How long a request keeps trying.
+    pub fn patience(&self) -> Duration {
+        self.config.patience
     }
 
     /// The status from whichever gateway sees the most of the network, since one may be cut off.

@@ -9,14 +9,15 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_client::Verifier;
 use chimera_ops::{
-    Author, Booking, BookingState, Certificate, Effect, Expected, Operation, Outcome, ReadAccount, ReadBooking,
-    Request, VerifyError,
+    Assurance, Author, Booking, BookingState, Certificate, Consistency, Effect, Expected, Operation, Outcome,
+    ReadAccount, ReadBooking, Request, VerifyError,
 };
 use chimera_types::{Evidence, ProofError};
 use serde_json::{Map, Value, json};
 
 use super::bookings::read_request;
-use super::output::{EXIT_PENDING, EXIT_REFUSED, describe, print_json, printable, succeeded, words};
+use super::ending::is_out_of_reach;
+use super::output::{EXIT_PENDING, EXIT_REFUSED, describe, print_json, printable, pruned, succeeded, time, words};
 use super::target::{Connection, Target};
 use crate::files;
 use crate::setup::genesis;
@@ -125,15 +126,30 @@ impl Verified {
             // Keys are unique only within an account, so another's gateway would speak of another booking.
             let first = outcome.holds[0].ledger.clone();
             let read = ReadAccount { partition: partition.clone(), ledger: first, account: None };
-            let own = succeeded(connection.send(Operation::ReadAccount(read)).await?)?.account;
+            // The name needs no quorum, which a dark partner would withhold.
+            let (consistency, assurance) = (Some(Consistency::Local), Some(Assurance::Overlap));
+            let read = Request { consistency, assurance, ..Operation::ReadAccount(read).into() };
+            let answer = connection.client.send(read).await;
+            if is_out_of_reach(&answer) {
+                return Ok(self.add_unknown("the network can't be read now", json!({}), EXIT_PENDING));
+            }
+            let own = succeeded(answer?)?.account;
             let advice = "the booking is another account's; an operator gives --ledger";
             ensure!(own.is_some_and(|own| own.name == *account), advice);
         }
         let promised = outcome.holds.iter().filter(|hold| ledger.as_ref().is_none_or(|own| *own == hold.ledger));
         let account = ledger.as_ref().map(|_| account.clone());
         let read = ReadBooking { partition: partition.clone(), booking: key.clone(), ledger: ledger.clone(), account };
-        let now = succeeded(connection.send(Operation::ReadBooking(read)).await?)?;
+        let client = ledger.as_ref().map_or(&connection.client, |ledger| connection.operator(ledger));
+        let answer = client.send(Operation::ReadBooking(read)).await;
+        if is_out_of_reach(&answer) {
+            return Ok(self.add_unknown("not all of its ledgers answer now", json!({}), EXIT_PENDING));
+        }
+        let now = succeeded(answer?)?;
         let Booking { state, holds, .. } = now.booking.context("the answer shows no booking")?;
+        if let Some(pruned_ms) = now.pruned_ms.filter(|&until_ms| outcome.time_ms <= Some(until_ms)) {
+            return Ok(self.add_unknown(&pruned(pruned_ms), json!({ "state": state, "pruned_ms": pruned_ms }), 1));
+        }
         let is_live = matches!(state, BookingState::Booked | BookingState::Held);
         let (news, code) = match state {
             BookingState::Pending => ("Whether it stands awaits a verdict.".into(), Some(EXIT_PENDING)),
@@ -144,6 +160,14 @@ impl Verified {
         self.text = format!("{}\n{news}", self.text);
         self.json["current"] = json!({ "stands": code.is_none(), "state": state, "holds": holds });
         Ok(code)
+    }
+
+    /// Adds that the network doesn't say whether the booking stands. The certificate is as valid as before.
+    fn add_unknown(&mut self, why: &str, facts: Value, code: u8) -> Option<u8> {
+        self.text = format!("{}\nWhether it stands is unknown: {why}.", self.text);
+        self.json["current"] = facts;
+        self.json["current"]["stands"] = Value::Null;
+        Some(code)
     }
 }
 
@@ -188,8 +212,7 @@ fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> 
     let assurance = outcome.assurance.unwrap_or_default();
 
     let what = kind.map_or("an operation (--op would tell which)".into(), |kind| format!("a `{kind}`"));
-    let time = i64::try_from(time_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
-    let time = time.map_or(format!("{time_ms} ms after 1970"), |time| time.to_string());
+    let time = time(time_ms);
     let mut lines = vec![
         format!("Verified, with {} assurance.", words(assurance)),
         format!("It answers {what} of the {role} {}, in a block of {time}.", printable(author)),

@@ -63,7 +63,7 @@ pub fn read_listed_stock(path: &Path) -> Result<chimera_check::Inventory> {
 /// `place` resolves the names of a row's ledger and partition.
 fn parse_rows<L: Ord, P>(source: &Source, place: impl Fn(&str, &str) -> Result<(L, P)>) -> Result<Vec<StockRow<L, P>>> {
     let table = source.table(&COLUMNS)?;
-    let (columns, rules) = (table.required(COLUMNS), RuleColumns::of(&table));
+    let (columns, rules) = (table.required(COLUMNS), RuleColumns::of(&table)?);
     let (mut rows, mut problems) = table.parse(|row| {
         let [ledger, pool, units, partition] = columns.map(|column| row.cell(column));
         let ((ledger, partition), pool) = (place(ledger, partition)?, nfc(pool).into_owned());

@@ -12,6 +12,8 @@ use super::quotes;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const ROWS_ABOVE_HEADER_MAX: usize = 50;
+/// A title with a separator in it has two cells.
+const DATA_CELLS_MIN: usize = 3;
 const PROBLEMS_SHOWN_MAX: usize = 100;
 
 /// The text of a table, and what to call it in messages.
@@ -57,7 +59,17 @@ impl Source {
         if let Some((_, name)) = columns.iter().enumerate().find(repeated) {
             bail!("{}: row {}: the column {name:?} appears twice", self.name, header.number);
         }
-        Ok(Table { columns, cells_min, rows, problems: Problems { file: self.name.clone(), found: Vec::new() } })
+        let mut problems = Problems { file: self.name.clone(), found: Vec::new() };
+        // Sorting a sheet with its header leaves rows above it, which must not pass for titles.
+        let needed = Vec::from_iter((0..columns.len()).filter(|&at| required.contains(&&*columns[at])));
+        for row in Rows::new(&self.text, rows.delimiter).take_while(|row| row.number < header.number) {
+            let filled = row.cells().filter(|cell| !cell.is_empty()).count();
+            if filled >= DATA_CELLS_MIN && needed.iter().all(|&at| !row.cell(at).is_empty()) {
+                let advice = "move the header to the top, or delete this row if it is a title";
+                problems.note(row.number, format!("it is above the header in row {}; {advice}", header.number));
+            }
+        }
+        Ok(Table { columns, cells_min, rows, problems })
     }
 }
 

@@ -9,6 +9,9 @@ use super::reader::{Row, Table};
 const COLUMNS: [&str; 6] =
     ["shared", "min_pools", "max_per_account", "max_hold_ms", "sell_until_ms", "cancel_until_ms"];
 
+/// From 1973 to 5138. Any other number is a time in another unit: seconds, microseconds, or a spreadsheet's days.
+const PLAUSIBLE_MS: std::ops::Range<u64> = 100_000_000_000..100_000_000_000_000;
+
 /// Where a table has those columns.
 pub struct RuleColumns([Option<usize>; COLUMNS.len()]);
 
@@ -17,8 +20,21 @@ pub struct RuleColumns([Option<usize>; COLUMNS.len()]);
 pub struct RuleCells([Option<u64>; COLUMNS.len()]);
 
 impl RuleColumns {
-    pub fn of(table: &Table) -> RuleColumns {
-        RuleColumns(COLUMNS.map(|name| table.column(name)))
+    /// Other columns are ignored, so a rule's is known however its words are joined, and a time's also without its unit.
+    pub fn of(table: &Table) -> Result<RuleColumns> {
+        let letters = |name: &str| name.replace(|c: char| !c.is_alphanumeric(), "");
+        let mut found = [None; COLUMNS.len()];
+        for (at, heading) in table.columns.iter().enumerate() {
+            let squeezed = letters(heading);
+            ensure!(
+                squeezed != "maxhold",
+                "the column {heading:?} has no unit; call it max_hold_ms, and give milliseconds"
+            );
+            let is_named = |name: &&str| [*name, name.trim_end_matches("_ms")].map(letters).contains(&squeezed);
+            let Some(rule) = COLUMNS.iter().position(is_named) else { continue };
+            ensure!(found[rule].replace(at).is_none(), "the column {:?} appears twice", COLUMNS[rule]);
+        }
+        Ok(RuleColumns(found))
     }
 
     /// Nothing if all the cells are empty.
@@ -79,8 +95,10 @@ fn time_ms(cell: &str, name: &str) -> Result<u64> {
              2027-07-14T08:00+02:00, in a column that is formatted as text"
         )
     };
-    cell.parse().or_else(|_| {
-        let time = cell.parse::<jiff::Timestamp>().map_err(|_| unclear())?;
-        time.as_millisecond().try_into().with_context(unclear)
-    })
+    match cell.parse() {
+        Ok(ms) => Some(ms).filter(|ms| PLAUSIBLE_MS.contains(ms)).with_context(unclear),
+        Err(_) => {
+            cell.parse::<jiff::Timestamp>().map_err(|_| unclear())?.as_millisecond().try_into().with_context(unclear)
+        }
+    }
 }

@@ -210,7 +210,7 @@ impl Inventory {
         common
     }
 
-    /// A listed pool is always in the answer. A prefix finds those that the partition knows and that aren't retired.
+    /// A listed pool is always in the answer. A prefix finds those that the partition knows, and retired ones only on request.
     pub fn search(&self, at: impl Into<Moment>, ledger: LedgerId, search: &Search) -> SearchPage {
         let at = at.into();
         let Some(slot) = self.slot(ledger) else { return SearchPage::default() };
@@ -223,7 +223,10 @@ impl Inventory {
         let (pools, mark) = (&side.state.pools, self.mark(at.view, side));
         let found = |number| {
             let units = (number < mark.pools.count).then(|| self.pool_view(side, mark, number, at));
-            (pools.name_text(number), units.filter(|units| !units.retired))
+            (
+                pools.name_text(number),
+                units.filter(|units| !units.retired || search.retired && !pools.is_pruned(number)),
+            )
         };
         if let Some(text) = &search.containing {
             let (mut next, text) = (cursor.parse().unwrap_or(0), Finder::new(text));

@@ -80,6 +80,8 @@ fn a_pruned_pool_leaves_a_small_tombstone_and_no_old_batch_brings_it_back() {
     assert!(snapshot_bytes(world.chain("hotel")) < 8_192 * 32 + 809 * 50);
     let search = Search { prefix: Some(String::new()), ..Search::default() };
     assert_eq!(world.main().app.search(View::Decided, HOTEL, &search).pools.len(), 1);
+    let search = Search { retired: true, limit: Some(1_000), ..search };
+    assert_eq!(world.chain("hotel").app.search(View::Decided, HOTEL, &search).pools.len(), 809);
 
     assert_eq!(world.chain("hotel").send_batch(old_stocking, &stock(0)).reason, Some(Reason::Retired));
     assert_eq!(world.stock("hotel", "h999/day-7", "50", "hotel").reason, Some(Reason::Retired));

@@ -401,6 +401,9 @@ bodies! {
         /// With `prefix`: only names that have this text. They come in the order in which they were stocked.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub containing: Option<String>,
+        /// With `prefix`: also the pools that are retired, until they are pruned.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub retired: bool,
         /// With `pools`: the answer's `free` also says how many units are free in all of them.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub same_units: bool,

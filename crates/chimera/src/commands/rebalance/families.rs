@@ -66,6 +66,11 @@ impl Families {
         self.0.contains_key(directory(pool))
     }
 
+    /// Whether only the names speak for this family, and no leg has had several of its pools.
+    pub fn is_guess(&self, family: &Family) -> bool {
+        family.iter().all(|name| self.0.get(name).is_none_or(|sales| sales.linked.is_empty()))
+    }
+
     /// Nothing for a pool that is known to be sold by itself.
     pub fn of(&self, pool: &str) -> Option<Family> {
         let own = directory(pool);

@@ -12,8 +12,9 @@ use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use chimera_client::Client;
 use chimera_gateway::status::{Mode, Status};
-use chimera_ops::limits::{PAGE_MAX, UNITS_PER_MOVE_MAX, moved_units};
+use chimera_ops::limits::{PAGE_MAX, POOLS_PER_OPERATION_MAX, UNITS_PER_MOVE_MAX, moved_units};
 use chimera_ops::{Consistency, Feed, ListBookings, Move, Operation, Outcome, PoolCounts, Request, Search};
 use serde_json::json;
 use tokio::sync::watch;
@@ -22,7 +23,7 @@ use self::demand::{PoolDemand, Transfer, transfers};
 use self::families::{Families, Family, SINGLE_SALES_MIN, Totals, directory, is_one_sided};
 use super::bulk::POOLS_PER_CHUNK_MAX;
 use super::items::send_moves;
-use super::output::{printable, succeeded};
+use super::output::printable;
 use super::target::{Connection, Target, random_key};
 use crate::interrupt::Interrupt;
 
@@ -70,6 +71,8 @@ struct Rebalancer {
     families: Families,
     /// Those that were too evenly in demand to be moved, and when that was seen.
     resting: BTreeMap<Family, Instant>,
+    /// Those of which it has been said that they can't be moved.
+    immovable: BTreeSet<Family>,
     /// Where the sweep of all pools stands.
     cursor: Option<String>,
     /// Where each partition's feed stands, in the order of the partitions.
@@ -88,9 +91,9 @@ pub async fn run(args: Args) -> Result<()> {
         ensure!(partitions.len() == chosen.len() && chosen.len() > 1, "name two or more partitions of {ledger}");
     }
     let limit = args.seconds.map_or(Duration::MAX, Duration::from_secs);
-    let (modes, solo) = watch::channel(solo_partitions(&connection).await?);
-    tokio::spawn(follow_modes(connection.clone(), modes));
-    let (pools, selling, families, resting) = Default::default();
+    let (modes, solo) = watch::channel(solo_partitions(connection.operator(&ledger)).await?);
+    tokio::spawn(follow_modes(connection.operator(&ledger).clone(), modes));
+    let (pools, selling, families, resting, immovable) = Default::default();
     let feeds = vec![Feed::NOW.into(); partitions.len()];
     let mut rebalancer = Rebalancer {
         connection,
@@ -101,6 +104,7 @@ pub async fn run(args: Args) -> Result<()> {
         selling,
         families,
         resting,
+        immovable,
         cursor: None,
         feeds,
         solo,
@@ -121,16 +125,16 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn solo_partitions(connection: &Connection) -> Result<Vec<String>> {
-    let partitions = connection.client.get::<Status>("/v1/status").await?.partitions.into_iter();
+async fn solo_partitions(client: &Client) -> Result<Vec<String>> {
+    let partitions = client.get::<Status>("/v1/status").await?.partitions.into_iter();
     Ok(partitions.filter(|partition| partition.mode == Mode::Solo).map(|partition| partition.name).collect())
 }
 
 /// Runs beside the rounds, because a status waits for missing validators.
-async fn follow_modes(connection: Connection, modes: watch::Sender<Vec<String>>) {
+async fn follow_modes(client: Client, modes: watch::Sender<Vec<String>>) {
     while !modes.is_closed() {
         tokio::time::sleep(MODES_POLL_INTERVAL).await;
-        if let Ok(solo) = solo_partitions(&connection).await {
+        if let Ok(solo) = solo_partitions(&client).await {
             modes.send_replace(solo);
         }
     }
@@ -172,6 +176,11 @@ impl Rebalancer {
                 moves.push(self.move_of(transfer, pools.to_vec())?);
             }
         }
+        // The move that has just emptied a partition may be what made it solo, so this is asked after the counts.
+        if moves.iter().any(|planned| planned.to != self.ledger) {
+            let solo = solo_partitions(self.connection.operator(&self.ledger)).await?;
+            moves.retain(|planned| !solo.contains(&planned.to));
+        }
         self.send(moves).await
     }
 
@@ -191,15 +200,21 @@ impl Rebalancer {
     async fn members(&self, family: &Family, at: usize) -> Result<Option<Vec<PoolCounts>>> {
         let mut members = Vec::new();
         for name in family {
-            let search = match name.ends_with('/') {
+            let mut search = match name.ends_with('/') {
                 true => Search { prefix: Some(name.clone()), ..Search::default() },
                 false => Search { pools: vec![name.clone()], ..Search::default() },
             };
-            let page = self.search(&self.partitions[at], search).await?;
             let is_member = |c: &PoolCounts| directory(&c.pool) == name && c.free + c.booked + c.pending + c.closed > 0;
-            members.extend(page.pools.into_iter().flatten().filter(is_member));
-            if page.next.is_some() || members.len() > POOLS_PER_CHUNK_MAX {
-                return Ok(None);
+            loop {
+                let page = self.search(&self.partitions[at], search.clone()).await?;
+                members.extend(page.pools.into_iter().flatten().filter(is_member));
+                if members.len() > POOLS_PER_OPERATION_MAX {
+                    return Ok(None);
+                }
+                search.cursor = page.next;
+                if search.cursor.is_none() {
+                    break;
+                }
             }
         }
         Ok(Some(members))
@@ -221,21 +236,46 @@ impl Rebalancer {
         for ((from, to), count) in routes {
             let Some((source, destination)) = self.members(&family, from).await?.zip(self.members(&family, to).await?)
             else {
+                self.give_up(&family, &format!("they are more than {POOLS_PER_OPERATION_MAX}"));
                 continue;
             };
             let is_alone = source.len() == 1 && destination.iter().all(|counts| counts.pool == source[0].pool);
             let is_ours = |counts: &PoolCounts| !counts.shared && counts.pool.starts_with(&self.args.prefix);
-            if !source.is_empty()
-                && source.iter().all(is_ours)
-                && (is_alone || is_one_sided(totals(&source), totals(&destination)))
-            {
-                let count = count.min(moved_units(source.len()).most as u32);
-                let pools = source.into_iter().map(|counts| counts.pool).collect();
+            if !source.iter().all(is_ours) || !(is_alone || is_one_sided(totals(&source), totals(&destination))) {
+                continue;
+            }
+            let there = BTreeSet::from_iter(destination.iter().map(|counts| &counts.pool));
+            let was_there =
+                |pool: &String| there.contains(pool) || self.pools.get(pool).is_some_and(|seen| seen.stocked[to]);
+            let goes = |c: &&PoolCounts| c.free > 0 && (!self.args.partitions.is_empty() || was_there(&c.pool));
+            let pools = Vec::from_iter(source.iter().filter(goes).map(|counts| counts.pool.clone()));
+            if pools.is_empty() {
+                continue;
+            }
+            let in_all = Search { pools: pools.clone(), same_units: true, ..Search::default() };
+            if self.search(&self.partitions[from], in_all).await?.free.is_some_and(|free| free.count() > 0) {
+                let count = count.min(moved_units(pools.len()).most as u32);
                 moves.push(Move { same_units: true, ..self.move_of(Transfer { from, to, count }, pools)? });
+            } else if self.families.is_guess(&family) {
+                // Pools with no unit in common, such as a train's classes, are no nights of the same rooms.
+                for (pool, transfers) in &wanted {
+                    for &transfer in transfers.iter().filter(|transfer| (transfer.from, transfer.to) == (from, to)) {
+                        moves.push(self.move_of(transfer, vec![pool.clone()])?);
+                    }
+                }
+            } else {
+                self.give_up(&family, &format!("no unit is free in all of them in {}", self.partitions[from]));
             }
         }
         self.resting.extend(moves.is_empty().then(|| (family, Instant::now())));
         Ok(moves)
+    }
+
+    fn give_up(&mut self, family: &Family, why: &str) {
+        if self.immovable.insert(family.clone()) {
+            let names = printable(&Vec::from_iter(family.iter().map(String::as_str)).join(", "));
+            eprintln!("The pools of {names} are sold together, and can't be moved: {why}");
+        }
     }
 
     fn move_of(&self, Transfer { from, to, count }: Transfer, pools: Vec<String>) -> Result<Move> {
@@ -284,7 +324,7 @@ impl Rebalancer {
     /// Reads the gateway's own replica, which costs the validators nothing and waits for no dark ledger.
     async fn read(&self, read: Operation) -> Result<Outcome> {
         let request = Request { consistency: Some(Consistency::Local), ..read.into() };
-        succeeded(self.connection.operator(&self.ledger).send(request).await?)
+        self.connection.read_as(&self.ledger, request).await
     }
 
     async fn observe(&mut self, names: &[String], solo: &[String]) -> Result<()> {

@@ -1,0 +1,82 @@
+//! Which pools a ledger has. Its base chain lists them all, since all stock is made there.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use chimera_ops::limits::PAGE_MAX;
+use chimera_ops::{Consistency, Operation, Request, Search, nfc};
+
+use super::ending::Undone;
+use super::output::{counted, printable};
+use super::target::Connection;
+
+const NAMES_SHOWN_MAX: usize = 20;
+
+/// A search by prefix, a page at a time.
+struct Pages<'a> {
+    connection: &'a Connection,
+    search: Search,
+    consistency: Consistency,
+}
+
+impl<'a> Pages<'a> {
+    fn new(connection: &'a Connection, ledger: &str, search: Search) -> Pages<'a> {
+        let (partition, ledger, prefix) = (ledger.into(), ledger.into(), Some(search.prefix.unwrap_or_default()));
+        let search = Search { partition, ledger, prefix, limit: Some(PAGE_MAX), ..search };
+        Pages { connection, search, consistency: Consistency::Latest }
+    }
+
+    /// Only the first page asks a quorum: the rest follow its token. The last leaves no cursor.
+    async fn next(&mut self) -> Result<Vec<String>> {
+        let consistency = Some(std::mem::replace(&mut self.consistency, Consistency::Local));
+        let request = Request { consistency, ..Operation::Search(self.search.clone()).into() };
+        let page = self.connection.read_as(&self.search.ledger, request).await?;
+        self.search.cursor = page.next;
+        Ok(page.pools.into_iter().flatten().map(|counts| counts.pool).collect())
+    }
+}
+
+/// The pools that a search by `prefix` and `containing` finds.
+pub async fn matching(connection: &Connection, ledger: &str, pattern: Search) -> Result<Vec<String>> {
+    let (mut pages, mut pools) = (Pages::new(connection, ledger, pattern), Vec::new());
+    loop {
+        pools.extend(pages.next().await?);
+        if pages.search.cursor.is_none() {
+            return Ok(pools);
+        }
+    }
+}
+
+/// Those of the names, which are in NFC, that a search by prefix doesn't find. It skips what lies between them.
+pub async fn unlisted<'a>(
+    connection: &Connection,
+    ledger: &str,
+    mut names: BTreeSet<&'a str>,
+    retired: bool,
+) -> Result<BTreeSet<&'a str>> {
+    let mut pages = Pages::new(connection, ledger, Search { retired, ..Search::default() });
+    for name in names.clone() {
+        let just_before = name.char_indices().last().map(|(at, _)| &name[..at]).filter(|text| !text.is_empty());
+        while pages.search.cursor.as_deref() < Some(name) {
+            pages.search.cursor = pages.search.cursor.take().max(just_before.map(String::from));
+            pages.next().await?.iter().for_each(|pool| _ = names.remove(pool.as_str()));
+            if pages.search.cursor.is_none() {
+                return Ok(names);
+            }
+        }
+    }
+    Ok(names)
+}
+
+/// Refuses names that the ledger has no pool for, retired or not.
+pub async fn ensure_known(connection: &Connection, ledger: &str, pools: &[String]) -> Result<()> {
+    let names: Vec<_> = pools.iter().map(|pool| nfc(pool)).collect();
+    let not_on_sale = unlisted(connection, ledger, names.iter().map(|name| &**name).collect(), false).await?;
+    let unknown = unlisted(connection, ledger, not_on_sale, true).await?;
+    if unknown.is_empty() {
+        return Ok(());
+    }
+    let shown: String = unknown.iter().take(NAMES_SHOWN_MAX).map(|name| format!("\n  {}", printable(name))).collect();
+    let count = counted(unknown.len(), "unknown pool");
+    bail!(Undone::Refused(format!("{count} in {ledger}{shown}")))
+}

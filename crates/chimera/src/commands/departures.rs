@@ -1,0 +1,73 @@
+//! The units that a ledger's operator has moved or withdrawn. Its feeds keep that for as long as the pools are on sale.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use chimera_ops::limits::PAGE_MAX;
+use chimera_ops::{Assurance, Consistency, Feed, FeedCursor, Lot, Operation, ReadPool, Request, Units};
+use chimera_types::LedgerId;
+
+use super::catalog;
+use super::target::Connection;
+
+pub type UnitsByPool = BTreeMap<String, Units>;
+
+/// The units that were ever withdrawn from each of these pools, whether or not they were stocked again.
+pub async fn withdrawn_from(connection: &Connection, id: LedgerId, pools: BTreeSet<&str>) -> Result<UnitsByPool> {
+    let unlisted = catalog::unlisted(connection, &connection.network.ledger(id).name, pools.clone(), false).await?;
+    Departures::new(connection, id, None).read(&(&pools - &unlisted), Kind::Withdrawal).await
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Move,
+    Withdrawal,
+}
+
+/// A reader of all of a ledger's feeds that skips the bookings.
+pub struct Departures<'a> {
+    connection: &'a Connection,
+    ledger: &'a str,
+    feeds: Vec<Feed>,
+}
+
+impl<'a> Departures<'a> {
+    pub fn new(connection: &'a Connection, id: LedgerId, cursor: Option<&str>) -> Departures<'a> {
+        let ledger = &connection.network.ledger(id).name;
+        let feed = |partition| {
+            let (ledger, cursor) = (Some(ledger.clone()), cursor.map(String::from));
+            Feed { partition, ledger, follow: false, cursor, limit: Some(PAGE_MAX) }
+        };
+        Departures { connection, ledger, feeds: connection.partitions_of(id).into_iter().map(feed).collect() }
+    }
+
+    /// What has left these pools in that way since the last reading.
+    pub async fn read(&mut self, pools: &BTreeSet<&str>, kind: Kind) -> Result<UnitsByPool> {
+        let (Departures { connection, ledger, feeds }, mut left) = (self, UnitsByPool::new());
+        let Some(&any) = pools.first() else { return Ok(left) };
+        for feed in feeds {
+            let partition = feed.partition.clone();
+            let failed = format!("cannot learn which units have left {partition}");
+            // A `latest` feed would wait for a dark partner. A pool's read asks only this ledger, and the feed follows its token.
+            let fresh = ReadPool { partition, ledger: ledger.to_string(), pool: any.into(), counts: true };
+            connection.read_as(ledger, Operation::ReadPool(fresh).into()).await.context(failed.clone())?;
+            let mut has_more = true;
+            while has_more {
+                let mut cursor = feed.start()?;
+                cursor.changes = FeedCursor::NOW.changes;
+                feed.cursor = Some(cursor.to_string());
+                let (consistency, assurance) = (Some(Consistency::Local), Some(Assurance::Overlap));
+                let request = Request { consistency, assurance, ..Operation::Feed(feed.clone()).into() };
+                let page = connection.read_as(ledger, request).await.context(failed.clone())?;
+                let movements = page.moves.into_iter().flatten().filter(|one| one.to.is_some() == (kind == Kind::Move));
+                for Lot { pool, units } in movements.flat_map(|one| one.moved).filter(|lot| pools.contains(&*lot.pool))
+                {
+                    let all = left.entry(pool).or_default();
+                    *all = all.union(&units);
+                }
+                (feed.cursor, has_more) = (page.next, page.more == Some(true));
+            }
+        }
+        Ok(left)
+    }
+}

@@ -1,0 +1,57 @@
+//! The ways in which a command ends without its job done, other than an error.
+
+use std::fmt;
+use std::process::ExitCode;
+
+use anyhow::Error;
+use chimera_ops::{Outcome, Status};
+
+pub const EXIT_REFUSED: u8 = 3;
+pub const EXIT_PENDING: u8 = 4;
+
+/// An error, or the context of one, that has an exit code of its own.
+#[derive(Debug, Clone)]
+pub enum Undone {
+    Refused(String),
+    /// It may yet take effect, so only the same key is safe to try again.
+    Pending(String),
+}
+
+impl fmt::Display for Undone {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (Undone::Refused(why) | Undone::Pending(why)) = self;
+        f.write_str(why)
+    }
+}
+
+impl std::error::Error for Undone {}
+
+pub fn is_pending(error: &Error) -> bool {
+    matches!(error.downcast_ref(), Some(Undone::Pending(_)))
+}
+
+pub fn exit_code(error: &Error) -> ExitCode {
+    match error.downcast_ref() {
+        Some(Undone::Refused(_)) => EXIT_REFUSED.into(),
+        Some(Undone::Pending(_)) => EXIT_PENDING.into(),
+        None => ExitCode::FAILURE,
+    }
+}
+
+/// For a write that got no outcome. Unless it could not even be sent, it may have been taken.
+pub fn unanswered(error: chimera_client::Error, words: String) -> Error {
+    match error {
+        chimera_client::Error::Config(_) => error.into(),
+        _ => Error::from(error).context(Undone::Pending(words)),
+    }
+}
+
+/// Whether a read failed only for now, as it does while a ledger is dark.
+pub fn is_out_of_reach(answer: &Result<Outcome, chimera_client::Error>) -> bool {
+    match answer {
+        Ok(outcome) => {
+            outcome.status == Status::Pending || outcome.error.as_ref().is_some_and(|error| error.code.is_transient())
+        }
+        Err(error) => matches!(error, chimera_client::Error::Unreachable { .. }),
+    }
+}
