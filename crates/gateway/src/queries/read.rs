@@ -239,7 +239,8 @@ impl Read {
     fn look_further(&mut self, answer: &Answer, view: ReadView) -> Option<fn(Read) -> Progress> {
         let (Subject::Other(op), Answer::Ready(page)) = (&mut self.subject, answer) else { return None };
         let step: fn(Read) -> Progress = match &mut **op {
-            Operation::Feed(feed) if feed.follow => {
+            // The next cursor may lie beyond the gap, so only this page can tell of it.
+            Operation::Feed(feed) if feed.follow && page.pruned_ms.is_none() => {
                 page.changes.as_ref().filter(|changes| changes.is_empty() && page.moves.iter().all(Vec::is_empty))?;
                 feed.cursor.clone_from(&page.next);
                 if page.more == Some(true) { Progress::Yield } else { Progress::Wait }
