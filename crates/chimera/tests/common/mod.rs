@@ -90,8 +90,13 @@ pub fn free_ports<const N: usize>() -> [u16; N] {
     std::array::from_fn(|offset| first + offset as u16)
 }
 
+/// A pause takes effect only once one thread has run, and on a busy machine the others can do much until then.
 pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    let runs = |stat: String| [") R ", ") S ", ") D "].iter().any(|state| stat.contains(state));
+    if signal == Signal::STOP {
+        eventually("a pause", || (!std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(runs)).then_some(()));
+    }
 }
 
 /// A process that has ended may wait for ever to be reaped in a container, so that counts as gone.
