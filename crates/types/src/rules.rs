@@ -111,7 +111,18 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// Whether a pool that `set_rules` creates starts private. Under `V2` every partition was told of it.
+    pub fn creates_pools_privately(self) -> bool {
+        self >= Rules::V3
+    }
+
     // Units, keys of operations, and their answers.
+
+    /// Whether closures and rules pass over a pruned pool, as over any retired one. `V2` refused them, after `create` had
+    /// made its other pools.
+    pub fn policies_pass_pruned_pools(self) -> bool {
+        self >= Rules::V3
+    }
 
     /// Whether legs that compete for a pool try their other choices, and an option that lists a pool twice is refused.
     /// `V1` took legs in order, and took from such a pool twice.

@@ -123,10 +123,7 @@ impl Local<'_> {
             }
             Body::Close { pools, units, closes } => self.close(pools, units, *closes, report),
             Body::SetRules { pools, rules } => self.set_rules(pools, *rules, report),
-            Body::CreateWithRules { pools, rules } => {
-                pools.iter().for_each(|name| _ = self.side.pool_for(name));
-                self.set_rules(&Vec::from_iter(pools.iter().map(|name| PoolDigest::of(name))), *rules, report)
-            }
+            Body::CreateWithRules { pools, rules } => self.create_with_rules(pools, *rules, report),
             Body::RevokeBooking { account, booking, reason } => self.revoke_booking(account, booking, reason, report),
             Body::RevokePools { pools, units, reason } => self.revoke_pools(pools, units, reason, report),
             // No valid batch of an operator has these.

@@ -13,8 +13,16 @@ impl Local<'_> {
     }
 
     /// Those of them that aren't retired. Another partition may have pruned the rest.
-    fn pools_on_sale(&self, digests: &[PoolDigest]) -> Result<Vec<u32>, Reason> {
-        Ok(self.known_pools(digests)?.into_iter().filter(|&pool| !self.side.pools.get(pool).is_retired()).collect())
+    fn pools_on_sale(&mut self, digests: &[PoolDigest]) -> Result<Vec<u32>, Reason> {
+        let (side, mut pools) = (&mut *self.side, Vec::new());
+        for digest in digests {
+            match side.pools.find(digest) {
+                Some(pool) => pools.extend((!side.pools.get(pool).is_retired()).then_some(pool)),
+                None if side.summary.rules.policies_pass_pruned_pools() && side.look_for_tombstone(digest) => {}
+                None => return Err(Reason::UnknownPool),
+            }
+        }
+        Ok(pools)
     }
 
     pub fn close(
@@ -36,6 +44,18 @@ impl Local<'_> {
             );
         }
         Ok(())
+    }
+
+    pub fn create_with_rules(&mut self, names: &[String], rules: PoolRules, report: &mut Report) -> Result<(), Reason> {
+        let digests = Vec::from_iter(names.iter().map(|name| PoolDigest::of(name)));
+        for (name, digest) in names.iter().zip(&digests) {
+            let is_private =
+                self.side.summary.rules.creates_pools_privately() && self.side.pools.find(digest).is_none();
+            if let Some(pool) = self.side.pool_for(name).filter(|_| is_private) {
+                self.side.summary.v2.private_pools.set(pool, true);
+            }
+        }
+        self.set_rules(&digests, rules, report)
     }
 
     pub fn set_rules(&mut self, pools: &[PoolDigest], rules: PoolRules, report: &mut Report) -> Result<(), Reason> {

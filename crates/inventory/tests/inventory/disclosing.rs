@@ -123,3 +123,17 @@ fn a_reveal_with_a_made_up_key_waits_and_does_nothing() {
     world.main().commit(vec![entry]);
     assert!(!knows_account(&mut world, "hotel+rail"));
 }
+
+#[test]
+fn a_pool_that_is_created_with_rules_is_private_until_its_units_leave() {
+    for (rules, is_told) in [(Rules::V2, true), (Rules::V3, false)] {
+        let mut world = World::new(1);
+        world.set_rules(rules);
+        let pools = ["penthouse", "suite"];
+        by(&mut world, "hotel", json!({"op": "set_rules", "pools": pools, "rules": {"min_pools": 3}, "create": true}));
+        world.stock("hotel", "penthouse", "0-9", "hotel");
+        world.stock("hotel", "suite", "0-9", "hotel+rail");
+        assert_eq!(SHARED.map(|partition| was_told(&mut world, partition, b"penthouse")), [is_told; 3]);
+        assert_eq!(world.main().app.read_pool(View::Decided, HOTEL, "suite").rules.min_pools, Some(3));
+    }
+}

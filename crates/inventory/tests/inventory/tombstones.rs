@@ -89,6 +89,9 @@ fn a_pruned_pool_leaves_a_small_tombstone_and_no_old_batch_brings_it_back() {
     world.main().commit(vec![old_booking]);
     assert_eq!(world.main().state("a"), BookingState::Unknown);
     assert_eq!(world.send(stay("b", &["h1/day-0"])).reason, Some(Reason::UnknownPool));
+    let rules = json!({"op": "set_rules", "key": "rules", "ledger": "hotel", "pools": ["h1/day-0", "fresh"], "rules": {"min_pools": 2}});
+    assert_eq!(world.send(with(rules, "create", true)).status, Status::Committed);
+    assert!(has(&mut world, "hotel", "fresh") && !has(&mut world, "hotel", "h1/day-0"));
     let again = json!({"op": "retire", "key": "again", "ledger": "hotel", "pools": ["h1/day-0"]});
     assert_eq!(world.send(again).status, Status::Committed);
     assert_eq!(world.stock("hotel", "h1/day-9", "0", "hotel+rail").status, Status::Committed);
