@@ -18,6 +18,10 @@ pub fn validators_changed() -> OpError {
     OpError::new(ErrorCode::Behind, "the validators changed after this change was checked against them; repeat it")
 }
 
+pub fn unreadable() -> OpError {
+    OpError::new(ErrorCode::Behind, "this node can't read some old records from its disk, and is repairing that")
+}
+
 pub fn solo() -> OpError {
     OpError::new(ErrorCode::PartitionUnavailable, "the partition's ledgers are working apart, so it takes no bundles")
 }

@@ -206,6 +206,12 @@ impl PieceStore for Pieces {
         file.read_at(offset as u64, length)
     }
 
+    fn suspect(&self, piece: &Hash) {
+        // If this read can't be made either, the next one that fails will try again.
+        let _ = self.get(piece);
+        lock(&self.0.last_read).take_if(|(open, _)| open == piece);
+    }
+
     fn read_ahead(&self, piece: &Hash, offset: usize, length: usize) {
         // The read itself will report a failure.
         if let Ok(file) = self.0.directory.open(&file_name(piece), Access::Read) {

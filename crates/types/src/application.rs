@@ -110,6 +110,9 @@ pub trait PieceStore: Send + Sync {
     /// Exactly `length` bytes of a piece, which the caller must check.
     fn read(&self, piece: &Hash, offset: usize, length: usize) -> std::io::Result<Vec<u8>>;
 
+    /// A read of this piece failed or was wrong. If it is damaged, the replica is told and repairs it.
+    fn suspect(&self, _piece: &Hash) {}
+
     /// Starts fetching bytes that will soon be read, without waiting for them.
     fn read_ahead(&self, piece: &Hash, offset: usize, length: usize);
 

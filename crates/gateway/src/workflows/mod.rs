@@ -3,12 +3,14 @@
 mod arrival;
 mod search;
 
+use chimera_inventory::ColdStorage;
 use chimera_ops::{ErrorCode, OpError};
 use chimera_types::{Network, PartitionId};
 
 use self::arrival::Arrival;
 use self::search::{CATCH_UP_WAIT_MS, Search, Stage};
 use crate::batcher::Unanswered;
+use crate::errors;
 use crate::queries::{Progress, Query, Read, Step, Task};
 use crate::reply::{Answer, Reply};
 use crate::view::ReadView;
@@ -45,11 +47,12 @@ impl Task for Workflow {
                 let message = "take the answers that are waiting on this stream first";
                 Step::Answer(Answer::error(None, OpError::new(ErrorCode::Overloaded, message)))
             }
-            Workflow::Read(read) => match read.step(patient, view) {
-                Progress::Answer(answer) => Step::Answer(answer),
-                Progress::Wait(read) => Step::Wait(Workflow::Read(read)),
-                Progress::Yield(read) => Step::Forward(view.partition, Workflow::Read(read)),
-                Progress::Page(read, ledger, state, page) => {
+            Workflow::Read(read) => match ColdStorage::attempt(|| read.step(patient, view)) {
+                None => Step::Answer(Answer::error(None, errors::unreadable())),
+                Some(Progress::Answer(answer)) => Step::Answer(answer),
+                Some(Progress::Wait(read)) => Step::Wait(Workflow::Read(read)),
+                Some(Progress::Yield(read)) => Step::Forward(view.partition, Workflow::Read(read)),
+                Some(Progress::Page(read, ledger, state, page)) => {
                     Search::begin(read, ledger, state, *page, view).map(Into::into)
                 }
             },

@@ -14,6 +14,7 @@ use crate::records::format::{Ordinal, Role};
 use crate::records::live::Live;
 use crate::state::book::Book;
 use crate::state::track::Track;
+use crate::storage::ColdStorage;
 
 /// Holds have no index by pool, so the first read that needs one builds it, and later ones extend it. One is for the
 /// committed block, and one for a block with overlap assurance.
@@ -47,6 +48,9 @@ impl Overdue {
         }
         if index.until_ms < until_ms {
             index.extend(&book.state, mark.records.end, until_ms);
+        }
+        if ColdStorage::attempt_has_failed() {
+            *index = Index::default();
         }
         let overdue =
             index.pools.get(&(ledger, pool.into()))?.iter().filter(|(deadline_ms, _)| *deadline_ms <= until_ms);

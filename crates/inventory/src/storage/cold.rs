@@ -1,7 +1,9 @@
 //! Reading back the chunks that were dropped from memory because a snapshot on disk has them.
 //!
-//! Every read is checked. One that fails panics, which stops the node: execution has no other correct way to go on.
+//! Every read is checked. One that fails panics, which stops the node: execution has no other correct way to go on. A
+//! client's question has one, and is asked within [`ColdStorage::attempt`].
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -17,6 +19,27 @@ pub struct ColdStorage {
     pub piece_store: Arc<dyn PieceStore>,
     /// The newest chunks, of 8,192 records each, stay in memory.
     pub hot_chunks: usize,
+}
+
+thread_local! {
+    /// Within an attempt: whether a read has failed.
+    static HAS_FAILED: Cell<Option<bool>> = const { Cell::new(None) };
+}
+
+impl ColdStorage {
+    /// Runs a read that changes nothing, and gives `None` if it needed records that the disk didn't give. Those seem pruned
+    /// to it, and their piece is reported for repair.
+    pub fn attempt<T>(read: impl FnOnce() -> T) -> Option<T> {
+        let outer = HAS_FAILED.replace(Some(false));
+        let (result, has_failed) = (read(), ColdStorage::attempt_has_failed());
+        HAS_FAILED.set(outer);
+        (!has_failed).then_some(result)
+    }
+
+    /// If so, nothing that was read may be kept for later.
+    pub(crate) fn attempt_has_failed() -> bool {
+        HAS_FAILED.get() == Some(true)
+    }
 }
 
 /// What it takes to find and check a chunk's items in its pieces.
@@ -85,7 +108,8 @@ impl ColdReader {
         }
         let (mut last, number) = (self.last.lock().unwrap_or_else(PoisonError::into_inner), slot / GROUP_ITEMS);
         last.take_if(|last| last.number != number || !Arc::ptr_eq(&last.address, address));
-        item_in(&last.get_or_insert_with(|| self.group(address, number)).bytes, slot).to_vec()
+        *last = last.take().or_else(|| self.group(address, number));
+        last.as_ref().map_or_else(Vec::new, |group| item_in(&group.bytes, slot).to_vec())
     }
 
     /// Starts fetching an item, and returns the bytes of its group.
@@ -96,36 +120,42 @@ impl ColdReader {
         span.len()
     }
 
-    fn group(&self, address: &Arc<Address>, number: usize) -> ReadGroup {
+    fn group(&self, address: &Arc<Address>, number: usize) -> Option<ReadGroup> {
         self.reads.fetch_add(1, Ordering::Relaxed);
-        let bytes = self.read(address, address.span_of(number));
-        if crc32c(&bytes) != address.groups[number].checksum {
-            lost(address, "it is damaged");
-        }
-        ReadGroup { address: address.clone(), number, bytes }
+        let is_right = |bytes: &[u8]| crc32c(bytes) == address.groups[number].checksum;
+        Some(ReadGroup {
+            address: address.clone(),
+            number,
+            bytes: self.read(address, address.span_of(number), is_right)?,
+        })
     }
 
     pub fn chunk(&self, address: &Address) -> Chunk {
-        let bytes = self.read(address, 0..address.length);
-        if !bytes.chunks(PIECE_BYTES_MAX).map(Hash::of_bulk).eq(address.pieces.iter().copied()) {
-            lost(address, "it is damaged");
-        }
-        Chunk(Blob::from_whole(bytes.into()))
+        let is_right =
+            |bytes: &[u8]| bytes.chunks(PIECE_BYTES_MAX).map(Hash::of_bulk).eq(address.pieces.iter().copied());
+        let bytes = self.read(address, 0..address.length, is_right);
+        bytes.map_or_else(|| Chunk::new(0, 0, |_| &[]), |bytes| Chunk(Blob::from_whole(bytes.into())))
     }
 
-    fn read(&self, address: &Address, span: Range<usize>) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        for (piece, offset, length) in address.parts(span) {
-            match self.storage.piece_store.read(piece, offset, length) {
-                Ok(part) if bytes.is_empty() => bytes = part,
-                Ok(part) => bytes.extend(part),
-                Err(error) => lost(address, &error.to_string()),
-            }
+    /// `None` only within an attempt, which has then failed.
+    fn read(&self, address: &Address, span: Range<usize>, is_right: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
+        if ColdStorage::attempt_has_failed() {
+            return None;
         }
-        bytes
+        let (store, mut bytes) = (&self.storage.piece_store, Vec::new());
+        let read = address.parts(span).try_for_each(|(piece, offset, length)| {
+            let part = store.read(piece, offset, length);
+            part.map(|part| if bytes.is_empty() { bytes = part } else { bytes.extend(part) })
+        });
+        let problem = match read {
+            Ok(()) if is_right(&bytes) => return Some(bytes),
+            Ok(()) => "it is damaged".into(),
+            Err(error) => error.to_string(),
+        };
+        let (may_fail, piece) = (HAS_FAILED.get().is_some(), address.pieces[0]);
+        assert!(may_fail, "cannot read old records from the snapshot, at piece {piece}: {problem}. Check the disk");
+        HAS_FAILED.set(Some(true));
+        address.pieces.iter().for_each(|piece| store.suspect(piece));
+        None
     }
-}
-
-fn lost(address: &Address, problem: &str) -> ! {
-    panic!("cannot read old records from the snapshot, at piece {}: {problem}. Check the disk", address.pieces[0])
 }

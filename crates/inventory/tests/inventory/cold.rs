@@ -210,3 +210,25 @@ fn a_damaged_or_missing_piece_stops_the_replica() {
         assert!(read.unwrap_err().downcast::<String>().unwrap().starts_with("cannot read old records"));
     }
 }
+
+#[test]
+fn a_clients_read_of_a_damaged_piece_fails_and_has_it_repaired() {
+    let mut world = busy_world();
+    let chain = world.main();
+    let root = next_snapshot(chain);
+    let mut frugal = Frugal::new(chain);
+    frugal.follow(chain);
+    let read = |app: &Inventory| {
+        let feed = ColdStorage::attempt(|| app.feed(Audience::Account(ACCOUNT), FeedCursor::START, usize::MAX));
+        (feed, ColdStorage::attempt(|| app.read_booking(ACCOUNT, "1-0").state))
+    };
+    let damaged = frugal.cold[0];
+    frugal.directory.tamper(&format!("{damaged}.piece"), |bytes| bytes.fill(0)).unwrap();
+    assert!(read(&frugal.app) == (None, None));
+    assert_eq!(frugal.store.take_damage().pieces, [damaged]);
+
+    let sound = chain.snapshots[&root].iter().find(|piece| Hash::of_bulk(piece) == damaged).unwrap();
+    frugal.store.put_piece(damaged, sound.clone());
+    frugal.write();
+    assert!(read(&frugal.app) == read(&chain.app));
+}
