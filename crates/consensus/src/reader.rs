@@ -29,8 +29,8 @@ pub(crate) struct Reader {
     widened_at: Duration,
     recalled_at: Duration,
     begun_at: Option<Duration>,
-    /// Since when each has given no useful answer to a question.
-    unanswered_since: BTreeMap<Identity, Duration>,
+    /// Since when each has given no answer for a ledger. One that can't rejoin a dark ledger still answers for the others.
+    unanswered_since: BTreeMap<(Identity, LedgerId), Duration>,
     /// The lock above its decided block that this validator last answered with, and since when it has.
     undecided: BTreeMap<LedgerId, (Mark, Duration)>,
 }
@@ -63,7 +63,7 @@ impl Reader {
     }
 
     pub fn forget(&mut self, peer: &Identity) {
-        self.unanswered_since.remove(peer);
+        self.unanswered_since.retain(|(of, _), _| of != peer);
     }
 
     /// Returns the read's id.
@@ -96,7 +96,9 @@ impl Reader {
             let asked = self.whom_to_ask(facts);
             let round = self.index.open_round(now);
             self.asked_at = now;
-            asked.iter().for_each(|peer| _ = self.unanswered_since.entry(*peer).or_insert(now));
+            for &ledger in cx.ledgers() {
+                asked.iter().for_each(|&peer| _ = self.unanswered_since.entry((peer, ledger)).or_insert(now));
+            }
             outbox.send(asked, Message::Ask { round });
         }
         for &ledger in cx.ledgers() {
@@ -115,7 +117,7 @@ impl Reader {
     /// repeated, and now and then if those who answer aren't enough.
     fn whom_to_ask(&mut self, facts: Facts) -> Vec<Identity> {
         let (everyone, now, patience) = (facts.cx.members.everyone(), facts.cx.now.monotonic, facts.patience());
-        let (members, responsive) = (everyone.committee.members(), self.responsive(facts));
+        let members = everyone.committee.members();
         let repeated = self.needed < self.index.next_round();
         let may_widen = now >= self.widened_at + WIDEN_TIMEOUTS * patience;
         let (mut seats, mut recall_interval) = (Vec::new(), RECALL_INTERVAL);
@@ -123,7 +125,7 @@ impl Reader {
             if repeated && self.is_fresh(self.needed, ledger) {
                 continue;
             }
-            let nearest = everyone.nearest_quorum(slot, &responsive);
+            let nearest = everyone.nearest_quorum(slot, &self.responsive(facts, ledger));
             // A steady reader repeats no round, and would never get past a validator that answers with false heights.
             let overdue = self.index.waiting_since(ledger).is_some_and(|since| now >= since + patience);
             // If a quorum answers and the read still waits, there is no outage, and only others can outweigh such a one.
@@ -139,20 +141,24 @@ impl Reader {
         let mut asked: Vec<_> = seats.into_iter().map(|seat| everyone.member(seat)).collect();
         if now >= self.recalled_at + recall_interval {
             self.recalled_at = now;
-            asked.extend(everyone.members().filter(|peer| self.unanswered_since.contains_key(peer)));
+            let owes = |peer: &Identity| {
+                facts.cx.ledgers().iter().any(|&ledger| self.unanswered_since.contains_key(&(*peer, ledger)))
+            };
+            asked.extend(everyone.members().filter(owes));
         }
         asked
     }
 
-    /// The seats of those who have been answering in time, each with its round trip.
-    fn responsive(&self, Facts { cx, detector, .. }: Facts) -> Vec<(Duration, usize)> {
+    /// The seats of those who have been answering for a ledger in time, each with its round trip.
+    fn responsive(&self, Facts { cx, detector, .. }: Facts, ledger: LedgerId) -> Vec<(Duration, usize)> {
         let mut seats = Vec::new();
         for region in &cx.members.everyone().regions {
             let round_trip = cx.round_trip_to_region(&region.name);
             let late_since =
                 cx.now.monotonic.saturating_sub(round_trip + ANSWER_LATE_BY + 2 * detector.ambient_delay());
             let answers = |(_, member): &(&usize, &Identity)| {
-                !detector.is_down(cx, member) && self.unanswered_since.get(member).is_none_or(|&at| at > late_since)
+                !detector.is_down(cx, member)
+                    && self.unanswered_since.get(&(**member, ledger)).is_none_or(|&at| at > late_since)
             };
             seats.extend(region.seats.iter().zip(&region.members).filter(answers).map(|(&seat, _)| (round_trip, seat)));
         }
@@ -163,9 +169,10 @@ impl Reader {
     pub fn on_answer(&mut self, cx: &Context, from: Identity, id: u64, heights: &[(LedgerId, Height)]) -> bool {
         let committee = &cx.members.everyone().committee;
         let Some(member) = committee.index_of(&from).map(|index| &committee.members()[index]) else { return false };
-        let is_answered = |(ledger, &weight)| weight == 0 || heights.iter().any(|(of, _)| of == ledger);
-        if cx.ledgers().iter().zip(&member.weights).all(is_answered) {
-            self.unanswered_since.remove(&from);
+        for (&ledger, &weight) in cx.ledgers().iter().zip(&member.weights) {
+            if weight == 0 || heights.iter().any(|&(of, _)| of == ledger) {
+                self.unanswered_since.remove(&(from, ledger));
+            }
         }
         self.index.on_answer(cx, from, id, heights);
         self.index.has_quorum_to_count(cx, id)
@@ -217,6 +224,22 @@ mod tests {
         reader.on_tick(facts!(modules), &mut modules.outbox);
         let asked = modules.outbox.take_messages();
         assert!(asked.len() == 4 && asked.iter().all(|(peer, _)| is_of(B, peer)));
+    }
+
+    #[test]
+    fn validators_that_answer_for_one_ledger_only_are_asked_for_it_in_every_round() {
+        let ((mut modules, []), mut reader) = (Modules::with_blocks(9), Reader::new(&Hash::ZERO));
+        for read in 0..20 {
+            let id = reader.begin(&modules.cx);
+            modules.cx.now.monotonic += Duration::from_millis(300);
+            reader.on_tick(facts!(modules), &mut modules.outbox);
+            for (peer, message) in modules.outbox.take_messages() {
+                let Message::Ask { round } = message else { panic!("{message:?}") };
+                reader.on_answer(&modules.cx, peer, round, &[(A, 0)]);
+            }
+            reader.on_tick(facts!(modules), &mut modules.outbox);
+            assert!(reader.is_fresh(id, A), "read {read} needs another round");
+        }
     }
 
     #[test]
