@@ -459,6 +459,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.mempool.rejections()
     }
 
+    /// How many proven snapshots and wanted pieces this replica has taken. It asked for each, and what follows from one,
+    /// such as restoring the whole state, is its own work. A driver must not charge the sender for that.
+    pub fn download_steps(&self) -> u64 {
+        self.storage.download_steps()
+    }
+
     /// Nothing is due once it has left. It then answers no client, and a peer takes from it only what proves itself.
     pub fn repairs(&self) -> Repairs {
         if self.has_left() { Repairs::default() } else { self.storage.repairs() }

@@ -82,6 +82,29 @@ impl Debts {
     }
 }
 
+/// The counters that tell what a message has cost.
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    cpu_time: Duration,
+    rejected_entries: u64,
+    download_steps: u64,
+}
+
+impl Reading {
+    fn of(replica: &Replica) -> Reading {
+        let (rejected_entries, download_steps) = (replica.rejected_entries(), replica.download_steps());
+        Reading { cpu_time: cpu_time(), rejected_entries, download_steps }
+    }
+
+    fn price_since(self, before: Reading) -> Duration {
+        if self.download_steps > before.download_steps {
+            return Duration::ZERO;
+        }
+        let factor = if self.rejected_entries > before.rejected_entries { WASTE_FACTOR } else { 1 };
+        self.cpu_time.saturating_sub(before.cpu_time) * factor
+    }
+}
+
 impl RateLimiter {
     /// Gives the replica a message, unless its sender has had its share. Returns whether it did.
     pub fn deliver(&mut self, replica: &mut Replica, from: Identity, message: Message, now: Now) -> bool {
@@ -95,7 +118,7 @@ impl RateLimiter {
             self.debts.review(now.monotonic);
         }
         replica.finish_proposal();
-        let (before, rejected) = (cpu_time(), replica.rejected_entries());
+        let before = Reading::of(replica);
         let buckets = buckets(replica, from, &message);
         let overdrawn = buckets.iter().flatten().any(|&bucket| self.debts.is_overdrawn(bucket, now.monotonic));
         if overdrawn || (is_fetch(&message) && !self.count_fetch(from)) {
@@ -109,9 +132,7 @@ impl RateLimiter {
         if old_sets.is_some_and(|old| old != replica.sets().latest_ids()) {
             return true;
         }
-        let factor = if replica.rejected_entries() > rejected { WASTE_FACTOR } else { 1 };
-        let spent = cpu_time().saturating_sub(before) * factor;
-        self.debts.charge(buckets.into_iter().flatten(), spent, now.monotonic);
+        self.debts.charge(buckets.into_iter().flatten(), Reading::of(replica).price_since(before), now.monotonic);
         true
     }
 
@@ -176,6 +197,17 @@ mod tests {
             (taken, now) = (taken + spent, now + spent.max(2 * heavy));
         }
         (taken.as_secs_f64() / minute.as_secs_f64(), dropped)
+    }
+
+    #[test]
+    fn a_peer_pays_for_a_slow_message_unless_it_brought_a_snapshot_that_was_asked_for() {
+        let (peer, cpu_time) = (Bucket::Validator(Identity([1; 32])), Duration::from_secs(2));
+        let is_shut_out = |download_steps| {
+            let (mut debts, after) = (Debts::default(), Reading { cpu_time, download_steps, rejected_entries: 0 });
+            debts.charge([peer].into_iter(), after.price_since(Reading::default()), Duration::ZERO);
+            debts.is_overdrawn(peer, cpu_time)
+        };
+        assert_eq!([0, 1].map(is_shut_out), [true, false]);
     }
 
     #[test]

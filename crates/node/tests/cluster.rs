@@ -144,6 +144,22 @@ fn a_new_gateway_catches_up_from_a_snapshot_once_the_log_is_pruned() {
 }
 
 #[test]
+fn a_checkpoint_has_the_handovers_since_the_last_snapshot() {
+    let cluster = Cluster::running(&[0], &[0]);
+    for weight in [2, 3] {
+        let (key, validators) = (format!("weight-{weight}"), json!([{"name": "v0", "weight": weight}]));
+        cluster.submit(
+            GATEWAY,
+            [json!({"op": "set_validators", "key": key, "ledger": "hotel", "validators": validators})],
+        );
+        cluster.wait(GATEWAY, HOTEL, move |replica| replica.sets().latest(0).id.epoch == weight - 1);
+    }
+    let handovers = cluster.nodes[&GATEWAY].handle().handovers(HOTEL).unwrap();
+    eventually("the keeper has the last set", || handovers.sets().latest(0).id.epoch == 2);
+    assert_eq!(Vec::from_iter(handovers.checkpoint().iter().map(|step| step.id().epoch)), [1, 2]);
+}
+
+#[test]
 fn double_signing_in_a_shared_partition_removes_the_offender_everywhere() {
     let mut cluster = Cluster::running(FOUR, FOUR);
     cluster.book(GATEWAY, "one");

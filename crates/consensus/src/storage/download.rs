@@ -95,10 +95,15 @@ impl<D: Disk> Storage<D> {
     }
 
     fn download(&mut self, around: &Surroundings, snapshot: Certified) {
+        self.download_steps += 1;
         // Reading finds the damaged ones, which then count as absent.
         snapshot.manifest.pieces.iter().for_each(|hash| drop(self.disk.piece(hash)));
         self.snapshots.begin_download(snapshot, around.cx.now.monotonic);
         self.review_pieces();
+    }
+
+    pub fn download_steps(&self) -> u64 {
+        self.download_steps
     }
 
     /// Returns whether it was the last that was wanted.
@@ -110,6 +115,7 @@ impl<D: Disk> Storage<D> {
         if !self.wanted_pieces.receive(&hash) {
             return false;
         }
+        self.download_steps += 1;
         self.snapshots.note_progress(around.cx.now.monotonic);
         self.disk.put_piece(hash, piece);
         self.ask_for_piece(around, Some(from));

@@ -39,6 +39,7 @@ pub(crate) struct Storage<D> {
     archive: Archive,
     snapshots: Snapshots,
     wanted_pieces: WantedPieces,
+    download_steps: u64,
 }
 
 /// What storage reads and changes, when it replaces what is on the disk.
@@ -69,6 +70,7 @@ impl<D: Disk> Storage<D> {
             archive: Archive::default(),
             snapshots: Snapshots::new(survey.highest_snapshot(), !survey.gaps.is_empty()),
             wanted_pieces: WantedPieces::default(),
+            download_steps: 0,
         }
     }
 

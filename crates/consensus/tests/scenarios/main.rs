@@ -196,6 +196,8 @@ fn a_wiped_validator_restores_a_snapshot_and_votes_again() {
     assert!(!is_ready(&mut cluster, 1));
     cluster.run(5_000);
     assert_eq!(cluster.restored, [1]);
+    let unpaid = [0, 1].map(|index| cluster.replica(index).download_steps());
+    assert!(unpaid[0] == 0 && unpaid[1] >= 2, "the offer and its pieces are the replica's own work: {unpaid:?}");
     assert!(cluster.notes.contains(&(1, Note::Rejoined(A))), "{:?}", cluster.notes);
     cluster.kill(2);
     cluster.load(300, |_, _| {});
