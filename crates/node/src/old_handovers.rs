@@ -201,14 +201,15 @@ impl Handovers {
         Ok(steps)
     }
 
-    /// The steps from which another process can catch up.
+    /// The steps from which another process can catch up: that of the snapshot's sets, and all since. Only the latest
+    /// name validators that still run.
     pub fn checkpoint(&self) -> Vec<Step> {
         let sets = self.sets();
         let steps = |anchor: SetId| {
             let (latest, wanted) = (sets.latest(anchor.ledger).id, self.archive.wanted(&sets, anchor.ledger));
             // What lies between may be gone, if a partner has handed over very often since.
-            let beyond = (wanted.end <= latest.epoch && !wanted.is_empty()).then_some(latest);
-            [anchor].into_iter().chain(beyond)
+            let epochs = (anchor.epoch..wanted.end.min(latest.epoch)).chain([latest.epoch]);
+            epochs.map(move |epoch| SetId { epoch, ..anchor })
         };
         let anchors = sets.ledgers().iter().filter_map(|&ledger| self.archive.anchor(ledger));
         anchors.flat_map(steps).filter_map(|id| sets.step(id)).collect()
