@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_types::{
-    Admission, Application, Draft, Entry, Execution, Hash, Header, Identity, LedgerId, Party, Rejection, Views,
+    Admission, Application, Draft, Entry, Execution, Hash, Header, Height, Identity, LedgerId, PartitionId, Party,
+    Rejection, Views,
 };
 
 use crate::config::HOT_CHUNKS_DEFAULT;
@@ -140,6 +141,16 @@ impl Inventory {
     pub fn revocations(&self, ledger: LedgerId) -> (u64, u64) {
         let Some(slot) = self.slot(ledger) else { return (0, 0) };
         (self.sides[slot].decided().summary.v2.orders.count(), self.book.decided().summary.v2.revoking[slot].done)
+    }
+
+    /// How many orders it had with the first decided block from `height` up that had received `count` transfers from
+    /// `source`. If that lies below the root, it is the root's number.
+    pub fn orders_by(&self, ledger: LedgerId, height: Height, (source, count): (PartitionId, u64)) -> Option<u64> {
+        let line = self.side(ledger)?.decided_line().take_while(|(at, mark)| {
+            let channel = mark.summary.channels.get(&source);
+            *at >= height && channel.map_or(0, |channel| channel.status(ledger).head.received) >= count
+        });
+        line.last().map(|(_, mark)| mark.summary.v2.orders.count())
     }
 
     pub(crate) fn has_orders_to_carry_out(&self) -> bool {

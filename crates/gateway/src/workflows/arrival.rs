@@ -3,7 +3,7 @@
 
 use chimera_ops::wire::Key;
 use chimera_ops::{OpKind, Place, Sent};
-use chimera_types::{LedgerId, Network, PartitionId};
+use chimera_types::{Height, LedgerId, Network, PartitionId};
 
 use crate::queries::Step;
 use crate::reply::{Answer, Certified};
@@ -16,7 +16,8 @@ pub struct Arrival {
     certified: Certified,
     ledger: LedgerId,
     awaited: Vec<Sent>,
-    revokes: bool,
+    /// For a revocation, the height at which its key was first ordered.
+    ordered_at: Option<Height>,
     /// How many orders to revoke the partition in hand had when this one had arrived there.
     orders: Option<u64>,
 }
@@ -26,9 +27,10 @@ impl Arrival {
         let receipt = certified.receipts.receipt(certified.entry, certified.command);
         let leaf = receipt.map(|receipt| receipt.leaf).filter(|leaf| leaf.verdict.reason.is_none());
         let revokes = leaf.as_ref().and_then(|leaf| leaf.notes).is_some_and(|notes| notes.op == OpKind::Revoke);
+        let ordered_at = leaf.as_ref().filter(|_| revokes).map(|leaf| leaf.height.0);
         let sent = leaf.iter().flat_map(|leaf| leaf.verdict.sent()).copied();
         let awaited = sent.chain(revokes.then_some(Sent { to: source, count: 0 })).collect();
-        Box::new(Arrival { source, key, certified, ledger, awaited, revokes, orders: None })
+        Box::new(Arrival { source, key, certified, ledger, awaited, ordered_at, orders: None })
     }
 
     pub(super) fn give_up(&self, network: &Network) -> Answer {
@@ -44,9 +46,14 @@ impl Arrival {
             if app.channel(self.ledger, self.source).received < count {
                 return Step::Wait(self);
             }
-            let (ordered, done) = app.revocations(self.ledger);
-            if self.revokes && done < *self.orders.get_or_insert(ordered) {
-                return Step::Wait(self);
+            if let Some(ordered_at) = self.ordered_at {
+                // A repeat must not wait for the orders that have come since.
+                let (ledger, source, (ordered, done)) = (self.ledger, self.source, app.revocations(self.ledger));
+                let height = if to == source { ordered_at } else { 0 };
+                let awaited = || app.orders_by(ledger, height, (source, count)).unwrap_or(ordered);
+                if done < *self.orders.get_or_insert_with(awaited) {
+                    return Step::Wait(self);
+                }
             }
             self.orders = None;
             let place = Place { partition, ledger, height: app.height(ledger) };

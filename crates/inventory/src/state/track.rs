@@ -70,6 +70,12 @@ impl<S: Rewind> Track<S> {
         self.nodes[&self.decided].height
     }
 
+    /// The height and mark of the decided block, and then of its ancestors down to the root.
+    pub fn decided_line(&self) -> impl Iterator<Item = (Height, &S::Mark)> {
+        let line = std::iter::successors(self.nodes.get(&self.decided), |node| self.nodes.get(&node.parent));
+        line.map(|node| (node.height, &node.mark))
+    }
+
     /// What a block added, unless it is applied.
     pub fn stash(&self, block: &Hash) -> Option<&S::Stash> {
         self.nodes.get(block)?.stash.as_ref()
