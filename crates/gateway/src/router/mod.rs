@@ -81,14 +81,30 @@ impl Router {
     /// The running partitions that keep the process from being ready.
     ///
     /// One that was added may be waiting for other parties, or never admit this gateway. So it counts only if none is ready.
+    /// The same goes for one in which a gateway waits only for a dark ledger, which no other gateway can serve either.
     pub fn awaited(&self) -> Vec<PartitionId> {
         let (running, network) = (self.running(), self.shared.network());
         let mut awaited = running.clone();
         awaited.retain(|&partition| !self.route(partition).is_ready(None));
         if awaited.len() < running.len() {
             awaited.retain(|&partition| network.addition_of(partition).is_none());
+            if self.shared.authority.is_gateway() {
+                awaited.retain(|&partition| !self.awaits_only_the_dark(&network, partition, &running));
+            }
         }
         awaited
+    }
+
+    fn awaits_only_the_dark(&self, network: &Network, partition: PartitionId, running: &[PartitionId]) -> bool {
+        let (route, attendance) = (self.route(partition), self.shared.health.attendance());
+        let (ready, awaited): (Vec<LedgerId>, Vec<_>) =
+            network.ledgers_of(partition).iter().partition(|&&ledger| route.is_ready(Some(ledger)));
+        // A quorum is watched on its base chain, which an operator's gateway follows only for its own ledger.
+        let is_dark = |&ledger: &LedgerId| match running.contains(&network.base_chain(ledger)) {
+            true => attendance.iter().any(|(of, counted)| *of == ledger && counted.spare_weight < 0),
+            false => !ready.is_empty() && route.solo.load(Relaxed),
+        };
+        !awaited.is_empty() && awaited.iter().all(is_dark)
     }
 
     /// Hands jobs to a partition's service, or else answers them.

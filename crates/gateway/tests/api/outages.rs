@@ -1,3 +1,4 @@
+use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use chimera_gateway::status::{Mode, Status};
@@ -100,6 +101,43 @@ fn the_hotel_goes_on_while_rail_is_dark() {
     cluster.commit(ACCOUNT, &bundle("late"));
     let doomed = json!({"op": "read_booking", "partition": SHARED, "booking": "doomed"});
     assert_eq!(at(&cluster.send(&doomed), "/booking/state"), "unknown", "an error means that nothing changed");
+}
+
+#[test]
+fn gateways_that_start_while_rail_is_dark_get_ready() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    ["r", "gateway"].iter().for_each(|name| cluster.stop(name));
+    cluster.start_gateway("gateway", |_| {});
+    cluster.start_gateway("hotels", |config| {
+        config.account_key = None;
+        config.operator_keys.remove("rail");
+        config.api.tokens.set_file_name("hotels.toml");
+        std::fs::write(&config.api.tokens, format!("[operators]\nhotel = ['{HOTEL}']")).unwrap();
+        std::fs::set_permissions(&config.api.tokens, PermissionsExt::from_mode(0o600)).unwrap();
+    });
+    let home = json!({"op": "move", "key": "home", "ledger": "hotel", "pools": ["room"], "count": 4, "from": SHARED, "to": "hotel"});
+    cluster.commit(HOTEL, &home);
+    ["gateway", "hotels"].iter().for_each(|name| cluster.await_ready(name));
+}
+
+#[test]
+fn a_repeated_revocation_does_not_wait_for_a_later_one() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    let revoke = |key| json!({"op": "revoke", "key": key, "ledger": "hotel", "pools": ["room"], "reason": "flood"});
+    cluster.commit(ACCOUNT, &bundle("trip"));
+    cluster.commit(HOTEL, &revoke("first"));
+    cluster.stop("r");
+    let close = json!({"op": "close", "key": "close", "ledger": "hotel", "pools": ["room"]});
+    cluster.commit(HOTEL, &close);
+    let second = cluster.post("gateway", HOTEL, &with(revoke("second"), json!({"wait_ms": 2_000})));
+    assert_eq!(at(&second, "/status"), "pending");
+    // This arrives behind the second order.
+    cluster.commit(HOTEL, &with(close, json!({"key": "close-again"})));
+    cluster.commit(HOTEL, &revoke("first"));
+    let second = cluster.post("gateway", HOTEL, &with(revoke("second"), json!({"wait_ms": 1_000})));
+    assert_eq!(at(&second, "/status"), "pending");
 }
 
 #[test]
