@@ -22,6 +22,12 @@ pub fn unreadable() -> OpError {
     OpError::new(ErrorCode::Behind, "this node can't read some old records from its disk, and is repairing that")
 }
 
+pub fn lacks_addition() -> OpError {
+    let message =
+        "the ledger has a partition that this node doesn't know; install the directory here, or ask another node";
+    OpError::new(ErrorCode::PartitionUnavailable, message)
+}
+
 pub fn solo() -> OpError {
     OpError::new(ErrorCode::PartitionUnavailable, "the partition's ledgers are working apart, so it takes no bundles")
 }

@@ -41,6 +41,11 @@ impl<'a> ReadView<'a> {
         self.replica.app().peers(ledger).filter(move |peer| self.network.partitions().contains(peer))
     }
 
+    /// Whether the ledger has opened a partition that this process's directory lacks.
+    pub fn lacks_partition_of(self, ledger: LedgerId) -> bool {
+        self.replica.app().peers(ledger).any(|peer| !self.network.partitions().contains(&peer))
+    }
+
     /// Whether the replica has caught up with one ledger since it started, or for `None` with all.
     pub fn is_ready(self, side: Option<LedgerId>) -> bool {
         side.as_ref()

@@ -92,8 +92,8 @@ fn a_ledger_joins_once_every_ledger_has_approved() {
     site.local("validator --config a.validator.toml").fails_with("which directory.json beside the genesis lacks");
 }
 
-#[test]
-fn a_key_is_not_retired_while_an_approved_partition_would_start_with_it() {
+/// Ferry has joined, with the validator `f`, and shares no partition yet.
+fn site_with_ferry() -> Site {
     let mut site = Site::up(&["a"]);
     site.local("keygen operator ferry").ok();
     site.configure_validator("f", "ferry");
@@ -106,6 +106,41 @@ fn a_key_is_not_retired_while_an_approved_partition_would_start_with_it() {
     site.local("validator init --config f.validator.toml").ok();
     site.start("f");
     site.await_ready("f");
+    site
+}
+
+#[test]
+fn a_gateway_that_lacks_an_added_partition_gives_no_answer_for_all_partitions() {
+    let mut site = site_with_ferry();
+
+    // From here on the gateway has a directory of its own.
+    site.kill(GATEWAY);
+    std::fs::create_dir(site.path("late")).unwrap();
+    let copy = |site: &Site, file: &str| site.write(&format!("late/{file}"), site.read(file));
+    ["genesis.json", "directory.json"].iter().for_each(|file| copy(&site, file));
+    site.write("gateway.gateway.toml", site.read("gateway.gateway.toml").replace("genesis.json", "late/genesis.json"));
+    site.start(GATEWAY);
+    site.await_ready(GATEWAY);
+    site.run("ferry", "partition add ferry+hotel").ok();
+    approve_by_all(&site, "ferry+hotel.proposal.json", &["ferry", "hotel", "rail"], "");
+    let counts_elsewhere = || {
+        let page = site.run("account", "search home --ledger hotel --partition hotel --json").ok().json();
+        page["pools"][0].get("elsewhere").is_some()
+    };
+    assert!(counts_elsewhere());
+
+    install(&site, "ferry+hotel.proposal.json").ok();
+    eventually("the search to leave the others out", || (!counts_elsewhere()).then_some(()));
+    site.run("hotel", "bookings --ledger hotel room --timeout 1").fails_with("install the directory");
+    site.run("hotel", "bookings --ledger hotel room --partition hotel+rail").ok();
+
+    site.local("directory install ferry+hotel.proposal.json --genesis late/genesis.json").ok();
+    site.await_command("bookings --ledger hotel room", 0, "0 bookings");
+}
+
+#[test]
+fn a_key_is_not_retired_while_an_approved_partition_would_start_with_it() {
+    let mut site = site_with_ferry();
     site.add_validator("g", "ferry", true);
     site.run("ferry", "partition add ferry+hotel").ok();
     approve_by_all(&site, "ferry+hotel.proposal.json", &["ferry", "hotel", "rail"], "");

@@ -146,6 +146,9 @@ impl Read {
         if unchanged || !self.has_tokens(widest, view) {
             return Progress::Wait(self);
         }
+        if self.would_omit_a_partition(view) {
+            return Progress::Answer(Answer::error(None, errors::lacks_addition()));
+        }
         let horizon = self.undecided.map(|undecided| undecided.horizon);
         let look = |state: View| (state, self.look(state, state.at(self.begun_ms), view));
         let committed = horizon.filter(|&horizon| horizon <= app.height(None)).map(|_| look(View::Committed));
@@ -229,6 +232,12 @@ impl Read {
             _ => return false,
         };
         view.replica.app().has_unjudged_changes(state, audience)
+    }
+
+    /// A list goes through the partitions of this process's directory, unless it names one.
+    fn would_omit_a_partition(&self, view: ReadView) -> bool {
+        let of_all = self.op().filter(|op| matches!(op, Operation::ListBookings(list) if list.partition.is_none()));
+        of_all.and_then(|op| operator(op, view)).is_some_and(|ledger| view.lacks_partition_of(ledger))
     }
 
     fn op(&self) -> Option<&Operation> {

@@ -46,6 +46,9 @@ struct Lag {
 
 impl Search {
     pub(super) fn begin(read: Read, ledger: LedgerId, state: View, page: Outcome, view: ReadView) -> Step<Stage> {
+        if view.lacks_partition_of(ledger) {
+            return Step::Answer(page.into());
+        }
         let (home, unvisited) = (view.partition, view.peers(ledger).collect());
         let (channels, free) = Default::default();
         let mut search = Box::new(Search { read, ledger, home, page, unvisited, channels, free, lag: None });
@@ -56,7 +59,9 @@ impl Search {
     pub(super) fn step(mut self: Box<Self>, view: ReadView) -> Step<Stage> {
         let (app, ledger) = (view.replica.app(), self.ledger);
         match self.lag {
-            None if !view.is_ready(Some(ledger)) || view.is_lagging => Step::Answer(self.give_up().into()),
+            None if !view.is_ready(Some(ledger)) || view.is_lagging || view.lacks_partition_of(ledger) => {
+                Step::Answer(self.give_up().into())
+            }
             None => {
                 let pools = self.page.pools.iter().flatten();
                 let free =
