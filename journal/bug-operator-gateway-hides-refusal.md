@@ -6,11 +6,15 @@
 
 **Cause.** A ledger's gateway is told only of its legs, and a refusal has none. A validator has every record, and showed it.
 
-**Still open.** Two ways were looked at.
+**Fix.** Under rules 3 a refused booking's record ends with a mark, and a ledger's part of an extract or of a snapshot has the account, key and time of
+each marked record. It has no reason, which could show what another ledger thinks of the account. What a ledger is told still follows from a record's
+bytes alone, so the shares of stored chunks keep their hashes.
 
-- Validators were made to answer `unknown` too. That made the two agree, and was taken back: it only hid the true answer, which the manual promises.
-- Sending refusals to operators would tell their gateways more than their legs, and change the shares of chunks that are already stored.
+**What failed.**
 
-What is left to try is a gateway that asks a validator about the one key when it has no record of it.
+- Validators were made to answer `unknown` too. That made the two agree, and was taken back: it only hid the true answer.
+- A gateway could ask a validator about the one key. It would have to trust the answer, since no hash covers the absence of a key.
 
-**Test.** `known-issues/scripts/operator-gateway-hides-refusal` shows it. `a_validator_shows_an_operator_that_a_booking_was_refused` in `crates/inventory/tests/inventory/counting.rs` guards the true answer.
+**Cost.** A refusal takes a byte more at validators, and about 50 at each operator's gateway. Refusals that were made under older rules stay `unknown` there.
+
+**Test.** `an_operators_gateway_knows_that_a_booking_was_refused_and_not_why` in `crates/inventory/tests/inventory/privacy.rs`.

@@ -69,6 +69,11 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Whether operators' gateways are told that a booking was refused. Under `V2` only its account's were.
+    pub fn tells_ledgers_of_refusals(self) -> bool {
+        self >= Rules::V3
+    }
+
     // Channels, keys and validator sets.
 
     /// Whether a batch vouches for the one before together with its signature. Under `V1` it named only the digest, so a

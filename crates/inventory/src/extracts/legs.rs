@@ -1,30 +1,34 @@
 //! What a ledger's feed needs of an account's records: the bookings with only that ledger's legs, and their states.
 //!
 //! Every validator cuts these for every block and every snapshot, so they are spliced from a record's bytes, undecoded.
-//! A booking is told as its head, its time, its terms and then the ledger's holds. Other records are told as they are.
+//! A booking is told as its head, its time, its terms and then the ledger's holds. A refused one has [`REFUSED`] in place
+//! of the last two, since its reason may be another ledger's business. Other records are told as they are.
 
 use std::borrow::Cow;
 
 use borsh::BorshDeserialize;
 use chimera_ops::codec::{Var, push_pair};
 use chimera_ops::wire::Key;
-use chimera_ops::{Held, Verdict};
+use chimera_ops::{Held, Reason, Verdict};
 use chimera_types::{Hash, LedgerId};
 
 use crate::extracts::sparse::{self, Sparse};
-use crate::records::format::{Answer, Head, Ordinal, Role, Trailer};
+use crate::records::format::{Answer, Head, Ordinal, Role, after_time};
 
 /// Those of [`Answer::operation`].
 const OPERATION_BYTES: usize = 16;
 /// The encoding of a [`Verdict`] that has nothing in it.
 const PLAIN_VERDICT: [u8; 5] = [0; 5];
+/// Neither of the bytes with which optional terms begin.
+const REFUSED: u8 = 2;
 
-/// A booking that was taken, in the parts of its record that a ledger is told.
+/// A booking, in the parts of its record that a ledger is told.
 #[derive(Default)]
 struct Booking<'a> {
     head: &'a [u8],
     time: &'a [u8],
     terms: Option<Hash>,
+    is_refused: bool,
     /// Holds of one ledger that follow each other in the record.
     spans: Vec<(LedgerId, &'a [u8])>,
 }
@@ -81,9 +85,7 @@ impl<'a> Booking<'a> {
         };
         let verdict = Var::skip::<1>(answer.get(OPERATION_BYTES..)?)?;
         let mut rest = verdict.strip_prefix(&PLAIN_VERDICT).unwrap_or(verdict);
-        if rest.len() == verdict.len() && Verdict::deserialize(&mut rest).ok()?.reason.is_some() {
-            return Some(Told::Nothing);
-        }
+        self.is_refused = rest.len() == verdict.len() && Verdict::deserialize(&mut rest).ok()?.reason.is_some();
         self.head = until(record, answer);
         self.spans.clear();
         let mut left = Var::take(&mut rest)?;
@@ -99,18 +101,19 @@ impl<'a> Booking<'a> {
         for _other in 0..Var::take(&mut rest)? {
             rest = Var::skip::<1>(rest.get(1..)?)?;
         }
-        (self.time, self.terms) = match rest {
+        let (time, terms, is_told_refusal) = match rest {
             // A record of 0.1.0 has no time, and any other nearly always ends with it.
-            [] => (&[0][..], None),
-            [one, two, three, four, five, _] if one & two & three & four & five >= 0x80 => (rest, None),
-            _ => time_and_terms(rest)?,
+            [] => (&[0][..], None, false),
+            [one, two, three, four, five, _] if one & two & three & four & five >= 0x80 => (rest, None, false),
+            _ => ending(rest)?,
         };
-        Some(Told::Legs)
+        (self.time, self.terms) = (time, terms.filter(|_| !self.is_refused));
+        Some(if self.is_refused && !is_told_refusal { Told::Nothing } else { Told::Legs })
     }
 
     #[inline(always)]
     fn push(&self, list: &mut Sparse, ordinal: Ordinal, ledger: LedgerId) {
-        let Booking { head, time, terms, spans } = self;
+        let Booking { head, time, terms, is_refused, spans } = self;
         let own = || spans.iter().filter(|(of, _)| *of == ledger).map(|(_, holds)| holds);
         let fixed = head.len() + time.len() + terms.map_or(1, |_| 1 + size_of::<Hash>());
         push_pair(list, ordinal, own().fold(fixed, |length, holds| length + holds.len()) as u64);
@@ -119,17 +122,18 @@ impl<'a> Booking<'a> {
             Ok(usual) => list.extend_from_slice(usual),
             Err(_) => list.extend_from_slice(time),
         }
-        list.push(terms.is_some().into());
+        list.push(if *is_refused { REFUSED } else { terms.is_some().into() });
         terms.iter().for_each(|terms| list.extend_from_slice(&terms.0));
         own().for_each(|holds| list.extend_from_slice(holds));
     }
 }
 
+/// A record's time, its terms, and [`Answer::is_told_refusal`].
 #[inline(never)]
-fn time_and_terms(rest: &[u8]) -> Option<(&[u8], Option<Hash>)> {
-    let trailer = Var::skip_many(rest, 1)?;
-    let terms = if trailer.is_empty() { None } else { borsh::from_slice::<Trailer>(trailer).ok()?.remarks.terms };
-    Some((until(rest, trailer), terms))
+fn ending(rest: &[u8]) -> Option<(&[u8], Option<Hash>, bool)> {
+    let later = Var::skip_many(rest, 1)?;
+    let (trailer, is_told_refusal) = after_time(later).ok()?;
+    Some((until(rest, later), trailer.remarks.terms, is_told_refusal))
 }
 
 /// The record that a mirror keeps, given what one or more ledgers were told of it.
@@ -140,7 +144,13 @@ pub fn join<'a>(first: &'a [u8], others: impl Iterator<Item = &'a [u8]>) -> Opti
     let mut answer = Answer::default();
     answer.verdict.expires_ms = Some(head.hold_until.0).filter(|&until_ms| until_ms > 0);
     for mut told in [first].into_iter().chain(others) {
-        (_, answer.time_ms, answer.trailer.remarks.terms) = <(Head, _, _)>::deserialize(&mut told).ok()?;
+        (_, answer.time_ms) = <(Head, _)>::deserialize(&mut told).ok()?;
+        if told == [REFUSED] {
+            // Any reason will do, since no read shows it.
+            answer.verdict.reason = Some(Reason::Invalid);
+            break;
+        }
+        answer.trailer.remarks.terms = Option::deserialize(&mut told).ok()?;
         while !told.is_empty() {
             answer.holds.push(Held::deserialize(&mut told).ok()?);
         }
@@ -154,7 +164,6 @@ pub fn join<'a>(first: &'a [u8], others: impl Iterator<Item = &'a [u8]>) -> Opti
 
 #[cfg(test)]
 mod tests {
-    use chimera_ops::Reason;
     use proptest::collection::vec;
     use proptest::prelude::*;
 

@@ -104,6 +104,8 @@ impl Market<'_> {
             }
             answer.trailer.awaited = body.booking().filter(|_| role == Role::Amendment(None)).cloned().map(Box::new);
         }
+        answer.is_told_refusal =
+            role == Role::Booking && answer.verdict.reason.is_some() && rules.tells_ledgers_of_refusals();
         let head =
             Head { name, height: Var(self.height), hold_until: Var(answer.verdict.expires_ms.unwrap_or(0)), role };
         let size = self.book.append(probe, &head, Some(answer));

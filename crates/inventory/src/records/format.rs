@@ -91,6 +91,9 @@ pub struct Answer {
     pub time_ms: Var,
     /// It follows the time, unless it has its default value.
     pub trailer: Trailer,
+    /// It refuses a booking, and its ledgers' gateways are told so. A record says that itself, in a last byte, since
+    /// snapshots have committed to what ledgers are told of older ones.
+    pub is_told_refusal: bool,
 }
 
 #[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -139,6 +142,7 @@ impl Answer {
             if self.trailer != Trailer::default() {
                 append(bytes, &self.trailer);
             }
+            bytes.extend(self.is_told_refusal.then_some(1));
         }
     }
 
@@ -155,9 +159,16 @@ impl Answer {
         self.holds.read_over(&mut bytes)?;
         self.others.read_over(&mut bytes)?;
         self.time_ms = if bytes.is_empty() { Var(0) } else { Var::deserialize(&mut bytes)? };
-        self.trailer = if bytes.is_empty() { Trailer::default() } else { borsh::from_slice(bytes)? };
+        (self.trailer, self.is_told_refusal) = after_time(bytes)?;
         Ok(())
     }
+}
+
+/// The last two fields of an [`Answer`]. A trailer is longer than a byte.
+#[inline]
+pub fn after_time(mut bytes: &[u8]) -> borsh::io::Result<(Trailer, bool)> {
+    let trailer = if bytes.len() > 1 { Trailer::deserialize(&mut bytes)? } else { Trailer::default() };
+    Ok((trailer, !bytes.is_empty() && borsh::from_slice(bytes)?))
 }
 
 pub fn first_state(booking: &Answer) -> BookingState {

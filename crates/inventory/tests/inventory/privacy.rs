@@ -211,6 +211,31 @@ fn every_party_reads_what_a_validator_does_from_the_start_or_from_a_snapshot() {
 }
 
 #[test]
+fn an_operators_gateway_knows_that_a_booking_was_refused_and_not_why() {
+    let mut world = traded();
+    let chain = world.main();
+    let refused = [trip("plain", 16), with(trip("priced", 16), "terms", "cd".repeat(32))];
+    order(chain, acme(), trip("most", 8));
+    for op in &refused {
+        assert_eq!(chain.send_batch(chain.batch(std::slice::from_ref(op)), op).reason, Some(Reason::SoldOut));
+    }
+    order(chain, acme(), trip("later", 1));
+    for from_snapshot in [false, true] {
+        let mut gateway = Gateway::new(&[operator(RAIL)]);
+        from_snapshot.then(|| gateway.restore(chain, 0));
+        gateway.follow(chain, tip(chain));
+        gateway.assert_agrees_with(chain);
+        for (key, state) in
+            [("plain", BookingState::Refused), ("priced", BookingState::Refused), ("no", BookingState::Unknown)]
+        {
+            let read = gateway.app.read_legs(RAIL, ACCOUNT, key, 0);
+            assert_eq!((read.state, &read), (state, &chain.app.read_legs(RAIL, ACCOUNT, key, 0)));
+        }
+        assert!(!gateway.received.windows(32).any(|window| window == [0xcd; 32]));
+    }
+}
+
+#[test]
 fn a_gateway_is_told_that_a_held_replacements_units_have_its_originals_deadline() {
     let mut world = World::stocked();
     let chain = world.main();
