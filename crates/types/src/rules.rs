@@ -216,6 +216,12 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// A revocation's outcome lists its own partition among those that it was sent to, so that its token may name the block
+    /// by which it was carried out there. Under `V2` it could name only the block with the order.
+    pub fn revocations_arrive_at_home(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// The holds that have lapsed end over several blocks after a merge, and commands wait. Its child used to end them all.
     pub fn ends_lapses_in_steps(self) -> bool {
         self >= Rules::V3

@@ -207,7 +207,7 @@ impl Read {
         if !own.all(|place| app.includes(state, self.side, place) && is_decided(place)) {
             return false;
         }
-        // The token of a revocation names the block with the order, and later blocks may carry that out.
+        // A revocation's certificate names only the block with the order, and later blocks may carry that out.
         let &[ledger] = view.ledgers() else { return true };
         let (ordered, done) = app.revocations(ledger);
         done >= *self.orders.get_or_insert(ordered)

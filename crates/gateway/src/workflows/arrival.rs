@@ -18,6 +18,8 @@ pub struct Arrival {
     awaited: Vec<Sent>,
     /// For a revocation, the height at which its key was first ordered.
     ordered_at: Option<Height>,
+    /// The certificate allows the token a second place in `source`.
+    arrives_at_source: bool,
     /// How many orders to revoke the partition in hand had when this one had arrived there.
     orders: Option<u64>,
 }
@@ -28,9 +30,10 @@ impl Arrival {
         let leaf = receipt.map(|receipt| receipt.leaf).filter(|leaf| leaf.verdict.reason.is_none());
         let revokes = leaf.as_ref().and_then(|leaf| leaf.notes).is_some_and(|notes| notes.op == OpKind::Revoke);
         let ordered_at = leaf.as_ref().filter(|_| revokes).map(|leaf| leaf.height.0);
-        let sent = leaf.iter().flat_map(|leaf| leaf.verdict.sent()).copied();
-        let awaited = sent.chain(revokes.then_some(Sent { to: source, count: 0 })).collect();
-        Box::new(Arrival { source, key, certified, ledger, awaited, ordered_at, orders: None })
+        let mut awaited = Vec::from_iter(leaf.iter().flat_map(|leaf| leaf.verdict.sent()).copied());
+        let arrives_at_source = awaited.iter().any(|sent| sent.to == source);
+        awaited.extend((revokes && !arrives_at_source).then_some(Sent { to: source, count: 0 }));
+        Box::new(Arrival { source, key, certified, ledger, awaited, ordered_at, arrives_at_source, orders: None })
     }
 
     pub(super) fn give_up(&self, network: &Network) -> Answer {
@@ -57,7 +60,7 @@ impl Arrival {
             }
             self.orders = None;
             let place = Place { partition, ledger, height: app.height(ledger) };
-            self.certified.arrivals.extend((to != self.source).then_some(place));
+            self.certified.arrivals.extend((to != self.source || self.arrives_at_source).then_some(place));
             self.awaited.pop();
         }
         Step::Answer(Answer::Certified(self.certified))

@@ -212,3 +212,43 @@ fn a_unit_can_be_withdrawn_as_soon_as_its_cancellation_is_certified() {
         assert_eq!(at(&cluster.commit(HOTEL, &withdraw), "/holds/0/units"), units);
     }
 }
+
+#[test]
+fn the_token_of_a_revocation_names_the_block_by_which_it_was_carried_out() {
+    let cluster = Cluster::start();
+    cluster.stock("0-999");
+    let nights = Vec::from_iter((0..217).map(|night| format!("night/{night}")));
+    let stock =
+        json!({"op": "stock", "key": "n", "ledger": "hotel", "pools": nights, "units": "0-299", "partition": SHARED});
+    cluster.commit(HOTEL, &stock);
+    let mut legs =
+        Vec::from_iter(nights.chunks(31).map(|pools| json!({"ledger": "hotel", "pools": pools, "count": 1})));
+    legs.push(json!({"ledger": "rail", "pools": ["seat"], "count": 1}));
+    let keys = Vec::from_iter((0..200).map(|number| format!("tour {number}")));
+    keys.iter().for_each(|key| _ = cluster.commit(ACCOUNT, &json!({"op": "book", "key": key, "legs": legs})));
+
+    // Together they release more pools than one block may.
+    let revoke = |key: &String| {
+        json!({"op": "revoke", "key": key, "ledger": "hotel", "partition": SHARED, "account": "market", "booking": key,
+            "reason": "fraud", "wait_ms": 60_000})
+    };
+    let lines: String = keys.iter().map(|key| format!("{}\n", revoke(key))).collect();
+    let answers = cluster.call("gateway", HOTEL, "/v1/stream", Some(&lines)).into_body();
+    let (mut revoked_at, mut feed) = (std::collections::BTreeMap::new(), json!({"op": "feed", "partition": SHARED}));
+    eventually("the feed has every revocation", || {
+        let page = cluster.send(&feed);
+        feed["cursor"] = page.next.into();
+        let ended =
+            page.changes.into_iter().flatten().filter(|change| change.state == chimera_ops::BookingState::Revoked);
+        revoked_at.extend(ended.map(|change| (change.booking, change.height)));
+        revoked_at.len() == keys.len()
+    });
+    let sets = cluster.sets("gateway", SHARED);
+    for line in answers.lines() {
+        let outcome = chimera_ops::Outcome { line: None, ..serde_json::from_str(line).unwrap() };
+        let key = outcome.key.as_ref().unwrap();
+        chimera_ops::verify(&outcome, &chimera_ops::Request::from_value(revoke(key)).unwrap(), &sets).unwrap();
+        let places = outcome.token.as_ref().unwrap().places(&cluster.network).unwrap();
+        assert!(places.iter().any(|place| place.height >= revoked_at[key]), "{places:?} precede {}", revoked_at[key]);
+    }
+}

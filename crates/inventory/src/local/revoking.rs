@@ -2,7 +2,7 @@
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Key, PoolDigest};
-use chimera_ops::{Reason, Units};
+use chimera_ops::{Reason, Sent, Units};
 
 use crate::channels::Item;
 use crate::local::{Local, Report};
@@ -29,7 +29,15 @@ impl Local<'_> {
             self.deliver(to, Item::Revoke(known.clone(), units.clone(), reason.into()), report);
         }
         self.side.order_revocation(pools, units.clone(), reason.into());
+        self.report_order(report);
         Ok(())
+    }
+
+    /// An order takes effect here in later blocks, as one that is sent elsewhere does. It needs no transfer.
+    fn report_order(&self, report: &mut Report) {
+        if self.side.summary.rules.revocations_arrive_at_home() {
+            report.business.sent.push(Sent { to: self.partition, count: 0 });
+        }
     }
 
     /// It is put off in a solo block, and when its answer would rest on a block that may yet be voided.
@@ -58,6 +66,7 @@ impl Local<'_> {
                 }
                 let covered = Covered::Booking { account: account.into(), key: key.clone() };
                 self.side.summary.v2.orders.push(Order { covered, reason: reason.into() });
+                self.report_order(report);
                 return Ok(());
             }
             Ok(_) => Reason::Cancelled,
