@@ -99,6 +99,19 @@ impl Catalog {
         let (leaf, at) = self.locate(pools, name);
         self.leaves[leaf..].iter().flat_map(|leaf| &leaf.numbers).skip(at).copied()
     }
+
+    /// The pools from `name` on that begin with `prefix`, with those below `count` that aren't decided yet.
+    pub fn with_prefix(&self, pools: &Pools, count: u32, prefix: &[u8], name: &[u8]) -> impl Iterator<Item = u32> {
+        let matches = move |&number: &u32| pools.name(number).starts_with(prefix);
+        let mut decided = self.from(pools, name.max(prefix)).take_while(matches).peekable();
+        let mut new = Vec::from_iter((self.count..count).filter(matches).filter(|&new| *pools.name(new) >= *name));
+        new.sort_by_cached_key(|&number| pools.name(number));
+        let mut new = new.into_iter().peekable();
+        std::iter::from_fn(move || {
+            let is_first = |&new: &u32| decided.peek().is_none_or(|&old| pools.name(new) < pools.name(old));
+            new.next_if(is_first).or_else(|| decided.next())
+        })
+    }
 }
 
 /// Sorts pools whose names agree before `offset`, a few bytes at a time. Comparing the names themselves would cost

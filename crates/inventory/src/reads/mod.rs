@@ -238,8 +238,7 @@ impl Inventory {
             let rest = page.next.take().and(seen.pop()).or((end < mark.pools.count).then_some(end));
             return SearchPage { next: rest.map(|number| number.to_string()), ..page };
         }
-        let numbers = self.catalogs[slot].from(pools, cursor.max(prefix).as_bytes());
-        let matching = numbers.take_while(|&number| pools.name(number).starts_with(prefix.as_bytes()));
+        let matching = self.catalogs[slot].with_prefix(pools, mark.pools.count, prefix.as_bytes(), cursor.as_bytes());
         page(matching.filter(|&number| *pools.name(number) != *cursor.as_bytes()).map(found), limit)
     }
 }

@@ -151,3 +151,28 @@ fn a_validator_shows_an_operator_that_a_booking_was_refused() {
     let states = [chain.state("a"), chain.app.read_legs(HOTEL, ACCOUNT, "a", 0).state];
     assert_eq!(states, [BookingState::Refused; 2]);
 }
+
+#[test]
+fn a_search_by_prefix_finds_the_new_pools_of_a_block_with_overlap_assurance() {
+    let mut world = World::stocked();
+    let pools = ["sleeper", "berth", "saloon"];
+    world.order(
+        json!({"op": "stock", "key": "s", "ledger": "rail", "pools": pools, "units": "0-1", "partition": "hotel+rail"}),
+    );
+    let imports = world.imports(RAIL, "rail", "hotel+rail");
+    let chain = world.main();
+    let block = chain.joint(imports);
+    chain.decide(&[HOTEL], block);
+    let found = |view: View| {
+        let search = json!({"op": "search", "partition": "hotel+rail", "ledger": "rail", "prefix": "s", "limit": 1});
+        let (Operation::Search(mut search), mut names) = (operation(search), Vec::new()) else { unreachable!() };
+        loop {
+            let page = chain.app.search(view, RAIL, &search);
+            names.extend(page.pools.into_iter().map(|pool| pool.pool));
+            let Some(next) = page.next else { return names };
+            search.cursor = Some(next);
+        }
+    };
+    assert_eq!(found(View::Assured(block)), ["saloon", "seat", "sleeper"]);
+    assert_eq!(found(View::Decided), ["seat"]);
+}
