@@ -93,12 +93,9 @@ impl TroubleKind {
     };
 
     /// Whether a node with this trouble is unfit to serve. Those that one faulty validator could feign don't count.
-    pub fn disables(self, role: Role) -> bool {
+    pub fn disables(self) -> bool {
         use TroubleKind::*;
-        matches!(
-            (self, role),
-            (Stopping | CutOff | StuckDisk | Stalled | DroppedFork, _) | (WrongClock, Role::Validator)
-        )
+        matches!(self, Stopping | CutOff | StuckDisk | Stalled | DroppedFork | WrongClock)
     }
 }
 

@@ -8,8 +8,8 @@ use chimera_consensus::Repairs;
 use chimera_node::roll::Attendance;
 use chimera_types::PartitionId;
 
-use crate::shared::Shared;
-use crate::status::{Trouble, TroubleKind};
+use crate::shared::{Findings, Shared};
+use crate::status::{Role, Trouble, TroubleKind};
 
 const TURN_GAP_MAX: Duration = Duration::from_secs(5);
 const STANDSTILL_MAX: Duration = Duration::from_secs(10);
@@ -40,7 +40,7 @@ pub fn troubles(shared: &Shared) -> Vec<Trouble> {
     if health.has_twin() {
         add(SharedKey, None, "another process is running with this node's key; stop one of them".into());
     }
-    let clock_error_ms = findings().find_map(|found| found.clock_error_ms);
+    let clock_error_ms = clock_error_ms(findings(), shared.role());
     if let Some(error_ms) = clock_error_ms {
         let (seconds, way) =
             (error_ms.unsigned_abs().div_ceil(1_000), if error_ms > 0 { "ahead of" } else { "behind" });
@@ -75,6 +75,16 @@ pub fn troubles(shared: &Shared) -> Vec<Trouble> {
     troubles
 }
 
+/// A validator can't vote in a ledger whose time it doesn't keep. A gateway's clock is wrong only if no ledger with a quorum
+/// agrees with it, or one ledger's validators could take every other ledger's gateways out of service.
+fn clock_error_ms<'a>(mut findings: impl Iterator<Item = &'a Findings> + Clone, role: Role) -> Option<i64> {
+    let agrees = |found: &Findings| {
+        found.clock_error_ms.is_none() && found.attendance.is_some_and(|(_, counted)| counted.spare_weight >= 0)
+    };
+    let is_vouched_for = role == Role::Gateway && findings.clone().any(agrees);
+    findings.find_map(|found| found.clock_error_ms).filter(|_| !is_vouched_for)
+}
+
 pub fn not_admitted(shared: &Shared, partition: PartitionId) -> String {
     let holder = shared.authority.account.as_ref().map_or("its operator".into(), |name| format!("the account {name}"));
     format!("{} does not admit this gateway's key for {holder}", shared.network().partition_name(partition))
@@ -104,5 +114,22 @@ pub async fn log_changes(shared: Arc<Shared>) {
                 _ => {}
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_ledgers_clocks_dont_make_a_gateways_wrong_while_another_ledger_agrees_with_it() {
+        let of_ledger = |clock_error_ms, spare_weight| {
+            let attendance = Some((0, Attendance { spare_weight, missing: 0 }));
+            Findings { clock_error_ms, attendance, ..Findings::default() }
+        };
+        let (differs, agrees, dark) = (of_ledger(Some(9_000), 0), of_ledger(None, 0), of_ledger(None, -1));
+        assert_eq!(clock_error_ms([differs, agrees].iter(), Role::Gateway), None);
+        assert_eq!(clock_error_ms([differs, agrees].iter(), Role::Validator), Some(9_000));
+        assert_eq!(clock_error_ms([dark, Findings::default(), differs].iter(), Role::Gateway), Some(9_000));
     }
 }

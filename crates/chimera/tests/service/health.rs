@@ -22,6 +22,15 @@ fn a_validator_with_a_wrong_clock_or_a_hung_disk_is_named_and_not_counted() {
 }
 
 #[test]
+fn a_gateway_is_not_ready_while_its_clock_is_wrong() {
+    let site = Site::up(&["a"]);
+    std::fs::write(site.trouble(GATEWAY, "fast-clock"), "").unwrap();
+    site.await_unready(GATEWAY, "clock is wrong");
+    std::fs::remove_file(site.trouble(GATEWAY, "fast-clock")).unwrap();
+    site.await_ready(GATEWAY);
+}
+
+#[test]
 fn a_gateway_with_a_wrong_clock_still_pulls() {
     let site = Site::up(&["a"]);
     site.run("hotel", "rules --ledger hotel home --shared").ok();

@@ -187,7 +187,7 @@ async fn healthz() -> &'static str {
 ))]
 async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
     let troubles = troubles(&api.shared);
-    if let Some(trouble) = troubles.iter().find(|trouble| trouble.kind.disables(api.shared.role())) {
+    if let Some(trouble) = troubles.iter().find(|trouble| trouble.kind.disables()) {
         return (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", trouble.text));
     }
     let (running, network) = (api.router.running(), api.shared.network());

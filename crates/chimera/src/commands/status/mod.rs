@@ -61,7 +61,7 @@ pub async fn run(Args { stop, retired, proposal, target }: Args) -> Result<ExitC
         return Ok(ExitCode::SUCCESS);
     };
     if !status.ready {
-        let trouble = status.troubles.iter().find(|trouble| trouble.kind.disables(status.role));
+        let trouble = status.troubles.iter().find(|trouble| trouble.kind.disables());
         let why = trouble.map_or("it is still catching up", |trouble| &trouble.text);
         objections.push(format!("the node that answered isn't ready: {}", printable(why)));
     }
