@@ -395,6 +395,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.cx.members.is_validator(peer)
     }
 
+    /// The keys that `peer` has shown to hold. Some may not be accepted.
+    pub fn keys_of(&self, peer: &Identity) -> Vec<Identity> {
+        self.followers.keys_of(peer)
+    }
+
     /// The account or operator by whose right `peer` follows.
     pub fn account_of(&self, peer: &Identity) -> Option<Party> {
         self.followers.party_of(&*self.app, peer)

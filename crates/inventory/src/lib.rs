@@ -26,6 +26,7 @@ pub use crate::inventory::Inventory;
 pub use crate::local::import::ExportVersion;
 pub use crate::local::recovery::{Approved, Recovery, Repair};
 pub use crate::local::validators::changed as changed_set;
+pub use crate::policy::authority::Admissions;
 pub use crate::policy::claims::PULL_LIFE_MS;
 pub use crate::policy::departures::Transit;
 pub use crate::policy::expiry::LAPSE_WAIT_MS;

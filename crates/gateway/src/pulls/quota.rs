@@ -53,7 +53,7 @@ impl PullTask {
         let held = (proves && !is_exhausted).then(|| Vec::from_iter(std::mem::take(&mut self.round.held)));
         self.advise(!is_exhausted, context);
         self.bundle().advice.iter_mut().for_each(|advice| advice.held = held.clone());
-        self.pulling().closed = std::mem::take(&mut self.round.closed).into_iter().filter(|_| is_exhausted).collect();
+        self.pulling().closed = self.round.closed.iter().filter(|_| is_exhausted).map(|&(source, _)| source).collect();
         let reason = if silent.is_empty() { Reason::Unsettled } else { Reason::Busy };
         self.doubt(reason, silent.into_iter().map(|(source, _)| source));
     }

@@ -33,12 +33,12 @@ pub struct PullTask {
 /// What one round has found.
 #[derive(Default)]
 pub(super) struct Round {
-    /// The other partitions of each ledger whose units or quota it seeks, but for those that are closed to the account.
+    /// The other partitions of each ledger whose units or quota it seeks, but for those that seem closed to the account.
     pub sources: Vec<(PartitionId, LedgerId)>,
     /// Those of them that the gateway follows.
     pub followed: Vec<(PartitionId, LedgerId)>,
-    /// The partitions that are closed to it.
-    pub closed: BTreeSet<PartitionId>,
+    /// Those that seem closed to it.
+    pub closed: Vec<(PartitionId, LedgerId)>,
     /// The sources whose present state it has seen, or that have answered its pull of quota.
     pub heard: BTreeSet<(PartitionId, LedgerId)>,
     pub pullable: BTreeMap<PartitionId, Supply>,
@@ -139,12 +139,12 @@ impl PullTask {
         let is_closed = |&source: &PartitionId| {
             context.network.partitions().contains(&source)
                 && (context.network.ledgers_of(source).iter().any(is_foreign)
-                    || context.shared.health.is_unknown_in(source))
+                    || context.shared.health.is_turned_away_from(source))
         };
         let mut followed = Vec::new();
         for ledger in ledgers {
             let (closed, open): (Vec<_>, Vec<_>) = context.replica.app().peers(ledger).partition(is_closed);
-            self.round.closed.extend(closed);
+            self.round.closed.extend(closed.iter().map(|&source| (source, ledger)));
             self.round.sources.extend(open.iter().map(|&source| (source, ledger)));
             followed.extend(peers(ledger).into_iter().filter(|own| open.contains(own)).map(|own| (own, ledger)));
         }

@@ -71,7 +71,7 @@ impl PullTask {
         if own != free {
             self.round.unsettled.insert(home, app.latest_height(context.ledgers()[0]));
         }
-        let (silent, moving) = (self.silent(), self.on_their_way());
+        let (silent, moving) = ([self.silent(), self.not_surely_closed(context)].concat(), self.on_their_way());
         let mut unseen: Supply = vec![Units::default(); own.len()];
         let of_silent = Vec::from_iter(silent.iter().flat_map(|&(_, ledger)| app.shared_pools(self.bundle(), ledger)));
         of_silent.into_iter().chain(moving.iter().map(|&(at, _)| at)).for_each(|at| unseen[at] = Units::every());
@@ -82,7 +82,7 @@ impl PullTask {
             context.ledgers().iter().map(|&ledger| (home, ledger)).filter(|own| !self.round.heard.contains(own));
         let silent = Vec::from_iter(silent.into_iter().filter(|_| verdict != Err(Reason::SoldOut)).chain(behind));
         if verdict == Err(Reason::SoldOut) && silent.is_empty() {
-            self.pulling().closed = std::mem::take(&mut self.round.closed);
+            self.pulling().closed = self.round.closed.iter().map(|&(source, _)| source).collect();
             return self.advise(false, context);
         }
         let unsettled = std::mem::take(&mut self.round.unsettled);
@@ -101,6 +101,12 @@ impl PullTask {
         );
         waits.extend(moving.into_iter().map(|(_, transit)| (transit.to, Step::AwaitDecided(transit))));
         self.steps.extend(waits);
+    }
+
+    /// The sources that only seem closed to the account. Validators that still run under older rules may not say.
+    fn not_surely_closed(&self, context: &Context) -> Vec<(PartitionId, LedgerId)> {
+        let closed = self.round.closed.iter().filter(|_| context.replica.app().committed_rules().proves_refusals());
+        closed.copied().filter(|&(source, _)| !context.shared.exclusions.inquire(source, self.home)).collect()
     }
 
     /// The transits whose destinations had not received them. Those to a source that wasn't seen change nothing.

@@ -62,6 +62,8 @@ impl Flags {
         self.lacks_overlap = context.replica.app().lacks_overlap();
         route.lagging.store(self.is_lagging, Relaxed);
         (context.is_lagging, context.lacks_overlap) = (self.is_lagging, self.lacks_overlap);
+        let is_current = !self.is_lagging && (validating || context.view().is_ready(None));
+        context.shared.exclusions.publish(context.partition, is_current.then(|| context.replica.app().admissions()));
         true
     }
 }

@@ -202,6 +202,7 @@ impl Drop for Service {
         }
         self.outbox.flush();
         self.router.shared().health.update(self.partition, None);
+        self.router.shared().exclusions.publish(self.partition, None);
     }
 }
 

@@ -113,6 +113,12 @@ impl Health {
         self.partitions.lock().get(&partition).is_some_and(|vitals| vitals.findings.is_unknown)
     }
 
+    /// Whether the partition doesn't accept the account's key, though it may accept an operator's.
+    pub fn is_turned_away_from(&self, partition: PartitionId) -> bool {
+        let partitions = self.partitions.lock();
+        partitions.get(&partition).is_some_and(|vitals| vitals.findings.is_unknown || vitals.account_is_refused)
+    }
+
     pub fn attendance(&self) -> Vec<(LedgerId, Attendance)> {
         self.partitions.lock().values().filter_map(|vitals| vitals.findings.attendance).collect()
     }

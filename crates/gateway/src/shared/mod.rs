@@ -2,6 +2,7 @@
 
 mod authority;
 mod drain;
+mod exclusions;
 mod health;
 mod signing;
 
@@ -13,6 +14,7 @@ use parking_lot::RwLock;
 
 pub use self::authority::Authority;
 pub use self::drain::{Drain, Phase};
+use self::exclusions::Exclusions;
 pub use self::health::{Findings, Health, Vitals, probe_disk};
 pub(crate) use self::signing::batch_signer;
 use crate::status::Role;
@@ -20,6 +22,7 @@ use crate::status::Role;
 pub struct Shared {
     pub authority: Authority,
     pub drain: Drain,
+    pub exclusions: Exclusions,
     pub health: Arc<Health>,
     network: RwLock<Arc<Network>>,
     node: OnceLock<Handle<()>>,
@@ -27,8 +30,8 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(network: Arc<Network>, authority: Authority) -> anyhow::Result<Shared> {
-        let (drain, node) = Default::default();
-        Ok(Shared { authority, drain, health: Health::new()?.into(), network: network.into(), node })
+        let (drain, exclusions, node) = Default::default();
+        Ok(Shared { authority, drain, exclusions, health: Health::new()?.into(), network: network.into(), node })
     }
 
     /// The ledgers and partitions as they are now. This takes a lock, so ask once for many operations.

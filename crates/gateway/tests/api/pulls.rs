@@ -110,6 +110,30 @@ fn a_silent_source_leaves_a_booking_pending_at_every_gateway_until_it_answers() 
 }
 
 #[test]
+fn units_in_a_partition_that_a_gateway_does_not_follow_count_unless_that_is_closed_to_the_account() {
+    let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
+    let away = json!({"op": "move", "key": "m", "ledger": "hotel", "pools": ["room"], "count": 1, "from": "hotel", "to": SHARED});
+    cluster.commit(HOTEL, &away);
+    cluster.start_gateway("narrow", |config| config.node.partitions = Some(vec!["hotel".into()]));
+    cluster.await_ready("narrow");
+    let answer = cluster.post("narrow", ACCOUNT, &with(room_alone("stay"), json!({"wait_ms": 2_000})));
+    assert_eq!((answer.status, answer.passed_over), (Status::Pending, vec![SHARED.into()]));
+
+    cluster.commit(
+        RAIL,
+        &json!({"op": "admit_account", "key": "out", "ledger": "rail", "account": "market", "identities": []}),
+    );
+    // The other gateway goes on following the partition with its operators' keys.
+    for gateway in ["narrow", "gateway"] {
+        let refusal = cluster.post(gateway, ACCOUNT, &room_alone(gateway));
+        assert_eq!(
+            (refusal.status, refusal.reason, refusal.passed_over),
+            (Status::Refused, Some(Reason::SoldOut), vec![SHARED.into()])
+        );
+    }
+}
+
+#[test]
 fn a_gateway_that_is_behind_lets_nothing_be_refused_for_what_it_has_not_seen() {
     let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
     let stock = |pool: &str, units| json!({"op": "stock", "key": format!("more {pool}"), "ledger": "hotel", "pool": pool, "units": units, "partition": "hotel"});

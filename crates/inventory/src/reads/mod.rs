@@ -23,6 +23,7 @@ use memchr::memmem::Finder;
 pub use self::counted::{Moment, View};
 use crate::inventory::Inventory;
 use crate::local::validators;
+use crate::policy::authority::Admissions;
 use crate::policy::policies::Policy;
 use crate::pools::PoolView;
 use crate::records::format::Name;
@@ -91,6 +92,10 @@ impl Inventory {
     pub fn account_of(&self, identity: &Identity) -> Option<&str> {
         let admitted = |name: &str| self.sides.iter().all(|side| side.decided().summary.admits(name, identity));
         self.key_index.find(&self.sides[0].decided().summary.authority, identity, admitted)
+    }
+
+    pub fn admissions(&self) -> Admissions {
+        Admissions(self.sides.iter().map(|side| side.decided().summary.authority.clone()).collect())
     }
 
     pub fn may_sign(&self, author: &Author, identity: &Identity) -> bool {

@@ -7,6 +7,7 @@ mod attendant;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use chimera_node::particulars::Particulars;
 use chimera_node::roll::{Call, Presence, RollCall};
@@ -98,6 +99,26 @@ impl Round {
             .map(|(from, said)| ((said.ledger, from), said.clone()))
             .collect()
     }
+
+    /// Notes the partitions that are closed to this gateway's account by the word of some correct validator.
+    fn attest_exclusions(&self, context: &Context) {
+        // The word lasts until the next roll call can have renewed it.
+        let life =
+            Duration::from_millis((self.begun_ms + ROLL_LIFE_MS + SECOND_CALL_MS).saturating_sub(context.now_ms));
+        let mut weights = BTreeMap::<_, u64>::new();
+        for ((ledger, from), said) in self.statements(context) {
+            let weight = u64::from(context.replica.sets().latest(ledger).weight_of(&from));
+            for peer in context.replica.app().peers(ledger).filter(|peer| said.closed_to_caller.contains(peer)) {
+                *weights.entry((ledger, peer)).or_default() += weight;
+            }
+        }
+        for ((ledger, peer), weight) in weights {
+            let all = context.replica.sets().latest(ledger).validators.iter().map(|v| u64::from(v.weight));
+            if 3 * weight >= all.sum() {
+                context.shared.exclusions.attest(peer, life);
+            }
+        }
+    }
 }
 
 impl Roster {
@@ -163,6 +184,13 @@ impl Roster {
 
     /// The result of a recent roll call. If there is none, one is begun.
     pub fn roll(&mut self, context: &mut Context) -> Option<(Roll, Statements)> {
+        self.begin_roll(context);
+        let finished = self.round.as_ref().filter(|round| round.finished);
+        finished.map(|round| (round.judge(context), round.statements(context)))
+    }
+
+    /// Unless there is a recent one.
+    fn begin_roll(&mut self, context: &mut Context) {
         let (now_ms, sets) = (context.now_ms, context.replica.sets().latest_ids());
         let is_usable =
             |round: &Round| round.sets == sets && (!round.finished || now_ms < round.begun_ms + ROLL_LIFE_MS);
@@ -171,10 +199,6 @@ impl Roster {
             let leaders = leaders(context).map(|(ledger, leader)| (ledger, vec![leader])).collect();
             self.round = Some(Round { begun_ms: now_ms, sets, leaders, ..Round::default() });
         }
-        self.round
-            .as_ref()
-            .filter(|round| round.finished)
-            .map(|round| (round.judge(context), round.statements(context)))
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
@@ -182,6 +206,9 @@ impl Roster {
     }
 
     pub fn turn(&mut self, context: &mut Context) {
+        if context.shared.exclusions.take_inquiry(context.partition) {
+            self.begin_roll(context);
+        }
         if context.now_ms >= self.watch_due_ms {
             self.watch_due_ms = context.now_ms + WATCH_INTERVAL_MS;
             self.watch(context);
@@ -196,6 +223,7 @@ impl Roster {
     }
 
     fn advance(&mut self, round: &mut Round, context: &mut Context) {
+        round.attest_exclusions(context);
         let (roll, age_ms) = (round.judge(context), context.now_ms - round.begun_ms);
         let absent = |why| roll.iter().filter(move |(_, absence)| **absence == Some(why)).map(|(seat, _)| *seat);
         let awaits = |why, wait_ms| age_ms < wait_ms && absent(why).next().is_some();
