@@ -86,7 +86,8 @@ impl World {
                 .choices
                 .iter()
                 .map(|leg| Some(if leg.ledger == ledger { Units::default() } else { Units::every() }));
-            let plan = plan(&bundle, &Vec::from_iter(own), &others, self.dice.below(3)).unwrap_or_default();
+            let plan = plan(&bundle, (&Vec::from_iter(own), &Default::default()), &others, self.dice.below(3))
+                .unwrap_or_default();
             plan.into_iter().map(|((at, _), needs)| (at, Ask::Units(needs))).collect()
         };
         for (source, ask) in asks {

@@ -249,6 +249,11 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Whether a booking whose first choice would pass a pool's cap tries its other options. `V2` refused it.
+    pub fn passes_over_capped_options(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// Whether the pass that finds whose a newly capped pool's units are takes small steps, in solo blocks too. `V2` read a
     /// whole chunk of records in each joint block.
     pub fn finds_owners_in_steps(self) -> bool {

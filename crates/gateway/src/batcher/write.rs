@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
-use chimera_inventory::Receipts;
+use chimera_inventory::{Holdings, Receipts};
 use chimera_ops::wire::{Body, Command};
 use chimera_ops::{Assurance, OpError, Outcome, PoolNames, Reason, Salt, Seniority};
 use chimera_types::{Epoch, Height, LedgerId, Network, PartitionId};
@@ -50,6 +50,8 @@ pub struct Pulling {
     pub pulls: u32,
     /// By partition, the read that it began when it first came there.
     pub reads: BTreeMap<PartitionId, u64>,
+    /// What its last pulls of quota have counted.
+    pub holdings: Holdings,
     /// Why its last round could neither serve nor refuse it.
     pub doubt: Reason,
     /// The partitions that this is due to.
@@ -60,8 +62,18 @@ pub struct Pulling {
 
 impl Pulling {
     pub fn new(seniority: Seniority) -> Pulling {
-        let (rounds, pulls, reads, passed_over, closed) = Default::default();
-        Pulling { seniority, begun: Instant::now(), rounds, pulls, reads, doubt: Reason::Busy, passed_over, closed }
+        let (rounds, pulls, reads, holdings, passed_over, closed) = Default::default();
+        Pulling {
+            seniority,
+            begun: Instant::now(),
+            rounds,
+            pulls,
+            reads,
+            holdings,
+            doubt: Reason::Busy,
+            passed_over,
+            closed,
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_consensus::Output;
-use chimera_inventory::plan;
+use chimera_inventory::{Headrooms, plan};
 use chimera_ops::Reason;
 use chimera_ops::wire::Body;
 use chimera_types::{LedgerId, Network, PartitionId};
@@ -60,7 +60,7 @@ impl Pulls {
         let Some(advice) = app.advice_for(bundle) else { return Some(write) };
         bundle.advice = Some(advice.into());
         let account = context.shared.authority.account.as_deref().unwrap_or_default();
-        if plan(bundle, &app.own_supply(account, bundle), &[], 0).is_ok() {
+        if plan(bundle, (&app.own_supply(account, bundle), &Headrooms::new()), &[], 0).is_ok() {
             return Some(write);
         }
         self.begin(write, Reason::SoldOut, peers, context);

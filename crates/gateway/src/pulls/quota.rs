@@ -1,8 +1,10 @@
 //! A round that seeks quota under a cap, and counts the account's units in the other partitions.
 //!
 //! The booking is sent with those counts. Its block adds the units that the account has there, and refuses it only if the
-//! cap is then reached. So no quota that is out of reach or on its way can lead to a refusal.
+//! cap is then reached. So no quota that is out of reach or on its way can lead to a refusal. An option that has
+//! reached a cap is passed over, by the block and in the next round, which then seeks what another option lacks.
 
+use chimera_inventory::Holding;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Ask, Reason};
 use chimera_types::LedgerId;
@@ -15,11 +17,27 @@ impl PullTask {
     /// No gateway is shown quotas, so every partition is asked.
     pub(super) fn seek_quota(&mut self, peers: Peers, context: &Context) {
         let account = context.shared.authority.account.as_deref().unwrap_or_default();
-        let capped = context.replica.app().capped_pools(account, self.bundle());
+        // A block has put off a booking that the counts had left no hope, so they are out of date.
+        if self.bundle().advice.as_ref().is_some_and(|advice| !advice.may_pull) {
+            self.pulling().holdings.clear();
+        }
+        let headrooms = self.headrooms(context);
+        let Some(mut capped) = context.replica.app().capped_pools(account, self.bundle(), &headrooms) else {
+            return self.seek_units(peers, context);
+        };
+        // The pools that it passes over are counted again too.
+        for &(ledger, pool) in headrooms.keys() {
+            let pools = capped.entry(ledger).or_default();
+            if let Err(at) = pools.binary_search_by_key(&pool, |&(pool, _)| pool) {
+                pools.insert(at, (pool, 1));
+            }
+        }
         if capped.is_empty() {
             return self.seek_units(peers, context);
         }
         let mut sources = self.begin_round(capped.keys().copied(), peers, context);
+        let asked = capped.iter().flat_map(|(&ledger, pools)| pools.iter().map(move |&(pool, _)| (ledger, pool)));
+        self.round.holdings.extend(asked.map(|pool| (pool, Holding::default())));
         let own = Vec::from_iter(capped.keys().map(|&ledger| (self.home, ledger)));
         self.round.sources.extend(&own);
         sources.extend(own);
@@ -36,12 +54,17 @@ impl PullTask {
         self.round.heard.insert((here, ledger));
         self.round.is_uncounted |= !heard.is_counted;
         self.round.has_hope |= pools.iter().any(|pool| app.has_unsettled_releases(ledger, pool));
-        for &(pool, count) in heard.held.iter().filter(|_| here != self.home) {
+        for &(pool, count) in &heard.held {
+            let holding = self.round.holdings.entry((ledger, pool)).or_default();
+            if here == self.home {
+                holding.here = count;
+                continue;
+            }
             // Until the block is committed, a merge may void some of the bookings that it has counted.
             let is_committed = heard.height <= app.height(None);
             let pending =
                 if is_committed { 0 } else { app.read_pool_by_digest(context.wall_ms, ledger, &pool).pending.len() };
-            *self.round.held.entry((ledger, pool)).or_default() += count.saturating_sub(pending as u32);
+            holding.elsewhere += count.saturating_sub(pending as u32);
         }
         self.hear(ledger, heard, context);
     }
@@ -50,7 +73,10 @@ impl PullTask {
         let (silent, proves) = (self.silent(), context.replica.app().committed_rules().proves_refusals());
         // Under older rules all that can be known is that no partition has any quota to give.
         let is_exhausted = (self.round.is_uncounted || !proves) && silent.is_empty() && !self.round.has_hope;
-        let held = (proves && !is_exhausted).then(|| Vec::from_iter(std::mem::take(&mut self.round.held)));
+        let holdings = std::mem::take(&mut self.round.holdings);
+        let elsewhere = holdings.iter().map(|(&pool, holding)| (pool, holding.elsewhere));
+        let held = (proves && !is_exhausted).then(|| Vec::from_iter(elsewhere.filter(|&(_, count)| count > 0)));
+        self.pulling().holdings = if proves { holdings } else { Default::default() };
         self.advise(!is_exhausted, context);
         self.bundle().advice.iter_mut().for_each(|advice| advice.held = held.clone());
         self.pulling().closed = self.round.closed.iter().filter(|_| is_exhausted).map(|&(source, _)| source).collect();

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use chimera_inventory::{PULL_LIFE_MS, Supply, Transit};
+use chimera_inventory::{Headrooms, Holdings, PULL_LIFE_MS, Supply, Transit};
 use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
 use chimera_ops::{Ask, Pull, Reason, Seniority};
 use chimera_types::{Hash, Height, LedgerId, PartitionId};
@@ -48,8 +48,8 @@ pub(super) struct Round {
     pub received: BTreeMap<(LedgerId, PartitionId, PartitionId), u64>,
     /// The latest block of each source in which some units are neither surely booked nor pullable.
     pub unsettled: BTreeMap<PartitionId, Height>,
-    /// The account's units of capped pools in the sources.
-    pub held: BTreeMap<(LedgerId, PoolDigest), u32>,
+    /// The account's units of the capped pools that it asks about.
+    pub holdings: Holdings,
     /// Some source's rules don't count those.
     pub is_uncounted: bool,
     /// Some pull has brought something, or may if it is tried again.
@@ -202,6 +202,15 @@ impl PullTask {
             context.replica.renew_reads();
         }
         is_fresh && context.view().is_ready(Some(ledger))
+    }
+
+    /// The caps that are known to limit the booking's choice. It must be at home.
+    pub(super) fn headrooms(&self, context: &Context) -> Headrooms<PoolDigest> {
+        let account = context.shared.authority.account.as_deref().unwrap_or_default();
+        let (Body::Book(bundle), Some(pulling)) = (&self.write.command.body, &self.write.pulling) else {
+            unreachable!("a task's write is a booking that pulls")
+        };
+        context.replica.app().headrooms(account, bundle, &pulling.holdings)
     }
 
     /// Notes what a `pending` is to say.

@@ -52,7 +52,8 @@ impl PullTask {
         }
         let own = context.replica.app().own_supply(account, self.bundle());
         let (attempt, pullable) = (self.pulling().rounds - 1, Vec::from_iter(std::mem::take(&mut self.round.pullable)));
-        match plan(self.bundle(), &own, &pullable, attempt) {
+        let headrooms = self.headrooms(context);
+        match plan(self.bundle(), (&own, &headrooms), &pullable, attempt) {
             Ok(plan) if plan.is_empty() => self.advise(true, context),
             Ok(plan) => {
                 self.doubt(Reason::Busy, plan.keys().map(|&(source, _)| source));
@@ -76,7 +77,8 @@ impl PullTask {
         let of_silent = Vec::from_iter(silent.iter().flat_map(|&(_, ledger)| app.shared_pools(self.bundle(), ledger)));
         of_silent.into_iter().chain(moving.iter().map(|&(at, _)| at)).for_each(|at| unseen[at] = Units::every());
         let possible = Vec::from_iter(std::mem::take(&mut self.round.possible).into_iter().chain([(home, unseen)]));
-        let verdict = plan(self.bundle(), &own, &possible, 0);
+        let headrooms = self.headrooms(context);
+        let verdict = plan(self.bundle(), (&own, &headrooms), &possible, 0);
 
         let behind =
             context.ledgers().iter().map(|&ledger| (home, ledger)).filter(|own| !self.round.heard.contains(own));

@@ -209,6 +209,34 @@ fn a_cap_refuses_no_booking_for_how_many_options_it_has_or_for_the_order_of_its_
 }
 
 #[test]
+fn an_option_that_would_pass_a_cap_is_passed_over_for_one_whose_units_or_quota_are_elsewhere() {
+    let cluster = with_rooms_at_home("0-9", json!({"shared": true, "max_per_account": 1}));
+    let kinds = ["room", "suite", "loft", "tent"];
+    for (pool, partition, rules) in [
+        ("suite", SHARED, json!({"max_per_account": 1})),
+        ("loft", "hotel", json!({"shared": true, "max_per_account": 1})),
+        ("tent", "hotel", json!({"shared": true})),
+    ] {
+        let units = if pool == "tent" { "0-0" } else { "0-9" };
+        cluster.commit(HOTEL, &json!({"op": "stock", "key": pool, "ledger": "hotel", "pool": pool, "units": units, "partition": partition}));
+        cluster.commit(
+            HOTEL,
+            &json!({"op": "set_rules", "key": format!("r {pool}"), "ledger": "hotel", "pools": [pool], "rules": rules}),
+        );
+    }
+    let any_kind = |key: &str| {
+        let options = kinds.map(|pool| json!({"pools": [pool], "count": 1}));
+        json!({"op": "book", "key": key, "legs": [{"ledger": "rail", "pools": ["seat"], "count": 1}, {"ledger": "hotel", "any_of": options}]})
+    };
+    cluster.commit(ACCOUNT, &room_alone("elsewhere"));
+    for kind in &kinds[1..] {
+        assert_eq!(cluster.commit(ACCOUNT, &any_kind(kind)).holds[1].pool, *kind);
+    }
+    let refusal = cluster.send(&any_kind("one too many"));
+    assert_eq!((refusal.status, refusal.reason, refusal.leg), (Status::Refused, Some(Reason::MaxPerAccount), Some(1)));
+}
+
+#[test]
 fn a_rush_from_both_sides_sells_every_room_once() {
     let mut cluster = with_rooms_at_home("0-149", json!({"shared": true}));
     let (sold, reasons) = rush(&mut cluster, 100);

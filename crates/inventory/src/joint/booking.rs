@@ -4,6 +4,7 @@ use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Bundle, Command, PoolRef};
 use chimera_ops::{BookingState, Held, Reason, Verdict};
 
+use crate::joint::headroom::Headrooms;
 use crate::joint::options::{Offer, Shelves, named, offers};
 use crate::joint::{Market, Permissions, Refusal};
 use crate::policy::usage::Room;
@@ -134,7 +135,11 @@ impl Market<'_> {
             offer.numbers.iter().any(|&pool| side.is_shared(pool))
         };
         match reason {
-            Reason::MaxPerAccount => verdict.leg.is_none(),
+            Reason::MaxPerAccount if verdict.leg.is_none() => true,
+            // An option that is within its caps may have units elsewhere.
+            Reason::MaxPerAccount => {
+                bundle.has_alternatives() && may_pull != Some(false) && offers(bundle, numbers).any(is_shared)
+            }
             // No pull helps with a pool that is withheld, and that refusal names no leg.
             _ => verdict.leg.is_some() && may_pull.unwrap_or_else(|| offers(bundle, numbers).any(is_shared)),
         }
@@ -241,14 +246,22 @@ impl Market<'_> {
         numbers: &[u32],
         answer: &mut Answer,
     ) -> Result<(), Refusal> {
-        let before = self.journals();
-        self.free(released);
-        let taken = self.take_allowed(bundle, numbers, answer).map_err(|(reason, leg)| (reason, Some(leg)));
-        let allowed = taken.and_then(|()| self.check_limits(permissions, counted, &answer.holds));
-        if let Err(refusal) = allowed.and_then(|()| self.draw_on_quotas(permissions, bundle, released, &answer.holds)) {
-            self.undo_to(before);
-            return Err(refusal);
-        }
+        self.take_within_caps(
+            permissions,
+            (bundle, numbers),
+            (released, false),
+            answer,
+            |market, headrooms, answer| {
+                let before = market.journals();
+                market.free(released);
+                let taken = market
+                    .take_allowed(bundle, numbers, headrooms, answer)
+                    .map_err(|(reason, leg)| (reason, Some(leg)));
+                let allowed = taken.and_then(|()| market.check_limits(permissions, counted, &answer.holds));
+                let drawn = allowed.and_then(|()| market.draw_on_quotas(permissions, bundle, released, &answer.holds));
+                drawn.inspect_err(|_| market.undo_to(before))
+            },
+        )?;
         self.end_claims(&answer.holds);
         self.count(permissions.account, &answer.holds, u64::saturating_add);
         self.count(permissions.account, counted, u64::saturating_sub);
@@ -264,18 +277,49 @@ impl Market<'_> {
         numbers: &[u32],
         answer: &mut Answer,
     ) -> Result<(), Refusal> {
-        let before = self.journals();
-        self.free(old.holds());
-        let chosen = self.take_allowed(bundle, numbers, answer);
-        self.undo_to(before);
-        chosen.map_err(|(reason, leg)| (reason, Some(leg)))?;
-        let added = only_in([&answer.holds[..]], [old.holds()]);
-        self.check_limits(permissions, &[], &added)?;
-        self.draw_on_quotas(permissions, bundle, &[], &added)?;
+        let choose = |market: &mut Self, headrooms: &Headrooms<u32>, answer: &mut Answer| {
+            let before = market.journals();
+            market.free(old.holds());
+            let chosen = market.take_allowed(bundle, numbers, headrooms, answer);
+            market.undo_to(before);
+            chosen.map_err(|(reason, leg)| (reason, Some(leg)))?;
+            let added = only_in([&answer.holds[..]], [old.holds()]);
+            market.check_limits(permissions, &[], &added)?;
+            market.draw_on_quotas(permissions, bundle, &[], &added).map(|()| added)
+        };
+        let added = self.take_within_caps(permissions, (bundle, numbers), (old.holds(), true), answer, choose)?;
         self.end_claims(&added);
         added.iter().for_each(|held| self.pools_mut(held.ledger).change(held.pool.0 as u32, Change::Take, &held.units));
         self.count(permissions.account, &added, u64::saturating_add);
         Ok(())
+    }
+
+    /// Makes an `attempt`, which changes nothing if it fails. If its choice passes a cap, a second one avoids all that do.
+    #[inline]
+    fn take_within_caps<T>(
+        &mut self,
+        permissions: &Permissions,
+        (bundle, numbers): (&Bundle, &[u32]),
+        replaced: (&[Held<Var>], bool),
+        answer: &mut Answer,
+        attempt: impl Fn(&mut Self, &Headrooms<u32>, &mut Answer) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        match attempt(self, &Headrooms::new(), answer) {
+            Err(capped @ (Reason::MaxPerAccount, leg @ Some(_)))
+                if self.book.summary.rules.passes_over_capped_options() && bundle.has_alternatives() =>
+            {
+                answer.holds.clear();
+                answer.others.clear();
+                answer.trailer.cancel_until.clear();
+                let headrooms = self.headrooms(permissions, (bundle, numbers), replaced);
+                attempt(self, &headrooms, answer).map_err(|refusal| match refusal.0 {
+                    Reason::SoldOut | Reason::UnitUnavailable => capped,
+                    Reason::TooComplex => (Reason::TooComplex, leg),
+                    _ => refusal,
+                })
+            }
+            result => result,
+        }
     }
 
     pub fn free(&mut self, holds: &[Held<Var>]) {

@@ -2,6 +2,7 @@
 
 pub mod booking;
 pub mod caps;
+pub mod headroom;
 pub mod lapses;
 pub mod lifecycle;
 pub mod options;

@@ -5,8 +5,9 @@ use chimera_ops::wire::Bundle;
 use chimera_ops::{Held, Reason, Units};
 use chimera_types::LedgerId;
 
-use crate::joint::Market;
+use crate::joint::headroom::Headrooms;
 use crate::joint::options::{Offer, Refused, Shelves, named, offers};
+use crate::joint::{Market, search};
 use crate::policy::policies::Policy;
 use crate::pools::change::{Change, UNKNOWN_POOL};
 use crate::pools::work::RUNS_PER_WORK;
@@ -25,9 +26,15 @@ impl Market<'_> {
         policies.find_map(|policy| policy.broken_rule(bundle, choice, self.book.summary.time_ms))
     }
 
-    /// Like [`Market::take_legs`], but passes over closed units, and options that break a rule.
+    /// Like [`Market::take_legs`], but passes over closed units, and options that break a rule or have no headroom.
     #[inline]
-    pub fn take_allowed(&mut self, bundle: &Bundle, numbers: &[u32], answer: &mut Answer) -> Result<(), Refused> {
+    pub fn take_allowed(
+        &mut self,
+        bundle: &Bundle,
+        numbers: &[u32],
+        headrooms: &Headrooms<u32>,
+        answer: &mut Answer,
+    ) -> Result<(), Refused> {
         let has_policy =
             |offer: Offer| offer.numbers.iter().any(|&pool| self.policy(offer.choice.ledger, pool).is_some());
         if self.sides.iter().all(|side| side.state.summary.v2.policies.bytes == 0)
@@ -35,11 +42,17 @@ impl Market<'_> {
         {
             return self.take_legs(bundle, numbers, answer);
         }
-        self.take_under_policies(bundle, numbers, answer)
+        self.take_under_policies(bundle, numbers, headrooms, answer)
     }
 
     /// Chooses the units on trial, with the closed and claimed ones taken and the barred options' pools made unknown.
-    fn take_under_policies(&mut self, bundle: &Bundle, numbers: &[u32], answer: &mut Answer) -> Result<(), Refused> {
+    fn take_under_policies(
+        &mut self,
+        bundle: &Bundle,
+        numbers: &[u32],
+        headrooms: &Headrooms<u32>,
+        answer: &mut Answer,
+    ) -> Result<(), Refused> {
         let (before, mut allowed, mut broken) = (self.journals(), Vec::with_capacity(numbers.len()), Vec::new());
         for offer @ Offer { choice, numbers } in offers(bundle, numbers) {
             if let Some(rule) = self.broken_rule(bundle, offer) {
@@ -61,7 +74,10 @@ impl Market<'_> {
             }
         }
         let fitted = self.fit_snugly(bundle, &allowed);
-        let chosen = self.take_legs(fitted.as_ref().unwrap_or(bundle), &allowed, answer);
+        let chosen = match fitted.as_ref().unwrap_or(bundle) {
+            fitted if headrooms.is_empty() => self.take_legs(fitted, &allowed, answer),
+            fitted => search::search(self, fitted, &allowed, headrooms, 0, answer),
+        };
         self.undo_to(before);
         chosen.map_err(|refused| match refused {
             (Reason::UnknownPool, leg) => broken.into_iter().find(|(_, own)| *own == leg).unwrap_or(refused),

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
-use chimera_ops::wire::Bundle;
+use chimera_ops::wire::{Bundle, PoolDigest};
 use chimera_ops::{Author, Held, Reason, Units};
+use chimera_types::LedgerId;
 
+use crate::joint::headroom::{Headroom, Headrooms, units_by_pool};
+use crate::joint::options::offers;
 use crate::joint::{Market, Permissions, Refusal};
 use crate::policy::cessions::Cession;
 use crate::policy::owners::{Owners, TIDIED_PER_BLOCK};
@@ -72,20 +75,55 @@ impl Market<'_> {
 
     /// Whether a booking of these `new` units, which lacks quota for a pool, is to be refused.
     fn is_final(&mut self, account: Var, bundle: &Bundle, (slot, pool): (usize, u32), new: &[Held<Var>]) -> bool {
-        // Where some partition can't count the account's units yet, its gateway's word is all there is.
-        let is_given_up = bundle.advice.as_ref().is_some_and(|advice| !advice.may_pull && advice.held.is_none());
-        if is_given_up || !self.book.summary.rules.proves_refusals() {
+        if is_given_up(bundle) || !self.book.summary.rules.proves_refusals() {
             return true;
         }
         let side = &mut self.sides[slot].state;
         let mut here = side.held_by(Some(account.0 as u32), pool, (&self.book.summary, slot));
         let new = new.iter().filter(|held| (held.ledger, held.pool.0) == (side.ledger, pool.into()));
         new.for_each(|held| here = here.union(&held.units));
-        let (held, key) =
-            (bundle.held_elsewhere().map_or(&[][..], |held| held), (side.ledger, side.pools.digest(pool)));
-        let elsewhere = held.binary_search_by_key(&key, |&(pool, _)| pool).map_or(0, |at| held[at].1);
+        let elsewhere = held_elsewhere(bundle, (side.ledger, side.pools.digest(pool)));
         side.cap_of(pool).is_some_and(|cap| here.len() as u64 + u64::from(elsewhere) > cap.into())
     }
+
+    /// What a booking can take of its capped pools without being refused for a cap. It replaces the `old` units.
+    pub fn headrooms(
+        &mut self,
+        permissions: &Permissions,
+        (bundle, numbers): (&Bundle, &[u32]),
+        (old, stands): (&[Held<Var>], bool),
+    ) -> Headrooms<u32> {
+        let (Author::Account(name), mut headrooms) = (permissions.author, Headrooms::new()) else {
+            return Headrooms::new();
+        };
+        let old = units_by_pool(old);
+        for offer in offers(bundle, numbers) {
+            let (ledger, slot) = (offer.choice.ledger, self.slot(offer.choice.ledger));
+            let side = &mut self.sides[slot].state;
+            for &pool in offer.numbers {
+                let Some(cap) = side.cap_of(pool) else { continue };
+                let old = old.get(&(ledger, pool)).cloned().unwrap_or_default();
+                let holds = side.held_by(Some(permissions.account.0 as u32), pool, (&self.book.summary, slot));
+                let holds = holds.union(&old).len();
+                let quota = side.summary.v2.quotas.caps.get(&pool).map_or(0, |cap| cap.share(name).quota);
+                let elsewhere = held_elsewhere(bundle, (ledger, side.pools.digest(pool)));
+                let by_count = if is_given_up(bundle) { 0 } else { cap.saturating_sub(elsewhere) };
+                let may_hold = (holds + quota as usize).max(by_count as usize);
+                headrooms.insert((ledger, pool), Headroom::new(may_hold, holds, old, stands));
+            }
+        }
+        headrooms
+    }
+}
+
+/// Where some partition can't count the account's units yet, its gateway's word is all there is.
+fn is_given_up(bundle: &Bundle) -> bool {
+    bundle.advice.as_ref().is_some_and(|advice| !advice.may_pull && advice.held.is_none())
+}
+
+fn held_elsewhere(bundle: &Bundle, pool: (LedgerId, PoolDigest)) -> u32 {
+    let held = bundle.held_elsewhere().map_or(&[][..], |held| held);
+    held.binary_search_by_key(&pool, |&(pool, _)| pool).map_or(0, |at| held[at].1)
 }
 
 impl Market<'_> {

@@ -1,4 +1,4 @@
-//! Finding units for legs that compete for a pool, once taking them in order has failed.
+//! Finding units for legs that compete for a pool, once taking them in order has failed or has passed a cap.
 //!
 //! Combinations of options are tried in order. Within one, listed units are taken first, since they have no choice, and
 //! plain counts last, since any units will do for them. Between those, the options with `same_units` are matched.
@@ -7,6 +7,7 @@ use chimera_ops::wire::{Bundle, Choice, Want};
 use chimera_ops::{Reason, Units};
 use smallvec::SmallVec;
 
+use crate::joint::headroom::{Headrooms, are_within};
 use crate::joint::options::{Offer, Refused, Shelves, named, offers, take_option, telling, want_of};
 use crate::pools::change::UNKNOWN_POOL;
 use crate::records::format::Answer;
@@ -70,6 +71,7 @@ struct OutOfBudget;
 struct Search<'a, S> {
     shelves: &'a mut S,
     answer: &'a mut Answer,
+    headrooms: &'a Headrooms<u32>,
     budget: u64,
 }
 
@@ -78,10 +80,11 @@ pub fn search(
     shelves: &mut impl Shelves,
     bundle: &Bundle,
     numbers: &[u32],
+    headrooms: &Headrooms<u32>,
     failed: u8,
     answer: &mut Answer,
 ) -> Result<(), Refused> {
-    let mut search = Search { shelves, answer, budget: budget(bundle) };
+    let mut search = Search { shelves, answer, headrooms, budget: budget(bundle) };
     let result = search.run(bundle, numbers).unwrap_or(Err((Reason::TooComplex, failed)));
     let spent = budget(bundle) - search.budget;
     shelves.pools_mut(bundle.choices[0].ledger).work += spent;
@@ -150,7 +153,10 @@ impl<S: Shelves> Search<'_, S> {
         let pools = self.shelves.pools_mut(ledger);
         let (journal, work) = (pools.mark().journal, pools.work);
         let holds = self.answer.holds.len();
-        let result = self.take(chosen)?;
+        let mut result = self.take(chosen)?;
+        if result.is_ok() && !are_within(&self.answer.holds[holds..], self.headrooms) {
+            result = Err(Reason::MaxPerAccount);
+        }
         let pools = self.shelves.pools_mut(ledger);
         if !keep || result.is_err() {
             pools.undo_to(journal);

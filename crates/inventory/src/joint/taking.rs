@@ -3,6 +3,7 @@
 use chimera_ops::Reason;
 use chimera_ops::wire::Bundle;
 
+use crate::joint::headroom::Headrooms;
 use crate::joint::options::{Refused, Shelves, named, offers, take_option, telling};
 use crate::joint::{Market, search};
 use crate::pools::change::UNKNOWN_POOL;
@@ -35,7 +36,7 @@ pub fn take(shelves: &mut impl Shelves, bundle: &Bundle, numbers: &[u32], answer
             shelves.undo_to(before);
             answer.holds.clear();
             answer.others.clear();
-            search::search(shelves, bundle, numbers, leg, answer)
+            search::search(shelves, bundle, numbers, &Headrooms::new(), leg, answer)
         }
         result => result,
     }

@@ -6,7 +6,9 @@ use chimera_ops::wire::{Bundle, PoolDigest, PoolRef, Want};
 use chimera_ops::{Reason, Units};
 use chimera_types::LedgerId;
 
+use crate::joint::headroom::Headrooms;
 use crate::joint::options::{Journals, Shelves, offers};
+use crate::joint::search::search;
 use crate::joint::taking::take;
 use crate::pools::Pools;
 use crate::pools::change::{Change, UNKNOWN_POOL};
@@ -33,16 +35,23 @@ impl Shelves for Pools {
 /// Numbers the bundle's pools from 0, by their digests. Those that have no `supply` are unknown.
 pub fn numbers(bundle: &Bundle, supply: &[Option<Units>]) -> Vec<u32> {
     let mut known = BTreeMap::<(LedgerId, PoolDigest), u32>::new();
-    let pools = bundle.options().flat_map(|(choice, references)| references.iter().map(|pool| (choice.ledger, pool)));
     let number = |((ledger, pool), units): ((_, &PoolRef), &Option<Units>)| match (pool, units, known.len() as u32) {
         (PoolRef::Digest(digest), Some(_), next) => *known.entry((ledger, *digest)).or_insert(next),
         _ => UNKNOWN_POOL,
     };
-    pools.zip(supply).map(number).collect()
+    pools_of(bundle).zip(supply).map(number).collect()
+}
+
+fn pools_of(bundle: &Bundle) -> impl Iterator<Item = (LedgerId, &PoolRef)> {
+    bundle.options().flat_map(|(choice, references)| references.iter().map(|pool| (choice.ledger, pool)))
 }
 
 /// What each leg gets. `supply` has the units of each of the bundle's pools, or nothing where an option is barred.
-pub fn choose(bundle: &Bundle, supply: &[Option<Units>]) -> Result<Vec<Chosen>, Reason> {
+pub fn choose(
+    bundle: &Bundle,
+    supply: &[Option<Units>],
+    headrooms: &Headrooms<PoolDigest>,
+) -> Result<Vec<Chosen>, Reason> {
     let (numbers, mut pools, mut answer) = (numbers(bundle, supply), Pools::new(&[0; _], false), Answer::default());
     for (&number, units) in numbers.iter().zip(supply) {
         if let Some(units) = units.as_ref().filter(|_| number == pools.mark().count) {
@@ -50,7 +59,15 @@ pub fn choose(bundle: &Bundle, supply: &[Option<Units>]) -> Result<Vec<Chosen>, 
             pools.change(number, Change::Arrive, units);
         }
     }
-    take(&mut pools, bundle, &numbers, &mut answer).map_err(|(reason, _)| reason)?;
+    let headrooms = Headrooms::from_iter(pools_of(bundle).zip(&numbers).filter_map(|((ledger, pool), &number)| {
+        let PoolRef::Digest(digest) = pool else { return None };
+        Some(((ledger, number), headrooms.get(&(ledger, *digest))?.clone()))
+    }));
+    let taken = match headrooms.is_empty() {
+        true => take(&mut pools, bundle, &numbers, &mut answer),
+        false => search(&mut pools, bundle, &numbers, &headrooms, 0, &mut answer),
+    };
+    taken.map_err(|(reason, _)| reason)?;
     let chosen = answer.holds.chunk_by(|one, other| one.leg == other.leg).map(|holds| {
         let gives = offers(bundle, &numbers).position(|offer| {
             offer.choice.leg == holds[0].leg

@@ -7,6 +7,7 @@ use chimera_ops::wire::{Bundle, PoolDigest, PoolRef, Want};
 use chimera_ops::{Candidates, Need, Reason, Units};
 use chimera_types::{LedgerId, PartitionId};
 
+use crate::joint::headroom::Headrooms;
 use crate::joint::search;
 use crate::joint::trial::{self, Chosen};
 use crate::reads::supply::Supply;
@@ -36,30 +37,31 @@ struct Taking {
 }
 
 /// `own` is what the booking's partition has, or nothing for the pools of an option that is barred. It fails with `SoldOut`
-/// if no choice among all these units serves the booking, and with `TooComplex` if the search for one is cut short.
+/// if no choice among all these units serves the booking within its `headrooms`, and with `TooComplex` if the search for
+/// one is cut short.
 ///
 /// An option that fits goes before any that needs a pull. Later attempts start with other units, since a source doesn't
 /// show which ones another booking has claimed.
 pub fn plan(
     bundle: &Bundle,
-    own: &[Option<Units>],
+    (own, headrooms): (&[Option<Units>], &Headrooms<PoolDigest>),
     others: &[(PartitionId, Supply)],
     attempt: usize,
 ) -> Result<Plan, Reason> {
     let planner = Planner { bundle, own, others, attempt };
-    if !(search::may_compete(bundle) && search::compete(bundle, &trial::numbers(bundle, own))) {
+    if headrooms.is_empty() && !(search::may_compete(bundle) && search::compete(bundle, &trial::numbers(bundle, own))) {
         let options = Vec::from_iter(bundle.choices.iter().enumerate().map(|(at, choice)| (at, choice.want.clone())));
         let legs = options.chunk_by(|(one, _), (other, _)| bundle.choices[*one].leg == bundle.choices[*other].leg);
         return planner.serve(legs).ok_or(Reason::SoldOut);
     }
-    if trial::choose(bundle, own).is_ok() {
+    if trial::choose(bundle, own, headrooms).is_ok() {
         return Ok(Plan::new());
     }
     let mut all = own.to_vec();
     for (at, more) in others.iter().flat_map(|(_, supply)| supply.iter().enumerate()) {
         all[at].iter_mut().for_each(|units| *units = units.union(more));
     }
-    let mut chosen = trial::choose(bundle, &all).map_err(|reason| match reason {
+    let mut chosen = trial::choose(bundle, &all, headrooms).map_err(|reason| match reason {
         Reason::TooComplex => reason,
         _ => Reason::SoldOut,
     })?;

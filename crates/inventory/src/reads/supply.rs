@@ -8,6 +8,7 @@ use chimera_ops::{Advice, Neighbours, Units};
 use chimera_types::{Height, LedgerId, PartitionId, Rules};
 
 use crate::inventory::Inventory;
+use crate::joint::headroom::{Headroom, Headrooms, units_by_pool};
 use crate::joint::trial;
 use crate::policy::departures::Transit;
 use crate::pools::change::UNKNOWN_POOL;
@@ -28,6 +29,15 @@ pub struct Sight {
     /// What has left each pool, by the pool's position in the bundle, and may not have arrived.
     pub transits: Vec<(usize, Transit)>,
 }
+
+/// How many units of a capped pool an account holds in a booking's partition, and in the ledger's others.
+#[derive(Clone, Copy, Default)]
+pub struct Holding {
+    pub here: u32,
+    pub elsewhere: u32,
+}
+
+pub type Holdings = BTreeMap<(LedgerId, PoolDigest), Holding>;
 
 impl Inventory {
     /// For each of a bundle's pools: its side here, if the partition has that ledger, and its number.
@@ -78,18 +88,15 @@ impl Inventory {
     /// What a booking of this partition could take, with the units of the booking that it replaces. An option that
     /// breaks a rule has nothing, here or anywhere, and its pools are `None`. That goes by the chain's time.
     pub fn own_supply(&self, account: &str, bundle: &Bundle) -> Vec<Option<Units>> {
-        let replaced = bundle.replaces.as_deref().and_then(|key| self.live_now(account, key));
-        // Its held replacement ends with it.
-        let partner = replaced.as_ref().and_then(|old| old.partner(&self.book.state.records, Ordinal::MAX));
+        let replaced = self.replaced_units(account, bundle);
         let (mut pools, mut supply) = (self.find_pools(bundle), Vec::with_capacity(bundle.pools.len()));
         for choice in bundle.choices.iter() {
             let start = supply.len();
             let mut is_allowed = true;
             for (side, pool) in pools.by_ref().take(choice.pools.into()).flatten() {
                 let (mut units, policy) = (side.units_for_sale(pool), side.summary.v2.policies.get(pool));
-                let holds = replaced.iter().chain(&partner).flat_map(Live::holds);
-                for held in holds.filter(|held| (held.ledger, held.pool.0) == (side.ledger, pool.into())) {
-                    let open = policy.map_or(held.units.clone(), |policy| held.units.without(&policy.closed));
+                if let Some(old) = replaced.get(&(side.ledger, pool)) {
+                    let open = policy.map_or(old.clone(), |policy| old.without(&policy.closed));
                     open.runs().iter().for_each(|&run| units.insert(run));
                 }
                 is_allowed &=
@@ -99,6 +106,40 @@ impl Inventory {
             supply[start..].iter_mut().filter(|_| !is_allowed).for_each(|units| *units = None);
         }
         supply
+    }
+
+    /// Those of the booking that this one replaces, and of that one's held replacement, which ends with it.
+    fn replaced_units(&self, account: &str, bundle: &Bundle) -> BTreeMap<(LedgerId, u32), Units> {
+        let replaced = bundle.replaces.as_deref().and_then(|key| self.live_now(account, key));
+        let partner = replaced.as_ref().and_then(|old| old.partner(&self.book.state.records, Ordinal::MAX));
+        units_by_pool(replaced.iter().chain(&partner).flat_map(Live::holds))
+    }
+
+    /// The caps that limit a booking's choice among its options, as far as `holdings` tell.
+    pub fn headrooms(&self, account: &str, bundle: &Bundle, holdings: &Holdings) -> Headrooms<PoolDigest> {
+        if holdings.is_empty() || !bundle.has_alternatives() {
+            return Headrooms::new();
+        }
+        let mut wanted = BTreeMap::<_, BTreeMap<u8, usize>>::new();
+        for (choice, references) in bundle.options() {
+            for reference in references {
+                let PoolRef::Digest(digest) = reference else { continue };
+                let most = wanted.entry((choice.ledger, *digest)).or_default().entry(choice.leg).or_default();
+                *most = choice.want.count().max(*most);
+            }
+        }
+        let mut replaced = self.replaced_units(account, bundle);
+        let headroom = |(&(ledger, digest), holding): (&(LedgerId, PoolDigest), &Holding)| {
+            let side = &self.side(ledger)?.state;
+            let pool = side.pools.find(&digest)?;
+            let may_hold = side.cap_of(pool)?.saturating_sub(holding.elsewhere);
+            let old = replaced.remove(&(ledger, pool)).unwrap_or_default();
+            let holds = old.len().max(holding.here as usize);
+            let headroom = Headroom::new(may_hold as usize, holds, old, bundle.hold_ms.0 > 0);
+            let most = wanted.get(&(ledger, digest))?.values().sum();
+            (!headroom.has_room_for(most)).then_some(((ledger, digest), headroom))
+        };
+        holdings.iter().filter_map(headroom).collect()
     }
 
     /// Adds to [`Inventory::own_supply`] what the recent blocks may yet give back.
@@ -160,9 +201,14 @@ impl Inventory {
     }
 
     /// How many units a booking would now get of each pool that has a cap for accounts. Nothing if it lacks units.
-    pub fn capped_pools(&self, account: &str, bundle: &Bundle) -> BTreeMap<LedgerId, Vec<(PoolDigest, u8)>> {
+    pub fn capped_pools(
+        &self,
+        account: &str,
+        bundle: &Bundle,
+        headrooms: &Headrooms<PoolDigest>,
+    ) -> Option<BTreeMap<LedgerId, Vec<(PoolDigest, u8)>>> {
         let (options, mut counts) = (Vec::from_iter(bundle.options()), BTreeMap::<_, u8>::new());
-        for (at, _) in trial::choose(bundle, &self.own_supply(account, bundle)).unwrap_or_default() {
+        for (at, _) in trial::choose(bundle, &self.own_supply(account, bundle), headrooms).ok()? {
             let (choice, references) = options[at];
             let Some(side) = self.side(choice.ledger).map(|side| &side.state) else { continue };
             let pools = references.iter().map(|reference| number_of(&side.pools, reference));
@@ -172,7 +218,7 @@ impl Inventory {
         }
         let mut capped = BTreeMap::<_, Vec<_>>::new();
         counts.into_iter().for_each(|((ledger, pool), count)| capped.entry(ledger).or_default().push((pool, count)));
-        capped
+        Some(capped)
     }
 
     /// Whether the next block may find that units of this pool were released by one that isn't settled.

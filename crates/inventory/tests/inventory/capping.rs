@@ -24,7 +24,7 @@ fn try_capped(world: &mut World, op: Value, sources: &[&str]) -> Outcome {
     let (home, mut held) = (NETWORK.partition_name(operation(op.clone()).partition(&NETWORK).unwrap()), 0);
     for round in 0.. {
         let ((key, mut bundle), chain) = (compile(&op), world.chain(home));
-        let wanted = chain.app.capped_pools(ACCOUNT, &bundle).remove(&HOTEL).unwrap();
+        let wanted = chain.app.capped_pools(ACCOUNT, &bundle, &Default::default()).unwrap().remove(&HOTEL).unwrap();
         let advice = Advice { held: Some(vec![((HOTEL, PoolDigest::of("room")), held)]), ..Advice::default() };
         bundle.advice = Some(advice.into());
         let outcome = chain.send_batch(batch(chain, &[Command { key: key.clone(), body: Body::Book(bundle) }]), &op);
@@ -268,4 +268,36 @@ fn older_rules_take_no_counts_since_their_programs_cant_read_them() {
     let entry = batch(chain, &[Command { key, body: Body::Book(bundle) }]);
     assert_eq!(chain.app.admit(&entry), Err(Rejection::Early));
     assert!(chain.try_extend(&chain.ledgers(), vec![entry]).is_err());
+}
+
+#[test]
+fn a_booking_gets_the_first_options_that_are_within_their_caps_together() {
+    let book = |key: &str, legs: &[&[&str]]| {
+        let options = |pools: &[&str]| Vec::from_iter(pools.iter().map(|pool| json!({"pools": [pool], "count": 1})));
+        let legs = Vec::from_iter(legs.iter().map(|pools| json!({"ledger": "hotel", "any_of": options(pools)})));
+        json!({"op": "book", "key": key, "legs": legs})
+    };
+    let either: &[&str] = &["room", "suite"];
+    for rules in [Rules::V2, Rules::V3] {
+        let mut world = World::new(u64::MAX);
+        world.set_rules(rules);
+        either.iter().for_each(|pool| _ = world.stock("hotel", pool, "0-9", "hotel"));
+        set_rules(&mut world, &["room"], json!({"max_per_account": 1}));
+        set_rules(&mut world, &["suite"], json!({"max_per_account": 2}));
+        let mut send = |op| {
+            let outcome = world.send(op);
+            outcome.reason.map_or(Ok(Vec::from_iter(outcome.holds.iter().map(|hold| &*hold.pool)).join(" ")), Err)
+        };
+        let party = send(book("party", &[either, &["room"]]));
+        if rules == Rules::V2 {
+            assert_eq!(party, Err(Reason::MaxPerAccount));
+            continue;
+        }
+        assert_eq!(party, Ok("suite room".into()));
+        assert_eq!(send(book("second", &[either])), Ok("suite".into()));
+        assert_eq!(send(book("third", &[either])), Err(Reason::MaxPerAccount));
+        assert_eq!(send(with(book("instead", &[either]), "replaces", "second")), Ok("suite".into()));
+        let beside = with(with(book("beside", &[either]), "replaces", "instead"), "hold_ms", 60_000);
+        assert_eq!(send(beside), Ok("suite".into()));
+    }
 }

@@ -83,7 +83,9 @@ fn book(world: &mut World, op: Value) -> (Outcome, usize) {
         (|at: PartitionId| &world.chains[usize::from(at)].app, NETWORK.partition_name(home), 1_000_000);
     let others =
         NETWORK.partitions().filter(|&at| at != home).map(|at| (at, app(at).sight(&bundle, HOTEL, now_ms).pullable));
-    let plan = plan(&bundle, &app(home).own_supply(ACCOUNT, &bundle), &Vec::from_iter(others), 0).unwrap_or_default();
+    let plan =
+        plan(&bundle, (&app(home).own_supply(ACCOUNT, &bundle), &Default::default()), &Vec::from_iter(others), 0)
+            .unwrap_or_default();
     let pulls = plan.len();
     for ((from, _), needs) in plan {
         let command = pull(&key.to_string(), name, now_ms, Ask::Units(needs));

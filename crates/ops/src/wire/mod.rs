@@ -319,6 +319,11 @@ impl Bundle {
         self.choices.chunk_by(|a, b| a.leg == b.leg)
     }
 
+    /// Whether some leg has several options.
+    pub fn has_alternatives(&self) -> bool {
+        self.legs().any(|options| options.len() > 1)
+    }
+
     fn is_valid(&self, ledgers: &[LedgerId]) -> bool {
         // The legs so far, the ledger and the options of the last, and a bit for each ledger that has been named.
         let (mut legs, mut ledger, mut options, mut named, mut pools) = (0, 0, 0, 0u32, 0);
