@@ -320,7 +320,7 @@ impl<'a> Stories<'a> {
         let made = self.story(read.chain.partition, key).write.map(|number| &self.writes[number]);
         if ledger.is_some()
             && booking.holds.is_empty()
-            && made.is_none_or(|write| write.losses.is_some() || write.committed().is_none())
+            && made.is_none_or(|write| write.losses.is_some() || write.outcome.is_none())
         {
             return self.report.cannot_judge("an operator's reads of bookings in which it may have no leg");
         }

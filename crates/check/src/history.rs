@@ -325,7 +325,6 @@ fn read(line: usize, Line { op, sent_ms, done_ms, outcome, account, .. }: Line) 
     // A read that accepts overlap may have asked only one ledger, and may show what another reader doesn't yet.
     let is_latest = op.consistency.is_none_or(|consistency| consistency.as_str() == "latest")
         && op.assurance.is_none_or(|assurance| assurance.as_str() == "full");
-    // Its token names only the committed block.
-    let (height, token) = (outcome.height?, outcome.token.filter(|_| !is_overlap));
+    let (height, token) = (outcome.height?, outcome.token);
     Some(Read { line, chain, sent_ms, done_ms: done_ms?, is_latest, is_overlap, after: op.after, height, token, view })
 }

@@ -23,6 +23,7 @@ mod pool_state;
 mod refusals;
 mod report;
 mod rulebook;
+mod sequels;
 mod sharing;
 mod side;
 mod standing;
@@ -51,6 +52,7 @@ pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     refusals::check(&writes, &mut report);
     control::check_across_partitions(&writes, &fates, &origins, &rules, &mut report);
     report.absorb(sharing::check(history, &writes, &fates, &origins, &rules));
+    sequels::check(history, &writes, &fates, &mut report);
     standing::check(&writes, &fates, &mut report);
     standing::check_reads(history, &writes, &fates, &mut report);
     let (replays, (holds, placements)) = rayon::join(

@@ -120,7 +120,12 @@ fn check_tokens(history: &History, report: &mut Report) {
             note(outcome.token, chain, outcome.height.unwrap_or_default(), attempt.line);
         }
     }
-    history.reads.iter().for_each(|read| note(read.token, read.chain, read.height, read.line));
+    // What follows a read with overlap may be of a lower height, and call the rest pending. `sequels` judges that.
+    history
+        .reads
+        .iter()
+        .filter(|read| !read.is_overlap)
+        .for_each(|read| note(read.token, read.chain, read.height, read.line));
     for read in &history.reads {
         for token in &read.after {
             let Some(named) = sources.get(token) else {

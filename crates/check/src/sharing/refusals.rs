@@ -1,4 +1,4 @@
-//! A booking isn't refused while its units are free in some partition, or for a cap that its account is within.
+//! A booking isn't refused while its units are free in some partition, or for a cap that some choice of options is within.
 //!
 //! A refusal may rest on whatever other bookings held at some time between its first attempt and its answer.
 
@@ -33,17 +33,17 @@ impl Uses<'_> {
     pub(super) fn check_refusal(&self, write: &Write, report: &mut Report) {
         let Some(outcome) = write.outcome.filter(|_| write.op.op == Kind::Book) else { return };
         let is_for_cap = outcome.reason() == "max_per_account";
-        let is_shared = |pool| self.rules.between(pool, write.span()).any(|rules| rules.shared);
-        let lacks_units = matches!(outcome.reason(), "sold_out" | "unit_unavailable");
-        if !(is_for_cap || (lacks_units && wanted_pools(write.op).any(is_shared))) {
+        let lacks_units = matches!(outcome.reason(), "sold_out" | "unit_unavailable" | "unknown_pool");
+        if !(is_for_cap || (lacks_units && wanted_pools(write.op).any(|pool| self.rules.covers(pool)))) {
             return;
         }
-        if self.may_be_shut_out(write, outcome) {
+        let is_within_caps = |pool| most_wanted(write, pool) <= self.room_under_cap(write, pool);
+        let is_just = if is_for_cap && wanted_pools(write.op).all(is_within_caps) {
+            false
+        } else if self.may_be_shut_out(write, outcome) {
             return report.cannot_judge("refusals that leave out a partition which may not admit their account");
-        }
-        let is_just = match is_for_cap {
-            true => wanted_pools(write.op).any(|pool| self.may_pass_cap(write, pool)),
-            false => !self.is_surely_served(write, outcome),
+        } else {
+            !self.is_surely_served(write, outcome)
         };
         report.require(Promise::JustifiedRefusals, is_just, write.line, || {
             format!(
@@ -60,14 +60,14 @@ impl Uses<'_> {
         ledgers.any(|ledger| !self.admitted.contains(&(write.account, ledger)))
     }
 
-    fn may_pass_cap(&self, write: &Write, pool: Pool) -> bool {
+    /// How many units of a pool the account could certainly have added to its own.
+    fn room_under_cap(&self, write: &Write, pool: Pool) -> u64 {
         let Some(cap) = self.rules.between(pool, write.span()).filter_map(|rules| rules.max_per_account).min() else {
-            return false;
+            return u64::MAX;
         };
         let is_own = |other: &Write| other.account.zip(write.account).is_none_or(|(one, other)| one == other);
         let Taken { count, unseen, .. } = self.taken(write, pool, is_own);
-        self.origins.all_units(pool).is_none()
-            || count.saturating_add(unseen).saturating_add(most_wanted(write, pool)) > cap as u64
+        self.origins.all_units(pool).map_or(0, |_| (cap as u64).saturating_sub(count.saturating_add(unseen)))
     }
 
     fn taken(&self, write: &Write, pool: Pool, counts: impl Fn(&Write) -> bool) -> Taken {
@@ -94,7 +94,7 @@ impl Uses<'_> {
         order.sort_by_key(|&at| Some(at) != outcome.leg);
         let offers = |at: usize| {
             let leg = &write.op.legs[at];
-            let all = leg.options.iter().filter_map(|option| self.offer(write, leg, option));
+            let all = leg.options.iter().filter_map(|option| self.offer((write, outcome), leg, option));
             Some(Vec::from_iter(all.filter(|offer| can_serve(&[std::slice::from_ref(offer)]))))
                 .filter(|all| !all.is_empty())
         };
@@ -104,22 +104,28 @@ impl Uses<'_> {
         })
     }
 
-    fn offer<'w>(&self, write: &Write, leg: &Leg, wanted: &'w Wanted) -> Option<Offer<'w>> {
+    fn offer<'w>(&self, (write, outcome): (&Write, &Outcome), leg: &Leg, wanted: &'w Wanted) -> Option<Offer<'w>> {
+        let allows = |rules: &Rules| {
+            rules.min_pools.is_none_or(|least| wanted.pools.len() >= least)
+                && rules.max_hold_ms.is_none_or(|most| write.op.hold_ms.unwrap_or(0) <= most)
+                && rules.sell_until_ms.is_none_or(|until_ms| outcome.time_ms.is_some_and(|now_ms| now_ms < until_ms))
+        };
+        // With one option capped and another sold out, either reason is true.
+        let minds_caps = outcome.reason() == "max_per_account" || write.op.legs.iter().any(|leg| leg.options.len() > 1);
         let spare = |&name: &Name| {
-            let stock = self.within_reach(write, (leg.ledger, name))?;
-            let Taken { units, unseen, .. } = self.taken(write, (leg.ledger, name), |_| true);
-            Some(Spare { pool: (leg.ledger, name), free: stock - units, unseen })
+            let pool = Some((leg.ledger, name)).filter(|&pool| self.rules.between(pool, write.span()).all(allows))?;
+            let stock = self.within_reach(write, pool)?;
+            let Taken { units, unseen, .. } = self.taken(write, pool, |_| true);
+            let room = if minds_caps { self.room_under_cap(write, pool) } else { u64::MAX };
+            Some(Spare { pool, free: stock - units, unseen, room })
         };
         Some(Offer { wanted, pools: wanted.pools.iter().map(spare).collect::<Option<_>>()? })
     }
 
     /// The units of a pool that a booking could have had if nobody else had booked any, if that is known.
     fn within_reach(&self, write: &Write, pool: Pool) -> Option<RoaringBitmap> {
-        let is_plain = |rules: &Rules| (rules.min_pools, rules.max_hold_ms, rules.sell_until_ms) == (None, None, None);
         let is_shared = self.rules.between(pool, write.span()).all(|rules| rules.shared);
-        let is_known = self.is_whole(pool)
-            && self.rules.between(pool, write.span()).all(is_plain)
-            && (is_shared || self.rules.ever(pool).all(|rules| !rules.shared));
+        let is_known = self.is_whole(pool) && (is_shared || self.rules.ever(pool).all(|rules| !rules.shared));
         let [from_ms, until_ms] = is_known.then(|| write.span())?;
         let counts = |partition| is_shared || partition == write.chain.partition;
         let (mut stock, mut gone) = (RoaringBitmap::new(), RoaringBitmap::new());

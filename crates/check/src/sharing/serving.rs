@@ -15,6 +15,8 @@ pub struct Spare {
     pub free: RoaringBitmap,
     /// Any so many of them may have been taken all the same.
     pub unseen: u64,
+    /// How many the booking can take within its account's cap.
+    pub room: u64,
 }
 
 pub struct Offer<'a> {
@@ -34,7 +36,18 @@ pub fn can_serve(legs: &[&[Offer]]) -> bool {
         // Those with the least choice go first.
         chosen.sort_by_key(|offer| (offer.wanted.units.is_none(), !offer.wanted.same_units));
         let mut given = HashMap::default();
-        chosen.into_iter().all(|offer| offer.set_aside(&mut given))
+        are_within_caps(&chosen) && chosen.into_iter().all(|offer| offer.set_aside(&mut given))
+    })
+}
+
+fn are_within_caps(chosen: &[&Offer]) -> bool {
+    let mut totals = HashMap::<Pool, u64>::default();
+    chosen.iter().all(|offer| {
+        offer.pools.iter().all(|spare| {
+            let total = totals.entry(spare.pool).or_default();
+            *total = total.saturating_add(demand(offer.wanted, spare.pool.1));
+            *total <= spare.room
+        })
     })
 }
 

@@ -67,6 +67,37 @@ fn a_cap_refuses_only_who_may_have_reached_it() {
 }
 
 #[test]
+fn a_cap_refuses_no_booking_that_has_another_option() {
+    let history = |suites: u32| {
+        let options = json!([{"pools": ["room"], "count": 1}, {"pools": ["suite"], "count": suites}]);
+        let legs = json!([{"ledger": "hotel", "any_of": options}, {"ledger": "rail", "pools": ["seat"], "count": 1}]);
+        let late = with(refused(book("b", 9, &[1], &[1]), "max_per_account"), json!({"op": {"legs": legs}}));
+        let cap = rules(json!({"max_per_account": 1}));
+        [cap, stock("s3", "hotel", "suite", "0-0", 3), book("a", 1, &[0], &[0]), after(60, late)]
+    };
+    passes(&history(2));
+    breaks(Promise::JustifiedRefusals, &history(1));
+}
+
+#[test]
+fn a_rule_that_a_booking_keeps_excuses_no_refusal() {
+    for rule in [json!({"max_per_account": 9}), json!({"shared": true, "max_hold_ms": 1}), json!({"min_pools": 1})] {
+        let late = after(60, refused(book("b", 9, &[3], &[1]), "sold_out"));
+        passes(&[rules(rule.clone()), book("a", 1, &[0, 1, 2, 3], &[0]), late.clone()]);
+        breaks(Promise::JustifiedRefusals, &[rules(rule), book("a", 1, &[0, 1, 2], &[0]), late]);
+    }
+}
+
+#[test]
+fn a_partition_that_is_closed_to_an_account_excuses_no_refusal_within_its_cap() {
+    let late = refused(room_alone("b", 9, 0), "max_per_account");
+    let late = after(60, with(late, json!({"outcome": {"passed_over": ["air+hotel"]}})));
+    let history = |rooms| [rules(json!({"max_per_account": 2})), book("a", 1, rooms, &[0]), late.clone()];
+    passes(&history(&[0, 1]));
+    breaks(Promise::JustifiedRefusals, &history(&[0]));
+}
+
+#[test]
 fn an_inventorys_cap_binds() {
     let mut inventory = Inventory::default();
     inventory.add("hotel", "room", "hotel", 0..4);

@@ -162,3 +162,33 @@ fn the_legs_that_remain_are_held_in_one_partition_and_end_together() {
     passes(&[three.clone(), drop(2), rooms.clone(), seats(json!([0, 1, 2, 3]), json!([]))]);
     breaks(Promise::WholeBundles, &[three, drop(2), rooms, seats(json!([1, 2, 3]), json!([0]))]);
 }
+
+#[test]
+fn legs_that_are_read_one_after_another_with_overlap_agree() {
+    let assured = |line| with(line, json!({"op": {"assurance": "overlap"}, "outcome": {"assurance": "overlap"}}));
+    let first = |line| with(assured(local(line, &[])), json!({"outcome": {"token": "seen"}}));
+    let seats = |height, free, booked, pending| {
+        local(with(read_seats(height, free, booked), json!({"outcome": {"pending": pending}})), &["seen"])
+    };
+    let (none, one, others, all) = (|| json!([]), || json!([0]), || json!([1, 2, 3]), || json!([0, 1, 2, 3]));
+    let made = |last| [assured(book("a", 2, &[0], &[0])), first(read(2, others(), one())), last];
+    passes(&made(seats(1, others(), none(), one())));
+    breaks(Promise::TokenReads, &made(seats(1, all(), none(), none())));
+    breaks(Promise::TokenReads, &made(local(read_booking("a", 1, "unknown", none()), &["seen"])));
+
+    let cancel = || assured(about("cancel", "a", 3, "released"));
+    let ended = |last| [book("a", 2, &[0], &[0]), cancel(), first(read(3, all(), none())), last];
+    passes(&ended(seats(2, others(), none(), one())));
+    breaks(Promise::TokenReads, &ended(seats(2, others(), one(), none())));
+}
+
+#[test]
+fn an_operator_reads_a_refused_booking_as_refused() {
+    let history = |state| {
+        let read = with(read_booking("a", 1, state, json!([])), json!({"op": {"ledger": "hotel", "account": "acme"}}));
+        [refused(book("a", 1, &[0, 1, 2, 3, 4], &[0]), "sold_out"), read]
+            .map(|line| with(line, json!({"account": "acme"})))
+    };
+    passes(&history("refused"));
+    breaks(Promise::TrueReads, &history("unknown"));
+}
