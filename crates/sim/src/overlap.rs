@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use chimera_inventory::{Audience, PoolView, View};
 use chimera_node::Replica;
-use chimera_ops::{Author, Booking, BookingState, Change, FeedCursor, Hold, Operation};
+use chimera_ops::{Author, Booking, BookingState, Change, FeedCursor, Hold, Operation, Place};
 use chimera_types::{Block, Hash, Height, Kind, LedgerId, PartitionId};
 
 use crate::audit::{decided_chain, recorded_height};
@@ -76,8 +76,31 @@ impl World {
                 sighting.bookings.push((key.clone(), app.read_booking_at(account, key, view)));
             }
         }
+        self.read_after(&sighting, &app.partners_places(view, None, &[]))?;
         self.sightings.entry(block).or_default().push(sighting);
         if self.books.latest(seat.partition) >= height { self.judge_sightings(block) } else { Ok(()) }
+    }
+
+    /// P2: given that read's token, no replica shows a leg of its bookings as free, even if it lacks the block's proof.
+    fn read_after(&self, first: &Sighting, after: &[Place]) -> Verdict {
+        for seat in self.seats().filter(|seat| seat.partition == first.seat.partition) {
+            let Some(app) = self.replica(seat).map(Replica::app) else { continue };
+            if app.height(None) < first.committed || !after.iter().all(|place| app.has_reached(place)) {
+                continue;
+            }
+            for (key, booking) in &first.bookings {
+                for (ledger, pool, unit) in self.units_in(&booking.holds) {
+                    let view = app.view_for(Some(ledger), Some(None), after);
+                    let is_free = app.read_pool(view, ledger, POOLS[pool]).free.iter().any(|free| free == unit);
+                    ensure!(
+                        !is_free || app.height_in(view, Some(ledger)) >= first.height,
+                        "P2: {seat:?} shows a unit of {key} as free, after {:?} has shown it with overlap",
+                        first.seat
+                    );
+                }
+            }
+        }
+        Ok(())
     }
 
     /// P2 and P4: each read that counted this block showed just what the books have, now that it is committed.
