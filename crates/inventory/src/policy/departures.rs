@@ -17,7 +17,7 @@ pub struct Transit {
     pub count: u64,
 }
 
-/// A mirror's note of the shared pools that units have left, since units on their way show in no partition.
+/// A mirror's note of the pools that units have left, since units on their way show in no partition.
 #[derive(Clone, Default)]
 pub struct Departures {
     /// By pool and by where the block sent anything: the count of transfers.

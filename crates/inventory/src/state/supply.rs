@@ -31,7 +31,8 @@ impl Side {
 
     /// Notes the departures among a mirrored block's `effects`. It has sent transfers to the peers `sent_to`.
     pub(crate) fn note_departures<T>(&mut self, effects: &[(u32, Change, T)], sent_to: &[PartitionId]) {
-        let left = effects.iter().filter(|(pool, change, _)| *change == Change::Leave && self.is_shared(*pool));
+        // A pool may become shared while its units are on their way.
+        let left = effects.iter().filter(|(_, change, _)| *change == Change::Leave);
         let left: Vec<_> = left.take_while(|_| !sent_to.is_empty()).map(|&(pool, ..)| pool).collect();
         let SideSummary { departures, channels, .. } = &mut self.summary;
         departures.sweep(self.pools.time_ms, |to| channels[&to].acknowledged_as_seen());

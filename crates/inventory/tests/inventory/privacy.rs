@@ -236,6 +236,21 @@ fn an_operators_gateway_knows_that_a_booking_was_refused_and_not_why() {
 }
 
 #[test]
+fn a_gateway_knows_that_units_are_on_their_way_though_their_pool_was_shared_only_later() {
+    let mut world = World::stocked();
+    world.order(move_rooms("m", 10, "hotel+rail", "air+hotel"));
+    world
+        .order(json!({"op": "set_rules", "key": "r", "ledger": "hotel", "pools": ["room"], "rules": {"shared": true}}));
+    let rules = world.imports(HOTEL, "hotel", "hotel+rail");
+    let (chain, mut gateway) = (world.main(), Gateway::new(&[acme()]));
+    chain.commit(rules);
+    gateway.follow(chain, tip(chain));
+    let (_, bundle) = crate::pulling::compile(&crate::pulling::rooms_by_air("a", 1));
+    let moved = chain.app.sent_so_far(HOTEL, NETWORK.partition_named("air+hotel").unwrap());
+    assert!(moved.count > 0 && gateway.app.sight(&bundle, HOTEL, 0).transits.contains(&(1, moved)));
+}
+
+#[test]
 fn a_gateway_is_told_that_a_held_replacements_units_have_its_originals_deadline() {
     let mut world = World::stocked();
     let chain = world.main();
