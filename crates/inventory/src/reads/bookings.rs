@@ -159,10 +159,10 @@ impl Inventory {
         self.read_account_in(View::Decided, ledger, name)
     }
 
-    /// The same, with the units of the blocks that stand in `view`.
+    /// The same, as of the blocks that count in `view`.
     pub fn read_account_in(&self, view: View, ledger: LedgerId, name: &str) -> Option<AccountStanding> {
         let (slot, book) = (self.slot(ledger)?, &self.last_standing(view).0.summary);
-        let authority = &self.sides[slot].decided().summary.authority;
+        let authority = &self.mark(view, &self.sides[slot]).summary.authority;
         let mirrored = book.mirrored.standings.get(&(ledger, name.into())).copied();
         let AccountState { suspended, max_units, units } =
             mirrored.or_else(|| AccountState::of(name, authority, book, (slot, self.sides.len())))?;

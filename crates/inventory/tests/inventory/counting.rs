@@ -176,3 +176,16 @@ fn a_search_by_prefix_finds_the_new_pools_of_a_block_with_overlap_assurance() {
     assert_eq!(found(View::Assured(block)), ["saloon", "seat", "sleeper"]);
     assert_eq!(found(View::Decided), ["seat"]);
 }
+
+#[test]
+fn an_account_is_read_at_one_height_with_overlap() {
+    let mut world = World::stocked();
+    world.order(json!({"op": "limit_account", "key": "l", "ledger": "rail", "account": ACCOUNT, "max_units": 3}));
+    let mut entries = world.imports(RAIL, "rail", "hotel+rail");
+    let chain = world.main();
+    entries.push(chain.batch(&[trip("a", 2)]));
+    let block = chain.joint(entries);
+    chain.decide(&[HOTEL], block);
+    let read = |view| chain.app.read_account_in(view, RAIL, ACCOUNT).map(|account| (account.units, account.max_units));
+    assert_eq!([read(View::Decided), read(View::Assured(block))], [Some((0, None)), Some((2, Some(3)))]);
+}
