@@ -1,12 +1,16 @@
 //! The queries that wait on one partition: first for a read barrier, then for its state.
 
+mod queue;
 mod read;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
 
 use chimera_ops::{Assurance, OpError};
 use chimera_types::{LedgerId, Network, PartitionId};
 
+use self::queue::Queue;
+pub use self::queue::TURN;
 pub use self::read::{Progress, Read};
 use crate::admission::Permit;
 use crate::errors;
@@ -15,8 +19,6 @@ use crate::view::{Context, ReadView};
 
 /// Queries time out up to this late, so that many short waits cost one pass.
 const EXPIRY_INTERVAL_MS: u64 = 10;
-/// The work of the queries that one turn runs, which is a thousand pools. Consensus gets its turn before the rest.
-const WORK_PER_TURN_MAX: u64 = 5_000;
 
 /// Anything that only waits for partitions' state.
 pub trait Task: Sized {
@@ -61,8 +63,8 @@ pub struct Queries<T> {
     /// Oldest first.
     barriers: BTreeMap<Quorums, VecDeque<Group<T>>>,
     /// These need not queue behind the reads that a barrier has just let through.
-    express: VecDeque<Waiting<T>>,
-    runnable: VecDeque<Waiting<T>>,
+    express: Queue<Waiting<T>>,
+    runnable: Queue<Waiting<T>>,
     blocked: Vec<Waiting<T>>,
     /// Some of those may be waiting for further ledgers to confirm their barriers.
     awaits_partners: bool,
@@ -113,7 +115,7 @@ impl<T: Task> Queries<T> {
                     _ => groups.push_back((barrier, vec![waiting])),
                 }
             }
-            _ => self.express.push_back(waiting),
+            _ => self.express.extend([waiting]),
         }
     }
 
@@ -125,7 +127,8 @@ impl<T: Task> Queries<T> {
     /// Those that still wait, once the partition has stopped.
     pub fn into_queries(self) -> impl Iterator<Item = Query<T>> {
         let at_barriers = self.barriers.into_values().flatten().flat_map(|(_, group)| group);
-        at_barriers.chain(self.express).chain(self.runnable).chain(self.blocked).map(|waiting| waiting.query)
+        let ready = self.express.into_items().chain(self.runnable.into_items());
+        at_barriers.chain(ready).chain(self.blocked).map(|waiting| waiting.query)
     }
 
     /// The partition's state has changed.
@@ -153,8 +156,8 @@ impl<T: Task> Queries<T> {
     pub fn turn(&mut self, context: &mut Context) {
         self.pass_barriers(context);
         // Each queue has its own share, so that neither starves the other.
-        self.run_some(|queries| queries.express.pop_front(), context);
-        self.run_some(|queries| queries.runnable.pop_front(), context);
+        self.run_some(|queries| &mut queries.express, context);
+        self.run_some(|queries| &mut queries.runnable, context);
         if self.next_expiry_ms.is_some_and(|expiry_ms| expiry_ms <= context.now_ms) {
             self.expire(context);
         }
@@ -189,14 +192,22 @@ impl<T: Task> Queries<T> {
         }
     }
 
-    fn run_some(&mut self, next: fn(&mut Self) -> Option<Waiting<T>>, context: &mut Context) {
-        let mut work = 0;
-        while work < WORK_PER_TURN_MAX
-            && let Some(waiting) = next(self)
-        {
-            work += waiting.query.permit.work();
-            self.run(waiting, context);
+    fn run_some(&mut self, queue: fn(&mut Self) -> &mut Queue<Waiting<T>>, context: &mut Context) {
+        if queue(self).is_empty() {
+            return;
         }
+        let start = Instant::now();
+        while let Some((mut waiting, is_late)) = queue(self).pop() {
+            if is_late && waiting.query.task.as_read().is_some() {
+                context.answer(waiting.query.reply, Answer::error(None, errors::overloaded()));
+            } else {
+                self.run(waiting, context);
+            }
+            if start.elapsed() >= TURN {
+                break;
+            }
+        }
+        queue(self).spend(start.elapsed());
     }
 
     fn run(&mut self, Waiting { deadline_ms, mut query }: Waiting<T>, context: &mut Context) {

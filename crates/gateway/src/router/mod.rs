@@ -6,6 +6,7 @@ mod route;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use chimera_node::{Connected, Handle, Refused};
 use chimera_ops::{ErrorCode, OpError};
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 pub use self::job::{Job, Report, Roll, Statements};
 pub use self::route::Route;
 use crate::admission::Gates;
-use crate::queries::{Query, Step, Task};
+use crate::queries::{Query, Step, TURN, Task};
 use crate::reply::Outbox;
 use crate::shared::Shared;
 use crate::view::ReadView;
@@ -148,7 +149,12 @@ impl Router {
         };
         let is_lagging = route.lagging.load(Relaxed);
         let view = ReadView { shared: &self.shared, network, partition, replica: &replica, is_lagging };
+        let start = Instant::now();
         for query in reads.drain(..) {
+            if start.elapsed() >= TURN {
+                jobs.push(Job::Query(query));
+                continue;
+            }
             match query.task.step(&query.reply, true, view) {
                 Step::Answer(answer) => outbox.post(query.reply, answer),
                 Step::Wait(task) | Step::Forward(_, task) => jobs.push(Job::Query(Query { task, ..query })),
