@@ -1,6 +1,9 @@
 //! A SHA-256 Merkle tree in the shape of RFC 6962: leaves are prefixed with 0, inner nodes with 1, and the last node
 //! of an odd level moves up unchanged.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use sha2::{Digest, Sha256};
 
 use crate::{Hash, SIDE_BY_SIDE};
@@ -116,6 +119,44 @@ impl Tree {
     }
 }
 
+/// A [`Crown`] has the nodes that are this far above the leaves.
+const CROWN_DEPTH: usize = 6;
+
+/// The top of a tree. With it a leaf's siblings follow from the few leaves around it.
+#[derive(Default)]
+pub struct Crown {
+    leaf_count: u32,
+    /// None if the tree isn't that high.
+    nodes: Vec<Hash>,
+}
+
+impl Crown {
+    pub fn of(tree: &Tree) -> Crown {
+        Crown { leaf_count: tree.leaf_count(), nodes: tree.0.get(CROWN_DEPTH).cloned().unwrap_or_default() }
+    }
+
+    pub fn leaf_count(&self) -> u32 {
+        self.leaf_count
+    }
+
+    /// Those of [`Tree::siblings`], given the `leaves` at any positions.
+    pub fn siblings(&self, positions: &[u32], leaves: impl Fn(Range<u32>) -> Vec<Hash>) -> Vec<Hash> {
+        let mut branches = BTreeMap::new();
+        for number in positions.iter().map(|position| position >> CROWN_DEPTH) {
+            let below = number << CROWN_DEPTH..self.leaf_count.min((number + 1) << CROWN_DEPTH);
+            branches.entry(number as usize).or_insert_with(|| Tree::new(leaves(below)));
+        }
+        let (mut known, mut siblings) = (positions.to_vec(), Vec::new());
+        for depth in 0..CROWN_DEPTH {
+            let (width, each) = (self.leaf_count.div_ceil(1 << depth) as usize, 1 << (CROWN_DEPTH - depth));
+            siblings.extend(lacking(&known, width).map(|at| branches[&(at / each)].0[depth][at % each]));
+            rise(&mut known);
+        }
+        siblings.extend(Tree::new(self.nodes.clone()).siblings(&known));
+        siblings
+    }
+}
+
 /// The root that `path` leads to from leaf `index` of `count`, if the path has the right length.
 pub fn climb(leaf: Hash, index: u32, count: u32, path: &[Hash]) -> Option<Hash> {
     climb_until(leaf, index, count, path, |_, _, _| false)
@@ -200,6 +241,18 @@ mod tests {
                     partial.root() == whole.root() && positions.iter().all(|&at| partial.path(at) == whole.path(at))
                 );
                 assert!(Tree::partial(count, &known, &[&siblings[..], &[Hash::ZERO]].concat()).is_none());
+            }
+        }
+    }
+
+    #[test]
+    fn a_crown_gives_the_siblings_of_its_tree() {
+        for count in [1, 2, 33, 63, 64, 65, 66, 128, 129, 321u32] {
+            let leaves = |range: Range<u32>| Vec::from_iter(range.map(|index| leaf(&index.to_le_bytes())));
+            let tree = Tree::new(leaves(0..count));
+            for step in 1..=count {
+                let positions = Vec::from_iter((step - 1..count).step_by(step as usize));
+                assert_eq!(Crown::of(&tree).siblings(&positions, leaves), tree.siblings(&positions));
             }
         }
     }

@@ -212,11 +212,18 @@ impl Extract {
     }
 }
 
-/// Those that `author` may see.
-pub fn shown_to(author: &Author, all: &[Listed]) -> Vec<Listed> {
-    let is_own = |((ledger, name), _): &&Listed| match author {
-        Author::Account(own) => own == name,
-        Author::Operator(own) => own == ledger,
-    };
-    all.iter().filter(is_own).cloned().collect()
+/// Those that `author` may see. They must be in order.
+pub fn shown_to(author: &Author, mut all: &[Listed]) -> Vec<Listed> {
+    let mut shown = Vec::new();
+    while let Some(&((ledger, _), _)) = all.first() {
+        let listed = all.split_off(..all.partition_point(|((of, _), _)| *of == ledger)).unwrap_or_default();
+        shown.extend_from_slice(match author {
+            Author::Account(own) => {
+                listed.binary_search_by_key(&own, |((_, name), _)| name).map_or(&[], |at| &listed[at..=at])
+            }
+            Author::Operator(own) if *own == ledger => listed,
+            Author::Operator(_) => &[],
+        });
+    }
+    shown
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_ops::codec::Var;
-use chimera_types::merkle::Tree;
+use chimera_types::merkle::{Crown, Tree};
 use chimera_types::{Hash, Height, LedgerId, ValidatorSet};
 
 use crate::extracts::effects::Packer;
@@ -78,6 +78,8 @@ pub struct Making {
 pub struct Kept {
     pub source: Source,
     pub made: Option<Made>,
+    /// Of its tree, so that an extract can be made again without every account's part.
+    pub crown: Crown,
     /// Only of a block that the book may drop without having committed it.
     pub set_aside: Option<OwnRecords>,
     pub receipts: Option<Arc<Receipts>>,
@@ -120,7 +122,8 @@ pub fn tree(public: &[u8], parts: &[Part]) -> Tree {
 impl History {
     pub fn keep(&mut self, block: Hash, Making { source, made }: Making, receipts: Option<Arc<Receipts>>) {
         self.recent.on_block(source.time_ms);
-        self.blocks.entry(block).or_insert(Kept { source, made: Some(made), set_aside: None, receipts });
+        let crown = Crown::of(&made.tree);
+        self.blocks.entry(block).or_insert(Kept { source, made: Some(made), crown, set_aside: None, receipts });
     }
 
     pub fn discard(&mut self, block: &Hash) {
@@ -129,7 +132,7 @@ impl History {
 
     /// The block has left the tree. Unless it was `committed`, its records have gone with it.
     pub fn retire(&mut self, block: Hash, committed: bool, hot_chunks: usize) {
-        let Some(Kept { source, made, set_aside, receipts }) = self.blocks.get_mut(&block) else { return };
+        let Some(Kept { source, made, set_aside, receipts, .. }) = self.blocks.get_mut(&block) else { return };
         made.take_if(|_| committed || source.book.is_none());
         set_aside.take_if(|_| committed);
         let bytes = receipts.as_ref().map_or(0, |receipts| receipts.size());

@@ -8,6 +8,7 @@ pub mod frozen;
 pub mod history;
 pub mod legs;
 pub mod mirror;
+pub mod parts;
 pub mod radix;
 pub mod recent;
 pub mod shares;

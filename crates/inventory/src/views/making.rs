@@ -13,11 +13,12 @@ use chimera_ops::codec::{Var, append};
 use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Height, Identity, Rules, ValidatorSet, encode};
 
 use crate::extracts::effects::BUFFER_BYTES_MAX;
-use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, Sequel, shown_to};
-use crate::extracts::history::{BookSource, Kept, Made, Making, OwnRecords, SideSource, Source, tree};
+use crate::extracts::extract::{BookNews, Extract, Part, Party, Public, Sequel};
+use crate::extracts::history::{BookSource, Kept, Made, Making, OwnRecords, Source};
+use crate::extracts::legs;
+use crate::extracts::parts::{Parts, records_of};
 use crate::extracts::shares::Owners;
 use crate::extracts::sparse::Sparse;
-use crate::extracts::{extract, legs};
 use crate::inventory::Inventory;
 use crate::inventory::place::Place;
 use crate::policy::expiry::{DUE_AT_ONCE_MS, STEP_MS};
@@ -36,10 +37,6 @@ impl BookSource {
         add(&mut owners);
         owners.into_lists().into_iter().map(|(number, list)| (number, list.into())).collect()
     }
-}
-
-fn records_of(holder: &Holder, own: &OwnRecords) -> Bytes {
-    holder.number.and_then(|number| own.get(&number.into())).cloned().unwrap_or_default()
 }
 
 impl Inventory {
@@ -78,7 +75,7 @@ impl Inventory {
         let own =
             source.book.as_ref().map_or_else(OwnRecords::new, |book| self.records_in_book(book, &BTreeMap::new()));
         let mut lists = std::mem::take(&mut self.history.lists);
-        let made = self.make_parts(&source, &own, &mut lists);
+        let made = Parts::new(&source, &own, self.network.ledgers_of(self.partition)).all(&mut lists);
         self.history.lists = lists.into_iter().filter(|list| list.capacity() <= BUFFER_BYTES_MAX).collect();
         Making { made, source }
     }
@@ -143,67 +140,39 @@ impl Inventory {
         }
     }
 
-    /// `lists` are empty buffers.
-    fn make_parts(&self, source: &Source, own: &OwnRecords, lists: &mut Vec<Sparse>) -> Made {
-        let ledgers = self.network.ledgers_of(self.partition);
-        lists.resize_with(ledgers.len(), Sparse::new);
-        let part = |author: Author, records: extract::Records, party: Party| {
-            let batches = source.batches.iter().filter(|(of, _)| *of == author).map(|(_, placed)| placed.clone());
-            let salt = Hash::of("chimera/2/salt", &(source.secret, &author));
-            let standings = shown_to(&author, source.book.as_ref().map_or(&[], |book| &book.standings));
-            Part { salt, batches: batches.collect(), records, standings, party }
-        };
-        let (mut accounts, mut legs, mut lacking_bytes) = (Vec::new(), vec![Vec::new(); source.sides.len()], 0);
-        for (book, name) in
-            source.book.iter().flat_map(|book| book.roster.accounts.keys().map(move |name| (book, name)))
-        {
-            let holder = Holder { name: name.clone(), number: book.numbers.get(name).copied() };
-            let own = records_of(&holder, own);
-            legs::cut(&own, ledgers, lists);
-            lacking_bytes += own.len();
-            for (all, list) in legs.iter_mut().zip(&mut *lists).filter(|(_, list)| !list.is_empty()) {
-                all.push((holder.clone(), extract::Records::digest_of(list)));
-                lacking_bytes += list.len();
-                list.clear();
-            }
-            let party = Party::Account { holder, is_full: book.full.contains(name) };
-            accounts.push(part(Author::Account(name.clone()), extract::Records::digest_of(&own), party));
-        }
-        // In a solo block an account has a part only if it has pulled, and that tells it what became of its pulls.
-        for (author, _) in source.batches.iter().filter(|_| source.book.is_none()) {
-            if let Author::Account(name) = author
-                && accounts.iter().all(|part| part.account() != Some(name))
-            {
-                let party = Party::Account { holder: Holder { name: name.clone(), number: None }, is_full: false };
-                accounts.push(part(author.clone(), Sparse::new().into(), party));
-            }
-        }
-        let ledger = |(side, legs): (&SideSource, _)| {
-            let party = Party::Ledger { end: Var(side.end), pruned: side.pruned, legs };
-            part(Author::Operator(side.ledger), side.keys.clone(), party)
-        };
-        let parts: Vec<_> = source.sides.iter().zip(legs).map(ledger).chain(accounts).collect();
-        Made { tree: tree(&source.public, &parts), parts, lacking_bytes }
-    }
-
+    /// The positions of the leaves that the holder of these keys is shown.
+    ///
     /// A key that has been withdrawn still gets the blocks up to that, or its gateway could never learn of it.
-    pub(crate) fn make_extract(&self, block: &Hash, keys: &[Identity]) -> Option<Bytes> {
-        let kept @ Kept { source, made, receipts, .. } = self.history.blocks.get(block)?;
-        self.history.recent.on_extract(source.time_ms);
-        let own = self.own_records(block, kept);
-        let remade = made.is_none().then(|| self.make_parts(source, &own, &mut Vec::new()));
-        let Made { parts, tree, .. } = made.as_ref().or(remade.as_ref())?;
-        let is_shown = |(position, part): &(u32, &Part)| {
-            let author = match part.account() {
-                Some(name) => Author::Account(name.into()),
-                None => Author::Operator(source.sides[*position as usize - 1].ledger),
-            };
+    fn shown_positions(&self, source: &Source, keys: &[Identity]) -> Vec<u32> {
+        let is_shown = |author: Author| {
             let then = source.sides.iter().map(|side| (side.ledger, &*side.authority));
             self.is_entitled(keys, &author) || speaks_for(keys, &author, then)
         };
-        let ledgers = self.network.ledgers_of(self.partition);
-        let mut parts: Vec<_> =
-            (1..).zip(parts).filter(is_shown).map(|(position, part)| (position, part.clone())).collect();
+        // Every side must admit an account's key, so one side's list rules nearly all accounts out.
+        let mut lists = vec![&self.sides[0].decided().summary.authority, &source.sides[0].authority];
+        lists.dedup_by(|one, other| Arc::ptr_eq(one, other));
+        let accounts = lists.into_iter().flat_map(|authority| &authority.accounts);
+        let keyed = accounts.filter(|(_, account)| keys.iter().any(|key| account.identities.contains(key)));
+        let keyed = BTreeSet::from_iter(keyed.map(|(name, _)| name));
+        let ledgers = source.sides.iter().map(|side| is_shown(Author::Operator(side.ledger)));
+        let accounts = source.accounts().into_iter();
+        let accounts = accounts.map(|name| keyed.contains(name) && is_shown(Author::Account(name.clone())));
+        let shown = (0..).zip([true].into_iter().chain(ledgers).chain(accounts));
+        shown.filter_map(|(position, is_shown)| is_shown.then_some(position)).collect()
+    }
+
+    pub(crate) fn make_extract(&self, block: &Hash, keys: &[Identity]) -> Option<Bytes> {
+        let kept @ Kept { source, made, crown, receipts, .. } = self.history.blocks.get(block)?;
+        self.history.recent.on_extract(source.time_ms);
+        let (own, ledgers) = (self.own_records(block, kept), self.network.ledgers_of(self.partition));
+        let positions = self.shown_positions(source, keys);
+        let (siblings, parts) = match made {
+            Some(Made { parts, tree, .. }) => {
+                (tree.siblings(&positions), positions[1..].iter().map(|&at| parts[at as usize - 1].clone()).collect())
+            }
+            None => Parts::new(source, &own, ledgers).some(&positions, crown),
+        };
+        let mut parts = Vec::from_iter(positions[1..].iter().copied().zip(parts));
         let accounts: Vec<String> = parts.iter().filter_map(|(_, part)| part.account().map(Into::into)).collect();
         for (slot, Part { records, party, .. }) in
             parts.iter_mut().map(|(position, part)| (*position as usize - 1, part))
@@ -221,11 +190,10 @@ impl Inventory {
                 }
             }
         }
-        let positions: Vec<u32> = [0].into_iter().chain(parts.iter().map(|(position, _)| *position)).collect();
         let batches = parts.iter().flat_map(|(_, part)| &part.batches);
         let outcomes = receipts.as_ref().map(|receipts| receipts.prove(batches));
-        let (public, siblings) = (source.public.clone(), tree.siblings(&positions));
-        let mut extract = Extract { public, leaf_count: tree.leaf_count(), parts, siblings, outcomes };
+        let (public, leaf_count) = (source.public.clone(), crown.leaf_count());
+        let mut extract = Extract { public, leaf_count, parts, siblings, outcomes };
         let whole = encode(&extract);
         // Gateways of 0.2.0 take no slices, and do without the outcomes if that makes it fit.
         let is_old = Rules::deserialize(&mut &source.public[..]).is_ok_and(|rules| !rules.slices_extracts());

@@ -30,6 +30,7 @@ mod restoring;
 mod retention;
 mod rewinding;
 mod room;
+mod stalls;
 mod suppliers;
 mod tombstones;
 mod upgrading;

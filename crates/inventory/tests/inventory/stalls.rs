@@ -1,0 +1,41 @@
+//! Nothing that a partition's thread does at once takes longer as the state grows.
+//!
+//! Where no count shows that, a test compares the CPU time of two jobs, which differ many times more without the bound.
+
+use std::time::Duration;
+
+use chimera_ops::*;
+use chimera_types::*;
+use rustix::time::{ClockId, clock_gettime};
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+/// The least of several tries.
+fn cpu_time<T>(mut job: impl FnMut() -> T) -> Duration {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let timed = |_| {
+        let (start, _result) = (now(), job());
+        now() - start
+    };
+    (0..7).map(timed).min().unwrap()
+}
+
+#[test]
+fn an_old_extract_is_made_again_without_the_parts_of_all_accounts() {
+    let mut world = World::new(u64::MAX);
+    let chain = world.chain("hotel");
+    for numbers in Vec::from_iter(0..4_000).chunks(500) {
+        let admit = |n: &u32| {
+            let (name, identities) = (format!("agency-{n:04}"), [secret(9 + u8::from(n % 3_999 == 0)).identity()]);
+            json!({"op": "admit_account", "key": name, "ledger": "hotel", "account": name, "identities": identities})
+        };
+        chain.commit(vec![chain.batch(&Vec::<Value>::from_iter(numbers.iter().map(admit)))]);
+    }
+    let (block, keys) = (chain.joint(vec![]), [secret(10).identity()]);
+    let first = chain.app.extract(&block, &keys).unwrap();
+    assert!(first.windows(11).any(|name| name == b"agency-3999"));
+    let executing = cpu_time(|| chain.commit(vec![]));
+    let remaking = cpu_time(|| assert_eq!(chain.app.extract(&block, &keys).unwrap(), first));
+    assert!(remaking < executing / 3, "{remaking:?} against {executing:?}");
+}
