@@ -48,6 +48,7 @@ pub struct Query<T> {
     /// The time that is left.
     pub wait_ms: u64,
     pub reply: Reply,
+    #[expect(dead_code, reason = "it keeps the room until it is dropped")]
     pub permit: Permit,
 }
 

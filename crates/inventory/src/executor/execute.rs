@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chimera_ops::{Author, Batch, Reason};
+use chimera_ops::{Author, Batch, Reason, SIGNATURE_WORK};
 use chimera_types::merkle::Tree;
 use chimera_types::{
     BLOCK_WORK_MAX, Concerns, Draft, EXTRACT_BYTES_MAX, Entry, Execution, Footprint, Hash, Header, RESULTS_DIFFER,
@@ -46,11 +46,9 @@ struct Run<'a> {
     is_recovery: bool,
 }
 
-impl Run<'_> {
-    fn spend(&mut self, work: u64) -> Result<(), String> {
-        self.work += work;
-        if self.work > BLOCK_WORK_MAX { Err("the block has too much work".into()) } else { Ok(()) }
-    }
+fn spend(spent: &mut u64, work: u64) -> Result<(), String> {
+    *spent += work;
+    if *spent > BLOCK_WORK_MAX { Err("the block has too much work".into()) } else { Ok(()) }
 }
 
 /// Why a block wasn't kept.
@@ -85,9 +83,12 @@ impl Inventory {
     ) -> Result<Execution, Failure> {
         let rules = Rules::of(draft, hashes).ok_or("the block has other entries, or rules that this program lacks")?;
         let open = |entry| Opened::new(&self.network, self.partition, entry).ok_or("an entry is malformed");
-        let mut opened = Vec::with_capacity(entries.len());
+        let (mut opened, mut least_work) = (Vec::with_capacity(entries.len()), 0);
         for entry in entries {
-            opened.push(open(entry)?);
+            let entry = open(entry)?;
+            // The signatures are checked before any batch is decoded, so they must be paid for first.
+            spend(&mut least_work, if matches!(entry, Opened::Batch(_)) { SIGNATURE_WORK } else { entry.work() })?;
+            opened.push(entry);
         }
         let checked = if checks == Checks::All { &opened[..] } else { &[] };
         let signed = self.signatures.check_block(self.network.scheme(), rules, checked, hashes);
@@ -160,7 +161,7 @@ impl Inventory {
     }
 
     fn run_entry(&mut self, run: &mut Run, entry: Opened, checks: Checks) -> Result<(), String> {
-        run.spend(entry.work())?;
+        spend(&mut run.work, entry.work())?;
         self.disputes.believe(&entry);
         let Some(owner) = entry.owner() else {
             return match entry {
@@ -225,7 +226,7 @@ impl Inventory {
         if self.needs_newer_rules(run.rules) {
             return Err("a batch is malformed".into());
         }
-        run.spend(work)?;
+        spend(&mut run.work, work)?;
         if self.commands.is_empty() || !self.is_authorized(batch) {
             return Ok(());
         }

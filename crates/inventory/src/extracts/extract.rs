@@ -4,6 +4,7 @@
 //! A solo block has one for each account that pulls in it.
 //! Every part but the first is salted, so that its hash doesn't show whether it is empty.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -201,9 +202,10 @@ impl Extract {
     /// The root that it leads to, if its records match their digests and only needless ones are left out.
     pub fn root(&self) -> Option<Hash> {
         let parts = || self.parts.iter().map(|(_, part)| part);
-        let is_shown = |name: &str| parts().any(|part| part.account() == Some(name));
-        let has_legs =
-            |(holder, legs): &(Holder, Records)| legs.is_sound() && (legs.bytes.is_some() || is_shown(&holder.name));
+        let shown = BTreeSet::from_iter(parts().filter_map(Part::account));
+        let has_legs = |(holder, legs): &(Holder, Records)| {
+            legs.is_sound() && (legs.bytes.is_some() || shown.contains(&*holder.name))
+        };
         let is_whole =
             |part: &Part| part.records.bytes.is_some() && part.records.is_sound() && part.legs().iter().all(has_legs);
         let leaves = self.parts.iter().map(|(position, part)| (*position, part.leaf()));

@@ -3,25 +3,30 @@
 //! A block may be applied on a faulty leader's word alone, and is then undone. So whatever an extract says must leave the
 //! state such that it can be.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chimera_ops::Author;
-use chimera_types::{Applied, Concerns, Execution, Footprint, Header};
+use chimera_types::{Applied, BLOCK_WORK_MAX, Concerns, Execution, Footprint, Header};
 
 use crate::channels::Commitment;
 use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, Sequel, SideNews};
+use crate::extracts::mirror::Mirror;
 use crate::extracts::{effects, shares};
 use crate::inventory::{Executed, Inventory};
-use crate::policy::expiry::DUE_AT_ONCE_MS;
+use crate::policy::expiry::{DUE_AT_ONCE_MS, EXPIRY_POOLS_MAX};
 use crate::policy::orders::{Orders, Progress};
 use crate::records::format::Ordinal;
 use crate::records::receipts::Receipts;
 use crate::state::side::Side;
+use crate::storage::CHUNK_ITEMS;
 use crate::views::speaks_for;
 
 const MALFORMED: &str = "the extract is malformed";
-/// More than any block appends.
-const RECORDS_PER_BLOCK_MAX: Ordinal = 1 << 22;
+/// More than a block's operations append, with the empty records that close chunks early.
+const OPERATIONS_RECORDS_MAX: Ordinal = BLOCK_WORK_MAX / 2 + 16 * CHUNK_ITEMS;
+/// For a merge's child under rules 2, which ends all the holds that have lapsed.
+const LAPSED_RECORDS_MAX: Ordinal = 1 << 22;
 /// What undoing a block keeps for each record, and what a deadline takes.
 const RECORD_BYTES: u64 = 32;
 const DEADLINE_BYTES: u64 = 128;
@@ -93,8 +98,10 @@ impl Inventory {
             return Err(MALFORMED.into());
         }
         let shown = self.find_parts(header, extract.parts.iter())?;
-        let is_owed = |(position, _): &&(u32, Part)| {
-            self.find_parts(header, extract.parts.iter().filter(|(other, _)| other != position)).is_err()
+        let parties = self.mirror.iter().flat_map(Mirror::authors).count();
+        let is_owed = |(position, part): &&(u32, Part)| {
+            shown.iter().take(parties).any(|(_, own)| own.is_some_and(|own| std::ptr::eq(own, part)))
+                && self.find_parts(header, extract.parts.iter().filter(|(other, _)| other != position)).is_err()
         };
         let positions: Vec<_> = extract.parts.iter().filter(is_owed).map(|(position, _)| *position).collect();
         for (part, news) in place.parts.iter().zip(sides) {
@@ -121,7 +128,11 @@ impl Inventory {
                 let ended_at = (news.first_deadline_ms != Some(DUE_AT_ONCE_MS)).then_some(draft.height);
                 self.sides.iter_mut().for_each(|side| side.state.summary.lapses.end_at(ended_at));
             }
-            bytes += self.mirror_book(news, own().collect())?;
+            // Expiries and lapses share one such step, and each side's revocations have one.
+            let steps = (1 + self.sides.len()) * 2 * EXPIRY_POOLS_MAX;
+            let ends_all = place.follows_merge && !rules.ends_lapses_in_steps();
+            let records_max = if ends_all { LAPSED_RECORDS_MAX } else { OPERATIONS_RECORDS_MAX + steps as u64 };
+            bytes += self.mirror_book(news, own().collect(), records_max)?;
         }
         let batches: Vec<_> = extract.parts.iter().flat_map(|(_, part)| part.batches.iter().cloned()).collect();
         let entries = batches.iter().map(|placed| placed.entry).collect();
@@ -180,18 +191,16 @@ impl Inventory {
         let is_applied =
             |name: &str| shown.iter().any(|(_, part)| part.is_some_and(|part| part.account() == Some(name)));
         let legs = shown.iter().filter_map(|(_, part)| *part).flat_map(Part::legs);
-        let extra: Vec<_> = legs.filter(|(holder, legs)| legs.bytes.is_none() && !is_applied(&holder.name)).collect();
-        let spare = parts
-            .clone()
-            .map(|(_, part)| part)
-            .filter(|part| extra.iter().any(|(of, _)| part.account() == Some(&of.name)));
+        let extra = legs.filter(|(holder, legs)| legs.bytes.is_none() && !is_applied(&holder.name));
+        let extra = BTreeSet::from_iter(extra.map(|(holder, _)| Some(holder.name.as_str())));
+        let spare = parts.clone().map(|(_, part)| part).filter(|part| extra.contains(&part.account()));
         let spare: Vec<_> =
             spare.filter_map(|part| Some((Author::Account(part.account()?.into()), Some(part)))).collect();
         Ok(shown.into_iter().chain(spare).collect())
     }
 
     /// Returns about how much memory it took.
-    fn mirror_book(&mut self, news: BookNews, parts: Vec<&Part>) -> Result<u64, String> {
+    fn mirror_book(&mut self, news: BookNews, parts: Vec<&Part>, records_max: Ordinal) -> Result<u64, String> {
         let book = &mut self.book.state;
         let (mut own, mut legs) = (Vec::new(), Vec::new());
         for part in parts {
@@ -209,7 +218,7 @@ impl Inventory {
                 book.summary.mirror_holder(holder);
             }
         }
-        let count = news.end.0.checked_sub(book.records.len()).filter(|&count| count <= RECORDS_PER_BLOCK_MAX);
+        let count = news.end.0.checked_sub(book.records.len()).filter(|&count| count <= records_max);
         let (count, records) = count.zip(shares::combine(&own, &legs)).ok_or(MALFORMED)?;
         book.mirror_records(&records, news.end.0).ok_or(MALFORMED)?;
         let summary = &mut book.summary;
@@ -232,7 +241,7 @@ fn mirror_keys(side: &mut Side, part: &Part, time_ms: u64) -> Result<u64, String
     let (Party::Ledger { end, pruned, .. }, Some(bytes)) = (&part.party, &part.records.bytes) else {
         return Err(MALFORMED.into());
     };
-    let count = end.0.checked_sub(side.keys.len()).filter(|&count| count <= RECORDS_PER_BLOCK_MAX);
+    let count = end.0.checked_sub(side.keys.len()).filter(|&count| count <= OPERATIONS_RECORDS_MAX);
     let (count, records) = count.zip(shares::combine(&[bytes], &[])).ok_or(MALFORMED)?;
     side.keys.mirror(&records, end.0, time_ms, |_, _| {}).ok_or(MALFORMED)?;
     side.summary.v2.pruned = *pruned;
