@@ -28,7 +28,8 @@ fn an_old_extract_is_made_again_without_the_parts_of_all_accounts() {
     let chain = world.chain("hotel");
     for numbers in Vec::from_iter(0..4_000).chunks(80) {
         let admit = |n: &u32| {
-            let (name, identities) = (format!("agency-{n:04}"), [secret(9 + u8::from(n % 3_999 == 0)).identity()]);
+            let (name, identities) =
+                (format!("agency-{n:04}"), [secret(9 + u8::from(n.is_multiple_of(3_999))).identity()]);
             json!({"op": "admit_account", "key": name, "ledger": "hotel", "account": name, "identities": identities})
         };
         chain.commit(vec![chain.batch(&Vec::<Value>::from_iter(numbers.iter().map(admit)))]);
