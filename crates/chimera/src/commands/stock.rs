@@ -160,18 +160,25 @@ impl Import<'_> {
             rows.iter().partition(|row| was_withdrawn(row, &row.units).is_some());
 
         let Sorted { mut mixed, mut repeated, mut retired } = self.stock(ledger, chunks(&others), "").await;
-        let mut salt = String::new();
-        if withdrawn == Withdrawn::Restock {
+        let (restocks, mut partial) = (withdrawn == Withdrawn::Restock, Lacking::new());
+        if restocks {
             mixed.append(&mut repeated);
-            // These rows' own keys may have been used before their units were withdrawn.
-            salt = jiff::Timestamp::now().as_nanosecond().to_string();
         }
-        let absent = self.find_absent(ledger, mixed.into_iter().map(whole).collect()).await;
-        let (new, mut partial): (Vec<_>, Vec<_>) = absent.into_iter().partition(|(row, missing)| *missing == row.units);
-        let mut singly = self.stock(ledger, new.into_iter().map(|(row, _)| vec![row]).collect(), &salt).await;
-        partial.extend(singly.mixed.into_iter().map(whole));
-        repeated.append(&mut singly.repeated);
-        retired.append(&mut singly.retired);
+        let mut absent = self.find_absent(ledger, mixed.into_iter().map(whole).collect()).await;
+        for may_wait in [restocks, false] {
+            partial.extend(absent.extract_if(.., |(row, missing)| *missing != row.units));
+            // These rows' own keys may have been used before their units were withdrawn.
+            let salt = if restocks { jiff::Timestamp::now().as_nanosecond().to_string() } else { String::new() };
+            let mut singly = self.stock(ledger, absent.drain(..).map(|(row, _)| vec![row]).collect(), &salt).await;
+            repeated.append(&mut singly.repeated);
+            retired.append(&mut singly.retired);
+            let refused = singly.mixed.into_iter().map(whole);
+            match may_wait {
+                // The base chain refuses withdrawn units until word of that has come from their partition.
+                true => absent = self.find_lost(ledger, refused.collect()).await,
+                false => partial.extend(refused),
+            }
+        }
 
         if withdrawn == Withdrawn::Ignore {
             self.succeed(

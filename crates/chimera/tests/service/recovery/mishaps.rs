@@ -62,7 +62,8 @@ fn the_plans_list_can_be_imported_with_a_lone_unit() {
     (0..3).for_each(|key| drop(site.run("account", &format!("book --key k{key} hotel:home")).ok()));
     site.run("account", "cancel k1 --partition hotel").ok();
     site.back_up("a");
-    site.lose(&["a"]);
+    // The gateway may know of blocks that the validator has added since its backup.
+    site.lose(&[GATEWAY, "a"]);
     site.hotels_plan("plan");
     assert!(site.run("hotel", "stock import plan.csv --dry-run").ok().out.contains("198 units"));
 }
