@@ -12,6 +12,6 @@
 
 **Cost.** An import lists the pools near its rows, and if any exists already it reads the operator's records in each partition once.
 
-**Still open.** What a recovery takes off sale is in no feed, so there the keys remain the only evidence.
+What a recovery takes off sale was in no feed, which was [fixed later](bug-old-file-undoes-recovery.md).
 
 **Tests.** `withdrawn_units_stay_off_sale_however_the_file_changes` and `units_on_their_way_are_not_called_withdrawn` in `crates/chimera/tests/completion.rs`.

@@ -25,6 +25,8 @@ pub struct Part {
     pub anchor: Anchor,
     /// Its members whose logs are intact. Each must sign.
     pub witnesses: BTreeSet<Identity>,
+    /// Those of them that have not left the epoch for an earlier plan.
+    pub voters: BTreeSet<Identity>,
     /// Whether a partner vouches for the bundles is the planner's word. It bears on no repair.
     pub loss: Loss,
     /// The operator's keys as this partition knows them. One must approve.
@@ -126,9 +128,9 @@ impl Part {
         self.loss == Loss::Nothing
     }
 
-    /// Whether too few logs are intact for the ledger to decide anything here.
+    /// Whether too few can vote for the ledger to decide anything here.
     pub fn is_stuck(&self) -> bool {
-        !is_quorum(&self.set, |validator| self.witnesses.contains(validator))
+        !is_quorum(&self.set, |validator| self.voters.contains(validator))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Runs a stopped validator's replicas inside a command, without its API.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
@@ -28,12 +28,18 @@ type Task = Box<dyn FnOnce(&mut Replica, &Canvasser) + Send>;
 pub struct Canvasser {
     due: Duration,
     answers: BTreeMap<Identity, (u32, Presence)>,
+    have_left: BTreeSet<(Identity, LedgerId)>,
 }
 
 impl Canvasser {
     /// The answer of a validator whose highest polka this replica has been shown.
     pub fn heard(&self, validator: &Identity) -> Option<&Presence> {
         self.answers.get(validator).filter(|(rounds, _)| *rounds >= ROUNDS_TO_BE_HEARD).map(|(_, presence)| presence)
+    }
+
+    /// Whether a validator has signed an earlier plan or has halted for one, and so votes no more in this epoch.
+    pub fn has_left(&self, validator: Identity, ledger: LedgerId) -> bool {
+        self.have_left.contains(&(validator, ledger))
     }
 }
 
@@ -50,11 +56,17 @@ impl Hook for Canvasser {
     }
 
     fn output(&mut self, _: &mut Replica, output: &Output, _: Now) {
-        if let Output::RollCall { from, bytes } = output
-            && let Some(RollCall::Presence(presence)) = RollCall::decode(bytes)
-        {
-            let rounds = self.answers.get(from).map_or(0, |(rounds, _)| *rounds);
-            self.answers.insert(*from, (rounds + 1, presence));
+        let &Output::RollCall { from, ref bytes } = output else { return };
+        match RollCall::decode(bytes) {
+            Some(RollCall::Presence(presence)) => {
+                let rounds = self.answers.get(&from).map_or(0, |(rounds, _)| *rounds);
+                self.answers.insert(from, (rounds + 1, presence));
+            }
+            Some(RollCall::Particulars(_, sides)) => {
+                self.have_left.retain(|(validator, _)| *validator != from);
+                self.have_left.extend(sides.iter().filter(|side| side.has_left_epoch).map(|side| (from, side.ledger)));
+            }
+            _ => {}
         }
     }
 
@@ -62,7 +74,9 @@ impl Hook for Canvasser {
         if now.monotonic >= self.due {
             self.due = now.monotonic + CANVASS_INTERVAL;
             replica.canvass();
-            let call = RollCall::Call(Call { canvasses: true, ..Call::default() });
+            // Only a call that names a leader is answered with particulars.
+            let leaders = members(replica).into_iter().take(1).collect();
+            let call = RollCall::Call(Call { canvasses: true, leaders, ..Call::default() });
             replica.send_roll_call(members(replica), call.encode());
         }
     }

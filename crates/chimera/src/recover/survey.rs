@@ -51,6 +51,9 @@ fn examine(
         cards.map(|card| card.identity).filter(|member| is_lost(member, set.id.ledger) == standing).collect()
     };
     let (witnesses, unheard) = (members(&set, Some(false), without), members(&set, None, &[]));
+    let has_left =
+        |member| if member == me { replica.has_left_epoch(ledger) } else { canvasser.has_left(member, ledger) };
+    let voters = witnesses.iter().copied().filter(|&member| !has_left(member)).collect();
     let partners = replica.sets().ledgers().iter().filter(|&&partner| partner != ledger);
     let partners = Vec::from_iter(partners.map(|&partner| replica.sets().latest(partner)));
     let name_of = |set: &ValidatorSet| replica.sets().network().ledger(set.id.ledger).name.clone();
@@ -91,7 +94,7 @@ fn examine(
     let (census, operators) =
         census.zip(replica.app().operators(ledger, anchor.block)).ok_or("the last block's state is gone")?;
     let next_set = anchor.next_set.clone().unwrap_or_else(|| renewed(&set));
-    let part = Part { set, next_set, anchor, witnesses, loss, operators, repair: Repair::default() };
+    let part = Part { set, next_set, anchor, witnesses, voters, loss, operators, repair: Repair::default() };
     Ok(Some(Finding { part, unheard, known, census }))
 }
 

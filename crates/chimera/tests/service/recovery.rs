@@ -309,7 +309,11 @@ fn a_ledger_that_has_only_old_backups_sells_nothing_twice() {
 
     // The operator has asked the marketplaces, and stocks again all but the three that it sold.
     site.write("again.csv", site.read("recovery.plan.csv").replace("2-99", "13-99"));
-    site.run("hotel", "stock import again.csv").ok();
+    site.run("hotel", "stock import again.csv").fails_with("put them back on sale with --restock");
+    site.run("account", "book hotel:home").exits(3);
+    site.run("account", "book hotel:room").exits(3);
+    site.run("account", "book hotel:room rail:seat").exits(3);
+    site.run("hotel", "stock import again.csv --restock").ok();
     site.book("later");
     // Only the unit that is booked twice is barred, and not its pool.
     site.write("suites.csv", "ledger,pool,units,partition\nhotel,suite,1-1,hotel");

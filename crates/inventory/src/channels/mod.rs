@@ -68,8 +68,8 @@ pub enum Item {
     FirstPolicy(String, Policy),
     /// Follows retirements; see [`crate::policy::fences`].
     Fence(u64),
-    /// Tells the base chain that a recovery has closed these units, so that it closes them everywhere.
-    Withheld(Lot),
+    /// A recovery has closed these units in that partition.
+    Withheld(Lot, PartitionId),
 }
 
 impl Item {
@@ -89,7 +89,7 @@ impl Item {
             }
             Item::Claim(.., claim) => claim.is_valid(),
             Item::Quota(.., news) => news.is_valid(),
-            Item::Close(Lot { pool, units }, _) | Item::Withheld(Lot { pool, units }) => {
+            Item::Close(Lot { pool, units }, _) | Item::Withheld(Lot { pool, units }, _) => {
                 POOL_NAME.allows(pool.len()) && CLOSED_RANGES.allows(units.runs().len())
             }
             Item::PoolRules(pool, _) => POOL_NAME.allows(pool.len()),
@@ -103,7 +103,7 @@ impl Item {
     pub fn is_policy(&self) -> bool {
         match self {
             Item::Quota(.., news) => !news.is_for_base(),
-            Item::Units(_) | Item::Withdrawn(_) | Item::Withheld(_) | Item::Claim(..) | Item::FirstPolicy(..) => false,
+            Item::Units(_) | Item::Withdrawn(_) | Item::Withheld(..) | Item::Claim(..) | Item::FirstPolicy(..) => false,
             _ => true,
         }
     }

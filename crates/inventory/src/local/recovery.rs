@@ -3,14 +3,19 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_ops::limits::CLOSED_RANGES;
-use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Lot, Run, Units};
-use chimera_types::{Draft, Entry, Hash, Identity, LedgerId, Network, PartitionId, Signature, ValidatorSet, encode};
+use chimera_ops::codec::Var;
+use chimera_ops::limits::{CLOSED_RANGES, POOLS_PER_OPERATION_MAX};
+use chimera_ops::wire::{Key, PoolDigest};
+use chimera_ops::{Held, Lot, Run, Units};
+use chimera_types::{
+    Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Signature, ValidatorSet, encode,
+};
 
 use crate::channels::Item;
 use crate::channels::introduction::Introduction;
 use crate::pools::change::Change;
+use crate::pools::picking::RANGES_MAX;
+use crate::records::format::{Answer, Head, Name, Role};
 use crate::state::book::Book;
 use crate::state::side::Side;
 use crate::state::track::Track;
@@ -109,29 +114,37 @@ impl Side {
         let (repair, base) = (&recovery.repair, network.base_chain(self.ledger));
         repair.open.iter().for_each(|introduction| self.reopen(introduction));
         self.renumber_channels(repair);
+        let mut withdrawn = Vec::new();
         for Lot { pool: name, units } in &repair.strike {
             let pool = self.pools.find(&PoolDigest::of(name));
             let free = pool.map(|pool| self.removable(pool).intersection(units)).unwrap_or_default();
             pool.into_iter().for_each(|pool| self.pools.change(pool, Change::Leave, &free));
             self.close_taken(name, units.without(&free));
+            withdrawn.extend(pool.zip(Some(free)));
         }
         for Lot { pool, units } in repair.issue.iter().filter(|_| draft.partition == base) {
             let Some(pool) = self.pool_for(pool) else { continue };
             let known = self.pools.issued(pool).map(|issued| issued.intersection(units)).unwrap_or_default();
             self.pools.change(pool, Change::Issue, &units.without(&known));
         }
-        repair.revoke.iter().for_each(|lot| self.receive(Item::Withdrawn(lot.clone())));
+        for lot in &repair.revoke {
+            self.receive(Item::Withdrawn(lot.clone()));
+            withdrawn.extend(self.pools.find(&PoolDigest::of(&lot.pool)).map(|pool| (pool, lot.units.clone())));
+        }
         repair.retire.iter().for_each(|name| self.receive(Item::Retire(name.clone())));
         for name in &repair.withhold {
             let Some(pool) = self.pool_for(name) else { continue };
             Arc::make_mut(&mut self.summary.v2.withheld).insert(pool);
         }
         if repair.withdraw_all {
-            self.withdraw_all((draft.partition != base).then_some(base));
+            self.withdraw_all((draft.partition != base).then_some(base), &mut withdrawn);
             if self.summary.rules.recovery_dates_cursors() {
                 let kept = book.mark(&self.summary.book).ok_or("the last joint block is unknown")?;
                 Arc::make_mut(&mut self.summary.rewinds).push(kept.records.end);
             }
+        }
+        if self.summary.rules.recovery_dates_cursors() {
+            self.record_withdrawals(draft.height, recovery.parent, withdrawn);
         }
         if draft.partition == base {
             self.summary.v2.approved = repair.approved.or(self.summary.v2.approved);
@@ -155,7 +168,30 @@ impl Side {
         }
     }
 
-    fn withdraw_all(&mut self, base: Option<PartitionId>) {
+    /// Puts them in the ledger's feed, in records no larger than an operator's own. No earlier key can name `parent`.
+    fn record_withdrawals(&mut self, height: Height, parent: Hash, withdrawn: Vec<(u32, Units)>) {
+        let mut lots = withdrawn.into_iter().filter(|(_, units)| !units.is_empty()).peekable();
+        while lots.peek().is_some() {
+            let (mut answer, mut ranges) = (Answer::default(), 0);
+            while let Some((pool, units)) =
+                lots.next_if(|_| answer.holds.len() < POOLS_PER_OPERATION_MAX && ranges < RANGES_MAX / 2)
+            {
+                ranges += units.runs().len();
+                answer.others.extend([(self.ledger, Var(pool.into()))]);
+                answer.holds.extend([Held { leg: 0, ledger: self.ledger, pool: Var(pool.into()), units }]);
+            }
+            answer.verdict.business = Some(Box::default());
+            answer.date(self.pools.time_ms, self.summary.v2.pruned);
+            let key = format!("recovery-{:.16}-{}", parent.to_string(), self.keys.len());
+            let name = Name { account: Var(0), key: Key::new(&key).expect("the key is short") };
+            let probe = self.keys.probe(name.account, &name.key);
+            let head = Head { name, height: Var(height), hold_until: Var(0), role: Role::Release(None) };
+            self.keys.append(probe, &head, Some(&answer), self.pools.time_ms);
+            self.keys.close_large_chunk(self.pools.time_ms);
+        }
+    }
+
+    fn withdraw_all(&mut self, base: Option<PartitionId>, withdrawn: &mut Vec<(u32, Units)>) {
         for pool in Vec::from_iter(self.pools.numbers()) {
             let units = self.removable(pool);
             if self.pools.get(pool).is_retired() {
@@ -165,6 +201,7 @@ impl Side {
             self.close_taken(&name, self.pools.present(pool).to_units().without(&units));
             if !units.is_empty() {
                 self.pools.change(pool, Change::Leave, &units);
+                withdrawn.push((pool, units.clone()));
                 let item = Item::Withdrawn(Lot { pool: name, units });
                 match base {
                     Some(base) => drop(self.send(base, &item)),
@@ -177,12 +214,7 @@ impl Side {
     /// Keeps units that can't leave from going on sale when their bookings end, here or wherever they are moved.
     fn close_taken(&mut self, name: &str, units: Units) {
         if self.summary.rules.recovery_closes_taken_units() && !units.is_empty() {
-            let lot = Lot { pool: name.into(), units: covering(units) };
-            self.withhold(name, &lot.units);
-            // A base chain tells the others its whole policy at the end of the recovery.
-            if self.partition != self.base {
-                self.send(self.base, &Item::Withheld(lot));
-            }
+            self.withhold_everywhere(self.partition, &Lot { pool: name.into(), units: covering(units) });
         }
     }
 }

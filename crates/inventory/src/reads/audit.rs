@@ -182,7 +182,7 @@ impl Audit {
                                 let transit = transits.entry(lot.pool).or_default();
                                 add(if is_kept { &mut transit.withdrawn } else { &mut transit.forgotten }, &lot.units)
                             }
-                            Item::Withheld(lot) if !is_kept => {
+                            Item::Withheld(lot, _) if !is_kept => {
                                 add(&mut transits.entry(lot.pool).or_default().withheld, &lot.units)
                             }
                             _ => {}

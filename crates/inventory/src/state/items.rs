@@ -45,7 +45,7 @@ impl Side {
             Item::Policy(name, policy) | Item::FirstPolicy(name, policy) => self.replace_policy(&name, policy),
             Item::Operators(identities) => Arc::make_mut(&mut self.summary.authority).operators = identities,
             Item::Close(lot, closes) => self.close(&lot, closes),
-            Item::Withheld(lot) => self.withhold_everywhere(&lot),
+            Item::Withheld(lot, origin) => self.hear_of_withholding(origin, &lot),
             Item::PoolRules(pool, rules) => self.set_rules(&pool, rules),
             Item::Revoke(pools, units, reason) => self.order_revocation(&pools, units, reason),
             Item::Claim(digest, unit, claim) => {

@@ -2,10 +2,12 @@
 
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Lot, PoolRules, Units};
+use chimera_types::PartitionId;
 
 use crate::channels::Item;
 use crate::policy::policies::Policy;
 use crate::policy::quotas::News;
+use crate::pools::work::RUNS_PER_WORK;
 use crate::state::side::{Side, SideV2};
 
 impl Side {
@@ -23,6 +25,15 @@ impl Side {
         pools.filter(|&pool| !self.is_private(pool)).flat_map(|pool| self.policy_items(pool)).collect()
     }
 
+    /// What a shared partition says of a pool may arrive before the base chain's word of its policy, so that goes ahead.
+    pub fn introduce_pool(&mut self, to: PartitionId, pool: u32) {
+        let policy = self.summary.v2.policies.get(pool).filter(|_| ![self.partition, to].contains(&self.base));
+        if let Some(policy) = policy.cloned() {
+            self.pools.work += (policy.closed.runs().len() / RUNS_PER_WORK) as u64;
+            self.send(to, &Item::FirstPolicy(self.pools.name_text(pool), policy));
+        }
+    }
+
     pub fn replace_policy(&mut self, name: &str, Policy { closed, rules }: Policy) {
         self.set_rules(name, rules);
         if self.summary.rules.recovery_closes_taken_units() {
@@ -34,17 +45,26 @@ impl Side {
     }
 
     /// Closes units without fail: where the closures would be too scattered, it closes the whole pool.
-    pub fn withhold(&mut self, name: &str, units: &Units) {
+    fn withhold(&mut self, name: &str, units: &Units) {
         self.edit_policy(name, |policy| policy.closed = policy.closed_after(units, true).unwrap_or_else(Units::every));
     }
 
-    /// On the base chain: closes what a recovery has closed in another partition, and tells them all.
-    pub fn withhold_everywhere(&mut self, Lot { pool: name, units }: &Lot) {
-        self.withhold(name, units);
-        let policy = self.pools.find(&PoolDigest::of(name)).and_then(|pool| self.summary.v2.policies.get(pool));
-        if let Some(policy) = policy.filter(|_| self.partition == self.base) {
-            let item = Item::Policy(name.clone(), policy.clone());
-            self.peers().into_iter().for_each(|peer| _ = self.send(peer, &item));
+    /// Closes what a recovery has closed in `origin`, and tells the other partitions.
+    pub fn withhold_everywhere(&mut self, origin: PartitionId, lot: &Lot) {
+        let pool = self.pools.find(&PoolDigest::of(&lot.pool));
+        for peer in self.peers().into_iter().filter(|&peer| peer != origin) {
+            pool.into_iter().for_each(|pool| self.introduce_pool(peer, pool));
+            self.send(peer, &Item::Withheld(lot.clone(), origin));
+        }
+        self.withhold(&lot.pool, &lot.units);
+    }
+
+    /// Each side passes that on when it first hears it, so the news is ahead of the units however they are moved.
+    pub fn hear_of_withholding(&mut self, origin: PartitionId, lot: &Lot) {
+        if let Some(pool) = self.pool_for(&lot.pool).filter(|&pool| !self.pools.get(pool).is_retired())
+            && !lot.units.without(&self.summary.v2.policies.get_or_default(pool).closed).is_empty()
+        {
+            self.withhold_everywhere(origin, lot);
         }
     }
 

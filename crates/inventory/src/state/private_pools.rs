@@ -5,7 +5,6 @@ use chimera_ops::Lot;
 use chimera_types::PartitionId;
 
 use crate::channels::Item;
-use crate::pools::work::RUNS_PER_WORK;
 use crate::state::side::Side;
 
 impl Side {
@@ -26,15 +25,10 @@ impl Side {
         }
     }
 
-    /// Like [`Side::send`], for units of `pool`. From a shared partition they may arrive before the base chain's word of
-    /// their policy, so that goes ahead of them.
+    /// Like [`Side::send`], for units of `pool`.
     pub fn send_units(&mut self, to: PartitionId, pool: u32, lot: Lot) -> u64 {
         self.disclose(pool);
-        let policy = self.summary.v2.policies.get(pool).filter(|_| ![self.partition, to].contains(&self.base));
-        if let Some(policy) = policy.cloned() {
-            self.pools.work += (policy.closed.runs().len() / RUNS_PER_WORK) as u64;
-            self.send(to, &Item::FirstPolicy(lot.pool.clone(), policy));
-        }
+        self.introduce_pool(to, pool);
         self.send(to, &Item::Units(lot))
     }
 }

@@ -1,7 +1,7 @@
-//! A recovery from a backup gives the ordinals of lost records to new ones.
+//! What a recovery from a backup tells the readers of feeds, and the other partitions.
 
 use chimera_inventory::{Approved, Audience, Recovery, Repair};
-use chimera_ops::{Feed, FeedCursor};
+use chimera_ops::{Feed, FeedCursor, Reason};
 use chimera_types::*;
 
 use crate::harness::*;
@@ -12,6 +12,16 @@ fn book(world: &mut World, keys: &[&str]) -> FeedCursor {
     Feed { cursor: Some(next.to_string()), ..Feed::default() }.start().unwrap()
 }
 
+/// Any block of the hotel may be lost.
+fn recover(chain: &mut Chain) {
+    let (set, repair) = (chain.sets.latest(HOTEL), Repair { withdraw_all: true, ..Repair::default() });
+    let next_set = ValidatorSet { id: set.id.next(), ..ValidatorSet::clone(set) }.into();
+    let recovery = Recovery { ledger: HOTEL, parent: chain.tips[&HOTEL], plan: Hash::ZERO, repair, next_set };
+    let signature = NETWORK.scheme().sign(secret(110 + HOTEL), &recovery.digest(&NETWORK));
+    chain.solo(HOTEL, vec![Approved { recovery, operator: secret(110 + HOTEL).identity(), signature }.entry()]);
+    (0..2).for_each(|_| _ = chain.commit(Vec::new()));
+}
+
 #[test]
 fn a_cursor_that_has_passed_lost_changes_is_refused_and_any_other_goes_on() {
     let (mut lost, mut world) = (World::stocked(), World::new(1));
@@ -19,13 +29,7 @@ fn a_cursor_that_has_passed_lost_changes_is_refused_and_any_other_goes_on() {
     world.stock("rail", "seat", "0-9", "hotel+rail");
     let (beyond, kept) = (book(&mut lost, &["kept", "lost"]), book(&mut world, &["kept"]));
 
-    let chain = world.main();
-    let (set, repair) = (chain.sets.latest(HOTEL), Repair { withdraw_all: true, ..Repair::default() });
-    let next_set = ValidatorSet { id: set.id.next(), ..ValidatorSet::clone(set) }.into();
-    let recovery = Recovery { ledger: HOTEL, parent: chain.tips[&HOTEL], plan: Hash::ZERO, repair, next_set };
-    let signature = NETWORK.scheme().sign(secret(110 + HOTEL), &recovery.digest(&NETWORK));
-    chain.solo(HOTEL, vec![Approved { recovery, operator: secret(110 + HOTEL).identity(), signature }.entry()]);
-    (0..2).for_each(|_| _ = chain.commit(Vec::new()));
+    recover(world.main());
     world.stock("hotel", "room", "10-19", "hotel+rail");
     let later = book(&mut world, &["new"]);
     book(&mut world, &["newer"]);
@@ -40,4 +44,37 @@ fn a_cursor_that_has_passed_lost_changes_is_refused_and_any_other_goes_on() {
         };
         assert_eq!([beyond, kept, later, FeedCursor::NOW].map(read), [None, Some(2), Some(1), Some(0)]);
     }
+}
+
+#[test]
+fn the_units_that_a_recovery_withdraws_are_in_the_ledgers_feed() {
+    let mut world = World::stocked();
+    world.send(trip("kept", 1));
+    recover(world.main());
+    let moves = world.main().app.feed(Audience::Ledger(HOTEL), FeedCursor::START, 100).moves;
+    let lots = moves.iter().filter(|one| one.to.is_none()).flat_map(|one| &one.moved);
+    assert_eq!(Vec::from_iter(lots.map(|lot| format!("{} {}", lot.pool, lot.units))), ["room 1-9"]);
+}
+
+#[test]
+fn no_moves_take_a_unit_ahead_of_the_news_that_a_recovery_has_closed_it() {
+    let mut world = World::stocked();
+    world.send(trip("kept", 1));
+    recover(world.main());
+    world.order(amend("cancel", "undo", "kept"));
+    world.main().commit(Vec::new());
+    // The base chain hears nothing.
+    for (from, to) in [("hotel+rail", "air+hotel"), ("air+hotel", "air+hotel+rail"), ("air+hotel+rail", "hotel")] {
+        let mut op = with(move_rooms(to, 1, from, to), "units", vec![0]);
+        op.as_object_mut().unwrap().remove("count");
+        assert_eq!(world.order(op).reason, None);
+        let imports = world.imports(HOTEL, from, to);
+        imports.into_iter().for_each(|entry| _ = world.chain(to).commit(vec![entry]));
+        world.chain(to).commit(Vec::new());
+    }
+    let mut alone = trip("again", 1);
+    alone["legs"].as_array_mut().unwrap().truncate(1);
+    assert_eq!(world.order(alone.clone()).reason, Some(Reason::SoldOut));
+    world.order(serde_json::json!({"op": "reopen", "key": "reopen", "ledger": "hotel", "pools": ["room"]}));
+    assert_eq!(units(&world.order(with(alone, "key", "reopened"))), [[0]]);
 }

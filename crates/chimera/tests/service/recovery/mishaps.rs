@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::{PLAN, units};
-use crate::common::eventually;
+use crate::common::{Ran, eventually};
 use crate::site::*;
 
 const VOUCHED: &str = "witnesses vouch for every";
@@ -22,6 +22,19 @@ impl Site {
             let backup = format!("{name}.backup");
             self.replace_disk(name, self.path(&backup).exists().then_some(&backup));
         }
+    }
+
+    /// The disk that was thought lost takes the place of the new one.
+    fn return_disk(&mut self, name: &str) {
+        self.stop(name);
+        std::fs::remove_dir_all(self.path(&format!("data/{name}"))).unwrap();
+        std::fs::rename(self.path(&format!("{name}.lost")), self.path(&format!("data/{name}"))).unwrap();
+        self.start(name);
+    }
+
+    fn sign_anew(&mut self, name: &str, plan: &str) -> Ran {
+        let words = format!("recover sign {plan} --config {name}.validator.toml --out {plan}.{name} --abandon-earlier");
+        self.without(name, &words)
     }
 
     fn hotels_plan(&mut self, out: &str) -> String {
@@ -192,10 +205,7 @@ fn finish_refuses_a_plan_that_another_has_replaced_or_a_returning_disk_has_overt
     site.run_at(site.api("saved"), "account", "booking late --partition hotel").ok();
     site.kill("saved");
     site.lose(&[GATEWAY, "a"]);
-    let sign = |site: &mut Site, plan: &str, name: &str| {
-        let words = format!("recover sign {plan} --config {name}.validator.toml --out {plan}.{name} --abandon-earlier");
-        site.without(name, &words).ok();
-    };
+    let sign = |site: &mut Site, plan: &str, name: &str| drop(site.sign_anew(name, plan).ok());
     for plan in ["first", "second"] {
         site.hotels_plan(plan);
         site.approve(plan, "hotel").ok();
@@ -232,4 +242,19 @@ fn a_gateway_refuses_a_cursor_from_dropped_blocks() {
     assert!((refused.out + &refused.err).contains("a recovery may have dropped changes"));
     let fresh = read_on(&site, json!("now")).ok().json()["next"].take();
     read_on(&site, fresh).ok();
+}
+
+#[test]
+fn a_new_plan_is_made_when_the_signers_of_the_last_leave_the_returning_disks_no_quorum() {
+    let mut site = started(&[("a", 1, 0), ("b", 1, 0), ("r", 0, 1)]);
+    site.lose(&["b"]);
+    site.hotels_plan("first");
+    site.approve("first", "hotel").ok();
+    site.sign("a", "first").ok();
+    site.return_disk("b");
+    site.hotels_plan("second");
+    site.approve("second", "hotel").ok();
+    ["a", "b"].iter().for_each(|name| drop(site.sign_anew(name, "second").ok()));
+    site.finish("second", &["a", "b"]).ok();
+    site.book("after");
 }
