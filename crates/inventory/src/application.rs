@@ -99,7 +99,8 @@ impl Application for Inventory {
     }
 
     fn solo_due_ms(&self, ledger: LedgerId) -> Option<u64> {
-        self.side(ledger)?.state.summary.lapses.due_ms()
+        let summary = &self.side(ledger)?.state.summary;
+        summary.lapses.due_ms().into_iter().chain(summary.outage.due_ms).min()
     }
 
     fn party_of(&self, key: &Identity) -> Option<Party> {

@@ -121,6 +121,18 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Whether the runs that bookings split are no part of a side's room, and pulls leave some of that. Under `V2` an
+    /// account could fill a side, and its operator's batches and imports then had no effect.
+    pub fn keeps_room_for_operators(self) -> bool {
+        self >= Rules::V3
+    }
+
+    /// Whether a long solo chain sends the free units of shared pools to the base chain. Under `V2` each sale took a solo
+    /// block, until the ledger was restricted.
+    pub fn sends_shared_units_home(self) -> bool {
+        self >= Rules::V3
+    }
+
     // Units, keys of operations, and their answers.
 
     /// Whether closures and rules pass over a pruned pool, as over any retired one. `V2` refused them, after `create` had

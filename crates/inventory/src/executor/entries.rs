@@ -14,7 +14,6 @@ use crate::pools::change::UNKNOWN_POOL;
 use crate::pools::numbers::numbers_exist;
 use crate::records::format::Name;
 use crate::state::side::Side;
-use crate::state::size::POOL_NUMBERS_MAX;
 use crate::state::track::Track;
 
 /// A replica offers the entries that it carries again and again, and checking one costs a pairing.
@@ -41,14 +40,13 @@ impl Inventory {
         let Some(side) = owner.and_then(|ledger| self.side(ledger)) else {
             return Ok(Admission { owner, author, work, essential: false });
         };
-        let brings_units = matches!(&opened, Opened::Import(import) if import.brings_units());
-        if (opened.takes_room() && self.is_full(&side.state)) || (brings_units && self.is_crowded(&side.state)) {
+        if self.awaits_room(&side.state, &opened) {
             return Err(Rejection::Early);
         }
         let essential = match &opened {
             Opened::Batch(batch) => batch.head.author.operator().is_some() && self.has_new_key(side),
             // Acknowledgements come with the transfers, and moves wait for them while an outbox is congested.
-            Opened::Import(_) => !brings_units || side.state.summary.is_congested(),
+            Opened::Import(_) => !opened.brings_units() || side.state.summary.is_congested(),
             Opened::PeerHandover(PeerHandover { ledger, handover }) => handover.set.id.ledger == *ledger,
             _ => true,
         };
@@ -203,18 +201,5 @@ impl Inventory {
         let Body::Pull(pull) = body else { return false };
         let until_ms = pull.seniority.since_ms.saturating_add(PULL_LIFE_MS);
         self.side(pull.ledger).is_some_and(|side| until_ms <= side.decided().time_ms)
-    }
-}
-
-impl Inventory {
-    /// Whether batches and imports have no effect on a side.
-    pub(crate) fn is_full(&self, side: &Side) -> bool {
-        side.pools.mark().count >= POOL_NUMBERS_MAX
-            || (self.sides.len() > 1 && side.bytes() >= self.config.side_bytes_max)
-    }
-
-    /// Whether a side has only the room left that its units need to leave.
-    pub(crate) fn is_crowded(&self, side: &Side) -> bool {
-        self.sides.len() > 1 && side.bytes() >= self.config.side_bytes_max / 4 * 3
     }
 }

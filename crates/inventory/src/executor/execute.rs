@@ -40,6 +40,8 @@ struct Run<'a> {
     leaves: Leaves,
     work: u64,
     bytes: u64,
+    /// What its entries have added to [`Side::bytes`].
+    growth: u64,
     /// How many old records it has looked at, if any of them went.
     pruned: u64,
     footprint: Footprint,
@@ -105,6 +107,9 @@ impl Inventory {
             if run.place.trades && !self.market(draft).has_lapsed_holds() {
                 self.market(draft).carry_out_orders();
             }
+            if run.place.parts.len() < self.sides.len() && rules.sends_shared_units_home() && !run.is_recovery {
+                self.end_solo_block(&mut run);
+            }
             self.finish(run, hashes, batches, entries.contains(&Entry::SnapshotRequest), expected)
         });
         self.end_block(result.is_ok());
@@ -152,7 +157,19 @@ impl Inventory {
             side.pools.lookups.skips_inferred = self.scratch.meter.guess.skips_inferred;
         }
         let (work, bytes, is_recovery) = (0, bytes as u64, false);
-        Ok(Run { draft, rules, place, lacks_overlap, leaves, work, bytes, pruned, footprint, is_recovery })
+        Ok(Run { draft, rules, place, lacks_overlap, leaves, work, bytes, growth: 0, pruned, footprint, is_recovery })
+    }
+
+    fn end_solo_block(&mut self, run: &mut Run) {
+        let track = &mut self.sides[run.place.parts[0].slot];
+        let has_settled = track.state.summary.settled != track.start().summary.settled;
+        let side = &mut track.state;
+        side.summary.outage.count_block(run.bytes + run.work + run.growth);
+        if side.summary.outage.is_long(self.config.side_bytes_max) {
+            let before = side.extent();
+            side.summary.solo_work += side.send_shared_units_home(has_settled);
+            run.footprint.released += side.extent().saturating_sub(before);
+        }
     }
 
     fn market(&mut self, draft: &Draft) -> Market<'_> {
@@ -177,11 +194,12 @@ impl Inventory {
         if self.sides.len() == 1 {
             return self.run_own_business(run, entry, link, checks);
         }
-        if entry.takes_room() && self.is_full(&self.sides[slot].state) {
+        if self.lacks_room(&self.sides[slot].state, &entry) {
             return Ok(());
         }
-        let before = self.sides[slot].state.extent();
+        let (before, size) = (self.sides[slot].state.extent(), self.sides[slot].state.bytes());
         self.run_own_business(run, entry, link, checks)?;
+        run.growth += if releases { 0 } else { self.sides[slot].state.bytes().saturating_sub(size) };
         let part = if releases { &mut run.footprint.released } else { &mut run.footprint.other };
         *part += self.sides[slot].state.extent().saturating_sub(before);
         Ok(())

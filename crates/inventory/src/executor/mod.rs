@@ -5,5 +5,6 @@ pub mod execute;
 pub mod export;
 pub mod following;
 pub mod prepare;
+pub mod room;
 pub mod snapshot;
 pub mod work;

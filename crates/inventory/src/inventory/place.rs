@@ -4,6 +4,7 @@
 use chimera_types::{Draft, Hash, Link, Rules, ValidatorSet};
 
 use crate::inventory::{Executed, Inventory};
+use crate::policy::outage::Outage;
 use crate::records::format::Pruned;
 use crate::records::{Records, RecordsMark};
 use crate::state::side::Unsettled;
@@ -105,7 +106,7 @@ impl Inventory {
         let can_be_voided = self.sides.len() > 1;
         for part in place.parts.iter().filter(|_| place.trades) {
             let side = &mut self.sides[part.slot].state;
-            side.summary.book = block;
+            (side.summary.book, side.summary.outage) = (block, Outage::default());
             if can_be_voided {
                 let effects = part.journal..side.pools.mark().journal;
                 side.summary.unsettled.push(Unsettled { height: draft.height, effects });

@@ -70,6 +70,10 @@ impl<'a> Opened<'a> {
         matches!(self, Opened::Batch(_) | Opened::Import(_))
     }
 
+    pub fn brings_units(&self) -> bool {
+        matches!(self, Opened::Import(import) if import.brings_units())
+    }
+
     /// The work of anything but a batch.
     pub fn work(&self) -> u64 {
         match self {

@@ -9,6 +9,7 @@ pub mod departures;
 pub mod expiry;
 pub mod fences;
 pub mod orders;
+pub mod outage;
 pub mod owners;
 pub mod policies;
 pub mod quotas;

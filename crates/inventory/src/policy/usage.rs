@@ -16,7 +16,7 @@ pub struct Usage {
     /// Added during the present suspension.
     bytes_suspended: u64,
     /// The most units that its bookings have held at once.
-    units_most: u64,
+    pub units_most: u64,
 }
 
 /// What an account may still store.

@@ -33,7 +33,7 @@ use crate::pools::unit_set::UnitSet;
 use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Entries, Index, NameBytes, Names, Pieces, Probe};
 
 const POOL_BYTES: usize = 96;
-const RUN_BYTES: usize = 16;
+pub const RUN_BYTES: usize = 16;
 const JOURNAL_KEPT_MIN: usize = 1_024;
 /// Beyond this the journal gives back the room that a burst took, such as that of retiring many pools.
 const SPARE_EFFECTS: usize = 1 << 16;
@@ -121,7 +121,11 @@ impl Pools {
 
     /// The numbers of those.
     pub fn numbers(&self) -> impl Iterator<Item = u32> + use<'_> {
-        unpruned(&self.pruned, 0..self.table.pools.len())
+        self.numbers_from(0)
+    }
+
+    pub fn numbers_from(&self, first: u32) -> impl Iterator<Item = u32> + use<'_> {
+        unpruned(&self.pruned, first..self.table.pools.len())
     }
 
     #[inline]

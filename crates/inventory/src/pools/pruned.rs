@@ -15,10 +15,9 @@ pub fn pools_of(page: u32) -> Range<u32> {
     page * PAGE_POOLS..(page + 1) * PAGE_POOLS
 }
 
-/// `numbers` must start a page.
 pub fn unpruned(pruned: &PrunedPages, numbers: Range<u32>) -> impl Iterator<Item = u32> {
     let pages = (numbers.start / PAGE_POOLS..numbers.end.div_ceil(PAGE_POOLS)).filter(|&page| !pruned.has(page));
-    pages.flat_map(pools_of).take_while(move |&number| number < numbers.end)
+    pages.map(pools_of).flat_map(move |page| page.start.max(numbers.start)..page.end.min(numbers.end))
 }
 
 #[derive(Default)]

@@ -15,6 +15,7 @@ use crate::policy::departures::Departures;
 use crate::policy::expiry::Lapses;
 use crate::policy::fences::Fences;
 use crate::policy::orders::Orders;
+use crate::policy::outage::Outage;
 use crate::policy::owners::Owners;
 use crate::policy::policies::Policies;
 use crate::policy::quotas::Quotas;
@@ -86,6 +87,7 @@ pub struct SideSummary {
     /// The height of the last block that had a snapshot.
     pub frozen_at: Height,
     pub lapses: Lapses,
+    pub outage: Outage,
     /// On a base chain, of the pools that are pruned.
     pub tombstones: Tombstones,
     /// What the solo blocks since the last joint one have found of the book's owners, so no snapshot has it.
@@ -166,6 +168,7 @@ impl Side {
             doubtful_solo_work: 0,
             frozen_at: 0,
             lapses: Lapses::default(),
+            outage: Outage::default(),
             tombstones: Tombstones::default(),
             solo_owners: None,
             rewinds: Rewinds::default(),

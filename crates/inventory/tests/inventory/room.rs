@@ -1,14 +1,22 @@
 use chimera_inventory::{Config, Inventory};
+use chimera_ops::{Reason, Status};
 use chimera_types::{Application, Entry, Rejection};
 use serde_json::{Value, json};
 
 use crate::harness::*;
+use crate::merging::split;
+use crate::pulling::{any_rooms, batch, pull, refusal, set_rules};
 
 const SIDE_BYTES_MAX: u64 = 40_000;
+/// An outage is long after 25 blocks, and bars pulls after 38.
+const SIDE_BYTES_FOR_OUTAGES: u64 = 4 << 20;
 
 fn small(world: &mut World) -> Inventory {
-    let config =
-        Config { seed: [1; 16], keep_receipts: true, snapshot_work: 1, side_bytes_max: SIDE_BYTES_MAX, cold: None };
+    with_room(world, SIDE_BYTES_MAX)
+}
+
+fn with_room(world: &mut World, side_bytes_max: u64) -> Inventory {
+    let config = Config { seed: [1; 16], keep_receipts: true, snapshot_work: 1, side_bytes_max, cold: None };
     Inventory::new(NETWORK.clone(), world.main().id, config)
 }
 
@@ -91,4 +99,151 @@ fn an_operation_whose_key_may_have_been_pruned_is_not_essential() {
     crate::retention::retire(&mut world, "hotel", "room");
     assert!(!is_essential(&mut world, home("after")));
     assert!(is_essential(&mut world, all_home("all")));
+}
+
+/// With `side_bytes_max` in `hotel+rail`, which has these many rooms and seats.
+fn stocked_with_room(side_bytes_max: u64, count: u32) -> World {
+    let mut world = World::new(u64::MAX);
+    world.main().app = with_room(&mut world, side_bytes_max);
+    world.stock("hotel", "room", &format!("0-{}", count - 1), "hotel+rail");
+    world.stock("rail", "seat", &format!("0-{}", count - 1), "hotel+rail");
+    world
+}
+
+fn assert_operator_is_in_charge(world: &mut World) {
+    assert_eq!(world.send(move_rooms("home", 1, "hotel+rail", "hotel")).status, Status::Committed);
+    world.send(json!({"op": "suspend_account", "key": "s", "ledger": "hotel", "account": ACCOUNT, "suspended": true}));
+    assert_eq!(world.send(trip("after", 1)).reason, Some(Reason::AccountSuspended));
+}
+
+#[test]
+fn scattered_bookings_take_nothing_of_the_operators_room() {
+    let mut world = stocked_with_room(SIDE_BYTES_MAX, 20_000);
+    // Their runs take twice the room.
+    for booking in 0..320 {
+        let mut op = trip(&format!("b{booking}"), 1);
+        let rooms = Vec::from_iter((0..16).map(|at| 32 * booking + 2 * at + 1));
+        op["legs"][0] = json!({"ledger": "hotel", "pools": ["room"], "units": rooms});
+        assert_eq!(world.order(op).status, Status::Committed);
+    }
+    let (mut restored, tip) = (small(&mut world), world.main().tips[&HOTEL]);
+    let chain = world.main();
+    restored.restore(&chain.blocks[&tip].header, &mut chain.snapshots[&tip].clone().into_iter()).unwrap();
+    chain.app = restored;
+
+    assert_operator_is_in_charge(&mut world);
+    world.stock("hotel", "suite", "0-9", "hotel+rail");
+    assert_eq!(world.main().pool(HOTEL, "suite")[0], "0-9");
+    world.send(all_home("all"));
+    assert_eq!(world.main().pool(HOTEL, "room")[0], "");
+}
+
+fn pull_room(chain: &Chain, key: usize) -> Entry {
+    batch(chain, &[pull(&format!("p{key}"), "hotel", chain.time_ms, any_rooms(1))])
+}
+
+#[test]
+fn pulls_end_before_the_side_is_full() {
+    let mut world = stocked_with_room(SIDE_BYTES_MAX, 1_000);
+    set_rules(&mut world, &["room"], json!({"shared": true}));
+    // A faulty leader orders them without asking.
+    for key in 0..400 {
+        let entry = pull_room(world.main(), key);
+        world.main().commit(vec![entry]);
+        world.carry();
+    }
+    assert_operator_is_in_charge(&mut world);
+}
+
+/// While rail is dark: carries what hotel's base chain and its solo chain have for each other, and makes the blocks that are due.
+fn carry_alone(world: &mut World) {
+    loop {
+        let arrivals = world.imports(HOTEL, "hotel+rail", "hotel");
+        arrivals.into_iter().for_each(|import| _ = world.chain("hotel").commit(vec![import]));
+        let imports = world.imports(HOTEL, "hotel", "hotel+rail");
+        let chain = world.main();
+        if imports.is_empty() && chain.app.solo_due_ms(HOTEL).is_none_or(|due_ms| due_ms > chain.time_ms) {
+            return;
+        }
+        chain.solo(HOTEL, imports);
+    }
+}
+
+fn free_at_home(world: &mut World, pool: &str) -> String {
+    world.chain("hotel").pool(HOTEL, pool)[0].clone()
+}
+
+#[test]
+fn a_long_outage_brings_every_shared_pool_home_in_a_few_blocks_and_a_short_one_none() {
+    let mut world = stocked_with_room(SIDE_BYTES_FOR_OUTAGES, 1_000);
+    let nights = Vec::from_iter((0..9_000).map(|night| format!("n{night}")));
+    for pools in nights.chunks(1_000) {
+        world.send(json!({"op": "stock", "key": pools[0], "ledger": "hotel", "pools": pools, "units": "0-9",
+            "partition": "hotel+rail"}));
+        set_rules(&mut world, &Vec::from_iter(pools.iter().map(String::as_str)), json!({"shared": true}));
+    }
+    world.stock("hotel", "unshared", "0-9", "hotel+rail");
+    set_rules(&mut world, &["room"], json!({"shared": true}));
+    let (start, mut sold) = (world.main().blocks.len(), 0);
+    while !world.main().pool(HOTEL, "room")[0].is_empty() {
+        assert_eq!(free_at_home(&mut world, "n0"), "");
+        let chain = world.main();
+        let block = chain.solo(HOTEL, vec![pull_room(chain, sold)]);
+        assert_eq!(refusal(chain, block), None);
+        carry_alone(&mut world);
+        sold += 1;
+    }
+    assert!(sold > 3 && world.main().blocks.len() - start < 30, "{sold} were pulled");
+    assert!(nights.iter().all(|night| free_at_home(&mut world, night) == "0-9"));
+    assert_eq!(["room", "unshared"].map(|pool| free_at_home(&mut world, pool)), ["0-999", ""]);
+}
+
+#[test]
+fn units_go_home_as_they_come_free_but_none_that_a_merge_could_give_back() {
+    let mut world = stocked_with_room(SIDE_BYTES_FOR_OUTAGES, 10);
+    world.send(trip("stands", 1));
+    world.send(with(trip("held", 1), "hold_ms", 60_000));
+    world.send(trip("cancelled", 1));
+    set_rules(&mut world, &["room"], json!({"shared": true}));
+    let closure = |op| json!({"op": op, "key": op, "ledger": "hotel", "pools": ["room"], "units": [9]});
+    world.send(closure("close"));
+    // Both ledgers decide the first cancellation, and only hotel the second.
+    let chain = world.main();
+    let first = chain.joint(vec![chain.batch(&[amend("cancel", "c1", "cancelled")])]);
+    chain.decide(&[HOTEL, RAIL], first);
+    split(chain, HOTEL, &[amend("cancel", "c2", "stands")]);
+    (0..40).for_each(|_| _ = chain.solo(HOTEL, vec![]));
+    let mut home_after = |event: &dyn Fn(&mut World)| {
+        event(&mut world);
+        world.main().solo(HOTEL, vec![]);
+        carry_alone(&mut world);
+        free_at_home(&mut world, "room")
+    };
+    assert_eq!(home_after(&|_| {}), "3-8");
+    assert_eq!(home_after(&|world| world.main().settled = world.main().height(&first)), "2-8");
+    assert_eq!(home_after(&|world| world.main().time_ms += 100_000), "1-8");
+    assert_eq!(home_after(&|world| _ = world.order(closure("reopen"))), "1-9");
+    let more = json!({"op": "stock", "key": "more", "ledger": "hotel", "pool": "room", "units": "10-11",
+        "partition": "hotel+rail"});
+    assert_eq!(home_after(&|world| _ = world.order(more.clone())), "1-11");
+
+    let chain = world.main();
+    (0..2).for_each(|_| _ = chain.commit(vec![]));
+    assert_eq!(chain.pool(HOTEL, "room"), ["", "0", ""]);
+    world.send(move_rooms("back", 2, "hotel", "hotel+rail"));
+    world.main().solo(HOTEL, vec![]);
+    assert_eq!(world.main().pool(HOTEL, "room")[0], "1-2");
+}
+
+#[test]
+fn no_account_can_use_up_the_quota_with_pulls_in_vain() {
+    let mut world = stocked_with_room(SIDE_BYTES_FOR_OUTAGES, 10);
+    let chain = world.main();
+    let mut is_ordered = |key: &usize| {
+        let entry = pull_room(chain, *key);
+        chain.app.admit(&entry).map(|_| chain.solo(HOTEL, vec![entry])).is_ok()
+    };
+    assert!((25..40).contains(&(0..100).take_while(&mut is_ordered).count()));
+    (0..2).for_each(|_| _ = chain.commit(vec![]));
+    assert!(chain.app.admit(&pull_room(chain, 100)).is_ok());
 }

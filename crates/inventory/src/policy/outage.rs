@@ -1,0 +1,35 @@
+//! How much a side's solo blocks have used of its ledger's quota, and which shared pools have yet to go home.
+
+use crate::storage::Tree;
+
+/// About what a replica holds for a block and its quorums, besides their contents.
+const BLOCK_BYTES: u64 = 5 << 10;
+
+/// The next joint block forgets it, so no snapshot has it.
+#[derive(Clone, Default)]
+pub struct Outage {
+    /// Replicas differ in what they hold. This is an estimate that they all share.
+    bytes: u64,
+    /// The pools below this number have been sent home, but for those that have changed since.
+    pub next_pool: u32,
+    pub changed: Tree<u32, ()>,
+    /// When another block should come, to send more.
+    pub due_ms: Option<u64>,
+}
+
+/// The thresholds follow from `side_bytes_max`, which is eight quotas.
+impl Outage {
+    pub fn count_block(&mut self, bytes: u64) {
+        self.bytes += BLOCK_BYTES + bytes;
+    }
+
+    /// Whether a quarter of the quota is used.
+    pub fn is_long(&self, side_bytes_max: u64) -> bool {
+        self.bytes >= side_bytes_max / 32
+    }
+
+    /// Whether three eighths are. Accounts must not take the ledger to the half at which it is restricted.
+    pub fn bars_pulls(&self, side_bytes_max: u64) -> bool {
+        self.bytes >= side_bytes_max / 64 * 3
+    }
+}
