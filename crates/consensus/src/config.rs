@@ -100,7 +100,7 @@ impl Default for Timing {
             read_interval: Duration::from_millis(10),
             timeout: Duration::from_millis(500),
             window: WINDOW,
-            quota_bytes: 512 << 20,
+            quota_bytes: chimera_types::QUOTA_BYTES,
             on_one_host: false,
         }
     }

@@ -19,6 +19,8 @@ pub struct Config {
     pub snapshot_work: u64,
     /// The most that one ledger may keep in a shared partition, and the basic room of an account. It must be the same too.
     pub side_bytes_max: u64,
+    /// Usually [`chimera_types::QUOTA_BYTES`]. It must be the same too.
+    pub quota_bytes: u64,
     /// Without it all records stay in memory. It has no effect on the state.
     pub cold: Option<ColdStorage>,
 }

@@ -90,6 +90,7 @@ fn open_replica<H: Hook>(
         keep_receipts: true,
         snapshot_work: SNAPSHOT_WORK_DEFAULT,
         side_bytes_max: SIDE_BYTES_DEFAULT,
+        quota_bytes: chimera_types::QUOTA_BYTES,
         cold: Some(ColdStorage { piece_store: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT }),
     };
     let app = match launcher.validates() {

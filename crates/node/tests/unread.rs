@@ -39,6 +39,7 @@ fn open(cluster: &Cluster, store: Store) -> Result<Replica, OpenError> {
         keep_receipts: true,
         snapshot_work: chimera_inventory::SNAPSHOT_WORK_DEFAULT,
         side_bytes_max: chimera_inventory::SIDE_BYTES_DEFAULT,
+        quota_bytes: chimera_types::QUOTA_BYTES,
         cold: None,
     };
     let app = Inventory::new(cluster.network.clone(), BOTH, settings);

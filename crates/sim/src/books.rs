@@ -214,6 +214,7 @@ impl World {
         for (_, pull) in self.chains.blocks[&hash].pulls.clone().iter().filter(|(owner, _)| *owner == ledger) {
             self.enter_pull(pull, ledger, draft, versions)?;
         }
+        self.enter_sent_home(&self.chains.blocks[&hash].sent_home.clone(), draft, versions)?;
         let may_queue = self.books.is_old && draft.links.iter().any(|link| self.open_sweeps(link.set.ledger) > 0);
         let shown = &self.chains.blocks[&hash].revoked_singly;
         let is_due = |order: &mut (_, _, String)| {

@@ -7,13 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use chimera_consensus::Manifest;
-use chimera_ops::{Batch, Leaf};
+use chimera_ops::{Batch, Leaf, Run};
 use chimera_types::*;
 
+use crate::books::Unit;
 use crate::cast::{Cast, ValidatorId, Weights, within_bound};
 use crate::clients::receipts_of;
 use crate::pulling::is_pull;
 use crate::wire::{Group, group};
+use crate::workload::pool_named;
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
 
@@ -22,6 +24,7 @@ pub struct Known {
     pub leaves: Vec<Leaf>,
     /// Those of pulls, each with its ledger, also if it was put off.
     pub pulls: Vec<(LedgerId, Leaf)>,
+    pub sent_home: Vec<Unit>,
     /// For each leaf that begins a batch, who signed that.
     pub signers: Vec<Option<Identity>>,
     pub deciders: BTreeSet<LedgerId>,
@@ -170,10 +173,15 @@ impl World {
             signers.push(Some(batch.head.signer));
             signers.resize(leaves.len(), None);
         }
+        let ledger = block.header.draft.links[0].set.ledger;
+        let units =
+            |(pool, run): (String, Run)| (run.first..=run.last).map(move |unit| (ledger, pool_named(&pool), unit));
+        let sent_home = self.host(seat).replica.app_mut().sent_home(ledger, hash).into_iter().flat_map(units).collect();
         let (deciders, swept, revoked_singly) = Default::default();
-        self.chains
-            .blocks
-            .insert(hash, Known { block: block.clone(), leaves, pulls, signers, deciders, swept, revoked_singly });
+        self.chains.blocks.insert(
+            hash,
+            Known { block: block.clone(), leaves, pulls, sent_home, signers, deciders, swept, revoked_singly },
+        );
     }
 
     /// A correct validator sends a vote.

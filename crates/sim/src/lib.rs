@@ -43,6 +43,7 @@ mod world;
 pub use coverage::{Coverage, Path};
 pub use joining::JOINING_SEEDS;
 pub use survey::{Failure, Report, Survey, run, survey};
+pub use world::SMALL_LIMIT_SEEDS;
 
 /// A broken promise, in words.
 type Verdict = Result<(), String>;

@@ -236,7 +236,14 @@ impl World {
 
     pub fn inventory_config(&self, seed: [u8; 16], cold: Option<ColdStorage>) -> chimera_inventory::Config {
         let (snapshot_work, side_bytes_max) = (self.snapshot_work, chimera_inventory::SIDE_BYTES_DEFAULT);
-        chimera_inventory::Config { seed, keep_receipts: true, snapshot_work, side_bytes_max, cold }
+        chimera_inventory::Config {
+            seed,
+            keep_receipts: true,
+            snapshot_work,
+            side_bytes_max,
+            quota_bytes: self.outage_quota_bytes,
+            cold,
+        }
     }
 
     /// Returns the replica, and whether it reads cold records.

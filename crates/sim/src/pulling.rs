@@ -118,15 +118,33 @@ impl World {
             return Ok(());
         }
         ensure!(self.pulls.served.insert(key.clone()), "{key} was served twice");
-        let is_shared = |unit: &Unit| self.rules.may_be_shared(draft, versions, *unit);
-        ensure!(units.iter().all(is_shared), "{key} took {units:?}, which are closed or not shared");
-        self.books.take_out(&key, &units, draft.partition)?;
-        self.books.places.extend(units.iter().map(|&unit| (unit, to)));
+        self.send_shared_units(&key, (&units, to), draft, versions)?;
         self.coverage.reach(if units.is_empty() { Path::QuotaPulled } else { Path::Pulled });
         if !units.is_empty() && draft.links.len() < self.network.ledgers_of(draft.partition).len() {
             self.coverage.reach(Path::PulledWhileSolo);
         }
-        self.pulls.units.extend(units.into_iter().map(|unit| (unit, (draft.partition, draft.height))));
+        Ok(())
+    }
+
+    /// P3: a long outage sends home only what a pull could take.
+    pub fn enter_sent_home(&mut self, units: &[Unit], draft: &Draft, versions: usize) -> Verdict {
+        let Some(&(ledger, ..)) = units.first() else { return Ok(()) };
+        self.coverage.reach(Path::SentHome);
+        self.send_shared_units("an outage", (units, self.network.base_chain(ledger)), draft, versions)
+    }
+
+    fn send_shared_units(
+        &mut self,
+        key: &str,
+        (units, to): (&[Unit], PartitionId),
+        draft: &Draft,
+        versions: usize,
+    ) -> Verdict {
+        let is_shared = |unit: &Unit| self.rules.may_be_shared(draft, versions, *unit);
+        ensure!(units.iter().all(is_shared), "{key} took {units:?}, which are closed or not shared");
+        self.books.take_out(key, units, draft.partition)?;
+        self.books.places.extend(units.iter().map(|&unit| (unit, to)));
+        self.pulls.units.extend(units.iter().map(|&unit| (unit, (draft.partition, draft.height))));
         Ok(())
     }
 

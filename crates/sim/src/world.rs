@@ -32,6 +32,9 @@ pub type Micros = u64;
 pub const MS: Micros = 1_000;
 pub const SECOND: Micros = 1_000 * MS;
 
+/// In these seeds, limits that a real network reaches in hours are so small that a run does.
+pub const SMALL_LIMIT_SEEDS: std::ops::Range<u64> = 1 << 31..crate::JOINING_SEEDS;
+
 /// More events than this mean that something spins or floods.
 const EVENTS_MAX: u64 = 3_000_000;
 
@@ -67,6 +70,8 @@ pub struct World {
     pub network: Arc<Network>,
     pub timing: Timing,
     pub snapshot_work: u64,
+    /// The quota that the inventory goes by.
+    pub outage_quota_bytes: u64,
     pub now: Micros,
     queue: BTreeMap<(Micros, u64), Event>,
     scheduled: u64,
@@ -97,6 +102,7 @@ impl World {
     pub fn new(seed: u64, tracing: bool) -> World {
         let mut dice = Dice::new(seed);
         let theme = Theme::of(seed);
+        let has_small_limits = SMALL_LIMIT_SEEDS.contains(&seed);
         let cast = Cast::draw(&mut dice, theme, seed >= crate::JOINING_SEEDS);
         World {
             network: cast.network.clone(),
@@ -106,6 +112,7 @@ impl World {
                 ..Timing::default()
             },
             snapshot_work: dice.pick(&[1_500, 5_000, 20_000, if theme == Theme::Age { 5_000 } else { u64::MAX }]),
+            outage_quota_bytes: if has_small_limits { 128 << 10 } else { chimera_types::QUOTA_BYTES },
             now: 0,
             queue: BTreeMap::new(),
             scheduled: 0,

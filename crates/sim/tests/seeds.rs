@@ -1,4 +1,4 @@
-use chimera_sim::{JOINING_SEEDS, Path, run, survey};
+use chimera_sim::{JOINING_SEEDS, Path, SMALL_LIMIT_SEEDS, run, survey};
 
 /// Twelve of each theme. The rarest path comes about eight times in them, whatever a change does to each single run.
 const SEEDS: u64 = 192;
@@ -29,6 +29,14 @@ fn a_ledger_joins_and_the_others_keep_their_promises_even_if_it_is_byzantine() {
     let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(survey.coverage.count(Path::PartnerForked) + survey.coverage.count(Path::RivalSets) > 0);
+}
+
+#[test]
+fn every_promise_holds_beyond_limits_that_are_made_small() {
+    let survey = survey(SMALL_LIMIT_SEEDS.start..SMALL_LIMIT_SEEDS.start + 32, cores(), |_| {});
+    let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(survey.coverage.count(Path::SentHome) > 0);
 }
 
 /// Both of a solo ledger's clocks jump ahead, so a hold lapses, and the merge's child has a time before its deadline.

@@ -11,6 +11,9 @@ pub const BLOCK_BYTES_MAX: usize = 2 << 20;
 /// The most work in one block, and so in one entry; see [`crate::Admission::work`].
 pub const BLOCK_WORK_MAX: u64 = 200_000;
 
+/// What each ledger of a shared partition may make a replica hold by working solo.
+pub const QUOTA_BYTES: u64 = 512 << 20;
+
 /// How far a new block's time may be from a voter's clock. It bounds a leader's power over holds.
 pub const CLOCK_TOLERANCE_MS: u64 = 5_000;
 

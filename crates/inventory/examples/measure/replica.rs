@@ -79,6 +79,7 @@ fn config(cold: Option<ColdStorage>) -> Config {
         keep_receipts: true,
         snapshot_work: SNAPSHOT_WORK_DEFAULT,
         side_bytes_max: chimera_inventory::SIDE_BYTES_DEFAULT,
+        quota_bytes: chimera_types::QUOTA_BYTES,
         cold,
     }
 }

@@ -165,7 +165,7 @@ impl Inventory {
         let has_settled = track.state.summary.settled != track.start().summary.settled;
         let side = &mut track.state;
         side.summary.outage.count_block(run.bytes + run.work + run.growth);
-        if side.summary.outage.is_long(self.config.side_bytes_max) {
+        if side.summary.outage.is_long(self.config.quota_bytes) {
             let before = side.extent();
             side.summary.solo_work += side.send_shared_units_home(has_settled);
             run.footprint.released += side.extent().saturating_sub(before);

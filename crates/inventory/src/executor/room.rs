@@ -27,7 +27,7 @@ impl Inventory {
         self.mirror.is_none()
             && (self.lacks_room(side, entry)
                 || (entry.brings_units() && self.is_beyond(side, STOCK_EIGHTHS, 1))
-                || (is_pull(entry) && side.summary.outage.bars_pulls(self.config.side_bytes_max)))
+                || (is_pull(entry) && side.summary.outage.bars_pulls(self.config.quota_bytes)))
     }
 
     /// Whether a side takes so many `eighths` of its room, and so many `times` what bookings may have added.

@@ -24,7 +24,7 @@ impl Side {
             (self.summary.outage.next_pool, self.summary.outage.changed) = Default::default();
         }
         self.note_changed_pools();
-        let mut work = 0;
+        let (mut work, start) = (0, self.pools.mark().journal);
         let can_send = self.summary.serves_pulls_to(self.base);
         while can_send
             && work < STEP_WORK
@@ -32,6 +32,7 @@ impl Side {
         {
             work += 1 + self.send_home(pool);
         }
+        self.summary.outage.runs_sent = self.pools.mark().journal - start;
         let outage = &self.summary.outage;
         let has_more = !outage.changed.is_empty() || outage.next_pool < self.pools.mark().count;
         // The block that brings the base chain's acknowledgement takes the next step.

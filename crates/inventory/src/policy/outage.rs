@@ -13,23 +13,24 @@ pub struct Outage {
     /// The pools below this number have been sent home, but for those that have changed since.
     pub next_pool: u32,
     pub changed: Tree<u32, ()>,
+    /// How many runs the last block has sent. They are its last effects.
+    pub runs_sent: u64,
     /// When another block should come, to send more.
     pub due_ms: Option<u64>,
 }
 
-/// The thresholds follow from `side_bytes_max`, which is eight quotas.
 impl Outage {
     pub fn count_block(&mut self, bytes: u64) {
         self.bytes += BLOCK_BYTES + bytes;
     }
 
     /// Whether a quarter of the quota is used.
-    pub fn is_long(&self, side_bytes_max: u64) -> bool {
-        self.bytes >= side_bytes_max / 32
+    pub fn is_long(&self, quota_bytes: u64) -> bool {
+        self.bytes >= quota_bytes / 4
     }
 
     /// Whether three eighths are. Accounts must not take the ledger to the half at which it is restricted.
-    pub fn bars_pulls(&self, side_bytes_max: u64) -> bool {
-        self.bytes >= side_bytes_max / 64 * 3
+    pub fn bars_pulls(&self, quota_bytes: u64) -> bool {
+        self.bytes >= quota_bytes / 8 * 3
     }
 }

@@ -274,6 +274,19 @@ impl Audit {
 }
 
 impl Inventory {
+    /// What an executed solo block has sent to the base chain by itself, in a long outage. No outcome shows that.
+    pub fn sent_home(&mut self, ledger: LedgerId, block: Hash) -> Vec<(String, chimera_ops::Run)> {
+        let Some(side) = self.slot(ledger).map(|slot| &mut self.sides[slot]) else { return Vec::new() };
+        let count = side.mark(&block).map_or(0, |mark| mark.summary.outage.runs_sent);
+        if count == 0 || !side.seek(block) {
+            return Vec::new();
+        }
+        let (pools, end) = (&side.state.pools, side.state.pools.mark().journal);
+        let sent = pools.effects(end - count..end).map(|effect| (pools.name_text(effect.pool), effect.run)).collect();
+        side.rest();
+        sent
+    }
+
     /// The keys of the ledger's operator as of a block, which must have been executed, and not pruned.
     pub fn operators(&self, ledger: LedgerId, block: Hash) -> Option<Vec<Identity>> {
         Some(self.side(ledger)?.mark(&block)?.summary.authority.operators.clone())

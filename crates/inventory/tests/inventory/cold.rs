@@ -32,6 +32,7 @@ impl Frugal {
             keep_receipts: false,
             snapshot_work: 1,
             side_bytes_max: chimera_inventory::SIDE_BYTES_DEFAULT,
+            quota_bytes: chimera_types::QUOTA_BYTES,
             cold,
         };
         Frugal { app: Inventory::new(NETWORK.clone(), chain.id, config), directory, store, height: 0, cold: Vec::new() }

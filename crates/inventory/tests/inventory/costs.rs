@@ -98,8 +98,14 @@ fn legs_that_compete_are_charged_for_their_search_and_others_are_not() {
 /// `hotel+rail` with ten rooms and seats, where an account has this much basic room.
 fn cramped(basic_room: u64) -> World {
     let mut world = World::new(u64::MAX);
-    let config =
-        Config { seed: [1; 16], keep_receipts: true, snapshot_work: u64::MAX, side_bytes_max: basic_room, cold: None };
+    let config = Config {
+        seed: [1; 16],
+        keep_receipts: true,
+        snapshot_work: u64::MAX,
+        side_bytes_max: basic_room,
+        quota_bytes: chimera_types::QUOTA_BYTES,
+        cold: None,
+    };
     world.main().app = Inventory::new(NETWORK.clone(), world.main().id, config);
     world.stock("hotel", "room", "0-9", "hotel+rail");
     world.stock("rail", "seat", "0-9", "hotel+rail");

@@ -66,6 +66,7 @@ fn inventory_in(network: &Arc<Network>, partition: PartitionId, seed: u8, snapsh
             keep_receipts: true,
             snapshot_work,
             side_bytes_max: chimera_inventory::SIDE_BYTES_DEFAULT,
+            quota_bytes: chimera_types::QUOTA_BYTES,
             cold: None,
         },
     )

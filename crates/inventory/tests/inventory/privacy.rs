@@ -49,6 +49,7 @@ impl Gateway {
             keep_receipts: true,
             snapshot_work: u64::MAX,
             side_bytes_max: chimera_inventory::SIDE_BYTES_DEFAULT,
+            quota_bytes: chimera_types::QUOTA_BYTES,
             cold: None,
         };
         let keys = roles.iter().map(|(author, seed)| (author.clone(), secret(*seed).identity())).collect();

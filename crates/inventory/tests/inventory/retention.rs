@@ -214,7 +214,14 @@ fn a_block_that_makes_reads_miss_a_booking_before_it_is_decided_says_so_at_a_gat
     retire(&mut world, "rail", "seat");
     let (chain, key) = (world.main(), secret(ACCOUNT_SEED).identity());
     let roles = vec![(Author::Account(ACCOUNT.into()), key)];
-    let config = Config { seed: [9; 16], keep_receipts: true, snapshot_work: u64::MAX, side_bytes_max: 0, cold: None };
+    let config = Config {
+        seed: [9; 16],
+        keep_receipts: true,
+        snapshot_work: u64::MAX,
+        side_bytes_max: 0,
+        quota_bytes: chimera_types::QUOTA_BYTES,
+        cold: None,
+    };
     let mut gateway = Inventory::mirror(NETWORK.clone(), chain.id, config, roles);
     let mut apply = |chain: &Chain, header: &Header, is_decided: bool| {
         let applied = gateway.apply(header, &chain.app.extract(&header.hash(), &[key]).unwrap()).unwrap();

@@ -1,4 +1,4 @@
-use chimera_inventory::{Config, Inventory};
+use chimera_inventory::{Config, Inventory, SIDE_BYTES_DEFAULT};
 use chimera_ops::{Reason, Status};
 use chimera_types::{Application, Entry, Rejection};
 use serde_json::{Value, json};
@@ -9,14 +9,21 @@ use crate::pulling::{any_rooms, batch, pull, refusal, set_rules};
 
 const SIDE_BYTES_MAX: u64 = 40_000;
 /// An outage is long after 25 blocks, and bars pulls after 38.
-const SIDE_BYTES_FOR_OUTAGES: u64 = 4 << 20;
+const QUOTA_BYTES: u64 = 512 << 10;
 
 fn small(world: &mut World) -> Inventory {
     with_room(world, SIDE_BYTES_MAX)
 }
 
 fn with_room(world: &mut World, side_bytes_max: u64) -> Inventory {
-    let config = Config { seed: [1; 16], keep_receipts: true, snapshot_work: 1, side_bytes_max, cold: None };
+    let config = Config {
+        seed: [1; 16],
+        keep_receipts: true,
+        snapshot_work: 1,
+        side_bytes_max,
+        quota_bytes: QUOTA_BYTES,
+        cold: None,
+    };
     Inventory::new(NETWORK.clone(), world.main().id, config)
 }
 
@@ -175,7 +182,7 @@ fn free_at_home(world: &mut World, pool: &str) -> String {
 
 #[test]
 fn a_long_outage_brings_every_shared_pool_home_in_a_few_blocks_and_a_short_one_none() {
-    let mut world = stocked_with_room(SIDE_BYTES_FOR_OUTAGES, 1_000);
+    let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 1_000);
     let nights = Vec::from_iter((0..9_000).map(|night| format!("n{night}")));
     for pools in nights.chunks(1_000) {
         world.send(json!({"op": "stock", "key": pools[0], "ledger": "hotel", "pools": pools, "units": "0-9",
@@ -200,7 +207,7 @@ fn a_long_outage_brings_every_shared_pool_home_in_a_few_blocks_and_a_short_one_n
 
 #[test]
 fn units_go_home_as_they_come_free_but_none_that_a_merge_could_give_back() {
-    let mut world = stocked_with_room(SIDE_BYTES_FOR_OUTAGES, 10);
+    let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 10);
     world.send(trip("stands", 1));
     world.send(with(trip("held", 1), "hold_ms", 60_000));
     world.send(trip("cancelled", 1));
@@ -237,7 +244,7 @@ fn units_go_home_as_they_come_free_but_none_that_a_merge_could_give_back() {
 
 #[test]
 fn no_account_can_use_up_the_quota_with_pulls_in_vain() {
-    let mut world = stocked_with_room(SIDE_BYTES_FOR_OUTAGES, 10);
+    let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 10);
     let chain = world.main();
     let mut is_ordered = |key: &usize| {
         let entry = pull_room(chain, *key);
