@@ -95,7 +95,7 @@ impl Inventory {
             let mut is_allowed = true;
             for (side, pool) in pools.by_ref().take(choice.pools.into()).flatten() {
                 let (mut units, policy) = (side.units_for_sale(pool), side.summary.v2.policies.get(pool));
-                if let Some(old) = replaced.get(&(side.ledger, pool)) {
+                if let Some(old) = replaced.get(&(side.ledger, pool)).filter(|_| !side.pools.get(pool).is_retired()) {
                     let open = policy.map_or(old.clone(), |policy| old.without(&policy.closed));
                     open.runs().iter().for_each(|&run| units.insert(run));
                 }

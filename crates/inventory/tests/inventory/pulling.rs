@@ -279,3 +279,14 @@ fn a_replacement_counts_on_the_units_of_the_held_one_that_it_ends() {
     let (outcome, pulls) = book(&mut world, with(rooms_by_air("b", 3), "replaces", "a"));
     assert_eq!((outcome.status, pulls), (Status::Committed, 1));
 }
+
+#[test]
+fn a_replacement_does_not_count_on_its_units_of_a_retired_pool() {
+    let mut world = shared_world();
+    world.stock("hotel", "old", "0-0", "air+hotel");
+    world.send(by_air("a", json!({"pools": ["old"], "count": 1})));
+    world.send(json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": ["old"]}));
+    let options = ["old", "room"].map(|pool| json!({"pools": [pool], "count": 1}));
+    let (outcome, pulls) = book(&mut world, with(by_air("b", json!({"any_of": options})), "replaces", "a"));
+    assert_eq!((outcome.status, pulls), (Status::Committed, 1));
+}
