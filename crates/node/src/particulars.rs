@@ -16,8 +16,6 @@ pub struct Particulars {
     pub oldest_trusted: Option<Epoch>,
     /// On a base chain, the last addition that the ledger has approved.
     pub approved: Option<Approved>,
-    /// The ledger's other partitions that this validator runs, and that don't admit the caller's account.
-    pub closed_to_caller: Vec<PartitionId>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

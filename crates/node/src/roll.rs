@@ -1,5 +1,5 @@
 //! The roll call: how processes ask each other whether they are able to vote. Nothing in it is signed or believed by
-//! consensus. It informs the status, and the checks that an operator's commands make.
+//! consensus. It informs the status, the checks that an operator's commands make, and a gateway's pulls.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -26,6 +26,10 @@ pub enum RollCall {
     Fit(Fit),
     /// Goes just before the answer to the roll call that was sent at this time. 0.2.0 neither sends nor reads it.
     Particulars(u64, Vec<Particulars>),
+    /// Asks which of the other partitions of this one's ledgers don't admit the caller's account. 0.2.0 doesn't answer.
+    Inquiry(u64),
+    /// Answers the inquiry with this number.
+    Exclusions(u64, Vec<PartitionId>),
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]

@@ -106,9 +106,10 @@ impl PullTask {
     }
 
     /// The sources that only seem closed to the account. Validators that still run under older rules may not say.
-    fn not_surely_closed(&self, context: &Context) -> Vec<(PartitionId, LedgerId)> {
+    fn not_surely_closed(&mut self, context: &Context) -> Vec<(PartitionId, LedgerId)> {
+        let begun = self.pulling().begun;
         let closed = self.round.closed.iter().filter(|_| context.replica.app().committed_rules().proves_refusals());
-        closed.copied().filter(|&(source, _)| !context.shared.exclusions.inquire(source, self.home)).collect()
+        closed.copied().filter(|&source| !context.shared.exclusions.inquire(source, begun, self.home)).collect()
     }
 
     /// The transits whose destinations had not received them. Those to a source that wasn't seen change nothing.

@@ -62,8 +62,13 @@ impl Flags {
         self.lacks_overlap = context.replica.app().lacks_overlap();
         route.lagging.store(self.is_lagging, Relaxed);
         (context.is_lagging, context.lacks_overlap) = (self.is_lagging, self.lacks_overlap);
-        let is_current = !self.is_lagging && (validating || context.view().is_ready(None));
-        context.shared.exclusions.publish(context.partition, is_current.then(|| context.replica.app().admissions()));
+        publish_admissions(context);
         true
     }
+}
+
+pub(super) fn publish_admissions(context: &Context) {
+    let has_started = context.ledgers().iter().any(|&ledger| context.view().is_ready(Some(ledger)));
+    let can_testify = has_started && !context.is_lagging && !context.shared.authority.is_gateway();
+    context.shared.exclusions.publish(context.partition, can_testify.then(|| context.replica.app().admissions()));
 }

@@ -130,6 +130,9 @@ impl Turn<'_> {
         if let Output::RollCall { from, bytes } = output {
             return roster.receive(*from, bytes, context);
         }
+        if matches!(output, Output::Executed { .. }) {
+            flags::publish_admissions(context);
+        }
         pulls.observe(output, context);
         for batcher in batchers {
             batcher.observe(output, context);

@@ -1,18 +1,18 @@
 //! Which partitions are closed to an account. Its gateway can't follow those, so it asks the validators of one that it can.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use chimera_inventory::Admissions;
-use chimera_types::PartitionId;
+use chimera_types::{LedgerId, PartitionId};
 use parking_lot::Mutex;
 
 #[derive(Default)]
 pub struct Exclusions {
     /// Of each partition that this process is up to date with.
     admissions: Mutex<BTreeMap<PartitionId, Admissions>>,
-    /// Until when validators' word counts that a partition is closed to this gateway's account.
-    attested: Mutex<BTreeMap<PartitionId, Instant>>,
+    /// When a ledger's quorum last called a partition closed to this gateway's account.
+    attested: Mutex<BTreeMap<(PartitionId, LedgerId), Instant>>,
     /// The partitions whose validators are to be asked.
     inquiries: Mutex<BTreeSet<PartitionId>>,
 }
@@ -29,14 +29,15 @@ impl Exclusions {
         self.admissions.lock().get(&partition).is_some_and(|admissions| admissions.exclude(account))
     }
 
-    pub fn attest(&self, partition: PartitionId, life: Duration) {
-        self.attested.lock().insert(partition, Instant::now() + life);
+    pub fn attest(&self, source: (PartitionId, LedgerId), time: Instant) {
+        self.attested.lock().entry(source).and_modify(|known| *known = time.max(*known)).or_insert(time);
     }
 
-    /// Whether `partition` is known to be closed. Either way the validators of `home` are asked anew.
-    pub fn inquire(&self, partition: PartitionId, home: PartitionId) -> bool {
-        self.inquiries.lock().insert(home);
-        self.attested.lock().get(&partition).is_some_and(|&until| Instant::now() < until)
+    /// Whether `source` was closed at some time `since` then. If that isn't known, the validators of `home` are asked.
+    pub fn inquire(&self, source: (PartitionId, LedgerId), since: Instant, home: PartitionId) -> bool {
+        let is_known = self.attested.lock().get(&source).is_some_and(|&time| time >= since);
+        self.inquiries.lock().extend((!is_known).then_some(home));
+        is_known
     }
 
     pub fn take_inquiry(&self, home: PartitionId) -> bool {

@@ -131,6 +131,14 @@ fn units_in_a_partition_that_a_gateway_does_not_follow_count_unless_that_is_clos
             (Status::Refused, Some(Reason::SoldOut), vec![SHARED.into()])
         );
     }
+
+    let identities = [secret("market").identity()];
+    cluster.commit(
+        RAIL,
+        &json!({"op": "admit_account", "key": "in", "ledger": "rail", "account": "market", "identities": identities}),
+    );
+    let answer = cluster.post("narrow", ACCOUNT, &with(room_alone("admitted"), json!({"wait_ms": 1_000})));
+    assert_eq!(answer.status, Status::Pending);
 }
 
 #[test]

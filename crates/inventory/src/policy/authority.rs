@@ -33,13 +33,16 @@ impl Authority {
     }
 }
 
-/// Whom a partition's ledgers admit, as a value that another partition's thread can keep.
+/// Whom a partition's ledgers admit, as a value that another partition's thread can keep. It has each side as decided
+/// and as last executed, since others may know that block to be decided.
 #[derive(Clone)]
-pub struct Admissions(pub(crate) Vec<Arc<Authority>>);
+pub struct Admissions(pub(crate) Vec<[Arc<Authority>; 2]>);
 
 impl Admissions {
     /// Whether some ledger has no key of this account.
     pub fn exclude(&self, account: &str) -> bool {
-        self.0.iter().any(|side| side.accounts.get(account).is_none_or(|account| account.identities.is_empty()))
+        let lacks =
+            |side: &Arc<Authority>| side.accounts.get(account).is_none_or(|account| account.identities.is_empty());
+        self.0.iter().any(|states| states.iter().all(lacks))
     }
 }

@@ -95,7 +95,12 @@ impl Inventory {
     }
 
     pub fn admissions(&self) -> Admissions {
-        Admissions(self.sides.iter().map(|side| side.decided().summary.authority.clone()).collect())
+        Admissions(
+            self.sides
+                .iter()
+                .map(|side| [&side.decided().summary, &side.state.summary].map(|side| side.authority.clone()))
+                .collect(),
+        )
     }
 
     pub fn may_sign(&self, author: &Author, identity: &Identity) -> bool {

@@ -59,11 +59,9 @@ pub(super) fn seats(context: &Context) -> Vec<Seat> {
     replica.status().ledgers.into_iter().map(seat).collect()
 }
 
-fn particulars(caller: &Identity, context: &Context) -> Vec<Particulars> {
+fn particulars(context: &Context) -> Vec<Particulars> {
     let (replica, app) = (&*context.replica, context.replica.app());
     let handovers = context.shared.node().and_then(|node| node.handovers(context.partition));
-    let account = replica.keys_of(caller).iter().find_map(|key| app.account_of(key));
-    let is_closed = |&peer: &_| account.is_some_and(|account| context.shared.exclusions.excludes(peer, account));
     let of = |&ledger| Particulars {
         ledger,
         has_left_epoch: replica.has_left_epoch(ledger),
@@ -71,7 +69,6 @@ fn particulars(caller: &Identity, context: &Context) -> Vec<Particulars> {
         has_all_handovers: handovers.as_ref().is_some_and(|handovers| handovers.has_all_of(ledger)),
         oldest_trusted: app.peers(ledger).map(|peer| app.channel(ledger, peer).peer_epoch).min(),
         approved: app.last_approval(ledger).map(|(partition, addition, sets)| Approved { partition, addition, sets }),
-        closed_to_caller: app.peers(ledger).filter(is_closed).collect(),
     };
     context.ledgers().iter().map(of).collect()
 }
@@ -111,7 +108,7 @@ impl Attendant {
             attendance: self.attendance,
         };
         if names_leaders {
-            let particulars = RollCall::Particulars(call.sent_ms, particulars(&from, context));
+            let particulars = RollCall::Particulars(call.sent_ms, particulars(context));
             context.replica.send_roll_call([from], particulars.encode());
         }
         context.replica.send_roll_call([from], RollCall::Presence(presence).encode());

@@ -4,16 +4,17 @@
 //! *watches*: it calls its leader now and then, and calls the roll if the answers give it a doubt.
 
 mod attendant;
+mod inquiry;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use chimera_node::particulars::Particulars;
 use chimera_node::roll::{Call, Presence, RollCall};
 use chimera_types::{Identity, LedgerId, SetId};
 
 use self::attendant::{Attendant, LEADERS_PER_LEDGER, WATCH_INTERVAL_MS, attendance, seats};
+use self::inquiry::Inquirer;
 use self::verdict::{Answer, Verdict};
 use crate::router::{Roll, Statements};
 use crate::shared::Findings;
@@ -48,6 +49,7 @@ struct Round {
 #[derive(Default)]
 pub(super) struct Roster {
     attendant: Attendant,
+    inquirer: Inquirer,
     /// The last answer to any call, of each validator whose connection hasn't broken since.
     heard: BTreeMap<Identity, Answer>,
     /// Those that await the answer with this `sent_ms`.
@@ -99,26 +101,6 @@ impl Round {
             .map(|(from, said)| ((said.ledger, from), said.clone()))
             .collect()
     }
-
-    /// Notes the partitions that are closed to this gateway's account by the word of some correct validator.
-    fn attest_exclusions(&self, context: &Context) {
-        // The word lasts until the next roll call can have renewed it.
-        let life =
-            Duration::from_millis((self.begun_ms + ROLL_LIFE_MS + SECOND_CALL_MS).saturating_sub(context.now_ms));
-        let mut weights = BTreeMap::<_, u64>::new();
-        for ((ledger, from), said) in self.statements(context) {
-            let weight = u64::from(context.replica.sets().latest(ledger).weight_of(&from));
-            for peer in context.replica.app().peers(ledger).filter(|peer| said.closed_to_caller.contains(peer)) {
-                *weights.entry((ledger, peer)).or_default() += weight;
-            }
-        }
-        for ((ledger, peer), weight) in weights {
-            let all = context.replica.sets().latest(ledger).validators.iter().map(|v| u64::from(v.weight));
-            if 3 * weight >= all.sum() {
-                context.shared.exclusions.attest(peer, life);
-            }
-        }
-    }
 }
 
 impl Roster {
@@ -133,6 +115,10 @@ impl Roster {
             }
             Some(RollCall::Presence(presence)) if context.replica.is_validator(&from) => {
                 self.on_presence(from, presence, context)
+            }
+            Some(RollCall::Inquiry(number)) => inquiry::answer(from, number, context),
+            Some(RollCall::Exclusions(number, closed)) if context.replica.is_validator(&from) => {
+                self.inquirer.hear(from, number, closed, context)
             }
             Some(RollCall::Ending(set, header)) => {
                 let fit = context.replica.fit(set, &header);
@@ -184,13 +170,6 @@ impl Roster {
 
     /// The result of a recent roll call. If there is none, one is begun.
     pub fn roll(&mut self, context: &mut Context) -> Option<(Roll, Statements)> {
-        self.begin_roll(context);
-        let finished = self.round.as_ref().filter(|round| round.finished);
-        finished.map(|round| (round.judge(context), round.statements(context)))
-    }
-
-    /// Unless there is a recent one.
-    fn begin_roll(&mut self, context: &mut Context) {
         let (now_ms, sets) = (context.now_ms, context.replica.sets().latest_ids());
         let is_usable =
             |round: &Round| round.sets == sets && (!round.finished || now_ms < round.begun_ms + ROLL_LIFE_MS);
@@ -199,6 +178,10 @@ impl Roster {
             let leaders = leaders(context).map(|(ledger, leader)| (ledger, vec![leader])).collect();
             self.round = Some(Round { begun_ms: now_ms, sets, leaders, ..Round::default() });
         }
+        self.round
+            .as_ref()
+            .filter(|round| round.finished)
+            .map(|round| (round.judge(context), round.statements(context)))
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
@@ -206,9 +189,7 @@ impl Roster {
     }
 
     pub fn turn(&mut self, context: &mut Context) {
-        if context.shared.exclusions.take_inquiry(context.partition) {
-            self.begin_roll(context);
-        }
+        self.inquirer.turn(context);
         if context.now_ms >= self.watch_due_ms {
             self.watch_due_ms = context.now_ms + WATCH_INTERVAL_MS;
             self.watch(context);
@@ -223,7 +204,6 @@ impl Roster {
     }
 
     fn advance(&mut self, round: &mut Round, context: &mut Context) {
-        round.attest_exclusions(context);
         let (roll, age_ms) = (round.judge(context), context.now_ms - round.begun_ms);
         let absent = |why| roll.iter().filter(move |(_, absence)| **absence == Some(why)).map(|(seat, _)| *seat);
         let awaits = |why, wait_ms| age_ms < wait_ms && absent(why).next().is_some();

@@ -1,0 +1,83 @@
+//! Asks validators which partitions are closed to this gateway's account, and answers such questions.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use chimera_node::roll::RollCall;
+use chimera_types::{Identity, PartitionId, ValidatorSet};
+
+use crate::view::Context;
+
+/// The bookings that come up within this time share one inquiry.
+const GAP: Duration = Duration::from_millis(250);
+/// Answers to older inquiries than the last so many are ignored.
+const OPEN_MAX: usize = 32;
+const COUNT_INTERVAL_MS: u64 = 20;
+
+/// By validator: when the last inquiry that it has answered was sent, and the partitions that it named.
+type Answers = BTreeMap<Identity, (Instant, Vec<PartitionId>)>;
+
+#[derive(Default)]
+pub(super) struct Inquirer {
+    /// Oldest first.
+    open: VecDeque<(u64, Instant)>,
+    answers: Answers,
+    count_due_ms: Option<u64>,
+}
+
+pub(super) fn answer(from: Identity, number: u64, context: &mut Context) {
+    let app = context.replica.app();
+    let Some(account) = context.replica.keys_of(&from).iter().find_map(|key| app.account_of(key)) else { return };
+    let peers = context.ledgers().iter().flat_map(|&ledger| app.peers(ledger));
+    let closed = peers.filter(|&peer| context.shared.exclusions.excludes(peer, account)).collect();
+    context.replica.send_roll_call([from], RollCall::Exclusions(number, closed).encode());
+}
+
+impl Inquirer {
+    pub fn hear(&mut self, from: Identity, number: u64, closed: Vec<PartitionId>, context: &Context) {
+        if let Some(&(_, sent)) = self.open.iter().find(|(own, _)| *own == number) {
+            self.answers.insert(from, (sent, closed));
+            self.count_due_ms.get_or_insert(context.now_ms + COUNT_INTERVAL_MS);
+        }
+    }
+
+    /// It needs no deadline, since a booking that waits for it has one.
+    pub fn turn(&mut self, context: &mut Context) {
+        if self.count_due_ms.take_if(|due_ms| *due_ms <= context.now_ms).is_some() {
+            self.answers.retain(|from, _| context.replica.is_validator(from));
+            for &ledger in context.ledgers() {
+                for peer in context.replica.app().peers(ledger) {
+                    let time = closed_as_of(peer, context.replica.sets().latest(ledger), &self.answers);
+                    time.into_iter().for_each(|time| context.shared.exclusions.attest((peer, ledger), time));
+                }
+            }
+        }
+        let last = self.open.back().copied();
+        if last.is_none_or(|(_, sent)| sent.elapsed() >= GAP)
+            && context.shared.exclusions.take_inquiry(context.partition)
+        {
+            let number = last.map_or(context.shared.health.process, |(number, _)| number.wrapping_add(1));
+            self.open.drain(..self.open.len().saturating_sub(OPEN_MAX));
+            self.open.push_back((number, Instant::now()));
+            let sets = context.ledgers().iter().map(|&ledger| context.replica.sets().latest(ledger));
+            let all = Vec::from_iter(sets.flat_map(|set| &set.validators).map(|validator| validator.card.identity));
+            context.replica.send_roll_call(all, RollCall::Inquiry(number).encode());
+        }
+    }
+}
+
+/// The latest time after which a quorum has called the partition closed. Some correct validator of any quorum has executed
+/// each admission that was decided by then.
+fn closed_as_of(partition: PartitionId, set: &ValidatorSet, answers: &Answers) -> Option<Instant> {
+    let said = set.validators.iter().filter_map(|validator| {
+        let (sent, closed) = answers.get(&validator.card.identity)?;
+        closed.contains(&partition).then_some((*sent, u64::from(validator.weight)))
+    });
+    let (mut said, mut weight) = (Vec::from_iter(said), 0);
+    said.sort_unstable();
+    let quorum = chimera_types::trust::quorum(set.validators.iter().map(|validator| u64::from(validator.weight)).sum());
+    said.into_iter().rev().find_map(|(sent, own)| {
+        weight += own;
+        (weight >= quorum).then_some(sent)
+    })
+}
