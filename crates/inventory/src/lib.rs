@@ -37,7 +37,7 @@ pub use crate::reads::audit::{Audit, Census, reconcile};
 pub use crate::reads::bookings::BookingsPage;
 pub use crate::reads::feed::{Audience, FeedPage};
 pub use crate::reads::plan::{Plan, plan};
-pub use crate::reads::supply::{Holding, Holdings, Sight, Supply};
+pub use crate::reads::supply::{Holdings, Sight, Supply};
 pub use crate::reads::{Counts, Moment, SearchPage, View};
 pub use crate::records::receipts::Receipts;
 pub use crate::state::size::SIDE_BYTES_DEFAULT;

@@ -22,8 +22,23 @@ pub struct Advice {
     pub held: Option<HeldElsewhere>,
 }
 
-/// How many units of some capped pools an account has been seen to hold in the other partitions, in ascending order.
-pub type HeldElsewhere = Vec<((LedgerId, PoolDigest), u32)>;
+/// For some capped pools, in ascending order.
+pub type HeldElsewhere = Vec<((LedgerId, PoolDigest), Holding)>;
+
+/// How many units of a pool an account held at one moment, at least: in a booking's partition, and in the ledger's others.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Holding {
+    pub here: u32,
+    pub elsewhere: u32,
+}
+
+impl Holding {
+    /// Those elsewhere that count beside the units that it has here now. A unit that it has booked since may have taken the
+    /// place of one of those.
+    pub fn beside(self, here_now: usize) -> u32 {
+        self.elsewhere.saturating_sub((here_now as u32).saturating_sub(self.here))
+    }
+}
 
 /// The pools just before and after those of an option with `same_units`, such as the nights around a stay.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,6 +4,7 @@
 //! the sources' [`Sender`]s pull, and is sent once the blocks that bring its units are executed. All that it goes by is
 //! availability and the account's own receipts. A booking that fits is only given [`chimera_ops::Advice`].
 
+mod gains;
 mod quota;
 mod sender;
 mod task;
@@ -19,6 +20,7 @@ use chimera_ops::Reason;
 use chimera_ops::wire::Body;
 use chimera_types::{LedgerId, Network, PartitionId};
 
+use self::gains::Gains;
 use self::sender::Sender;
 use self::task::Progress;
 pub use self::task::{Peers, PullTask};
@@ -37,6 +39,7 @@ const CROWD: usize = 256;
 #[derive(Default)]
 pub struct Pulls {
     senders: BTreeMap<LedgerId, Sender>,
+    gains: Gains,
     #[expect(clippy::vec_box, reason = "tasks travel in boxes")]
     waiting: Vec<Box<PullTask>>,
     next_review_ms: u64,
@@ -78,7 +81,7 @@ impl Pulls {
     }
 
     fn advance(&mut self, mut task: Box<PullTask>, peers: Peers, context: &mut Context) {
-        let progress = task.advance(&mut self.senders, peers, context);
+        let progress = task.advance(&mut self.senders, &mut self.gains, peers, context);
         if !matches!(progress, Progress::Wait) {
             task.write.wait_ms = task.write.wait_ms.saturating_sub(context.now_ms);
         }
@@ -91,6 +94,7 @@ impl Pulls {
 
     pub fn observe(&mut self, output: &Output, context: &Context) {
         self.senders.values_mut().for_each(|sender| sender.observe(output, context));
+        self.gains.observe(output, context);
         if matches!(output, Output::Executed { .. } | Output::Decided { .. } | Output::ReadsFresh | Output::Restored) {
             self.next_review_ms = 0;
         }

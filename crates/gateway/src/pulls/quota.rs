@@ -1,14 +1,17 @@
 //! A round that seeks quota under a cap, and counts the account's units in the other partitions.
 //!
+//! Each answers at its own time, so what the account has booked there since the round began is left out. The rest were all
+//! held at that moment.
+//!
 //! The booking is sent with those counts. Its block adds the units that the account has there, and refuses it only if the
 //! cap is then reached. So no quota that is out of reach or on its way can lead to a refusal. An option that has
 //! reached a cap is passed over, by the block and in the next round, which then seeks what another option lacks.
 
-use chimera_inventory::Holding;
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Ask, Reason};
+use chimera_ops::{Ask, Holding, Reason};
 use chimera_types::LedgerId;
 
+use super::gains::Watch;
 use super::sender::Heard;
 use super::task::{Peers, PullTask, Step};
 use crate::view::Context;
@@ -45,7 +48,8 @@ impl PullTask {
         let bases = sources.iter().filter(|&&(source, ledger)| source == context.network.base_chain(ledger));
         self.steps.extend(bases.map(|&(base, ledger)| (base, Step::FollowGrant(ledger))));
         let ask = |(source, ledger)| (source, Step::Ask(ledger, Ask::Quota(capped[&ledger].clone())));
-        self.steps.extend(sources.into_iter().map(ask));
+        self.steps.extend(sources.iter().copied().map(ask));
+        self.steps.extend(sources.into_iter().map(|(source, ledger)| (source, Step::Watch(ledger))));
     }
 
     pub(super) fn count(&mut self, ledger: LedgerId, pools: &[PoolDigest], heard: Option<&Heard>, context: &Context) {
@@ -55,6 +59,8 @@ impl PullTask {
         self.round.is_uncounted |= !heard.is_counted;
         self.round.has_hope |= pools.iter().any(|pool| app.has_unsettled_releases(ledger, pool));
         for &(pool, count) in &heard.held {
+            let count =
+                count.saturating_sub(self.round.watches.get(&(here, (ledger, pool))).map_or(count, Watch::gained));
             let holding = self.round.holdings.entry((ledger, pool)).or_default();
             if here == self.home {
                 holding.here = count;
@@ -74,8 +80,8 @@ impl PullTask {
         // Under older rules all that can be known is that no partition has any quota to give.
         let is_exhausted = (self.round.is_uncounted || !proves) && silent.is_empty() && !self.round.has_hope;
         let holdings = std::mem::take(&mut self.round.holdings);
-        let elsewhere = holdings.iter().map(|(&pool, holding)| (pool, holding.elsewhere));
-        let held = (proves && !is_exhausted).then(|| Vec::from_iter(elsewhere.filter(|&(_, count)| count > 0)));
+        let elsewhere = holdings.iter().map(|(&pool, &holding)| (pool, holding)).filter(|(_, held)| held.elsewhere > 0);
+        let held = (proves && !is_exhausted).then(|| Vec::from_iter(elsewhere));
         self.pulling().holdings = if proves { holdings } else { Default::default() };
         self.advise(!is_exhausted, context);
         self.bundle().advice.iter_mut().for_each(|advice| advice.held = held.clone());

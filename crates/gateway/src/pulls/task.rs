@@ -11,6 +11,7 @@ use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
 use chimera_ops::{Ask, Pull, Reason, Seniority};
 use chimera_types::{Hash, Height, LedgerId, PartitionId};
 
+use super::gains::{Gains, Watch};
 use super::sender::{DARK_AFTER_MS, Heard, Sender, Ticket};
 use crate::batcher::{Pulling, Write};
 use crate::view::Context;
@@ -50,6 +51,8 @@ pub(super) struct Round {
     pub unsettled: BTreeMap<PartitionId, Height>,
     /// The account's units of the capped pools that it asks about.
     pub holdings: Holdings,
+    /// What it has booked of those in each partition, since before any was asked.
+    pub watches: BTreeMap<(PartitionId, (LedgerId, PoolDigest)), Watch>,
     /// Some source's rules don't count those.
     pub is_uncounted: bool,
     /// Some pull has brought something, or may if it is tried again.
@@ -64,6 +67,7 @@ pub(super) enum Step {
     Decide,
     /// Waits until the gateway is known to be up to date, and the block at this height is committed.
     Confirm(LedgerId, Height),
+    Watch(LedgerId),
     Ask(LedgerId, Ask),
     Hear(LedgerId, Ticket),
     /// Waits for the answer to a pull of quota for these pools.
@@ -153,7 +157,13 @@ impl PullTask {
     }
 
     /// Takes the steps that are in this partition. `senders` are those of the ledgers that it can pull from now.
-    pub fn advance(&mut self, senders: &mut Senders, peers: Peers, context: &mut Context) -> Progress {
+    pub fn advance(
+        &mut self,
+        senders: &mut Senders,
+        gains: &mut Gains,
+        peers: Peers,
+        context: &mut Context,
+    ) -> Progress {
         while let Some((_, step)) = self.steps.pop_if(|(place, _)| *place == context.partition) {
             if self.must_wait(&step, senders, context) {
                 self.steps.push((context.partition, step));
@@ -163,6 +173,10 @@ impl PullTask {
                 Step::SeekUnits => self.seek_units(peers, context),
                 Step::SeekQuota => self.seek_quota(peers, context),
                 Step::Look(ledger) => self.look(ledger, can_pull(senders, ledger, context), context),
+                Step::Watch(ledger) => {
+                    let pools = self.round.holdings.keys().filter(|(own, _)| *own == ledger);
+                    self.round.watches.extend(pools.map(|&pool| ((context.partition, pool), gains.watch(pool))))
+                }
                 Step::Decide => self.decide(context),
                 Step::Ask(ledger, ask) if can_pull(senders, ledger, context) => self.ask(ledger, ask, senders, context),
                 Step::Hear(ledger, ticket) => ticket.get().into_iter().for_each(|own| self.hear(ledger, own, context)),

@@ -245,6 +245,28 @@ fn an_option_that_would_pass_a_cap_is_passed_over_for_one_whose_units_or_quota_a
 }
 
 #[test]
+fn clients_that_never_pass_a_cap_together_are_never_refused_as_they_change_partitions() {
+    const CLIENTS: usize = 4;
+    let cluster = with_rooms_at_home("0-19", json!({"max_per_account": CLIENTS}));
+    cluster.commit(HOTEL, &json!({"op": "move", "key": "m", "ledger": "hotel", "pools": ["room"], "count": 10, "from": "hotel", "to": SHARED}));
+    // The shared partition then answers long after the base chain.
+    cluster.set_round_trip_to_r(60.0);
+    let client = |client: usize| {
+        for round in 0..10 {
+            let key = format!("{client}-{round}");
+            let (booking, partition) =
+                if (client + round).is_multiple_of(2) { (bundle(&key), SHARED) } else { (room_alone(&key), "hotel") };
+            cluster.commit(ACCOUNT, &booking);
+            cluster.commit(
+                ACCOUNT,
+                &json!({"op": "cancel", "key": format!("no {key}"), "partition": partition, "booking": key}),
+            );
+        }
+    };
+    std::thread::scope(|scope| (0..CLIENTS).for_each(|number| drop(scope.spawn(move || client(number)))));
+}
+
+#[test]
 fn a_rush_from_both_sides_sells_every_room_once() {
     let mut cluster = with_rooms_at_home("0-149", json!({"shared": true}));
     let (sold, reasons) = rush(&mut cluster, 100);

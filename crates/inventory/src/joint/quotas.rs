@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Bundle, PoolDigest};
-use chimera_ops::{Author, Held, Reason, Units};
+use chimera_ops::{Author, Held, Holding, Reason, Units};
 use chimera_types::LedgerId;
 
 use crate::joint::headroom::{Headroom, Headrooms, units_by_pool};
@@ -56,7 +56,7 @@ impl Market<'_> {
             let share = cap.filter(|cap| cap.is_open).ok_or((Reason::Busy, None))?.share(name);
             match share.quota.checked_sub(count as u32) {
                 Some(quota) => shares.push((slot, pool, Share { quota, ..share })),
-                None if self.is_final(number, bundle, (slot, pool), new) => {
+                None if self.is_final(number, bundle, (slot, pool), [old, new]) => {
                     return Err((Reason::MaxPerAccount, Some(leg)));
                 }
                 None => short = Some((Reason::MaxPerAccount, None)),
@@ -74,16 +74,26 @@ impl Market<'_> {
     }
 
     /// Whether a booking of these `new` units, which lacks quota for a pool, is to be refused.
-    fn is_final(&mut self, account: Var, bundle: &Bundle, (slot, pool): (usize, u32), new: &[Held<Var>]) -> bool {
+    fn is_final(
+        &mut self,
+        account: Var,
+        bundle: &Bundle,
+        (slot, pool): (usize, u32),
+        [old, new]: [&[Held<Var>]; 2],
+    ) -> bool {
         if is_given_up(bundle) || !self.book.summary.rules.proves_refusals() {
             return true;
         }
         let side = &mut self.sides[slot].state;
-        let mut here = side.held_by(Some(account.0 as u32), pool, (&self.book.summary, slot));
-        let new = new.iter().filter(|held| (held.ledger, held.pool.0) == (side.ledger, pool.into()));
-        new.for_each(|held| here = here.union(&held.units));
-        let elsewhere = held_elsewhere(bundle, (side.ledger, side.pools.digest(pool)));
-        side.cap_of(pool).is_some_and(|cap| here.len() as u64 + u64::from(elsewhere) > cap.into())
+        let here = side.held_by(Some(account.0 as u32), pool, (&self.book.summary, slot));
+        let [old, new] = [old, new].map(|holds| {
+            let own = holds.iter().filter(|held| (held.ledger, held.pool.0) == (side.ledger, pool.into()));
+            own.fold(Units::default(), |all, held| all.union(&held.units))
+        });
+        // A new unit counts as held already if the account was the last to have it.
+        let before = here.without(&new).union(&old).len();
+        let elsewhere = holding(bundle, (side.ledger, side.pools.digest(pool))).beside(before);
+        side.cap_of(pool).is_some_and(|cap| here.union(&new).len() as u64 + u64::from(elsewhere) > cap.into())
     }
 
     /// What a booking can take of its capped pools without being refused for a cap. It replaces the `old` units.
@@ -106,7 +116,7 @@ impl Market<'_> {
                 let holds = side.held_by(Some(permissions.account.0 as u32), pool, (&self.book.summary, slot));
                 let holds = holds.union(&old).len();
                 let quota = side.summary.v2.quotas.caps.get(&pool).map_or(0, |cap| cap.share(name).quota);
-                let elsewhere = held_elsewhere(bundle, (ledger, side.pools.digest(pool)));
+                let elsewhere = holding(bundle, (ledger, side.pools.digest(pool))).beside(holds);
                 let by_count = if is_given_up(bundle) { 0 } else { cap.saturating_sub(elsewhere) };
                 let may_hold = (holds + quota as usize).max(by_count as usize);
                 headrooms.insert((ledger, pool), Headroom::new(may_hold, holds, old, stands));
@@ -121,9 +131,9 @@ fn is_given_up(bundle: &Bundle) -> bool {
     bundle.advice.as_ref().is_some_and(|advice| !advice.may_pull && advice.held.is_none())
 }
 
-fn held_elsewhere(bundle: &Bundle, pool: (LedgerId, PoolDigest)) -> u32 {
+fn holding(bundle: &Bundle, pool: (LedgerId, PoolDigest)) -> Holding {
     let held = bundle.held_elsewhere().map_or(&[][..], |held| held);
-    held.binary_search_by_key(&pool, |&(pool, _)| pool).map_or(0, |at| held[at].1)
+    held.binary_search_by_key(&pool, |&(pool, _)| pool).map(|at| held[at].1).unwrap_or_default()
 }
 
 impl Market<'_> {

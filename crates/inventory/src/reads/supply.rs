@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::wire::{Bundle, Key, PoolDigest, PoolRef, Want};
-use chimera_ops::{Advice, Neighbours, Units};
+use chimera_ops::{Advice, Holding, Neighbours, Units};
 use chimera_types::{Height, LedgerId, PartitionId, Rules};
 
 use crate::inventory::Inventory;
@@ -28,13 +28,6 @@ pub struct Sight {
     pub possible: Supply,
     /// What has left each pool, by the pool's position in the bundle, and may not have arrived.
     pub transits: Vec<(usize, Transit)>,
-}
-
-/// How many units of a capped pool an account holds in a booking's partition, and in the ledger's others.
-#[derive(Clone, Copy, Default)]
-pub struct Holding {
-    pub here: u32,
-    pub elsewhere: u32,
 }
 
 pub type Holdings = BTreeMap<(LedgerId, PoolDigest), Holding>;

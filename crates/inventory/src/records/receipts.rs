@@ -184,6 +184,12 @@ impl Receipts {
         self.had_effect(entry) && self.leaves.len() > 0
     }
 
+    /// Those of every batch here. There are none if a mirror wasn't sent them.
+    pub fn leaves(&self) -> Option<impl Iterator<Item = Leaf>> {
+        let is_whole = (0..self.entries.len()).all(|entry| self.has_outcomes(entry) || !self.had_effect(entry));
+        is_whole.then(|| (0..self.leaves.len()).filter_map(|at| Leaf::read(self.leaves.get(at)?)))
+    }
+
     pub fn puts_some_off(&self, entry: usize) -> bool {
         self.entries.get(entry).is_some_and(|(placed, _)| !placed.put_off.is_empty())
     }

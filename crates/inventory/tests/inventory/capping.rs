@@ -21,7 +21,8 @@ fn book_capped(world: &mut World, op: Value) -> Option<Reason> {
 }
 
 fn try_capped(world: &mut World, op: Value, sources: &[&str]) -> Outcome {
-    let (home, mut held) = (NETWORK.partition_name(operation(op.clone()).partition(&NETWORK).unwrap()), 0);
+    let (home, mut held) =
+        (NETWORK.partition_name(operation(op.clone()).partition(&NETWORK).unwrap()), Holding::default());
     for round in 0.. {
         let ((key, mut bundle), chain) = (compile(&op), world.chain(home));
         let wanted = chain.app.capped_pools(ACCOUNT, &bundle, &Default::default()).unwrap().remove(&HOTEL).unwrap();
@@ -32,12 +33,13 @@ fn try_capped(world: &mut World, op: Value, sources: &[&str]) -> Outcome {
             return outcome;
         }
         let ask = pull(&format!("{key}/{round}"), home, 1_000_000, Ask::Quota(wanted));
-        held = 0;
+        held = Holding::default();
         for &from in sources {
             let chain = world.chain(from);
             let block = chain.commit(vec![batch(chain, std::slice::from_ref(&ask))]);
             let leaf = chain.app.receipts(&block).unwrap().receipt(0, 0).unwrap().leaf;
-            held += leaf.holds.iter().filter(|_| from != home).map(|held| held.units.len() as u32).sum::<u32>();
+            let count = if from == home { &mut held.here } else { &mut held.elsewhere };
+            *count += leaf.holds.iter().map(|held| held.units.len() as u32).sum::<u32>();
             world.carry();
         }
     }
@@ -299,5 +301,19 @@ fn a_booking_gets_the_first_options_that_are_within_their_caps_together() {
         assert_eq!(send(with(book("instead", &[either]), "replaces", "second")), Ok("suite".into()));
         let beside = with(with(book("beside", &[either]), "replaces", "instead"), "hold_ms", 60_000);
         assert_eq!(send(beside), Ok("suite".into()));
+    }
+}
+
+#[test]
+fn a_unit_that_was_booked_after_the_count_is_not_added_to_those_that_were_counted_elsewhere() {
+    let mut world = capped_world();
+    set_rules(&mut world, &["room"], json!({"max_per_account": 4}));
+    assert_eq!(world.send(trip("c", 1)).reason, None);
+    for (here, status) in [(0, Status::Pending), (1, Status::Refused)] {
+        let ((key, mut bundle), chain) = (compile(&trip("b", 1)), world.main());
+        let held = Some(vec![((HOTEL, PoolDigest::of("room")), Holding { here, elsewhere: 3 })]);
+        bundle.advice = Some(Advice { held, ..Advice::default() }.into());
+        let entry = batch(chain, &[Command { key, body: Body::Book(bundle) }]);
+        assert_eq!(chain.send_batch(entry, &trip("b", 1)).status, status);
     }
 }
