@@ -46,7 +46,8 @@ pub(crate) struct Snapshots {
     due: Option<SnapshotJob>,
     /// The last that was due could not be written, since a merge came before its block was settled.
     is_missed: bool,
-    writing: bool,
+    /// The height of the one that is being written.
+    writing: Option<Height>,
     /// What is being written was frozen from a state that has since been replaced.
     writing_is_stale: bool,
     /// The newest snapshot that the state has passed through, and this disk has.
@@ -56,6 +57,8 @@ pub(crate) struct Snapshots {
     previous: Option<Arc<Manifest>>,
     /// The newest quorum, whether or not this disk has its snapshot.
     quorum: Option<Quorum>,
+    /// Older ones, for the snapshots that this replica is late to write.
+    overtaken: Vec<Quorum>,
     download: Option<Download>,
     divergence: Option<Divergence>,
     /// The snapshot that ended the last divergence. If that didn't help, installing it again won't.
@@ -89,7 +92,9 @@ impl Snapshots {
     }
 
     pub fn note_quorum(&mut self, quorum: Quorum) {
-        self.quorum = Some(quorum);
+        let awaited = [self.writing, self.due.as_ref().map(|job| job.header.draft.height)];
+        self.overtaken.extend(self.quorum.replace(quorum));
+        self.overtaken.retain(|old| awaited.contains(&Some(old.statement.height)));
     }
 
     pub fn certified(&self) -> Option<&Certified> {
@@ -129,9 +134,9 @@ impl Snapshots {
 
     /// The newest snapshot on this disk, with a quorum of the same height, unless that is known to be its own.
     pub fn to_compare(&self) -> Option<Certified> {
-        let (manifest, quorum) = (self.uncertified()?, self.quorum.as_ref()?);
-        let snapshot = || Certified { manifest: manifest.clone(), quorum: quorum.clone() };
-        (manifest.header.draft.height == quorum.statement.height).then(snapshot)
+        let (manifest, mut quorums) = (self.uncertified()?, self.quorum.iter().chain(&self.overtaken));
+        let quorum = quorums.find(|quorum| quorum.statement.height == manifest.header.draft.height)?;
+        Some(Certified { manifest: manifest.clone(), quorum: quorum.clone() })
     }
 
     pub fn set_certified(&mut self, snapshot: Certified) {
@@ -157,14 +162,14 @@ impl Snapshots {
 
     /// The job to run now. One runs at a time.
     pub fn next_job(&mut self) -> Option<SnapshotJob> {
-        let job = self.due.take_if(|_| !self.writing && self.divergence.is_none())?;
-        self.writing = true;
+        let job = self.due.take_if(|_| self.writing.is_none() && self.divergence.is_none())?;
+        self.writing = Some(job.header.draft.height);
         Some(job)
     }
 
     /// Takes a job's result, and returns whether it is now the newest snapshot.
     pub fn finish_job(&mut self, manifest: &Arc<Manifest>) -> bool {
-        self.writing = false;
+        self.writing = None;
         let sound = !std::mem::take(&mut self.writing_is_stale) && !self.has_diverged();
         let newest = sound && manifest.header.draft.height > self.written_height();
         if newest {
@@ -178,7 +183,7 @@ impl Snapshots {
         if self.divergence.take().is_some() {
             self.reinstalled = manifest.header.draft.height;
         }
-        (self.written, self.due, self.writing_is_stale) = (Some(manifest.clone()), None, self.writing);
+        (self.written, self.due, self.writing_is_stale) = (Some(manifest.clone()), None, self.writing.is_some());
         self.is_missed = false;
     }
 
@@ -197,7 +202,7 @@ impl Snapshots {
     pub fn pieces_to_keep(&self) -> Option<BTreeSet<Hash>> {
         let certified = self.certified.iter().chain(self.downloading()).map(|snapshot| &snapshot.manifest);
         let manifests = certified.chain(&self.written).chain(&self.previous);
-        (!self.writing && !self.lists_may_be_lost && self.written_height() > self.inherited)
+        (self.writing.is_none() && !self.lists_may_be_lost && self.written_height() > self.inherited)
             .then(|| manifests.flat_map(|manifest| &manifest.pieces).copied().collect())
     }
 
@@ -268,6 +273,14 @@ mod tests {
         header.draft.height = height;
         let manifest = Arc::new(Manifest { header, pieces: vec![Hash([content; 32])] });
         Certified { quorum: quorum(manifest.statement(), 0..4), manifest }
+    }
+
+    #[test]
+    fn a_snapshot_that_is_written_after_later_ones_are_certified_still_meets_its_quorum() {
+        let mut snapshots = Snapshots { writing: Some(10), ..Snapshots::default() };
+        [10, 20, 30].into_iter().for_each(|height| snapshots.note_quorum(snapshot(height, 1).quorum));
+        assert!(snapshots.finish_job(&snapshot(10, 1).manifest));
+        assert_eq!(snapshots.to_compare().map(|found| found.height()), Some(10));
     }
 
     #[test]
