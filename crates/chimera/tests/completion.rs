@@ -80,6 +80,10 @@ fn a_selection_is_carried_out_whole_and_no_further() {
         let ran = net.run(&format!("{command} --dry-run --ledger hotel Typo"), &[ROOM]).exits(3);
         assert!(ran.err.ends_with("1 unknown pool in hotel\n  Typo\n"), "{ran:?}");
     }
+    import(&net, ["hotel,listed,0-9,hotel"]).ok();
+    net.write("list.csv", "ledger,pool,units,partition\nhotel,listed,0-9,hotel\nhotel,Typo,0-4,hotel");
+    net.run("close --ledger hotel --list list.csv", &[]).exits(3);
+    assert_eq!(net.free_rooms("listed", "hotel"), 10);
     net.run("revoke --ledger hotel --reason flood Typo", &[ROOM]).exits(3);
     net.run("account remove Marketplace --ledger hotel", &[]).exits(3);
     net.run("account suspend Marketplace --ledger hotel", &[]).exits(3);

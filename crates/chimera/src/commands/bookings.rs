@@ -13,6 +13,7 @@ use chimera_ops::{
 use chimera_types::Hash;
 use futures_util::future::join_all;
 
+use super::catalog::following;
 use super::ending::is_out_of_reach;
 use super::output::{EXIT_PENDING, EXIT_REFUSED, counted, hold_line, print_json, printable, show, succeeded, words};
 use super::target::{Accept, Connection, Key, Target};
@@ -123,10 +124,18 @@ pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amen
     }
     let (name, network) = (printable(&booking), &connection.network);
     let others = network.partitions().map(|id| network.partition_name(id)).filter(|&name| name != partition);
-    let looks = join_all(others.map(async |other| (other, stands_in(&connection, other, &booking).await))).await;
+    let mut looks = join_all(others.map(async |other| (other, stands_in(&connection, other, &booking).await))).await;
     if let Some((home, _)) = looks.iter().find(|(_, stands)| *stands == Some(true)) {
         eprintln!("No booking was cancelled: {name} stands in {home}. Repeat the command with --partition {home}");
         return Ok(EXIT_REFUSED.into());
+    }
+    // The booking was here, and no repeat would tell more of the partitions that the gateway doesn't follow.
+    if !matches!(outcome.effect, Some(Effect::Preempted | Effect::WasRefused))
+        && looks.iter().any(|(_, stands)| stands.is_none())
+        && let Ok(status) = connection.status().await
+        && status.ready
+    {
+        looks.retain(|(other, _)| status.partitions.iter().any(|followed| followed.name == *other));
     }
     if let Some((other, _)) = looks.iter().find(|(_, stands)| stands.is_none()) {
         eprintln!(
@@ -202,15 +211,14 @@ pub async fn list(ListArgs { pools, ledger, units, partition, accept, target }: 
 /// Prints every page of some lists, and each booking once. As JSON each booking is a line.
 pub async fn print_bookings(connection: &Connection, mut lists: Vec<ListBookings>, json: bool) -> Result<()> {
     let mut seen = std::collections::BTreeSet::new();
-    let mut fresh = None;
+    let (mut fresh, mut token) = (None, None);
     while let Some(mut list) = lists.pop() {
         list.limit = Some(PAGE_MAX);
-        // Only a partition's first page waits for its quorums. The client's tokens keep the later ones as fresh.
+        // Only a partition's first page waits for its quorums.
         let partition = list.start(&connection.network).ok().map(|(partition, _)| partition);
-        let consistency = (list.cursor.is_some() && fresh == partition).then_some(Consistency::Local);
-        fresh = partition;
-        let request = Request { consistency, ..Operation::ListBookings(list.clone()).into() };
-        let page = succeeded(connection.send(request).await?)?;
+        let earlier = token.as_ref().filter(|_| list.cursor.is_some() && fresh == partition);
+        let page = succeeded(connection.send(following(earlier, Operation::ListBookings(list.clone()))).await?)?;
+        (fresh, token) = (partition, page.token.clone());
         for listed @ Listed { account, booking, partition, details } in page.bookings.iter().flatten() {
             if !seen.insert([partition, account, booking].map(String::clone)) {
                 continue;

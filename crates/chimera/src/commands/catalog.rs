@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{Consistency, Operation, Request, Search, nfc};
+use chimera_ops::{After, Consistency, Operation, Request, Search, Token, nfc};
 
 use super::ending::Undone;
 use super::output::{counted, printable};
@@ -12,26 +12,32 @@ use super::target::Connection;
 
 const NAMES_SHOWN_MAX: usize = 20;
 
+/// A read that shows at least what an earlier one did, or else is `latest`. The client would add that token by itself, but
+/// drops it if no gateway that it reaches has got so far.
+pub fn following(token: Option<&Token>, read: Operation) -> Request {
+    let consistency = Some(token.map_or(Consistency::Latest, |_| Consistency::Local));
+    Request { consistency, after: token.cloned().map(After::Token).into_iter().collect(), ..read.into() }
+}
+
 /// A search by prefix, a page at a time.
 struct Pages<'a> {
     connection: &'a Connection,
     search: Search,
-    consistency: Consistency,
+    token: Option<Token>,
 }
 
 impl<'a> Pages<'a> {
     fn new(connection: &'a Connection, ledger: &str, search: Search) -> Pages<'a> {
         let (partition, ledger, prefix) = (ledger.into(), ledger.into(), Some(search.prefix.unwrap_or_default()));
         let search = Search { partition, ledger, prefix, limit: Some(PAGE_MAX), ..search };
-        Pages { connection, search, consistency: Consistency::Latest }
+        Pages { connection, search, token: None }
     }
 
     /// Only the first page asks a quorum: the rest follow its token. The last leaves no cursor.
     async fn next(&mut self) -> Result<Vec<String>> {
-        let consistency = Some(std::mem::replace(&mut self.consistency, Consistency::Local));
-        let request = Request { consistency, ..Operation::Search(self.search.clone()).into() };
+        let request = following(self.token.as_ref(), Operation::Search(self.search.clone()));
         let page = self.connection.read_as(&self.search.ledger, request).await?;
-        self.search.cursor = page.next;
+        (self.search.cursor, self.token) = (page.next, page.token);
         Ok(page.pools.into_iter().flatten().map(|counts| counts.pool).collect())
     }
 }

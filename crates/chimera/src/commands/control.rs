@@ -165,8 +165,9 @@ async fn close_listed(list: &Path, by: &Operator, done: &str, kind: fn(Close) ->
         let (key, units) = (chunk_key(&(done, &key, pools)), Some(UnitList::Ranges(units.clone())));
         kind(Close { key, ledger: ledger.clone(), pools: pools.to_vec(), units })
     };
+    let pools = Vec::from_iter(alike.values().flatten().cloned());
+    catalog::ensure_known(&connection, &ledger, &pools).await.context("nothing was changed")?;
     write_all(&connection, chunks.map(operation).collect()).await?;
-    let pools = Vec::from_iter(alike.into_values().flatten());
     match by.target.json {
         true => print_json(&json!({ "ledger": ledger, "pools": pools, "dry_run": false }))?,
         false => println!("{done} units of {}.", counted(pools.len(), "pool")),

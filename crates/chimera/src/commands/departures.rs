@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{Assurance, Consistency, Feed, FeedCursor, Lot, Operation, ReadPool, Request, Units};
+use chimera_ops::{Assurance, Feed, FeedCursor, Lot, Operation, ReadPool, Request, Units};
 use chimera_types::LedgerId;
 
 use super::catalog;
@@ -13,9 +13,19 @@ use super::target::Connection;
 pub type UnitsByPool = BTreeMap<String, Units>;
 
 /// The units that were ever withdrawn from each of these pools, whether or not they were stocked again.
-pub async fn withdrawn_from(connection: &Connection, id: LedgerId, pools: BTreeSet<&str>) -> Result<UnitsByPool> {
-    let unlisted = catalog::unlisted(connection, &connection.network.ledger(id).name, pools.clone(), false).await?;
-    Departures::new(connection, id, None).read(&(&pools - &unlisted), Kind::Withdrawal).await
+///
+/// If the feeds can't be read, that is any unit of the pools that exist, and the error comes with them.
+pub async fn withdrawn_from(
+    connection: &Connection,
+    id: LedgerId,
+    pools: BTreeSet<&str>,
+) -> Result<(UnitsByPool, Option<Error>)> {
+    let existing =
+        &pools - &catalog::unlisted(connection, &connection.network.ledger(id).name, pools.clone(), false).await?;
+    Ok(match Departures::new(connection, id, None).read(&existing, Kind::Withdrawal).await {
+        Ok(withdrawn) => (withdrawn, None),
+        Err(error) => (existing.into_iter().map(|pool| (pool.into(), Units::every())).collect(), Some(error)),
+    })
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,14 +60,14 @@ impl<'a> Departures<'a> {
             let failed = format!("cannot learn which units have left {partition}");
             // A `latest` feed would wait for a dark partner. A pool's read asks only this ledger, and the feed follows its token.
             let fresh = ReadPool { partition, ledger: ledger.to_string(), pool: any.into(), counts: true };
-            connection.read_as(ledger, Operation::ReadPool(fresh).into()).await.context(failed.clone())?;
+            let fresh = connection.read_as(ledger, Operation::ReadPool(fresh).into()).await.context(failed.clone())?;
             let mut has_more = true;
             while has_more {
                 let mut cursor = feed.start()?;
                 cursor.changes = FeedCursor::NOW.changes;
                 feed.cursor = Some(cursor.to_string());
-                let (consistency, assurance) = (Some(Consistency::Local), Some(Assurance::Overlap));
-                let request = Request { consistency, assurance, ..Operation::Feed(feed.clone()).into() };
+                let request = catalog::following(fresh.token.as_ref(), Operation::Feed(feed.clone()));
+                let request = Request { assurance: Some(Assurance::Overlap), ..request };
                 let page = connection.read_as(ledger, request).await.context(failed.clone())?;
                 let movements = page.moves.into_iter().flatten().filter(|one| one.to.is_some() == (kind == Kind::Move));
                 for Lot { pool, units } in movements.flat_map(|one| one.moved).filter(|lot| pools.contains(&*lot.pool))

@@ -141,7 +141,7 @@ struct Import<'a> {
 impl Import<'_> {
     async fn load_ledger(&mut self, ledger: LedgerId, rows: &[StockRow], withdrawn: Withdrawn) {
         let mut ever_withdrawn = match withdrawn {
-            Withdrawn::Restock => Ok(BTreeMap::new()),
+            Withdrawn::Restock => Ok(Default::default()),
             _ => withdrawn_from(self.connection, ledger, rows.iter().map(|row| &*row.pool).collect()).await,
         };
         if ever_withdrawn.is_ok()
@@ -149,7 +149,7 @@ impl Import<'_> {
         {
             ever_withdrawn = Err(error.context("the ledger's rules are not all set"));
         }
-        let ever_withdrawn = match ever_withdrawn {
+        let (ever_withdrawn, unread) = match ever_withdrawn {
             Ok(units) => units,
             Err(error) => return self.fail(&Vec::from_iter(rows), error),
         };
@@ -196,7 +196,14 @@ impl Import<'_> {
         for (row, gone) in self.find_lost(ledger, repeated.into_iter().map(whole).collect()).await {
             self.fail(&[row], has_left(gone));
         }
-        partial.extend(set_aside.into_iter().map(whole));
+        let set_aside = set_aside.into_iter().map(whole);
+        match unread {
+            Some(error) => {
+                let absent = self.find_absent(ledger, set_aside.collect()).await;
+                self.fail(&Vec::from_iter(absent.into_iter().map(|(row, _)| row)), error);
+            }
+            None => partial.extend(set_aside),
+        }
         for (row, missing) in self.find_lost(ledger, partial).await {
             let why = was_withdrawn(row, &missing).map_or_else(
                 || anyhow!("the ledger has these units but for {missing}; to add those, give them their own row"),

@@ -7,13 +7,13 @@ use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::witnesses::{Loss, Testimony, is_quorum};
 use chimera_inventory::{Audit, Census, Repair, reconcile};
 use chimera_node::{Existing, PUBLIC, Replica, write_file};
-use chimera_ops::{Lot, Run};
 use chimera_types::{
     BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
 };
 
 use super::plan::{Part, Plan, PlanFile, doubtful, due_after, names, renewed, unit_count};
 use super::runner::{Canvasser, Runner};
+use crate::tables::write_inventory;
 
 /// Room in a block for the operator's signature.
 const APPROVAL_BYTES: usize = 256;
@@ -217,8 +217,8 @@ pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result
         false => audit(&network, findings, base)?,
     };
 
-    write_file(&list, &table(&network, name, &audit.off_sale)?, PUBLIC, Existing::Refuse)?;
-    write_file(&closed, &table(&network, name, &audit.closed)?, PUBLIC, Existing::Refuse)?;
+    write_file(&list, &write_inventory(&network, name, &audit.off_sale)?, PUBLIC, Existing::Refuse)?;
+    write_file(&closed, &write_inventory(&network, name, &audit.closed)?, PUBLIC, Existing::Refuse)?;
     let plan = Plan {
         network: network.id(),
         nonce: Hash(chimera_node::random()?),
@@ -245,16 +245,4 @@ pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result
         closed.display()
     );
     Ok(())
-}
-
-/// As `chimera stock import` reads it. A row has one range with both its ends, which no spreadsheet takes for a number.
-fn table(network: &Network, ledger: &str, lots: &[(PartitionId, Lot)]) -> Result<Vec<u8>> {
-    let mut table = csv::Writer::from_writer(Vec::new());
-    table.write_record(["ledger", "pool", "units", "partition"])?;
-    for (partition, Lot { pool, units }) in lots {
-        for Run { first, last } in units.runs() {
-            table.write_record([ledger, pool, &format!("{first}-{last}"), network.partition_name(*partition)])?;
-        }
-    }
-    Ok(table.into_inner()?)
 }

@@ -1,15 +1,18 @@
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_ops::limits::{POOL_NAME_BYTES_MAX, RANGES_MAX};
-use chimera_ops::{PoolRules, Run, Units, nfc};
+use chimera_ops::{Lot, PoolRules, Run, Units, nfc};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::Source;
+use super::quotes::CURLY_OPENERS;
 use super::reader::Problems;
 use super::rules::{RuleCells, RuleColumns};
 
 const COLUMNS: [&str; 4] = ["ledger", "pool", "units", "partition"];
+/// Where this column says `json`, the pool's cell is a JSON string.
+const ENCODING: &str = "pool_encoding";
 
 /// One row of an inventory file.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -64,9 +67,15 @@ pub fn read_listed_stock(path: &Path) -> Result<chimera_check::Inventory> {
 fn parse_rows<L: Ord, P>(source: &Source, place: impl Fn(&str, &str) -> Result<(L, P)>) -> Result<Vec<StockRow<L, P>>> {
     let table = source.table(&COLUMNS)?;
     let (columns, rules) = (table.required(COLUMNS), RuleColumns::of(&table)?);
+    let encoding = table.column(ENCODING);
     let (mut rows, mut problems) = table.parse(|row| {
         let [ledger, pool, units, partition] = columns.map(|column| row.cell(column));
-        let ((ledger, partition), pool) = (place(ledger, partition)?, nfc(pool).into_owned());
+        let pool: String = match encoding.map_or("", |column| row.cell(column)) {
+            "" => pool.into(),
+            "json" => serde_json::from_str(pool).context("the pool is not a JSON string")?,
+            other => bail!("{ENCODING} is {other:?}; write json, or nothing"),
+        };
+        let ((ledger, partition), pool) = (place(ledger, partition)?, nfc(&pool).into_owned());
         ensure!(!pool.is_empty(), "the pool is missing");
         ensure!(pool.len() <= POOL_NAME_BYTES_MAX, "the pool's name is over {POOL_NAME_BYTES_MAX} bytes");
         Ok(StockRow {
@@ -109,6 +118,28 @@ fn note_overlaps<L, P>(rows: &[StockRow<L, P>], problems: &mut Problems) {
     }
 }
 
+/// A spreadsheet takes 1-40 for January 1940, and may save it as 01-1940.
+fn may_be_date(run: Run) -> bool {
+    matches!(run, Run { first: 1..=12, last: 1900..=2099 })
+}
+
+/// A file that [`parse_inventory`] reads as exactly these lots. A row has one range, with both its ends.
+pub fn write_inventory(network: &Network, ledger: &str, lots: &[(PartitionId, Lot)]) -> Result<Vec<u8>> {
+    let is_plain =
+        |pool: &str| pool == pool.trim() && !pool.contains(char::is_control) && !pool.starts_with(CURLY_OPENERS);
+    let width = COLUMNS.len() + usize::from(!lots.iter().all(|(_, lot)| is_plain(&lot.pool)));
+    let mut table = csv::Writer::from_writer(Vec::new());
+    table.write_record(COLUMNS.into_iter().chain([ENCODING]).take(width))?;
+    for (partition, Lot { pool, units }) in lots {
+        let (pool, encoding) = if is_plain(pool) { (pool.clone(), "") } else { (serde_json::to_string(pool)?, "json") };
+        for &run @ Run { first, last } in units.runs() {
+            let range = if may_be_date(run) { format!("{first}-99,100-{last}") } else { format!("{first}-{last}") };
+            table.write_record(&[ledger, &pool, &range, network.partition_name(*partition), encoding][..width])?;
+        }
+    }
+    Ok(table.into_inner()?)
+}
+
 fn parse_units(cell: &str) -> Result<Units> {
     // Word processors turn hyphens into dashes.
     let text = cell.replace(['\u{2010}', '\u{2011}', '\u{2013}', '\u{2014}', '\u{2212}'], "-");
@@ -118,8 +149,9 @@ fn parse_units(cell: &str) -> Result<Units> {
     let units: Units = text.parse().map_err(|_| {
         anyhow!("the units are {cell:?}, not a rising range within 0-65535; if that became a date, format it as text")
     })?;
-    // A spreadsheet takes 1-40 for January 1940, and may save it as 01-1940.
-    if let [Run { first: month @ 1..=12, last: year @ 1900..=2099 }] = *units.runs() {
+    if let [run @ Run { first: month, last: year }] = *units.runs()
+        && may_be_date(run)
+    {
         let is_date = text == format!("{month:02}-{year}");
         ensure!(
             !is_date,

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 
-const CURLY_OPENERS: [char; 2] = ['\u{201c}', '\u{201e}'];
+pub const CURLY_OPENERS: [char; 2] = ['\u{201c}', '\u{201e}'];
 
 /// Checks the text of one row, of a table whose rows have at least `columns` cells.
 pub fn check(text: &str, delimiter: char, columns: usize) -> Result<()> {

@@ -7,6 +7,7 @@ mod deploy;
 mod first_start;
 mod handovers;
 mod health;
+mod importing;
 mod joining;
 mod late_directory;
 mod operators;
