@@ -63,7 +63,13 @@ export type OperatorWrite = { ledger: string } & (
   | { op: "limit_account"; account: string; max_units?: number }
   | { op: "suspend_account"; account: string; suspended: boolean }
   | { op: "rotate_operator"; identities: string[] }
-  | { op: "set_validators"; validators?: ValidatorChange[]; min_margin?: number; require_overlap?: boolean; force?: boolean }
+  | {
+      op: "set_validators";
+      validators?: ValidatorChange[];
+      min_margin?: number;
+      require_overlap?: boolean;
+      force?: boolean;
+    }
   | { op: "upgrade"; rules: number }
   | { op: "approve"; approval: Record<string, unknown> }
 );
