@@ -8,6 +8,6 @@
 
 **Fix.** A call that ends without being served moves the choice on, and reads and writes have one each.
 
-**Cost.** None. A connection that a load balancer keeps to a gateway which isn't ready is another bug, and still open.
+**Cost.** None. A connection that a load balancer keeps to a gateway which isn't ready is [another bug](bug-kept-connection-pins-client.md).
 
 **Tests.** `after_a_call_without_a_final_answer_the_next_starts_at_another_gateway` and `a_read_at_a_validator_draws_no_write_there` in `crates/client/tests/client/behaviour.rs`.

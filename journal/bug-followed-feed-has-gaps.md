@@ -6,7 +6,7 @@
 
 **Cause.** A request that waited with `now` was sent again as it was. The gateway skipped empty pages, and their `pruned_ms` with them.
 
-**Fix.** The command turns `now` into a cursor before it waits, and prints a note on pruning. The gateway answers with an empty page that has `pruned_ms`.
+**Fix.** The clients' `send` and the command turn `now` into a cursor before they wait. The command needs its own, to name it if it fails, and prints a note on pruning. The gateway answers with an empty page that has `pruned_ms`.
 
 **Cost.** One more request at the start.
 

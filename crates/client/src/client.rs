@@ -6,13 +6,14 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chimera_ops::{ErrorCode, Expected, Operation, Outcome, Request, Status, VerifyError};
+use chimera_ops::{ErrorCode, Expected, Feed, Operation, Outcome, Request, Status, VerifyError};
 use chimera_types::{Network, PartitionId, ProofError};
 use futures_util::StreamExt;
 use serde::de::DeserializeOwned;
 
 use crate::combiner::Combiner;
 use crate::http::Http;
+use crate::lane::Lane;
 use crate::retry::{Retry, attempt_time_max};
 use crate::{Config, Error, IN_FLIGHT_MAX, Stream, Verifier, lock};
 
@@ -59,18 +60,36 @@ impl Client {
     /// A `committed` or `refused` outcome has been verified. `pending` means that a write may still take effect.
     /// Concurrent calls share requests to the gateway, and the check of each block's signature.
     pub async fn send(&self, request: impl Into<Request>) -> Result<Outcome, Error> {
-        let mut request = request.into();
+        let (mut request, started) = (request.into(), Instant::now());
+        // `now` moves on, so each new attempt would skip the changes that came before it.
+        if let Operation::Feed(feed @ Feed { follow: true, .. }) = &request.op
+            && feed.cursor.as_deref() == Some(Feed::NOW)
+        {
+            let op = Operation::Feed(Feed { follow: false, ..feed.clone() });
+            let page = self.insist(Request { op, ..request.clone() }, started).await?;
+            let Some(cursor) = page.next else { return Ok(page) };
+            request.op = Operation::Feed(Feed { cursor: Some(cursor), ..feed.clone() });
+        }
+        self.insist(request, started).await
+    }
+
+    async fn insist(&self, mut request: Request, started: Instant) -> Result<Outcome, Error> {
         let mut attached = self.config.read_tokens.attach(&mut request);
         let (mut json, gateways) = (Bytes::from(encode(&request)), self.http.gateway_count());
         let preferred = self.preferred(request.op.is_read());
-        let (mut retry, first) = (Retry::new(Instant::now()), preferred.load(Relaxed));
+        let (mut retry, first) = (Retry::new(started), preferred.load(Relaxed));
         let mut gateway = first;
         loop {
-            let (answer, mut retry_after) = self.combiner.post(gateway, json.clone(), attempt_time_max(&request)).await;
+            let (answer, mut retry_after) =
+                self.combiner.post(Lane::of(gateway, &request), json.clone(), attempt_time_max(&request)).await;
             let result = match answer {
                 Ok(outcome) => self.accept_or_catch_up(gateway, &request, retry.started, outcome).await,
                 Err(error) => Err(error),
             };
+            // New connections would only add to an overloaded gateway's work.
+            if !has_served(&result) && error_code(&result) != Some(ErrorCode::Overloaded) {
+                self.http.reconnect(gateway);
+            }
             let mut pause = retry.after(&result, self.config.patience, Instant::now());
             if attached.has_claims && retry.is_out_of_reach(&result, gateways, pause.is_none()) {
                 self.config.read_tokens.drop_claims(&mut request, std::mem::take(&mut attached));
@@ -210,9 +229,12 @@ impl Client {
 /// Whether the gateway that gave a call's last answer is one at which to start the next.
 fn has_served(result: &Result<Outcome, Error>) -> bool {
     let is_own_failing = |code: ErrorCode| code.is_transient() || code == ErrorCode::Unauthorized;
-    result.as_ref().is_ok_and(|outcome| {
-        outcome.status != Status::Pending && outcome.error.as_ref().is_none_or(|error| !is_own_failing(error.code))
-    })
+    result.as_ref().is_ok_and(|outcome| outcome.status != Status::Pending)
+        && !error_code(result).is_some_and(is_own_failing)
+}
+
+fn error_code(result: &Result<Outcome, Error>) -> Option<ErrorCode> {
+    Some(result.as_ref().ok()?.error.as_ref()?.code)
 }
 
 /// Whether newer handovers or a newer directory might change this verdict.

@@ -13,14 +13,12 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::http::{Http, Lines, STREAM_PATH, STREAM_TYPE};
+use crate::lane::Lane;
 use crate::{Error, lock};
 
 const REQUEST_LINES_MAX: usize = 2_048;
 /// Half of what nginx takes by default.
 const REQUEST_BYTES_MAX: usize = 512 << 10;
-/// Requests start this far apart, times the square of those that are open. So a lone call waits for nothing, answers
-/// that take 300 ms cost a call 2 ms on average, and a gateway that is silent for 12 s ties up under 300 connections.
-const SPACING: Duration = Duration::from_nanos(500);
 
 /// An unverified answer, and its `Retry-After`.
 pub(crate) type Answer = (Result<Outcome, Error>, Option<Duration>);
@@ -42,37 +40,40 @@ struct Queue {
 #[derive(Clone)]
 pub(crate) struct Combiner {
     http: Http,
-    /// By gateway.
-    queues: Arc<[Mutex<Queue>]>,
+    /// Those with a call that waits, or a request that is open.
+    queues: Arc<Mutex<HashMap<Lane, Queue>>>,
 }
 
 impl Combiner {
     pub fn new(http: Http) -> Combiner {
-        Combiner { queues: (0..http.gateway_count()).map(|_| Mutex::default()).collect(), http }
+        Combiner { queues: Arc::default(), http }
     }
 
     /// Makes one attempt.
-    pub async fn post(&self, gateway: usize, json: Bytes, wait: Duration) -> Answer {
-        let (answer, answered) = oneshot::channel();
+    pub async fn post(&self, lane: Lane, json: Bytes, wait: Duration) -> Answer {
+        let ((answer, answered), gateway) = (oneshot::channel(), lane.gateway);
         {
-            let mut queue = lock(&self.queues[gateway]);
-            if queue.waiting.is_empty() {
-                let due = queue.last_start.map(|last| last + SPACING * queue.open.saturating_pow(2));
-                tokio::spawn(self.clone().dispatch(gateway, due));
-            }
+            let mut queues = lock(&self.queues);
+            let queue = queues.entry(lane.clone()).or_default();
             queue.waiting.push(Waiting { json, wait, answer });
+            if queue.waiting.len() == 1 {
+                let Queue { open, last_start, .. } = *queue;
+                let due = last_start.map(|last| last + lane.spacing(open, queues.values().map(|queue| queue.open)));
+                tokio::spawn(self.clone().dispatch(lane, due));
+            }
         }
         let answer = tokio::time::timeout(wait, answered).await.ok().and_then(Result::ok);
         answer.unwrap_or_else(|| (Err(self.http.silent(gateway, wait)), None))
     }
 
-    async fn dispatch(self, gateway: usize, due: Option<Instant>) {
+    async fn dispatch(self, lane: Lane, due: Option<Instant>) {
         match due.filter(|&due| due > Instant::now()) {
             Some(due) => tokio::time::sleep_until(due).await,
             // Calls that are ready to run join this one.
             None => tokio::task::yield_now().await,
         }
-        let mut queue = lock(&self.queues[gateway]);
+        let mut queues = lock(&self.queues);
+        let queue = queues.get_mut(&lane).expect("calls are waiting in it");
         let mut waiting = std::mem::take(&mut queue.waiting).into_iter().peekable();
         while let Some(first) = waiting.next() {
             let (mut bytes, mut calls) = (first.json.len(), vec![first]);
@@ -83,11 +84,12 @@ impl Combiner {
                 calls.push(call);
             }
             (queue.open, queue.last_start) = (queue.open + 1, Some(Instant::now()));
-            tokio::spawn(self.clone().exchange(gateway, calls));
+            tokio::spawn(self.clone().exchange(lane.clone(), calls));
         }
     }
 
-    async fn exchange(self, gateway: usize, calls: Vec<Waiting>) {
+    async fn exchange(self, lane: Lane, calls: Vec<Waiting>) {
+        let gateway = lane.gateway;
         match <[Waiting; 1]>::try_from(calls) {
             Ok([Waiting { json, wait, answer }]) => {
                 let reply = self.http.call(gateway, "/v1/ops", Some(json), wait).await;
@@ -103,7 +105,12 @@ impl Combiner {
                 }
             }
         }
-        lock(&self.queues[gateway]).open -= 1;
+        let mut queues = lock(&self.queues);
+        let queue = queues.get_mut(&lane).expect("a request is open in it");
+        queue.open -= 1;
+        if queue.open == 0 && queue.waiting.is_empty() {
+            queues.remove(&lane);
+        }
     }
 
     /// Hands out each line as it comes, with its proof. Returns the answer to all that remain.

@@ -1,7 +1,7 @@
 //! HTTP and HTTPS requests to one gateway, with limits on size and time.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -17,7 +17,7 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use crate::{Config, Error};
+use crate::{Config, Error, lock};
 
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(3);
 /// Less than a load balancer's usual 60 s, so that no request meets a connection just as that is closed.
@@ -36,7 +36,10 @@ type Pool = hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Bo
 
 /// Makes single requests that nothing verifies or repeats, for tools that judge the answers themselves.
 #[derive(Clone)]
-pub struct Connections(Pool);
+pub struct Connections {
+    connector: HttpsConnector<HttpConnector>,
+    pool: Pool,
+}
 
 impl Connections {
     /// Without `ca_pem`, the system's certificate authorities are loaded if some URL `is_secure`.
@@ -46,13 +49,16 @@ impl Connections {
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_WAIT_MAX));
         let tls = tls_config(ca_pem, is_secure)?;
-        let connector =
-            HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().wrap_connector(tcp);
+        let builder = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1();
+        Ok(Connections::over(builder.wrap_connector(tcp)))
+    }
+
+    fn over(connector: HttpsConnector<HttpConnector>) -> Connections {
         let pool = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
             .pool_idle_timeout(IDLE_MAX)
             .pool_timer(TokioTimer::new())
-            .build(connector);
-        Ok(Connections(pool))
+            .build(connector.clone());
+        Connections { connector, pool }
     }
 
     /// Posts `json`, and returns the answer's body whatever its status.
@@ -70,14 +76,18 @@ impl Connections {
     }
 
     fn at(&self, url: &str, token: &str) -> Result<Http, Error> {
-        Ok(Http { pool: self.0.clone(), urls: [base_url(url)?].into(), authorization: bearer(token)? })
+        Ok(Http {
+            connections: [Mutex::new(self.clone())].into(),
+            urls: [base_url(url)?].into(),
+            authorization: bearer(token)?,
+        })
     }
 }
 
 /// The gateways of a client, by number, and its credentials for them.
 #[derive(Clone)]
 pub(crate) struct Http {
-    pool: Pool,
+    connections: Arc<[Mutex<Connections>]>,
     urls: Arc<[String]>,
     authorization: HeaderValue,
 }
@@ -95,8 +105,9 @@ impl Http {
             return Err(Error::Config("no gateway is given".into()));
         }
         let is_secure = urls.iter().any(|url| url.starts_with("https:"));
-        let Connections(pool) = Connections::new(config.ca_pem.as_deref(), is_secure)?;
-        Ok(Http { pool, urls, authorization: bearer(&config.token)? })
+        let Connections { connector, .. } = Connections::new(config.ca_pem.as_deref(), is_secure)?;
+        let connections = urls.iter().map(|_| Mutex::new(Connections::over(connector.clone()))).collect();
+        Ok(Http { connections, urls, authorization: bearer(&config.token)? })
     }
 
     pub fn with_token(&self, token: &str) -> Result<Http, Error> {
@@ -105,6 +116,12 @@ impl Http {
 
     pub fn gateway_count(&self) -> usize {
         self.urls.len()
+    }
+
+    /// Gives later requests new connections, which a load balancer may lead to another process. Open requests go on.
+    pub fn reconnect(&self, gateway: usize) {
+        let mut connections = lock(&self.connections[gateway]);
+        *connections = Connections::over(connections.connector.clone());
     }
 
     pub fn unreachable(&self, gateway: usize, cause: impl std::fmt::Display) -> Error {
@@ -151,7 +168,8 @@ impl Http {
             None => request.body(Body::default()),
         };
         let request = request.map_err(|error| Error::Config(format!("cannot request {path:?}: {error}")))?;
-        self.pool.request(request).await.map_err(|error| self.broken(gateway, &error))
+        let response = lock(&self.connections[gateway]).pool.request(request);
+        response.await.map_err(|error| self.broken(gateway, &error))
     }
 
     pub async fn collect(&self, gateway: usize, response: Response<Incoming>) -> Result<Reply, Error> {

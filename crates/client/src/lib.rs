@@ -8,6 +8,7 @@
 mod client;
 mod combiner;
 mod http;
+mod lane;
 mod link;
 mod retry;
 mod sets;

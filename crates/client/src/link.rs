@@ -16,6 +16,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 use crate::http::{Body, Lines, STREAM_PATH, STREAM_TYPE};
+use crate::lane::Lane;
 use crate::{Client, Error};
 
 const OPEN_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -156,7 +157,8 @@ async fn run(client: &Client, id: LinkId, chunks: Chunks, events: &Events) -> Re
 
 /// Runs until a request fails.
 async fn combine(client: &Client, id: LinkId, mut chunks: Chunks, events: &Events) -> Error {
-    let post = async |line: u64, json, wait| (line, client.combiner.post(id.gateway, json, wait).await.0);
+    let post =
+        async |line: u64, json, wait| (line, client.combiner.post(Lane::new(id.gateway, wait), json, wait).await.0);
     let (mut numbers, mut open) = (0.., FuturesUnordered::new());
     loop {
         tokio::select! {

@@ -1,0 +1,69 @@
+//! How calls share requests and connections, also behind balancers and proxies.
+
+use chimera_client::Client;
+use chimera_ops::{ErrorCode, Feed, Operation, Outcome, Request, Status};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::behaviour::{booking, config, honest, once};
+use crate::gateway::{Gateway, error};
+
+/// Gives the first connection to one gateway and all others to the next, as a balancer does whose probe then fails.
+async fn balancer(first: &Gateway, later: &Gateway) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let [mut target, later] = [first, later].map(|gateway| gateway.url.replace("http://", ""));
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = TcpStream::connect(std::mem::replace(&mut target, later.clone())).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    url
+}
+
+fn follow(cursor: Option<&str>) -> Request {
+    let (partition, cursor) = ("hotel+rail".into(), cursor.map(Into::into));
+    Operation::Feed(Feed { partition, ledger: None, follow: true, cursor, limit: None }).into()
+}
+
+#[tokio::test]
+async fn a_kept_connection_ties_no_client_to_a_failing_gateway() {
+    for failure in [Outcome::default(), error(ErrorCode::Behind), error(ErrorCode::PartitionUnavailable)] {
+        let (cut_off, healthy) = (Gateway::start(move |_| Some(failure.clone())).await, Gateway::start(honest).await);
+        let client = Client::new(once(&balancer(&cut_off, &healthy).await)).unwrap();
+        assert_ne!(client.send(booking()).await.unwrap().status, Status::Committed);
+        assert_eq!(client.send(booking()).await.unwrap().status, Status::Committed);
+    }
+}
+
+#[tokio::test]
+async fn an_overloaded_gateway_gets_no_new_connections() {
+    let (busy, other) = (Gateway::start(|_| Some(error(ErrorCode::Overloaded))).await, Gateway::start(honest).await);
+    let client = Client::new(once(&balancer(&busy, &other).await)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(client.send(booking()).await, Ok(error(ErrorCode::Overloaded)));
+    }
+}
+
+#[tokio::test]
+async fn a_followed_feed_shares_no_request_with_a_booking() {
+    let gateway = Gateway::start(honest).await;
+    let client = Client::new(config(&[&gateway.url])).unwrap();
+    tokio::try_join!(client.send(booking()), client.send(follow(None))).unwrap();
+    assert_eq!(gateway.streams(), 0);
+    tokio::try_join!(client.send(follow(None)), client.send(follow(None))).unwrap();
+    assert_eq!(gateway.streams(), 1);
+}
+
+#[tokio::test]
+async fn a_feed_that_is_followed_from_now_keeps_its_place_over_attempts() {
+    let feed = |waits: Outcome| {
+        Gateway::start(move |request| match &request.op {
+            Operation::Feed(Feed { follow: true, .. }) => Some(waits.clone()),
+            _ => honest(request).map(|page| Outcome { next: Some("7.0.0.0".into()), ..page }),
+        })
+    };
+    let (failing, healthy) = (feed(error(ErrorCode::Behind)).await, feed(honest(&follow(None)).unwrap()).await);
+    Client::new(config(&[&failing.url, &healthy.url])).unwrap().send(follow(Some(Feed::NOW))).await.unwrap();
+    assert_eq!(healthy.received(), [follow(Some("7.0.0.0"))]);
+}
