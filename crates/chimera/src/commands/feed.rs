@@ -34,7 +34,7 @@ pub async fn run(Args { partition, ledger, cursor, follow, accept, target }: Arg
     // Only the first page asks a quorum: the rest follow its token.
     let (mut consistency, mut pruned_ms) = (Consistency::Latest, None);
     loop {
-        // `now` moves on, so a request that waits with it would skip what came before each new attempt.
+        // A failure must name a cursor from which nothing is skipped, and `now` is none.
         feed.follow = follow && feed.cursor.as_deref() != Some(Feed::NOW);
         let request = Request { consistency: Some(consistency), ..Operation::Feed(feed.clone()).into() };
         let page = connection.send(request).await.and_then(succeeded).with_context(|| match &feed.cursor {

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use chimera_ops::limits::UNITS_PER_MOVE_MAX;
 use chimera_ops::{Move, Operation, Outcome, Reason, Status, UnitList, Units, Withdraw, nfc};
 use serde_json::json;
 
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
 use super::catalog;
+use super::ending::Undone;
 use super::output::{UNSETTLED, counted, failure, print_json, show};
 use super::target::Connection;
 
@@ -53,15 +54,17 @@ impl Total {
         } else {
             println!("{text}")
         }
-        note_unsettled(self.unsettled);
+        ensure_none_left(self.unsettled)?;
         Ok(ExitCode::SUCCESS)
     }
 }
 
-fn note_unsettled(unsettled: bool) {
-    if unsettled {
-        eprintln!("Note: {UNSETTLED}. Run the command again later, with a new key, to take those.");
-    }
+fn ensure_none_left(unsettled: bool) -> Result<()> {
+    ensure!(
+        !unsettled,
+        Undone::Refused(format!("{UNSETTLED}; run the command again later, with a new key, to take those"))
+    );
+    Ok(())
 }
 
 /// The key and the pools of a move or a withdrawal, and the most units that it takes from each.
@@ -150,11 +153,11 @@ pub async fn release(connection: &Connection, mut whole: Operation, until_empty:
     if let [only] = &parts[..] {
         let outcome = connection.send(only.clone()).await?;
         if outcome.more != Some(true) && !is_filled(&outcome) {
-            note_unsettled(outcome.unsettled);
             let code = show(&outcome, json)?;
             if outcome.status == Status::Committed {
                 outcome.holds.iter().for_each(|hold| _ = untouched.remove(&hold.pool));
                 check(untouched).await?;
+                ensure_none_left(outcome.unsettled)?;
             }
             return Ok(code);
         }
@@ -185,5 +188,18 @@ pub async fn release(connection: &Connection, mut whole: Operation, until_empty:
     match refusals.iter().find(|refusal| !found_none(refusal)) {
         Some(refusal) => Err(failure(refusal).context("some free units are left")),
         None => Ok(code),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_withdrawal_that_had_to_leave_units_is_not_done() {
+        let (mut total, op) = (Total::default(), Operation::Withdraw(Withdraw::default()));
+        assert!(total.report(&op, false).is_ok());
+        total.add(&Outcome { unsettled: true, ..Outcome::default() });
+        assert!(matches!(total.report(&op, false).unwrap_err().downcast_ref(), Some(Undone::Refused(_))));
     }
 }

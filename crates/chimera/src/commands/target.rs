@@ -105,7 +105,9 @@ impl Target {
         if self.dir.is_none() || self.genesis.is_some() {
             learn_of_additions(&config).await?;
         }
-        let known = KnownSets::load(&config.verifier, self.dir.as_deref()).map(Arc::new);
+        let known = KnownSets::load(&config.verifier, self.dir.as_deref());
+        // What rests on a checkpoint is not saved, or commands that aren't given it would trust it too.
+        let known = known.filter(|_| self.checkpoint.is_none()).map(Arc::new);
         self.prime(&config.verifier)?;
         let connection = Connection::new(config, operator_tokens, manifest.filter(|_| self.url.is_empty()))?;
         Ok(Connection { _known: known, ..connection })

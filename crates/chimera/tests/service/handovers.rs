@@ -82,6 +82,18 @@ fn old_handovers_stay_with_their_ledger_and_others_start_from_a_checkpoint() {
 }
 
 #[test]
+fn a_checkpoint_is_trusted_only_by_the_command_that_is_given_it() {
+    let site = Site::up(&["a"]);
+    reweigh(&site, 1);
+    await_handovers(&site);
+    site.write("checkpoint.json", site.run("account", "validators checkpoint").ok().out);
+    site.run("account", "book --key one hotel:room rail:seat --checkpoint checkpoint.json").ok();
+    assert!(!site.path("caches").exists(), "later commands would trust the checkpoint's sets");
+    site.run("account", "book --key two hotel:room rail:seat").ok();
+    assert!(site.path("caches").exists());
+}
+
+#[test]
 fn an_old_key_stays_until_newcomers_have_copied_the_handovers_before_their_checkpoint() {
     let mut site = Site::up(&["a"]);
     (1..=CHANGES).for_each(|number| reweigh(&site, number));
