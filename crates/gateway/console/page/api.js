@@ -119,6 +119,13 @@ export class Api {
   }
 }
 
+/**
+ * Whether the error holds for every attempt with the same key and body. Any other may be the answer to a repeat of a write
+ * that is under way, since a browser or a proxy sends a request again by itself when its connection breaks.
+ * @type {(outcome: Outcome) => boolean}
+ */
+export const canNeverAct = ({ error }) => ["key_reused", "invalid", "too_large"].includes(error?.code ?? "");
+
 export function freshKey() {
   const digits = [...crypto.getRandomValues(new Uint8Array(12))].map((byte) => byte.toString(16).padStart(2, "0"));
   return `console-${digits.join("")}`;

@@ -1,7 +1,7 @@
 // The form that books a bundle, and its outcome.
 
 /** @import {Api, Outcome, Status} from "./api.js" */
-import { freshKey, partitionsOf } from "./api.js";
+import { canNeverAct, freshKey, partitionsOf } from "./api.js";
 import { certificateView } from "./certificate.js";
 import { badge, element, figure, find, muted, offer, show, table } from "./dom.js";
 import { explainError, explainRefusal, holdsTable, stands, stateBadge, visible } from "./words.js";
@@ -12,8 +12,6 @@ import { explainError, explainRefusal, holdsTable, stands, stateBadge, visible }
 const LEGS_MAX = 8;
 const REPEAT =
   "It may still take effect, and this page keeps looking. Press Book to send it again, or Give up to cancel it.";
-/** These errors hold for every attempt with the same key and legs. */
-const LASTING = ["key_reused", "invalid", "too_large"];
 /** Where a booking is kept, in this tab, from before it is sent until its outcome is known. */
 const UNDECIDED = "undecided booking";
 
@@ -144,6 +142,10 @@ export class Booking {
     }));
     const [earlier, start] = [this.#undecided, performance.now()];
     const order = earlier ?? { key: this.#key.value, legs };
+    // Once it is sent, the form would stay locked for the whole outage.
+    const partition = this.#partitionOf(order);
+    if (!earlier && this.#status.partitions.some(({ name, mode }) => name === partition && mode === "solo"))
+      return showNotBooked({ status: "error", error: { code: "partition_unavailable" } });
     this.#await(order);
     this.#fields.disabled = true;
     show("#outcome", muted("Booking…"));
@@ -156,8 +158,8 @@ export class Booking {
         this.#fill(outcome.reason ? { legs: order.legs } : {});
         this.#await(undefined);
         this.#booked(outcome.partition ?? "");
-      } else if (outcome.error && (!earlier || LASTING.includes(outcome.error.code))) {
-        show("#outcome", badge("bad", "not booked"), element("p", "problem", explainError(outcome)));
+      } else if (canNeverAct(outcome)) {
+        showNotBooked(outcome);
         this.#await(undefined);
       } else {
         showPending(outcome.error ? explainError(outcome) : "There was no answer in time.");
@@ -221,3 +223,7 @@ export class Booking {
 
 /** @type {(why: string) => void} */
 const showPending = (why) => show("#outcome", badge("warn", "pending"), element("p", "", `${why} ${REPEAT}`));
+
+/** @type {(outcome: Outcome) => void} */
+const showNotBooked = (outcome) =>
+  show("#outcome", badge("bad", "not booked"), element("p", "problem", explainError(outcome)));

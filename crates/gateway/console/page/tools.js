@@ -1,7 +1,7 @@
 // An operator's form, which stocks, moves and withdraws units of one pool.
 
 /** @import {Api, Me, Status} from "./api.js" */
-import { freshKey, partitionsOf } from "./api.js";
+import { canNeverAct, freshKey, partitionsOf } from "./api.js";
 import { badge, element, find, muted, offer, show } from "./dom.js";
 import { explainError, explainRefusal, holdsTable, ranges } from "./words.js";
 
@@ -83,13 +83,14 @@ export class Tools {
         badge("bad", "refused"),
         element("p", "", `Nothing changed in ${partition}: ${explainRefusal(outcome)}.`),
       );
-    } else if (outcome.error) {
+    } else if (canNeverAct(outcome)) {
       show("#tools-outcome", badge("bad", "not done"), element("p", "problem", explainError(outcome)));
     } else {
+      const why = outcome.error ? `${explainError(outcome)} ` : "";
       show(
         "#tools-outcome",
         badge("warn", "pending"),
-        element("p", "", "It may still take effect. Send it again to learn the outcome."),
+        element("p", "", `${why}It may still take effect. Send it again to learn the outcome.`),
       );
     }
   }

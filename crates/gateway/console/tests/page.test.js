@@ -46,7 +46,10 @@ function pageTest(name, body, token = net.token) {
     page.on("dialog", (dialog) => dialog.accept());
     await page.goto(net.url);
     await connect(page, token);
-    await body(page);
+    await body(page).catch(async (error) => {
+      context.diagnostic(await page.locator("body").innerText());
+      throw error;
+    });
     assert.doesNotMatch(await page.locator("body").innerText(), /fetch|HTTP \d|undefined|NaN|legs\[|Error/);
     assert.deepEqual(faults, []);
   });
@@ -193,9 +196,31 @@ pageTest("after a lost answer and a reload, the form is locked until the page ha
   assert.ok(await page.getByLabel("Booking key").isEnabled());
 });
 
+/**
+ * Lets the first such write through, and answers as a gateway may answer the browser's own repeat of it.
+ * @type {(page: Page, op: string) => Promise<unknown>}
+ */
+function turnRepeatAway(page, op) {
+  let isFirst = true;
+  return page.route("**/v1/ops", async (route) => {
+    if (!isFirst || route.request().postDataJSON().op !== op) return route.continue();
+    isFirst = false;
+    await route.fetch();
+    await route.fulfill({ status: 503, json: { status: "error", error: { code: "behind" } } });
+  });
+}
+
+pageTest("a passing error is no proof that nothing was booked", async (page) => {
+  await fillTrip(page, "zone/twin");
+  await turnRepeatAway(page, "book");
+  await submit(page);
+  await shows(page.locator("#outcome"), /^(not )?booked/);
+  assert.match(await page.locator("#outcome").innerText(), /^booked/);
+});
+
 pageTest("a booking that is given up can't arrive later, and the form gets a new key", async (page) => {
-  const key = await page.getByLabel("Booking key").inputValue();
   await (await bookInDoubt(page, "zone/twin", false))();
+  const key = await page.getByLabel("Booking key").inputValue();
   await page.getByRole("button", { name: "Give up" }).click();
   await shows(page.locator("#outcome"), /^cancelled/);
   assert.notEqual(await page.getByLabel("Booking key").inputValue(), key);
@@ -348,6 +373,22 @@ pageTest(
     await page.locator("#tools-partition").selectOption("hotel+rail");
     await page.getByRole("button", { name: "Send" }).click();
     await shows(page.locator("#tools-outcome"), /^committed in part.*left as they are: 0-1\..*zone\/annex2-3/);
+  },
+  net.operator_tokens.hotel,
+);
+
+pageTest(
+  "a passing error is no proof that nothing was stocked",
+  async (page) => {
+    await page.getByLabel("Action").selectOption("stock");
+    await page.locator("#tools-pool").fill("zone/annex");
+    await page.getByLabel("Unit numbers").fill("50");
+    await turnRepeatAway(page, "stock");
+    await page.getByRole("button", { name: "Send" }).click();
+    await shows(page.locator("#tools-outcome"), "catching up");
+    assert.match(await page.locator("#tools-outcome").innerText(), /^pending/);
+    await page.getByRole("button", { name: "Send" }).click();
+    await shows(page.locator("#tools-outcome"), /^committed/);
   },
   net.operator_tokens.hotel,
 );
