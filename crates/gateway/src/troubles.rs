@@ -85,6 +85,15 @@ fn clock_error_ms<'a>(mut findings: impl Iterator<Item = &'a Findings> + Clone, 
     findings.find_map(|found| found.clock_error_ms).filter(|_| !is_vouched_for)
 }
 
+/// Whether the partition may go on without this process learning of it.
+pub fn is_out_of_touch(shared: &Shared, partition: PartitionId) -> bool {
+    use TroubleKind::*;
+    let network = shared.network();
+    let is_here =
+        |trouble: &Trouble| trouble.partition.as_deref().is_none_or(|name| name == network.partition_name(partition));
+    troubles(shared).iter().any(|trouble| matches!(trouble.kind, CutOff | Stalled | DroppedFork) && is_here(trouble))
+}
+
 pub fn not_admitted(shared: &Shared, partition: PartitionId) -> String {
     let holder = shared.authority.account.as_ref().map_or("its operator".into(), |name| format!("the account {name}"));
     format!("{} does not admit this gateway's key for {holder}", shared.network().partition_name(partition))

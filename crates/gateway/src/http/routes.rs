@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::{HeaderName, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use chimera_ops::limits::OPERATION_BYTES_MAX;
 use chimera_ops::{ErrorCode, OpError, Outcome, Request};
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::{Deserialize, Serialize};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -31,6 +31,8 @@ use crate::status::{Status, TroubleKind};
 use crate::troubles::troubles;
 
 const BODY_WAIT_MAX: Duration = Duration::from_secs(30);
+/// A stream's request that states a length up to this is received before any of it is answered.
+const WHOLE_STREAM_BYTES_MAX: usize = 16 << 20;
 const JSON_LINES: &str = "application/x-ndjson";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -77,7 +79,7 @@ pub fn router(api: Arc<Api>) -> Router {
     (status = 503, description = "`partition_unavailable` or `behind`", body = Outcome, headers(("Retry-After" = u32))),
 ))]
 async fn operate(State(api): State<Arc<Api>>, caller: Caller, body: Body) -> Response {
-    let body = tokio::time::timeout(BODY_WAIT_MAX, receive(body, &caller.holder)).await;
+    let body = tokio::time::timeout(BODY_WAIT_MAX, receive(body, OPERATION_BYTES_MAX, &caller.holder)).await;
     let mut session = Session::new(api.clone(), caller, Renderer::for_one(api));
     session.take(|intake, received| {
         *received = 1;
@@ -106,9 +108,9 @@ async fn operate(State(api): State<Arc<Api>>, caller: Caller, body: Body) -> Res
 }
 
 /// Copies each part as it comes, since a short one can keep a whole buffer of the connection alive.
-async fn receive(body: Body, holder: &Arc<Holder>) -> Result<Vec<u8>, axum::BoxError> {
+async fn receive(body: Body, bytes_max: usize, holder: &Arc<Holder>) -> Result<Vec<u8>, axum::BoxError> {
     let (mut parts, mut whole, mut held) =
-        (Limited::new(body, OPERATION_BYTES_MAX).into_data_stream(), Vec::new(), holder.hold(0));
+        (Limited::new(body, bytes_max).into_data_stream(), Vec::new(), holder.hold(0));
     while let Some(part) = parts.try_next().await? {
         whole.extend_from_slice(&part);
         held.set(whole.capacity());
@@ -138,11 +140,22 @@ async fn operate_many(
     State(api): State<Arc<Api>>,
     caller: Caller,
     options: Result<Query<StreamOptions>, QueryRejection>,
-    body: Body,
+    asked: HeaderMap,
+    mut body: Body,
 ) -> Result<impl IntoResponse, Failure> {
+    let Query(StreamOptions { share_proofs }) = options?;
+    if body.size_hint().exact().is_some_and(|length| length <= WHOLE_STREAM_BYTES_MAX as u64) {
+        // A proxy such as nginx sends no more of a request once it has the response's head.
+        let whole = receive(body, WHOLE_STREAM_BYTES_MAX, &caller.holder).await;
+        body = Body::from_stream(futures_util::stream::iter([whole]));
+    } else if asked.contains_key(header::EXPECT) {
+        // `100 Continue` goes out when the body is first read, and only before the response.
+        let (first, rest) = body.into_data_stream().into_future().await;
+        body = Body::from_stream(futures_util::stream::iter(first).chain(rest));
+    }
     // Without the second, nginx holds answers back until it has a buffer full.
     let headers = [(header::CONTENT_TYPE, JSON_LINES), (HeaderName::from_static("x-accel-buffering"), "no")];
-    Ok((headers, stream::open(api, caller, body, options?.share_proofs)))
+    Ok((headers, stream::open(api, caller, body, share_proofs)))
 }
 
 /// The partitions and ledgers, as this node sees them.

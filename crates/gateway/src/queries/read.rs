@@ -13,6 +13,7 @@ use chimera_types::{Height, LedgerId};
 
 use crate::errors;
 use crate::reply::{Answer, Source};
+use crate::troubles::is_out_of_touch;
 use crate::view::ReadView;
 
 pub struct Read {
@@ -185,6 +186,9 @@ impl Read {
         if patient && let Some(step) = self.look_further(&answer, view) {
             return step(self);
         }
+        if self.is_quiet_feed(&answer) && is_out_of_touch(view.shared, view.partition) {
+            return Progress::Answer(Answer::error(None, errors::behind()));
+        }
         match (answer, self.side) {
             (Answer::Ready(page), Some(ledger)) if page.pools.as_ref().is_some_and(|pools| !pools.is_empty()) => {
                 Progress::Page(self, ledger, state, page)
@@ -244,13 +248,19 @@ impl Read {
         if let Subject::Other(op) = &self.subject { Some(op) } else { None }
     }
 
+    /// Whether it follows a feed, and the answer has nothing to tell. After a gap from pruning, only that page can tell of it.
+    fn is_quiet_feed(&self, answer: &Answer) -> bool {
+        let (Some(Operation::Feed(feed)), Answer::Ready(page)) = (self.op(), answer) else { return false };
+        let is_empty = page.changes.as_ref().is_some_and(Vec::is_empty) && page.moves.iter().all(Vec::is_empty);
+        feed.follow && is_empty && page.pruned_ms.is_none()
+    }
+
     /// Moves the cursor past an empty page that the client would rather not get, and says how the read goes on.
     fn look_further(&mut self, answer: &Answer, view: ReadView) -> Option<fn(Read) -> Progress> {
+        let is_quiet_feed = self.is_quiet_feed(answer);
         let (Subject::Other(op), Answer::Ready(page)) = (&mut self.subject, answer) else { return None };
         let step: fn(Read) -> Progress = match &mut **op {
-            // The next cursor may lie beyond the gap, so only this page can tell of it.
-            Operation::Feed(feed) if feed.follow && page.pruned_ms.is_none() => {
-                page.changes.as_ref().filter(|changes| changes.is_empty() && page.moves.iter().all(Vec::is_empty))?;
+            Operation::Feed(feed) if is_quiet_feed => {
                 feed.cursor.clone_from(&page.next);
                 if page.more == Some(true) { Progress::Yield } else { Progress::Wait }
             }

@@ -17,9 +17,13 @@ fn stream(cluster: &Cluster, query: &str, lines: &[String]) -> Vec<Outcome> {
 
 /// Opens a stream whose request never ends.
 fn open(cluster: &Cluster) -> TcpStream {
+    open_with(cluster, &format!("content-length: {}", 1u64 << 40))
+}
+
+fn open_with(cluster: &Cluster, headers: &str) -> TcpStream {
     let mut socket = TcpStream::connect(cluster.address("gateway")).unwrap();
     let head = format!("POST /v1/stream HTTP/1.1\r\nhost: test\r\nauthorization: Bearer {ACCOUNT}\r\n");
-    write!(socket, "{head}content-length: {}\r\n\r\n", 1u64 << 40).unwrap();
+    write!(socket, "{head}{headers}\r\n\r\n").unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket
 }
@@ -91,6 +95,16 @@ fn a_waiting_read_shows_nothing_to_a_token_that_was_revoked_meanwhile() {
     assert_eq!(cluster.call("gateway", other, "/v1/ops", Some(&later)).status(), 200);
     let feed = outcomes.next().unwrap();
     assert_eq!((feed.line, feed.http_status(), feed.changes), (Some(0), 401, None));
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_does_not_say_that_a_followed_feed_is_quiet() {
+    let (cluster, feed) = (Cluster::start(), with(follow(), json!({"consistency": "local", "wait_ms": 50})));
+    assert_eq!(cluster.send(&feed).changes, Some(Vec::new()));
+    cluster.cut_off(&["gateway"]);
+    eventually("the gateway notices", || cluster.call("gateway", ACCOUNT, "/readyz", None).status() == 503);
+    assert_eq!(cluster.send(&feed).error.map(|error| error.code), Some(ErrorCode::Behind));
+    assert_eq!(cluster.send(&with(feed, json!({"follow": false}))).changes, Some(Vec::new()));
 }
 
 #[test]
@@ -201,4 +215,27 @@ fn an_unread_http2_stream_holds_up_no_other() {
         answer.await.unwrap().status()
     };
     assert_eq!(tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(booking), 200);
+}
+
+/// nginx sends no more of a request once it has the response's head.
+#[test]
+fn a_request_of_known_length_is_read_whole_before_the_response_begins() {
+    let (cluster, line) = (Cluster::start(), format!("{}\n", read_rooms(SHARED)));
+    let mut socket = open_with(&cluster, &format!("content-length: {}", 2 * line.len()));
+    socket.write_all(line.as_bytes()).unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+    assert!(socket.peek(&mut [0]).is_err(), "the response has begun");
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.write_all(line.as_bytes()).unwrap();
+    let lines = BufReader::new(socket).lines().map(Result::unwrap).take_while(|line| line != "0");
+    assert_eq!(lines.filter(|line| serde_json::from_str::<Outcome>(line).is_ok()).count(), 2);
+}
+
+#[test]
+fn a_client_that_waits_to_continue_is_told_to() {
+    let cluster = Cluster::start();
+    for length in ["content-length: 100", "transfer-encoding: chunked"] {
+        let socket = open_with(&cluster, &format!("expect: 100-continue\r\n{length}"));
+        assert_eq!(BufReader::new(socket).lines().next().unwrap().unwrap(), "HTTP/1.1 100 Continue");
+    }
 }
