@@ -111,6 +111,11 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Whether taking the keys of an account that the ledger doesn't know is refused. `V2` created one without keys.
+    pub fn removes_only_known_accounts(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// Whether a base chain keeps new pools and accounts from the partitions that have no use for them. `V1` told all.
     pub fn discloses_on_need(self) -> bool {
         self >= Rules::V2

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use chimera_client::{Client, Config, Verifier};
+use chimera_client::{Client, Config, Error, Verifier};
 use chimera_gateway::status::{PartitionStatus, Status};
 use chimera_localnet::Manifest;
 use chimera_ops::{Assurance, Outcome, Request};
 use chimera_types::{LedgerId, Network, Sets};
+use futures_util::future::select_ok;
 
 use super::ending::unanswered;
 use super::known_sets::KnownSets;
@@ -20,7 +21,7 @@ use crate::tables::{ledger_named, partition_named};
 
 const URL_VARIABLE: &str = "CHIMERA_URL";
 const PATIENCE_S_DEFAULT: u64 = 30;
-const DIRECTORY_WAIT_MAX: Duration = Duration::from_secs(3);
+const DIRECTORY_PAUSE: Duration = Duration::from_millis(250);
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone, clap::Args)]
@@ -84,6 +85,11 @@ impl Target {
 
     /// A URL, genesis or token that is given beside `--dir` takes the place of the localnet's.
     pub async fn connect(&self) -> Result<Connection> {
+        self.connect_within(Duration::from_secs(self.timeout)).await
+    }
+
+    /// Fails if no gateway has answered within `patience`.
+    pub async fn connect_within(&self, patience: Duration) -> Result<Connection> {
         // A variable left over from work on a real network would take a localnet's command there.
         ensure!(
             self.dir.is_none() || std::env::var_os(URL_VARIABLE).is_none(),
@@ -103,7 +109,7 @@ impl Target {
         config.ca_pem = self.ca.as_deref().map(files::read_text).transpose()?.map(String::into_bytes);
         config.patience = Duration::from_secs(self.timeout);
         if self.dir.is_none() || self.genesis.is_some() {
-            learn_of_additions(&config).await?;
+            learn_of_additions(&config, patience).await?;
         }
         let known = KnownSets::load(&config.verifier, self.dir.as_deref());
         // What rests on a checkpoint is not saved, or commands that aren't given it would trust it too.
@@ -114,15 +120,23 @@ impl Target {
     }
 }
 
-/// Takes the word of the first gateway that answers, since the command itself will tell if none does.
-async fn learn_of_additions(config: &Config) -> Result<()> {
-    let mut asked = tokio::task::JoinSet::new();
-    for url in &config.gateways {
+/// Takes the word of the first gateway that answers. Without it, a command would leave the added partitions out.
+async fn learn_of_additions(config: &Config, patience: Duration) -> Result<()> {
+    let deadline = Instant::now() + patience;
+    let ask = async |url: &String| {
         let client = Client::new(Config { gateways: vec![url.clone()], ..config.clone() })?;
-        asked.spawn(async move { tokio::time::timeout(DIRECTORY_WAIT_MAX, client.fetch_directory()).await });
-    }
-    while asked.join_next().await.is_some_and(|answer| !matches!(answer, Ok(Ok(Ok(()))))) {}
-    Ok(())
+        loop {
+            match client.fetch_directory().await {
+                Err(Error::Unreachable { .. } | Error::Rejected { status: 429 | 500.., .. })
+                    if Instant::now() < deadline =>
+                {
+                    tokio::time::sleep(DIRECTORY_PAUSE).await
+                }
+                result => return result,
+            }
+        }
+    };
+    Ok(select_ok(config.gateways.iter().map(|url| Box::pin(ask(url)))).await?.0)
 }
 
 fn gateway_urls(manifest: &Manifest) -> Vec<String> {

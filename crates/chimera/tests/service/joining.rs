@@ -1,5 +1,7 @@
 //! A ledger joins a network whose parties each use their own key, and pass files between them.
 
+use std::net::{TcpListener, TcpStream};
+
 use serde_json::Value;
 
 use crate::common::eventually;
@@ -107,6 +109,24 @@ fn site_with_ferry() -> Site {
     site.start("f");
     site.await_ready("f");
     site
+}
+
+#[test]
+fn a_command_whose_first_request_fails_still_learns_of_additions() {
+    let (site, proxy) = (site_with_ferry(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (url, gateway) = (format!("http://{}", proxy.local_addr().unwrap()), site.api(GATEWAY));
+    std::thread::spawn(move || {
+        for near in proxy.incoming().flatten().skip(1) {
+            let far = TcpStream::connect(gateway).unwrap();
+            for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+                std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            }
+        }
+    });
+    std::fs::create_dir(site.path("bare")).unwrap();
+    site.write("bare/genesis.json", site.read("genesis.json"));
+    let target = format!("--url {url} --genesis bare/genesis.json --token-file ../account.token");
+    site.local(&format!("search --ledger ferry --partition ferry {target}")).ok();
 }
 
 #[test]

@@ -97,7 +97,8 @@ impl Local<'_> {
             }
             Body::Retire { pools } => self.retire(pools, report),
             Body::AdmitAccount { account, identities } => {
-                self.edit_account(account, true, report, |account| account.identities = identities.clone())
+                let may_create = !(identities.is_empty() && self.side.summary.rules.removes_only_known_accounts());
+                self.edit_account(account, may_create, report, |account| account.identities = identities.clone())
             }
             Body::LimitAccount { account, max_units } => {
                 self.edit_account(account, false, report, |account| account.max_units = *max_units)

@@ -136,3 +136,9 @@ fn a_limit_caps_the_units_held_and_a_suspension_leaves_only_cancelling() {
     assert_eq!(world.send(trip("f", 10)).status, Status::Committed);
     assert_eq!(world.send(with(rule("limit_account", "x"), "account", "nobody")).reason, Some(Reason::UnknownAccount));
 }
+
+#[test]
+fn removing_an_unknown_account_is_refused() {
+    let op = json!({"op": "admit_account", "key": "out", "ledger": "hotel", "account": "misspelt", "identities": []});
+    assert_eq!(World::stocked().send(op).reason, Some(Reason::UnknownAccount));
+}

@@ -37,7 +37,7 @@ pub async fn run(Args { stop, retired, proposal, target }: Args) -> Result<ExitC
     let retired = retired.as_deref().map(PublicCard::read_validator).transpose()?;
     let read = |file: &PathBuf| Ok(Addition::clone(&files::read_json::<Proposal>(file)?.addition));
     let proposals = proposal.iter().map(read).collect::<Result<Vec<_>>>()?;
-    let connection = target.connect().await?;
+    let connection = target.connect_within(std::time::Duration::ZERO).await?;
     let status = connection.status().await?;
     let inquiry = |leaver| Inquiry { connection: &connection, status: &status, leaver };
     let (name, field, mut objections, [yes, no]) = if let Some(name) = &stop {
