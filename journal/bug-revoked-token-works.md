@@ -20,7 +20,8 @@ A file that couldn't be loaded, for any reason, left all earlier tokens in force
 - `chimera token` checks what it writes with the process's own code, and keeps a group that could read the file.
 - `http/session.rs` asks for the roles again before it writes answers. A read that came before the token lost a role gets `unauthorized`. A write keeps its outcome, since an error promises that nothing changed.
 
-Dropping every token for any fault was simpler, but one typing error would then stop all bookings. Searching the file's text for each old token would have kept one that was only commented out.
+Dropping every token for any fault was simpler, but one typing error would then stop all bookings. The recovering parser alone proved too little, as a second tester showed: an open quote or a `//` line hid whole tables from it. So in a file that
+isn't TOML, a token also stays if it appears outside comments once for each of its roles.
 
 ## Cost
 
@@ -28,7 +29,7 @@ A file that becomes unreadable now shuts everybody out, until it is readable aga
 
 ## Tests
 
-`a_faulty_tokens_file_leaves_no_revoked_token_in_force`, `a_gateway_starts_with_a_token_for_a_ledger_that_is_yet_to_be_added` and `a_waiting_read_shows_nothing_to_a_token_that_was_revoked_meanwhile`
+`a_faulty_tokens_file_leaves_no_revoked_token_in_force`, `a_slip_in_the_tokens_file_locks_out_no_token_that_it_still_has`, `a_gateway_starts_with_a_token_for_a_ledger_that_is_yet_to_be_added` and `a_waiting_read_shows_nothing_to_a_token_that_was_revoked_meanwhile`
 in `crates/gateway/tests/api`; `a_tokens_file_stays_readable_for_its_group` and `no_tokens_file_is_written_that_a_process_would_refuse` in `crates/chimera/tests/setup.rs`.
 
 The older test of rotation replaced the file with one that held only an invalid token, and demanded that the token which it no longer listed went on working. That was the bug. Its faulty file now lists the good token too.

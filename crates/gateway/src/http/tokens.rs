@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -157,8 +158,11 @@ impl Loaded {
         (self.at, self.stamp) = (Instant::now(), stamp);
         let listing = Listing::read(path).inspect_err(|_| self.grants.retain(|_| !has_changed))?;
         let tokens = listing.tokens().inspect_err(|_| {
-            let listed = grants(&listing.legible_tokens(), network);
-            self.grants.retain(|grant| listed.contains(grant));
+            let (listed, words) = (grants(&listing.legible_tokens(), network), listing.words_if_broken());
+            let holders = Vec::from_iter(self.grants.iter().map(|(token, _)| *token));
+            // A token that appears as often as before has lost none of its roles.
+            let count = |among: &[Credential], token: &Credential| among.iter().filter(|&word| word == token).count();
+            self.grants.retain(|grant| listed.contains(grant) || count(&words, &grant.0) >= count(&holders, &grant.0));
         })?;
         if has_changed {
             warn_of_unknown_ledgers(&tokens, network);
@@ -176,14 +180,22 @@ struct Listing {
 
 impl Listing {
     fn read(path: &Path) -> std::io::Result<Listing> {
-        let file = File::open(path)?;
-        std::io::read_to_string(&file).map(|text| Listing { file, text })
+        let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+        file.read_to_end(&mut bytes)?;
+        Ok(Listing { file, text: String::from_utf8_lossy(&bytes).into() })
     }
 
     fn tokens(&self) -> anyhow::Result<Tokens> {
         chimera_node::check_private(&self.file)?;
         let tokens = Tokens::parse(&self.text)?;
         tokens.check().map(|()| tokens)
+    }
+
+    /// The words outside what may be meant as comments, if it isn't TOML. One slip can hide whole tables from a parser.
+    fn words_if_broken(&self) -> Vec<Credential> {
+        let lines = if DeTable::parse(&self.text).is_err() { self.text.lines() } else { "".lines() };
+        let kept = lines.filter_map(|line| line.split(['#', ';']).next()?.split("//").next());
+        kept.flat_map(|line| line.split(['"', '\'', ',', '[', ']', ' '])).map(Credential::of).collect()
     }
 
     /// What can be made out of a file that has mistakes.

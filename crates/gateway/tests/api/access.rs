@@ -90,6 +90,22 @@ fn a_faulty_tokens_file_leaves_no_revoked_token_in_force() {
 }
 
 #[test]
+fn a_slip_in_the_tokens_file_locks_out_no_token_that_it_still_has() {
+    let mut cluster = Cluster::unstarted();
+    cluster.start_gateway("gateway", |_| {});
+    let accepts =
+        |token| ["none", token].map(|token| cluster.call("gateway", token, "/v1/me", None).status())[1] == 200;
+    let commented_out = format!("// account = ['{ACCOUNT}']");
+    for slip in [&b"account = [\"a-new-token-left-open]"[..], commented_out.as_bytes(), b"# f\xfcr Graz"] {
+        cluster.set_account_tokens(&[ACCOUNT]);
+        assert!(accepts(ACCOUNT));
+        let text = [slip, format!("\n[operators]\nhotel = [\"{HOTEL}\"]").as_bytes()].concat();
+        write_file(&cluster.dir.path().join("tokens.toml"), &text, PRIVATE, Existing::Replace).unwrap();
+        assert_eq!([ACCOUNT, HOTEL].map(accepts), [false, true], "{}", slip.escape_ascii());
+    }
+}
+
+#[test]
 fn a_gateway_starts_with_a_token_for_a_ledger_that_is_yet_to_be_added() {
     let mut cluster = Cluster::unstarted();
     let text = format!("account = ['{ACCOUNT}']\noperators.ferry = ['{HOTEL}']");
