@@ -136,7 +136,10 @@ async fn learn_of_additions(config: &Config, patience: Duration) -> Result<()> {
             }
         }
     };
-    Ok(select_ok(config.gateways.iter().map(|url| Box::pin(ask(url)))).await?.0)
+    match select_ok(config.gateways.iter().map(|url| Box::pin(ask(url)))).await {
+        Err(Error::Rejected { status: 401, message }) => bail!("unauthorized: {message}"),
+        result => Ok(result.map(drop)?),
+    }
 }
 
 fn gateway_urls(manifest: &Manifest) -> Vec<String> {
