@@ -186,6 +186,17 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Whether finding a pool's units that aren't closed counts as one pass over it, for a booking or a pull. `V2` counted
+    /// each run, and again for each option that names the pool.
+    pub fn counts_closures_by_pool(self) -> bool {
+        self >= Rules::V3
+    }
+
+    /// Whether ending or confirming a large booking counts as much work as taking its units did. `V2` counted only reading it.
+    pub fn counts_large_amendments(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// Whether an order to revoke passes over pools that were pruned since. Under `V2` that depended on whether the
     /// replica still had their units in memory.
     pub fn revokes_past_pruned_pools(self) -> bool {

@@ -15,6 +15,9 @@ use crate::pools::numbers::number_of;
 use crate::pools::work::lookup_work;
 use crate::state::side::Side;
 
+/// A record takes this many bytes for each unit of its booking's work, if it has many units of each pool.
+const HELD_BYTES_PER_WORK: usize = 2;
+
 impl Inventory {
     /// For tests, whose blocks are too small to use up the real budget for extra work. All replicas must have the same.
     pub fn lower_work_budget(&mut self, budget: u64) {
@@ -50,20 +53,25 @@ impl Inventory {
             None => self.booking_work(&command.body),
         };
         let pools: u64 = self.commands.iter().map(pools).sum();
-        pools + self.scratch.probes.iter().map(|&probe| records.read_ahead(probe)).sum::<u64>()
+        let amended = self.commands.iter().filter_map(|command| Some(records.probe(account?, command.body.booking()?)));
+        let units: usize = amended.map(|probe| records.excess_bytes(probe) / HELD_BYTES_PER_WORK).sum();
+        pools + units as u64 + self.scratch.probes.iter().map(|&probe| records.read_ahead(probe)).sum::<u64>()
     }
 
     fn booking_work(&self, body: &Body) -> u64 {
         let Body::Book(bundle) = body else { return 0 };
         let may_search = search::may_compete(bundle);
-        if !may_search && !self.sides.iter().any(|side| side.state.pools.has_bitmaps()) {
+        let is_plain = |side: &Side| !side.pools.has_bitmaps() && side.summary.v2.policies.bytes() == 0;
+        if !may_search && self.sides.iter().all(|side| is_plain(&side.state)) {
             return 0;
         }
         let (mut numbers, mut lookups) = (Vec::with_capacity(bundle.pools.len()), 0);
         for (choice, references) in bundle.options() {
-            let Some(pools) = self.side(choice.ledger).map(|side| &side.state.pools) else { return 0 };
+            let Some(Side { pools, summary, .. }) = self.side(choice.ledger).map(|side| &side.state) else { return 0 };
             for number in references.iter().map(|reference| number_of(pools, reference)) {
-                lookups += if number == UNKNOWN_POOL { 0 } else { lookup_work(pools.fragments(number)) };
+                let fragments = if number == UNKNOWN_POOL { 0 } else { pools.fragments(number) };
+                lookups +=
+                    lookup_work(fragments) + summary.v2.policies.get(number).map_or(0, |own| own.work(fragments));
                 numbers.push(number);
             }
         }

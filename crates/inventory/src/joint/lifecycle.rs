@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 
 use chimera_ops::codec::Var;
-use chimera_ops::wire::{Body, Key};
+use chimera_ops::wire::{Body, Key, option_work};
 use chimera_ops::{BookingState, Effect, Reason, Verdict};
 
 use crate::joint::{Market, Permissions};
@@ -16,6 +16,8 @@ use crate::records::live::{Live, NotLive, only_in, why_not_live};
 
 /// About as many records as the nearest cache holds.
 const EXPIRIES_PREFETCHED: usize = 128;
+/// That of a month's stay and a journey. An amendment's own size pays for so much.
+const ORDINARY_BOOKING_WORK: usize = 40;
 
 impl Market<'_> {
     /// The booking under `key` if it is live.
@@ -83,8 +85,17 @@ impl Market<'_> {
     }
 
     pub fn set_state(&mut self, booking: &Live, state: BookingState, why: Option<&Revocation>) {
+        self.count_amendment(booking);
         let (name, role) = (booking.name.clone(), Role::Status(state, Var(booking.ordinal)));
         self.book.note(&Head { name, height: Var(self.height), hold_until: booking.hold_until, role }, why);
+    }
+
+    /// Its units come free, or every follower is told of their deadlines.
+    fn count_amendment(&mut self, booking: &Live) {
+        if self.book.summary.rules.counts_large_amendments() {
+            let work: usize = booking.holds().iter().map(|held| option_work(1, held.units.len())).sum();
+            self.sides[0].state.pools.work += work.saturating_sub(ORDINARY_BOOKING_WORK) as u64;
+        }
     }
 
     /// Records that the booking just made under `name` is a held replacement of `original`.
@@ -159,6 +170,7 @@ impl Market<'_> {
             return Err(Reason::ReplacementOpen);
         } else {
             booking.answer.holds.retain(|held| legs >> held.leg & 1 == 1);
+            self.count_amendment(&booking);
             self.free(booking.holds());
             self.uncount(&booking, None);
             self.note(booking.name, Role::Legs(Var(booking.ordinal), legs | booking.released));

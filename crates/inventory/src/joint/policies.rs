@@ -1,5 +1,7 @@
 //! What a pool's closures, rules and claims allow a booking.
 
+use std::collections::BTreeSet;
+
 use chimera_ops::codec::Var;
 use chimera_ops::wire::Bundle;
 use chimera_ops::{Held, Reason, Units};
@@ -45,7 +47,7 @@ impl Market<'_> {
         self.take_under_policies(bundle, numbers, headrooms, answer)
     }
 
-    /// Chooses the units on trial, with the closed and claimed ones taken and the barred options' pools made unknown.
+    /// Chooses the units on trial, with the closed and claimed ones hidden and the barred options' pools made unknown.
     fn take_under_policies(
         &mut self,
         bundle: &Bundle,
@@ -54,6 +56,7 @@ impl Market<'_> {
         answer: &mut Answer,
     ) -> Result<(), Refused> {
         let (before, mut allowed, mut broken) = (self.journals(), Vec::with_capacity(numbers.len()), Vec::new());
+        let (mut seen, hides_once) = (BTreeSet::new(), self.book.summary.rules.counts_closures_by_pool());
         for offer @ Offer { choice, numbers } in offers(bundle, numbers) {
             if let Some(rule) = self.broken_rule(bundle, offer) {
                 broken.push((rule, choice.leg));
@@ -61,17 +64,8 @@ impl Market<'_> {
                 continue;
             }
             allowed.extend(numbers);
-            for &pool in numbers {
-                let Some(closed) = self.policy(choice.ledger, pool).map(|policy| &policy.closed) else { continue };
-                let (hidden, looked_at) =
-                    (self.pools(choice.ledger).free(pool).intersection(closed), closed.runs().len());
-                let pools = self.pools_mut(choice.ledger);
-                pools.work += 1 + (looked_at + hidden.runs().len()) as u64;
-                pools.change(pool, Change::Take, &hidden);
-                let claimed = self.claimed_by_others(bundle, choice.ledger, pool);
-                let pools = self.pools_mut(choice.ledger);
-                pools.change(pool, Change::Take, &pools.free(pool).intersection(&claimed));
-            }
+            let is_new = |pool: &&u32| seen.insert((choice.ledger, **pool)) || !hides_once;
+            numbers.iter().filter(is_new).for_each(|&pool| self.hide_barred_units(bundle, choice.ledger, pool));
         }
         let fitted = self.fit_snugly(bundle, &allowed);
         let chosen = match fitted.as_ref().unwrap_or(bundle) {
@@ -79,6 +73,7 @@ impl Market<'_> {
             fitted => search::search(self, fitted, &allowed, headrooms, 0, answer),
         };
         self.undo_to(before);
+        self.sides.iter_mut().for_each(|side| side.state.pools.show_hidden());
         chosen.map_err(|refused| match refused {
             (Reason::UnknownPool, leg) => broken.into_iter().find(|(_, own)| *own == leg).unwrap_or(refused),
             other => other,
@@ -111,6 +106,16 @@ impl Market<'_> {
 }
 
 impl Market<'_> {
+    fn hide_barred_units(&mut self, bundle: &Bundle, ledger: LedgerId, pool: u32) {
+        let side = &mut self.sides[self.slot(ledger)].state;
+        let Some(policy) = side.summary.v2.policies.get(pool) else { return };
+        let (pass, runs) = (policy.work(side.pools.fragments(pool)), side.pools.hide(pool, &policy.closed));
+        let by_pool = side.summary.rules.counts_closures_by_pool();
+        side.pools.work += if by_pool { pass } else { 1 + (policy.closed.runs().len() + runs) as u64 };
+        let claimed = self.claimed_by_others(bundle, ledger, pool);
+        self.pools_mut(ledger).hide(pool, &claimed);
+    }
+
     /// The units of a pool that a booking leaves to those that have pulled them. One that can't pull leaves none.
     pub fn claimed_by_others(&mut self, bundle: &Bundle, ledger: LedgerId, pool: u32) -> Units {
         let Some(advice) = bundle.advice.as_ref().filter(|advice| advice.may_pull) else { return Units::default() };

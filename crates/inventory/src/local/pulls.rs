@@ -11,12 +11,16 @@ use crate::channels::Item;
 use crate::local::{Local, Report};
 use crate::policy::claims::{PULL_LIFE_MS, Puller, puller};
 use crate::pools::change::Change;
+use crate::pools::unit_set::{LISTED_RUNS_MAX, UnitSet};
 use crate::pools::work::{RUNS_PER_WORK, lookup_work};
 use crate::records::format::Answer;
 use crate::records::receipts::{Leaves, Subject};
 use crate::records::scratch::Scratch;
 use crate::state::book::BookSummary;
 use crate::state::side::Side;
+
+/// By pool: the units that a pull may still take, and how many releases and claims there were to look at.
+type Offers = BTreeMap<u32, (UnitSet, usize)>;
 
 impl Local<'_> {
     /// Runs an account's batch of pulls. One that brings nothing is put off, and its gateway decides what to do next.
@@ -95,14 +99,16 @@ impl Local<'_> {
 
     fn send_units(&mut self, pull: &Pull, needs: &[Need], puller: Puller, report: &mut Report) -> Result<(), Reason> {
         let (claimant, journal) = ((puller, pull.seniority), self.side.pools.mark().journal);
+        let mut offers = Offers::new();
         for need in needs {
-            let Some(chosen) = self.side.choose(need, claimant, self.awaited.start) else {
+            let Some(chosen) = self.side.choose(need, claimant, self.awaited.start, &mut offers) else {
                 self.side.pools.undo_to(journal);
                 report.holds.clear();
                 return Err(Reason::SoldOut);
             };
             for (pool, units) in chosen {
                 self.side.pools.change(pool, Change::Leave, &units);
+                offers.entry(pool).and_modify(|(left, _)| units.runs().iter().for_each(|&run| left.set(run, false)));
                 report.holds.push(Held { leg: 0, ledger: pull.ledger, pool: Var(pool.into()), units });
             }
         }
@@ -128,31 +134,43 @@ impl Side {
     }
 
     /// What meets a need, by pool. The blocks that aren't settled start at `unsettled` in the journal.
-    fn choose(&mut self, need: &Need, claimant: (Puller, Seniority), unsettled: u64) -> Option<BTreeMap<u32, Units>> {
-        let mut offered = Vec::new();
-        for digest in &need.pools {
-            let pool = self.pools.find(digest);
-            offered.push(pool.map(|pool| (pool, self.pullable(pool, claimant, unsettled))).unwrap_or_default());
-        }
+    fn choose(
+        &mut self,
+        need: &Need,
+        claimant: (Puller, Seniority),
+        unsettled: u64,
+        offers: &mut Offers,
+    ) -> Option<BTreeMap<u32, Units>> {
+        let offer = |digest| self.pools.find(digest).filter(|&pool| self.offer(pool, claimant, unsettled, offers));
+        let pools = Vec::from_iter(need.pools.iter().map(offer));
         let (mut chosen, mut taken) = (BTreeMap::<u32, Units>::new(), Units::default());
         for candidates in &need.candidates {
-            let open = candidates.units.without(&taken);
-            let units = candidates.lacking().fold(open, |units, at| offered[at].1.intersection(&units));
-            for run in units.lowest(usize::from(need.count) - taken.len()).runs() {
-                candidates.lacking().for_each(|at| chosen.entry(offered[at].0).or_default().insert(*run));
+            let Some(lacking) = candidates.lacking().map(|at| pools[at]).collect::<Option<Vec<_>>>() else { continue };
+            let open = UnitSet::from(candidates.units.without(&taken));
+            let sets = Vec::from_iter([&open].into_iter().chain(lacking.iter().map(|pool| &offers[pool].0)));
+            for run in UnitSet::lowest_in_all(&sets, usize::from(need.count) - taken.len()).runs() {
+                lacking.iter().for_each(|&pool| chosen.entry(pool).or_default().insert(*run));
                 taken.insert(*run);
             }
         }
         (taken.len() == usize::from(need.count)).then_some(chosen)
     }
 
-    fn pullable(&mut self, pool: u32, claimant: (Puller, Seniority), unsettled: u64) -> Units {
-        let Some(free) = self.shared_units(pool) else { return Units::default() };
-        let (releases, effects) = self.pools.releases(pool, unsettled);
-        let (barred, claims) =
-            self.summary.v2.pulls.barred(pool, Some(claimant.0), Some(claimant.1), self.pools.time_ms);
-        let runs = free.runs().len();
-        self.pools.work += lookup_work(runs) + ((runs + effects + claims) / RUNS_PER_WORK) as u64;
-        free.without(&releases.into_iter().map(|(_, run)| run).collect()).without(&barred)
+    /// Adds a pool to those that the pull has looked at, and returns whether it is shared.
+    fn offer(&mut self, pool: u32, claimant: (Puller, Seniority), unsettled: u64, offers: &mut Offers) -> bool {
+        if !self.is_shared(pool) {
+            return false;
+        }
+        let (free, by_pool) = (self.for_sale(pool), self.summary.rules.counts_closures_by_pool());
+        let runs = if by_pool { free.run_count().min(LISTED_RUNS_MAX) } else { free.run_count() };
+        let (_, seen) = offers.entry(pool).or_insert_with(|| {
+            let (releases, effects) = self.pools.releases(pool, unsettled);
+            let (barred, claims) =
+                self.summary.v2.pulls.barred(pool, Some(claimant.0), Some(claimant.1), self.pools.time_ms);
+            let kept = barred.union(&releases.into_iter().map(|(_, run)| run).collect());
+            (free.without(&kept).map_or(free, |(rest, _)| rest), effects + claims)
+        });
+        self.pools.work += lookup_work(runs) + ((runs + *seen) / RUNS_PER_WORK) as u64;
+        true
     }
 }

@@ -12,6 +12,9 @@ use chimera_ops::wire::{Bundle, Choice};
 use chimera_ops::{PoolRules, Reason, Units};
 use rpds::HashTrieMapSync;
 
+use crate::pools::unit_set::LISTED_RUNS_MAX;
+use crate::pools::work::RUNS_PER_WORK;
+
 /// About what a pool's policy takes besides its runs, and what changing one copies.
 const POLICY_BYTES: u64 = 192;
 const CHANGE_BYTES: u64 = 1_024;
@@ -47,6 +50,12 @@ impl Policy {
             (self.rules.max_hold_ms.is_some_and(|most| bundle.hold_ms.0 > most), Reason::MaxHoldMs),
         ];
         verdicts.into_iter().find_map(|(is_broken, reason)| is_broken.then_some(reason))
+    }
+
+    /// The work of hiding the closed units from a booking, if the pool's free ones have this many runs.
+    pub fn work(&self, fragments: usize) -> u64 {
+        let pass = if self.closed.is_empty() { 0 } else { self.closed.runs().len() + fragments.min(LISTED_RUNS_MAX) };
+        1 + (pass / (2 * RUNS_PER_WORK)) as u64
     }
 
     fn caps(&self) -> usize {

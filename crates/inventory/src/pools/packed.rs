@@ -58,14 +58,16 @@ impl<const N: usize> Packed<N> {
         self.slot().into_iter().for_each(|slot| spill.remove(slot));
     }
 
-    fn fitting(units: &Units) -> Option<Packed<N>> {
+    fn fitting(units: &UnitSet) -> Option<Packed<N>> {
+        let UnitSet::Listed(units) = units else { return None };
         let runs = Some(units.runs()).filter(|runs| runs.len() <= N)?;
         Some(Packed(std::array::from_fn(|at| runs.get(at).copied().unwrap_or(UNUSED))))
     }
 
-    pub fn new(units: Units, spill: &mut Spill) -> Packed<N> {
+    pub fn new(units: impl Into<UnitSet>, spill: &mut Spill) -> Packed<N> {
+        let units = units.into();
         Packed::fitting(&units).unwrap_or_else(|| {
-            let slot = spill.insert(units.into());
+            let slot = spill.insert(units);
             Packed([Run { first: SPILLED | (slot >> HALF_BITS) as u16, last: slot as u16 & !SPILLED }; N])
         })
     }
@@ -101,9 +103,7 @@ impl<const N: usize> Packed<N> {
         let (runs, bitmaps) = (spill.runs - set.run_count(), spill.bitmaps - usize::from(set.is_bitmap()));
         set.set(run, member);
         (spill.runs, spill.bitmaps) = (runs + set.run_count(), bitmaps + usize::from(set.is_bitmap()));
-        if let UnitSet::Listed(units) = set
-            && let Some(packed) = Packed::fitting(units)
-        {
+        if let Some(packed) = Packed::fitting(set) {
             *self = packed;
             spill.remove(slot);
         }

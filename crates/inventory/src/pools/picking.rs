@@ -1,4 +1,4 @@
-//! Choosing the free units that a move, a pull or a withdrawal takes.
+//! Choosing the free units that a move, a pull or a withdrawal takes, and hiding some from a booking.
 
 use std::ops::Range;
 
@@ -24,6 +24,17 @@ pub struct Pick {
 }
 
 impl Pools {
+    /// Makes those of these units that are free seem taken, and returns how many runs they form. The pool gets a copy of
+    /// its free units for that, so it costs one pass however many runs there are.
+    pub fn hide(&mut self, pool: u32, units: &Units) -> usize {
+        self.table.hide(pool, units)
+    }
+
+    /// All changes since the first [`Pools::hide`] must have been undone.
+    pub fn show_hidden(&mut self) {
+        self.table.show_hidden();
+    }
+
     /// The unsettled blocks start at `awaited.start` in the journal, and those that are worth waiting for end with it.
     pub fn pick(&self, pool: u32, amount: &Amount, awaited: &Range<u64>) -> Pick {
         let (free, (releases, seen)) = (self.free(pool), self.releases(pool, awaited.start));

@@ -98,6 +98,8 @@ pub struct Row {
 pub struct Table {
     pub pools: Paged<Pool>,
     free: Spill,
+    /// The free units that some pools had before [`Table::hide`].
+    hidden: Vec<(u32, Packed<3>)>,
     /// The units that are in this partition, free or booked.
     pub present: Column,
     /// On a base chain only: the units that the ledger has in any partition.
@@ -117,6 +119,20 @@ impl Table {
     #[inline]
     pub fn fragments(&self, pool: u32) -> usize {
         self.pools[pool].free.spilled_runs(&self.free)
+    }
+
+    /// See [`crate::pools::Pools::hide`].
+    pub fn hide(&mut self, pool: u32, units: &Units) -> usize {
+        let Some((rest, runs)) = self.free(pool).without(units) else { return 0 };
+        let rest = Packed::new(rest, &mut self.free);
+        self.hidden.push((pool, std::mem::replace(&mut self.pools[pool].free, rest)));
+        runs
+    }
+
+    pub fn show_hidden(&mut self) {
+        while let Some((pool, free)) = self.hidden.pop() {
+            std::mem::replace(&mut self.pools[pool].free, free).release(&mut self.free);
+        }
     }
 
     pub fn has_bitmaps(&self) -> bool {
@@ -187,6 +203,7 @@ impl Table {
         Table {
             pools: self.pools.freeze(),
             free: self.free.freeze(),
+            hidden: Vec::new(),
             present: self.present.freeze(),
             issued: self.issued.as_mut().map(Column::freeze),
         }

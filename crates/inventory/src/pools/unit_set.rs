@@ -86,6 +86,21 @@ impl UnitSet {
         }
     }
 
+    /// The set less those of `other`, and how many runs those form, if it has any of them.
+    pub fn without(&self, other: &Units) -> Option<(UnitSet, usize)> {
+        self.intersects(other).then(|| match self {
+            UnitSet::Listed(units) => (units.without(other).into(), self.intersection(other).runs().len()),
+            UnitSet::Bitmap { words, .. } => {
+                let mut rest = **words;
+                other.runs().iter().for_each(|&run| fill(&mut rest, span(run), false));
+                let lost: [u64; WORDS] = std::array::from_fn(|at| words[at] ^ rest[at]);
+                let rest = UnitSet::Bitmap { runs: count_starts(&rest, 0..WORDS), words: Arc::new(rest) };
+                let is_small = rest.run_count() <= LISTED_RUNS_MAX / 2;
+                (if is_small { UnitSet::Listed(rest.to_units()) } else { rest }, count_starts(&lost, 0..WORDS))
+            }
+        })
+    }
+
     /// Puts a run in, or else takes it out.
     pub fn set(&mut self, run: Run, member: bool) {
         match self {
@@ -238,6 +253,10 @@ mod tests {
             prop_assert_eq!(set.lowest(count), model.iter().take(count).collect());
             prop_assert_eq!(set.intersection(&others[0]), model.intersection(&others[0]));
             prop_assert_eq!(set.intersects(&others[0]), !model.intersection(&others[0]).is_empty());
+            let lost = model.intersection(&others[0]).runs().len();
+            let rest = set.without(&others[0]).map(|(rest, lost)| (rest.run_count(), rest.to_units(), lost));
+            let expected = model.without(&others[0]);
+            prop_assert_eq!(rest, (lost > 0).then_some((expected.runs().len(), expected, lost)));
             let common = others.iter().fold(model, |all, units| all.intersection(units));
             let sets: Vec<UnitSet> = others.into_iter().map(UnitSet::from).chain([set]).collect();
             prop_assert_eq!(UnitSet::lowest_in_all(&sets, count), common.lowest(count));

@@ -249,12 +249,16 @@ impl Records {
             return 0;
         }
         let work = |ordinal| {
-            let on_disk = self.chunks.read_ahead(ordinal);
-            self.read_work(ordinal, || {
-                on_disk.map_or_else(|| self.chunks.get(ordinal).len(), |group| group / GROUP_ITEMS)
-            })
+            self.chunks.read_ahead(ordinal);
+            self.read_work(ordinal, || self.chunks.likely_length(ordinal))
         };
         self.candidates(probe, Ordinal::MAX).map(work).sum()
+    }
+
+    /// About how many bytes a name's records have beyond the ordinary size. It doesn't read the disk.
+    pub fn excess_bytes(&self, probe: Probe) -> usize {
+        let length = |ordinal| self.chunks.likely_length(ordinal).saturating_sub(ORDINARY_BYTES);
+        self.candidates(probe, Ordinal::MAX).map(length).sum()
     }
 
     /// How often the disk was read since the last call.

@@ -4,6 +4,7 @@ use chimera_ops::Units;
 use chimera_types::{Height, PartitionId};
 
 use crate::pools::change::{Change, UNKNOWN_POOL};
+use crate::pools::unit_set::UnitSet;
 use crate::state::side::{Side, SideSummary};
 
 impl Side {
@@ -12,11 +13,15 @@ impl Side {
     }
 
     pub fn units_for_sale(&self, pool: u32) -> Units {
+        self.for_sale(pool).to_units()
+    }
+
+    pub fn for_sale(&self, pool: u32) -> UnitSet {
         if pool == UNKNOWN_POOL || self.pools.get(pool).is_retired() || self.summary.v2.withheld.contains(&pool) {
-            return Units::default();
+            return UnitSet::default();
         }
-        let (free, policy) = (self.pools.free(pool).to_units(), self.summary.v2.policies.get(pool));
-        policy.filter(|policy| !policy.closed.is_empty()).map(|policy| free.without(&policy.closed)).unwrap_or(free)
+        let (free, policy) = (self.pools.free(pool), self.summary.v2.policies.get(pool));
+        policy.and_then(|policy| free.without(&policy.closed)).map_or_else(|| free.into_owned(), |(open, _)| open)
     }
 
     pub fn shared_units(&self, pool: u32) -> Option<Units> {

@@ -181,10 +181,21 @@ impl Chunks {
         self.open.item_bytes()
     }
 
-    /// If an item is on the disk, starts fetching it, and returns the bytes of its group.
-    pub fn read_ahead(&self, ordinal: u64) -> Option<usize> {
+    fn cold_address(&self, ordinal: u64) -> Option<&Address> {
         let Place::Cold(address) = &self.full.get((ordinal / CHUNK_ITEMS) as usize)?.place else { return None };
-        Some(self.reader().read_ahead(address, (ordinal % CHUNK_ITEMS) as usize))
+        Some(address)
+    }
+
+    /// If an item is on the disk, starts fetching it.
+    pub fn read_ahead(&self, ordinal: u64) {
+        if let Some(address) = self.cold_address(ordinal) {
+            self.reader().read_ahead(address, (ordinal % CHUNK_ITEMS) as usize);
+        }
+    }
+
+    /// An item's length, or if it is on the disk the mean of its group.
+    pub fn likely_length(&self, ordinal: u64) -> usize {
+        self.cold_address(ordinal).map_or_else(|| self.get(ordinal).len(), |_| self.group_bytes(ordinal) / GROUP_ITEMS)
     }
 
     /// How often the disk was read since the last call.

@@ -112,12 +112,11 @@ impl ColdReader {
         last.as_ref().map_or_else(Vec::new, |group| item_in(&group.bytes, slot).to_vec())
     }
 
-    /// Starts fetching an item, and returns the bytes of its group.
-    pub fn read_ahead(&self, address: &Address, slot: usize) -> usize {
+    /// Starts fetching an item.
+    pub fn read_ahead(&self, address: &Address, slot: usize) {
         let span = if slot < address.count { address.span_of(slot / GROUP_ITEMS) } else { 0..0 };
-        let parts = address.parts(span.clone());
+        let parts = address.parts(span);
         parts.for_each(|(piece, offset, length)| self.storage.piece_store.read_ahead(piece, offset, length));
-        span.len()
     }
 
     fn group(&self, address: &Arc<Address>, number: usize) -> Option<ReadGroup> {

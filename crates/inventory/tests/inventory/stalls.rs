@@ -11,6 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
 
 use crate::harness::*;
+use crate::pulling;
 
 /// The least of several tries.
 fn cpu_time<T>(mut job: impl FnMut() -> T) -> Duration {
@@ -67,4 +68,97 @@ fn a_gateway_takes_no_extract_with_more_records_than_a_block_can_append() {
         let applied = gateway.apply(&chain.blocks[&block].header, &chain.app.extract(&block, &[]).unwrap());
         assert_eq!(applied.is_ok(), is_taken);
     }
+}
+
+fn stock_hotel(world: &mut World, pools: &[String], units: &Units, partition: &str) {
+    for pools in pools.chunks(256) {
+        let stock = json!({"op": "stock", "key": pools[0], "ledger": "hotel", "pools": pools, "units": units});
+        world.send(with(stock, "partition", partition));
+    }
+}
+
+fn names(count: usize) -> Vec<String> {
+    (0..count).map(|number| format!("p{number}")).collect()
+}
+
+/// The hotel's base chain with 62 pools, each with so many separate units.
+fn scattered(thousands: u16) -> (World, Vec<String>) {
+    let (mut world, pools) = (World::new(u64::MAX), names(62));
+    for first in (0..thousands).map(|at| 2_000 * at) {
+        let units = Units::from_iter((first..first + 2_000).step_by(2));
+        let stock = json!({"op": "stock", "key": first.to_string(), "ledger": "hotel", "pools": pools});
+        world.order(with(with(stock, "units", units.to_string()), "partition", "hotel"));
+    }
+    (world, pools)
+}
+
+#[test]
+fn a_pull_costs_no_more_for_its_pools_being_scattered() {
+    let [few, many] = [1, 30].map(|thousands| {
+        let (mut world, pools) = scattered(thousands);
+        world.order(
+            json!({"op": "set_rules", "key": "r", "ledger": "hotel", "pools": pools, "rules": {"shared": true}}),
+        );
+        let need = |units: &str| Need {
+            pools: pools[..31].iter().map(|pool| wire::PoolDigest::of(pool)).collect(),
+            count: 1,
+            candidates: vec![Candidates { units: units.parse().unwrap(), lacking: u32::MAX >> 1 }],
+        };
+        // Only the last need can't be met, since the others take its units.
+        let (chain, ask) = (world.chain("hotel"), Ask::Units([vec![need("0-65535"); 9], vec![need("0-16")]].concat()));
+        let batch = pulling::batch(chain, &[pulling::pull("p", "hotel+rail", chain.time_ms, ask)]);
+        cpu_time(|| {
+            let block = chain.commit(vec![batch.clone()]);
+            assert_eq!(pulling::refusal(chain, block), Some(Reason::SoldOut));
+        })
+    });
+    assert!(many < 4 * few, "{many:?} against {few:?}");
+}
+
+#[test]
+fn passing_over_closed_units_costs_no_more_for_their_being_scattered() {
+    let [few, many] = [1, 16].map(|thousands| {
+        let (mut world, pools) = scattered(thousands);
+        world.order(json!({"op": "close", "key": "c", "ledger": "hotel", "pools": pools}));
+        world.order(json!({"op": "reopen", "key": "r", "ledger": "hotel", "pools": pools[31..], "units": "998"}));
+        let options = Vec::from_iter(pools.chunks(31).map(|pools| json!({"pools": pools, "count": 1})));
+        let book = |key| json!({"op": "book", "key": key, "legs": [{"ledger": "hotel", "any_of": options}]});
+        assert_eq!(units(&world.order(book("first".to_string()))), [[998]; 31]);
+
+        let chain = world.chain("hotel");
+        let time = cpu_time(|| chain.commit(vec![chain.batch(&[book(chain.time_ms.to_string())])]));
+        assert!(chain.app.admit(&chain.batch(&[book("next".into())])).unwrap().work > chain.app.counted_work());
+        assert_eq!(chain.app.read_pool(0, HOTEL, "p61").closed.len(), 1_000 * usize::from(thousands) - 1);
+        time
+    });
+    assert!(many < 4 * few, "{many:?} against {few:?}");
+}
+
+/// A hold of a seat, and of `count` units in each of the first 217 pools of [`names`].
+fn wide_hold(key: usize, count: usize, hold_ms: u64) -> Value {
+    let pools = names(7 * 31);
+    let legs = pools.chunks(31).map(|pools| json!({"ledger": "hotel", "pools": pools, "count": count}));
+    let legs = Vec::from_iter(legs.chain([json!({"ledger": "rail", "pools": ["seat"], "count": 1})]));
+    json!({"op": "book", "key": key.to_string(), "legs": legs, "hold_ms": hold_ms})
+}
+
+fn with_wide_holds(holds: usize, count: usize) -> World {
+    let mut world = World::stocked();
+    stock_hotel(&mut world, &names(7 * 31), &Units::every(), "hotel+rail");
+    world.stock("rail", "seat", "10-999", "hotel+rail");
+    let chain = world.main();
+    (0..holds).for_each(|key| _ = chain.commit(vec![chain.batch(&[wide_hold(key, count, 60_000)])]));
+    world
+}
+
+#[test]
+fn a_block_cancels_no_more_units_than_one_can_book() {
+    let mut world = with_wide_holds(300, 16);
+    let chain = world.main();
+    let cancels = chain.batch(&Vec::from_iter((0..300).map(|n| amend("cancel", &format!("c{n}"), &n.to_string()))));
+    assert_eq!(chain.app.admit(&cancels).unwrap().work, BLOCK_WORK_MAX);
+    chain.commit(vec![cancels.clone()]);
+    assert_eq!([chain.state("150"), chain.state("240")], [BookingState::Cancelled, BookingState::Held]);
+    chain.commit(vec![cancels]);
+    assert_eq!(chain.pool(HOTEL, "p0"), ["0-65535", "", ""]);
 }

@@ -83,7 +83,7 @@ impl Want {
 }
 
 /// Each run of units is an effect of its own, and an option that fails is taken back.
-pub(crate) fn option_work(pools: usize, units: usize) -> usize {
+pub fn option_work(pools: usize, units: usize) -> usize {
     pools * units.div_ceil(4)
 }
 
