@@ -255,6 +255,11 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Where a block has no room for all overdue holds, accounts take turns. Under `V2` the earliest went first, whoever's.
+    pub fn expires_accounts_in_turn(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// A booking that lacks units is put off while overdue holds have yet to expire. It used to be refused.
     pub fn refusals_await_expiries(self) -> bool {
         self >= Rules::V2

@@ -332,6 +332,9 @@ impl Inventory {
         self.note_doubtful_work(&place);
         let work = batches.iter().map(|(author, placed)| (author.party(), placed.work.0)).collect();
         let mut making = rules.has_extracts().then(|| self.begin_extracts(draft, &place, entries, &next_sets, batches));
+        if trades && making.is_none() {
+            self.note_deadlines();
+        }
         let size = making.as_ref().map_or(0, Making::size);
         if size > EXTRACT_BYTES_MAX / 2 {
             // Extracts stay in memory until a snapshot.

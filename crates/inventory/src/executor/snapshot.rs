@@ -100,8 +100,9 @@ impl Inventory {
             format!("the snapshot has format {format}, and this program reads up to {}", Rules::LATEST.number())
         })?;
         let (mut book, mut sides) = Inventory::empty_state(&self.network, self.partition, &self.config);
-        let public: Option<PublicState> = reader.rules.has_extracts().then(|| reader.value()).transpose()?;
-        Book::restore(&mut book, &mut reader, Some(&self.digester()))?;
+        let mut public: Option<PublicState> = reader.rules.has_extracts().then(|| reader.value()).transpose()?;
+        let replacements = Book::restore(&mut book, &mut reader, Some(&self.digester()))?;
+        book.restore_deadlines(public.as_mut().map(|public| std::mem::take(&mut public.deadlines)), replacements);
         sides.iter_mut().try_for_each(|side| side.restore(root, &book, &mut reader))?;
         let rewinds = public.iter().flat_map(|public| public.rewinds.0.clone());
         sides.iter_mut().zip(rewinds).for_each(|(side, rewinds)| side.summary.rewinds = rewinds);

@@ -1,18 +1,15 @@
 //! A block's changes to the deadlines of held units, as every follower is told them.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::{Var, push_pair};
 use chimera_ops::{BookingState, Held, Run};
-use chimera_types::LedgerId;
+use chimera_types::{LedgerId, Rules};
 
 use crate::extracts::radix;
-use crate::extracts::sparse::{self, Sparse};
 use crate::policy::expiry::STEP_MS;
-use crate::records::KEYS_PREFETCHED;
 use crate::records::format::{Answer, Head, Link, Ordinal, Role, head_of};
 use crate::records::live::{Live, only_in};
 use crate::state::book::Book;
@@ -39,15 +36,14 @@ impl Unsorted {
     }
 
     /// Adds a hold's deadline, if it is open. A unit that two bookings share has that of the one which ends later.
-    fn add(&mut self, book: &Book, hold: Ordinal) {
+    fn add(&mut self, book: &Book, hold: Ordinal, rules: Rules) {
         let records = &book.records;
         let Some(hold) = &Live::at(records, hold, Ordinal::MAX).filter(|live| live.hold_until.0 > 0) else { return };
         let Some(partner) = &hold.partner(records, Ordinal::MAX) else {
             return self.set(hold.holds(), hold.hold_until.0);
         };
         let ends_ms = |one: &Live, other: &Live| {
-            let follows =
-                book.summary.rules.lapses_replacements() && one.replaces(other) && other.is_overdue(one.hold_until.0);
+            let follows = rules.lapses_replacements() && one.replaces(other) && other.is_overdue(one.hold_until.0);
             if follows { other.hold_until.0 } else { one.hold_until.0 }
         };
         let (own_ms, partners_ms) = (ends_ms(hold, partner), ends_ms(partner, hold));
@@ -80,41 +76,42 @@ impl Unsorted {
     }
 }
 
+impl Book {
+    /// Brings the deadlines up to the records from `first` on, and returns what followers are told of that.
+    pub fn note_deadlines(&mut self, first: Ordinal) -> Changes {
+        let (appended, rules) = (first..self.records.len(), self.summary.rules);
+        let changes = Changes::since(self, appended.clone(), Rules::LATEST);
+        self.summary.deadlines.apply(&changes);
+        if rules.lapses_replacements() {
+            return changes;
+        }
+        let told = Changes::since(self, appended, rules);
+        self.summary.told_deadlines.apply(&told);
+        told
+    }
+
+    /// From those that a snapshot has `told` followers, and its held `replacements`. One of format 1 told none.
+    pub fn restore_deadlines(&mut self, told: Option<Changes>, replacements: Vec<Ordinal>) {
+        let told = told.unwrap_or_else(|| Changes::of(self, self.holds.all(), self.summary.rules));
+        self.summary.deadlines.apply(&told);
+        if !self.summary.rules.lapses_replacements() {
+            let earlier = Changes::of(self, replacements, Rules::LATEST);
+            self.summary.told_deadlines = self.summary.deadlines.clone();
+            self.summary.deadlines.apply(&earlier);
+        }
+    }
+}
+
 impl Changes {
-    /// Returns what works out the deadlines of all open holds. The partition waits only until their records are copied,
-    /// and for those few holds whose keys have further records.
-    pub fn of_all(book: &Book) -> impl FnOnce() -> Changes + Send + use<> {
-        let (records, open) = (&book.records, Vec::from_iter(book.open_holds(..).map(|(_, hold)| hold)));
-        let (mut copies, mut probes, mut others) = (Sparse::new(), Vec::new(), BTreeMap::new());
-        for group in open.chunks(KEYS_PREFETCHED) {
-            probes.clear();
-            for &hold in group {
-                let record = records.raw(hold);
-                sparse::push(&mut copies, hold, &record);
-                if let Some(Head { name, .. }) = head_of(&record) {
-                    let probe = records.probe(name.account, &name.key);
-                    records.prefetch(&[probe]);
-                    probes.push((hold, probe));
-                }
-            }
-            for &(hold, _) in probes.iter().filter(|(_, probe)| records.may_have_several(*probe)) {
-                Unsorted::add(others.entry(hold).or_default(), book, hold);
-            }
-        }
-        move || {
-            let (mut all, mut answer) = (Unsorted::default(), Answer::default());
-            for (hold, record) in sparse::records(&copies) {
-                match others.remove(&hold) {
-                    Some(Unsorted(own)) => all.0.extend(own),
-                    None => all.add_untouched(record, &mut answer),
-                }
-            }
-            all.sort()
-        }
+    /// The deadlines that these rules give to those of some holds that are open.
+    pub fn of(book: &Book, holds: impl IntoIterator<Item = Ordinal>, rules: Rules) -> Changes {
+        let mut all = Unsorted::default();
+        holds.into_iter().for_each(|hold| all.add(book, hold, rules));
+        all.sort()
     }
 
     /// What the newest records have changed.
-    pub fn since(book: &Book, appended: Range<Ordinal>) -> Changes {
+    pub fn since(book: &Book, appended: Range<Ordinal>, rules: Rules) -> Changes {
         let (records, count) = (&book.records, (appended.end - appended.start) as usize);
         let (mut changes, mut begun) = (Unsorted(Vec::with_capacity(3 * count)), Vec::with_capacity(count));
         let mut touched = Vec::new();
@@ -146,12 +143,12 @@ impl Changes {
         let (mut touched, mut answer) = (&touched[..], Answer::default());
         for hold in begun {
             let earlier = touched.split_off(..touched.partition_point(|&other| other <= hold)).unwrap_or_default();
-            earlier.iter().for_each(|&hold| changes.add(book, hold));
+            earlier.iter().for_each(|&hold| changes.add(book, hold, rules));
             if earlier.last() != Some(&hold) {
                 changes.add_untouched(&records.raw(hold), &mut answer);
             }
         }
-        touched.iter().for_each(|&hold| changes.add(book, hold));
+        touched.iter().for_each(|&hold| changes.add(book, hold, rules));
         changes.sort()
     }
 
@@ -195,6 +192,8 @@ impl BorshDeserialize for Changes {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use chimera_types::encode;
     use proptest::collection::{btree_map, vec};
     use proptest::prelude::*;

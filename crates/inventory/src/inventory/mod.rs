@@ -3,7 +3,6 @@
 pub mod dates;
 pub mod disputes;
 pub mod key_index;
-pub mod overdue;
 pub mod place;
 pub mod signatures;
 
@@ -20,7 +19,6 @@ use crate::extracts::history::History;
 use crate::extracts::mirror::Mirror;
 use crate::inventory::disputes::Disputes;
 use crate::inventory::key_index::KeyIndex;
-use crate::inventory::overdue::Overdue;
 use crate::inventory::signatures::Signatures;
 use crate::policy::usage::Room;
 use crate::pools::catalog::Catalog;
@@ -69,7 +67,6 @@ pub struct Inventory {
     /// The batch decoded last.
     pub commands: Commands,
     pub scratch: Scratch,
-    pub overdue: Overdue,
     /// A gateway has this, and a validator the two that follow.
     pub mirror: Option<Mirror>,
     pub history: History,
@@ -131,7 +128,6 @@ impl Inventory {
             signatures: Signatures::default(),
             commands: Commands::default(),
             scratch: Scratch::default(),
-            overdue: Overdue::default(),
             mirror: None,
             history: History::default(),
             exports: Exports::default(),

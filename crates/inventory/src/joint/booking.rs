@@ -194,7 +194,7 @@ impl Market<'_> {
     fn may_be_for_overdue_holds(&self, reason: Reason) -> bool {
         matches!(reason, Reason::SoldOut | Reason::UnitUnavailable | Reason::AccountLimit | Reason::MaxPerAccount)
             && self.book.summary.rules.refusals_await_expiries()
-            && self.book.first_overdue().is_some()
+            && self.book.has_overdue_holds()
     }
 
     fn replace_and_take(

@@ -4,7 +4,7 @@
 //! knows that none can commit before the next merge. It lets the hold *lapse*: its own units come free at once, and the
 //! blocks after the merge end the hold on every ledger before any account's command runs.
 
-use std::ops::Bound;
+use std::collections::BTreeSet;
 
 use chimera_ops::BookingState;
 
@@ -15,11 +15,12 @@ use crate::records::Records;
 use crate::records::format::Ordinal;
 use crate::records::live::{Live, only_in};
 use crate::state::book::Book;
+use crate::state::holds::Turn;
 use crate::state::side::Side;
 use crate::state::track::Track;
 
 impl Side {
-    /// In a solo block: frees this side's units of the holds that are long overdue, earliest first.
+    /// In a solo block: frees this side's units of the holds that are long overdue. Accounts take turns.
     pub fn let_holds_lapse(&mut self, book: &mut Track<Book>, time_ms: u64) -> Result<(), String> {
         const LACKING: &str = "the last joint block of a solo block's chain is unknown";
         let basis = (self.summary.book, self.summary.settled);
@@ -32,19 +33,27 @@ impl Side {
         }
         book.seek(basis.0).then_some(()).ok_or(LACKING)?;
         // A hold that was passed over may have been settled since.
-        let scanned = self.summary.lapses.scanned.filter(|(then, _)| *then == basis);
-        let after = scanned.map_or(Bound::Unbounded, |(_, last)| Bound::Excluded(last));
-        let (mut pools, mut due_ms) = (0, None);
-        for (deadline_ms, hold) in book.state.open_holds((after, Bound::Unbounded)) {
-            let is_early = time_ms < lapses_at(deadline_ms);
-            if is_early || pools >= EXPIRY_POOLS_MAX {
-                due_ms = Some(if is_early { lapses_at(deadline_ms).max(time_ms + gap_ms) } else { time_ms });
-                break;
+        let scanned = self.summary.lapses.scanned.take().filter(|(then, _)| *then == basis);
+        let (mut scanned, holds) = (scanned.map(|(_, last)| last).unwrap_or_default(), &book.state.holds);
+        let next = |(_, account)| Some((holds.after(account, scanned.get(&account).copied()).next()?, account));
+        let mut turns = BTreeSet::from_iter(holds.firsts().filter_map(next).map(Turn::first));
+        let (mut pools, mut early_ms) = (0, None);
+        while pools < EXPIRY_POOLS_MAX
+            && let Some(turn @ Turn { hold: (deadline_ms, hold), .. }) = turns.pop_first()
+        {
+            if time_ms < lapses_at(deadline_ms) {
+                early_ms = early_ms.into_iter().chain([deadline_ms]).min();
+                continue;
             }
-            pools += self.lapse(&book.state.records, hold, time_ms).unwrap_or(1);
-            self.summary.lapses.scanned = Some((basis, (deadline_ms, hold)));
+            let own = self.lapse(&book.state.records, hold, time_ms).unwrap_or(1);
+            scanned.insert_mut(turn.account, turn.hold);
+            turns.extend(turn.next(holds, own, self.summary.rules));
+            pools += own;
         }
-        self.summary.lapses.due_ms = due_ms;
+        let next_ms = turns.iter().map(|turn| turn.hold.0).chain(early_ms).min().map(lapses_at);
+        self.summary.lapses.due_ms =
+            next_ms.map(|at_ms| if time_ms < at_ms { at_ms.max(time_ms + gap_ms) } else { time_ms });
+        self.summary.lapses.scanned = Some((basis, scanned));
         Ok(())
     }
 

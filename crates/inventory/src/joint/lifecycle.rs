@@ -4,15 +4,17 @@
 //! both have ended. Whatever ends the booking ends that replacement too.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Key, option_work};
 use chimera_ops::{BookingState, Effect, Reason, Verdict};
 
 use crate::joint::{Market, Permissions};
-use crate::policy::expiry::EXPIRY_POOLS_MAX;
+use crate::policy::expiry::{Deadline, EXPIRY_POOLS_MAX};
 use crate::records::format::{Head, Link, Name, Ordinal, Revocation, Role};
 use crate::records::live::{Live, NotLive, only_in, why_not_live};
+use crate::state::holds::Turn;
 
 /// About as many records as the nearest cache holds.
 const EXPIRIES_PREFETCHED: usize = 128;
@@ -204,17 +206,22 @@ impl Market<'_> {
         hold.holds().len() + self.partner(hold).map_or(0, |partner| partner.holds().len())
     }
 
-    /// Ends the holds whose time has come, earliest first.
+    /// Ends the holds whose time has come. Accounts take turns, each with its earliest.
     pub fn expire(&mut self) {
-        let due = self.book.open_holds(..=(self.book.summary.time_ms, Ordinal::MAX)).take(EXPIRIES_PREFETCHED);
-        self.book.records.prefetch_at(&Vec::from_iter(due.map(|(_, ordinal)| ordinal)));
+        let (holds, now_ms) = (&self.book.holds, self.book.summary.time_ms);
+        let is_due = |&(deadline_ms, _): &Deadline| deadline_ms <= now_ms;
+        let mut turns = BTreeSet::from_iter(holds.firsts().take_while(|(hold, _)| is_due(hold)).map(Turn::first));
+        let due = turns.iter().flat_map(|turn| holds.after(turn.account, None).take_while(is_due));
+        self.book.records.prefetch_at(&Vec::from_iter(due.take(EXPIRIES_PREFETCHED).map(|(_, ordinal)| ordinal)));
         let mut pools = 0;
         while pools < EXPIRY_POOLS_MAX
-            && let Some(ordinal) = self.book.first_overdue()
-            && let Some(hold) = Live::at(&self.book.records, ordinal, Ordinal::MAX)
+            && let Some(turn) = turns.pop_first()
+            && let Some(hold) = Live::at(&self.book.records, turn.hold.1, Ordinal::MAX)
         {
-            pools += self.pools_ending_with(&hold);
+            let own = self.pools_ending_with(&hold);
             self.end(&hold, BookingState::Expired);
+            turns.extend(turn.next(&self.book.holds, own, self.book.summary.rules).filter(|next| is_due(&next.hold)));
+            pools += own;
         }
     }
 }

@@ -1,9 +1,11 @@
 //! When holds run out: in a joint block, on a solo ledger, and for a reader.
 
+use chimera_ops::codec::Var;
 use chimera_types::{CLOCK_TOLERANCE_MS, Hash, Height};
 use rpds::{ListSync, RedBlackTreeSetSync};
 
 use crate::records::format::Ordinal;
+use crate::storage::Tree;
 
 /// How long after its deadline a hold lapses. The block's time may be ahead of one correct clock by the tolerance, and
 /// that clock ahead of a reader's by as much. By then even a reader who has heard of no lapse shows the hold as pending.
@@ -36,8 +38,8 @@ pub struct Lapses {
     ended_at: Option<Height>,
     /// The latest time of a block in which one lapsed.
     time_ms: u64,
-    /// The last hold that was looked at, and the side's joint block and settled height at the time.
-    pub scanned: Option<((Hash, Height), Deadline)>,
+    /// Each account's last hold that was looked at, and the side's joint block and settled height at the time.
+    pub scanned: Option<((Hash, Height), Tree<Var, Deadline>)>,
     pub due_ms: Option<u64>,
 }
 

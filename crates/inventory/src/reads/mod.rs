@@ -192,11 +192,7 @@ impl Inventory {
     }
 
     fn overdue_units(&self, at: Moment, ledger: LedgerId, pool: u32) -> Option<Units> {
-        let now_ms = self.overdue_at_ms(at)?;
-        match self.mirror {
-            Some(_) => self.last_standing(at.view).0.summary.mirrored.overdue(ledger, pool, now_ms),
-            None => self.overdue.units(&self.book, self.standing_block(at.view), (ledger, pool), now_ms),
-        }
+        self.last_standing(at.view).0.overdue(ledger, pool, self.overdue_at_ms(at)?)
     }
 
     /// The span of a side's journal that awaits a verdict. It ends at `mark`.

@@ -467,7 +467,7 @@ impl Records {
         self.chunks.freeze_with(Some(digests))
     }
 
-    /// Fills records that are still empty, and shows `visit` those that start or end a hold.
+    /// Fills records that are still empty, and shows `visit` those that start, link or end a hold.
     pub fn restore(
         &mut self,
         reader: &mut BlobReader,
@@ -480,7 +480,7 @@ impl Records {
                 let Some(mut record) = Some(chunk.get(slot)).filter(|record| !record.is_empty()) else { continue };
                 let head = Head::deserialize(&mut record).map_err(|_| format!("{UNDECODABLE} (number {ordinal})"))?;
                 probes.push((probe(&self.index, head.name.account, &head.name.key), ordinal));
-                if head.hold_until.0 != 0 {
+                if head.hold_until.0 != 0 || matches!(head.role, Role::Link(_)) {
                     holds.push((ordinal, head));
                 }
             }

@@ -1,17 +1,17 @@
 //! The book: a partition's bookings and its accounts' keys. Only joint blocks change it.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeBounds;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::Units;
 use chimera_ops::codec::Var;
-use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, Rules};
+use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, LedgerId, Rules};
 
 use crate::config::Config;
 use crate::policy::cessions::Cessions;
-use crate::policy::expiry::Deadline;
+use crate::policy::expiry::until_ms;
 use crate::policy::orders::Progress;
 use crate::policy::owners::Owners;
 use crate::policy::recount::Recount;
@@ -19,6 +19,8 @@ use crate::policy::retention::{OwedSnapshots, Pass, Sweep};
 use crate::policy::usage::Usage;
 use crate::records::format::{Answer, Head, Ordinal, Pruned, Revocation, Role, head_of};
 use crate::records::{Records, RecordsMark, RecordsStash};
+use crate::state::deadlines::Deadlines;
+use crate::state::holds::Holds;
 use crate::state::mirrored::MirroredBook;
 use crate::state::track::Rewind;
 use crate::storage::{BlobReader, Digester, Probe};
@@ -55,6 +57,12 @@ pub struct BookSummary {
     pub v3: BookV3,
     #[borsh(skip)]
     pub mirrored: MirroredBook,
+    /// A snapshot has them in its public state.
+    #[borsh(skip)]
+    pub deadlines: Deadlines,
+    /// At a validator before [`Rules::V3`], what followers are told instead: a held replacement's units keep its own deadline.
+    #[borsh(skip)]
+    pub told_deadlines: Deadlines,
     /// The time of the last block that had entries. It only tells a leader when to make an empty one.
     #[borsh(skip)]
     pub busy_ms: u64,
@@ -81,11 +89,21 @@ pub struct BookMark {
     pub first_deadline_ms: Option<u64>,
 }
 
+impl BookMark {
+    /// The units of holds whose deadline has passed by a reader's clock, though this block has not ended them.
+    ///
+    /// They read as pending, since a ledger that is solo may have freed its own. While blocks commit on time there are none.
+    pub fn overdue(&self, ledger: LedgerId, pool: u32, now_ms: u64) -> Option<Units> {
+        let (first_ms, until_ms) =
+            (self.summary.mirrored.first_deadline_ms.or(self.first_deadline_ms)?, until_ms(now_ms));
+        (first_ms <= until_ms).then(|| self.summary.deadlines.overdue(ledger, pool, until_ms))
+    }
+}
+
 pub struct Book {
     pub summary: BookSummary,
     pub records: Records,
-    /// Those of the open holds. They follow from the records.
-    holds: BTreeSet<Deadline>,
+    pub holds: Holds,
 }
 
 impl Book {
@@ -106,7 +124,7 @@ impl Book {
 
     /// Returns the size of the record.
     pub fn append(&mut self, probe: Probe, head: &Head, answer: Option<&Answer>) -> usize {
-        follow_holds(&mut self.holds, self.records.len(), head, true);
+        self.holds.follow(self.records.len(), head, true);
         self.records.append(probe, head, answer, self.summary.time_ms)
     }
 
@@ -114,56 +132,46 @@ impl Book {
     pub fn note(&mut self, head: &Head, revocation: Option<&Revocation>) {
         let probe = self.records.probe(head.name.account, &head.name.key);
         if self.summary.rules.dates_outcomes() && matches!(head.role, Role::Status(..) | Role::Legs(..)) {
-            follow_holds(&mut self.holds, self.records.len(), head, true);
+            self.holds.follow(self.records.len(), head, true);
             self.records.append_dated_note(probe, head, self.summary.time_ms, revocation);
         } else {
             self.append(probe, head, None);
         }
     }
 
-    pub fn open_holds(&self, range: impl RangeBounds<Deadline>) -> impl Iterator<Item = Deadline> {
-        self.holds.range(range).copied()
-    }
-
     pub fn first_deadline_ms(&self) -> Option<u64> {
-        self.holds.first().map(|&(deadline_ms, _)| deadline_ms)
+        self.holds.firsts().next().map(|((deadline_ms, _), _)| deadline_ms)
     }
 
-    /// The hold whose deadline is earliest, if the block's time has reached that.
-    pub fn first_overdue(&self) -> Option<Ordinal> {
-        self.holds.first().filter(|(deadline, _)| *deadline <= self.summary.time_ms).map(|&(_, ordinal)| ordinal)
+    pub fn has_overdue_holds(&self) -> bool {
+        self.first_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= self.summary.time_ms)
     }
 
-    pub fn restore(&mut self, reader: &mut BlobReader, digests: Option<&Digester>) -> Result<(), String> {
+    /// Returns the open holds that were made as replacements.
+    pub fn restore(&mut self, reader: &mut BlobReader, digests: Option<&Digester>) -> Result<Vec<Ordinal>, String> {
         self.summary = reader.value()?;
         (self.summary.rules, self.summary.v2) = (reader.rules, reader.since(Rules::V2)?);
         self.summary.v3 = reader.since(Rules::V3)?;
         self.restore_records(reader, digests)
     }
 
-    pub fn restore_records(&mut self, reader: &mut BlobReader, digests: Option<&Digester>) -> Result<(), String> {
-        self.records.restore(reader, digests, |ordinal, head| follow_holds(&mut self.holds, ordinal, head, true))
+    pub fn restore_records(
+        &mut self,
+        reader: &mut BlobReader,
+        digests: Option<&Digester>,
+    ) -> Result<Vec<Ordinal>, String> {
+        let mut replacements = Vec::new();
+        self.records.restore(reader, digests, |ordinal, head| match head.role {
+            Role::Link(link) => replacements.push(link.replacement.0),
+            _ => self.holds.follow(ordinal, head, true),
+        })?;
+        Ok(self.holds.all().filter(|hold| replacements.binary_search(hold).is_ok()).collect())
     }
 
     /// See [`Records::mirror`].
     pub fn mirror_records(&mut self, records: &[(Ordinal, Cow<[u8]>)], end: Ordinal) -> Option<()> {
-        let follow = |ordinal, head: &Head| follow_holds(&mut self.holds, ordinal, head, true);
+        let follow = |ordinal, head: &Head| self.holds.follow(ordinal, head, true);
         self.records.mirror(records, end, self.summary.time_ms, follow)
-    }
-}
-
-/// Keeps the open holds in step with a record that is `added`, or else removed.
-fn follow_holds(holds: &mut BTreeSet<Deadline>, ordinal: Ordinal, head: &Head, added: bool) {
-    let (booking, open) = match head.role {
-        _ if head.hold_until.0 == 0 => return,
-        Role::Status(_, booking) => (booking.0, !added),
-        _ => (ordinal, added),
-    };
-    let hold = (head.hold_until.0, booking);
-    if open {
-        holds.insert(hold);
-    } else {
-        holds.remove(&hold);
     }
 }
 
@@ -186,14 +194,14 @@ impl Rewind for Book {
     fn rewind(&mut self, to: &BookMark) -> RecordsStash {
         let stash = self.records.rewind(to.records);
         let undone = heads(&stash.appended, to.records.end).rev();
-        undone.for_each(|(at, head)| follow_holds(&mut self.holds, at, &head, false));
+        undone.for_each(|(at, head)| self.holds.follow(at, &head, false));
         self.summary = to.summary.clone();
         stash
     }
 
     fn replay(&mut self, stash: RecordsStash, to: &BookMark) {
         let redone = heads(&stash.appended, self.records.len());
-        redone.for_each(|(at, head)| follow_holds(&mut self.holds, at, &head, true));
+        redone.for_each(|(at, head)| self.holds.follow(at, &head, true));
         self.records.replay(stash);
         self.summary = to.summary.clone();
     }

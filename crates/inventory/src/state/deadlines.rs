@@ -1,4 +1,5 @@
-//! When each held unit stops reading as booked. A mirror lacks others' holds, so it is told this unit by unit.
+//! When each held unit stops reading as booked. A mirror lacks others' holds, so it is told this unit by unit. A validator
+//! keeps the same, so that no snapshot or read has to go through the holds' records.
 
 use std::sync::Arc;
 
@@ -29,7 +30,7 @@ pub struct Deadlines(Option<Arc<[Stack; STACKS]>>);
 
 type Stack = Option<Arc<Layer>>;
 
-/// It has under half as many changes as the one below, which it overrides.
+/// It has at most about half as many changes as the one below, which it overrides.
 struct Layer {
     changes: Vec<(Unit, Step)>,
     below: Stack,
@@ -57,9 +58,13 @@ impl Deadlines {
         let mut shares = [const { Vec::new() }; STACKS];
         changes.0.iter().for_each(|&change| shares[stack_of(change.0)].push(change));
         let stacks = Arc::make_mut(self.0.get_or_insert_default());
-        for (stack, mut changes) in stacks.iter_mut().zip(shares).filter(|(_, changes)| !changes.is_empty()) {
+        // Each has its own ratio, from 1.5 to 3. Stacks grow alike, and would otherwise merge their largest layers in one block.
+        let ratios = (3 * STACKS..).step_by(3);
+        for ((stack, ratio), mut changes) in
+            stacks.iter_mut().zip(ratios).zip(shares).filter(|(_, changes)| !changes.is_empty())
+        {
             let mut below = stack.take();
-            while let Some(layer) = below.take_if(|layer| layer.changes.len() <= 2 * changes.len()) {
+            while let Some(layer) = below.take_if(|layer| 2 * STACKS * layer.changes.len() <= ratio * changes.len()) {
                 (changes, below) = ([&layer.changes[..], &changes].concat(), layer.below.clone());
                 keep_last(&mut changes);
             }

@@ -3,17 +3,12 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_ops::Units;
 use chimera_types::LedgerId;
 use rpds::RedBlackTreeMapSync;
-
-use crate::policy::expiry::until_ms;
-use crate::state::deadlines::Deadlines;
 
 /// What a mirror is told of the book, in place of working it out.
 #[derive(Clone, Default)]
 pub struct MirroredBook {
-    pub deadlines: Deadlines,
     pub first_deadline_ms: Option<u64>,
     /// Those of its own accounts that may store no more.
     pub full: BTreeSet<String>,
@@ -23,14 +18,6 @@ pub struct MirroredBook {
 impl MirroredBook {
     pub fn note(&mut self, standings: &[Listed]) {
         standings.iter().for_each(|(of, standing)| self.standings.insert_mut(of.clone(), *standing));
-    }
-
-    /// See [`crate::inventory::overdue`].
-    pub fn overdue(&self, ledger: LedgerId, pool: u32, now_ms: u64) -> Option<Units> {
-        let until_ms = until_ms(now_ms);
-        self.first_deadline_ms
-            .filter(|&first_ms| first_ms <= until_ms)
-            .map(|_| self.deadlines.overdue(ledger, pool, until_ms))
     }
 }
 

@@ -40,6 +40,9 @@ impl Book {
         if rules.records_pruning() && !self.summary.rules.records_pruning() {
             self.summary.v2.pruned = self.summary.sweep.farthest(&self.records, self.summary.time_ms);
         }
+        if rules.lapses_replacements() {
+            self.summary.told_deadlines = Default::default();
+        }
         let at_origin = self.summary.time_ms == 0;
         if std::mem::replace(&mut self.summary.rules, rules) < rules && !at_origin {
             // Makes a snapshot due, so that the blocks under the old rules can leave the log.

@@ -21,6 +21,7 @@ use crate::inventory::Inventory;
 use crate::policy::expiry::STEP_MS;
 use crate::policy::orders::Progress;
 use crate::policy::rewinds::AllRewinds;
+use crate::state::book::BookSummary;
 use crate::state::deadlines::Changes;
 use crate::state::mirrored::Listed;
 use crate::state::side::Side;
@@ -44,8 +45,9 @@ impl Inventory {
                 .map(|(&peer, channel)| (peer, channel.status(side.ledger)))
                 .collect(),
         };
-        let (held, told) =
-            (self.mirror.is_none().then(|| Changes::of_all(book)), book.summary.mirrored.deadlines.clone());
+        let BookSummary { rules, deadlines, told_deadlines, .. } = &book.summary;
+        let deadlines =
+            if rules.lapses_replacements() || self.mirror.is_some() { deadlines } else { told_deadlines }.clone();
         let first_deadline_ms = match self.mirror {
             Some(_) => book.summary.mirrored.first_deadline_ms,
             None => book.first_deadline_ms().map(|ms| ms.next_multiple_of(STEP_MS)),
@@ -62,7 +64,7 @@ impl Inventory {
             sides: self.sides.iter().map(|track| &track.state).zip(book.summary.v2.revoking).map(side).collect(),
             rewinds: AllRewinds(self.sides.iter().map(|track| track.state.summary.rewinds.clone()).collect()),
         };
-        Box::new(move || later(PublicState { deadlines: held.map_or_else(|| told.all(), |held| held()), ..state })())
+        Box::new(move || later(PublicState { deadlines: deadlines.all(), ..state })())
     }
 
     pub(crate) fn private_state(&self, author: Author, standings: &[Listed]) -> PrivateState {

@@ -80,16 +80,23 @@ impl Inventory {
         Making { made, source }
     }
 
+    /// Brings the units' deadlines up to the joint block that has just been executed, and returns what has changed.
+    pub(crate) fn note_deadlines(&mut self) -> Changes {
+        let (first, deadline_ms) = (self.book.start().records.end, self.book.start().first_deadline_ms);
+        let has_holds = deadline_ms.or(self.book.state.first_deadline_ms()).is_some();
+        if has_holds { self.book.state.note_deadlines(first) } else { Changes::default() }
+    }
+
     fn book_news(&mut self, height: Height) -> (BookNews, BookSource) {
+        let deadlines = self.note_deadlines();
         let (book, before) = (&self.book.state, self.book.start());
         let (appended, roster) =
             (before.records.end..book.records.len(), self.sides[0].state.summary.authority.clone());
-        let has_holds = before.first_deadline_ms.or(book.first_deadline_ms()).is_some();
         let news = BookNews {
             end: Var(appended.end),
             revoked: book.summary.v2.revoking[..self.sides.len()].iter().map(|progress| Var(progress.done)).collect(),
             pruned: book.summary.v2.pruned,
-            deadlines: if has_holds { Changes::since(book, appended.clone()) } else { Changes::default() },
+            deadlines,
             first_deadline_ms: match book.summary.next_lapsed {
                 Some(_) => Some(DUE_AT_ONCE_MS),
                 None => book.first_deadline_ms().map(|ms| ms.next_multiple_of(STEP_MS)),

@@ -105,12 +105,12 @@ impl Inventory {
         sides.iter_mut().zip(public.rewinds.0).for_each(|(side, rewinds)| side.summary.rewinds = rewinds);
         match shares {
             Some(chunks) => book.restore_shares(reader, chunks, public.end)?,
-            None => book.restore_records(reader, None)?,
+            None => _ = book.restore_records(reader, None)?,
         }
         let summary = &mut book.summary;
         (summary.rules, summary.era, summary.time_ms) = (public.rules, public.era, public.time_ms);
         (summary.v2.pruned, summary.mirrored.first_deadline_ms) = (public.pruned, public.first_deadline_ms);
-        summary.mirrored.deadlines.apply(&public.deadlines);
+        summary.deadlines.apply(&public.deadlines);
         for party in &parties {
             summary.mirrored.note(&party.standings);
             party.holders.iter().for_each(|holder| summary.mirror_holder(holder));

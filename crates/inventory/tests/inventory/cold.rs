@@ -233,3 +233,21 @@ fn a_clients_read_of_a_damaged_piece_fails_and_has_it_repaired() {
     frugal.write();
     assert!(read(&frugal.app) == read(&chain.app));
 }
+
+#[test]
+fn neither_a_snapshot_nor_a_read_of_a_pool_goes_through_the_open_holds() {
+    let mut world = World::new(1);
+    world.stock("hotel", "room", "0-9999", "hotel+rail");
+    world.stock("rail", "seat", "0-9999", "hotel+rail");
+    let chain = world.main();
+    for batch in 0..9 {
+        let holds = Vec::from_iter((0..1_000).map(|n| with(trip(&format!("{batch}-{n}"), 1), "hold_ms", 60_000)));
+        chain.commit(vec![chain.batch(&holds)]);
+    }
+    let mut frugal = Frugal::new(chain);
+    frugal.restore(chain, chain.tips[&HOTEL], true);
+    next_snapshot(chain);
+    frugal.follow(chain);
+    assert_eq!(frugal.app.read_pool(View::Committed.at(chain.time_ms + 70_000), HOTEL, "room").pending.len(), 9_000);
+    assert_eq!((frugal.cold.is_empty(), frugal.app.book.state.records.take_reads()), (false, 0));
+}

@@ -223,6 +223,7 @@ fn a_new_partition_is_sent_the_policy_in_steps() {
         );
     }
     assert_eq!(world.chain("air").app.channel(AIR, ADDED).sent, 1);
+    world.chain("air").app.book.state.summary.work_since_snapshot = u64::MAX;
     carry(&mut world, ADDED, 0);
     // A transfer has up to 1,024 items.
     assert!(world.chain("air").app.channel(AIR, ADDED).sent < 16, "the whole policy left in one block");

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use chimera_inventory::Inventory;
+use chimera_inventory::{Inventory, LAPSE_WAIT_MS};
 use chimera_ops::*;
 use chimera_types::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -161,4 +161,24 @@ fn a_block_cancels_no_more_units_than_one_can_book() {
     assert_eq!([chain.state("150"), chain.state("240")], [BookingState::Cancelled, BookingState::Held]);
     chain.commit(vec![cancels]);
     assert_eq!(chain.pool(HOTEL, "p0"), ["0-65535", "", ""]);
+}
+
+#[test]
+fn one_accounts_backlog_of_holds_delays_no_expiry_or_lapse_of_another() {
+    for is_solo in [false, true] {
+        let mut world = with_wide_holds(200, 1);
+        for ledger in ["hotel", "rail"] {
+            let admit = json!({"op": "admit_account", "key": "a", "ledger": ledger, "account": "modest"});
+            world.send(with(admit, "identities", json!([secret(9).identity()])));
+        }
+        let chain = world.main();
+        let holds = ["a", "b", "c"].map(|key| with(trip(key, 1), "hold_ms", 60_000));
+        chain.commit(vec![chain.batch_by(Author::Account("modest".into()), 9, &holds)]);
+        assert_eq!(chain.pool(HOTEL, "room")[1], "0-2");
+        chain.time_ms += 60_000 + LAPSE_WAIT_MS;
+        for backlog in ["92-199", "184-199", ""] {
+            _ = if is_solo { chain.solo(HOTEL, vec![]) } else { chain.commit(vec![]) };
+            assert_eq!([&chain.pool(HOTEL, "room")[1], &chain.pool(HOTEL, "p0")[1]], ["", backlog]);
+        }
+    }
 }
