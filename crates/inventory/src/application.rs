@@ -90,7 +90,9 @@ impl Application for Inventory {
         // Gateways can follow a chain that 0.1.0 made only from its first snapshot under newer rules.
         let awaits_upgrade = !book.summary.rules.has_extracts() && book.summary.time_ms > 0;
         let now = (self.after_merge || awaits_upgrade || book.summary.next_lapsed.is_some()).then_some(0);
-        let passing = (self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
+        let welcomes = self.sides.iter().any(|side| side.state.summary.next_newcomer().is_some());
+        let passing =
+            (welcomes || self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
         [self.pruning_due_ms(), now, passing, book.first_deadline_ms()].into_iter().flatten().min()
     }
 

@@ -121,6 +121,11 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// Whether a new partition is told the ledger's policy over several blocks. `V2` sent it all in one.
+    pub fn welcomes_in_steps(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// Whether a pool that `set_rules` creates starts private. Under `V2` every partition was told of it.
     pub fn creates_pools_privately(self) -> bool {
         self >= Rules::V3

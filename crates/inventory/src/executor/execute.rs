@@ -148,6 +148,7 @@ impl Inventory {
         if parts.len() < self.sides.len() && rules.finds_owners_in_steps() {
             self.sides[parts[0].slot].state.find_owners_alone(&mut self.book, parts[0].slot)?;
         }
+        parts.iter().for_each(|part| self.sides[part.slot].state.go_on_welcoming());
         let lacks_overlap = trades && validators::lacks_overlap(self.sides.iter().map(|side| &*side.state.summary.set));
         let bytes = entries.iter().map(Entry::size).sum();
         let leaves = Leaves::new(rules, self.config.keep_receipts, entries.len(), bytes);

@@ -138,6 +138,7 @@ impl Side {
         let sets = summary.channels.values().map(|channel| later(channel.peer_sets.tail(usize::MAX)));
         let rest = [later(saved), later(summary.v2.clone()), later(self.added_channels())].into_iter().chain(sets);
         let rest = rest.chain([part(summary.tombstones.freeze())]);
+        let rest = rest.chain(summary.rules.welcomes_in_steps().then(|| later(summary.newcomers.clone())));
         parts.extend(rest.map(|part| (Section::Validators, part)));
     }
 
@@ -178,6 +179,7 @@ impl Side {
         if reader.rules.prunes_pools() {
             self.summary.tombstones = Tombstones::restore(reader, self.cold.as_ref())?;
         }
+        self.summary.newcomers = reader.since(Rules::V3)?;
         Ok(())
     }
 }

@@ -21,3 +21,4 @@ pub mod size;
 pub mod supply;
 pub mod track;
 pub mod upgrade;
+pub mod welcome;

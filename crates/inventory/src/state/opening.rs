@@ -2,7 +2,7 @@
 //!
 //! The approval gives the base chain a *closed* channel, which carries nothing but a greeting, since the other ledgers may
 //! never approve. Once the new partition has acknowledged the greeting, the ledger's validators are running it. The base
-//! chain then sends it the ledger's policy, and introduces it and the ledger's other partitions to each other.
+//! chain then [welcomes](crate::state::welcome) it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::wire::Body;
@@ -88,33 +88,6 @@ impl Side {
     /// Sends an item without effect, which the peer acknowledges like any other.
     pub fn greet(&mut self, peer: PartitionId) {
         self.send(peer, &Item::Rules(0));
-    }
-
-    /// Opens a base chain's closed channel.
-    pub fn welcome(&mut self, newcomer: PartitionId) {
-        let others = self.peers();
-        self.summary.channels.entry(newcomer).and_modify(|channel| channel.is_open = true);
-        // The policy goes first, so that no unit can arrive before its closure.
-        self.tell_policy(&[newcomer]);
-        for other in others {
-            let [old, new] = [other, newcomer].map(|peer| Introduction::of(&self.summary.channels[&peer].peer_sets));
-            if old.is_valid() && new.is_valid() {
-                self.send(newcomer, &Item::Open(old.into()));
-                self.send(other, &Item::Open(new.into()));
-            }
-        }
-    }
-
-    /// Sends a base chain's whole policy to some of its other partitions.
-    pub fn tell_policy(&mut self, peers: &[PartitionId]) {
-        let authority = self.summary.authority.clone();
-        let accounts =
-            Vec::from_iter(authority.accounts.iter().map(|(name, account)| self.account_item(name, account)));
-        let consent = (self.summary.v2.consent > 0).then_some(Item::Rules(self.summary.v2.consent));
-        let keys = accounts.into_iter().chain([Item::Operators(authority.operators.clone())]);
-        for item in keys.chain(consent).chain(self.pool_policy_items()) {
-            peers.iter().for_each(|&peer| _ = self.send(peer, &item));
-        }
     }
 
     pub fn meet(&mut self, introduction: Introduction) {

@@ -29,6 +29,7 @@ impl Side {
     pub fn send_units(&mut self, to: PartitionId, pool: u32, lot: Lot) -> u64 {
         self.disclose(pool);
         self.introduce_pool(to, pool);
+        self.tell_ahead(to, pool);
         self.send(to, &Item::Units(lot))
     }
 }

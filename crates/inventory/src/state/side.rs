@@ -78,6 +78,8 @@ pub struct SideSummary {
     pub set: Arc<ValidatorSet>,
     /// One for each of the ledger's other partitions.
     pub channels: BTreeMap<PartitionId, Channel>,
+    /// On a base chain, those that it is [welcoming](crate::state::welcome), each with the next pool to tell it of.
+    pub newcomers: BTreeMap<PartitionId, u32>,
     /// Of the operator's keys.
     pub sweep: Sweep,
     /// The work of the solo blocks since the last joint one, which the next counts toward a snapshot.
@@ -163,6 +165,7 @@ impl Side {
             authority: Arc::new(authority),
             set: network.first_set(partition, ledger).clone(),
             channels: Side::first_channels(network, partition, ledger),
+            newcomers: BTreeMap::new(),
             sweep: Sweep::default(),
             solo_work: 0,
             doubtful_solo_work: 0,

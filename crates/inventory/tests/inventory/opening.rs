@@ -210,9 +210,7 @@ fn a_recovery_is_only_for_signing_by_hand() {
     assert_eq!((chain.sets.latest(AIR).validators.len(), chain.concerns.is_recovery), (1, true));
 }
 
-/// A known bug: with rules on millions of pools, that block takes too long to be voted for.
 #[test]
-#[should_panic(expected = "the whole policy left in one block")]
 fn a_new_partition_is_sent_the_policy_in_steps() {
     let mut world = greeted();
     for page in 0..64 {
@@ -227,4 +225,40 @@ fn a_new_partition_is_sent_the_policy_in_steps() {
     carry(&mut world, ADDED, 0);
     // A transfer has up to 1,024 items.
     assert!(world.chain("air").app.channel(AIR, ADDED).sent < 16, "the whole policy left in one block");
+
+    // A replica that is restored halfway goes on alike.
+    let (chain, mut restored) = (world.chain("air"), inventory(0, 2, 1));
+    let tip = chain.tips[&AIR];
+    restored.restore(&chain.blocks[&tip].header, &mut chain.snapshots[&tip].iter().cloned()).unwrap();
+    assert_eq!(chain.app.due_ms(), Some(chain.time_ms));
+    let block = chain.commit(vec![]);
+    let Header { draft, results } = &chain.blocks[&block].header;
+    assert_eq!((&restored.execute(draft, &[]).unwrap().results, chain.app.due_ms()), (results, None));
+    carry(&mut world, 0, ADDED);
+    let is_shared = |page| world.chains[6].app.read_pool(0, AIR, &format!("{page}/255")).rules.shared;
+    assert!((0..64).all(is_shared) && is_open(&world, ADDED, 3));
+}
+
+#[test]
+fn until_a_new_partition_has_the_whole_policy_nobody_books_there_and_no_unit_arrives_before_its_closure() {
+    let mut world = greeted();
+    for page in 0..24 {
+        let pools = Vec::from_iter((0..1_024).map(|pool| format!("{page}/{pool}")));
+        let (key, rules) = (page.to_string(), json!({"shared": true}));
+        world.order(
+            json!({"op": "set_rules", "key": key, "ledger": "air", "pools": pools, "create": true, "rules": rules}),
+        );
+    }
+    world.order(json!({"op": "close", "key": "c", "ledger": "air", "pools": ["23/0"], "units": "0-4"}));
+    carry(&mut world, ADDED, 0);
+    let body = Body::Stock { pools: vec!["23/0".into()], units: "0-9".parse().unwrap(), to: ADDED };
+    let stock = [Command { key: Key::new("s").unwrap(), body }];
+    let batch = BatchSigner::new(NETWORK.clone(), 0, Author::Operator(AIR), secret(110).clone()).seal(0, &stock).0;
+    for (entries, is_done) in [(vec![batch], false), (vec![], true)] {
+        world.chain("air").commit(entries);
+        carry(&mut world, 0, ADDED);
+        assert_eq!(world.chains[6].pool(AIR, "23/0")[0], "5-9");
+        let books = world.chains[6].app.read_account(AIR, ACCOUNT).is_some();
+        assert_eq!([books, is_open(&world, ADDED, 3)], [is_done; 2]);
+    }
 }

@@ -1,0 +1,96 @@
+//! How a base chain tells a new partition the ledger's policy, some pools in each block.
+//!
+//! The accounts come last, and so do the introductions between it and the ledger's other partitions. Until then nobody books
+//! there, and units come only from the base chain, which sends their pool's policy ahead of them.
+
+use chimera_types::PartitionId;
+
+use crate::channels::Item;
+use crate::channels::introduction::Introduction;
+use crate::state::side::{Side, SideSummary};
+
+/// One step looks at so many pools, and sends so many items.
+const STEP_POOLS: u32 = 1 << 16;
+const STEP_ITEMS: usize = 8_192;
+
+impl SideSummary {
+    /// A partition that is being welcomed and has acknowledged enough to be told more, with the next pool.
+    pub fn next_newcomer(&self) -> Option<(PartitionId, u32)> {
+        self.newcomers.iter().map(|(&peer, &next)| (peer, next)).find(|(peer, _)| !self.channels[peer].is_slow())
+    }
+}
+
+impl Side {
+    /// Opens a base chain's closed channel.
+    pub fn welcome(&mut self, newcomer: PartitionId) {
+        self.summary.channels.entry(newcomer).and_modify(|channel| channel.is_open = true);
+        if self.summary.rules.welcomes_in_steps() {
+            self.send_all(&[newcomer], self.ledger_items());
+            self.summary.newcomers.insert(newcomer, 0);
+            self.go_on_welcoming();
+        } else {
+            self.tell_policy(&[newcomer]);
+            self.introduce(newcomer);
+        }
+    }
+
+    /// Takes one step, if one is due.
+    pub fn go_on_welcoming(&mut self) {
+        let Some((newcomer, mut next)) = self.summary.next_newcomer() else { return };
+        let count = if self.summary.v2.policies.bytes() == 0 { 0 } else { self.pools.mark().count };
+        let (end, mut items) = (count.min(next + STEP_POOLS), Vec::new());
+        while next < end && items.len() < STEP_ITEMS {
+            if !self.is_private(next) {
+                items.extend(self.policy_items(next));
+            }
+            next += 1;
+        }
+        self.send_all(&[newcomer], items);
+        if next < count {
+            self.summary.newcomers.insert(newcomer, next);
+        } else {
+            self.summary.newcomers.remove(&newcomer);
+            self.send_all(&[newcomer], self.account_items());
+            self.introduce(newcomer);
+        }
+    }
+
+    /// Sends a pool's policy to a partition that is being welcomed, unless it has been told of that pool.
+    pub fn tell_ahead(&mut self, peer: PartitionId, pool: u32) {
+        if self.summary.newcomers.get(&peer).is_some_and(|&next| next <= pool) {
+            self.send_all(&[peer], self.policy_items(pool));
+        }
+    }
+
+    fn introduce(&mut self, newcomer: PartitionId) {
+        let mut others = self.peers();
+        others.retain(|peer| *peer != newcomer && !self.summary.newcomers.contains_key(peer));
+        for other in others {
+            let [old, new] = [other, newcomer].map(|peer| Introduction::of(&self.summary.channels[&peer].peer_sets));
+            if old.is_valid() && new.is_valid() {
+                self.send(newcomer, &Item::Open(old.into()));
+                self.send(other, &Item::Open(new.into()));
+            }
+        }
+    }
+
+    /// Sends a base chain's whole policy to some of its other partitions, at once.
+    pub fn tell_policy(&mut self, peers: &[PartitionId]) {
+        for items in [self.account_items(), self.ledger_items(), self.pool_policy_items()] {
+            self.send_all(peers, items);
+        }
+    }
+
+    fn account_items(&self) -> Vec<Item> {
+        self.summary.authority.accounts.iter().map(|(name, account)| self.account_item(name, account)).collect()
+    }
+
+    fn ledger_items(&self) -> Vec<Item> {
+        let consent = (self.summary.v2.consent > 0).then_some(Item::Rules(self.summary.v2.consent));
+        [Item::Operators(self.summary.authority.operators.clone())].into_iter().chain(consent).collect()
+    }
+
+    fn send_all(&mut self, peers: &[PartitionId], items: Vec<Item>) {
+        items.iter().for_each(|item| peers.iter().for_each(|&peer| _ = self.send(peer, item)));
+    }
+}
