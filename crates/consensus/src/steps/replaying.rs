@@ -29,6 +29,7 @@ impl<D: Disk> Replaying<'_, D> {
         self.storage.check_reads().and(replayed)?;
         self.outbox.mute(false);
         self.storage.end_replay();
+        self.learn_unlogged_handovers();
         voting!(self).log_votes();
         storing!(self).with_storage(|storage, around| storage.look_for_damage_at_start(around, survey.gaps));
         self.report_start();
@@ -85,6 +86,17 @@ impl<D: Disk> Replaying<'_, D> {
             None => {}
         }
         Ok(())
+    }
+
+    /// The archive may have a handover whose decision a crash kept from the log. No peer repeats one that this replica has.
+    fn learn_unlogged_handovers(&mut self) {
+        for ledger in self.cx.ledgers().to_vec() {
+            let last = self.cx.sets().last_handover(ledger);
+            let unlogged = last.filter(|handover| handover.header.draft.height > self.chain.decided(ledger).0);
+            if let Some(cert) = unlogged.and_then(|handover| Verified::check(self.cx.sets(), &handover.decision)) {
+                deciding!(self).learn(cert);
+            }
+        }
     }
 
     fn learn_logged(&mut self, quorum: Quorum) {

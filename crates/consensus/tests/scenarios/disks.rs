@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use chimera_consensus::{Message, Note, OpenError, Output, Record, Repairs};
+use chimera_consensus::{Message, Note, OpenError, Output, Record, Repairs, Replica};
 use chimera_types::{Disk, Hash, Height, Kind};
 
 use crate::cluster::{A, Cluster, GATEWAY, secret, set};
-use crate::fakes::{Command, Flaw, MemoryDisk, Records};
+use crate::fakes::{ACCOUNT, Command, Flaw, MemoryDisk, Records, config};
 use crate::is_ready;
 
 /// Both ledgers have the same four validators.
@@ -322,4 +322,36 @@ fn a_wrong_block_that_nobody_voted_for_keeps_no_validator_from_starting() {
     cluster.run(5_000);
     assert!(has_noted(&cluster, leader, |note| matches!(note, Note::InvalidBlock(_))));
     assert!(cluster.replica(leader).has_started(A));
+}
+
+#[test]
+fn a_handover_that_every_archive_has_and_no_log_is_still_decided() {
+    for mut cluster in [Cluster::base_chain(0..4), four()] {
+        cluster.load(100, |_, _| {});
+        cluster.submit(Command::NextSet(set(A, 1, 0..5)));
+        // Each log ends just before its process learned of the handover.
+        let mut logs = Vec::from_iter(cluster.disks.iter().map(MemoryDisk::copy));
+        while (0..4).any(|index| cluster.replica(index).sets().last_handover(A).is_none()) {
+            for (index, log) in logs.iter_mut().enumerate() {
+                if cluster.replica(index).sets().last_handover(A).is_none() {
+                    *log = cluster.disks[index].copy();
+                }
+            }
+            cluster.run(1);
+        }
+        let sets = cluster.replica(0).sets().clone();
+        (0..=GATEWAY).for_each(|index| cluster.kill(index));
+        cluster.run(1_000);
+        for (index, log) in logs.into_iter().enumerate() {
+            let mut config = config(sets.network(), sets.partition(), &secret(index), "r0");
+            config.history.checkpoint = sets.tail(1);
+            config.accounts.extend((index == GATEWAY).then(|| ACCOUNT.clone()));
+            let replica = Replica::open(config, cluster.tape, log, cluster.clock()).unwrap();
+            cluster.resume(index, replica);
+        }
+        cluster.run(5_000);
+        let bundle = cluster.submit(Command::Bundle(0));
+        cluster.run(10_000);
+        assert!(cluster.proven(&bundle).is_some_and(|proven| proven.full));
+    }
 }
