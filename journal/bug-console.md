@@ -6,6 +6,7 @@
 |---|---|---|
 | After `pending`, removing a leg and pressing Book booked a second time. Changing the units said "not booked" of a booking that stood. | The form stayed open for changes, and a key is unique only in its partition. | The key and legs are locked until the booking is decided or given up. The page reads its state at each refresh, and fetches the certificate once it is ordered. |
 | A second test found that a broken connection still led to "not booked" and a second booking. The operator's form said "not done" likewise. | The browser repeats a request by itself, and the page took the error of that repeat for the only answer. | Only an error that holds for every attempt counts as final. A booking for a solo partition isn't sent. |
+| A booking that Give up had cancelled ended green. | The page forgot a cancel that was in doubt, and offered to book again. | It keeps the cancel's key, and offers only to repeat that. |
 | A refused cancel was silent. | Any certificate counted as success. | The reason is shown. |
 | A booking that was found stayed green after it had ended. | It was read once. | It is read at each refresh. |
 | `order-77 ` couldn't be found. | Only finding trimmed its text. | Nothing trims, and spaces that a page would hide are shown as `␣`. Trimming everywhere would have hidden what the API had booked. |

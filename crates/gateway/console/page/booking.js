@@ -7,11 +7,12 @@ import { badge, element, figure, find, muted, offer, show, table } from "./dom.j
 import { explainError, explainRefusal, holdsTable, stands, stateBadge, visible } from "./words.js";
 
 /** @typedef {{ledger: string, pools: string[], count: number}} Leg */
-/** @typedef {{key: string, legs: Leg[]}} Order */
+/** @typedef {{key: string, legs: Leg[], cancelKey?: string}} Order One with a `cancelKey` is being given up. */
 
 const LEGS_MAX = 8;
 const REPEAT =
   "It may still take effect, and this page keeps looking. Press Book to send it again, or Give up to cancel it.";
+const GIVE_UP_AGAIN = "It is not known to be cancelled. Press Give up again to learn the outcome.";
 /** Where a booking is kept, in this tab, from before it is sent until its outcome is known. */
 const UNDECIDED = "undecided booking";
 
@@ -31,6 +32,7 @@ export class Booking {
   #key = find("#booking-key", HTMLInputElement);
   #add = find("#add-leg", HTMLButtonElement);
   #giveUp = find("#give-up", HTMLButtonElement);
+  #submit = find("#booking [type=submit]", HTMLButtonElement);
   /** @type {Order | undefined} One that was sent, and may yet take effect. */
   #undecided;
 
@@ -52,7 +54,8 @@ export class Booking {
     const undecided = JSON.parse(sessionStorage.getItem(UNDECIDED) ?? "null");
     this.#fill(undecided ?? {});
     this.#await(undecided ?? undefined);
-    if (undecided) showPending("This booking was sent, and its outcome is not known.");
+    if (undecided?.cancelKey) showPending(GIVE_UP_AGAIN);
+    else if (undecided) showPending(`This booking was sent, and its outcome is not known. ${REPEAT}`);
   }
 
   get #ledgers() {
@@ -64,7 +67,7 @@ export class Booking {
     this.#status = status;
     for (const row of this.#legs.children) offer(fieldsOf(row).ledger, this.#ledgers);
     const [order, partition] = [this.#undecided, this.#partitionOf(this.#undecided)];
-    if (!order || !partition || this.#fields.disabled) return;
+    if (!order || order.cancelKey || !partition || this.#fields.disabled) return;
     // Only a booking that has been ordered is sent again unasked, to get its certificate.
     const { state = "unknown" } = (await this.#api.booking(partition, order.key)) ?? {};
     if (state !== "unknown" && state !== "pending" && order === this.#undecided && !this.#fields.disabled)
@@ -90,6 +93,7 @@ export class Booking {
     this.#legs.disabled = this.#key.disabled = Boolean(order);
     this.#add.disabled = Boolean(order) || this.#legs.children.length >= LEGS_MAX;
     this.#giveUp.hidden = !order;
+    this.#submit.disabled = Boolean(order?.cancelKey);
   }
 
   /**
@@ -162,7 +166,7 @@ export class Booking {
         showNotBooked(outcome);
         this.#await(undefined);
       } else {
-        showPending(outcome.error ? explainError(outcome) : "There was no answer in time.");
+        showPending(`${outcome.error ? explainError(outcome) : "There was no answer in time."} ${REPEAT}`);
       }
     } finally {
       this.#fields.disabled = false;
@@ -174,13 +178,18 @@ export class Booking {
     const [order, partition] = [this.#undecided, this.#partitionOf(this.#undecided)];
     if (!order || !partition) return this.#book();
     if (!confirm(`Cancel whatever booking has the key ${order.key} in ${partition}?`)) return;
+    const { key, legs, cancelKey = freshKey() } = order;
+    this.#await({ key, legs, cancelKey });
     this.#fields.disabled = true;
     show("#outcome", muted("Cancelling…"));
-    const { outcome } = await this.#api.write({ op: "cancel", key: freshKey(), partition, booking: order.key });
+    const { outcome } = await this.#api.write({ op: "cancel", key: cancelKey, partition, booking: key });
     this.#fields.disabled = false;
     // It stands and can't be cancelled, or could never have been made.
-    if (outcome.status === "refused" || outcome.error?.code === "invalid") return this.#book();
-    if (outcome.status !== "committed") return showPending("It is not known to be cancelled.");
+    if (outcome.status === "refused" || outcome.error?.code === "invalid") {
+      this.#await({ key, legs });
+      return this.#book();
+    }
+    if (outcome.status !== "committed") return showPending(GIVE_UP_AGAIN);
     show("#outcome", stateBadge("cancelled"), element("p", "", "That booking holds nothing, and never will."));
     this.#fill({ legs: order.legs });
     this.#await(undefined);
@@ -222,7 +231,7 @@ export class Booking {
 }
 
 /** @type {(why: string) => void} */
-const showPending = (why) => show("#outcome", badge("warn", "pending"), element("p", "", `${why} ${REPEAT}`));
+const showPending = (why) => show("#outcome", badge("warn", "pending"), element("p", "", why));
 
 /** @type {(outcome: Outcome) => void} */
 const showNotBooked = (outcome) =>

@@ -229,6 +229,21 @@ pageTest("a booking that is given up can't arrive later, and the form gets a new
   await shows(page.locator("#outcome"), /^refused.*cancelled before the booking arrived/);
 });
 
+pageTest("a booking whose cancel is in doubt can only be given up again", async (page) => {
+  const heal = await bookInDoubt(page, "zone/twin", false);
+  await page.route("**/v1/ops", (route) => route.abort());
+  await page.getByRole("button", { name: "Give up" }).click();
+  await shows(page.locator("#outcome"), "not known to be cancelled");
+  await page.reload();
+  await connect(page, net.token);
+  await shows(page.locator("#outcome"), /^pending/);
+  assert.ok(await page.getByRole("button", { name: "Book", exact: true }).isDisabled());
+  await heal();
+  await page.getByRole("button", { name: "Give up" }).click();
+  await shows(page.locator("#outcome"), /^cancelled/);
+  assert.ok(await page.getByRole("button", { name: "Book", exact: true }).isEnabled());
+});
+
 /** @type {(...args: string[]) => Promise<unknown>} */
 const operate = (...args) => chimera(...args, "--dir", net.dir, "--ledger", "hotel");
 
