@@ -5,7 +5,7 @@
 **How it showed.** Every process was killed just after it had taken on a new set. On untouched disks, each validator then stayed one block below the handover, and never voted again.
 
 **Cause.** A handover is synced to its archive at once, and its decision reaches the log up to half a second later. A start takes the archive's newest handover as a checkpoint, but didn't give its
-decision to the chain. Peers send a handover only to those who lack it, and nobody did. The simulator missed it since its processes started with no checkpoint.
+decision to the chain. Peers send a handover only to those who lack it, and nobody did. The simulator missed it since its processes started with no checkpoint. Those with sound disks now start as a node does.
 
 **Fix.** A start verifies and learns the decision of any ledger's last handover that lies above its chain.
 

@@ -275,7 +275,12 @@ impl World {
             history: History {
                 archive: process.handovers[usize::from(partition)].clone(),
                 tail: 1,
-                checkpoint: Vec::new(),
+                // A node starts from its archive too. Here a rollback leaves that alone, which would give it away.
+                checkpoint: if process.tampered {
+                    Vec::new()
+                } else {
+                    process.handovers[usize::from(partition)].newest()
+                },
             },
             timing: self.timing,
         };

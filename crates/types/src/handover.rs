@@ -94,6 +94,14 @@ pub trait HandoverArchive: Send + Sync + std::fmt::Debug {
 #[derive(Debug, Default)]
 pub struct MemoryArchive(Mutex<BTreeMap<SetId, Step>>);
 
+impl MemoryArchive {
+    /// Each ledger's last step.
+    pub fn newest(&self) -> Vec<Step> {
+        let steps = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        BTreeMap::from_iter(steps.iter().map(|(id, step)| (id.ledger, step))).into_values().cloned().collect()
+    }
+}
+
 impl HandoverArchive for MemoryArchive {
     fn get(&self, id: SetId) -> Option<Step> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).get(&id).cloned()
