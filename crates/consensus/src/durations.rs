@@ -216,6 +216,10 @@ pub const FEED_PATIENCE: Duration = ms(150);
 pub const IN_TOUCH_FOR: Duration = ms(5_000);
 /// How long a peer has to answer a fetch.
 pub const FETCH_TIMEOUT: Duration = ms(750);
+/// What the size of an answer can add to that, and to the waits for headers and lost blocks, on a narrow link.
+pub const TRANSFER_MAX: Duration = ms(24_000);
+/// The least and the most time for which a replica stays with one source, however well that answers.
+pub const SOURCE_TURN: [Duration; 2] = [ms(1_500), ms(10_000)];
 /// The pause after an answer that didn't help.
 pub const FETCH_RETRY_DELAY: Duration = ms(50);
 /// How long a relay keeps a question for a block that it is still fetching itself.
@@ -276,6 +280,7 @@ mod tests {
             (&[RENEWAL_INTERVAL, READER_LEASE, FOLLOWER_LEASE / 2], "a subscription is renewed before it lapses"),
             (&[2 * VERDICT_QUESTION_INTERVAL, VERDICT_QUESTION_LIFETIME], "a question outlasts one lost repeat"),
             (&[FETCH_GRACE, FEED_PATIENCE, FETCH_TIMEOUT], "a block on its way is awaited before a fetch could fail"),
+            (&[FETCH_TIMEOUT, SOURCE_TURN[0], SOURCE_TURN[1]], "a source that helps is asked again"),
             (&[PARKED_FOR + ms(300), FETCH_TIMEOUT], "a parked question is answered before its asker gives up"),
             (
                 &[PIECE_REFUSAL_PAUSE, 2 * PIECE_TIMEOUT, DOWNLOAD_STALL],

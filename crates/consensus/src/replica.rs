@@ -160,7 +160,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 let headers = self.storage.headers_below(self.chain.tree(), ledger, (block, height));
                 self.outbox.send([from], Message::Headers(ledger, headers));
             }
-            Message::Headers(ledger, headers) => self.ancestry.on_headers(from, ledger, &headers),
+            Message::Headers(ledger, headers) => self.ancestry.on_headers(from, ledger, &headers, now.monotonic),
             Message::AskVerdict { ledger, above } => self.verdicts.on_question(&self.cx, from, ledger, above),
             Message::Ask { round } => submitting!(self).on_ask(from, round),
             Message::Answer { round, heights } => {
@@ -210,7 +210,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         voting!(self).vote_on_offers(&*self.app);
         leading!(self).lead();
         receiving!(self).advance_fetches();
-        self.ancestry.on_timer(&self.cx, self.chain.tree(), &mut self.outbox);
+        self.ancestry.on_timer(&self.cx, self.chain.tree(), &self.detector, &mut self.outbox);
         self.reader.on_tick(facts!(self), &mut self.outbox);
         let known = self.cx.ledgers().iter().map(|&ledger| Known {
             ledger,

@@ -3,6 +3,7 @@
 mod ancestry;
 mod archive;
 mod fetcher;
+mod inquiry;
 mod manifest;
 mod parked;
 mod pieces;
@@ -13,6 +14,7 @@ mod sources;
 pub(crate) use self::ancestry::Ancestry;
 pub(crate) use self::archive::{Archive, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
 pub(crate) use self::fetcher::{Aim, Answer, Fetcher, Question};
+pub(crate) use self::inquiry::Inquiry;
 pub use self::manifest::{Manifest, SnapshotJob};
 pub(crate) use self::parked::ParkedFetches;
 pub(crate) use self::pieces::WantedPieces;

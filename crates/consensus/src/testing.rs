@@ -123,9 +123,12 @@ pub fn verified(statement: Statement, voters: impl IntoIterator<Item = u8>) -> V
 pub fn handover_to(set: Arc<ValidatorSet>) -> Arc<Handover> {
     let mut forest = Forest::new();
     let block = forest.joint(forest.root(), 0);
-    let mut header = forest.node(block).block.header.clone();
+    handover_at(forest.node(block).block.header.clone(), set)
+}
+
+pub fn handover_at(mut header: Header, set: Arc<ValidatorSet>) -> Arc<Handover> {
     header.results.handovers.push(set.hash());
-    let statement = Statement { kind: Kind::TwoA, ballot: joint_ballot(0), height: 1, block: header.hash() };
+    let statement = Statement { kind: Kind::TwoA, ..one_b(header.draft.height, header.hash()) };
     Arc::new(Handover { set, header, decision: quorum(statement, 0..8) })
 }
 

@@ -22,6 +22,8 @@ pub enum Adversary {
     Sluggard,
     /// Shows blocks to only some peers, serves none, and hoards quorums until much later.
     Withholder,
+    /// Answers each fetch just in time, with one block or header, among blocks that nobody wants.
+    Miser,
     /// Proposes wrong outcomes, signs bad shares, and gives false heights and standings.
     Liar,
     /// Sends bad shares with good MACs, and bad 2a shares, each to only some aggregators.
@@ -44,7 +46,7 @@ pub enum Adversary {
 
 impl Adversary {
     /// Those that need no accomplices, as often as each is drawn.
-    pub const ALL: [Adversary; 19] = {
+    pub const ALL: [Adversary; 20] = {
         use Adversary::*;
         [
             Twin,
@@ -56,6 +58,7 @@ impl Adversary {
             Idler,
             Sluggard,
             Withholder,
+            Miser,
             Liar,
             Spoiler,
             Forger,
@@ -122,6 +125,7 @@ impl World {
                 self.exploit(seat, &proposal);
                 self.rival_merge(seat, &proposal)
             }
+            (Adversary::Miser, _) => self.stint(&message),
             (Adversary::Liar, _) => self.lie(&message),
             (Adversary::Spoiler, _) => self.spoil(&message),
             (Adversary::Forger, _) => self.forge(&message),
@@ -132,6 +136,7 @@ impl World {
             let (message, delay) = match (adversary, &message, &false_version) {
                 (Adversary::Idler, Message::Vote(..), _) if !(self.now / SECOND / 2).is_multiple_of(3) => continue,
                 _ if *peer == me => (&message, 0),
+                (Adversary::Miser, _, Some(little)) => (little, self.dice.within(0..350 * MS)),
                 (_, _, Some(false_version)) if self.dice.percent(deceived) => (false_version, 0),
                 (Adversary::Sluggard, ..) => (&message, self.dice.within(100 * MS..400 * MS)),
                 (Adversary::Withholder, Message::Blocks { .. } | Message::Snapshot { .. } | Message::Piece(_), _) => {
@@ -311,6 +316,25 @@ impl World {
         };
         vote.share.0[0] ^= 1;
         (chosen && self.dice.percent(60)).then(|| Message::Vote(vote, macs.clone()))
+    }
+
+    fn stint(&mut self, truth: &Message) -> Option<Message> {
+        let mut message = truth.clone();
+        match &mut message {
+            Message::Headers(_, headers) => headers.truncate(1),
+            Message::Blocks { blocks, quorums, settled_to } => {
+                let mut copy = Block::clone(blocks.first()?);
+                blocks.truncate(1);
+                quorums.retain(|quorum| quorum.statement.height == copy.header.draft.height);
+                *settled_to = copy.header.draft.height.min(*settled_to);
+                for serial in 0..self.dice.pick(&[0, 255]) {
+                    copy.header.draft.time_ms = self.now + serial;
+                    blocks.push(Arc::new(copy.clone()));
+                }
+            }
+            _ => return None,
+        }
+        Some(message)
     }
 
     fn forge(&mut self, truth: &Message) -> Option<Message> {

@@ -13,7 +13,7 @@ use crate::safety::tree::Node;
 use crate::sync::{Aim, Answer, FETCH_BLOCKS_MAX, Question};
 
 /// How far a replica has got: the sum of its decided heights, and a missing ancestor of each wanted block.
-type Progress = (Height, Vec<Option<Hash>>);
+type Progress = (Height, Vec<Hash>);
 
 /// An answer whose blocks have been taken in, and not yet executed.
 pub(crate) struct Arrival {
@@ -61,8 +61,9 @@ impl Executor {
 
     fn progress(&self, around: &Surroundings<impl Disk>) -> Progress {
         let tree = around.chain.tree();
-        let missing = self.wanted(around).into_iter().map(|(_, hash)| self.orphans.lineage(hash, tree).missing());
-        (around.chain.decided_heights().map(|(_, height)| height).sum(), missing.collect())
+        let missing =
+            self.wanted(around).into_iter().filter_map(|(_, hash)| self.orphans.lineage(hash, tree).missing());
+        (decided_in_all(around), missing.collect())
     }
 
     pub fn on_blocks(
@@ -86,10 +87,15 @@ impl Executor {
     /// Tells the fetcher what came of an answer.
     pub fn judge(&self, around: &mut Surroundings<impl Disk>, from: Identity, arrival: Arrival) {
         let decided = around.chain.decided_heights().map(|(_, height)| height).max().unwrap_or(0);
-        let answer =
-            Answer { grounded: arrival.grounded, progressed: self.progress(around) != arrival.before, decided };
+        let is_here = |block| around.chain.tree().contains(block) || self.orphans.draft(block).is_some();
+        let progressed = decided_in_all(around) > arrival.before.0 || arrival.before.1.iter().any(is_here);
+        let answer = Answer { grounded: arrival.grounded, progressed, decided };
         around.fetcher.on_answer(from, answer, around.cx.now.monotonic);
     }
+}
+
+fn decided_in_all(around: &Surroundings<impl Disk>) -> Height {
+    around.chain.decided_heights().map(|(_, height)| height).sum()
 }
 
 fn last_decisions(sets: &Sets, quorums: Vec<Quorum>) -> Vec<Quorum> {

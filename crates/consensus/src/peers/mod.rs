@@ -40,6 +40,8 @@ struct Peer {
     /// When it should have answered the oldest probe, and when it was last probed or found broken.
     answer_due: Option<Duration>,
     doubted_at: Duration,
+    /// The `sent_us` of the last probe that it has answered.
+    answered_us: u64,
     /// When its next heartbeat is due, and how long before that it should be sent.
     heartbeat_due: Option<Duration>,
     slack: Duration,
@@ -230,8 +232,9 @@ impl FailureDetector {
         let (sent, now) = (Duration::from_micros(sent_us), cx.now.monotonic);
         let own_margin = self.own_margin(cx);
         let is_member = cx.members.everyone().committee.index_of(&from).is_some();
-        let Some(peer) = self.peers.get_mut(&from).filter(|_| is_member) else { return };
-        if peer.connected_at.is_none_or(|at| at > sent) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        peer.answered_us = sent_us;
+        if !is_member || peer.connected_at.is_none_or(|at| at > sent) {
             return;
         }
         let lateness = now.saturating_sub(sent + cx.round_trip_to(&from));
@@ -246,6 +249,11 @@ impl FailureDetector {
         self.samples.truncate(SAMPLES_MAX - 1);
         self.samples.push_front((from, now, lateness));
         self.revise_ambient_delay(now);
+    }
+
+    /// Whether a peer has answered a probe that was `sent` then or later, and is still connected.
+    pub fn has_answered_probe(&self, peer: &Identity, sent: Duration) -> bool {
+        self.peers.get(peer).is_some_and(|peer| !peer.broken && peer.answered_us >= sent.as_micros() as u64)
     }
 
     fn revise_ambient_delay(&mut self, now: Duration) {

@@ -146,11 +146,14 @@ impl<D: Disk> Receiving<'_, D> {
             return;
         }
         storing!(self).with_storage(|storage, around| storage.take_lost_blocks(around, from, &blocks, &quorums));
-        if self.fetcher.was_asked(&from) {
+        let is_awaited = self.fetcher.was_asked(&from);
+        if self.fetcher.take_answer(&from, self.cx.now.monotonic) || is_awaited {
             let arrival = self.executor.on_blocks(&surroundings!(self), from, blocks, quorums, settled_to);
             deciding!(self).on_quorums(from, &arrival.decisions);
             self.execute_wanted();
-            self.executor.judge(&mut surroundings!(self), from, arrival);
+            if is_awaited {
+                self.executor.judge(&mut surroundings!(self), from, arrival);
+            }
         }
     }
 

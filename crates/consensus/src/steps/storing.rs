@@ -97,6 +97,7 @@ impl<D: Disk> Storing<'_, D> {
     }
 
     pub fn on_offer(&mut self, from: Identity, offer: Offer) {
+        self.fetcher.take_question(&from);
         match self.with_storage(|storage, around| storage.on_offer(around, from, offer)) {
             Ok(false) => return,
             Ok(true) => {}

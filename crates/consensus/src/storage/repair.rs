@@ -8,6 +8,7 @@ use chimera_types::{Block, Damage, Disk, Entry, Hash, Height, Identity, Kind, Po
 use super::{Storage, Surroundings};
 use crate::orphans::Whole;
 use crate::safety::chain::Chain;
+use crate::sync::Inquiry;
 use crate::{Note, Output, Record};
 
 /// What a replica has yet to put right. It is all zero while its disk and its state are whole.
@@ -116,7 +117,8 @@ impl<D: Disk> Storage<D> {
     }
 
     fn ask_for_lost_blocks(&mut self, around: &mut Surroundings, peer: Identity) {
-        if let Some(question) = self.archive.ask(peer, around.cx.now.monotonic) {
+        if let Some(question) = self.archive.ask(around.detector, peer, around.cx.now.monotonic) {
+            around.outbox.send([peer], Inquiry::probe(around.cx.now.monotonic));
             around.outbox.send([peer], question);
         }
     }
@@ -129,7 +131,7 @@ impl<D: Disk> Storage<D> {
         blocks: &[Arc<Block>],
         quorums: &[Quorum],
     ) {
-        if !self.archive.take_answer(&from) {
+        if !self.archive.take_blocks(&from, around.cx.now.monotonic) {
             return;
         }
         let (cx, lost) = (around.cx, blocks.iter().filter(|block| self.archive.has_lost(&block.header.hash())));

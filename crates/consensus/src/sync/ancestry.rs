@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use chimera_types::{Hash, Header, Height, Identity, LedgerId, SetId};
 
+use super::Inquiry;
 use crate::Message;
 use crate::context::Context;
-use crate::durations::HEADERS_TIMEOUT;
+use crate::durations::{HEADERS_TIMEOUT, SOURCE_TURN};
 use crate::outbox::Outbox;
+use crate::peers::FailureDetector;
 use crate::safety::tree::Tree;
 
 pub(crate) const HEADERS_PER_MESSAGE_MAX: usize = 2_048;
@@ -29,8 +31,10 @@ struct Trace {
     /// Something was refused for want of the trace, since the last question.
     wanted: bool,
     asked: Option<(Identity, Duration)>,
-    /// The peer whose last answer helped.
+    inquiry: Inquiry,
+    /// The peer whose last answer helped, and when the next is asked all the same. It may send one header at a time.
     helper: Option<Identity>,
+    turn_ends_at: Duration,
     turn: usize,
 }
 
@@ -80,7 +84,7 @@ impl Ancestry {
         waiting.map(|trace| trace.asked.map_or(Duration::ZERO, |(_, until)| until)).min()
     }
 
-    pub fn on_timer(&mut self, cx: &Context, tree: &Tree, outbox: &mut Outbox) {
+    pub fn on_timer(&mut self, cx: &Context, tree: &Tree, detector: &FailureDetector, outbox: &mut Outbox) {
         let (now, root) = (cx.now.monotonic, tree.root().height());
         let is_ahead = |id: SetId| cx.sets().handover(id).is_some_and(|handover| handover.header.draft.height > root);
         self.traces.retain(|_, trace| trace.handover.is_some_and(is_ahead));
@@ -88,18 +92,22 @@ impl Ancestry {
             trace.next.take_if(|&mut (_, height)| height <= root || trace.blocks.len() >= TRACED_MAX);
             let due = trace.wanted && trace.asked.is_none_or(|(_, until)| now >= until);
             if let Some((block, height)) = trace.next.filter(|_| due) {
-                let peer = trace.helper.take().unwrap_or_else(|| trace.next_peer(cx, ledger));
-                (trace.wanted, trace.asked) = (false, Some((peer, now + HEADERS_TIMEOUT)));
+                let helper = trace.helper.take().filter(|_| now < trace.turn_ends_at);
+                let peer = helper.unwrap_or_else(|| trace.next_peer(cx, ledger));
+                let until = trace.inquiry.ask(detector, peer, now, HEADERS_TIMEOUT);
+                (trace.wanted, trace.asked) = (false, Some((peer, until)));
+                outbox.send([peer], Inquiry::probe(now));
                 outbox.send([peer], Message::FetchHeaders { ledger, block, height });
             }
         }
     }
 
     /// Headers prove themselves, but only an answer is worth hashing.
-    pub fn on_headers(&mut self, from: Identity, ledger: LedgerId, headers: &[Header]) {
-        let Some(trace) = self.traces.get_mut(&ledger).filter(|t| t.asked.is_some_and(|(peer, _)| peer == from)) else {
+    pub fn on_headers(&mut self, from: Identity, ledger: LedgerId, headers: &[Header], now: Duration) {
+        let Some(trace) = self.traces.get_mut(&ledger) else { return };
+        if !trace.inquiry.on_answer(&from, now) {
             return;
-        };
+        }
         let linked = headers.iter().take(HEADERS_PER_MESSAGE_MAX).take_while(|header| trace.extend(ledger, header));
         if linked.count() > 0 {
             (trace.wanted, trace.asked, trace.helper) = (true, None, Some(from));
@@ -121,7 +129,7 @@ impl Trace {
     fn next_peer(&mut self, cx: &Context, ledger: LedgerId) -> Identity {
         let (new, me) = (cx.sets().latest(ledger), usize::from(cx.me.0[0]));
         let old = &cx.sets().get(new.id.previous()).unwrap_or_else(|| new.clone());
-        self.turn += 1;
+        (self.turn, self.turn_ends_at) = (self.turn + 1, cx.now.monotonic + SOURCE_TURN[0]);
         let members = &[new, old][self.turn % 2].validators;
         members[(self.turn / 2 + me) % members.len()].card.identity
     }
@@ -129,8 +137,10 @@ impl Trace {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
-    use crate::testing::{A, Forest, context, handover_to, set};
+    use crate::testing::{A, Forest, context, handover_at, handover_to, set};
 
     #[test]
     fn a_retired_set_is_trusted_only_on_blocks_that_lead_to_its_handover() {
@@ -142,5 +152,39 @@ mod tests {
         let mut trusts = |set, block| ancestry.trusts(&cx, &forest.tree, set, &block);
         assert!(trusts(old, handover.header.hash()) && trusts(old, forest.root()) && trusts(new, elsewhere));
         assert!(!trusts(old, elsewhere));
+    }
+
+    /// Each answer has one header, and comes after a `delay`. Returns how many peers were asked, and headers taken, in 6 s.
+    fn trace(delay: Duration) -> (usize, usize) {
+        let (mut ancestry, mut cx, mut forest) = (Ancestry::default(), context(7), Forest::new());
+        let (tree, detector) = (Forest::new().tree, FailureDetector::default());
+        let top = (0..100).fold(forest.root(), |parent, _| forest.joint(parent, 0));
+        let handover = handover_at(forest.node(top).block.header.clone(), set(A, 1, 1..5));
+        assert!(cx.members.adopt(&handover));
+        let (mut asked, mut answers) = (BTreeSet::new(), VecDeque::new());
+        for _ in 0..60 {
+            let mut outbox = Outbox::default();
+            ancestry.trusts(&cx, &tree, handover.set.id.previous(), &Hash::ZERO);
+            ancestry.on_timer(&cx, &tree, &detector, &mut outbox);
+            if let Some((peer, Message::FetchHeaders { block, .. })) = outbox.take_messages().pop() {
+                asked.insert(peer);
+                answers.push_back((cx.now.monotonic + delay, peer, forest.node(block).block.header.clone()));
+            }
+            cx.now.monotonic += Duration::from_millis(100);
+            while let Some((now, peer, header)) = answers.pop_front_if(|(at, ..)| *at <= cx.now.monotonic) {
+                ancestry.on_headers(peer, A, &[header], now);
+            }
+        }
+        (asked.len(), ancestry.traces[&A].blocks.len() - 1)
+    }
+
+    #[test]
+    fn a_peer_that_sends_one_header_at_a_time_is_not_the_only_one_asked() {
+        assert!(trace(HEADERS_TIMEOUT * 4 / 5).0 > 1);
+    }
+
+    #[test]
+    fn headers_count_though_they_come_late() {
+        assert!(trace(2 * HEADERS_TIMEOUT).1 >= 3);
     }
 }

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use chimera_types::{Disk, Hash, Header, Height, Identity, LedgerId, Position};
 
+use super::Inquiry;
 use super::ancestry::HEADERS_PER_MESSAGE_MAX;
 use crate::durations::REPAIR_TIMEOUT;
+use crate::peers::FailureDetector;
 use crate::safety::tree::Tree;
 use crate::wal::Stranded;
 use crate::{Message, Record};
@@ -34,6 +36,7 @@ pub(crate) struct Archive {
     /// Who was last asked for those, and when to ask again.
     asked: Option<Identity>,
     ask_at: Duration,
+    inquiry: Inquiry,
     /// Up to this block, the log's blocks were taken unexecuted. Nobody has noticed their holes, and some may be of forks.
     patchy_to: Option<(Height, Hash)>,
 }
@@ -178,9 +181,9 @@ impl Archive {
     }
 
     /// The question that brings the lowest lost block, and those that follow it.
-    pub fn ask(&mut self, peer: Identity, now: Duration) -> Option<Message> {
+    pub fn ask(&mut self, detector: &FailureDetector, peer: Identity, now: Duration) -> Option<Message> {
         let (&block, &lowest) = self.lost.iter().min_by_key(|&(_, height)| height)?;
-        (self.asked, self.ask_at) = (Some(peer), now + REPAIR_TIMEOUT);
+        (self.asked, self.ask_at) = (Some(peer), self.inquiry.ask(detector, peer, now, REPAIR_TIMEOUT));
         // A peer that has lost the block's decision holds it above its root, and finds it only by its hash.
         Some(Message::Fetch { above: lowest - 1, block: Some(block) })
     }
@@ -190,9 +193,16 @@ impl Archive {
         self.asked.take()
     }
 
-    /// Whether this is the answer that was asked for. It counts only once.
+    /// Whether a peer that sends blocks has been asked, now or earlier. Each question counts once.
+    pub fn take_blocks(&mut self, from: &Identity, now: Duration) -> bool {
+        self.asked.take_if(|asked| asked == from);
+        self.inquiry.on_answer(from, now)
+    }
+
+    /// The same for any other answer.
     pub fn take_answer(&mut self, from: &Identity) -> bool {
-        self.asked.take_if(|asked| asked == from).is_some()
+        self.asked.take_if(|asked| asked == from);
+        self.inquiry.close(from)
     }
 }
 
@@ -215,7 +225,7 @@ mod tests {
         let (mut archive, peer) = (archive(), Identity([1; 32]));
         archive.lose(&(65..75), 3);
         let block = Some(Hash::of("block", &7u64));
-        assert_eq!(archive.ask(peer, Duration::ZERO), Some(Message::Fetch { above: 6, block }));
+        assert_eq!(archive.ask(&Default::default(), peer, Duration::ZERO), Some(Message::Fetch { above: 6, block }));
         assert!(!archive.is_repair_due(Duration::ZERO) && archive.take_answer(&peer) && !archive.take_answer(&peer));
         archive.add_block(7, Hash::of("block", &7u64), 100);
         assert_eq!((archive.lost_blocks(), archive.floor()), (0, 0));
@@ -225,11 +235,11 @@ mod tests {
     #[test]
     fn only_a_peer_that_was_asked_and_kept_silent_counts_as_unanswered() {
         let (mut archive, peer) = (archive(), Identity([1; 32]));
-        assert_eq!((archive.ask(peer, Duration::ZERO), archive.take_unanswered()), (None, None));
+        assert_eq!((archive.ask(&Default::default(), peer, Duration::ZERO), archive.take_unanswered()), (None, None));
         archive.lose(&(65..75), 3);
-        archive.ask(peer, Duration::ZERO);
+        archive.ask(&Default::default(), peer, Duration::ZERO);
         assert_eq!(archive.take_unanswered(), Some(peer));
-        archive.ask(peer, REPAIR_TIMEOUT);
+        archive.ask(&Default::default(), peer, REPAIR_TIMEOUT);
         assert!(archive.take_answer(&peer) && archive.take_unanswered().is_none());
     }
 

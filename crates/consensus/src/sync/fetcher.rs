@@ -1,15 +1,18 @@
-//! Asks for missing blocks, one question at a time. It stays with a peer for as long as its answers help.
+//! Asks for missing blocks, one question at a time. It stays with a peer while its answers help, but only for a turn.
+//!
+//! No test of an answer can show that another peer wouldn't do better: a faulty one may give as little as passes, or serve
+//! an endless chain that its ledger has signed. Turns grow with the time spent, so that one of them suffices in the end.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use chimera_types::{Hash, Height, Identity};
 
-use super::FETCH_BLOCKS_MAX;
 use super::sources::{Sources, recent_speaker};
+use super::{FETCH_BLOCKS_MAX, Inquiry, inquiry};
 use crate::Message;
 use crate::context::Context;
-use crate::durations::{FEED_PATIENCE, FETCH_GRACE, FETCH_RETRY_DELAY, FETCH_TIMEOUT, MARGIN_MIN};
+use crate::durations::{FEED_PATIENCE, FETCH_GRACE, FETCH_RETRY_DELAY, FETCH_TIMEOUT, MARGIN_MIN, SOURCE_TURN};
 use crate::outbox::Outbox;
 use crate::peers::FailureDetector;
 
@@ -21,16 +24,23 @@ pub(crate) struct Fetcher {
     /// A peer that has shown that it knows more.
     hint: Option<Identity>,
     asked: Option<Identity>,
-    /// That peer was silent already when it was asked, for want of a better one. Its silence is then no reason to ask again.
-    was_silent: bool,
+    /// From when that peer's silence is a reason to ask another. It is none if the peer was silent already, and was asked
+    /// for want of a better one, or while earlier answers may be filling the link.
+    silence_counts_from: Option<Duration>,
     /// That peer is sending its answer in slices.
     is_sliced: bool,
-    /// Those who have been asked since nothing was last missing, and have announced no long answer since.
-    questioned: BTreeSet<Identity>,
-    /// The peer whose last answer helped.
+    /// How long a slice may take for its size. Short answers come between the attempts, and say nothing of that.
+    slice_transfer: Duration,
+    /// The questions since nothing was last missing, and when the first was put.
+    inquiry: Inquiry,
+    began_at: Option<Duration>,
+    /// The peer whose last answer helped, and when its turn ends.
     helper: Option<Identity>,
+    turn_ends_at: Duration,
     /// Settled blocks up to here have been fetched, though not all executed.
     cursor: Height,
+    /// Another peer than the one that is asked has sent those, and may have made them up.
+    is_cursor_inherited: bool,
     next_at: Option<Duration>,
     /// The block whose ancestry is being fetched.
     target: Option<Hash>,
@@ -70,7 +80,7 @@ pub(crate) struct Question {
 pub(crate) struct Answer {
     /// If its blocks reach down to the tree: the height up to which they are settled.
     pub grounded: Option<Height>,
-    /// More is decided, or other blocks are missing than before.
+    /// More is decided, or a block that was missing is here.
     pub progressed: bool,
     pub decided: Height,
 }
@@ -112,8 +122,7 @@ impl Fetcher {
     pub fn finish(&mut self) {
         (self.asked, self.helper, self.cursor, self.next_at, self.from_root) = (None, None, 0, None, false);
         self.tried.clear();
-        self.questioned.clear();
-        self.highest_fed = None;
+        (self.inquiry, self.slice_transfer, self.began_at, self.highest_fed) = Default::default();
     }
 
     pub fn is_fetching(&self) -> bool {
@@ -124,15 +133,21 @@ impl Fetcher {
         self.asked == Some(*peer)
     }
 
-    /// Whether a peer has been asked, now or earlier. Each question counts once.
+    /// Whether a peer that sends blocks has been asked, now or earlier. Each question counts once.
+    pub fn take_answer(&mut self, peer: &Identity, now: Duration) -> bool {
+        self.inquiry.on_answer(peer, now)
+    }
+
+    /// The same for one that sends something else in their place.
     pub fn take_question(&mut self, peer: &Identity) -> bool {
-        self.questioned.remove(peer)
+        self.inquiry.close(peer)
     }
 
     /// Gives a peer time for the next slice of its answer.
     pub fn stay_with(&mut self, cx: &Context, detector: &FailureDetector, peer: Identity) {
-        (self.asked, self.is_sliced, self.was_silent) = (Some(peer), true, false);
-        self.next_at = Some(cx.now.monotonic + answer_timeout(cx, detector));
+        let transferred_at = cx.now.monotonic + self.slice_transfer;
+        (self.asked, self.is_sliced, self.silence_counts_from) = (Some(peer), true, Some(transferred_at));
+        self.next_at = Some(transferred_at + answer_timeout(cx, detector));
     }
 
     pub fn awaits_slice(&self, peer: &Identity) -> bool {
@@ -142,7 +157,8 @@ impl Fetcher {
     /// Whether it is time to ask for these blocks.
     pub fn is_due(&mut self, cx: &Context, detector: &FailureDetector, wanted: &[(Height, Hash)]) -> bool {
         let now = cx.now.monotonic;
-        if let Some(peer) = self.asked.filter(|peer| !self.was_silent && detector.is_silent(cx, peer)) {
+        let silence_counts = self.silence_counts_from.is_some_and(|from| now >= from);
+        if let Some(peer) = self.asked.filter(|peer| silence_counts && detector.is_silent(cx, peer)) {
             self.give_up_on(&peer);
         }
         let awaits_feed = self.awaits_feed(cx, detector, wanted);
@@ -178,6 +194,12 @@ impl Fetcher {
         if let Some(peer) = self.asked {
             self.pass_over(peer);
             (self.helper, self.hint, self.cursor, self.from_root) = (None, None, 0, true);
+            if self.is_sliced {
+                self.slice_transfer = inquiry::longer(self.slice_transfer);
+            }
+        } else if let Some(peer) = self.helper.take_if(|_| cx.now.monotonic >= self.turn_ends_at) {
+            self.pass_over(peer);
+            self.hint = None;
         }
         self.turn += 1;
         let is_wanted = |block: &Hash| wanted.iter().any(|(_, hash)| hash == block);
@@ -221,10 +243,15 @@ impl Fetcher {
         // Many ask a feeder at once, so it is spared all that is decided. If the fork lies lower, the next peer is asked for that.
         let recent = question.executed.unwrap_or(question.decided).max(question.root);
         let above = self.cursor.max(if feeder == Some(peer) { recent } else { executed.unwrap_or(question.root) });
-        self.was_silent = detector.is_silent(cx, &peer);
+        let now = cx.now.monotonic;
+        if self.helper.is_none() {
+            let spent = now - *self.began_at.get_or_insert(now);
+            self.turn_ends_at = now + (spent / 2).clamp(SOURCE_TURN[0], SOURCE_TURN[1]);
+        }
+        self.is_cursor_inherited = self.helper.is_none() && self.cursor > 0;
         (self.asked, self.target, self.is_sliced) = (Some(peer), Some(question.target), false);
-        self.questioned.insert(peer);
-        self.next_at = Some(cx.now.monotonic + answer_timeout(cx, detector));
+        self.next_at = Some(self.inquiry.ask(detector, peer, now, answer_timeout(cx, detector)));
+        self.silence_counts_from = (!detector.is_silent(cx, &peer)).then(|| now + self.inquiry.transfer());
         // The answer may be large, so a probe shows sooner that none will come.
         detector.probe(cx, outbox, [peer]);
         outbox.send([peer], Message::Fetch { above, block: question.missing });
@@ -233,6 +260,8 @@ impl Fetcher {
     pub fn on_answer(&mut self, from: Identity, answer: Answer, now: Duration) {
         // Blocks that don't reach down to the tree are no ground to go on from, however many follow.
         let forks_lower = answer.grounded.is_none() && !std::mem::replace(&mut self.from_root, true);
+        let was_misled = std::mem::take(&mut self.is_cursor_inherited) && answer.grounded <= Some(self.cursor);
+        let forks_lower = forks_lower || was_misled;
         let cursor = if forks_lower { 0 } else { answer.grounded.unwrap_or(0).max(self.cursor) };
         let advancing = cursor > self.cursor && cursor <= answer.decided + 2 * FETCH_BLOCKS_MAX as Height;
         if advancing || forks_lower || answer.progressed {

@@ -1,6 +1,15 @@
 //! Replicas that have fallen behind.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_consensus::{Message, Record, Repairs};
+use chimera_types::{Block, Height};
+
 use crate::cluster::{A, Cluster, GATEWAY};
+use crate::fakes::{Command, Records};
+
+const MISSED_BYTES: usize = 24 << 20;
 
 /// Its last blocks were lost to the cut, and others now have their heights.
 #[test]
@@ -16,4 +25,90 @@ fn a_deposed_leader_finds_where_the_chain_left_its_own() {
         1_990 => assert!(cluster.replica(leader).decided(A).0 >= decided_at_healing),
         _ => {}
     });
+}
+
+/// Leaves of an answer only the first block and its decision, and sends it just in time.
+fn drip(message: &mut Message, _: Duration) -> Duration {
+    let Message::Blocks { blocks, quorums, settled_to } = message else { return Duration::ZERO };
+    blocks.truncate(1);
+    let height = blocks.first().map_or(0, |block| block.header.draft.height);
+    quorums.retain(|quorum| quorum.statement.height == height);
+    *settled_to = height.min(*settled_to);
+    Duration::from_millis(300)
+}
+
+/// The same, with blocks that nobody wants.
+fn drip_and_pad(message: &mut Message, now: Duration) -> Duration {
+    let delay = drip(message, now);
+    if let Message::Blocks { blocks, .. } = message
+        && let Some(mut copy) = blocks.first().map(|block| Block::clone(block))
+    {
+        for serial in 0..255 {
+            copy.header.draft.time_ms = now.as_micros() as u64 + serial;
+            blocks.push(Arc::new(copy.clone()));
+        }
+    }
+    delay
+}
+
+#[test]
+fn a_source_that_gives_one_block_at_a_time_does_not_keep_a_validator_from_the_others() {
+    for trick in [drip, drip_and_pad] {
+        let mut cluster = Cluster::base_chain(0..4);
+        cluster.kill(2);
+        cluster.load(8_000, |_, _| {});
+        let goal = cluster.replica(GATEWAY).decided(A).0;
+        // It hears of its lack from the faulty one.
+        (cluster.tampering, cluster.cut) = (Some((3, trick)), [2, 3].into());
+        cluster.start(2);
+        cluster.run(1_500);
+        assert!(cluster.replica(2).status().behind && cluster.replica(2).decided(A).0 + 200 < goal);
+        cluster.cut.clear();
+        cluster.run(5_000);
+        assert!(cluster.replica(2).decided(A).0 >= goal);
+    }
+}
+
+/// Has [`MISSED_BYTES`] ordered, and returns the height.
+fn order_large_blocks(cluster: &mut Cluster) -> Height {
+    for serial in 0..96 {
+        cluster.submit(Command::Large(serial, vec![0; MISSED_BYTES / 96]));
+        cluster.run(100);
+    }
+    cluster.run(3_000);
+    cluster.replica(GATEWAY).decided(A).0
+}
+
+/// Starts validator 2 behind a link of so many Mbit/s, and gives it twice the time that the large blocks take there.
+fn start_behind_a_narrow_link(cluster: &mut Cluster, mbit: u32) {
+    cluster.narrow = Some((2, 125 * mbit, cluster.now));
+    cluster.start(2);
+    cluster.run(2 * MISSED_BYTES as u64 / u64::from(125 * mbit));
+    assert!(cluster.narrow_bytes < 2 * MISSED_BYTES, "{} bytes at {mbit} Mbit/s", cluster.narrow_bytes);
+}
+
+#[test]
+fn a_narrow_link_is_not_filled_with_copies_of_the_same_blocks() {
+    for mbit in [10, 2] {
+        let mut cluster = Cluster::base_chain(0..7);
+        cluster.kill(2);
+        let goal = order_large_blocks(&mut cluster);
+        start_behind_a_narrow_link(&mut cluster, mbit);
+        assert!(cluster.replica(2).decided(A).0 >= goal);
+    }
+}
+
+#[test]
+fn nor_with_copies_of_those_that_damage_has_taken() {
+    let mut cluster = Cluster::base_chain(0..7);
+    order_large_blocks(&mut cluster);
+    let is_large = |record: &Record| matches!(record, Record::Block(block) if block.size() > 100_000);
+    let position = cluster.disks[2].find(is_large)[3];
+    cluster.disks[2].lose_record(position);
+    cluster.narrow = Some((2, 1_250, cluster.now));
+    assert!(Record::read(cluster.replica(2).disk_mut(), position).is_none());
+    cluster.run(500);
+    assert_eq!(cluster.replica(2).repairs().blocks, 1);
+    cluster.run(10_000);
+    assert_eq!(cluster.replica(2).repairs(), Repairs::default());
 }

@@ -17,6 +17,8 @@ pub const B: LedgerId = 1;
 pub const GATEWAY: usize = 14;
 const JOINT: PartitionId = 2;
 
+type Tamper = fn(&mut Message, Duration) -> Duration;
+
 pub struct Cluster {
     network: Arc<Network>,
     partition: PartitionId,
@@ -28,6 +30,13 @@ pub struct Cluster {
     pub cut: BTreeSet<usize>,
     /// Which of a sender's messages are lost.
     pub losing: Option<fn(usize, &Message) -> bool>,
+    /// The links that carry nothing, in either direction.
+    pub severed: BTreeSet<(usize, usize)>,
+    /// This one alters what it sends, and holds it back for as long as the function says.
+    pub tampering: Option<(usize, Tamper)>,
+    /// The link into this one carries so many bytes a millisecond, and is busy until then.
+    pub narrow: Option<(usize, u32, Duration)>,
+    pub narrow_bytes: usize,
     /// How far wall clocks are ahead.
     pub clock_errors_ms: BTreeMap<usize, i64>,
     pub notes: Vec<(usize, Note)>,
@@ -116,6 +125,10 @@ impl Cluster {
             now: Duration::from_secs(100),
             cut: BTreeSet::new(),
             losing: None,
+            severed: BTreeSet::new(),
+            tampering: None,
+            narrow: None,
+            narrow_bytes: 0,
             clock_errors_ms: BTreeMap::new(),
             notes: Vec::new(),
             restored: Vec::new(),
@@ -190,7 +203,21 @@ impl Cluster {
 
     pub fn kill(&mut self, index: usize) {
         self.replicas[index] = None;
-        self.wire.extend((0..=GATEWAY).map(|peer| (self.now + DELAY, index, peer, None)));
+        (0..=GATEWAY).for_each(|peer| self.post(index, peer, None));
+    }
+
+    /// Sends a message, or else the news that the connection has broken.
+    fn post(&mut self, from: usize, to: usize, mut message: Option<Message>) {
+        let mut at = self.now + DELAY;
+        if let Some(((_, tamper), message)) = self.tampering.filter(|(who, _)| *who == from).zip(message.as_mut()) {
+            at += tamper(message, self.now);
+        }
+        if let Some((_, rate, busy_until)) = self.narrow.as_mut().filter(|(who, ..)| *who == to && from != to) {
+            let bytes = borsh::object_length(&message).unwrap();
+            at = at.max(*busy_until) + Duration::from_millis(bytes as u64) / *rate;
+            (*busy_until, self.narrow_bytes) = (at, self.narrow_bytes + bytes);
+        }
+        self.wire.insert(self.wire.partition_point(|(other, ..)| *other <= at), (at, from, to, message));
     }
 
     pub fn submit(&mut self, command: Command) -> Hash {
@@ -231,10 +258,11 @@ impl Cluster {
                 let (sender, clock) = (self.secrets[from].identity(), self.clock_of(to));
                 match (self.replicas[to].as_mut(), message) {
                     _ if self.cut.contains(&from) != self.cut.contains(&to) => {}
+                    _ if self.severed.contains(&(from, to)) || self.severed.contains(&(to, from)) => {}
                     (_, Some(Message::Proposal(_))) if self.starved.contains(&to) => {}
                     (Some(replica), Some(message)) => replica.receive(sender, message, clock),
                     (Some(replica), None) => replica.peer_down(sender, clock),
-                    (None, Some(_)) => self.wire.push_back((self.now + DELAY, to, from, None)),
+                    (None, Some(_)) => self.post(to, from, None),
                     (None, None) => {}
                 }
                 woken.insert(to);
@@ -266,9 +294,9 @@ impl Cluster {
                         self.aggregators.clone_from(&proposal.route.aggregators);
                     }
                     let to = to.iter().filter_map(|peer| self.secrets.iter().position(|s| s.identity() == *peer));
-                    for peer in to {
+                    for peer in Vec::from_iter(to) {
                         self.messages += 1;
-                        self.wire.push_back((self.now + DELAY, index, peer, Some(message.clone())));
+                        self.post(index, peer, Some(message.clone()));
                     }
                 }
                 Output::Decided { ledger, hash, block } => {

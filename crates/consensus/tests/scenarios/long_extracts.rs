@@ -86,3 +86,12 @@ fn a_gateway_that_is_sent_no_slices_knows_that_it_lags_while_validators_answer()
     cluster.run(4_000);
     assert_follows(&mut cluster, A);
 }
+
+#[test]
+fn a_gateway_gets_slices_that_take_its_link_longer_than_a_fetch_may() {
+    let mut cluster = with_extracts(FRAME_BYTES + 1_000);
+    cluster.narrow = Some((GATEWAY, 1_250, cluster.now));
+    order_long(&mut cluster, A);
+    cluster.run(16_000);
+    assert_follows(&mut cluster, A);
+}

@@ -1,0 +1,96 @@
+//! Questions that go to one peer at a time, and whose answers may be large.
+//!
+//! On a narrow link an answer can take any time, and each repeat of its question puts another copy on that link. So the
+//! wait follows how long answers take, and one that comes late still counts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chimera_types::Identity;
+
+use crate::Message;
+use crate::durations::{FETCH_TIMEOUT, TRANSFER_MAX};
+use crate::peers::FailureDetector;
+
+#[derive(Default)]
+pub(crate) struct Inquiry {
+    /// Those who owe an answer, and since when.
+    open: BTreeMap<Identity, Duration>,
+    /// The last question, while it is open: to whom, when, and when its answer is overdue.
+    last: Option<(Identity, Duration, Duration)>,
+    transfer: Duration,
+    /// An answer is under way and overdue, and none has come since. Even the answers to probes may be queued behind it.
+    is_congested: bool,
+}
+
+impl Inquiry {
+    /// What goes ahead of each question. A peer answers in order, so once that is back the rest is under way.
+    pub fn probe(now: Duration) -> Message {
+        Message::Ping { sent_us: now.as_micros() as u64 }
+    }
+
+    /// Returns when the answer is overdue. A short one would take less than `timeout`.
+    pub fn ask(&mut self, detector: &FailureDetector, peer: Identity, now: Duration, timeout: Duration) -> Duration {
+        self.is_congested |=
+            self.last.is_some_and(|(other, at, due)| now >= due && detector.has_answered_probe(&other, at));
+        if self.is_congested {
+            self.transfer = longer(self.transfer);
+        }
+        self.open.entry(peer).or_insert(now);
+        self.last.insert((peer, now, now + timeout + self.transfer)).2
+    }
+
+    /// How long an answer may take for its size.
+    pub fn transfer(&self) -> Duration {
+        self.transfer
+    }
+
+    /// Returns whether the peer owed an answer.
+    pub fn on_answer(&mut self, peer: &Identity, now: Duration) -> bool {
+        if let Some(&since) = self.open.get(peer) {
+            self.transfer = (2 * (now - since)).saturating_sub(FETCH_TIMEOUT).min(longer(self.transfer));
+        }
+        self.close(peer)
+    }
+
+    /// The same for a reply that says nothing of how long an answer takes.
+    pub fn close(&mut self, peer: &Identity) -> bool {
+        self.last.take_if(|(asked, ..)| asked == peer);
+        let was_open = self.open.remove(peer).is_some();
+        self.is_congested &= !was_open;
+        was_open
+    }
+}
+
+/// One question at most doubles the whole wait, so a peer that is slow on purpose gains little.
+pub(super) fn longer(transfer: Duration) -> Duration {
+    (2 * transfer + FETCH_TIMEOUT).min(TRANSFER_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{context, peer};
+
+    #[test]
+    fn only_a_peer_that_has_answered_the_probe_lengthens_the_wait_and_a_prompt_answer_ends_that() {
+        let (mut cx, mut detector, mut inquiry) = (context(0), FailureDetector::default(), Inquiry::default());
+        let waits = [(1, false), (2, true), (3, true), (4, true)].map(|(index, is_there)| {
+            let now = cx.now.monotonic;
+            let due = inquiry.ask(&detector, peer(index), now, FETCH_TIMEOUT);
+            if is_there {
+                detector.on_message(&cx, peer(index));
+                detector.on_pong(&cx, peer(index), now.as_micros() as u64);
+            }
+            cx.now.monotonic = due;
+            due - now
+        });
+        assert_eq!(waits, [1, 1, 2, 4].map(|times| times * FETCH_TIMEOUT));
+        inquiry.ask(&detector, peer(5), cx.now.monotonic, FETCH_TIMEOUT);
+        assert_eq!(
+            [2, 2, 6, 5].map(|index| inquiry.on_answer(&peer(index), cx.now.monotonic)),
+            [true, false, false, true]
+        );
+        assert_eq!(inquiry.transfer(), Duration::ZERO);
+    }
+}
