@@ -19,9 +19,11 @@ have been forgotten, so batches last as before. An operator's batches need none,
 | A batch lapses once anything is pruned after its date | A gateway isn't told when that was. It would offer the batch for ever, and blame the leader. |
 | Only the chain's time as the date | On a quiet partition every new batch would be too old. |
 
-A repeat that is signed less than ten minutes before its key is pruned can still act as new in those minutes, as one signed after that always does.
+That left a repeat which is signed less than ten minutes before its key is pruned. So in such a partition a cancellation or a confirmation is also put off if its booking was made after the batch's date.
+The gateway signs it anew only for a client that still waits, and such a request overlaps the new booking in time. This needs no state, and starves nothing, since the second date is at least the booking's time.
+A repeat that comes between the pruning and the new booking preempts that, as any new cancellation would.
 
-**What it cost.** Seven bytes in a batch. A gateway whose clock is over ten minutes behind gets `pending` for the first write on a quiet partition that has pruned.
+**What it cost.** Seven bytes in a batch, and one more block for a cancellation that races its own booking. A gateway whose clock is over ten minutes behind gets `pending` for the first write on a quiet partition that has pruned.
 When a partition that has pruned takes up rules 3, the batches then on their way are answered `pending`, and must be repeated.
 
-**Tests.** `an_old_cancellation_does_not_end_a_new_booking_that_has_its_pruned_key` in `inventory/tests/inventory/pruning.rs`, and the two after it.
+**Tests.** `an_old_cancellation_does_not_end_a_new_booking_that_has_its_pruned_key` in `inventory/tests/inventory/pruning.rs`, and the three after it.

@@ -108,7 +108,7 @@ impl<'a> Batch<'a> {
     /// Replaces the contents of `commands` with the batch's, and returns its work, unless anything in it is invalid.
     pub fn decode(&self, network: &Network, partition: PartitionId, commands: &mut Commands) -> Option<u64> {
         let (mut rest, mut work) = (self.commands, 0);
-        (commands.len, commands.is_dated) = (0, self.date_ms.is_some());
+        (commands.len, commands.date_ms) = (0, self.date_ms);
         while !rest.is_empty() {
             match commands.slots.get_mut(commands.len) {
                 Some(slot) => slot.read_over(&mut rest).ok()?,
@@ -133,8 +133,8 @@ impl<'a> Batch<'a> {
 pub struct Commands {
     slots: Vec<Command>,
     len: usize,
-    /// Whether their batch has a date.
-    pub is_dated: bool,
+    /// Their batch's date.
+    pub date_ms: Option<u64>,
 }
 
 impl Deref for Commands {

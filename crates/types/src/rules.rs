@@ -220,6 +220,16 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Whether what a recovery takes off sale is in the ledger's feed. Under `V2` an import could stock it again unasked.
+    pub fn recovery_records_withdrawals(self) -> bool {
+        self >= Rules::V3
+    }
+
+    /// Whether a recovered base chain is told of a cap's round that it has forgotten. Under `V2` its own never opened.
+    pub fn recalls_forgotten_rounds(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// Whether an account's batch has a date, and lapses once keys are being pruned. Under `V2` an old cancellation could
     /// end a new booking that had its pruned key.
     pub fn dates_batches(self) -> bool {

@@ -155,7 +155,7 @@ impl Inventory {
         let is_new =
             |command: &Command| matches!(&command.body, Body::Book(bundle) if bundle.held_elsewhere().is_some());
         (!rules.proves_refusals() && self.commands.iter().any(is_new))
-            || (self.commands.is_dated && !rules.dates_batches())
+            || (self.commands.date_ms.is_some() && !rules.dates_batches())
     }
 
     /// Whether the batch just decoded would give authority to a key for which anybody can sign.

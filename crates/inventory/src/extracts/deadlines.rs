@@ -77,10 +77,15 @@ impl Unsorted {
 }
 
 impl Book {
-    /// Brings the deadlines up to the records from `first` on, and returns what followers are told of that.
-    pub fn note_deadlines(&mut self, first: Ordinal) -> Changes {
+    /// Brings the deadlines up to the records from `first` on, and returns what followers are told of that. `before` are
+    /// the rules of the block before.
+    pub fn note_deadlines(&mut self, first: Ordinal, before: Rules) -> Changes {
         let (appended, rules) = (first..self.records.len(), self.summary.rules);
-        let changes = Changes::since(self, appended.clone(), Rules::LATEST);
+        let mut changes = Changes::since(self, appended.clone(), Rules::LATEST);
+        if rules.lapses_replacements() && !before.lapses_replacements() {
+            changes.0.extend(Changes::of(self, self.linked_holds(), rules).0);
+            keep_last(&mut changes.0);
+        }
         self.summary.deadlines.apply(&changes);
         if rules.lapses_replacements() {
             return changes;
@@ -88,6 +93,16 @@ impl Book {
         let told = Changes::since(self, appended, rules);
         self.summary.told_deadlines.apply(&told);
         told
+    }
+
+    /// The open holds that are a held replacement, or have one.
+    fn linked_holds(&self) -> impl Iterator<Item = Ordinal> {
+        let records = &self.records;
+        let may_be_linked = |Head { name, .. }| records.may_have_several(records.probe(name.account, &name.key));
+        self.holds.all().filter(move |&hold| {
+            records.head(hold).is_some_and(may_be_linked)
+                && Live::at(records, hold, Ordinal::MAX).is_some_and(|hold| hold.link.is_some())
+        })
     }
 
     /// From those that a snapshot has `told` followers, and its held `replacements`. One of format 1 told none.

@@ -25,7 +25,7 @@ impl Market<'_> {
     pub fn run(
         &mut self,
         permissions: &Permissions,
-        commands: &mut [Command],
+        commands: &mut chimera_ops::Commands,
         scratch: &mut Scratch,
         leaves: &mut Leaves,
     ) {
@@ -40,6 +40,7 @@ impl Market<'_> {
             let subject = Subject { author: permissions.author, key, operation, kind: body.kind() };
             let answered = match self.has_lapsed_holds() || (rules.meters_work() && meter.puts_off()) {
                 true => Err(Reason::Busy),
+                false if self.predates_booking(permissions.account, body, commands.date_ms) => Err(Reason::Busy),
                 false => self.answer(permissions, (&subject, body, own, probe), leaves.next_index(), &mut answer),
             };
             match answered {
@@ -62,6 +63,19 @@ impl Market<'_> {
     #[inline]
     fn work(&self) -> u64 {
         self.book.records.work() + self.sides.iter().map(|side| side.state.pools.work).sum::<u64>()
+    }
+
+    /// Whether an amendment was signed before the booking that it names was made. It may then be a repeat whose key has been
+    /// pruned since, and meant for an earlier booking. Its gateway signs it anew if a client still waits.
+    #[inline]
+    fn predates_booking(&self, account: Var, body: &Body, date_ms: Option<u64>) -> bool {
+        let Book { summary, records, .. } = &*self.book;
+        if matches!(body, Body::Book(_)) || summary.v2.pruned.end == 0 {
+            return false;
+        }
+        let Some((key, date_ms)) = body.booking().zip(date_ms) else { return false };
+        let found = records.find(&Name { account, key: key.clone() }, Ordinal::MAX);
+        found.booking(records).is_some_and(|(_, _, booking, _)| booking.time_ms.0 > date_ms)
     }
 
     /// Fills `answer`, and returns the height at which the key was first ordered, or why the command is put off.

@@ -143,7 +143,7 @@ impl Side {
                 Arc::make_mut(&mut self.summary.rewinds).push(kept.records.end);
             }
         }
-        if self.summary.rules.recovery_dates_cursors() {
+        if self.summary.rules.recovery_records_withdrawals() {
             self.record_withdrawals(draft.height, recovery.parent, withdrawn);
         }
         if draft.partition == base {

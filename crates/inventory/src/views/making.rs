@@ -84,7 +84,8 @@ impl Inventory {
     pub(crate) fn note_deadlines(&mut self) -> Changes {
         let (first, deadline_ms) = (self.book.start().records.end, self.book.start().first_deadline_ms);
         let has_holds = deadline_ms.or(self.book.state.first_deadline_ms()).is_some();
-        if has_holds { self.book.state.note_deadlines(first) } else { Changes::default() }
+        let before = self.book.start().summary.rules;
+        if has_holds { self.book.state.note_deadlines(first, before) } else { Changes::default() }
     }
 
     fn book_news(&mut self, height: Height) -> (BookNews, BookSource) {

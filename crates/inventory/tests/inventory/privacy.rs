@@ -266,6 +266,18 @@ fn a_gateway_is_told_that_a_held_replacements_units_have_its_originals_deadline(
 }
 
 #[test]
+fn so_it_is_of_one_that_was_made_under_rules_2() {
+    let mut world = World::stocked_under(chimera_types::Rules::V2);
+    let (chain, mut gateway) = (world.main(), Gateway::new(&[operator(RAIL)]));
+    order(chain, acme(), with(stay("old", &[0]), "hold_ms", 5_000));
+    order(chain, acme(), change("new", &[1], "old", 3_600_000));
+    chain.rules = chimera_types::Rules::V3;
+    chain.commit(Vec::new());
+    gateway.follow(chain, tip(chain));
+    assert_eq!(String::from(gateway.app.read_pool(chain.time_ms + 60_000, HOTEL, "room").pending), "0-1");
+}
+
+#[test]
 fn a_rival_is_sent_nothing_of_an_account_and_an_operator_only_its_own_legs() {
     let mut world = traded();
     let chain = world.main();

@@ -169,6 +169,29 @@ fn an_old_cancellation_does_not_end_a_new_booking_that_has_its_pruned_key() {
 }
 
 #[test]
+fn nor_does_a_repeat_that_was_signed_just_before_the_pruning() {
+    let mut world = World::stocked();
+    ["hotel", "rail"].iter().for_each(|ledger| _ = world.stock(ledger, "new", "0", "hotel+rail"));
+    let cancel = amend("cancel", "undo", "order");
+    [trip("order", 1), cancel.clone()].into_iter().for_each(|op| _ = world.send(op));
+    retire_both(&mut world);
+    let chain = world.main();
+    let repeat = loop {
+        chain.time_ms += 3_600_000;
+        let repeat = chain.batch(std::slice::from_ref(&cancel));
+        chain.commit(Vec::new());
+        if chain.state("order") == BookingState::Unknown {
+            break repeat;
+        }
+    };
+    let legs = ["hotel", "rail"].map(|ledger| json!({"ledger": ledger, "pools": ["new"], "count": 1}));
+    assert_eq!(world.send(json!({"op": "book", "key": "order", "legs": legs})).status, Status::Committed);
+    assert!(!world.main().send_batch(repeat, &cancel).is_final());
+    assert_eq!(world.main().state("order"), BookingState::Booked);
+    assert_eq!(world.send(cancel).effect, Some(Effect::Released));
+}
+
+#[test]
 fn a_batch_outlasts_any_wait_in_which_nothing_is_pruned() {
     let mut world = World::stocked();
     let batch = world.main().batch(&[trip("patient", 1)]);
