@@ -45,3 +45,16 @@ fn a_disk_that_had_caught_up_before_the_approval_has_never_voted_there() {
     site.await_ready("a");
     assert_ne!(standing_in_ferry(&site), "Lost");
 }
+
+#[test]
+#[should_panic(expected = "the disk was never lost")]
+fn a_disk_of_0_2_0_that_is_upgraded_after_the_approval_has_never_voted_there() {
+    let mut site = Site::up(&["a", "b", "c", "d"]);
+    approve_ferry(&site);
+    site.kill("a");
+    // 0.2.0 didn't record since when the key has had the disk.
+    std::fs::remove_file(site.path("data/a/additions")).unwrap();
+    site.start("a");
+    site.await_ready("a");
+    assert_ne!(standing_in_ferry(&site), "Lost", "the disk was never lost");
+}
