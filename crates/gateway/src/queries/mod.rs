@@ -104,7 +104,7 @@ impl<T: Task> Queries<T> {
         match waiting.query.task.as_read() {
             Some(read) if read.needs_barrier() || !read.is_ready(context.view()) => {
                 self.expire_by(waiting.deadline_ms);
-                let quorums = match read.ledger() {
+                let quorums = match read.confirmer(context.view()) {
                     Some(ledger) => Quorums::Of(ledger),
                     None if read.takes_any_ledger() => Quorums::Any,
                     None => Quorums::All,

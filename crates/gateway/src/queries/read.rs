@@ -109,6 +109,17 @@ impl Read {
         self.side.or(self.lister)
     }
 
+    /// The ledger that must confirm its barrier, if that is one in particular.
+    pub fn confirmer(&self, view: ReadView) -> Option<LedgerId> {
+        // No partner knows the last of a ledger's moves, caps and suspensions.
+        let owner = match self.op().filter(|_| self.takes_any_ledger()) {
+            Some(op @ Operation::Feed(_)) => operator(op, view),
+            Some(Operation::ReadAccount(read)) => view.network.ledger_named(&read.ledger),
+            _ => None,
+        };
+        self.ledger().or(owner)
+    }
+
     /// Whether one ledger's word will do for the bookings, so that a dark partner doesn't hold it up.
     pub fn takes_any_ledger(&self) -> bool {
         self.side.is_none() && self.assurance == Assurance::Overlap
@@ -156,9 +167,10 @@ impl Read {
         let (state, (mut answer, awaits_verdict)) =
             committed.filter(|(_, (_, awaits_verdict))| !awaits_verdict).unwrap_or_else(|| look(widest));
         let has_failed = matches!(&answer, Answer::Ready(outcome) if outcome.error.is_some());
-        let is_incomplete = !has_failed && self.is_incomplete(state, view);
+        let is_incomplete = !has_failed && (self.is_incomplete(state, view) || self.has_old_standing(state, view));
         if patient && self.consistency == Consistency::Latest && (awaits_verdict || is_incomplete) {
-            let horizon = horizon.unwrap_or_else(|| app.horizon(widest, self.side));
+            let horizon =
+                horizon.unwrap_or_else(|| app.horizon(if is_incomplete { View::Shared } else { widest }, self.side));
             self.undecided = Some(Undecided { horizon, progress });
             return Progress::Wait(self);
         }
@@ -236,6 +248,12 @@ impl Read {
             _ => return false,
         };
         view.replica.app().has_unjudged_changes(state, audience)
+    }
+
+    fn has_old_standing(&self, state: View, view: ReadView) -> bool {
+        let Some(Operation::ReadAccount(read)) = self.op() else { return false };
+        let ledger = view.network.ledger_named(&read.ledger).filter(|_| self.consistency == Consistency::Latest);
+        ledger.is_some_and(|ledger| view.replica.app().may_lack_standings(state, ledger))
     }
 
     /// A list goes through the partitions of this process's directory, unless it names one.

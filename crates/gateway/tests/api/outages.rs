@@ -310,3 +310,28 @@ fn a_reader_who_accepts_overlap_sees_the_bundle_booked_while_rail_is_dark() {
         true
     });
 }
+
+#[test]
+fn a_latest_read_with_overlap_lacks_nothing_of_a_ledgers_own_business() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    cluster.commit(ACCOUNT, &bundle("first"));
+    cluster.stop("r");
+    let read = |node, token, op| {
+        cluster.post(node, token, &with(json!({"partition": SHARED, "assurance": "overlap", "wait_ms": 500}), op))
+    };
+    let account = |ledger| json!({"op": "read_account", "ledger": ledger, "account": "market"});
+    // For all that they know, rail goes on without them.
+    for op in [json!({"op": "feed", "ledger": "rail"}), account("rail")] {
+        for node in ["gateway", "h"] {
+            assert_eq!(at(&read(node, RAIL, op.clone()), "/error/code"), "partition_unavailable");
+        }
+    }
+    cluster.commit(
+        HOTEL,
+        &json!({"op": "suspend_account", "key": "s", "ledger": "hotel", "account": "market", "suspended": true}),
+    );
+    let patient = with(account("hotel"), json!({"wait_ms": PATIENCE.as_millis() as u64}));
+    assert_eq!(at(&read("h", HOTEL, patient), "/account/suspended"), true);
+    assert_eq!(at(&read("gateway", HOTEL, account("hotel")), "/error/code"), "partition_unavailable");
+}

@@ -154,6 +154,14 @@ impl Inventory {
         Booking { cancel_until_ms: None, ..booking }
     }
 
+    /// Whether the ledger may have changed a cap or a suspension unknown to this mirror, which is told of them only in joint
+    /// blocks. Each such change comes from the base chain.
+    pub fn may_lack_standings(&self, view: View, ledger: LedgerId) -> bool {
+        let Some(side) = self.side(ledger).filter(|_| self.mirror.is_some()) else { return false };
+        let told = side.mark(&self.standing_block(view)).and_then(|mark| mark.summary.channels.get(&side.state.base));
+        told.map_or(0, |channel| channel.head.received) < self.channel_in(view, ledger, side.state.base).received
+    }
+
     /// Nothing if the ledger has never admitted the account.
     pub fn read_account(&self, ledger: LedgerId, name: &str) -> Option<AccountStanding> {
         self.read_account_in(View::Decided, ledger, name)
