@@ -8,7 +8,7 @@
 
 **Fix.** That is now only a suspicion. Before a refusal the gateway asks the validators of the booking's own partition which of the ledger's other partitions don't admit its account. It takes a quorum's answers to a question that was sent after the request. Without that the booking stays `pending`, and names the partition. The same holds where the gateway is turned away, which was one leader's word, and where it follows with an operator's key only, which left bookings pending for ever.
 
-**What failed.** A first fix took the word of a third of the weight in the ordinary roll call, and kept it for 3.5 s. That still refused a booking just after an admission.
+**What failed.** A first fix took the word of a third of the weight in the ordinary roll call, and kept it for 3.5 s. That still refused a booking just after an admission. A second didn't pull from a partition that only seemed closed, so the leader with the empty disk kept bookings pending. Only the tester's script shows that case.
 
 **What was not chosen.** Following such partitions anyway overrides the config, and a gateway that is turned away never learns of new validators. The genesis doesn't know of later admissions.
 

@@ -34,11 +34,13 @@ pub struct PullTask {
 /// What one round has found.
 #[derive(Default)]
 pub(super) struct Round {
-    /// The other partitions of each ledger whose units or quota it seeks, but for those that seem closed to the account.
+    /// The other partitions of each ledger whose units or quota it seeks, but for those that are closed to the account.
     pub sources: Vec<(PartitionId, LedgerId)>,
     /// Those of them that the gateway follows.
     pub followed: Vec<(PartitionId, LedgerId)>,
-    /// Those that seem closed to it.
+    /// Those of them that seem closed, though no quorum has said so.
+    pub suspects: Vec<(PartitionId, LedgerId)>,
+    /// The partitions that are closed to it.
     pub closed: Vec<(PartitionId, LedgerId)>,
     /// The sources whose present state it has seen, or that have answered its pull of quota.
     pub heard: BTreeSet<(PartitionId, LedgerId)>,
@@ -131,7 +133,7 @@ impl PullTask {
     /// Begins a round for these ledgers' sake, and returns the sources that the gateway follows.
     ///
     /// An account has no business in a partition with a ledger that doesn't admit it. Its gateway then follows nothing of
-    /// that ledger, or is turned away.
+    /// that ledger, or is turned away. Neither proves it, so it asks a quorum, unless older rules allow validators that can't say.
     pub(super) fn begin_round(
         &mut self,
         ledgers: impl Iterator<Item = LedgerId>,
@@ -140,20 +142,27 @@ impl PullTask {
     ) -> Vec<(PartitionId, LedgerId)> {
         (self.round, self.until) = (Round::default(), Instant::now() + Duration::from_millis(DARK_AFTER_MS));
         let is_foreign = |ledger: &LedgerId| !context.ledgers().contains(ledger) && peers(*ledger).is_empty();
-        let is_closed = |&source: &PartitionId| {
+        let seems_closed = |source: PartitionId| {
             context.network.partitions().contains(&source)
                 && (context.network.ledgers_of(source).iter().any(is_foreign)
                     || context.shared.health.is_turned_away_from(source))
         };
-        let mut followed = Vec::new();
-        for ledger in ledgers {
-            let (closed, open): (Vec<_>, Vec<_>) = context.replica.app().peers(ledger).partition(is_closed);
-            self.round.closed.extend(closed.iter().map(|&source| (source, ledger)));
-            self.round.sources.extend(open.iter().map(|&source| (source, ledger)));
-            followed.extend(peers(ledger).into_iter().filter(|own| open.contains(own)).map(|own| (own, ledger)));
+        let (app, begun) = (context.replica.app(), self.pulling().begun);
+        let is_proven = |source| {
+            !app.committed_rules().proves_refusals() || context.shared.exclusions.inquire(source, begun, self.home)
+        };
+        for source @ (partition, ledger) in ledgers.flat_map(|ledger| app.peers(ledger).map(move |peer| (peer, ledger)))
+        {
+            let is_suspect = seems_closed(partition);
+            if is_suspect && is_proven(source) {
+                self.round.closed.push(source);
+                continue;
+            }
+            self.round.sources.push(source);
+            self.round.suspects.extend(is_suspect.then_some(source));
+            self.round.followed.extend(peers(ledger).contains(&partition).then_some(source));
         }
-        self.round.followed.clone_from(&followed);
-        followed
+        self.round.followed.clone()
     }
 
     /// Takes the steps that are in this partition. `senders` are those of the ledgers that it can pull from now.

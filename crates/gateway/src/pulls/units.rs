@@ -72,7 +72,7 @@ impl PullTask {
         if own != free {
             self.round.unsettled.insert(home, app.latest_height(context.ledgers()[0]));
         }
-        let (silent, moving) = ([self.silent(), self.not_surely_closed(context)].concat(), self.on_their_way());
+        let (silent, moving) = (self.silent(), self.on_their_way());
         let mut unseen: Supply = vec![Units::default(); own.len()];
         let of_silent = Vec::from_iter(silent.iter().flat_map(|&(_, ledger)| app.shared_pools(self.bundle(), ledger)));
         of_silent.into_iter().chain(moving.iter().map(|&(at, _)| at)).for_each(|at| unseen[at] = Units::every());
@@ -95,7 +95,8 @@ impl PullTask {
             _ => self.doubt(Reason::Unsettled, unsettled.keys().copied()),
         }
         self.next_round(Step::SeekUnits);
-        let visited = silent.into_iter().filter(|source| source.0 == home || self.round.followed.contains(source));
+        let may_confirm = |source: &_| self.round.followed.contains(source) && !self.round.suspects.contains(source);
+        let visited = silent.into_iter().filter(|source| source.0 == home || may_confirm(source));
         let mut waits = Vec::from_iter(visited.map(|(source, ledger)| (source, Step::Confirm(ledger, 0))));
         let ledger_in = |place: PartitionId| self.round.heard.iter().find(|(own, _)| *own == place);
         waits.extend(
@@ -103,13 +104,6 @@ impl PullTask {
         );
         waits.extend(moving.into_iter().map(|(_, transit)| (transit.to, Step::AwaitDecided(transit))));
         self.steps.extend(waits);
-    }
-
-    /// The sources that only seem closed to the account. Validators that still run under older rules may not say.
-    fn not_surely_closed(&mut self, context: &Context) -> Vec<(PartitionId, LedgerId)> {
-        let begun = self.pulling().begun;
-        let closed = self.round.closed.iter().filter(|_| context.replica.app().committed_rules().proves_refusals());
-        closed.copied().filter(|&source| !context.shared.exclusions.inquire(source, begun, self.home)).collect()
     }
 
     /// The transits whose destinations had not received them. Those to a source that wasn't seen change nothing.
