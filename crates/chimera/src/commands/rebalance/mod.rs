@@ -12,10 +12,9 @@ use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use chimera_client::Client;
 use chimera_gateway::status::{Mode, Status};
 use chimera_ops::limits::{PAGE_MAX, POOLS_PER_OPERATION_MAX, UNITS_PER_MOVE_MAX, moved_units};
-use chimera_ops::{Consistency, Feed, ListBookings, Move, Operation, Outcome, PoolCounts, Request, Search};
+use chimera_ops::{Consistency, Feed, ListBookings, Move, Operation, Outcome, PoolCounts, ReadPool, Request, Search};
 use serde_json::json;
 use tokio::sync::watch;
 
@@ -32,6 +31,8 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// A family that could not be moved is counted again after this long.
 const FAMILY_REST: Duration = Duration::from_millis(500);
 const MODES_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// A gateway that has no quorum's word after this long is left for the next.
+const QUORUM_WAIT_MS: u64 = 3_000;
 /// More pools than this that sell at once wait for their page to come round.
 const SELLING_POOLS_MAX: usize = 4_096;
 
@@ -78,7 +79,7 @@ struct Rebalancer {
     /// Where each partition's feed stands, in the order of the partitions.
     feeds: Vec<String>,
     /// The partitions that take no bundles now.
-    solo: watch::Receiver<Vec<String>>,
+    idle: watch::Receiver<Vec<String>>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -91,8 +92,8 @@ pub async fn run(args: Args) -> Result<()> {
         ensure!(partitions.len() == chosen.len() && chosen.len() > 1, "name two or more partitions of {ledger}");
     }
     let limit = args.seconds.map_or(Duration::MAX, Duration::from_secs);
-    let (modes, solo) = watch::channel(solo_partitions(connection.operator(&ledger)).await?);
-    tokio::spawn(follow_modes(connection.operator(&ledger).clone(), modes));
+    let (modes, idle) = watch::channel(idle_partitions(&connection, &ledger).await?);
+    tokio::spawn(follow_modes(connection.clone(), ledger.clone(), modes));
     let (pools, selling, families, resting, immovable) = Default::default();
     let feeds = vec![Feed::NOW.into(); partitions.len()];
     let mut rebalancer = Rebalancer {
@@ -107,7 +108,7 @@ pub async fn run(args: Args) -> Result<()> {
         immovable,
         cursor: None,
         feeds,
-        solo,
+        idle,
     };
     // A failure of the first round is likely a mistake in the command. Later ones are outages.
     rebalancer.round().await?;
@@ -125,31 +126,38 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn solo_partitions(client: &Client) -> Result<Vec<String>> {
-    let partitions = client.get::<Status>("/v1/status").await?.partitions.into_iter();
-    Ok(partitions.filter(|partition| partition.mode == Mode::Solo).map(|partition| partition.name).collect())
+/// The partitions that sell nothing now: those that are solo, and those with a ledger that the gateway hasn't heard
+/// since it started.
+async fn idle_partitions(connection: &Connection, ledger: &str) -> Result<Vec<String>> {
+    // A gateway that is cut off goes on answering `local` reads. This read takes the client to one that hears the ledger.
+    let any = ReadPool { partition: ledger.into(), ledger: ledger.into(), pool: "any".into(), counts: true };
+    let read = Request { wait_ms: Some(QUORUM_WAIT_MS), ..Operation::ReadPool(any).into() };
+    connection.read_as(ledger, read).await?;
+    let partitions = connection.operator(ledger).get::<Status>("/v1/status").await?.partitions.into_iter();
+    Ok(partitions.filter(|one| one.mode == Mode::Solo || !one.ready).map(|one| one.name).collect())
 }
 
 /// Runs beside the rounds, because a status waits for missing validators.
-async fn follow_modes(client: Client, modes: watch::Sender<Vec<String>>) {
+async fn follow_modes(connection: Connection, ledger: String, modes: watch::Sender<Vec<String>>) {
     while !modes.is_closed() {
         tokio::time::sleep(MODES_POLL_INTERVAL).await;
-        if let Ok(solo) = solo_partitions(&client).await {
-            modes.send_replace(solo);
+        match idle_partitions(&connection, &ledger).await {
+            Ok(idle) => _ = modes.send_replace(idle),
+            Err(error) => tracing::warn!("{error:#}"),
         }
     }
 }
 
 impl Rebalancer {
     async fn round(&mut self) -> Result<()> {
-        let solo = self.solo.borrow().clone();
+        let idle = self.idle.borrow().clone();
         let mut names = self.next_page().await?;
-        names.extend(self.just_sold(&solo).await?);
+        names.extend(self.just_sold(&idle).await?);
         names.extend(std::mem::take(&mut self.selling));
         let names: Vec<String> = names.into_iter().collect();
         let mut wanted = BTreeMap::<Transfer, Vec<String>>::new();
         for names in names.chunks(POOLS_PER_CHUNK_MAX) {
-            self.observe(names, &solo).await?;
+            self.observe(names, &idle).await?;
         }
         let mut together = BTreeMap::<Family, BTreeMap<String, Vec<Transfer>>>::new();
         for name in names {
@@ -178,8 +186,8 @@ impl Rebalancer {
         }
         // The move that has just emptied a partition may be what made it solo, so this is asked after the counts.
         if moves.iter().any(|planned| planned.to != self.ledger) {
-            let solo = solo_partitions(self.connection.operator(&self.ledger)).await?;
-            moves.retain(|planned| !solo.contains(&planned.to));
+            let idle = idle_partitions(&self.connection, &self.ledger).await?;
+            moves.retain(|planned| !idle.contains(&planned.to));
         }
         self.send(moves).await
     }
@@ -299,11 +307,11 @@ impl Rebalancer {
     }
 
     /// The sweep alone would take a minute to notice a rush among a million pools. A feed that is ahead by more than a
-    /// page is skipped to its end, since a pool in a rush will show again. A solo partition sells nothing, and a gateway
+    /// page is skipped to its end, since a pool in a rush will show again. An idle partition sells nothing, and a gateway
     /// that started meanwhile can't read its feed.
-    async fn just_sold(&mut self, solo: &[String]) -> Result<BTreeSet<String>> {
+    async fn just_sold(&mut self, idle: &[String]) -> Result<BTreeSet<String>> {
         let mut names = BTreeSet::new();
-        for (at, partition) in self.partitions.iter().cloned().enumerate().filter(|(_, name)| !solo.contains(name)) {
+        for (at, partition) in self.partitions.iter().cloned().enumerate().filter(|(_, name)| !idle.contains(name)) {
             let (ledger, cursor) = (Some(self.ledger.clone()), Some(self.feeds[at].clone()));
             let page = self
                 .read(Operation::Feed(Feed { partition, ledger, cursor, limit: Some(PAGE_MAX), follow: false }))
@@ -327,7 +335,7 @@ impl Rebalancer {
         self.connection.read_as(&self.ledger, request).await
     }
 
-    async fn observe(&mut self, names: &[String], solo: &[String]) -> Result<()> {
+    async fn observe(&mut self, names: &[String], idle: &[String]) -> Result<()> {
         let mut pages = Vec::new();
         for partition in &self.partitions {
             let page = self.search(partition, Search { pools: names.to_vec(), ..Search::default() }).await?;
@@ -347,7 +355,7 @@ impl Rebalancer {
             for (at, page) in pages.iter().enumerate() {
                 let (free, booked, _) = page.get(name).copied().unwrap_or_default();
                 stocked[at] |= free + booked > 0;
-                demands[at].open = stocked[at] && !solo.contains(&self.partitions[at]);
+                demands[at].open = stocked[at] && !idle.contains(&self.partitions[at]);
                 demands[at].observe(free, booked, now - *read_at);
             }
             *read_at = now;
