@@ -194,10 +194,15 @@ fn a_rule_is_never_dropped_or_read_in_another_unit() {
     };
     let sound = rules("Max per account,Min-Pools,Sell until", "3,2,1815544800000");
     assert_eq!(sound.unwrap(), r#"{"min_pools":2,"sell_until_ms":1815544800000,"max_per_account":3}"#);
+    let noted = rules("Shared bathroom,Sell until (local),Sell until", "yes,noon,1815544800000");
+    assert_eq!(noted.unwrap(), r#"{"sell_until_ms":1815544800000}"#);
     for (headings, cells, problem) in [
         ("sell_until_ms", "1815544800", "write milliseconds since 1970"),
         ("cancel_until_ms", "46582", "write milliseconds since 1970"),
         ("Max hold", "15", "has no unit"),
+        ("Sell until (UTC)", "2027-07-14T08:00Z", "call it sell_until_ms"),
+        ("Max hold minutes", "15", "call it max_hold_ms"),
+        ("Shared (yes/no)", "yes", "call it shared"),
         ("min_pools,Min pools", "2,3", "appears twice"),
     ] {
         assert!(rules(headings, cells).unwrap_err().contains(problem), "{headings}");

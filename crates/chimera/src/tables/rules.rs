@@ -34,6 +34,17 @@ impl RuleColumns {
             let Some(rule) = COLUMNS.iter().position(is_named) else { continue };
             ensure!(found[rule].replace(at).is_none(), "the column {:?} appears twice", COLUMNS[rule]);
         }
+        for (name, _) in COLUMNS.iter().zip(found).filter(|(_, column)| column.is_none()) {
+            // One word is too little to go by: "Shared bathroom" is no rule, though "Shared (yes/no)" is meant as one.
+            let stem = letters(name.trim_end_matches("_ms"));
+            let resembles = |heading: &&String| match name.contains('_') {
+                true => letters(heading).contains(&stem),
+                false => heading.split(['(', '[']).next().is_some_and(|words| letters(words) == stem),
+            };
+            if let Some(heading) = table.columns.iter().find(resembles) {
+                bail!("the column {heading:?} looks like a rule; call it {name}, or something else if it is none");
+            }
+        }
         Ok(RuleColumns(found))
     }
 
