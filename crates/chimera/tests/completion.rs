@@ -51,6 +51,36 @@ fn withdrawn_units_stay_off_sale_however_the_file_changes() {
 }
 
 #[test]
+fn a_row_that_was_withdrawn_in_part_can_be_restocked() {
+    let net = Net::up(&[]);
+    import(&net, ["hotel,wing,0-9,hotel+rail", "hotel,annex,0-9,hotel+rail"]).ok();
+    net.run("withdraw --ledger hotel --partition hotel+rail --units 2-3,7 wing annex", &[]).ok();
+    import(&net, ["hotel,wing,0-9,hotel+rail", "hotel,annex,0-11,hotel+rail"]).fails_with("--restock");
+    let ran = net.run("stock import stock.csv --restock", &[]).exits(1);
+    assert!(ran.out.contains("1 loaded") && ran.err.contains("row 3: the ledger has these units but for"), "{ran:?}");
+    assert_eq!(["wing", "annex"].map(|pool| net.free_rooms(pool, "hotel+rail")), [10, 7]);
+}
+
+#[test]
+fn a_command_that_is_killed_has_named_the_key_to_repeat_it_with() {
+    let net = Net::up(&[]);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    for words in [
+        "book hotel:any",
+        "withdraw any --count 1 --ledger hotel --partition hotel",
+        "move any --count 1 --ledger hotel --from hotel+rail",
+    ] {
+        let mut command = Guard(net.command(words, &["--url", &url]).stderr(Stdio::piped()).spawn().unwrap());
+        let mut request = BufReader::new(listener.accept().unwrap().0).split(b'"').map(Result::unwrap);
+        let key = request.by_ref().skip_while(|text| text != b"key").nth(2).unwrap();
+        command.0.kill().unwrap();
+        let said = std::io::read_to_string(command.0.stderr.take().unwrap()).unwrap();
+        assert!(said.contains(&format!("--key {}", String::from_utf8(key).unwrap())), "{words}: {said}");
+    }
+}
+
+#[test]
 fn units_on_their_way_are_not_called_withdrawn() {
     let net = Net::up(&[]);
     import(&net, ["hotel,roaming,0-9,hotel"]).ok();

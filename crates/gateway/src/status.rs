@@ -201,6 +201,9 @@ pub struct LedgerStatus {
     pub set: Arc<ValidatorSet>,
     /// Null unless this node follows the base chain, and a reachable quorum has said the same.
     pub testimony: Option<Testimony>,
+    /// The number of the last partition that its chains have opened, which this node's directory may lack.
+    #[serde(default)]
+    pub last_partition: u16,
 }
 
 /// What a ledger's validators say of their records.

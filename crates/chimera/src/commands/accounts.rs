@@ -119,6 +119,10 @@ async fn show_account(ShowArgs { account, ledger, partition, target }: ShowArgs)
             print_json(&Outcome { partition: Some(partition), ..outcome })?;
         }
     }
+    if shows_all {
+        let client = if account.is_some() { connection.operator(&ledger) } else { &connection.client };
+        connection.ensure_knows_partitions(client, Some(&ledger)).await?;
+    }
     if !target.json {
         print_table(["PARTITION", "STANDING", "UNITS", "CAP"], rows);
     }

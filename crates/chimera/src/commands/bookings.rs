@@ -6,20 +6,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{
-    Amend, Assurance, Book, BookingState, Consistency, Effect, Leg, ListBookings, Listed, Operation, ReadBooking,
-    Request, UnitList, Units,
-};
+use chimera_ops::{Amend, Book, Effect, Leg, ListBookings, Listed, Operation, ReadBooking, Request, UnitList, Units};
 use chimera_types::Hash;
-use futures_util::future::join_all;
 
 use super::catalog::following;
-use super::ending::is_out_of_reach;
 use super::output::{EXIT_PENDING, EXIT_REFUSED, counted, hold_line, print_json, printable, show, succeeded, words};
 use super::target::{Accept, Connection, Key, Target};
+use super::whereabouts::stands_elsewhere;
 use crate::files;
 
-const LOOKUP_WAIT_MAX: Duration = Duration::from_secs(3);
+/// A cancel whose booking had already ended has done its job, and looks only this long for another with the same key.
+const NAMESAKE_WAIT_MAX: Duration = Duration::from_secs(6);
 
 #[derive(clap::Args)]
 pub struct BookArgs {
@@ -74,7 +71,9 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
         }
     }
     let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms };
-    show(&target.connect().await?.accepting(accept).send(Operation::Book(book)).await?, target.json)
+    let connection = target.connect().await?.accepting(accept);
+    key.announce(&book.key);
+    show(&connection.send(Operation::Book(book)).await?, target.json)
 }
 
 #[derive(clap::Args)]
@@ -118,50 +117,33 @@ pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amen
     let amend = Amend { key: key.or_random()?, partition: partition.clone(), booking: booking.clone(), legs: None };
     let outcome = connection.send(operation(amend)).await?;
     let code = show(&outcome, of.target.json)?;
-    // Keys are unique only within a partition, so whatever this one has under the key, a booking may stand in another.
     if matches!(outcome.effect, None | Some(Effect::Released | Effect::Confirmed | Effect::AlreadyConfirmed)) {
         return Ok(code);
     }
-    let (name, network) = (printable(&booking), &connection.network);
-    let others = network.partitions().map(|id| network.partition_name(id)).filter(|&name| name != partition);
-    let mut looks = join_all(others.map(async |other| (other, stands_in(&connection, other, &booking).await))).await;
-    if let Some((home, _)) = looks.iter().find(|(_, stands)| *stands == Some(true)) {
-        eprintln!("No booking was cancelled: {name} stands in {home}. Repeat the command with --partition {home}");
-        return Ok(EXIT_REFUSED.into());
-    }
-    // The booking was here, and no repeat would tell more of the partitions that the gateway doesn't follow.
-    if !matches!(outcome.effect, Some(Effect::Preempted | Effect::WasRefused))
-        && looks.iter().any(|(_, stands)| stands.is_none())
-        && let Ok(status) = connection.status().await
-        && status.ready
-    {
-        looks.retain(|(other, _)| status.partitions.iter().any(|followed| followed.name == *other));
-    }
-    if let Some((other, _)) = looks.iter().find(|(_, stands)| stands.is_none()) {
-        eprintln!(
-            "No booking was cancelled, and {name} may stand in {other}, which can't be read now. Repeat the command later"
-        );
-        return Ok(EXIT_PENDING.into());
-    }
-    if outcome.effect == Some(Effect::Preempted) {
-        eprintln!("No booking was cancelled: {partition} has no {name}. One that arrives there will be refused.");
+    let (name, was_here) =
+        (printable(&booking), !matches!(outcome.effect, Some(Effect::Preempted | Effect::WasRefused)));
+    let limit = if was_here { NAMESAKE_WAIT_MAX } else { Duration::MAX };
+    let found = tokio::time::timeout(limit, stands_elsewhere(&connection, &partition, &booking)).await;
+    match found {
+        Ok(Ok(Some(home))) => {
+            eprintln!("No booking was cancelled: {name} stands in {home}. Repeat the command with --partition {home}");
+            return Ok(EXIT_REFUSED.into());
+        }
+        Ok(Err(error)) if !was_here => {
+            eprintln!("No booking was cancelled, and {name} may stand in another partition: {error:#}");
+            return Ok(EXIT_PENDING.into());
+        }
+        Ok(Err(_)) | Err(_) => {
+            eprintln!(
+                "{name} has ended in {partition}. Not all other partitions could be asked for a booking with that key."
+            )
+        }
+        Ok(Ok(None)) if outcome.effect == Some(Effect::Preempted) => {
+            eprintln!("No booking was cancelled: {partition} has no {name}. One that arrives there will be refused.")
+        }
+        Ok(Ok(None)) => {}
     }
     Ok(code)
-}
-
-/// Nothing if that can't be learned now. The gateway's own replica speaks for a partition that a dark ledger has stopped.
-async fn stands_in(connection: &Connection, partition: &str, booking: &str) -> Option<bool> {
-    let read = ReadBooking { partition: partition.into(), booking: booking.into(), ..ReadBooking::default() };
-    for (consistency, assurance) in [(Consistency::Latest, None), (Consistency::Local, Some(Assurance::Overlap))] {
-        let request =
-            Request { consistency: Some(consistency), assurance, ..Operation::ReadBooking(read.clone()).into() };
-        let answer = tokio::time::timeout(LOOKUP_WAIT_MAX, connection.client.send(request)).await;
-        if let Some(answer) = answer.ok().filter(|answer| !is_out_of_reach(answer)) {
-            let state = answer.ok()?.booking.map(|booking| booking.state);
-            return Some(matches!(state, Some(BookingState::Booked | BookingState::Held | BookingState::Pending)));
-        }
-    }
-    None
 }
 
 #[derive(clap::Args)]

@@ -78,6 +78,7 @@ impl<'a> Departures<'a> {
                 (feed.cursor, has_more) = (page.next, page.more == Some(true));
             }
         }
+        connection.ensure_knows_partitions(connection.operator(ledger), Some(ledger)).await?;
         Ok(left)
     }
 }

@@ -2,8 +2,9 @@
 
 use anyhow::{Context, Result};
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{Change, Consistency, Feed, Lot, Movement, Operation, Request};
+use chimera_ops::{Change, Feed, Lot, Movement, Operation};
 
+use super::catalog::following;
 use super::output::{hold_line, pool_and_units, print_json, printable, pruned, succeeded, words};
 use super::target::{Accept, Target};
 
@@ -32,11 +33,11 @@ pub async fn run(Args { partition, ledger, cursor, follow, accept, target }: Arg
     let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
     let mut feed = Feed { partition: connection.partition(&partition)?, ledger, cursor, follow, limit: Some(PAGE_MAX) };
     // Only the first page asks a quorum: the rest follow its token.
-    let (mut consistency, mut pruned_ms) = (Consistency::Latest, None);
+    let (mut first_token, mut pruned_ms) = (None, None);
     loop {
         // A failure must name a cursor from which nothing is skipped, and `now` is none.
         feed.follow = follow && feed.cursor.as_deref() != Some(Feed::NOW);
-        let request = Request { consistency: Some(consistency), ..Operation::Feed(feed.clone()).into() };
+        let request = following(first_token.as_ref(), Operation::Feed(feed.clone()));
         let page = connection.send(request).await.and_then(succeeded).with_context(|| match &feed.cursor {
             Some(cursor) => format!("the feed stopped at --cursor {}", printable(cursor)),
             None => "the feed did not start".into(),
@@ -53,7 +54,7 @@ pub async fn run(Args { partition, ledger, cursor, follow, accept, target }: Arg
                 print!("{}", changes.chain(page.moves.iter().flatten().map(describe_move)).collect::<String>());
             }
         }
-        (feed.cursor, consistency) = (page.next, Consistency::Local);
+        (feed.cursor, first_token) = (page.next, first_token.or(page.token));
         if page.more != Some(true) && !follow {
             break;
         }

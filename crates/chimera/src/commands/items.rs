@@ -116,8 +116,12 @@ impl Record {
 }
 
 pub async fn move_items(args: MoveArgs) -> Result<ExitCode> {
-    let MoveArgs { pools, ledger, from, to, amount, conditions, all, record, back, key, target } = args;
-    let (connection, key) = (target.connect().await?, key.or_random()?);
+    let MoveArgs { pools, ledger, from, to, amount, conditions, all, record, back, key: given, target } = args;
+    let (connection, key) = (target.connect().await?, given.or_random()?);
+    // A record keeps the key itself.
+    if record.is_none() {
+        given.announce(&key);
+    }
     let Some((ledger, from)) = ledger.zip(from) else {
         return move_back(&connection, &back.context("give --ledger and --from")?, &key, target.json).await;
     };
@@ -213,6 +217,7 @@ pub async fn withdraw(WithdrawArgs { pools, partition, amount, conditions, by }:
     let until_empty = amount.needs_rounds(&conditions);
     let ((connection, ledger, key), (count, units)) = (by.connect().await?, amount.split(&conditions, &pools));
     let (Conditions { same_units, all_or_none }, partition) = (conditions, connection.partition(&partition)?);
+    by.key.announce(&key);
     let withdraw = Withdraw { key, ledger, pools, count, units, same_units, all_or_none, partition };
     release(&connection, Operation::Withdraw(withdraw), until_empty, by.target.json).await
 }

@@ -20,3 +20,4 @@ pub mod stock;
 pub mod target;
 pub mod validators;
 pub mod verify;
+mod whereabouts;

@@ -37,6 +37,9 @@ pub async fn pool(PoolArgs { pool, ledger, partition, accept, target }: PoolArgs
         anyhow::Ok(Outcome { partition: Some(partition), ..outcome })
     };
     let reads = try_join_all(partitions.into_iter().map(read)).await?;
+    if partition.is_none() {
+        connection.ensure_knows_partitions(&connection.client, Some(&ledger)).await?;
+    }
     let cell = |tally: &Option<Tally>| match units_in(tally) {
         units if units.is_empty() => "0".into(),
         units => format!("{} ({units})", units.len()),

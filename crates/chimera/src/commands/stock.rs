@@ -204,12 +204,32 @@ impl Import<'_> {
             }
             None => partial.extend(set_aside),
         }
-        for (row, missing) in self.find_lost(ledger, partial).await {
+        let mut partial = self.find_lost(ledger, partial).await;
+        if restocks {
+            self.restock_parts(ledger, &mut partial).await;
+        }
+        for (row, missing) in partial {
             let why = was_withdrawn(row, &missing).map_or_else(
                 || anyhow!("the ledger has these units but for {missing}; to add those, give them their own row"),
                 has_left,
             );
             self.fail(&[row], why);
+        }
+    }
+
+    /// Takes out the rows that the ledger has but for withdrawn units, and loads those units as rows of their own.
+    async fn restock_parts(&mut self, ledger: LedgerId, rows: &mut Lacking<'_>) {
+        let pools = rows.iter().map(|(row, _)| &*row.pool).collect();
+        let withdrawn = match Departures::new(self.connection, ledger, None).read(&pools, Kind::Withdrawal).await {
+            Ok(withdrawn) => withdrawn,
+            Err(error) => return self.fail(&Vec::from_iter(rows.drain(..).map(|(row, _)| row)), error),
+        };
+        let parts = rows.extract_if(.., |(row, missing)| {
+            *missing != row.units && withdrawn.get(&row.pool).is_some_and(|all| missing.without(all).is_empty())
+        });
+        let parts = Vec::from_iter(parts.map(|(row, missing)| row.part(missing)));
+        if !parts.is_empty() {
+            Box::pin(self.load_ledger(ledger, &parts, Withdrawn::Restock)).await;
         }
     }
 

@@ -15,10 +15,12 @@ use futures_util::future::select_ok;
 
 use super::ending::unanswered;
 use super::known_sets::KnownSets;
-use super::output::succeeded;
+use super::output::{printable, succeeded};
 use crate::files;
 use crate::tables::{ledger_named, partition_named};
 
+/// A gateway that has no quorum's word after this long is left for the next.
+pub const QUORUM_WAIT_MS: u64 = 3_000;
 const URL_VARIABLE: &str = "CHIMERA_URL";
 const PATIENCE_S_DEFAULT: u64 = 30;
 const DIRECTORY_PAUSE: Duration = Duration::from_millis(250);
@@ -269,6 +271,20 @@ impl Connection {
         partition_named(&self.network, name).map(|id| self.network.partition_name(id).into())
     }
 
+    /// Fails if the ledger, or else any, has opened a partition that the command doesn't know. It follows `latest` reads
+    /// by the same client, whose gateway is then up to date.
+    pub async fn ensure_knows_partitions(&self, client: &Client, ledger: Option<&str>) -> Result<()> {
+        let ledgers = client.get::<Status>("/v1/status").await?.ledgers.into_iter();
+        for one in ledgers.filter(|one| ledger.is_none_or(|name| name == one.name)) {
+            ensure!(
+                self.network.partitions().contains(&one.last_partition),
+                "{} has an added partition that this command was not told of; install the directory at every gateway",
+                printable(&one.name)
+            );
+        }
+        Ok(())
+    }
+
     pub fn partitions_of(&self, ledger: LedgerId) -> Vec<String> {
         self.network.partitions_of(ledger).map(|id| self.network.partition_name(id).into()).collect()
     }
@@ -290,6 +306,13 @@ impl Key {
     pub fn or_random(&self) -> Result<String> {
         self.key.clone().map_or_else(random_key, Ok)
     }
+
+    /// For a write that would act again under a new key. An interrupted command has no later chance to name a random one.
+    pub fn announce(&self, chosen: &str) {
+        if self.key.is_none() {
+            eprintln!("Sending with --key {chosen}");
+        }
+    }
 }
 
 /// What each write of a ledger's operator takes.
@@ -298,7 +321,7 @@ pub struct Operator {
     #[arg(long)]
     ledger: String,
     #[command(flatten)]
-    key: Key,
+    pub key: Key,
     #[command(flatten)]
     pub target: Target,
 }

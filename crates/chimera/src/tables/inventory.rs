@@ -32,6 +32,13 @@ impl<L, P> StockRow<L, P> {
     }
 }
 
+impl StockRow {
+    /// The row with only these of its units, and no rules.
+    pub fn part(&self, units: Units) -> StockRow {
+        StockRow { units, pool: self.pool.clone(), rules: None, ..*self }
+    }
+}
+
 pub fn example_inventory() -> Source {
     Source::new("the example inventory", include_str!("../../networks/inventory.csv"))
 }

@@ -153,6 +153,17 @@ fn a_gateway_that_lacks_an_added_partition_gives_no_answer_for_all_partitions() 
     eventually("the search to leave the others out", || (!counts_elsewhere()).then_some(()));
     site.run("hotel", "bookings --ledger hotel room --timeout 1").fails_with("install the directory");
     site.run("hotel", "bookings --ledger hotel room --partition hotel+rail").ok();
+    site.write("more.csv", "ledger,pool,units,partition\nhotel,home,100-109,hotel");
+    for (role, words) in [
+        ("hotel", "stock import more.csv"),
+        ("account", "cancel order --partition hotel"),
+        ("account", "pool room --ledger hotel"),
+        ("account", "account show --ledger hotel"),
+    ] {
+        let late =
+            format!("--url http://{} --genesis late/genesis.json --token-file ../{role}.token", site.api(GATEWAY));
+        site.local(&format!("{words} {late}")).fails_with("install the directory");
+    }
 
     site.local("directory install ferry+hotel.proposal.json --genesis late/genesis.json").ok();
     site.await_command("bookings --ledger hotel room", 0, "0 bookings");

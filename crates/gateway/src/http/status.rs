@@ -170,6 +170,7 @@ impl<'a> Picture<'a> {
             safe_to_stop: !self.needed.contains(&validator.card.identity),
         };
         let missing = set.validators.iter().filter(|v| self.reaches(set, v) == Some(false));
+        let last_partitions = self.reports.values().filter_map(|report| report.last_partitions.get(&set.id.ledger));
         LedgerStatus {
             name: self.name(set.id.ledger),
             epoch: set.id.epoch,
@@ -182,6 +183,7 @@ impl<'a> Picture<'a> {
             missing: missing.map(|validator| validator.card.name.clone()).collect(),
             set: set.clone(),
             testimony: self.testimony(set),
+            last_partition: last_partitions.max().copied().unwrap_or_default(),
         }
     }
 

@@ -52,6 +52,8 @@ pub struct Report {
     pub channels: BTreeMap<(LedgerId, PartitionId), Counts>,
     /// Those to partitions that a ledger has approved, and this process has not installed.
     pub planned_channels: BTreeMap<(LedgerId, PartitionId), Counts>,
+    /// The last partition that each ledger has opened, whether or not this process knows it.
+    pub last_partitions: BTreeMap<LedgerId, PartitionId>,
     /// Empty without a roll call.
     pub reachable: Roll,
     pub particulars: Statements,

@@ -102,6 +102,7 @@ fn report(
         context.ledgers().iter().flat_map(|&ledger| app.planned_peers(ledger).map(move |peer| (ledger, peer)));
     let planned = planned.filter(|(_, peer)| !context.network.partitions().contains(peer));
     let counted = |(ledger, peer)| ((ledger, peer), app.channel(ledger, peer));
+    let last_of = |&ledger: &_| (ledger, app.peers(ledger).fold(context.partition, Ord::max));
     let oldest_ms = batchers.iter().filter_map(Batcher::oldest_sealed_ms).min();
     Report {
         status: context.replica.status(),
@@ -110,6 +111,7 @@ fn report(
         oldest_pending_ms: oldest_ms.map(|sealed_ms| context.now_ms.saturating_sub(sealed_ms)),
         channels: ends.map(counted).collect(),
         planned_channels: planned.map(counted).collect(),
+        last_partitions: context.ledgers().iter().map(last_of).collect(),
         reachable,
         particulars,
     }

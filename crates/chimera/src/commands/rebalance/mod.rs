@@ -23,7 +23,7 @@ use self::families::{Families, Family, SINGLE_SALES_MIN, Totals, directory, is_o
 use super::bulk::POOLS_PER_CHUNK_MAX;
 use super::items::send_moves;
 use super::output::printable;
-use super::target::{Connection, Target, random_key};
+use super::target::{Connection, QUORUM_WAIT_MS, Target, random_key};
 use crate::interrupt::Interrupt;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
@@ -31,8 +31,6 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// A family that could not be moved is counted again after this long.
 const FAMILY_REST: Duration = Duration::from_millis(500);
 const MODES_POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// A gateway that has no quorum's word after this long is left for the next.
-const QUORUM_WAIT_MS: u64 = 3_000;
 /// More pools than this that sell at once wait for their page to come round.
 const SELLING_POOLS_MAX: usize = 4_096;
 

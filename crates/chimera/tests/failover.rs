@@ -1,0 +1,113 @@
+//! Commands whose gateways are cut off, hang or have just started.
+
+mod common;
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
+
+use common::*;
+use rustix::process::Signal;
+use serde_json::json;
+
+fn cut_off_the_first_gateway(net: &Net) {
+    let gateway = net.manifest().gateways.remove(0);
+    net.run("localnet cut", &[&gateway.name]).ok();
+    eventually("the cut", || (net.run("status --json --url", &[&gateway.url]).json()["ready"] == false).then_some(()));
+}
+
+/// One sale empties hotel+rail, and the base chain has more.
+fn net_with_suites() -> Net {
+    let net = Net::up(&[]);
+    net.write("stock.csv", "ledger,pool,units,partition\nhotel,suite,0-0,hotel+rail\nhotel,suite,1-9,hotel");
+    net.run("stock import stock.csv", &[]).ok();
+    net
+}
+
+fn sell_a_suite(net: &Net, url: &str) {
+    net.run("book hotel:suite --url", &[url, &format!("rail:{TRAIN}")]).ok();
+}
+
+fn has_free_suites(net: &Net, url: &str) -> bool {
+    net.run("pool suite --json --ledger hotel --partition hotel+rail --url", &[url]).ok().json()["free"][0].is_u64()
+}
+
+#[test]
+fn a_cancel_looks_past_a_gateway_that_is_cut_off_or_hangs() {
+    let net = Net::up(&[]);
+    let gateways = net.manifest().gateways;
+    cut_off_the_first_gateway(&net);
+    net.run("book --key order --url", &[&gateways[1].url, &format!("hotel:{ROOM}")]).ok();
+    let cancel = || net.run("cancel order --partition rail", &[]);
+    assert!(cancel().exits(3).err.contains("stands in hotel."));
+
+    signal(gateways[0].pid, Signal::STOP);
+    let ran = cancel();
+    signal(gateways[0].pid, Signal::CONT);
+    assert!(ran.exits(3).err.contains("stands in hotel."));
+}
+
+#[test]
+fn a_cancel_does_not_take_a_refused_read_for_no_booking() {
+    let net = Net::up(&[]);
+    net.bundle("order", "rail");
+    net.run("book --key seat", &[&format!("rail:{TRAIN}")]).ok();
+    net.run("account remove marketplace --ledger hotel", &[]).ok();
+    eventually("the removal", || (net.run("booking order --partition hotel+rail", &[]).code != 0).then_some(()));
+    assert!(net.run("cancel order --partition rail --timeout 5", &[]).exits(4).err.contains("hotel+rail: "));
+    (0..2).for_each(|_| drop(net.run("cancel seat --partition rail", &[]).ok()));
+}
+
+#[test]
+fn the_rebalancer_leaves_a_gateway_that_is_cut_off() {
+    let net = net_with_suites();
+    let gateways = net.manifest().gateways;
+    let (mut rebalance, log) = (net.command("rebalance --ledger hotel", &[]), net.path("rebalance.log"));
+    rebalance.stdout(Stdio::null()).stderr(std::fs::File::create(&log).unwrap());
+    let _rebalancer = Guard(rebalance.spawn().unwrap());
+    eventually("the first round", || std::fs::read_to_string(&log).unwrap().contains("Following").then_some(()));
+    cut_off_the_first_gateway(&net);
+    sell_a_suite(&net, &gateways[1].url);
+    eventually("a move", || has_free_suites(&net, &gateways[1].url).then_some(()));
+}
+
+#[test]
+fn the_rebalancer_works_at_a_gateway_that_started_while_a_partner_is_dark() {
+    let net = net_with_suites();
+    let gateway = net.manifest().gateways.remove(0);
+    sell_a_suite(&net, &gateway.url);
+    net.run("localnet cut air-1 air-2", &[]).ok();
+    signal(gateway.pid, Signal::KILL);
+    eventually("the gateway's end", || is_gone(gateway.pid).then_some(()));
+    assert!(!has_free_suites(&net, &gateway.url));
+    let mut rebalance = net.command("rebalance --ledger hotel --url", &[&gateway.url]);
+    let mut rebalancer = Guard(rebalance.stdout(Stdio::null()).spawn().unwrap());
+    eventually("a move", || {
+        assert_eq!(rebalancer.0.try_wait().unwrap(), None);
+        has_free_suites(&net, &gateway.url).then_some(())
+    });
+}
+
+#[test]
+fn a_feed_does_not_end_on_the_word_of_a_gateway_that_is_behind() {
+    let net = Net::up(&[]);
+    let last_page = net.run("feed --json --partition hotel", &[]).ok().json();
+    let mut first_page = last_page.clone();
+    first_page["more"] = true.into();
+    let behind = json!({"status": "error", "error": {"code": "behind", "message": "catching up"}});
+
+    // A balancer that has an older replica serve all but the first page.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let request = String::from_utf8(BufReader::new(&stream).split(b'}').next().unwrap().unwrap()).unwrap();
+            let (code, answer) = match (request.contains("cursor"), request.contains("after")) {
+                (false, _) => (200, &first_page),
+                (true, true) => (503, &behind),
+                (true, false) => (200, &last_page),
+            };
+            write!(stream, "HTTP/1.1 {code} \r\nconnection: close\r\n\r\n{answer}").unwrap();
+        }
+    });
+    net.run("feed --partition hotel --timeout 1 --url", &[&url]).fails_with("behind: catching up");
+}
