@@ -6,7 +6,7 @@
 
 **Cause.** Two earlier fixes made these commands read every partition: for withdrawals, and for a booking with the same key.
 
-**Fix.** If the feeds can't be read, only the rows of existing pools whose units are absent fail. A cancel that has found its booking asks only the partitions that the gateway follows. One that has found none still exits with 4, since the booking may
+**Fix.** If the feeds can't be read, only the rows of existing pools whose units are absent fail, unless the token is refused, which fails them all. A cancel that has found its booking asks only the partitions that the gateway follows. One that has found none still exits with 4, since the booking may
 stand in another.
 
 **Cost.** Such an import first waits out its `--timeout` for the feed.

@@ -52,7 +52,10 @@ fn a_cancel_does_not_take_a_refused_read_for_no_booking() {
     net.bundle("order", "rail");
     net.run("book --key seat", &[&format!("rail:{TRAIN}")]).ok();
     net.run("account remove marketplace --ledger hotel", &[]).ok();
-    eventually("the removal", || (net.run("booking order --partition hotel+rail", &[]).code != 0).then_some(()));
+    eventually("a block that the account isn't shown", || {
+        net.run("move --ledger hotel --from hotel+rail --count 1", &[ROOM]);
+        net.run("booking order --partition hotel+rail", &[]).err.contains("unauthorized").then_some(())
+    });
     assert!(net.run("cancel order --partition rail --timeout 5", &[]).exits(4).err.contains("hotel+rail: "));
     (0..2).for_each(|_| drop(net.run("cancel seat --partition rail", &[]).ok()));
 }

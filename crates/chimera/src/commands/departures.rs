@@ -8,6 +8,7 @@ use chimera_ops::{Assurance, Feed, FeedCursor, Lot, Operation, ReadPool, Request
 use chimera_types::LedgerId;
 
 use super::catalog;
+use super::ending::Unauthorized;
 use super::target::Connection;
 
 pub type UnitsByPool = BTreeMap<String, Units>;
@@ -24,6 +25,7 @@ pub async fn withdrawn_from(
         &pools - &catalog::unlisted(connection, &connection.network.ledger(id).name, pools.clone(), false).await?;
     Ok(match Departures::new(connection, id, None).read(&existing, Kind::Withdrawal).await {
         Ok(withdrawn) => (withdrawn, None),
+        Err(error) if error.is::<Unauthorized>() => return Err(error),
         Err(error) => (existing.into_iter().map(|pool| (pool.into(), Units::every())).collect(), Some(error)),
     })
 }

@@ -26,6 +26,16 @@ impl fmt::Display for Undone {
 
 impl std::error::Error for Undone {}
 
+/// An error that says that the token or the gateway's key may not do this.
+#[derive(Debug)]
+pub struct Unauthorized(pub String);
+
+impl fmt::Display for Unauthorized {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 pub fn is_pending(error: &Error) -> bool {
     matches!(error.downcast_ref(), Some(Undone::Pending(_)))
 }

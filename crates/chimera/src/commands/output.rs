@@ -3,11 +3,11 @@
 use std::process::ExitCode;
 
 use anyhow::{Error, Result, anyhow, bail};
-use chimera_ops::{Assurance, Hold, Outcome, Reason, Status, Units};
+use chimera_ops::{Assurance, ErrorCode, Hold, Outcome, Reason, Status, Units};
 use serde::Serialize;
 
-use super::ending::Undone;
 pub use super::ending::{EXIT_PENDING, EXIT_REFUSED};
+use super::ending::{Unauthorized, Undone};
 
 pub const UNSETTLED: &str = "some free units can't leave until every ledger has decided the block that released them";
 
@@ -56,6 +56,9 @@ pub fn failure(outcome: &Outcome) -> Error {
     match outcome.status {
         Status::Refused => Undone::Refused(headline(outcome)).into(),
         Status::Pending => Undone::Pending(headline(outcome)).into(),
+        _ if outcome.error.as_ref().is_some_and(|error| error.code == ErrorCode::Unauthorized) => {
+            anyhow!(Unauthorized(headline(outcome)))
+        }
         _ => anyhow!(headline(outcome)),
     }
 }
