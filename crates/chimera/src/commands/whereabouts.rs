@@ -12,7 +12,7 @@ pub async fn stands_elsewhere<'a>(connection: &'a Connection, named: &str, booki
     let network = &connection.network;
     let others = network.partitions().map(|id| network.partition_name(id)).filter(|&name| name != named);
     let look = async |other| (other, stands_in(connection, other, booking).await);
-    let (mut looks, mut unread) = (FuturesUnordered::from_iter(others.map(|other| look(other))), Vec::new());
+    let (mut looks, mut unread) = (FuturesUnordered::from_iter(others.map(&look)), Vec::new());
     while let Some((other, stands)) = looks.next().await {
         match stands {
             Ok(true) => return Ok(Some(other)),
