@@ -2,7 +2,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{HandoverArchive, Hash, Height, Identity, MemoryArchive, Network, PartitionId, Secret, Step};
+use chimera_types::{
+    HandoverArchive, Hash, Height, Identity, MemoryArchive, Network, PIECE_BYTES_MAX, PartitionId, Secret, Step,
+};
 
 use crate::placement::on_one_host;
 
@@ -66,11 +68,18 @@ pub struct Timing {
     /// The bytes that each ledger of a shared partition may make a replica hold by working solo. It must be the same on
     /// every replica too.
     pub quota_bytes: u64,
+    /// The most bytes that a snapshot's lists take in one message or record. It must be the same too.
+    pub list_bytes: usize,
     /// All of the partition's validators in the genesis share one host, and so its cores and its disk.
     pub on_one_host: bool,
 }
 
 impl Timing {
+    /// The most bytes in a part of an [`crate::Outline`].
+    pub(crate) fn part_bytes(&self) -> usize {
+        self.list_bytes.min(PIECE_BYTES_MAX)
+    }
+
     /// A partition's timing, by its validators in the genesis, unless the operator has set the time between blocks.
     pub fn of(network: &Network, partition: PartitionId, block_interval: Option<Duration>) -> Timing {
         /// An aggregator handles every validator's votes on every block, so a large partition has fewer blocks.
@@ -101,6 +110,7 @@ impl Default for Timing {
             timeout: Duration::from_millis(500),
             window: WINDOW,
             quota_bytes: chimera_types::QUOTA_BYTES,
+            list_bytes: 7 << 20,
             on_one_host: false,
         }
     }

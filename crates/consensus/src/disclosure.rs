@@ -25,6 +25,7 @@ pub(crate) fn tells_of_blocks(message: &Message) -> bool {
             | Piece(_)
             | Export { .. }
             | ExportedPiece(_)
+            | Outline(_)
             | LongBlocks(_)
             | Slice { .. }
             | Submit(_)

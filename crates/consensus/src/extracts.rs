@@ -7,10 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use chimera_types::{Block, Disk, EXTRACT_BYTES_MAX, Entry, Hash, Height, Identity, Quorum, Rules, Views};
 
+use crate::context::Context;
 use crate::durations::{EXTRACT_DISTRUST, EXTRACT_WAIT_MAX};
 use crate::safety::tree::Tree;
-use crate::sync::{Assembly, FETCH_BYTES_MAX, LongExtracts, Snapshots};
-use crate::{LongBlocks, Message, Proposal};
+use crate::sync::{Assembly, FETCH_BYTES_MAX, LongExtracts, Outlines, Snapshots, Taker};
+use crate::{LongBlocks, Manifest, Message, Proposal};
 
 const WAITING_MAX: usize = 1_024;
 
@@ -19,9 +20,11 @@ pub(crate) type Audience = (Vec<Identity>, Vec<Identity>);
 
 /// What a validator makes extracts from.
 pub(crate) struct Sources<'a, D> {
+    pub cx: &'a Context,
     pub views: &'a mut dyn Views,
     pub tree: &'a Tree,
     pub snapshots: &'a Snapshots,
+    pub outlines: &'a mut Outlines,
     pub disk: &'a mut D,
 }
 
@@ -38,6 +41,7 @@ pub(crate) struct Extracts {
 /// Whether a message has contents of blocks or of the state, which no follower is sent and none passes on.
 pub(crate) fn has_contents(message: &Message) -> bool {
     matches!(message, Message::Proposal(_) | Message::Blocks { .. } | Message::Snapshot { .. } | Message::Piece(_))
+        || matches!(message, Message::Outline(outline) if !outline.has_guide)
 }
 
 /// A block as a follower has it.
@@ -51,11 +55,20 @@ fn cut_at(height: Height, quorums: &[Quorum], settled_to: Height) -> (Vec<Quorum
     (quorums.iter().filter(is_kept).cloned().collect(), settled_to.min(height))
 }
 
+fn guide_for(views: &mut dyn Views, disk: &mut impl Disk, keys: &[Identity]) -> impl FnMut(&Manifest) -> Option<Bytes> {
+    |manifest| views.guide(&manifest.pieces, keys, &mut |hash| disk.piece(hash))
+}
+
 impl<D: Disk> Sources<'_, D> {
     fn export(&mut self, keys: &[Identity]) -> Option<Message> {
-        let Message::Snapshot { manifest, quorum } = self.snapshots.offer()? else { return None };
-        let guide = self.views.guide(&manifest.pieces, keys, &mut |hash| self.disk.piece(hash))?;
-        Some(Message::Export { manifest, quorum, guide })
+        let guide = &mut guide_for(self.views, self.disk, keys);
+        self.outlines.offer(self.cx, self.snapshots.certified()?, &mut Taker::Follower(keys, guide))
+    }
+
+    fn part_of_outline(&mut self, part: &Hash, keys: &[Identity]) -> Option<Bytes> {
+        let guide = &mut guide_for(self.views, self.disk, keys);
+        let taker = &mut Taker::Follower(keys, guide);
+        self.snapshots.on_offer().find_map(|manifest| self.outlines.part(self.cx, manifest, taker, part))
     }
 
     /// Answers a follower's question for a piece, or else offers the newest snapshot.
@@ -63,7 +76,7 @@ impl<D: Disk> Sources<'_, D> {
         let (views, disk) = (&mut *self.views, &mut |hash: &Hash| self.disk.piece(hash));
         let found =
             self.snapshots.on_offer().find_map(|manifest| views.exported_piece(&manifest.pieces, piece, keys, disk));
-        found.map(Message::ExportedPiece).or_else(|| self.export(keys))
+        found.or_else(|| self.part_of_outline(piece, keys)).map(Message::ExportedPiece).or_else(|| self.export(keys))
     }
 
     /// Whether a follower that can't take slices may still be sent this block, and a snapshot gets it past that.
@@ -93,7 +106,7 @@ impl Extracts {
                 ));
                 None
             }
-            Message::Snapshot { .. } => sources.export(&audience.0),
+            Message::Snapshot { .. } | Message::Outline(_) => sources.export(&audience.0),
             _ => self.blocks(sources, message, &audience.0, now),
         }
     }
@@ -183,7 +196,7 @@ mod tests {
         let proposal =
             Proposal { ballot, block, route, more: false, signature: Signature([0; 64]), quorums: Vec::new() };
         let (mut extracts, mut views) = (Extracts::default(), Withholder(Hash::ZERO));
-        let mut sources = modules.storage.sources(&mut views, modules.chain.tree());
+        let mut sources = modules.storage.sources(&modules.cx, &mut views, modules.chain.tree());
         let (audience, message) = ((vec![peer(12)], vec![peer(9)]), Message::Proposal(proposal.into()));
         assert_eq!(extracts.convert(&mut sources, &audience, &message, Duration::ZERO), None);
         for (now, waits) in [(EXTRACT_WAIT_MAX / 2, true), (EXTRACT_WAIT_MAX, false)] {

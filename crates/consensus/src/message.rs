@@ -140,6 +140,17 @@ pub enum Message {
         offset: u64,
         bytes: Bytes,
     },
+    Outline(Box<Outline>),
+}
+
+/// Stands for a [`Message::Snapshot`] or [`Message::Export`] that no frame holds.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Outline {
+    pub header: Header,
+    pub quorum: Quorum,
+    pub has_guide: bool,
+    /// The hashes of the manifest and the guide, cut into parts that are fetched like pieces.
+    pub parts: Vec<Hash>,
 }
 
 /// Like [`Message::Blocks`], with the length of each extract in its place.
@@ -185,6 +196,7 @@ impl Message {
             Message::Quorum(quorum) | Message::Snapshot { quorum, .. } | Message::Export { quorum, .. } => {
                 change(quorum)
             }
+            Message::Outline(outline) => change(&mut outline.quorum),
             Message::Status(status) => status.quorums.iter_mut().for_each(change),
             Message::Blocks { quorums, .. } | Message::LongBlocks(LongBlocks { quorums, .. }) => {
                 quorums.iter_mut().for_each(change)

@@ -151,6 +151,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Export { manifest, quorum, guide } => {
                 storing!(self).on_offer(from, Offer { manifest, quorum, guide: Some(guide) });
             }
+            Message::Outline(outline) => storing!(self).on_outline(from, *outline),
             Message::FetchPiece(hash) => {
                 let answer = egress!(self).answer_fetch_piece(&from, &hash);
                 answer.into_iter().for_each(|answer| self.outbox.send([from], answer));

@@ -2,9 +2,11 @@
 
 mod ancestry;
 mod archive;
+mod claims;
 mod fetcher;
 mod inquiry;
 mod manifest;
+mod outlines;
 mod parked;
 mod pieces;
 mod slices;
@@ -13,9 +15,11 @@ mod sources;
 
 pub(crate) use self::ancestry::Ancestry;
 pub(crate) use self::archive::{Archive, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
+pub(crate) use self::claims::Claims;
 pub(crate) use self::fetcher::{Aim, Answer, Fetcher, Question};
 pub(crate) use self::inquiry::Inquiry;
 pub use self::manifest::{Manifest, SnapshotJob};
+pub(crate) use self::outlines::{Outlines, Taker};
 pub(crate) use self::parked::ParkedFetches;
 pub(crate) use self::pieces::WantedPieces;
 pub(crate) use self::slices::{Assembly, LongExtracts, Next};

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use chimera_consensus::{Note, Output, Record, Repairs, Standing};
+use chimera_consensus::{Manifest, Note, Output, Record, Repairs, Standing};
 use chimera_store::{Access, Directory, Durability, MemoryDirectory, Store, place_of};
 use chimera_types::{Disk, Hash, Height, Kind, LedgerId, PartitionId, Position, Step};
 
@@ -31,7 +31,7 @@ pub struct Contents {
 impl Contents {
     pub fn of(disk: &MemoryDirectory) -> Contents {
         let mut store = Store::open_in(Arc::new(disk.copy()), Durability::Lazy).expect("memory doesn't fail");
-        let (mut contents, mut manifests) = (Contents::default(), BTreeSet::new());
+        let (mut contents, mut manifests, mut listed) = (Contents::default(), BTreeSet::new(), Vec::new());
         for position in store.recovered() {
             match Record::read(&mut store, position) {
                 Some(Record::Block(block)) => _ = contents.items.insert(block.header.hash()),
@@ -39,6 +39,12 @@ impl Contents {
                     _ = contents.items.insert(handover.set.hash())
                 }
                 Some(Record::Snapshot(manifest)) => _ = manifests.insert(manifest.statement().block),
+                Some(Record::Pieces(0, pieces)) => listed = pieces,
+                Some(Record::Pieces(_, pieces)) => listed.extend(pieces),
+                Some(Record::LongSnapshot(header, _)) => {
+                    manifests
+                        .insert(Manifest { header: *header, pieces: std::mem::take(&mut listed) }.statement().block);
+                }
                 Some(Record::Quorum(quorum)) if quorum.statement.kind == Kind::Snapshot => {
                     contents.items.extend(manifests.get(&quorum.statement.block));
                 }

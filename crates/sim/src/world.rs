@@ -109,6 +109,7 @@ impl World {
             timing: Timing {
                 block_interval: Duration::from_millis(dice.pick(&[2, 10, 25])),
                 window: dice.pick(&[4, 4, 6, 6, 8, 16]),
+                list_bytes: if has_small_limits { 512 } else { Timing::default().list_bytes },
                 ..Timing::default()
             },
             snapshot_work: dice.pick(&[1_500, 5_000, 20_000, if theme == Theme::Age { 5_000 } else { u64::MAX }]),

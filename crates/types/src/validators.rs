@@ -116,6 +116,12 @@ impl ValidatorSet {
         self.validators.iter().find(|v| v.card.identity == *identity).map_or(0, |v| v.weight)
     }
 
+    /// Whether these, who must be distinct, have more weight than the fault bound allows to be Byzantine.
+    pub fn has_correct_among(&self, identities: impl Iterator<Item = Identity>) -> bool {
+        let total: u64 = self.validators.iter().map(|validator| u64::from(validator.weight)).sum();
+        3 * identities.map(|identity| u64::from(self.weight_of(&identity))).sum::<u64>() >= total
+    }
+
     /// Checks everything but the cards' signatures; see [`Card::check`].
     pub fn check_shape(&self) -> Result<(), String> {
         let count = self.validators.len();

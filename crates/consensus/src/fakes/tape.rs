@@ -60,6 +60,9 @@ pub struct Tape {
     pub extract_bytes: Option<usize>,
     /// The last such blocks.
     pub long_blocks: [Hash; 8],
+    /// With this too, followers are offered snapshots. It is the length of their guides.
+    pub guide_bytes: Option<usize>,
+    pub piece_bytes: usize,
 }
 
 impl Default for Tape {
@@ -71,6 +74,8 @@ impl Default for Tape {
             admits_all: false,
             extract_bytes: None,
             long_blocks: [Hash::ZERO; 8],
+            guide_bytes: None,
+            piece_bytes: 1,
         }
     }
 }
@@ -78,7 +83,7 @@ impl Default for Tape {
 impl Frozen for Tape {
     fn pieces(self: Box<Self>) -> Box<dyn Iterator<Item = Piece>> {
         let first = u8::from(self.flaw == Some(Flaw::InSnapshots));
-        Box::new((first..first + 20).map(|piece| Bytes::from(vec![piece]).into()))
+        Box::new((first..first + 20).map(move |piece| Bytes::from(vec![piece; self.piece_bytes]).into()))
     }
 }
 
@@ -156,7 +161,7 @@ impl Application for Tape {
     }
 }
 
-/// An extract repeats its block's hash and its own length. No follower is offered a snapshot.
+/// An extract repeats its block's hash and its own length. So does a guide, with a piece's. A follower's share is all pieces.
 impl Views for Tape {
     fn extract(&self, block: &Hash, _: &[Identity]) -> Option<Bytes> {
         Some(extract_of(block, if self.long_blocks.contains(block) { self.extract_bytes? } else { 0 }))
@@ -172,17 +177,17 @@ impl Views for Tape {
     }
 
     fn forget_extracts(&mut self, _: Height) {}
-    fn guide(&mut self, _: &[Hash], _: &[Identity], _: PieceSource) -> Option<Bytes> {
-        None
+    fn guide(&mut self, snapshot: &[Hash], _: &[Identity], _: PieceSource) -> Option<Bytes> {
+        Some(extract_of(&snapshot[0], self.guide_bytes?))
     }
-    fn exported_piece(&mut self, _: &[Hash], _: &Hash, _: &[Identity], _: PieceSource) -> Option<Bytes> {
-        None
+    fn exported_piece(&mut self, _: &[Hash], piece: &Hash, _: &[Identity], disk: PieceSource) -> Option<Bytes> {
+        self.guide_bytes.and_then(|_| disk(piece))
     }
     fn recheck(&self, _: &Hash, _: &[u8]) -> Option<Bytes> {
         None
     }
-    fn open_guide(&self, _: &[Hash], _: &[u8]) -> Option<(Vec<Bytes>, Vec<Hash>)> {
-        None
+    fn open_guide(&self, snapshot: &[Hash], guide: &[u8]) -> Option<(Vec<Bytes>, Vec<Hash>)> {
+        (guide == extract_of(snapshot.first()?, self.guide_bytes?)).then(|| (Vec::new(), snapshot.into()))
     }
 }
 

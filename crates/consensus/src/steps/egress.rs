@@ -65,7 +65,7 @@ impl<D: Disk> Egress<'_, D> {
             audiences.entry(followers.keys_of(&peer)).or_default().push(peer);
         }
         let Some(views) = self.app.views() else { return Vec::new() };
-        let mut sources = self.storage.sources(views, self.chain.tree());
+        let mut sources = self.storage.sources(self.cx, views, self.chain.tree());
         let convert = |audience: (_, Vec<_>)| {
             let message = self.extracts.convert(&mut sources, &audience, message, self.cx.now.monotonic)?;
             Some(Output::Send { to: audience.1, message, durable: false })
@@ -76,7 +76,9 @@ impl<D: Disk> Egress<'_, D> {
     /// The proposals that followers have been waiting for, as far as they are executed now.
     fn executed_for_followers(&mut self) -> Vec<Output> {
         let Some(views) = self.app.views().filter(|_| self.extracts.has_waiting()) else { return Vec::new() };
-        let ready = self.extracts.take_executed(&self.storage.sources(views, self.chain.tree()), self.cx.now.monotonic);
+        let ready = self
+            .extracts
+            .take_executed(&self.storage.sources(self.cx, views, self.chain.tree()), self.cx.now.monotonic);
         ready.into_iter().map(|(to, message)| Output::Send { to, message, durable: false }).collect()
     }
 
@@ -94,8 +96,10 @@ impl<D: Disk> Egress<'_, D> {
     pub fn answer_fetch_piece(&mut self, from: &Identity, piece: &Hash) -> Option<Message> {
         let follows = self.is_served_as_follower(from);
         match self.app.views().filter(|_| follows) {
-            Some(views) => self.storage.sources(views, self.chain.tree()).piece(piece, &self.followers.keys_of(from)),
-            None => self.storage.answer_fetch_piece(piece),
+            Some(views) => {
+                self.storage.sources(self.cx, views, self.chain.tree()).piece(piece, &self.followers.keys_of(from))
+            }
+            None => self.storage.answer_fetch_piece(self.cx, piece),
         }
     }
 }

@@ -9,11 +9,11 @@ use super::gathering::gathering;
 use super::rejoining::rejoining;
 use super::submitting::submitting;
 use super::voting::voting;
-use crate::Manifest;
 use crate::facts::facts;
 use crate::rejoin;
 use crate::storage::{self, Offer, Storage};
 use crate::sync::Certified;
+use crate::{Manifest, Outline};
 
 steps! {
     Storing<D>, built by storing!;
@@ -106,6 +106,13 @@ impl<D: Disk> Storing<'_, D> {
         self.fetch_pieces();
     }
 
+    pub fn on_outline(&mut self, from: Identity, outline: Outline) {
+        self.fetcher.take_question(&from);
+        if self.with_storage(|storage, around| storage.on_outline(around, from, outline)) {
+            self.fetch_pieces();
+        }
+    }
+
     pub fn on_piece(&mut self, from: Identity, piece: bytes::Bytes) {
         if self.with_storage(|storage, around| storage.on_piece(around, from, piece)) {
             self.fetch_pieces();
@@ -113,6 +120,9 @@ impl<D: Disk> Storing<'_, D> {
     }
 
     fn fetch_pieces(&mut self) {
+        if let Err((from, problem)) = self.with_storage(Storage::end_listing) {
+            contacts!(self).turn_from(from, problem);
+        }
         if let Some(snapshot) = self.with_storage(Storage::end_download) {
             self.install(snapshot);
             self.with_storage(Storage::resume_own_download);

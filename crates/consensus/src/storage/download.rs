@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chimera_types::{Application, Disk, Hash, Height, Identity, Position, Quorum};
+use chimera_types::{Application, Disk, Hash, Header, Height, Identity, Kind, Position, Quorum};
 
 use super::{Storage, Surroundings};
 use crate::outbox::Outbox;
@@ -20,56 +20,98 @@ pub(crate) struct Offer {
     pub guide: Option<Bytes>,
 }
 
+/// The questions that an offer answers.
+#[derive(Clone, Copy)]
+pub(super) struct Occasion {
+    pub from: Identity,
+    for_repair: bool,
+    for_blocks: bool,
+    /// For blocks, for a piece, or for the offer itself.
+    for_state: bool,
+}
+
+/// What a peer's snapshot is good for.
+#[derive(PartialEq)]
+pub(super) enum Purpose {
+    /// Peers may have dropped the blocks that the archive has lost. Their snapshot then stands in for those.
+    StandIn,
+    Install,
+}
+
 impl<D: Disk> Storage<D> {
     /// Returns whether a download has begun, or that the guide was false.
-    pub fn on_offer(
+    pub fn on_offer(&mut self, around: &mut Surroundings, from: Identity, offer: Offer) -> Result<bool, String> {
+        let occasion = self.take_questions(around, from);
+        self.take_offer(around, occasion, offer)
+    }
+
+    pub(super) fn take_questions(&mut self, around: &Surroundings, from: Identity) -> Occasion {
+        let for_repair = self.archive.take_answer(&from);
+        let for_blocks = !self.snapshots.holds_up_blocks() && around.fetcher.was_asked(&from);
+        let for_pieces = self.snapshots.downloading().is_some() && self.wanted_pieces.was_asked(&from);
+        let for_state = self.snapshots.take_offer(&from) || for_blocks || for_pieces;
+        self.wanted_pieces.on_refusal(&from, around.cx.now.monotonic);
+        Occasion { from, for_repair, for_blocks, for_state }
+    }
+
+    pub(super) fn take_offer(
         &mut self,
         around: &mut Surroundings,
-        from: Identity,
+        occasion: Occasion,
         Offer { manifest, mut quorum, guide }: Offer,
     ) -> Result<bool, String> {
-        let (cx, height) = (around.cx, manifest.header.draft.height);
-        // Peers may have dropped the blocks that the archive has lost. Their snapshot then stands in for those.
-        let for_repair = self.archive.take_answer(&from);
-        if for_repair
-            && height > self.snapshots.certified_height()
-            && self.archive.knows(&manifest.header.hash())
-            && manifest.statement() == quorum.statement
-            && quorum.enclosed.is_empty()
-            && cx.members.is_of_every_ledger(&quorum)
-            && cx.sets().verify(&quorum).is_ok()
-        {
+        let Some(purpose) = self.purpose_of(around, occasion, &manifest.header, &mut quorum) else { return Ok(false) };
+        if manifest.statement() != quorum.statement || guide.is_some() != around.cx.mirrors {
+            around.fetcher.pass_over(occasion.from);
+            return Ok(false);
+        } else if purpose == Purpose::StandIn {
             self.certify(around, Certified { manifest, quorum });
             return Ok(false);
+        }
+        let share = guide.map(|guide| self.share_of(around.app, &manifest, &guide)).transpose()?;
+        self.download(around, share.unwrap_or(Certified { manifest, quorum }));
+        Ok(true)
+    }
+
+    /// Judges an offer by all but its lists. It has no purpose unless its quorum is true.
+    pub(super) fn purpose_of(
+        &mut self,
+        around: &mut Surroundings,
+        Occasion { from, for_repair, for_blocks, for_state }: Occasion,
+        header: &Header,
+        quorum: &mut Quorum,
+    ) -> Option<Purpose> {
+        let (cx, tree, height) = (around.cx, around.chain.tree(), header.draft.height);
+        let fits = (quorum.statement.kind, quorum.statement.height) == (Kind::Snapshot, height);
+        if for_repair
+            && fits
+            && height > self.snapshots.certified_height()
+            && self.archive.knows(&header.hash())
+            && quorum.enclosed.is_empty()
+            && cx.members.is_of_every_ledger(quorum)
+            && cx.sets().verify(quorum).is_ok()
+        {
+            return Some(Purpose::StandIn);
         } else if for_repair {
             around.fetcher.pass_over(from);
         }
-        let for_blocks = !self.snapshots.holds_up_blocks() && around.fetcher.was_asked(&from);
-        let for_pieces = self.snapshots.downloading().is_some() && self.wanted_pieces.was_asked(&from);
-        let asked = self.snapshots.take_offer(&from) || for_blocks || for_pieces;
         // Nobody may have what this disk's own snapshot lacks, if no peer has seen its quorum. An older one then serves too.
         let replaces = |old: &Certified| old.height() < height || (for_blocks && old.height() > height);
-        let (is_wanted, tree) = (self.snapshots.downloading().is_none_or(replaces), around.chain.tree());
-        self.wanted_pieces.on_refusal(&from, cx.now.monotonic);
-        if !asked || !is_wanted || guide.is_some() != cx.mirrors || manifest.statement() != quorum.statement {
-            return Ok(false);
+        if !(for_state && fits) || !self.snapshots.downloading().is_none_or(replaces) {
+            return None;
         }
-        if !self.would_install(tree, &manifest) {
+        if !self.would_install(tree, header) {
             if for_blocks && height > tree.root().height() {
                 around.fetcher.skip_to(from, height, cx.now.monotonic);
             }
-            return Ok(false);
+            return None;
         }
-        let is_proven = around.ancestry.trusts_snapshot(cx, tree, &manifest.header)
-            && cx.members.unwrap_enclosed(&mut quorum)
-            && cx.members.is_of_every_ledger(&quorum)
-            && cx.members.can_afford(&quorum)
-            && cx.sets().verify(&quorum).is_ok();
-        if is_proven {
-            let share = guide.map(|guide| self.share_of(around.app, &manifest, &guide)).transpose()?;
-            self.download(around, share.unwrap_or(Certified { manifest, quorum }));
-        }
-        Ok(is_proven)
+        let is_proven = around.ancestry.trusts_snapshot(cx, tree, header)
+            && cx.members.unwrap_enclosed(quorum)
+            && cx.members.is_of_every_ledger(quorum)
+            && cx.members.can_afford(quorum)
+            && cx.sets().verify(quorum).is_ok();
+        is_proven.then_some(Purpose::Install)
     }
 
     /// The follower's own share of a certified snapshot, if the guide leads to it.
@@ -87,7 +129,7 @@ impl<D: Disk> Storage<D> {
 
     /// Restoring must take no decision back, unless the state is wrong. A chain that has passed the snapshot by is a
     /// forked ledger's.
-    fn would_install(&self, tree: &Tree, Manifest { header, .. }: &Manifest) -> bool {
+    fn would_install(&self, tree: &Tree, header: &Header) -> bool {
         match self.snapshots.has_diverged() {
             true => self.snapshots.ends_divergence(header.draft.height),
             false => header.draft.height > tree.root().height() && !tree.contains(&header.hash()),
@@ -97,7 +139,8 @@ impl<D: Disk> Storage<D> {
     fn download(&mut self, around: &Surroundings, snapshot: Certified) {
         self.download_steps += 1;
         // Reading finds the damaged ones, which then count as absent.
-        snapshot.manifest.pieces.iter().for_each(|hash| drop(self.disk.piece(hash)));
+        let checked = std::mem::replace(&mut self.checked_pieces, snapshot.manifest.pieces.iter().copied().collect());
+        self.checked_pieces.difference(&checked).for_each(|hash| drop(self.disk.piece(hash)));
         self.snapshots.begin_download(snapshot, around.cx.now.monotonic);
         self.review_pieces();
     }
@@ -106,7 +149,7 @@ impl<D: Disk> Storage<D> {
         self.download_steps
     }
 
-    /// Returns whether it was the last that was wanted.
+    /// Returns whether it was the last that was wanted, or the last part of an outline.
     pub fn on_piece(&mut self, around: &mut Surroundings, from: Identity, piece: Bytes) -> bool {
         if self.wanted_pieces.is_empty() {
             return false;
@@ -117,9 +160,12 @@ impl<D: Disk> Storage<D> {
         }
         self.download_steps += 1;
         self.snapshots.note_progress(around.cx.now.monotonic);
-        self.disk.put_piece(hash, piece);
+        match self.listing.as_mut().filter(|listing| listing.lacks(&hash)) {
+            Some(listing) => listing.add(around.cx, hash, piece),
+            None => self.disk.put_piece(hash, piece),
+        }
         self.ask_for_piece(around, Some(from));
-        self.wanted_pieces.is_empty()
+        self.wanted_pieces.is_empty() || self.listing.as_ref().is_some_and(|listing| listing.is_whole())
     }
 
     /// Asks for one more piece, of a peer that has just delivered or else of the next in turn.
@@ -138,7 +184,7 @@ impl<D: Disk> Storage<D> {
         self.wanted_pieces.expire(now).into_iter().for_each(|peer| around.fetcher.pass_over(peer));
         let manifest = &self.snapshots.downloading()?.manifest;
         let whole = !manifest.pieces.iter().any(|piece| self.wanted_pieces.contains(piece));
-        let useful = self.would_install(around.chain.tree(), manifest);
+        let useful = self.would_install(around.chain.tree(), &manifest.header);
         if whole && useful {
             return self.snapshots.end_download();
         } else if !useful || self.snapshots.has_stalled(now) {
@@ -152,7 +198,7 @@ impl<D: Disk> Storage<D> {
     pub fn resume_own_download(&mut self, around: &mut Surroundings) {
         self.review_pieces();
         let tree = around.chain.tree();
-        let awaited = |own: &&Certified| self.wanted_pieces.own() > 0 && self.would_install(tree, &own.manifest);
+        let awaited = |own: &&Certified| self.wanted_pieces.own() > 0 && self.would_install(tree, &own.manifest.header);
         if let Some(own) = self.snapshots.certified().filter(awaited).cloned() {
             self.download(around, own);
         }
@@ -161,6 +207,7 @@ impl<D: Disk> Storage<D> {
     /// Keeps the questions for pieces going.
     pub fn ask_for_pieces(&mut self, around: &mut Surroundings) {
         let now = around.cx.now.monotonic;
+        self.outlines.expire(now);
         if self.snapshots.needs_offer(now) {
             // No piece has this hash, so the peer answers with its snapshot.
             let peer = around.fetcher.next_peer(around.cx, around.detector);
@@ -198,6 +245,7 @@ impl<D: Disk> Storage<D> {
         chain: &mut Chain,
         manifest: &Arc<Manifest>,
     ) -> bool {
+        self.checked_pieces.clear();
         let mut read = 0;
         let mut pieces = self.disk.pieces_in_order(&manifest.pieces).inspect(|_| read += 1);
         let restored = app.restore(&manifest.header, &mut pieces);

@@ -1,6 +1,7 @@
 //! All that a replica has on its disk: the log, the settled blocks in it, and snapshots. Nothing else writes there.
 
 mod download;
+mod listing;
 mod repair;
 mod replay;
 mod snapshots;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use chimera_types::{Application, Block, Disk, Hash, Header, Height, LedgerId, Position, Views};
 
 pub(crate) use self::download::Offer;
+use self::listing::Listing;
 pub use self::repair::Repairs;
 pub(crate) use self::replay::{Refused, Replayed};
 use crate::context::Context;
@@ -26,7 +28,9 @@ use crate::rejoin::Rejoin;
 use crate::safety::chain::Chain;
 use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
-use crate::sync::{Ancestry, Archive, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX, Fetcher, Snapshots, WantedPieces};
+use crate::sync::{
+    Ancestry, Archive, Claims, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX, Fetcher, Outlines, Snapshots, Taker, WantedPieces,
+};
 use crate::wal::{Stranded, Survey, Wal};
 use crate::{Message, Record};
 
@@ -38,7 +42,12 @@ pub(crate) struct Storage<D> {
     stranded: Stranded,
     archive: Archive,
     snapshots: Snapshots,
+    outlines: Outlines,
+    listing: Option<Listing>,
+    claims: Claims,
     wanted_pieces: WantedPieces,
+    /// Those of the last download, which the next needn't read again. Copying a large state outlasts many snapshots.
+    checked_pieces: BTreeSet<Hash>,
     download_steps: u64,
 }
 
@@ -69,7 +78,11 @@ impl<D: Disk> Storage<D> {
             stranded: Stranded::default(),
             archive: Archive::default(),
             snapshots: Snapshots::new(survey.highest_snapshot(), !survey.gaps.is_empty()),
+            outlines: Outlines::default(),
+            listing: None,
+            claims: Claims::default(),
             wanted_pieces: WantedPieces::default(),
+            checked_pieces: BTreeSet::new(),
             download_steps: 0,
         }
     }
@@ -129,7 +142,7 @@ impl<D: Disk> Storage<D> {
         let cx = around.cx;
         let first = self.log_votes(cx, around.chain, around.voter, around.rejoin);
         let certified = self.snapshots.certified().cloned();
-        let snapshot = certified.map(|own| [Record::Snapshot(own.manifest), Record::Quorum(own.quorum)]);
+        let snapshot = certified.map(|own| Record::of_snapshot(cx, &own.manifest).chain([Record::Quorum(own.quorum)]));
         let mut records: Vec<_> = snapshot.into_iter().flatten().collect();
         records.extend(cx.members.records());
         let quorums = distinct(highest_quorums(cx, around.chain, around.pacemaker));
@@ -165,7 +178,7 @@ impl<D: Disk> Storage<D> {
         // Damage may have kept this replica from restoring its snapshot, most of which it can still serve.
         let unrestored = Some(self.snapshots.certified_height()).filter(|&height| height > tree.root().height());
         if above < unrestored.unwrap_or(self.archive.floor()) {
-            return self.snapshots.offer().unwrap_or(Message::Blocks { blocks, quorums, settled_to: 0 });
+            return self.offer(cx).unwrap_or(Message::Blocks { blocks, quorums, settled_to: 0 });
         } else if above < tree.root().height() {
             return self.archive.read_above(above, &mut self.disk);
         } else if let Some(top) = block.and_then(|block| self.stranded.find(&block)) {
@@ -206,12 +219,18 @@ impl<D: Disk> Storage<D> {
     }
 
     /// A piece, or else the newest snapshot, since the asker's may be too old.
-    pub fn answer_fetch_piece(&mut self, hash: &Hash) -> Option<Message> {
-        self.disk.piece(hash).map(Message::Piece).or_else(|| self.snapshots.offer())
+    pub fn answer_fetch_piece(&mut self, cx: &Context, hash: &Hash) -> Option<Message> {
+        let part = |manifest| self.outlines.part(cx, manifest, &mut Taker::Validator, hash);
+        let found = self.disk.piece(hash).or_else(|| self.snapshots.on_offer().find_map(part));
+        found.map(Message::Piece).or_else(|| self.offer(cx))
+    }
+
+    fn offer(&mut self, cx: &Context) -> Option<Message> {
+        self.outlines.offer(cx, self.snapshots.certified()?, &mut Taker::Validator)
     }
 
     /// What followers' extracts are made from.
-    pub fn sources<'a>(&'a mut self, views: &'a mut dyn Views, tree: &'a Tree) -> Sources<'a, D> {
-        Sources { views, tree, snapshots: &self.snapshots, disk: &mut self.disk }
+    pub fn sources<'a>(&'a mut self, cx: &'a Context, views: &'a mut dyn Views, tree: &'a Tree) -> Sources<'a, D> {
+        Sources { cx, views, tree, snapshots: &self.snapshots, outlines: &mut self.outlines, disk: &mut self.disk }
     }
 }

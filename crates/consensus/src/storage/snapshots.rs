@@ -35,7 +35,7 @@ impl<D: Disk> Storage<D> {
         let (cx, statement, is_newest) = (around.cx, manifest.statement(), self.snapshots.finish_job(&manifest));
         if is_newest {
             around.app.snapshot_stored(&manifest.pieces);
-            self.log(Record::Snapshot(manifest.clone()));
+            Record::of_snapshot(cx, &manifest).for_each(|record| _ = self.log(record));
             if cx.mirrors {
                 self.certify(around, Certified::by_follower(manifest));
             }
@@ -107,6 +107,7 @@ impl<D: Disk> Storage<D> {
     pub(super) fn review_pieces(&mut self) {
         let own = self.snapshots.own_pieces().copied().filter(|hash| !self.disk.has_piece(hash)).collect();
         let downloaded = self.snapshots.downloading().into_iter().flat_map(|snapshot| &snapshot.manifest.pieces);
+        self.wanted_pieces.want_first(self.listing.iter().flat_map(|listing| listing.missing()).collect());
         let given_up = self.wanted_pieces.want_only(own, downloaded.copied().filter(|hash| !self.disk.has_piece(hash)));
         self.drop_damaged_pieces(&given_up);
     }

@@ -13,6 +13,8 @@ const IN_FLIGHT_MAX: usize = 8;
 pub(crate) struct WantedPieces {
     missing: BTreeSet<Hash>,
     own: usize,
+    /// Those of them that are parts of an outline. The others may be of a snapshot that peers have dropped.
+    first: BTreeSet<Hash>,
     /// Who was asked for each, and until when it may answer.
     asked: BTreeMap<Hash, (Identity, Duration)>,
     /// Pieces take turns, so that those which nobody has can't hold up the rest.
@@ -20,11 +22,16 @@ pub(crate) struct WantedPieces {
 }
 
 impl WantedPieces {
+    /// It takes effect with the next [`WantedPieces::want_only`].
+    pub fn want_first(&mut self, parts: BTreeSet<Hash>) {
+        self.first = parts;
+    }
+
     /// Wants those that the disk's `own` snapshots lack, and those of a download. Returns those that it gives up.
     pub fn want_only(&mut self, own: BTreeSet<Hash>, downloaded: impl Iterator<Item = Hash>) -> Vec<Hash> {
         self.own = own.len();
         let old = std::mem::replace(&mut self.missing, own);
-        self.missing.extend(downloaded);
+        self.missing.extend(downloaded.chain(self.first.iter().copied()));
         self.asked.retain(|hash, _| self.missing.contains(hash));
         old.difference(&self.missing).copied().collect()
     }
@@ -49,7 +56,7 @@ impl WantedPieces {
         }
         let later = self.missing.range(self.last_asked.unwrap_or(Hash::ZERO)..);
         let later = later.filter(|hash| Some(**hash) != self.last_asked);
-        later.chain(&self.missing).copied().find(|hash| !self.asked.contains_key(hash))
+        self.first.iter().chain(later).chain(&self.missing).copied().find(|hash| !self.asked.contains_key(hash))
     }
 
     /// Once every piece has been asked for: the one that has waited longest for another peer than this, which is idle.
@@ -60,7 +67,7 @@ impl WantedPieces {
 
     pub fn note_asked(&mut self, hash: Hash, peer: Identity, now: Duration) {
         self.asked.insert(hash, (peer, now + PIECE_TIMEOUT));
-        self.last_asked = Some(hash);
+        self.last_asked = Some(hash).filter(|hash| !self.first.contains(hash)).or(self.last_asked);
     }
 
     pub fn was_asked(&self, peer: &Identity) -> bool {
@@ -70,6 +77,7 @@ impl WantedPieces {
     /// Returns whether the piece was wanted.
     pub fn receive(&mut self, hash: &Hash) -> bool {
         self.asked.remove(hash);
+        self.first.remove(hash);
         self.missing.remove(hash)
     }
 

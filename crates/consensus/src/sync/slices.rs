@@ -1,13 +1,13 @@
 //! Extracts that no frame holds. A validator announces them, and the follower fetches them a slice at a time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use chimera_types::{Block, EXTRACT_BYTES_MAX, Entry, Hash, Height, Identity, Quorum, Views};
 
-use super::{FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
+use super::{Claims, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
 use crate::context::Context;
 use crate::durations::LONG_EXTRACT_KEPT;
 use crate::safety::tree::Tree;
@@ -15,8 +15,6 @@ use crate::{LongBlocks, Message};
 
 /// Besides the newest. One that has had to go is made again.
 const KEPT_BYTES_MAX: usize = 256 << 20;
-/// An extract can be checked only when it is whole, so no more than this is fetched on one validator's word.
-const UNVOUCHED_BYTES_MAX: u64 = 4 * EXTRACT_BYTES_MAX as u64;
 
 /// At a validator: the long extracts that followers may be fetching, least recently used first.
 #[derive(Default)]
@@ -81,8 +79,7 @@ struct Transfer {
 #[derive(Default)]
 pub(crate) struct Assembly {
     transfer: Option<Transfer>,
-    /// The longest answer that each validator has announced.
-    claims: BTreeMap<Identity, u64>,
+    claims: Claims,
 }
 
 impl Assembly {
@@ -90,20 +87,14 @@ impl Assembly {
         self.transfer.as_ref().map(|transfer| transfer.from)
     }
 
-    /// Returns whether the answer is worth fetching. A very long one is, once some correct validator has announced about
-    /// as much.
+    /// Returns whether the answer is worth fetching.
     pub fn begin(&mut self, cx: &Context, from: Identity, announced: LongBlocks) -> bool {
         let length = announced.blocks.iter().fold(0, |sum: u64, (_, length)| sum.saturating_add(*length));
-        let claim = self.claims.entry(from).or_default();
-        *claim = length.max(*claim);
-        let committee = &cx.members.everyone().committee;
-        let fellows = self.claims.iter().filter(|(_, claim)| **claim >= length / 2);
-        let vouched = committee.vouched(fellows.filter_map(|(peer, _)| committee.index_of(peer)));
-        let is_credible = length <= UNVOUCHED_BYTES_MAX || (!vouched.is_empty() && length <= u32::MAX.into());
+        self.claims.note(cx, from, length);
         let is_sound = announced.blocks.len() <= FETCH_BLOCKS_MAX
             && announced.blocks.iter().all(|(header, length)| header.is_small() && *length > 0);
         let transfer = Transfer { from, announced, blocks: Vec::new(), bytes: Vec::new() };
-        self.transfer = (is_credible && is_sound).then_some(transfer);
+        self.transfer = (self.claims.is_credible(cx, length) && is_sound).then_some(transfer);
         self.transfer.is_some()
     }
 
@@ -143,6 +134,7 @@ impl Assembly {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::sync::claims::UNVOUCHED_BYTES_MAX;
     use crate::testing::{Forest, context, peer};
 
     fn announce(forest: &mut Forest, length: u64) -> (Hash, LongBlocks) {

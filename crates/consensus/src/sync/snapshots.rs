@@ -8,7 +8,7 @@ use chimera_types::{Aggregate, Hash, Height, Identity, Quorum, Signers, Statemen
 
 use crate::context::Context;
 use crate::durations::{DOWNLOAD_STALL, OFFER_TIMEOUT};
-use crate::{Manifest, Message, SnapshotJob};
+use crate::{Manifest, SnapshotJob};
 
 #[derive(Clone)]
 pub(crate) struct Certified {
@@ -116,10 +116,6 @@ impl Snapshots {
     /// The snapshots that peers may be fetching.
     pub fn on_offer(&self) -> impl Iterator<Item = &Arc<Manifest>> {
         self.certified.iter().map(|own| &own.manifest).chain(&self.previous)
-    }
-
-    pub fn offer(&self) -> Option<Message> {
-        self.certified.clone().map(|Certified { manifest, quorum }| Message::Snapshot { manifest, quorum })
     }
 
     /// The newest snapshot on this disk, if it still lacks its quorum.

@@ -3,11 +3,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{
-    Block, Disk, EXTRACT_BYTES_MAX, Entry, Handover, Hash, Height, LedgerId, PartitionId, Position, Quorum, Step,
-    encode,
+    Block, Disk, EXTRACT_BYTES_MAX, Entry, Handover, Hash, Header, Height, LedgerId, PartitionId, Position, Quorum,
+    Step, encode,
 };
 
 use crate::acceptor::Acceptor;
+use crate::context::Context;
 use crate::{Manifest, Payer};
 
 /// One record of a partition's log, encoded with borsh.
@@ -47,9 +48,23 @@ pub enum Record {
     Step(Step),
     /// Stands for a block whose extract is too long for a log. After a start it is fetched again.
     Omitted(Hash),
+    /// Some of the pieces of the next [`Record::LongSnapshot`], from this place in its list on.
+    Pieces(u64, Vec<Hash>),
+    /// Stands for a [`Record::Snapshot`] that is too long for a log, with the hash that its statement has.
+    LongSnapshot(Box<Header>, Hash),
 }
 
 impl Record {
+    pub(crate) fn of_snapshot(cx: &Context, manifest: &Arc<Manifest>) -> impl Iterator<Item = Record> + use<> {
+        let most = cx.config.timing.list_bytes / size_of::<Hash>();
+        if manifest.pieces.len() <= most {
+            return vec![Record::Snapshot(manifest.clone())].into_iter();
+        }
+        let lists = (0..).step_by(most).zip(manifest.pieces.chunks(most));
+        let end = Record::LongSnapshot(manifest.header.clone().into(), manifest.statement().block);
+        Vec::from_iter(lists.map(|(first, pieces)| Record::Pieces(first, pieces.into())).chain([end])).into_iter()
+    }
+
     pub fn append_to(&self, disk: &mut impl Disk) -> Position {
         match self {
             Record::Block(block) if Record::omits(block) => Record::Omitted(block.header.hash()).append_to(disk),

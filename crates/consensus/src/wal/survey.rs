@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use chimera_types::{Disk, Handover, Height, Kind, LedgerId, Position, Quorum, Step};
+use chimera_types::{Disk, Handover, Hash, Height, Kind, LedgerId, Position, Quorum, Step};
 
 use super::Record;
 use crate::acceptor::{Acceptor, Mark};
@@ -45,6 +45,8 @@ pub(crate) struct Survey {
     pub gaps: Vec<Range<Position>>,
     pub repaired: Vec<Range<Position>>,
     manifests: BTreeMap<Height, Arc<Manifest>>,
+    /// What has been read of a long snapshot's list.
+    pieces: Vec<Hash>,
     certificates: BTreeMap<Height, Quorum>,
     lost: Option<Vec<LedgerId>>,
     /// Where the last votes and the last list of lost ledgers are.
@@ -103,6 +105,15 @@ impl Survey {
             }
             Record::Repaired(gaps) => self.repaired = gaps,
             Record::Omitted(_) => {}
+            Record::Pieces(0, pieces) => self.pieces = pieces,
+            Record::Pieces(_, pieces) => self.pieces.extend(pieces),
+            Record::LongSnapshot(header, hash) => {
+                let manifest = Manifest { header: *header, pieces: std::mem::take(&mut self.pieces) };
+                // Otherwise damage has taken a part, and the whole counts as lost.
+                if manifest.statement().block == hash {
+                    self.add(position, Record::Snapshot(manifest.into()));
+                }
+            }
         }
     }
 

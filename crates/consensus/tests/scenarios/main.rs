@@ -8,6 +8,7 @@ mod faulty_leaders;
 mod floods;
 mod forgeries;
 mod long_extracts;
+mod long_lists;
 mod long_solo;
 mod pacemaker;
 mod partner;
