@@ -341,7 +341,8 @@ impl<H: Hook> Partition<H> {
     }
 
     fn send(&mut self, (to, message): Letter) {
-        let (mut frame, lane) = (None, if matches!(message, Message::Piece(_)) { Lane::Bulk } else { Lane::Prompt });
+        let is_piece = matches!(message, Message::Piece(_) | Message::ExportedPiece(_));
+        let (mut frame, lane) = (None, if is_piece { Lane::Bulk } else { Lane::Prompt });
         for &peer in to.iter().filter(|peer| **peer != self.identity) {
             self.endpoint.send_in(lane, peer, frame.get_or_insert_with(|| self.frames.encode(&message)).clone());
         }

@@ -9,7 +9,7 @@ use super::{Storage, Surroundings};
 use crate::outbox::Outbox;
 use crate::safety::chain::Chain;
 use crate::safety::tree::{Node, Tree};
-use crate::sync::{Archive, Certified};
+use crate::sync::{Archive, Certified, Inquiry};
 use crate::{Manifest, Message, Note, Output};
 
 /// A peer's snapshot, whose quorum hasn't been checked.
@@ -155,7 +155,7 @@ impl<D: Disk> Storage<D> {
             return false;
         }
         let hash = Hash::of_bulk(&piece);
-        if !self.wanted_pieces.receive(&hash) {
+        if !self.wanted_pieces.receive(&hash, &from, around.cx.now.monotonic) {
             return false;
         }
         self.download_steps += 1;
@@ -174,6 +174,7 @@ impl<D: Disk> Storage<D> {
         let hash = self.wanted_pieces.next().or_else(|| self.wanted_pieces.straggler(&peer?))?;
         let peer = peer.unwrap_or_else(|| around.fetcher.next_peer(around.cx, around.detector));
         self.wanted_pieces.note_asked(hash, peer, around.cx.now.monotonic);
+        around.outbox.send([peer], Inquiry::probe(around.cx.now.monotonic));
         around.outbox.send([peer], Message::FetchPiece(hash));
         Some(())
     }
@@ -181,13 +182,14 @@ impl<D: Disk> Storage<D> {
     /// Ends a download that has stalled, is of no more use, or is whole. Returns it in the last case, to be installed.
     pub fn end_download(&mut self, around: &mut Surroundings) -> Option<Certified> {
         let now = around.cx.now.monotonic;
-        self.wanted_pieces.expire(now).into_iter().for_each(|peer| around.fetcher.pass_over(peer));
+        let late = self.wanted_pieces.expire(now, |peer, at| around.detector.has_answered_probe(peer, at));
+        late.into_iter().for_each(|peer| around.fetcher.pass_over(peer));
         let manifest = &self.snapshots.downloading()?.manifest;
         let whole = !manifest.pieces.iter().any(|piece| self.wanted_pieces.contains(piece));
         let useful = self.would_install(around.chain.tree(), &manifest.header);
         if whole && useful {
             return self.snapshots.end_download();
-        } else if !useful || self.snapshots.has_stalled(now) {
+        } else if !useful || self.snapshots.has_stalled(now.saturating_sub(self.wanted_pieces.slack())) {
             self.snapshots.end_download();
             self.resume_own_download(around);
         }

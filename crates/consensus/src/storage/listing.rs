@@ -70,7 +70,8 @@ impl<D: Disk> Storage<D> {
 
     /// Ends a listing that is whole or has stalled. It fails, with the outline's sender, if the guide was false.
     pub fn end_listing(&mut self, around: &mut Surroundings) -> Result<(), (Identity, String)> {
-        let has_stalled = |listing: &Listing| around.cx.now.monotonic >= listing.progressed_at + DOWNLOAD_STALL;
+        let patience = DOWNLOAD_STALL + self.wanted_pieces.slack();
+        let has_stalled = |listing: &Listing| around.cx.now.monotonic >= listing.progressed_at + patience;
         let Some(listing) = self.listing.take_if(|own| own.is_whole() || has_stalled(own)) else { return Ok(()) };
         self.review_pieces();
         let occasion = listing.occasion;

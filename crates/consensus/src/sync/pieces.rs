@@ -1,13 +1,23 @@
 //! The pieces that a replica wants from its peers. A piece proves itself by its hash, so any peer may supply it.
+//!
+//! Pieces that are late may be crowding a narrow link, and each further question would add to that. So the wait follows
+//! how long pieces take, and while live peers are late only one new question is open at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chimera_types::{Hash, Identity};
 
-use crate::durations::{PIECE_REFUSAL_PAUSE, PIECE_TIMEOUT};
+use crate::durations::{PIECE_REFUSAL_PAUSE, PIECE_TIMEOUT, TRANSFER_MAX};
 
 const IN_FLIGHT_MAX: usize = 8;
+
+struct Question {
+    peer: Identity,
+    at: Duration,
+    until: Duration,
+    is_refused: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct WantedPieces {
@@ -15,8 +25,14 @@ pub(crate) struct WantedPieces {
     own: usize,
     /// Those of them that are parts of an outline. The others may be of a snapshot that peers have dropped.
     first: BTreeSet<Hash>,
-    /// Who was asked for each, and until when it may answer.
-    asked: BTreeMap<Hash, (Identity, Duration)>,
+    asked: BTreeMap<Hash, Question>,
+    /// Questions that were taken back, and whose answers may yet come.
+    overdue: BTreeMap<Hash, Question>,
+    /// How much longer than usual a piece may take, and how many fewer are asked for at once.
+    transfer: Duration,
+    withheld: usize,
+    /// The last piece took longer than usual.
+    was_slow: bool,
     /// Pieces take turns, so that those which nobody has can't hold up the rest.
     last_asked: Option<Hash>,
 }
@@ -51,7 +67,7 @@ impl WantedPieces {
 
     /// The piece to ask for next, unless enough are on their way.
     pub fn next(&self) -> Option<Hash> {
-        if self.asked.len() >= IN_FLIGHT_MAX {
+        if self.asked.len() + self.withheld >= IN_FLIGHT_MAX {
             return None;
         }
         let later = self.missing.range(self.last_asked.unwrap_or(Hash::ZERO)..);
@@ -60,36 +76,78 @@ impl WantedPieces {
     }
 
     /// Once every piece has been asked for: the one that has waited longest for another peer than this, which is idle.
+    /// On a narrow link a second copy would come no sooner.
     pub fn straggler(&self, idle: &Identity) -> Option<Hash> {
-        let others = self.asked.iter().filter(|(_, (peer, _))| peer != idle && self.asked.len() == self.missing.len());
-        others.min_by_key(|(_, (_, until))| *until).map(|(hash, _)| *hash)
+        let others = self.asked.iter().filter(|(_, own)| own.peer != *idle && self.asked.len() == self.missing.len());
+        others.min_by_key(|(_, own)| own.until).filter(|_| !self.was_slow).map(|(hash, _)| *hash)
     }
 
     pub fn note_asked(&mut self, hash: Hash, peer: Identity, now: Duration) {
-        self.asked.insert(hash, (peer, now + PIECE_TIMEOUT));
+        self.asked.insert(hash, Question { peer, at: now, until: now + self.wait(), is_refused: false });
         self.last_asked = Some(hash).filter(|hash| !self.first.contains(hash)).or(self.last_asked);
     }
 
     pub fn was_asked(&self, peer: &Identity) -> bool {
-        self.asked.values().any(|(asked, _)| asked == peer)
+        self.asked.values().any(|question| question.peer == *peer)
+    }
+
+    fn wait(&self) -> Duration {
+        PIECE_TIMEOUT + self.transfer
+    }
+
+    /// How much longer than usual a download may go without a piece.
+    pub fn slack(&self) -> Duration {
+        2 * self.transfer
     }
 
     /// Returns whether the piece was wanted.
-    pub fn receive(&mut self, hash: &Hash) -> bool {
-        self.asked.remove(hash);
+    pub fn receive(&mut self, hash: &Hash, from: &Identity, now: Duration) -> bool {
+        let mut questions = [self.asked.remove(hash), self.overdue.remove(hash)].into_iter().flatten();
+        questions.find(|own| own.peer == *from).into_iter().for_each(|own| self.on_delivery(now - own.at, now));
         self.first.remove(hash);
-        self.missing.remove(hash)
+        let was_wanted = self.missing.remove(hash);
+        if was_wanted && self.missing.is_empty() {
+            (self.transfer, self.withheld, self.overdue) = Default::default();
+        }
+        was_wanted
+    }
+
+    /// The other pieces get twice as long as this one `took`. They may be far larger, so the wait falls only slowly.
+    fn on_delivery(&mut self, took: Duration, now: Duration) {
+        self.transfer = (2 * took).saturating_sub(PIECE_TIMEOUT).clamp(self.transfer * 7 / 8, TRANSFER_MAX);
+        (self.withheld, self.was_slow) = (self.withheld.saturating_sub(1), took >= PIECE_TIMEOUT);
+        let wait = self.wait();
+        for (hash, question) in
+            self.overdue.extract_if(.., |hash, own| now < own.at + wait && self.missing.contains(hash))
+        {
+            self.asked.entry(hash).or_insert(question);
+        }
+        self.asked.values_mut().filter(|own| !own.is_refused).for_each(|own| own.until = own.at + wait);
     }
 
     /// A peer lacks a piece. It answers in order, so that is the one which it was asked for first.
     pub fn on_refusal(&mut self, from: &Identity, now: Duration) {
-        let open = self.asked.values_mut().filter(|(peer, until)| peer == from && *until > now + PIECE_REFUSAL_PAUSE);
-        open.min_by_key(|(_, until)| *until).into_iter().for_each(|(_, until)| *until = now + PIECE_REFUSAL_PAUSE);
+        let open = self.asked.values_mut().filter(|own| own.peer == *from && own.until > now + PIECE_REFUSAL_PAUSE);
+        if let Some(question) = open.min_by_key(|own| own.until) {
+            (question.until, question.is_refused) = (now + PIECE_REFUSAL_PAUSE, true);
+            // Otherwise those who withhold a rare piece could make the search for it ever slower.
+            (self.transfer, self.withheld) = (self.transfer / 2, self.withheld.saturating_sub(1));
+        }
     }
 
-    /// Takes back the questions that were in vain, and returns whom they went to.
-    pub fn expire(&mut self, now: Duration) -> Vec<Identity> {
-        self.asked.extract_if(.., |_, (_, until)| now >= *until).map(|(_, (peer, _))| peer).collect()
+    /// Takes back the questions that were in vain, and returns whom they went to. `has_got` says whether a peer is known
+    /// to have got what it was asked at some time.
+    pub fn expire(&mut self, now: Duration, has_got: impl Fn(&Identity, Duration) -> bool) -> Vec<Identity> {
+        let expired = Vec::from_iter(self.asked.extract_if(.., |_, own| now >= own.until));
+        let (peers, wait) = (expired.iter().map(|(_, own)| own.peer).collect(), self.wait());
+        let unanswered = Vec::from_iter(expired.into_iter().filter(|(_, own)| !own.is_refused));
+        // Those that were asked with a shorter wait have nothing new to show.
+        if unanswered.iter().any(|(_, own)| own.until >= own.at + wait && has_got(&own.peer, own.at)) {
+            (self.transfer, self.withheld) = ((self.transfer + wait).min(TRANSFER_MAX), IN_FLIGHT_MAX - 1);
+        }
+        self.overdue.retain(|_, own| now < own.at + IN_FLIGHT_MAX as u32 * TRANSFER_MAX);
+        self.overdue.extend(unanswered);
+        peers
     }
 }
 
@@ -118,7 +176,7 @@ mod tests {
         wanted.want_only(BTreeSet::new(), (1..=20).map(|number| Hash([number; 32])));
         for second in 0..3 {
             let now = Duration::from_secs(second);
-            wanted.expire(now);
+            wanted.expire(now, |_, _| false);
             while let Some(hash) = wanted.next() {
                 wanted.note_asked(hash, peer, now);
                 asked.insert(hash);
@@ -127,6 +185,9 @@ mod tests {
         }
         let now = Duration::from_secs(2);
         wanted.on_refusal(&peer, now);
-        assert_eq!((wanted.expire(now), wanted.expire(now + PIECE_REFUSAL_PAUSE)), (vec![], vec![peer]));
+        assert_eq!(
+            (wanted.expire(now, |_, _| false), wanted.expire(now + PIECE_REFUSAL_PAUSE, |_, _| false)),
+            (vec![], vec![peer])
+        );
     }
 }

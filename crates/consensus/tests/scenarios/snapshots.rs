@@ -1,11 +1,11 @@
-//! A snapshot that is due gets written, though no entry calls for a block.
+//! A snapshot that is due gets written, though no entry calls for a block, and it is copied at the pace of the link.
 
 use chimera_consensus::{Record, Timing};
 use chimera_types::{Height, Kind};
 
 use crate::cluster::{A, Cluster};
 use crate::disjoint;
-use crate::fakes::{Command, Records};
+use crate::fakes::{Command, MemoryDisk, Records};
 
 const DUE: Height = 101;
 
@@ -68,4 +68,23 @@ fn a_snapshot_that_an_outage_forestalls_is_made_up_for_after_the_merge() {
     cluster.run(20_000);
     assert!(cluster.replica(0).is_joint() && is_certified(&mut cluster));
     assert_idle(&mut cluster);
+}
+
+#[test]
+fn a_narrow_link_is_not_filled_with_copies_of_the_same_pieces() {
+    for (mbit, piece_bytes) in [(50, 2 << 20), (10, 2 << 20), (10, 1 << 20), (2, 1 << 20)] {
+        let mut cluster = disjoint();
+        (cluster.tape.snapshot_every, cluster.tape.piece_bytes) = (50, piece_bytes);
+        cluster.restart_with(Timing::default());
+        cluster.kill(2);
+        cluster.load(1_500, |_, _| {});
+        cluster.narrow = Some((2, 125 * mbit, cluster.now));
+        cluster.disks[2] = MemoryDisk::default();
+        cluster.start(2);
+        // A snapshot has 20 pieces.
+        let bytes_max = 30 * piece_bytes;
+        cluster.run(1_000 + bytes_max as u64 / u64::from(125 * mbit));
+        assert!(cluster.narrow_bytes < bytes_max, "{} bytes at {mbit} Mbit/s", cluster.narrow_bytes);
+        assert!(cluster.restored.contains(&2), "at {mbit} Mbit/s");
+    }
 }
