@@ -1,8 +1,9 @@
 //! What every module may read, and none may change.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Identity, LedgerId, Sets};
+use chimera_types::{Identity, LedgerId, Sets, ValidatorSet};
 
 use crate::membership::Membership;
 use crate::{Busiest, Config, Now};
@@ -44,6 +45,12 @@ impl Context {
     /// The ledgers whose leaders this replica depends on: its own, or all for a follower.
     pub fn served(&self) -> &[LedgerId] {
         if self.mine().is_empty() { self.ledgers() } else { self.mine() }
+    }
+
+    /// The latest set of each of those, and the one before. After a change of all validators only that one has the past.
+    pub fn recent_sets(&self) -> impl Iterator<Item = Arc<ValidatorSet>> {
+        let latest = self.served().iter().map(|&ledger| self.sets().latest(ledger).id);
+        latest.flat_map(|id| [id, id.previous()]).filter_map(|id| self.sets().get(id))
     }
 
     /// The round trip that the genesis gives, or a generous guess.

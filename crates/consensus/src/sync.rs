@@ -12,6 +12,7 @@ mod pieces;
 mod slices;
 mod snapshots;
 mod sources;
+mod vouchers;
 
 pub(crate) use self::ancestry::Ancestry;
 pub(crate) use self::archive::{Archive, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
@@ -24,3 +25,4 @@ pub(crate) use self::parked::ParkedFetches;
 pub(crate) use self::pieces::WantedPieces;
 pub(crate) use self::slices::{Assembly, LongExtracts, Next};
 pub(crate) use self::snapshots::{Certified, Snapshots};
+pub(crate) use self::vouchers::Vouchers;

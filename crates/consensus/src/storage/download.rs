@@ -41,6 +41,7 @@ pub(super) enum Purpose {
 impl<D: Disk> Storage<D> {
     /// Returns whether a download has begun, or that the guide was false.
     pub fn on_offer(&mut self, around: &mut Surroundings, from: Identity, offer: Offer) -> Result<bool, String> {
+        self.vouchers.note_offer(around.cx, from, &offer.quorum);
         let occasion = self.take_questions(around, from);
         self.take_offer(around, occasion, offer)
     }
@@ -81,7 +82,7 @@ impl<D: Disk> Storage<D> {
         header: &Header,
         quorum: &mut Quorum,
     ) -> Option<Purpose> {
-        let (cx, tree, height) = (around.cx, around.chain.tree(), header.draft.height);
+        let (cx, height) = (around.cx, header.draft.height);
         let fits = (quorum.statement.kind, quorum.statement.height) == (Kind::Snapshot, height);
         if for_repair
             && fits
@@ -90,6 +91,7 @@ impl<D: Disk> Storage<D> {
             && quorum.enclosed.is_empty()
             && cx.members.is_of_every_ledger(quorum)
             && cx.sets().verify(quorum).is_ok()
+            && self.is_vouched_for(around, quorum)
         {
             return Some(Purpose::StandIn);
         } else if for_repair {
@@ -100,18 +102,28 @@ impl<D: Disk> Storage<D> {
         if !(for_state && fits) || !self.snapshots.downloading().is_none_or(replaces) {
             return None;
         }
-        if !self.would_install(tree, header) {
-            if for_blocks && height > tree.root().height() {
+        if !self.would_install(around.chain.tree(), header) {
+            if for_blocks && height > around.chain.tree().root().height() {
                 around.fetcher.skip_to(from, height, cx.now.monotonic);
             }
             return None;
         }
-        let is_proven = around.ancestry.trusts_snapshot(cx, tree, header)
+        let is_proven = around.ancestry.trusts_snapshot(cx, around.chain.tree(), header)
             && cx.members.unwrap_enclosed(quorum)
             && cx.members.is_of_every_ledger(quorum)
             && cx.members.can_afford(quorum)
-            && cx.sets().verify(quorum).is_ok();
+            && cx.sets().verify(quorum).is_ok()
+            && self.is_vouched_for(around, quorum);
         is_proven.then_some(Purpose::Install)
+    }
+
+    /// Asks for more vouchers if need be. A recovery must do with the one copy that its operator has left.
+    fn is_vouched_for(&self, around: &mut Surroundings, quorum: &Quorum) -> bool {
+        let is_vouched_for = around.rejoin.stays_out || self.vouchers.vouch_for(around.cx, quorum);
+        if !is_vouched_for {
+            self.vouchers.canvass(around.cx, around.outbox, quorum);
+        }
+        is_vouched_for
     }
 
     /// The follower's own share of a certified snapshot, if the guide leads to it.

@@ -8,9 +8,9 @@ use chimera_types::{Disk, Hash, Identity};
 
 use super::download::{Occasion, Offer};
 use super::{Storage, Surroundings};
+use crate::Outline;
 use crate::context::Context;
 use crate::durations::DOWNLOAD_STALL;
-use crate::{Message, Outline};
 
 /// Its parts are on one peer's word until they are all here, so they stay off the disk.
 pub(super) struct Listing {
@@ -51,15 +51,13 @@ impl<D: Disk> Storage<D> {
     pub fn on_outline(&mut self, around: &mut Surroundings, from: Identity, outline: Outline) -> bool {
         let (cx, occasion) = (around.cx, self.take_questions(around, from));
         let (header, length) = (&outline.header, (outline.parts.len() * cx.config.timing.part_bytes()) as u64);
+        self.vouchers.note_offer(cx, from, &outline.quorum);
         self.claims.note(cx, from, length);
         let is_newer = self.listing.as_ref().is_none_or(|old| old.outline.header.draft.height < header.draft.height);
         if !is_newer || self.purpose_of(around, occasion, header, &mut outline.quorum.clone()).is_none() {
             return false;
         } else if !self.claims.is_credible(cx, length) {
-            // No piece has this hash, so each answers with its own outline.
-            around
-                .outbox
-                .send(cx.members.everyone().members().filter(|peer| *peer != from), Message::FetchPiece(Hash::ZERO));
+            self.vouchers.canvass(cx, around.outbox, &outline.quorum);
             return false;
         }
         let parts = outline.parts.iter().map(|&hash| (hash, None)).collect();

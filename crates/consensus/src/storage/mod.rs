@@ -29,7 +29,8 @@ use crate::safety::chain::Chain;
 use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
 use crate::sync::{
-    Ancestry, Archive, Claims, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX, Fetcher, Outlines, Snapshots, Taker, WantedPieces,
+    Ancestry, Archive, Claims, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX, Fetcher, Outlines, Snapshots, Taker, Vouchers,
+    WantedPieces,
 };
 use crate::wal::{Stranded, Survey, Wal};
 use crate::{Message, Record};
@@ -45,6 +46,7 @@ pub(crate) struct Storage<D> {
     outlines: Outlines,
     listing: Option<Listing>,
     claims: Claims,
+    vouchers: Vouchers,
     wanted_pieces: WantedPieces,
     /// Those of the last download, which the next needn't read again. Copying a large state outlasts many snapshots.
     checked_pieces: BTreeSet<Hash>,
@@ -81,6 +83,7 @@ impl<D: Disk> Storage<D> {
             outlines: Outlines::default(),
             listing: None,
             claims: Claims::default(),
+            vouchers: Vouchers::default(),
             wanted_pieces: WantedPieces::default(),
             checked_pieces: BTreeSet::new(),
             download_steps: 0,

@@ -23,9 +23,7 @@ impl Claims {
     /// A very long answer is worth fetching once some correct validator has announced about as much.
     pub fn is_credible(&self, cx: &Context, length: u64) -> bool {
         let fellows = || self.0.iter().filter(|(_, claim)| **claim >= length / 2).map(|(peer, _)| peer);
-        // After a change of all validators, only those who have just left have anything to announce.
-        let latest = cx.served().iter().map(|&ledger| cx.sets().latest(ledger).id);
-        let mut sets = latest.flat_map(|id| [id, id.previous()]).filter_map(|id| cx.sets().get(id));
+        let mut sets = cx.recent_sets();
         length <= UNVOUCHED_BYTES_MAX
             || (length <= u32::MAX.into() && sets.any(|set| set.has_correct_among(fellows().copied())))
     }

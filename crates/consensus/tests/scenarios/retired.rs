@@ -8,7 +8,7 @@ use chimera_consensus::{Manifest, Message, Output};
 use chimera_types::testing::signed_by;
 use chimera_types::*;
 
-use crate::cluster::{A, Cluster, GATEWAY, secret, set};
+use crate::cluster::{A, B, Cluster, GATEWAY, secret, set};
 use crate::fakes::{Command, MemoryDisk, Tape};
 
 const OLD: Range<usize> = 0..4;
@@ -112,4 +112,47 @@ fn a_long_past_counts_once_it_leads_to_the_handover() {
     let victim = newcomer(&mut cluster, &handover);
     cluster.run(5_000);
     assert_eq!(cluster.replica(victim).decided(A), cluster.replica(GATEWAY).decided(A));
+}
+
+#[test]
+fn retired_keys_cannot_give_a_newcomer_false_state_for_a_true_block() {
+    const LATEST: Range<usize> = 8..12;
+    let (mut cluster, liar, victim) = (Cluster::new(OLD, OLD), LATEST.start, LATEST.end - 1);
+    cluster.load(9_000, |_, _| {});
+    (0..=GATEWAY).for_each(|index| cluster.replica(index).app_mut().snapshot_every = Height::MAX);
+    for (epoch, members) in [(1, NEW), (2, LATEST)] {
+        for ledger in [A, B] {
+            cluster.submit(Command::NextSet(set(ledger, epoch, members.clone())));
+            cluster.run(5_000);
+        }
+    }
+    (OLD.start..NEW.end).for_each(|retired| cluster.kill(retired));
+    let mut offers = answers(&mut cluster, victim, liar, Message::FetchPiece(Hash::ZERO)).into_iter();
+    let Some(Message::Snapshot { mut manifest, .. }) = offers.find(|sent| matches!(sent, Message::Snapshot { .. }))
+    else {
+        panic!("there is no snapshot")
+    };
+    Arc::make_mut(&mut manifest).pieces[0] = Hash::of_bulk(b"false");
+    cluster.disks[liar].put_piece(manifest.pieces[0], "false".into());
+    let quorum = signed_by_the_old_set(cluster.replica(GATEWAY).sets(), manifest.statement());
+    let lie = Message::Snapshot { manifest, quorum };
+
+    // It reaches only the liar, whose true offers are replaced.
+    cluster.losing = Some(|_, message| matches!(message, Message::Snapshot { .. }));
+    (cluster.cut, cluster.disks[victim], cluster.restored) = ([liar, victim].into(), MemoryDisk::default(), Vec::new());
+    cluster.start(victim);
+    let sets = cluster.replica(liar).sets().clone();
+    let handovers = sets.following(&sets.first_ids()).map(|step| step.handover).collect();
+    answers(&mut cluster, liar, victim, Message::Handovers(handovers));
+    for _ in 0..1_000 {
+        let now = cluster.clock();
+        cluster.replica(victim).receive(secret(liar).identity(), lie.clone(), now);
+        cluster.run(30);
+    }
+    assert!(!cluster.restored.contains(&victim));
+
+    (cluster.losing, cluster.cut) = Default::default();
+    cluster.run(10_000);
+    assert!(cluster.restored.contains(&victim) && !cluster.disks[victim].has_piece(&Hash::of_bulk(b"false")));
+    assert_eq!(cluster.replica(victim).decided(A), cluster.replica(liar + 1).decided(A));
 }
