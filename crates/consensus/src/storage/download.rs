@@ -99,7 +99,7 @@ impl<D: Disk> Storage<D> {
         }
         // Nobody may have what this disk's own snapshot lacks, if no peer has seen its quorum. An older one then serves too.
         let replaces = |old: &Certified| old.height() < height || (for_blocks && old.height() > height);
-        if !(for_state && fits) || !self.snapshots.downloading().is_none_or(replaces) {
+        if !(for_state && fits && self.snapshots.downloading().is_none_or(replaces)) {
             return None;
         }
         if !self.would_install(around.chain.tree(), header) {

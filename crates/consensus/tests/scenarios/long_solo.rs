@@ -7,7 +7,7 @@ use chimera_types::{CLOCK_TOLERANCE_MS, Draft, Entry, Hash, Height};
 
 use crate::cluster::{A, Cluster, GATEWAY};
 use crate::disjoint;
-use crate::fakes::Command;
+use crate::fakes::{Command, MemoryDisk};
 
 fn merges_again(cluster: &mut Cluster) {
     cluster.cut.clear();
@@ -53,6 +53,17 @@ fn a_restricted_ledgers_leader_is_not_replaced_for_making_no_block_for_a_hold() 
     (0..4).for_each(|index| cluster.replica(index).app_mut().due_ms = Some(due_ms));
     cluster.run(10_000);
     assert_eq!((cluster.leader(), cluster.tip(A)), before);
+}
+
+/// A known limit: rejoining takes a window of blocks, and the rest of the quota is kept for bringing items home.
+#[test]
+#[should_panic = "it doesn't vote"]
+fn a_wiped_validator_of_a_restricted_ledger_votes_before_the_merge() {
+    let mut cluster = with_a_restricted_ledger();
+    cluster.disks[3] = MemoryDisk::default();
+    cluster.start(3);
+    cluster.run(20_000);
+    assert!(!cluster.replica(3).is_lost(A), "it doesn't vote");
 }
 
 #[test]
