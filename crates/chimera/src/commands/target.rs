@@ -274,8 +274,15 @@ impl Connection {
     /// Fails if the ledger, or else any, has opened a partition that the command doesn't know. It follows `latest` reads
     /// by the same client, whose gateway is then up to date.
     pub async fn ensure_knows_partitions(&self, client: &Client, ledger: Option<&str>) -> Result<()> {
-        let ledgers = client.get::<Status>("/v1/status").await?.ledgers.into_iter();
-        for one in ledgers.filter(|one| ledger.is_none_or(|name| name == one.name)) {
+        let ledgers = client.get::<Status>("/v1/status").await?.ledgers;
+        // No chain opens a new ledger's base chain, so only the approvals tell that there may be one.
+        let testimonies = Vec::from_iter(ledgers.iter().filter_map(|one| one.testimony.as_ref()));
+        let may_have_grown = !testimonies.is_empty() && testimonies.iter().all(|said| said.approved.is_some());
+        ensure!(
+            ledger.is_some() || !may_have_grown,
+            "the ledgers have approved an addition that this gateway lacks; install the directory at every gateway"
+        );
+        for one in ledgers.iter().filter(|one| ledger.is_none_or(|name| name == one.name)) {
             ensure!(
                 self.network.partitions().contains(&one.last_partition),
                 "{} has an added partition that this command was not told of; install the directory at every gateway",

@@ -185,3 +185,16 @@ fn a_key_is_not_retired_while_an_approved_partition_would_start_with_it() {
     install(&site, "ferry+hotel.proposal.json").ok();
     site.await_command(retired, 0, "is retired");
 }
+
+#[test]
+fn a_cancel_allows_for_a_ledger_that_may_have_joined_unknown_to_the_gateway() {
+    let site = Site::up(&["a"]);
+    site.local("keygen operator ferry").ok();
+    site.run("account", "ledger add ferry a=1 --cards ferry.operator.card.json").ok();
+    let cancel = || site.run("account", "cancel order --partition hotel");
+    approve_by_all(&site, "ferry.proposal.json", &["hotel"], "");
+    cancel().ok();
+    approve_by_all(&site, "ferry.proposal.json", &["rail"], "");
+    let ran = eventually("the validator's word of the approvals", || Some(cancel()).filter(|ran| ran.code != 0));
+    ran.exits(4).fails_with("install the directory");
+}
