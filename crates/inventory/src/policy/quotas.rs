@@ -14,6 +14,8 @@ use chimera_types::PartitionId;
 use crate::storage::Tree;
 
 const ITEM_BYTES: u64 = 192;
+/// A hash in hex.
+const ALIAS_BYTES: usize = 64;
 /// For this long, what was sent may be on its way, where no partition can give it up.
 pub const TRANSIT_MS: u64 = 1_000;
 
@@ -84,6 +86,10 @@ impl Cap {
         self.remainders.get(account).copied().unwrap_or(self.first_remainder)
     }
 
+    fn aliases(&self) -> impl Iterator<Item = String> {
+        self.shares.keys().filter(|name| name.len() == ALIAS_BYTES).cloned()
+    }
+
     fn items(&self) -> u64 {
         1 + (self.shares.size() + self.remainders.size()) as u64
     }
@@ -91,8 +97,12 @@ impl Cap {
 
 /// One side's capped pools.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = index_all)]
 pub struct Quotas {
     pub caps: Tree<u32, Cap>,
+    /// The names and pools of the shares that may be under an [alias](crate::state::recalls). It follows from the caps.
+    #[borsh(skip)]
+    aliased: Tree<(String, u32), ()>,
     pub newest_round: Round,
     /// The newest round that began with older bookings.
     pub round_to_scan: Round,
@@ -109,12 +119,31 @@ impl Quotas {
         self.caps.get(&pool).map(|cap| cap.round)
     }
 
+    /// The pools that have a share under this alias, each with that share.
+    pub fn shares_under(&self, alias: &str) -> Vec<(u32, Share)> {
+        let pools = self.aliased.range((alias.into(), 0)..=(alias.into(), u32::MAX)).map(|((_, pool), ())| *pool);
+        pools.map(|pool| (pool, self.caps[&pool].share(alias))).collect()
+    }
+
+    fn index_all(&mut self) {
+        let all = self.caps.iter().flat_map(|(&pool, cap)| cap.aliases().map(move |alias| ((alias, pool), ())));
+        *self.aliased = all.collect();
+    }
+
     pub fn lift(&mut self, pool: u32) {
         self.items -= self.caps.get(&pool).map_or(0, Cap::items);
+        for alias in self.caps.get(&pool).into_iter().flat_map(Cap::aliases) {
+            self.aliased.remove_mut(&(alias, pool));
+        }
         self.caps.remove_mut(&pool);
     }
 
     pub fn set(&mut self, pool: u32, cap: Cap) {
+        // Within a round shares are only added, and a new round has none.
+        if self.caps.get(&pool).is_none_or(|old| old.shares.size() != cap.shares.size()) {
+            self.lift(pool);
+            cap.aliases().for_each(|alias| self.aliased.insert_mut((alias, pool), ()));
+        }
         self.items = self.items + cap.items() - self.caps.get(&pool).map_or(0, Cap::items);
         self.caps.insert_mut(pool, cap);
     }
@@ -123,6 +152,25 @@ impl Quotas {
         if let Some(mut cap) = self.caps.get(&pool).cloned() {
             cap.shares.insert_mut(account.into(), share);
             self.set(pool, cap);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_types::{Hash, encode};
+
+    use super::*;
+
+    #[test]
+    fn the_shares_under_an_alias_are_found_after_a_restore_and_go_with_their_round() {
+        let (mut quotas, alias) = (Quotas::default(), Hash::ZERO.to_string());
+        (0..4).for_each(|pool| quotas.set(pool, Cap::default()));
+        (1..4).for_each(|pool| quotas.set_share(pool, &alias, Share::default()));
+        quotas.lift(1);
+        quotas.set(2, Cap::default());
+        for quotas in [borsh::from_slice(&encode(&quotas)).unwrap(), quotas] {
+            assert!(matches!(quotas.shares_under(&alias)[..], [(3, _)]) && quotas.bytes() == 4 * ITEM_BYTES);
         }
     }
 }

@@ -66,8 +66,10 @@ impl Side {
 
     /// An account that was sealed is known from now on, and has only what is left under its alias.
     pub(super) fn drop_alias(&mut self, id: &Hash, account: &str) {
-        let (alias, quotas) = (id.to_string(), &mut self.summary.v2.quotas);
-        let left = quotas.caps.iter().filter_map(|(&pool, cap)| Some((pool, *cap.shares.get(&alias)?)));
-        Vec::from_iter(left).into_iter().for_each(|(pool, share)| quotas.set_share(pool, account, share));
+        let quotas = &mut self.summary.v2.quotas;
+        quotas
+            .shares_under(&id.to_string())
+            .into_iter()
+            .for_each(|(pool, share)| quotas.set_share(pool, account, share));
     }
 }

@@ -182,3 +182,29 @@ fn one_accounts_backlog_of_holds_delays_no_expiry_or_lapse_of_another() {
         }
     }
 }
+
+#[test]
+fn making_accounts_known_in_a_partition_costs_no_more_for_its_many_caps() {
+    let [few, many] = [1, 20_000].map(|caps| {
+        let mut world = World::new(u64::MAX);
+        for pools in names(caps).chunks(1_000) {
+            let op = json!({"op": "set_rules", "key": pools[0], "ledger": "hotel", "pools": pools, "create": true});
+            world.order(with(op, "rules", json!({"shared": true, "max_per_account": 4})));
+        }
+        for (ledger, name) in [(HOTEL, "hotel"), (RAIL, "rail")] {
+            for account in (0..50).map(|number| number.to_string()) {
+                let admit = json!({"op": "admit_account", "key": account, "ledger": name, "account": account});
+                world.order(with(admit, "identities", json!([secret(9).identity()])));
+            }
+            world
+                .imports(ledger, name, "hotel+rail")
+                .into_iter()
+                .for_each(|entry| _ = world.main().commit(vec![entry]));
+        }
+        let (reveals, chain) = (world.imports(HOTEL, "hotel", "hotel+rail"), world.main());
+        assert_eq!(reveals.len(), 50);
+        let block = chain.joint(reveals.clone());
+        cpu_time(|| chain.app.execute(&chain.blocks[&block].header.draft, &reveals).unwrap())
+    });
+    assert!(many < 4 * few, "{many:?} against {few:?}");
+}
