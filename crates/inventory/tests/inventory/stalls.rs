@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
 
 use crate::harness::*;
-use crate::pulling;
+use crate::{lapsing, pulling};
 
 /// The least of several tries.
 fn cpu_time<T>(mut job: impl FnMut() -> T) -> Duration {
@@ -163,14 +163,18 @@ fn a_block_cancels_no_more_units_than_one_can_book() {
     assert_eq!(chain.pool(HOTEL, "p0"), ["0-65535", "", ""]);
 }
 
+fn admit_modest(world: &mut World) {
+    for ledger in ["hotel", "rail"] {
+        let admit = json!({"op": "admit_account", "key": "a", "ledger": ledger, "account": "modest"});
+        world.send(with(admit, "identities", json!([secret(9).identity()])));
+    }
+}
+
 #[test]
 fn one_accounts_backlog_of_holds_delays_no_expiry_or_lapse_of_another() {
     for is_solo in [false, true] {
         let mut world = with_wide_holds(200, 1);
-        for ledger in ["hotel", "rail"] {
-            let admit = json!({"op": "admit_account", "key": "a", "ledger": ledger, "account": "modest"});
-            world.send(with(admit, "identities", json!([secret(9).identity()])));
-        }
+        admit_modest(&mut world);
         let chain = world.main();
         let holds = ["a", "b", "c"].map(|key| with(trip(key, 1), "hold_ms", 60_000));
         chain.commit(vec![chain.batch_by(Author::Account("modest".into()), 9, &holds)]);
@@ -207,4 +211,19 @@ fn making_accounts_known_in_a_partition_costs_no_more_for_its_many_caps() {
         cpu_time(|| chain.app.execute(&chain.blocks[&block].header.draft, &reveals).unwrap())
     });
     assert!(many < 4 * few, "{many:?} against {few:?}");
+}
+
+/// A known bug: every account waits one block for each 20,000 pools of holds that have lapsed, whoever's they are.
+#[test]
+#[should_panic(expected = "a rival's lapsed holds put the booking off")]
+fn after_a_merge_a_booking_waits_for_no_other_accounts_lapsed_holds() {
+    let mut world = with_wide_holds(200, 1);
+    admit_modest(&mut world);
+    let chain = world.main();
+    let late = chain.time_ms + 60_000 + LAPSE_WAIT_MS;
+    (0..3).for_each(|_| lapsing::solo_at(chain, HOTEL, late));
+    lapsing::merge(chain);
+    let booking = chain.batch_by(Author::Account("modest".into()), 9, &[trip("a", 1)]);
+    let outcome = chain.send_batch(booking, &trip("a", 1));
+    assert_ne!(outcome.reason, Some(Reason::Busy), "a rival's lapsed holds put the booking off");
 }
