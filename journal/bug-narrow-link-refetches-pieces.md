@@ -17,6 +17,10 @@ and once each piece had been asked for, they were for copies. Four seconds witho
 the probe ahead of its question, and is late all the same, doubles the wait. Only one question is then open, and one more for each answer. An idle peer takes over
 another's piece only if its own came promptly. A gateway's pieces now go in the bulk lane, like a validator's, so that probes and blocks pass them.
 
+**What failed.** The first version passed the script, and made a copy on a fast link far slower. A validator drops a peer's questions once that has had its share of the thread.
+Those looked like late pieces, and doubled the wait up to 25 s after every 250 pieces. `snapshot-list-too-large` showed it. A peer answers in order, so a delivery now ends all earlier questions
+to that peer. `questions_that_a_prompt_peer_has_dropped_cost_one_wait` took 199 s of its clock before that, and must take under 12.
+
 **Cost.** A ping for each piece. A peer that answers pings and withholds pieces can raise the wait, to 25 s at most. Each refusal halves what was added.
 
 **Test.** `a_narrow_link_is_not_filled_with_copies_of_the_same_pieces`, at 2 to 50 Mbit/s. Without the fix, 126 MB were sent for 42 at 50 Mbit/s.

@@ -20,6 +20,7 @@ The log has a long list in several records. The last has its hash, so a list tha
 
 Reading for this showed a second cost that grows: each time a newer snapshot replaced a download, all pieces so far were read from the disk again. A large state outlasts
 many snapshots, so that reading would have come to take longer than a snapshot is on offer. Now each piece is read once.
+And a validator went through all lists and parties for each piece that a gateway asked for, which is quadratic in the state. It now sorts them by hash once.
 
 **Cost.** A validator keeps up to eight long offers for 10 s each, each about a ten-thousandth of the state. A false outline delays a download until it stalls, usually 4 s.
 

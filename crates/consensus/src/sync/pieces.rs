@@ -102,8 +102,15 @@ impl WantedPieces {
 
     /// Returns whether the piece was wanted.
     pub fn receive(&mut self, hash: &Hash, from: &Identity, now: Duration) -> bool {
-        let mut questions = [self.asked.remove(hash), self.overdue.remove(hash)].into_iter().flatten();
-        questions.find(|own| own.peer == *from).into_iter().for_each(|own| self.on_delivery(now - own.at, now));
+        let questions = [self.asked.remove(hash), self.overdue.remove(hash)].into_iter().flatten();
+        let times = questions.filter(|own| own.peer == *from).map(|own| (own.at, own.at));
+        if let Some((last, first)) = times.reduce(|(last, _), (_, first)| (last, first)) {
+            // A peer answers in order, so it has dropped what it was asked before.
+            let may_come = |_: &Hash, own: &mut Question| own.peer != *from || own.at >= first || own.is_refused;
+            self.asked.retain(may_come);
+            self.overdue.retain(may_come);
+            self.on_delivery(now - last, now);
+        }
         self.first.remove(hash);
         let was_wanted = self.missing.remove(hash);
         if was_wanted && self.missing.is_empty() {
@@ -168,6 +175,28 @@ mod tests {
             assert_eq!(wanted.straggler(&quick), straggler);
             straggler.into_iter().for_each(|hash| wanted.note_asked(hash, quick, PIECE_TIMEOUT));
         }
+    }
+
+    /// As a validator does once the asker has had its share of the thread.
+    #[test]
+    fn questions_that_a_prompt_peer_has_dropped_cost_one_wait() {
+        let (mut wanted, peer, mut now) = (WantedPieces::default(), Identity([1; 32]), Duration::ZERO);
+        wanted.want_only(BTreeSet::new(), (0..1_000u32).map(|number| Hash::of("piece", &number)));
+        let (mut served, mut deaf_until) = (0, now);
+        while !wanted.is_empty() {
+            wanted.expire(now, |_, _| true);
+            let asked = Vec::from_iter(std::iter::from_fn(|| {
+                wanted.next().inspect(|&hash| wanted.note_asked(hash, peer, now))
+            }));
+            now += Duration::from_millis(10);
+            for hash in asked {
+                if now >= deaf_until && wanted.receive(&hash, &peer, now) {
+                    served += 1;
+                    deaf_until = if served % 100 == 0 { now + PIECE_TIMEOUT / 2 } else { now };
+                }
+            }
+        }
+        assert!(now < 12 * PIECE_TIMEOUT, "{now:?}");
     }
 
     #[test]

@@ -95,8 +95,36 @@ pub struct Guide {
 
 pub struct Export {
     pub last_piece: Bytes,
-    pub directory: Directory,
     pub indexes: Vec<Index>,
+    /// Every piece that some follower may have, in order of hash. Two parties' shares can be alike.
+    origins: Vec<(Hash, Origin)>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Origin {
+    Section(Section),
+    /// The positions of an index, and of one of its shares.
+    Share(u32, u32),
+}
+
+impl Export {
+    pub fn new(snapshot: &[Hash], last_piece: Bytes, directory: &Directory, indexes: Vec<Index>) -> Export {
+        let is_open = |(section, _): &(Section, _)| matches!(section, Section::Public | Section::Operator(_));
+        let open = directory.sections_of(snapshot).filter(is_open);
+        let mut origins = Vec::from_iter(open.map(|(section, piece)| (*piece, Origin::Section(section))));
+        for (index, Index { shares, .. }) in (0..).zip(&indexes) {
+            for (share, IndexedShare { pieces, .. }) in (0..).zip(shares) {
+                origins.extend(pieces.iter().map(|&piece| (piece, Origin::Share(index, share))));
+            }
+        }
+        origins.sort_by_key(|(piece, _)| *piece);
+        Export { last_piece, indexes, origins }
+    }
+
+    pub fn origins_of(&self, piece: &Hash) -> impl Iterator<Item = Origin> {
+        let first = self.origins.partition_point(|(other, _)| other < piece);
+        self.origins[first..].iter().take_while(move |(other, _)| other == piece).map(|(_, origin)| *origin)
+    }
 }
 
 #[derive(Default)]
@@ -119,11 +147,15 @@ impl Directory {
         snapshot: &'a [Hash],
         chosen: impl Fn(Section) -> bool + 'a,
     ) -> impl Iterator<Item = &'a Hash> {
+        self.sections_of(snapshot).filter(move |(section, _)| chosen(*section)).map(|(_, piece)| piece)
+    }
+
+    fn sections_of<'a>(&'a self, snapshot: &'a [Hash]) -> impl Iterator<Item = (Section, &'a Hash)> {
         let spans = self.sections.iter().scan(0, |end, &(section, count)| {
             *end += count as usize;
             Some((section, Range { start: *end - count as usize, end: *end }))
         });
-        spans.filter(move |(section, _)| chosen(*section)).flat_map(|(_, span)| snapshot.get(span).unwrap_or_default())
+        spans.flat_map(|(section, span)| std::iter::repeat(section).zip(snapshot.get(span).unwrap_or_default()))
     }
 }
 

@@ -11,7 +11,8 @@ use chimera_ops::Author;
 use chimera_types::{Hash, Identity, PieceSource, Rules, Workers, encode};
 
 use crate::extracts::export::{
-    Directory, Export, Guide, Index, Indexed, IndexedShare, PrivateState, PublicSide, PublicState, SNAPSHOTS_CACHED,
+    Directory, Export, Guide, Index, Indexed, IndexedShare, Origin, PrivateState, PublicSide, PublicState,
+    SNAPSHOTS_CACHED,
 };
 use crate::extracts::extract::{Holder, Keys, shown_to};
 use crate::extracts::frozen::{Part, Section, later};
@@ -127,7 +128,8 @@ impl Inventory {
         let last_piece = disk(last)?;
         let directory = Directory::read(&last_piece)?;
         let indexes = read_blob(directory.pieces(snapshot, |section| section == Section::Indexes), disk)?;
-        let export = Arc::new(Export { indexes: borsh::from_slice(indexes.contents()).ok()?, last_piece, directory });
+        let export =
+            Arc::new(Export::new(snapshot, last_piece, &directory, borsh::from_slice(indexes.contents()).ok()?));
         self.exports.0.truncate(SNAPSHOTS_CACHED - 1);
         self.exports.0.push_front((*last, export.clone()));
         Some(export)
@@ -147,17 +149,14 @@ impl Inventory {
         disk: PieceSource,
     ) -> Option<Bytes> {
         let export = self.open_export(snapshot, disk)?;
-        let is_open = |section| match section {
-            Section::Public => true,
-            Section::Operator(ledger) => self.is_entitled(keys, &Author::Operator(ledger)),
-            Section::Validators | Section::Indexes => false,
+        let is_open = |origin: &Origin| match *origin {
+            Origin::Section(Section::Operator(ledger)) => self.is_entitled(keys, &Author::Operator(ledger)),
+            Origin::Section(section) => section == Section::Public,
+            Origin::Share(index, _) => self.is_entitled(keys, &export.indexes[index as usize].state.author),
         };
-        if export.directory.pieces(snapshot, is_open).any(|open| open == piece) {
-            return disk(piece);
-        }
-        let own = export.indexes.iter().filter(|index| self.is_entitled(keys, &index.state.author));
-        let mut shares = own.flat_map(|index| index.shares.iter().map(move |share| (index.reader, share)));
-        let (reader, share) = shares.find(|(_, share)| share.pieces.contains(piece))?;
+        let Origin::Share(index, share) = export.origins_of(piece).find(is_open)? else { return disk(piece) };
+        let index = &export.indexes[index as usize];
+        let (reader, share) = (index.reader, &index.shares[share as usize]);
         let chunk = Chunk::from(read_blob(share.sources.iter(), disk)?);
         let blobs = shares::blobs_of(&chunk, share.chunk * CHUNK_ITEMS, self.network.ledgers_of(self.partition));
         let (_, blob) = blobs.into_iter().find(|(of, _)| Some(*of) == reader)?;
