@@ -94,9 +94,16 @@ impl Uses<'_> {
         order.sort_by_key(|&at| Some(at) != outcome.leg);
         let offers = |at: usize| {
             let leg = &write.op.legs[at];
-            let all = leg.options.iter().filter_map(|option| self.offer((write, outcome), leg, option));
-            Some(Vec::from_iter(all.filter(|offer| can_serve(&[std::slice::from_ref(offer)]))))
-                .filter(|all| !all.is_empty())
+            let sure = |minds_caps| {
+                let all = leg.options.iter().filter_map(|option| self.offer((write, outcome), leg, option, minds_caps));
+                Vec::from_iter(all.filter(|offer| can_serve(&[std::slice::from_ref(offer)])))
+            };
+            // With one option capped and another sold out, either reason is true.
+            let may_lack_units = || match write.op.has_rival_legs() {
+                true => write.op.legs.iter().any(|leg| leg.options.len() > 1),
+                false => sure(false).len() < leg.options.len(),
+            };
+            Some(sure(outcome.reason() == "max_per_account" || may_lack_units())).filter(|all| !all.is_empty())
         };
         let legs: Option<Vec<_>> = order.into_iter().map(offers).collect();
         legs.is_some_and(|legs| {
@@ -104,14 +111,18 @@ impl Uses<'_> {
         })
     }
 
-    fn offer<'w>(&self, (write, outcome): (&Write, &Outcome), leg: &Leg, wanted: &'w Wanted) -> Option<Offer<'w>> {
+    fn offer<'w>(
+        &self,
+        (write, outcome): (&Write, &Outcome),
+        leg: &Leg,
+        wanted: &'w Wanted,
+        minds_caps: bool,
+    ) -> Option<Offer<'w>> {
         let allows = |rules: &Rules| {
             rules.min_pools.is_none_or(|least| wanted.pools.len() >= least)
                 && rules.max_hold_ms.is_none_or(|most| write.op.hold_ms.unwrap_or(0) <= most)
                 && rules.sell_until_ms.is_none_or(|until_ms| outcome.time_ms.is_some_and(|now_ms| now_ms < until_ms))
         };
-        // With one option capped and another sold out, either reason is true.
-        let minds_caps = outcome.reason() == "max_per_account" || write.op.legs.iter().any(|leg| leg.options.len() > 1);
         let spare = |&name: &Name| {
             let pool = Some((leg.ledger, name)).filter(|&pool| self.rules.between(pool, write.span()).all(allows))?;
             let stock = self.within_reach(write, pool)?;

@@ -80,6 +80,18 @@ fn a_cap_refuses_no_booking_that_has_another_option() {
 }
 
 #[test]
+fn a_cap_excuses_sold_out_only_if_some_option_lacks_units() {
+    let history = |rooms: u32| {
+        let options = json!([{"pools": ["room"], "count": 1}, {"pools": ["room"], "count": rooms}]);
+        let legs = json!([{"ledger": "hotel", "any_of": options}, {"ledger": "rail", "pools": ["seat"], "count": 1}]);
+        let late = with(refused(book("b", 9, &[1], &[1]), "sold_out"), json!({"op": {"legs": legs}}));
+        [rules(json!({"max_per_account": 1})), book("a", 1, &[0], &[0]), after(60, late)]
+    };
+    passes(&history(4));
+    breaks(Promise::JustifiedRefusals, &history(3));
+}
+
+#[test]
 fn a_rule_that_a_booking_keeps_excuses_no_refusal() {
     for rule in [json!({"max_per_account": 9}), json!({"shared": true, "max_hold_ms": 1}), json!({"min_pools": 1})] {
         let late = after(60, refused(book("b", 9, &[3], &[1]), "sold_out"));
