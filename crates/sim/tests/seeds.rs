@@ -38,23 +38,3 @@ fn every_promise_holds_beyond_limits_that_are_made_small() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(survey.coverage.count(Path::SentHome) > 0);
 }
-
-/// Both of a solo ledger's clocks jump ahead, so a hold lapses, and the merge's child has a time before its deadline.
-#[test]
-fn a_hold_that_lapsed_by_fast_clocks_ends_on_every_ledger() {
-    let survey = survey(8_468_232..8_468_233, 1, |_| {});
-    let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
-}
-
-/// Two added partitions are introduced, and then a handover cites a set from just before the introduction.
-#[test]
-fn a_channel_follows_a_handover_that_cites_a_set_from_before_its_introduction() {
-    run(4_303_460_082, false).unwrap();
-}
-
-/// A batch passes a flood in a block that the next leader abandons, and that leader orders more of the flood.
-#[test]
-fn a_batch_is_not_held_up_by_a_flood_on_another_fork() {
-    run(4_313_147_396, false).unwrap();
-}

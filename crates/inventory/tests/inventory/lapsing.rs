@@ -48,6 +48,18 @@ fn a_solo_ledger_frees_its_units_of_a_hold_and_the_merge_ends_it_everywhere() {
 }
 
 #[test]
+fn a_hold_that_lapsed_by_fast_clocks_ends_on_every_ledger() {
+    let mut world = World::stocked();
+    let deadline = hold(&mut world, "a", &[0], 9_000);
+    let chain = world.main();
+    solo_at(chain, HOTEL, deadline + LAPSE_WAIT_MS);
+    merge(chain);
+    assert!(chain.blocks[&chain.tips[&RAIL]].header.draft.time_ms < deadline);
+    assert_eq!([chain.pool(HOTEL, "room"), chain.pool(RAIL, "seat")], [["0-9", "", ""]; 2]);
+    assert_eq!(world.send(amend("confirm", "y", "a")).reason, Some(Reason::Expired));
+}
+
+#[test]
 fn no_hold_lapses_under_the_old_rules_but_theirs_do_under_the_new() {
     let mut world = World::stocked_under(Rules::V1);
     let lapses_at = hold(&mut world, "a", &[0], 500) + LAPSE_WAIT_MS;
@@ -99,6 +111,21 @@ fn shared_units_come_free_only_when_both_holds_have_lapsed() {
     solo_at(chain, HOTEL, second + LAPSE_WAIT_MS);
     assert_eq!([chain.pool(HOTEL, "room"), chain.pool(RAIL, "seat")], [["0-9", "", ""], ["1-9", "0", ""]]);
     bring_rooms_home(chain, "m");
+    merge(chain);
+    assert_eq!([chain.state("a"), chain.state("b")], [BookingState::Expired; 2]);
+    assert_eq!([chain.pool(HOTEL, "room"), chain.pool(RAIL, "seat")], [["", "", ""], ["0-9", "", ""]]);
+}
+
+#[test]
+fn a_held_replacement_lapses_with_its_original_and_not_before() {
+    let mut world = World::stocked();
+    let lapses_at = hold(&mut world, "a", &[0, 1], 500) + LAPSE_WAIT_MS;
+    world.send(change("b", &[1, 2], "a", 9_000));
+    let chain = world.main();
+    solo_at(chain, HOTEL, lapses_at - 1);
+    assert_eq!((&*chain.pool(HOTEL, "room")[1], chain.state("b")), ("0-2", BookingState::Held));
+    solo_at(chain, HOTEL, lapses_at);
+    assert_eq!(bring_rooms_home(chain, "m"), [Vec::from_iter(0..10)]);
     merge(chain);
     assert_eq!([chain.state("a"), chain.state("b")], [BookingState::Expired; 2]);
     assert_eq!([chain.pool(HOTEL, "room"), chain.pool(RAIL, "seat")], [["", "", ""], ["0-9", "", ""]]);

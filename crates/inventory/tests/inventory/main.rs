@@ -14,6 +14,7 @@ mod counting;
 mod disclosing;
 mod harness;
 mod holds;
+mod introducing;
 mod keys;
 mod lapsing;
 mod merging;

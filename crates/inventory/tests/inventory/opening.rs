@@ -10,14 +10,14 @@ use serde_json::json;
 
 use crate::harness::*;
 
-const ADDED: PartitionId = 6;
+pub const ADDED: PartitionId = 6;
 
-fn proposal(world: &World, ledgers: &[LedgerId]) -> Addition {
+pub fn proposal(world: &World, ledgers: &[LedgerId]) -> Addition {
     let present = |ledger| world.chains[usize::from(NETWORK.base_chain(ledger))].sets.latest(ledger).clone();
     NETWORK.propose(ledgers.into(), None, [AIR, HOTEL, RAIL].map(present).into())
 }
 
-fn approve(world: &mut World, addition: &Addition, key: &str, replace: bool) -> Option<Reason> {
+pub fn approve(world: &mut World, addition: &Addition, key: &str, replace: bool) -> Option<Reason> {
     world.order(json!(Operation::Approve(Approve::of(&NETWORK, addition, AIR, key.into(), replace)))).reason
 }
 
@@ -38,12 +38,12 @@ fn exports(world: &World, from: PartitionId, to: PartitionId) -> impl Iterator<I
     exports.into_iter().filter(move |export| export.to == to)
 }
 
-fn news(world: &World, from: PartitionId, to: PartitionId) -> Vec<Entry> {
+pub fn news(world: &World, from: PartitionId, to: PartitionId) -> Vec<Entry> {
     exports(world, from, to).flat_map(|export| world.chains[usize::from(to)].app.imports(&export)).collect()
 }
 
 /// Orders it even where no correct leader would.
-fn carry(world: &mut World, from: PartitionId, to: PartitionId) {
+pub fn carry(world: &mut World, from: PartitionId, to: PartitionId) {
     for entry in news(world, from, to) {
         world.chains[usize::from(to)].commit(vec![entry]);
     }
