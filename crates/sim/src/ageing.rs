@@ -43,7 +43,7 @@ impl PieceStore for WatchedPieceStore {
 impl World {
     /// Fills a chunk of the accounts' records, or of one operator's. The past pool must be retired in the partition.
     pub fn fill_a_chunk(&mut self, partition: PartitionId, operator: Option<LedgerId>) -> Verdict {
-        self.books.is_old = true;
+        self.books.old_partition = Some(partition);
         let (bundle, network) = (self.bundle_of(partition, Some(PAST)), &self.network);
         let operation = |key| match operator {
             None => Operation::Book(Book { key, ..bundle.clone() }),

@@ -1,13 +1,13 @@
 //! Compares what replicas show with the books.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use chimera_inventory::View;
 use chimera_node::Replica;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Author, BookingState, Effect, Leaf, Operation, Units};
-use chimera_types::{Block, Draft, Height, LedgerId};
+use chimera_types::{Block, Draft, Hash, Height, LedgerId, Link};
 
 use crate::books::{Booking, Unit, units_of};
 use crate::chains::Known;
@@ -27,6 +27,10 @@ pub fn decided_chain(replica: &Replica, ledger: LedgerId) -> impl Iterator<Item 
 /// have settled, and takes none of them back.
 pub fn recorded_height(replica: &Replica, ledger: LedgerId) -> Height {
     decided_chain(replica, ledger).map(|block| block.header.draft.settled).fold(replica.app().height(None), Height::max)
+}
+
+fn trades(draft: &Draft) -> bool {
+    draft.links.len() > 1 && !draft.is_merge()
 }
 
 impl World {
@@ -108,9 +112,9 @@ impl World {
         let ledger = solo.links[0].set.ledger;
         let parent = |draft: &Draft| self.chains.blocks.get(&draft.link(ledger)?.parent);
         let chain = std::iter::successors(parent(solo), |known| parent(&known.block.header.draft));
-        let trades = |known: &&Known| known.block.header.draft.links.len() > 1 && !known.block.header.draft.is_merge();
-        let (unsettled, settled): (Vec<_>, Vec<_>) =
-            chain.filter(trades).partition(|known| known.block.header.draft.height > solo.settled);
+        let (unsettled, settled): (Vec<_>, Vec<_>) = chain
+            .filter(|known| trades(&known.block.header.draft))
+            .partition(|known| known.block.header.draft.height > solo.settled);
         let time_ms = |blocks: &[&Known]| blocks.first().map_or(0, |known| known.block.header.draft.time_ms);
         let operation = |leaf: &Leaf| self.clients.operation(&leaf.key.to_string());
         let original_of = |key: &str| match self.clients.operation(key) {
@@ -146,7 +150,15 @@ impl World {
             ended.contains(&key)
                 || (leaf.verdict.expires_ms.is_some() && original_of(&key).is_some_and(|old| ended.contains(&old)))
         };
-        bookings.filter(has_ended).flat_map(|leaf| units_of(leaf, ledger)).collect()
+        // The books have no bookings of a partition with a Byzantine ledger.
+        let live = BTreeMap::from_iter(self.books.live_at(solo.partition, solo.settled));
+        let still_held = |leaf: &Leaf| {
+            let is_in_books = self.is_sound(solo.partition) && leaf.height.0 <= solo.settled;
+            let booking = live.get(&leaf.key.to_string());
+            let is_held = move |unit: &Unit| !is_in_books || booking.is_some_and(|live| live.units.contains(unit));
+            units_of(leaf, ledger).into_iter().filter(is_held)
+        };
+        bookings.filter(has_ended).flat_map(still_held).collect()
     }
 
     /// If `draft` is a merge's child: the bookings that partners ordered revoked in blocks which `ledger`'s chain lacks.
@@ -162,9 +174,15 @@ impl World {
         let below = parent(draft, ledger).map(|(_, known)| &known.block.header.draft);
         let Some(merge) = below.filter(|below| below.is_merge()) else { return Vec::new() };
         let own: BTreeSet<_> = chain(merge, ledger).map(|(hash, _)| hash).collect();
+        // The orders of earlier outages were carried out by a block that every ledger's chain has.
+        let has_traded = |(hash, known): &(Hash, &Known)| {
+            let is_below = |link: &Link| chain(merge, link.set.ledger).any(|(below, _)| below == *hash);
+            trades(&known.block.header.draft) && merge.links.iter().all(is_below)
+        };
         let mut bookings = Vec::new();
         for partner in merge.links.iter().map(|link| link.set.ledger) {
-            let apart = chain(merge, partner).filter(|(hash, _)| !own.contains(hash));
+            let apart =
+                chain(merge, partner).take_while(|block| !has_traded(block)).filter(|(hash, _)| !own.contains(hash));
             let is_done = |leaf: &&Leaf| leaf.author.operator() == Some(partner) && leaf.verdict.reason.is_none();
             for leaf in apart.flat_map(|(_, known)| &known.leaves).filter(is_done) {
                 if let Some(Operation::Revoke(revoke)) = self.clients.operation(&leaf.key.to_string()) {
@@ -175,8 +193,8 @@ impl World {
         bookings
     }
 
-    /// P6: after the moves home, a unit is still away only if it is retired, was pulled meanwhile, or some block, decided or not, has booked it there.
-    pub fn check_all_came_home(&self, ledger: LedgerId) -> Verdict {
+    /// P6: after the moves home, a unit is still away only if it is retired, was sent out `late`, or some block, decided or not, has booked it there.
+    pub fn check_all_came_home(&self, ledger: LedgerId, late: &BTreeSet<Unit>) -> Verdict {
         let mut booked = BTreeSet::new();
         for known in self.chains.blocks.values() {
             let bookings = known.leaves.iter().filter(|leaf| leaf.author.operator().is_none());
@@ -186,9 +204,8 @@ impl World {
         let home = self.network.base_chain(ledger);
         let mut away = self.books.places.iter().filter(|(unit, place)| unit.0 == ledger && **place != home);
         let open = |pool| self.rules.retired_ms(ledger, pool).is_none();
-        let left = away.find(|&(&unit, &place)| {
-            open(unit.1) && self.pulls.units().all(|pulled| pulled != unit) && !booked.contains(&(unit, place))
-        });
+        let left =
+            away.find(|&(&unit, &place)| open(unit.1) && !late.contains(&unit) && !booked.contains(&(unit, place)));
         left.map_or(Ok(()), |(unit, place)| Err(format!("P6: {unit:?} is free, and was left in partition {place}")))
     }
 
@@ -208,16 +225,19 @@ impl World {
             };
             // A held replacement ends with its original.
             let linked = self.clients.orders.iter().filter(replaces_it).map(|(key, _)| key).chain(&hold.original);
-            let changes = linked.flat_map(|key| self.books.outcomes(key));
+            let changes = linked.clone().flat_map(|key| self.books.outcomes(key));
+            let is_linked = |other: &String| other == key || linked.clone().any(|linked| linked == other);
             let awaits_verdict = self.chains.blocks.values().any(|known| {
                 let draft = &known.block.header.draft;
                 let parent = self.chains.blocks.get(&draft.links[0].parent).map(|parent| &parent.block.header.draft);
                 let since_ms = parent.filter(|parent| !parent.is_merge()).map_or(0, |parent| parent.time_ms);
                 let ends_here =
                     |leaf: &Leaf| leaf.verdict.expires_ms.is_some_and(|at| since_ms < at && at <= draft.time_ms);
-                let acts = !known.leaves.is_empty()
-                    || !known.swept.is_empty()
-                    || !known.revoked_singly.is_empty()
+                let acts = self
+                    .bookings_touched_by(known)
+                    .iter()
+                    .chain(&self.revoked_through_merge(draft, ledger))
+                    .any(is_linked)
                     || hold.expires_ms <= Some(draft.time_ms)
                     || changes.clone().any(ends_here);
                 (draft.partition == hold.partition && draft.links.len() > 1 && draft.height > settled)

@@ -7,6 +7,7 @@ use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Amend, Author, Book, Effect, Leaf, Move, Operation, Reason, Retire, Units, Withdraw};
 use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
 
+use crate::chains::Known;
 use crate::rules::Deed;
 use crate::workload::{POOLS, RULED, pool_named, stock_of};
 use crate::world::World;
@@ -41,6 +42,15 @@ pub struct Live {
     pub expires_ms: Option<u64>,
 }
 
+/// An order to revoke one booking, which the first committed block from its height on carries out.
+struct Revocation {
+    partition: PartitionId,
+    height: Height,
+    booking: String,
+    /// It may let this many more blocks pass: one for each revocation of a pool that its ledger has ordered before it.
+    ahead: usize,
+}
+
 #[derive(Default)]
 pub struct Books {
     /// Where each unit is, or is on its way to.
@@ -52,12 +62,13 @@ pub struct Books {
     /// A partition's live bookings after each committed block that changed them.
     history: BTreeMap<(PartitionId, Height), BTreeMap<String, Live>>,
     latest: BTreeMap<PartitionId, Height>,
-    /// The bookings that the next committed block revokes, from some height of a partition on.
-    orders: Vec<(PartitionId, Height, String)>,
-    /// In old age records span chunks, so a pool's revocation can take several blocks. Later orders queue behind it.
-    pub is_old: bool,
+    orders: Vec<Revocation>,
+    /// Where records span chunks, so that a pool's revocation can take two blocks. Later orders queue behind it.
+    pub old_partition: Option<PartitionId>,
     /// For each unit of a hold that has lapsed, the last solo block that may have freed it.
     lapsed: BTreeMap<(PartitionId, Unit), Height>,
+    /// For each hold, the first solo block of each ledger in which it may have lapsed.
+    pub first_lapses: BTreeMap<String, BTreeMap<LedgerId, Height>>,
 }
 
 impl Books {
@@ -112,10 +123,11 @@ impl Books {
         let is_due = |booking: &Booking| booking.expires_ms.is_some_and(|at| at + LAPSE_WAIT_MS <= solo.time_ms);
         let due: BTreeSet<_> =
             self.bookings.iter().filter(|(_, booking)| is_due(booking)).map(|(key, _)| key.clone()).collect();
-        for booking in self.bookings.values_mut().filter(|booking| booking.partition == solo.partition) {
+        for (key, booking) in self.bookings.iter_mut().filter(|(_, booking)| booking.partition == solo.partition) {
             // A held replacement goes with its original.
             if is_due(booking) || booking.original.as_ref().is_some_and(|original| due.contains(original)) {
                 booking.lapsed.insert(ledger);
+                self.first_lapses.entry(key.clone()).or_default().entry(ledger).or_insert(solo.height);
                 let own = booking.units.iter().filter(|unit| unit.0 == ledger);
                 self.lapsed.extend(own.map(|&unit| ((solo.partition, unit), solo.height)));
                 if is_due(booking) && booking.units.iter().all(|unit| !in_doubt.contains(unit)) {
@@ -215,13 +227,16 @@ impl World {
             self.enter_pull(pull, ledger, draft, versions)?;
         }
         self.enter_sent_home(&self.chains.blocks[&hash].sent_home.clone(), draft, versions)?;
-        let may_queue = self.books.is_old && draft.links.iter().any(|link| self.open_sweeps(link.set.ledger) > 0);
         let shown = &self.chains.blocks[&hash].revoked_singly;
-        let is_due = |order: &mut (_, _, String)| {
-            (committed && !draft.is_merge() && order.0 == draft.partition && order.1 <= draft.height)
-                && (!may_queue || shown.contains(&order.2))
+        let is_due = |order: &mut Revocation| {
+            if !committed || draft.is_merge() || order.partition != draft.partition || order.height > draft.height {
+                return false;
+            }
+            let waits = order.ahead > 0 && !shown.contains(&order.booking);
+            order.ahead -= usize::from(waits);
+            !waits
         };
-        let mut revoked: BTreeSet<_> = self.books.orders.extract_if(.., is_due).map(|(.., booking)| booking).collect();
+        let mut revoked: BTreeSet<_> = self.books.orders.extract_if(.., is_due).map(|order| order.booking).collect();
         if committed {
             revoked.extend(self.judge_swept(hash)?);
         }
@@ -244,6 +259,21 @@ impl World {
         Ok(())
     }
 
+    /// Those that a block's operations and revocations have made, changed or ended, or may have.
+    pub fn bookings_touched_by(&self, known: &Known) -> BTreeSet<String> {
+        let mut keys = &known.swept | &known.revoked_singly;
+        for leaf in known.leaves.iter().filter(|leaf| leaf.verdict.reason.is_none()) {
+            keys.extend(match self.clients.operation(&leaf.key.to_string()) {
+                Some(Operation::Book(book)) => book.replaces.clone(),
+                Some(Operation::Cancel(amend) | Operation::Confirm(amend)) => Some(amend.booking.clone()),
+                Some(Operation::Revoke(revoke)) => revoke.booking.clone(),
+                _ => None,
+            });
+            keys.insert(leaf.key.to_string());
+        }
+        keys
+    }
+
     /// The units of the holds that a solo block's unsettled joint blocks have made, changed or ended, or may have.
     fn held_without_verdict(&self, solo: &Draft) -> BTreeSet<Unit> {
         let ledger = solo.links[0].set.ledger;
@@ -257,16 +287,7 @@ impl World {
                 continue;
             }
             time_ms = time_ms.max(draft.time_ms);
-            keys.extend(known.swept.union(&known.revoked_singly).cloned());
-            for leaf in known.leaves.iter().filter(|leaf| leaf.verdict.reason.is_none()) {
-                keys.extend(match self.clients.operation(&leaf.key.to_string()) {
-                    Some(Operation::Book(book)) => book.replaces.clone(),
-                    Some(Operation::Cancel(amend) | Operation::Confirm(amend)) => Some(amend.booking.clone()),
-                    Some(Operation::Revoke(revoke)) => revoke.booking.clone(),
-                    _ => None,
-                });
-                keys.insert(leaf.key.to_string());
-            }
+            keys.extend(self.bookings_touched_by(known));
         }
         let is_touched = |(key, hold): &(&String, &Booking)| {
             keys.contains(*key)
@@ -375,6 +396,9 @@ impl World {
                         && (!moved.all_or_none || Some(lot.len() as u32) == moved.count)
                 };
                 ensure!(lots.iter().all(fits), "{key} took {units:?}, against its conditions");
+                if units.iter().any(|unit| POOLS[unit.1] == RULED) {
+                    self.rules.note_shipment(ledger, draft, named(&moved.to));
+                }
                 self.books.places.extend(units.into_iter().map(|unit| (unit, named(&moved.to))));
                 let path = if moved.same_units { Path::MovedTogether } else { Path::Moved };
                 Some(if resold { Path::HoldLapsed } else { path })
@@ -389,7 +413,14 @@ impl World {
                 None
             }
             Operation::Revoke(revoke) => {
-                self.books.orders.extend(revoke.booking.map(|booking| (draft.partition, draft.height, booking)));
+                let Draft { partition, height, .. } = *draft;
+                let ahead = if self.books.old_partition == Some(partition) { self.open_sweeps(ledger) } else { 0 };
+                self.books.orders.extend(revoke.booking.map(|booking| Revocation {
+                    partition,
+                    height,
+                    booking,
+                    ahead,
+                }));
                 Some(Path::Revoked)
             }
             Operation::Stock(stock) => {

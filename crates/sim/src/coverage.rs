@@ -151,6 +151,8 @@ paths! {
     NeedlessMerge,
     /// A leader ordered one account's backlog, and another's batch passed it.
     AccountFlood,
+    /// That batch was in a block that was abandoned, and passed the backlog again.
+    FloodOnFork,
     /// A wholly Byzantine ledger certified large blocks without end.
     Exhaustion,
     /// A faulty leader proposed such blocks.

@@ -1,5 +1,6 @@
 //! Adversaries that try to fill a shared partition's replicas, and the check that they can't.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use chimera_consensus::{Message, Proposal};
@@ -15,6 +16,8 @@ use crate::{Path, Verdict, ensure};
 /// Beyond what the run has needed so far.
 const QUOTA_BYTES: u64 = 1 << 20;
 const BYTES_PER_EARLIER_BLOCK: u64 = 16 << 10;
+/// Solo quorums are charged too, even in rounds that have no block.
+const QUORUMS_BYTES_MAX: u64 = QUOTA_BYTES / 2;
 /// What `docs/guarantees.md` promises, in quotas, for a partition of this many ledgers.
 const MEMORY_MAX: fn(u64) -> u64 = |ledgers| 2 * ledgers + 5;
 const LOG_MAX: fn(u64) -> u64 = |ledgers| 16 + MEMORY_MAX(ledgers);
@@ -46,7 +49,7 @@ impl World {
         let sound = drafts.filter(solo).filter(|draft| self.cast.is_sound(draft.links[0].set.ledger));
         let estimate = QUOTA_BYTES + BYTES_PER_EARLIER_BLOCK * sound.count() as u64;
         // Under the new quota, voters would have taken only essential entries from five eighths of it on.
-        self.timing.quota_bytes = estimate.max(self.solo_bytes_used() * 8 / 5);
+        self.timing.quota_bytes = estimate.max(self.solo_bytes_used()? * 8 / 5);
         self.trace(|| format!("exhaustion in partition {partition}, with a quota of {}", self.timing.quota_bytes));
         self.exhaustion =
             Some(Exhaustion { partition, victim, served: 0, markers: 0, began_at: self.now, is_over: false });
@@ -54,11 +57,29 @@ impl World {
         self.heal()
     }
 
-    /// The most that a correct replica has charged a sound ledger for its solo work, in any partition.
-    fn solo_bytes_used(&self) -> u64 {
-        let correct = self.seats().filter(|seat| self.processes[seat.process].adversary.is_none());
-        let sides = correct.filter_map(|seat| self.replica(seat)).flat_map(|replica| replica.status().ledgers);
-        sides.filter(|side| self.cast.is_sound(side.set.ledger)).map(|side| side.solo_bytes).max().unwrap_or(0)
+    /// The most that a correct replica has charged a sound ledger for its solo work, in any partition. The limits grow with
+    /// that, so it must fit the blocks that were made.
+    fn solo_bytes_used(&self) -> Result<u64, String> {
+        let mut most = 0;
+        for seat in self.seats().filter(|seat| self.processes[seat.process].adversary.is_none()) {
+            let sides = self.replica(seat).into_iter().flat_map(|replica| replica.status().ledgers);
+            for side in sides.filter(|side| self.cast.is_sound(side.set.ledger)) {
+                let known = self.chains.blocks.iter().map(|(hash, known)| (hash, &known.block));
+                let is_solo = |block: &&Arc<Block>| {
+                    let Draft { partition, links, .. } = &block.header.draft;
+                    *partition == seat.partition && links.iter().all(|link| link.set.ledger == side.set.ledger)
+                };
+                let blocks = BTreeMap::from_iter(known.chain(&self.plot.forks)).into_values().filter(is_solo);
+                let due: u64 = blocks.map(|block| BYTES_PER_EARLIER_BLOCK + block.size() as u64).sum();
+                ensure!(
+                    side.solo_bytes <= due + QUORUMS_BYTES_MAX,
+                    "P6: {seat:?} charges {} bytes for blocks of {due}",
+                    side.solo_bytes
+                );
+                most = most.max(side.solo_bytes);
+            }
+        }
+        Ok(most)
     }
 
     /// The quota stays as it is.

@@ -1,17 +1,19 @@
 //! P7: no validator and no account can stop another account's bookings, or move the end of its holds. Here are those who
 //! try, and the checks that they fail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use chimera_consensus::{Message, Proposal, Route};
+use chimera_ops::wire::Command;
 use chimera_ops::{Author, BatchSigner, Book, Leg, LegOption, Operation};
 use chimera_types::*;
 
 use crate::adversary::Adversary;
 use crate::ageing::BALLAST;
 use crate::cast::{ACCOUNTS, HOUSE, KEYS, ValidatorId};
-use crate::wire::EVERYONE;
+use crate::chains::Known;
+use crate::wire::{EVERYONE, Harm, Traffic};
 use crate::world::{Input, MS, Micros, SECOND, Seat, World};
 use crate::{Path, Verdict, ensure};
 
@@ -31,6 +33,15 @@ pub struct Meddling {
     /// The merge that has had a polka in each ballot.
     merges: BTreeMap<(PartitionId, Ballot), Hash>,
     merge_at: Micros,
+    flood: Option<Flood>,
+}
+
+/// What the gateways of two accounts hand to each correct leader, the victim's last.
+struct Flood {
+    partition: PartitionId,
+    batches: Vec<(Identity, Entry)>,
+    /// The leaders that have had it, with their terms.
+    served: BTreeSet<(Seat, u32)>,
 }
 
 impl World {
@@ -134,50 +145,107 @@ impl World {
         Some(())
     }
 
-    /// One account hands a correct leader many blocks' worth at once. Another's batch, sent just after, must pass them.
-    pub fn withstand_an_account(&mut self, partition: PartitionId) -> Verdict {
+    /// One account hands a correct leader many blocks' worth at once. Another's batch, sent just after, must pass them on the
+    /// decided chain. If the leader `is_cut_off`, its blocks are abandoned, and the next is handed the same.
+    pub fn withstand_an_account(&mut self, partition: PartitionId, is_cut_off: bool) -> Verdict {
         let gateway = self.gateway_seat(partition);
         let status = self.host(gateway).replica.status();
         let is_leader = |card: &Card| card.identity == status.ledgers[0].leader.identity;
         let leader = self.cast.cards.iter().position(is_leader).filter(|&id| status.joint && self.cast.is_correct(id));
-        let authors = [ACCOUNTS[1], HOUSE].map(|name| Author::Account(name.into()));
-        let keys =
-            authors.each_ref().map(|author| self.valid_key(gateway, author).map(|place| &KEYS.ring(author)[place]));
-        let (Some(process), [Some(flooder), Some(victim)]) = (leader, keys) else { return Ok(()) };
+        let signers = [ACCOUNTS[1], HOUSE].map(|name| {
+            let author = Author::Account(name.into());
+            let secret = &KEYS.ring(&author)[self.valid_key(gateway, &author)?];
+            Some((secret.identity(), BatchSigner::new(self.network.clone(), partition, author, secret.clone())))
+        });
+        let (Some(process), [Some(mut flooder), Some(mut victim)]) = (leader, signers) else { return Ok(()) };
 
-        let era = self.host(gateway).replica.app().era();
-        let wall_ms = self.processes[gateway.process].now(self.now).wall_ms;
-        let date_ms = self.host(gateway).replica.app().batch_date(wall_ms);
-        let mut batches = Vec::new();
-        for (author, secret, options, count) in [(&authors[0], flooder, 32, FLOOD_BATCHES), (&authors[1], victim, 1, 1)]
-        {
-            let commands = vec![self.hopeless_booking(partition, options); options.min(FLOOD_COMMANDS)];
-            let mut signer = BatchSigner::new(self.network.clone(), partition, author.clone(), secret.clone());
-            signer.date_ms = date_ms;
-            for _ in 0..count {
-                let (entry, _) = signer.seal(era, &commands);
-                let input = Input::Message(secret.identity(), Message::Submit(entry.clone()).into());
-                self.schedule_input(self.now, Seat { process, partition }, input);
-                batches.push(entry);
+        let [costly, cheap] =
+            [32, 1].map(|options| vec![self.hopeless_booking(partition, options); options.min(FLOOD_COMMANDS)]);
+        let flood = Vec::from_iter((0..FLOOD_BATCHES).map(|_| self.seal_at(gateway, &mut flooder.1, &costly)));
+        let mut victims = vec![self.seal_at(gateway, &mut victim.1, &cheap)];
+        let batches = flood.iter().map(|batch| (flooder.0, batch.clone())).chain([(victim.0, victims[0].clone())]);
+        self.meddling.flood = Some(Flood { partition, batches: batches.collect(), served: BTreeSet::new() });
+        self.flood_a_new_leader(Seat { process, partition });
+        if is_cut_off {
+            let (traffic, harm) = (Traffic::Partition(partition), Harm::Lose { percent: 100, refused: true });
+            self.trouble(1 << process, EVERYONE, traffic, harm, self.now + 2 * SECOND);
+        }
+        loop {
+            let era = self.gateway(partition).era();
+            self.offer(gateway, &victims[victims.len() - 1..])?;
+            self.run_for(2 * SECOND)?;
+            self.demand("P7: a batch passes a flood", |world| {
+                let is_stale = world.gateway(partition).era() != era;
+                ensure!(is_stale || world.committed_with(&victims).is_some(), "no committed block has it");
+                Ok(())
+            })?;
+            if self.committed_with(&victims).is_some() {
+                break;
+            }
+            victims.push(self.seal_at(gateway, &mut victim.1, &cheap));
+        }
+        self.meddling.flood = None;
+        self.judge_flood(&flood, &victims)?;
+        // Few leaders order all of the flood. A gateway offers the rest to whoever leads now.
+        let rest = |world: &World| {
+            Vec::from_iter(flood.chunks(1).filter(|batch| world.committed_with(batch).is_none()).flatten().cloned())
+        };
+        self.offer(gateway, &rest(self))?;
+        self.run_for(2 * SECOND)?;
+        if rest(self).is_empty() {
+            self.coverage.reach(Path::AccountFlood);
+        }
+        Ok(())
+    }
+
+    pub fn flood_a_new_leader(&mut self, seat: Seat) -> Option<()> {
+        self.meddling.flood.as_ref().filter(|flood| flood.partition == seat.partition)?;
+        let replica = self.replica(seat).filter(|replica| replica.is_leader() && replica.is_joint())?;
+        let term = self.processes[seat.process].adversary.is_none().then(|| replica.status().ledgers[0].term)?;
+        let flood = self.meddling.flood.as_mut()?;
+        for (sender, batch) in flood.served.insert((seat, term)).then(|| flood.batches.clone())? {
+            if self.committed_with(std::slice::from_ref(&batch)).is_none() {
+                self.schedule_input(self.now, seat, Input::Message(sender, Message::Submit(batch).into()));
             }
         }
-        self.run_for(2 * SECOND)?;
-        let (victims, flood) = batches.split_last().expect("the victim sends one");
-        let blocks = || self.chains.blocks.values().map(|known| &*known.block);
-        let holders = || blocks().filter(|block| block.entries.contains(victims));
-        let lowest = holders().map(|block| block.header.draft.height).min();
-        let first_holders = holders().filter(|block| Some(block.header.draft.height) == lowest);
-        let ordered = count_held(flood, blocks());
-        // A new leader may abandon blocks. What it orders in their place was never ahead of anything in them.
-        let ahead = first_holders.map(|block| count_held(flood, self.ancestors(block))).max().unwrap_or(ordered);
-        ensure!(ahead <= FLOOD_BATCHES_AHEAD_MAX, "P7: a batch waited for {ahead} of another account's");
-        // Only that leader had the flood, and few order all of it. A gateway offers the rest to whoever leads now.
+        Some(())
+    }
+
+    fn seal_at(&self, gateway: Seat, signer: &mut BatchSigner, commands: &[Command]) -> Entry {
+        let app = self.gateway(gateway.partition);
+        signer.date_ms = app.batch_date(self.processes[gateway.process].now(self.now).wall_ms);
+        signer.seal(app.era(), commands).0
+    }
+
+    /// The gateway offers them to each leader, until they are decided or stale.
+    fn offer(&mut self, gateway: Seat, batches: &[Entry]) -> Verdict {
         self.turn(gateway)?;
-        flood.iter().skip(ordered).for_each(|batch| _ = self.host(gateway).replica.submit(batch.clone()));
-        self.turn(gateway)?;
-        self.run_for(2 * SECOND)?;
-        if count_held(flood, self.chains.blocks.values().map(|known| &*known.block)) == FLOOD_BATCHES {
-            self.coverage.reach(Path::AccountFlood);
+        batches.iter().for_each(|batch| _ = self.host(gateway).replica.submit(batch.clone()));
+        self.turn(gateway)
+    }
+
+    fn blocks_with(&self, batches: &[Entry]) -> impl Iterator<Item = &Known> {
+        self.chains.blocks.values().filter(|known| batches.iter().any(|batch| known.block.entries.contains(batch)))
+    }
+
+    /// The first committed block that has any of the batches.
+    fn committed_with(&self, batches: &[Entry]) -> Option<&Block> {
+        let is_committed =
+            |known: &&Known| known.deciders.len() == self.network.ledgers_of(known.block.header.draft.partition).len();
+        let blocks = self.blocks_with(batches).filter(is_committed).map(|known| &*known.block);
+        blocks.min_by_key(|block| block.header.draft.height)
+    }
+
+    /// The batch has passed the flood in the block that committed it, and in any abandoned one up to there.
+    fn judge_flood(&mut self, flood: &[Entry], victims: &[Entry]) -> Verdict {
+        let height = self.committed_with(victims).ok_or("P7: a batch never passed a flood")?.header.draft.height;
+        let tries = Vec::from_iter(self.blocks_with(victims).filter(|known| known.block.header.draft.height <= height));
+        for known in &tries {
+            let ahead = count_held(flood, self.ancestors(&known.block));
+            ensure!(ahead <= FLOOD_BATCHES_AHEAD_MAX, "P7: a batch waited for {ahead} of another account's");
+        }
+        if self.blocks_with(victims).any(|known| known.deciders.is_empty()) {
+            self.coverage.reach(Path::FloodOnFork);
         }
         Ok(())
     }
@@ -195,7 +263,7 @@ impl World {
     }
 
     /// It tries so many options of pools that don't exist.
-    fn hopeless_booking(&self, partition: PartitionId, options: usize) -> chimera_ops::wire::Command {
+    fn hopeless_booking(&self, partition: PartitionId, options: usize) -> Command {
         let pools = (0..31).map(|number| format!("none{number}")).collect();
         let any_of = vec![LegOption { pools, count: Some(16), ..LegOption::default() }; options];
         let leg = |&ledger: &LedgerId| Leg {
@@ -204,7 +272,7 @@ impl World {
             ..Leg::default()
         };
         let legs = self.network.ledgers_of(partition).iter().map(leg).collect();
-        let book = Book { key: format!("{BALLAST}-flood"), legs, ..Book::default() };
+        let book = Book { key: format!("{BALLAST}-flood-{}", self.now), legs, ..Book::default() };
         Operation::Book(book).compile(&self.network, None).expect("it is within the limits")
     }
 }

@@ -33,8 +33,8 @@ pub struct Sighting {
 
 struct SideSighting {
     ledger: LedgerId,
-    /// Its own ledger had decided that block. If not, the block's units may be pending.
-    has_decided: bool,
+    /// How far its own ledger had decided. The units of a later block may be pending.
+    decided: Height,
     /// Its pools, if its chain recorded no later verdict.
     pools: Vec<PoolView>,
     /// The last change of each booking in the operator's feed, if that was whole.
@@ -59,14 +59,13 @@ impl World {
         let mut sighting =
             Sighting { seat, height, committed: app.height(None), is_last, sides: Vec::new(), bookings: Vec::new() };
         for &ledger in ledgers {
-            let (has_decided, has_it) =
-                (replica.decided(ledger).0 >= height, recorded_height(replica, ledger) <= height);
+            let (decided, has_it) = (replica.decided(ledger).0, recorded_height(replica, ledger) <= height);
             let pools = POOLS.iter().filter(|_| has_it).map(|name| app.read_pool(view, ledger, name)).collect();
             let page = app.feed_in(view, Audience::Ledger(ledger), FeedCursor::START, 1_000);
             let is_whole = !page.more && app.pruned_ms().is_none() && self.covers(seat, &Author::Operator(ledger))?;
             let feed =
                 is_whole.then(|| page.changes.into_iter().map(|change| (change.booking.clone(), change)).collect());
-            sighting.sides.push(SideSighting { ledger, has_decided, pools, feed });
+            sighting.sides.push(SideSighting { ledger, decided, pools, feed });
         }
         for (key, order) in self.clients.orders.iter().filter(|(_, order)| order.partition == seat.partition) {
             if let (Operation::Book(_), Author::Account(account)) = (&order.operation, &order.author)
@@ -124,7 +123,7 @@ impl World {
             let booked = self.books.booked_at(seat.partition, height, side.ledger, pool).without(&freed);
             let agrees = shown.booked == booked.without(&shown.pending)
                 && shown.free.intersection(&booked).is_empty()
-                && (shown.pending.is_empty() || !is_last || !side.has_decided);
+                && (shown.pending.is_empty() || !is_last || side.decided < height);
             ensure!(agrees, "saw {shown:?} where ledger {} has {booked:?} of {} booked", side.ledger, POOLS[pool]);
         }
         let Some(feed) = &side.feed else { return Ok(()) };
@@ -139,23 +138,20 @@ impl World {
         Ok(())
     }
 
-    fn judge_bookings(&mut self, Sighting { seat, height, committed, is_last, bookings, .. }: &Sighting) -> Verdict {
+    fn judge_bookings(&mut self, Sighting { seat, height, committed, is_last, sides, bookings }: &Sighting) -> Verdict {
         let live: BTreeMap<_, _> = self.books.live_at(seat.partition, *height).collect();
         for (key, shown) in bookings {
             let first = self.books.outcomes(key).first().map(|leaf| leaf.height.0).filter(|first| first <= height);
-            let has_lapsed = |&(ledger, pool, unit): &Unit| {
-                self.books.lapsed_above(seat.partition, *committed, ledger, pool).iter().any(|freed| freed == unit)
-            };
             let agrees = match (shown.state, live.get(key)) {
                 (BookingState::Pending, _) => !is_last,
                 (BookingState::Unknown, _) => first.is_none(),
                 (BookingState::Booked | BookingState::Held, live) => {
                     live == Some(&&Live { units: self.units_in(&shown.holds), expires_ms: shown.expires_ms })
                 }
-                // It may have lapsed on a ledger whose leg one of the counted blocks has cancelled.
                 (BookingState::Expired, Some(live)) => {
-                    let is_known_to = self.books.bookings.get(key).is_some_and(|hold| !hold.lapsed.is_empty());
-                    live.expires_ms.is_some() && (is_known_to || live.units.iter().any(has_lapsed))
+                    let lapse = |ledger| self.books.first_lapses.get(key)?.get(&ledger);
+                    let had_lapsed = |side: &SideSighting| lapse(side.ledger).is_some_and(|&at| at <= side.decided);
+                    live.expires_ms.is_some() && sides.iter().any(had_lapsed)
                 }
                 (_, live) => live.is_none() && first.is_some(),
             };

@@ -108,13 +108,25 @@ impl World {
             {
                 let right = validator.app().feed(audience, FeedCursor::default(), 1_000);
                 // An operator's keys are pruned apart from the bookings, and that too shows before it is decided.
-                let prunes_early = match (page.is_cursor_pruned, right.is_cursor_pruned) {
+                let may_differ = match (page.is_cursor_pruned, right.is_cursor_pruned) {
                     (true, false) => self.has_undecided_block(own, seat.partition),
                     (false, true) => self.has_undecided_block(validator, seat.partition),
                     _ => false,
                 };
+                let is_pruned = page.is_cursor_pruned || right.is_cursor_pruned;
                 ensure!(
-                    prunes_early || (&page.changes, &page.moves) == (&right.changes, &right.moves),
+                    may_differ || page.is_cursor_pruned == right.is_cursor_pruned,
+                    "{seat:?} shows {author:?} {page:?} for {right:?}"
+                );
+                let [page, right] = [(own, page), (validator, right)].map(|(replica, mut page)| {
+                    if is_pruned {
+                        page = replica.app().feed(audience, FeedCursor::START, 1_000);
+                        page.moves.retain(|moved| !self.may_seem_pruned(&moved.key, seat));
+                    }
+                    page
+                });
+                ensure!(
+                    (&page.changes, &page.moves) == (&right.changes, &right.moves),
                     "{seat:?} shows {author:?} {page:?} for {right:?}"
                 );
                 compared |= !page.changes.is_empty();

@@ -119,6 +119,9 @@ impl World {
         }
         ensure!(self.pulls.served.insert(key.clone()), "{key} was served twice");
         self.send_shared_units(&key, (&units, to), draft, versions)?;
+        if self.pulls.of_quota.contains(&key) || units.iter().any(|unit| POOLS[unit.1] == RULED) {
+            self.rules.note_shipment(ledger, draft, to);
+        }
         self.coverage.reach(if units.is_empty() { Path::QuotaPulled } else { Path::Pulled });
         if !units.is_empty() && draft.links.len() < self.network.ledgers_of(draft.partition).len() {
             self.coverage.reach(Path::PulledWhileSolo);

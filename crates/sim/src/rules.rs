@@ -86,6 +86,8 @@ pub struct Rules {
     arrivals: BTreeMap<(PartitionId, LedgerId, Height), u64>,
     /// Each with the number of versions that every ledger had by then.
     deeds: Vec<(Deed, Vec<usize>)>,
+    /// For each side, the partitions and heights from which it was sent something, each with the number of deeds by then.
+    shipments: BTreeMap<(PartitionId, LedgerId), Vec<(PartitionId, Height, usize)>>,
 }
 
 impl Rules {
@@ -130,6 +132,10 @@ impl Rules {
 
     pub fn note(&mut self, deed: Deed) {
         self.deeds.push((deed, self.versions.iter().map(Vec::len).collect()));
+    }
+
+    pub fn note_shipment(&mut self, ledger: LedgerId, source: &Draft, to: PartitionId) {
+        self.shipments.entry((to, ledger)).or_default().push((source.partition, source.height, self.deeds.len()));
     }
 
     /// Takes in an operator's operation that succeeded. Returns its path, if it changes the rules.
@@ -286,7 +292,7 @@ impl World {
     }
 
     pub fn check_deeds(&mut self) -> Verdict {
-        for (deed, known) in std::mem::take(&mut self.rules.deeds) {
+        for (number, (deed, known)) in std::mem::take(&mut self.rules.deeds).into_iter().enumerate() {
             let ledgers = deed.sets.iter().map(|set| set.ledger);
             let in_force = |ledger: LedgerId| match self.network.base_chain(ledger) == deed.partition {
                 true => (ledger, &self.rules.versions[usize::from(ledger)][known[usize::from(ledger)] - 1..][..1]),
@@ -294,7 +300,7 @@ impl World {
             };
             let concerned = ledgers.filter(|&ledger| deed.leaf.author.operator().is_none_or(|own| own == ledger));
             let sides: Vec<_> = concerned.map(in_force).collect();
-            let path = self.judge(&deed, &sides, &known).map_err(|problem| {
+            let path = self.judge(&deed, &sides, number).map_err(|problem| {
                 format!("{} at height {} of partition {}: {problem}", deed.leaf.key, deed.height, deed.partition)
             })?;
             path.into_iter().for_each(|path| self.coverage.reach(path));
@@ -302,7 +308,21 @@ impl World {
         Ok(())
     }
 
-    fn judge(&self, deed: &Deed, sides: &[(LedgerId, &[Version])], known: &[usize]) -> Result<Option<Path>, String> {
+    /// Until a side has heard from its base chain, it can have the rules that another shared partition had when that sent it
+    /// something. These are such versions, after so many `deeds`.
+    fn shipped_rules(&self, ledger: LedgerId, (to, height, deeds): (PartitionId, Height, usize)) -> Vec<&Version> {
+        let base = self.network.base_chain(ledger);
+        let (mut open, mut sources) = (vec![(to, height, deeds)], BTreeSet::new());
+        while let Some((to, height, deeds)) = open.pop() {
+            if to != base && self.rules.arrived_before(to, ledger, height) == 0 {
+                let all = self.rules.shipments.get(&(to, ledger)).into_iter().flatten().copied();
+                open.extend(all.filter(|&source| source.0 != base && source.2 <= deeds && sources.insert(source)));
+            }
+        }
+        sources.into_iter().flat_map(|(from, height, _)| self.rules.candidates(from, ledger, height)).collect()
+    }
+
+    fn judge(&self, deed: &Deed, sides: &[(LedgerId, &[Version])], number: usize) -> Result<Option<Path>, String> {
         let Leaf { author, verdict, key, .. } = &deed.leaf;
         let may_all = |holds: &dyn Fn(LedgerId, &Version) -> bool| {
             sides.iter().all(|(ledger, versions)| versions.iter().any(|version| holds(*ledger, version)))
@@ -310,15 +330,9 @@ impl World {
         let may_any = |holds: &dyn Fn(LedgerId, &Version) -> bool| {
             sides.iter().any(|(ledger, versions)| versions.iter().any(|version| holds(*ledger, version)))
         };
-        // Until a side has heard from its base chain, a pool's rules can come ahead of units from another partition.
         let may_rule = |holds: &dyn Fn(LedgerId, &Version) -> bool| {
-            let unheard = sides.iter().map(|&(ledger, _)| ledger).filter(|&ledger| {
-                self.network.base_chain(ledger) != deed.partition
-                    && self.cast.is_sound(ledger)
-                    && self.rules.arrived_before(deed.partition, ledger, deed.height) == 0
-            });
-            let so_far = |ledger: LedgerId| &self.rules.versions[usize::from(ledger)][..known[usize::from(ledger)]];
-            may_any(holds) || unheard.into_iter().any(|ledger| so_far(ledger).iter().any(|rules| holds(ledger, rules)))
+            let shipped = |ledger| self.shipped_rules(ledger, (deed.partition, deed.height, number));
+            may_any(holds) || sides.iter().any(|&(ledger, _)| shipped(ledger).iter().any(|rules| holds(ledger, rules)))
         };
         let admits = |rules: &Version| deed.signer.is_none_or(|signer| rules.admits(author, &signer));
         ensure!(may_all(&|_, rules| admits(rules)), "its signer doesn't speak for {author:?}");

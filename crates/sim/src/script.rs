@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use chimera_inventory::{LAPSE_WAIT_MS, View};
-use chimera_ops::{Author, Book, Leg, Operation, PoolRules};
+use chimera_ops::{Author, Book, Leg, Operation, PoolRules, Reason};
 use chimera_types::{Application, CLOCK_TOLERANCE_MS, Height, LedgerId, PartitionId};
 
+use crate::books::units_of;
 use crate::clients::Order;
 use crate::theme::Theme;
 use crate::wire::{Traffic, group};
-use crate::workload::POOLS;
+use crate::workload::{POOLS, pool_named};
 use crate::world::{MS, Micros, SECOND, Seat, World};
 use crate::{Path, Verdict, ensure};
 
@@ -64,7 +65,7 @@ impl World {
     fn withstand_meddlers(&mut self) -> Verdict {
         let partition = self.any_partition();
         if self.dice.percent(15) {
-            self.withstand_an_account(partition)?;
+            [false, true].into_iter().try_for_each(|is_cut_off| self.withstand_an_account(partition, is_cut_off))?;
         }
         if !self.faulty_leaders().is_empty() {
             for partition in self.network.partitions() {
@@ -239,7 +240,7 @@ impl World {
             |order: &Order| order.author.operator() == Some(ledger) && !matches!(order.operation, Operation::Revoke(_));
         let concerned = |order: &Order| (is_own(order) && !order.is_unsettled) || order.partition == home;
         self.demand("P5: the ledger's own business is done", |world| world.all_answered(concerned))?;
-        // A move that was put off can still run, and send units out behind the moves home. Those are then repeated.
+        // A pull, or a move that was put off, can still send units out behind the moves home. Those are then repeated.
         let put_off = |world: &World| {
             let orders = world.clients.orders.iter().filter(|(_, order)| is_own(order) && order.is_unsettled);
             Vec::from_iter(orders.map(|(key, _)| key.clone()))
@@ -252,14 +253,17 @@ impl World {
             self.demand("P6: the moves home are ordered", |world| world.all_answered(concerned))?;
             self.await_transfers("P6: the moves home arrive", ledger)?;
             let have_run = Vec::from_iter(waiting.iter().filter(|key| !self.books.outcomes(key).is_empty()));
-            if have_run.is_empty() {
+            let moved =
+                have_run.iter().flat_map(|key| self.books.outcomes(key)).flat_map(|leaf| units_of(leaf, ledger));
+            let late = BTreeSet::from_iter(moved.chain(self.pulls.units().filter(|unit| unit.0 == ledger)));
+            self.check_all_came_home(ledger, &late)?;
+            if have_run.is_empty() && late.iter().all(|unit| self.books.places.get(unit) == Some(&home)) {
                 break;
             }
             self.demand("P6: moves that were put off are answered", |world| {
                 have_run.iter().try_for_each(|key| world.is_answered(key))
             })?;
         }
-        self.check_all_came_home(ledger)?;
         self.sell_a_unit(ledger, home)
     }
 
@@ -271,15 +275,17 @@ impl World {
             !pool.free.is_empty() && (min_pools, max_per_account, sell_until_ms) == (None, None, None)
         };
         let Some(pool) = POOLS.into_iter().find(free) else { return Ok(()) };
+        let units = self.gateway(home).read_pool(View::Decided, ledger, pool).free;
         let name = self.network.ledger(ledger).name.clone();
         let leg = Leg { ledger: name, pools: vec![pool.into()], count: Some(1), ..Leg::default() };
         let key = self.clients.next_key();
         self.order(Operation::Book(Book { key: key.clone(), legs: vec![leg], ..Book::default() }));
         self.demand("P6: a unit is sold at home", |world| world.all_answered(|order| order.partition == home))?;
         let verdict = self.books.outcomes(&key).first().map(|leaf| &leaf.verdict);
-        let was_pulled = self.pulls.units().any(|unit| (unit.0, POOLS[unit.1]) == (ledger, pool));
+        let was_pulled = |unit| self.pulls.units().any(|pulled| pulled == (ledger, pool_named(pool), unit));
+        let is_right = |reason| reason == Reason::SoldOut && units.iter().all(was_pulled);
         ensure!(
-            verdict.is_some_and(|verdict| verdict.reason.is_none()) || was_pulled,
+            verdict.is_some_and(|verdict| verdict.reason.is_none_or(is_right)),
             "P6: {key} for a free unit got {verdict:?}"
         );
         self.coverage.reach(Path::SoldAlone);
@@ -362,7 +368,7 @@ impl World {
         Seat { process: self.cast.cards.len(), partition }
     }
 
-    fn gateway(&self, partition: PartitionId) -> &chimera_inventory::Inventory {
+    pub fn gateway(&self, partition: PartitionId) -> &chimera_inventory::Inventory {
         self.processes[self.cast.cards.len()].hosts[&partition].replica.app()
     }
 

@@ -63,7 +63,9 @@ impl World {
                 for change in page.changes.into_iter().filter(|change| change.height == height) {
                     match change.reason.as_deref() {
                         Some(REASON) => known.swept.insert(change.booking),
-                        Some(_) if self.books.is_old => known.revoked_singly.insert(change.booking),
+                        Some(_) if self.books.old_partition == Some(seat.partition) => {
+                            known.revoked_singly.insert(change.booking)
+                        }
                         _ => false,
                     };
                 }

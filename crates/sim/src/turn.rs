@@ -64,6 +64,7 @@ impl World {
             self.take_output(seat, output)?;
         }
         self.note_readiness(seat);
+        self.flood_a_new_leader(seat);
         self.finish_reads(seat)?;
         self.finish_token_reads(seat)?;
         self.drive_disk(seat)?;
