@@ -106,7 +106,7 @@ merges and false snapshots. None of these forked a chain or booked a unit twice.
 | The polka that proves a sealed lock's rank was lost in a restart, so no leader could build on that lock. | 1 of about 90,000 | It is logged with a ballot's first sealed lock. |
 | Whenever a laggard had asked all of a Byzantine partner's validators in vain, it gave them another chance. They were in its own ledger too, so the two who had the blocks never got theirs. | 1 of 100,000 | Everyone gets another chance. |
 | A Byzantine partner voted for every merge and for nothing after it. Each merge counted as a term's success, so a ledger never went solo, and its move waited for ever (P6). | 1 of 100,000 | A merge alone doesn't reset the count of failed terms. |
-| An approval that replaced another began its channel anew with the same count of transfers, so validators saw nothing new to carry. The new partition had only a retired set's greeting, and its channel stayed closed until the base chain next sent something. | 1 of 550 in which a ledger joins | What a side has to export is told apart by its approval too. |
+| An approval that replaced another began its channel anew with the same count of transfers, so validators saw nothing new to carry. The new partition had only a retired set's greeting, and its channel stayed closed until the base chain next sent something. | 1 of 550 in which a ledger joins (seed 4303603085) | What a side has to export is told apart by its approval too. |
 | A validator carries eight exports of a channel at a time. On a closed channel the oldest held a retired set's answer, which could never be ordered, and the handovers that would have outdated it waited behind. The channel never opened. | 1 of 4,000 in which a ledger joins | Such an answer isn't carried. |
 | A validator's base chain was behind, and still had the channel of a proposal that was given up. An export from the real partition named a ledger that it had never heard of, and it panicked. | 1 of 4,640 in which a ledger joins | An export waits until the channel is of the same ledgers. |
 | A gateway had been shown a Byzantine partner's rival set, and needed a snapshot. The offers lacked the set that had signed it, since a gateway's offer was made after the disputed sets had been enclosed. | the same | Enclosing is the last step before sending. |
