@@ -76,6 +76,9 @@ pub struct Deed {
     pub confirms: Vec<Unit>,
 }
 
+/// The partition and height from which units or quota of the ruled pool were sent, and the number of deeds by then.
+type Shipment = (PartitionId, Height, usize);
+
 #[derive(Default)]
 pub struct Rules {
     /// For each ledger, oldest first.
@@ -86,8 +89,8 @@ pub struct Rules {
     arrivals: BTreeMap<(PartitionId, LedgerId, Height), u64>,
     /// Each with the number of versions that every ledger had by then.
     deeds: Vec<(Deed, Vec<usize>)>,
-    /// For each side, the partitions and heights from which it was sent something, each with the number of deeds by then.
-    shipments: BTreeMap<(PartitionId, LedgerId), Vec<(PartitionId, Height, usize)>>,
+    /// By the side that they were sent to.
+    shipments: BTreeMap<(PartitionId, LedgerId), Vec<Shipment>>,
 }
 
 impl Rules {
