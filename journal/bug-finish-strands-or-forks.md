@@ -10,6 +10,6 @@
 
 Having signers ignore later blocks would have kept a new plan from saving them. Having them refuse the handover would have left it with those who hadn't signed, as a rival to the next.
 
-**Cost.** The validators must run this release. A machine that returns in the moment between the question and the delivery still strands the signers, and the command then fails. Two runs for different plans at the very same time are not kept apart.
+**Cost.** The validators must run this release. A machine that returns in the moment between the question and the delivery still strands the signers, and the command then fails. Two runs for different plans at the very same time were [kept apart later](bug-two-finishes-race.md).
 
 **Test.** `finish_refuses_a_plan_that_another_has_replaced_or_a_returning_disk_has_overtaken` in `chimera/tests/service/recovery/mishaps.rs`.

@@ -105,11 +105,14 @@ impl Facts<'_> {
         highest.filter(|&height| height > self.chain.decided(ledger).0)
     }
 
-    /// Whether this replica has decided blocks of an old epoch that don't lead to the handover which ended it. A disk
-    /// that returns after a recovery can have those. A partner's word could be false, so it counts only if every ledger
-    /// says the same.
+    /// Whether this replica has decided blocks of an old epoch that don't lead to the handover which ended it, or has a
+    /// handover that the validators have forgotten. A disk that returns after a recovery can have those. A partner's word
+    /// could be false, so it counts only if every ledger says the same.
     pub fn is_on_dropped_fork(&self, ledger: LedgerId) -> bool {
-        let is_on_one = |&ledger: &LedgerId| self.is_dropped(ledger, self.chain.decided(ledger).1);
+        let is_on_one = |&ledger: &LedgerId| {
+            self.is_dropped(ledger, self.chain.decided(ledger).1)
+                || self.cx.members.lines().is_deserted(self.cx.sets(), ledger)
+        };
         match self.cx.mine().contains(&ledger) {
             true => is_on_one(&ledger),
             false => self.cx.ledgers().iter().all(is_on_one),

@@ -25,6 +25,7 @@ mod facts;
 pub mod fakes;
 mod followers;
 mod gossip;
+mod lines;
 mod membership;
 mod mempool;
 mod message;

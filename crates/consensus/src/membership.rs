@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use chimera_types::{Ballot, Handover, Hash, Identity, LedgerId, Quorum, SetId, Sets, Step, ValidatorSet};
 
+use crate::lines::Lines;
 use crate::outbox::Outbox;
 use crate::placement::Placement;
 use crate::wal::Survey;
@@ -32,6 +33,7 @@ pub(crate) struct Membership {
     latest_ids: Vec<SetId>,
     /// The proof against each ledger that has signed two sets under one number.
     rivals: BTreeMap<LedgerId, Arc<Handover>>,
+    lines: Lines,
     mine: Vec<LedgerId>,
     /// This replica is in one of the sets that it has had in memory.
     has_served: bool,
@@ -71,6 +73,7 @@ impl Membership {
             sets,
             latest_ids: ids,
             rivals,
+            lines: Lines::default(),
             mine,
             has_served,
             validators,
@@ -103,8 +106,10 @@ impl Membership {
             *self = Membership {
                 cards_left: self.cards_left.clone(),
                 has_served: self.has_served || next.has_served,
+                lines: std::mem::take(&mut self.lines),
                 ..next
             };
+            self.lines.on_new_set(&self.sets, |peer| self.validators.contains(peer));
         }
         adopted
     }
@@ -171,6 +176,17 @@ impl Membership {
     /// Who leads the ballot that follows when this one's leader fails.
     pub fn successor(&self, ballot: &Ballot) -> Identity {
         self.placement(ballot).leader(ballot.term.saturating_add(1), ballot.round)
+    }
+
+    pub fn lines(&self) -> &Lines {
+        &self.lines
+    }
+
+    /// A peer says that it has come to a set by this line of handovers.
+    pub fn note_line(&mut self, peer: Identity, set: SetId, line: Hash) {
+        if self.is_validator(&peer) {
+            self.lines.note(&self.sets, peer, set, line);
+        }
     }
 
     pub fn has_rivals(&self) -> bool {

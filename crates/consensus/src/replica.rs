@@ -117,6 +117,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             _ if !is_known => {
                 gossiping!(self).with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message))
             }
+            Message::Status(status) => receiving!(self).on_status(from, &status),
+            _ if self.cx.members.lines().is_estranged(self.cx.sets(), from) => {}
             Message::Proposal(proposal) => {
                 self.unfinished = receiving!(self).on_proposal(from, proposal);
                 if !self.overlay.feeds_others() {
@@ -130,7 +132,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::PartialPolka(votes) => voting!(self).on_partial_polka(from, votes),
             Message::Submit(entry) => submitting!(self).on_submit(from, entry),
             Message::Complain(entry) => submitting!(self).on_complaint(from, entry),
-            Message::Status(status) => receiving!(self).on_status(from, &status),
             Message::Unknown => self.credentials.show_again(&from),
             Message::Follow { proposals, dormant } => contacts!(self).on_follow(from, proposals, dormant),
             Message::Fetch { above, block } => receiving!(self).on_fetch(from, above, block),
@@ -163,8 +164,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Message::Headers(ledger, headers) => self.ancestry.on_headers(from, ledger, &headers, now.monotonic),
             Message::AskVerdict { ledger, above } => self.verdicts.on_question(&self.cx, from, ledger, above),
-            Message::Ask { round } => submitting!(self).on_ask(from, round),
-            Message::Answer { round, heights } => {
+            Message::Ask { round } => {
+                gossiping!(self).with_gossip(|gossip, around| gossip.before_answer(around, from));
+                submitting!(self).on_ask(from, round)
+            }
+            Message::Answer { round, mut heights } => {
+                heights.retain(|&(ledger, _)| !self.cx.members.lines().is_in_doubt(from, ledger));
                 self.schedule.want_tick_if(self.reader.on_answer(&self.cx, from, round, &heights));
             }
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
@@ -602,6 +607,24 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Votes no more in the ledger's present epoch, across restarts too, once the log is synced.
     pub fn halt(&mut self, ledger: LedgerId) {
         rejoining!(self).halt(ledger);
+    }
+
+    /// Counts its log as lost from now on, so that it is no witness of a ledger whose blocks it may never have been sent.
+    pub fn give_up_standing(&mut self, ledger: LedgerId) {
+        rejoining!(self).give_up_standing(ledger);
+    }
+
+    /// Binds this validator for good to the recovery that it has signed, if a quorum has too and it still fits. It then
+    /// sends `answer` in a roll call, once the log is synced.
+    pub fn pledge(
+        &mut self,
+        (header, decision): (&Header, &chimera_types::Quorum),
+        to: Identity,
+        answer: bytes::Bytes,
+    ) {
+        if rejoining!(self).pledge(header, decision) {
+            self.outbox.emit(Output::Send { to: vec![to], message: Message::RollCall(answer), durable: true });
+        }
     }
 
     /// Whether this replica could go on after the block of `header` has ended the epoch of `set`.

@@ -13,7 +13,7 @@ use chimera_types::{
 };
 
 use crate::Standing;
-use crate::acceptor::{Chains, Ending};
+use crate::acceptor::{Chains, Ending, Mark};
 use crate::executor::Built;
 use crate::facts::Facts;
 use crate::safety::tree::Node;
@@ -21,6 +21,7 @@ use crate::safety::voter::Voter;
 use crate::witnesses::Stride;
 
 pub(crate) const LOCKED: &str = "this validator is locked on a later block, or has signed another plan";
+pub(crate) const PLEDGED: &str = "`recover finish` has begun to carry out another plan; repeat that command";
 
 /// The last block that a recovery keeps.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,12 +42,14 @@ pub struct Anchor {
 /// What a validator makes of a recovery's handover, before it is given that.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Fit {
+    /// It has signed no plan.
     Fits,
+    Signed,
     /// It has this handover already.
     Adopted,
     /// It has signed another plan last, which may be finished too.
     SignedAnother,
-    /// It knows of a decided block that the handover would drop, and couldn't go on after that.
+    /// It knows of a block that may be decided, and that the handover would drop.
     Overtaken,
     /// Another handover has ended the epoch.
     Rivalled,
@@ -64,13 +67,17 @@ pub(crate) fn fit(facts: Facts, set: SetId, header: &Header) -> Fit {
     let is_beside = |Link { parent, .. }: &Link| {
         chain.tree().contains(parent) && !chain.tree().extends(ledger, parent, &chain.decided(ledger).1)
     };
+    // A log that ended in a crash may lack the decision of its last polka.
+    let lock = voter.votes(ledger).lock.filter(|_| voter.record().signed_end(ledger, set.epoch).is_none());
+    let may_be_decided = |best: Mark| best.height >= header.draft.height && best.block != block;
     if chain.decision(ledger).is_some_and(is_beyond)
+        || chain.polka(ledger).max(lock).is_some_and(may_be_decided)
         || chain.decided(ledger).0 >= header.draft.height
         || header.draft.link(ledger).is_some_and(is_beside)
     {
         Fit::Overtaken
-    } else if voter.record().signed_end(ledger, set.epoch).is_some_and(|signed| signed != block) {
-        Fit::SignedAnother
+    } else if let Some(signed) = voter.record().signed_end(ledger, set.epoch) {
+        if signed == block { Fit::Signed } else { Fit::SignedAnother }
     } else {
         Fit::Fits
     }
@@ -194,6 +201,17 @@ mod tests {
     use super::*;
     use crate::facts::facts;
     use crate::testing::{A, Modules, one_b, verified};
+
+    #[test]
+    fn a_polka_beyond_a_handover_overtakes_it_even_without_its_decision() {
+        let (mut modules, [first, second]) = Modules::with_blocks(0);
+        let (set, header) =
+            (modules.cx.sets().latest(A).id, modules.chain.tree().get(&first).unwrap().block.header.clone());
+        for (polka, expected) in [(one_b(1, first), Fit::Fits), (one_b(2, second), Fit::Overtaken)] {
+            modules.chain.raise(&verified(polka, 0..8));
+            assert_eq!(fit(facts!(modules), set, &header), expected);
+        }
+    }
 
     #[test]
     fn the_anchor_is_the_highest_polkas_block_and_there_is_none_while_a_decided_block_is_missing() {

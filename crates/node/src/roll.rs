@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_consensus::{Fit, Message};
 use chimera_net::{Event, Settings, Transport};
-use chimera_types::{Card, Header, Identity, LedgerId, Network, PartitionId, Secret, SetId, encode};
+use chimera_types::{Card, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, encode};
 
 use crate::particulars::Particulars;
 
@@ -30,6 +30,9 @@ pub enum RollCall {
     Inquiry(u64),
     /// Answers the inquiry with this number.
     Exclusions(u64, Vec<PartitionId>),
+    /// Asks a signer of this recovery's decision never to sign another.
+    Pledge(Box<(Header, Quorum)>),
+    Pledged,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]

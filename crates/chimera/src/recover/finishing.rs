@@ -13,7 +13,7 @@ use chimera_types::{
     Card, Committee, Handover, Header, Identity, Network, PartitionId, Quorum, Signers, ValidatorSet, Vote,
 };
 
-use super::plan::{Part, PlanFile, names, renewed};
+use super::plan::{Part, Plan, PlanFile, names, renewed};
 use super::signing::SignatureFile;
 use crate::files;
 use crate::setup::genesis;
@@ -66,10 +66,10 @@ fn persist(mut round: impl FnMut() -> Result<Option<String>>) -> Result<()> {
     Ok(())
 }
 
-/// A handover can't be taken back, so none leaves that would fork the ledger or strand its validators.
-///
-/// A quorum has signed any other plan that could be finished. So if a quorum has signed none since this, that is the older.
-fn ensure_fits(network: &Network, partition: PartitionId, set: &Arc<ValidatorSet>, header: &Header) -> Result<()> {
+/// A handover can't be taken back, so none leaves that would fork the ledger or strand its validators. Returns whether
+/// it has left already.
+fn ensure_fits(network: &Network, partition: PartitionId, set: &Arc<ValidatorSet>, header: &Header) -> Result<bool> {
+    let mut has_left = false;
     persist(|| {
         let question = (None, RollCall::Ending(set.id, header.clone().into()));
         let read = |answer| if let RollCall::Fit(fit) = answer { Some(fit) } else { None };
@@ -77,7 +77,8 @@ fn ensure_fits(network: &Network, partition: PartitionId, set: &Arc<ValidatorSet
         let (any, who) =
             (|fit| fits.values().any(|&own| own == fit), |fit| names([set], |v| fits.get(v) == Some(&fit)));
         ensure!(!any(Fit::Rivalled), "another handover has ended the epoch at {}", who(Fit::Rivalled));
-        if any(Fit::Adopted) {
+        has_left = any(Fit::Adopted);
+        if has_left {
             return Ok(None);
         }
         ensure!(
@@ -92,9 +93,37 @@ fn ensure_fits(network: &Network, partition: PartitionId, set: &Arc<ValidatorSet
             "these have signed another plan, and finishing both would fork the ledger: {}",
             who(Fit::SignedAnother)
         );
-        let agree = is_quorum(set, |validator| fits.get(validator) == Some(&Fit::Fits));
-        Ok((!agree)
-            .then(|| format!("only these are ready for it: {}. Start the others, and repeat this", who(Fit::Fits))))
+        let agree = is_quorum(set, |validator| fits.get(validator) == Some(&Fit::Signed));
+        Ok((!agree).then(|| {
+            format!("only these are ready for it: {}. Start the other signers, and repeat this", who(Fit::Signed))
+        }))
+    })?;
+    Ok(has_left)
+}
+
+/// Newcomers would vouch for a chain of which they have seen nothing, and sell its units.
+fn ensure_successors_have_signed(network: &Network, partition: PartitionId, next: &Arc<ValidatorSet>) -> Result<()> {
+    persist(|| {
+        let answers = call_from_outside(network, partition, &cards(next), None, CALL_WAIT_MAX)?;
+        let is_lost = |validator: &Identity| Some(answers.get(validator)?.0.seat(next.id.ledger)?.lost);
+        let owing = names([next], |validator| is_lost(validator) != Some(true));
+        let complaint =
+            format!("a quorum of the new validators must sign too, and be running. These are missing: {owing}");
+        ensure!(is_quorum(next, |validator| is_lost(validator) != Some(false)), complaint);
+        Ok((!is_quorum(next, |validator| is_lost(validator) == Some(true))).then_some(complaint))
+    })
+}
+
+/// Any two quorums share a validator, so only one plan gets past this, however its signers have changed their minds.
+fn gather_pledges(network: &Network, partition: PartitionId, set: &Arc<ValidatorSet>, to: &Handover) -> Result<()> {
+    persist(|| {
+        let question = (None, RollCall::Pledge((to.header.clone(), to.decision.clone()).into()));
+        let read = |answer| matches!(answer, RollCall::Pledged).then_some(());
+        let pledged = ask_from_outside((network, partition), &cards(set), question, CALL_WAIT_MAX, read)?;
+        let has_pledged = |validator: &Identity| pledged.contains_key(validator);
+        let is_done = is_quorum(set, has_pledged) || ensure_fits(network, partition, set, &to.header)?;
+        Ok((!is_done)
+            .then(|| format!("only these have pledged themselves to it: {}. Repeat this", names([set], has_pledged))))
     })
 }
 
@@ -114,25 +143,43 @@ fn await_quorum(
     })
 }
 
-pub fn finish(path: &Path, signatures: &[PathBuf], genesis: &Path) -> Result<()> {
-    let network = &*genesis::read_checked(genesis)?;
-    let (plan, mut signed) = (PlanFile::read(path, network)?.plan, BTreeMap::new());
+/// Makes this the only plan that can be finished, and returns the handover of each part.
+pub fn settle_on(network: &Network, plan: &Plan, signatures: &[PathBuf]) -> Result<Vec<Handover>> {
+    let mut signed = BTreeMap::new();
     for path in signatures {
         let file: SignatureFile = files::read_json(path)?;
         ensure!(file.plan == plan.digest(), "{} signs another plan", path.display());
         signed.insert(file.validator, file);
     }
-    let place = |partition| move || format!("in {}", network.partition_name(partition));
-    let add = |(&partition, part)| add_up(network, partition, part, &signed).with_context(place(partition));
-    let handovers = plan.parts.iter().map(add).collect::<Result<Vec<_>>>()?;
+    let add = |(&partition, part)| add_up(network, partition, part, &signed).with_context(place(network, partition));
+    let (handovers, mut due) = (plan.parts.iter().map(add).collect::<Result<Vec<_>>>()?, Vec::new());
     for ((&partition, part), handover) in plan.parts.iter().zip(&handovers) {
-        ensure_fits(network, partition, &part.set, &handover.header).with_context(place(partition))?;
+        if !ensure_fits(network, partition, &part.set, &handover.header).with_context(place(network, partition))? {
+            due.push((partition, part, handover));
+        }
     }
+    for &(partition, part, _) in due.iter().filter(|(_, part, _)| part.may_have_dropped_handover()) {
+        ensure_successors_have_signed(network, partition, &part.next_set).with_context(place(network, partition))?;
+    }
+    for (partition, part, handover) in due {
+        gather_pledges(network, partition, &part.set, handover).with_context(place(network, partition))?;
+    }
+    Ok(handovers)
+}
+
+fn place(network: &Network, partition: PartitionId) -> impl Fn() -> String {
+    move || format!("in {}", network.partition_name(partition))
+}
+
+pub fn finish(path: &Path, signatures: &[PathBuf], genesis: &Path) -> Result<()> {
+    let network = &*genesis::read_checked(genesis)?;
+    let plan = PlanFile::read(path, network)?.plan;
+    let handovers = settle_on(network, &plan, signatures)?;
     // The set that signed a handover tells its successors.
     for ((&partition, Part { set, .. }), handover) in plan.parts.iter().zip(handovers) {
         let (news, stage) = (Message::Handovers(vec![Arc::new(handover)]), |seat: &Seat| seat.set > set.id);
         await_quorum((network, partition), set, Some(&news), ("have the new epoch", stage))
-            .with_context(place(partition))?;
+            .with_context(place(network, partition))?;
     }
     if plan.is_preliminary {
         println!("The change of validators is finished. If the ledger still has no quorum, make another plan.");
@@ -142,7 +189,7 @@ pub fn finish(path: &Path, signatures: &[PathBuf], genesis: &Path) -> Result<()>
         let stage = |seat: &Seat| seat.set > set.id && seat.votes;
         let advice = if *next_set == renewed(set) { "" } else { ", whose new validators may need a plan of their own" };
         await_quorum((network, partition), next_set, None, ("vote in the new epoch", stage))
-            .with_context(|| place(partition)() + advice)?;
+            .with_context(|| place(network, partition)() + advice)?;
     }
     println!("A quorum votes in the new epoch, in each of the ledger's partitions.");
     Ok(())

@@ -4,7 +4,7 @@
 //! signatures are the decision of one handover block in each of the ledger's partitions. Amid a change of validators a
 //! first plan may only finish that change, in the partitions that are behind.
 
-mod finishing;
+pub mod finishing;
 pub mod plan;
 mod review;
 mod runner;

@@ -128,6 +128,11 @@ impl Part {
         self.loss == Loss::Nothing
     }
 
+    /// Whether it decides a handover that lost blocks may have replaced. The next set must then be no witness.
+    pub fn may_have_dropped_handover(&self) -> bool {
+        self.anchor.next_set.is_some() && !self.is_witnessed()
+    }
+
     /// Whether too few can vote for the ledger to decide anything here.
     pub fn is_stuck(&self) -> bool {
         !is_quorum(&self.set, |validator| self.voters.contains(validator))
@@ -182,8 +187,8 @@ impl Plan {
                 println!("  Every quorum had a witness, so no decided block is lost.");
             } else if self.is_preliminary {
                 doubts.push(format!(
-                    "{name} may have dropped this handover after {time}, and decided other blocks. If the new validators \
-                     have a quorum of intact disks, the units that those blocks sold stay on sale."
+                    "{name} may have dropped this handover after {time}, and decided other blocks. So the new validators \
+                     must sign too, and count as lost from then on. A second plan takes every unit there off sale."
                 ));
             } else if *loss == Loss::AnyBlock {
                 doubts.push(format!(

@@ -68,7 +68,10 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
     plan.print(&network);
     runner.partitions_of(ledger)?;
     let own: BTreeMap<_, _> = plan.parts.iter().filter(|(_, part)| part.set.weight_of(&me) > 0).collect();
-    ensure!(!own.is_empty(), "this key is in none of the validator sets that must sign");
+    let succeeds = |(_, part): &(_, &Part)| part.may_have_dropped_handover() && part.next_set.weight_of(&me) > 0;
+    let inherited = Vec::from_iter(plan.parts.iter().filter(succeeds));
+    ensure!(!(own.is_empty() && inherited.is_empty()), "this key is in none of the validator sets that must sign");
+    inherited.iter().try_for_each(|&(&partition, _)| file.approved(&network, partition).map(drop))?;
     let approvals = own.keys().map(|&&partition| file.approved(&network, partition)).collect::<Result<Vec<_>>>()?;
     runner.canvass(&Vec::from_iter(own.keys().copied().copied()))?;
     let (mut headers, base_operators) = (Vec::new(), runner.operators_on_base_chain(ledger)?);
@@ -114,6 +117,12 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
             replica.sign_recovery(&anchor, &header, abandon).map(|vote| (header, vote))
         });
         parts.insert(partition, signed?.map_err(|problem| anyhow!("{name}: {problem}"))?);
+    }
+    for (&partition, part) in inherited {
+        let next = part.next_set.id;
+        runner.on(partition, move |replica, _| {
+            (!replica.sets().has_reached(next)).then(|| replica.give_up_standing(ledger))
+        })?;
     }
     runner.stop()?;
     files::create(out, &files::json_text(&SignatureFile { plan: plan.digest(), validator: me, parts })?, PUBLIC)?;

@@ -112,6 +112,13 @@ impl Site {
         new.close().unwrap();
     }
 
+    /// It doesn't wait for the command, which would wait for every partition.
+    fn begin_change(&mut self, change: &str) {
+        let access = format!("--url http://{} --genesis genesis.json --token-file ../hotel.token", self.api(GATEWAY));
+        let words = format!("exec \"$0\" validators set --ledger hotel {change} --card new.card.json --force {access}");
+        self.spawn("change", self.shell("change", &words).stdout(Stdio::null()));
+    }
+
     /// The hotel's validators lead one set further on its base chain than in the shared partition, which has stopped.
     fn amid_a_change(change: &str) -> Site {
         let mut site = Site::generate_with(&[("a", 1, 0), ("b", 1, 0), ("c", 1, 0), ("r", 0, 1)]);
@@ -120,10 +127,7 @@ impl Site {
         site.book("bundle");
         site.run("account", "book --key single hotel:home").ok();
         site.lose_shared_partition("c");
-        // The command would wait for the shared partition.
-        let access = format!("--url http://{} --genesis genesis.json --token-file ../hotel.token", site.api(GATEWAY));
-        let words = format!("exec \"$0\" validators set --ledger hotel {change} --card new.card.json --force {access}");
-        site.spawn("change", site.shell("change", &words).stdout(Stdio::null()));
+        site.begin_change(change);
         ["a", "b", "c", "new"].iter().for_each(|name| site.await_log(name, "a new validator set took over"));
         site.kill("change");
         site

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::durations::{DORMANT_PROBE_INTERVAL, PROBE_INTERVAL, PROMPT_INTERVAL};
 use crate::facts::{Facts, distinct, highest_quorums};
 use crate::outbox::Outbox;
-use crate::{Message, SideStatus, Status};
+use crate::{Message, SideStatus, Status, lines};
 
 /// While a ledger is quiet, one in this many statuses also goes to one of its validators.
 const SECOND_OPINION_TURNS: usize = 4;
@@ -32,6 +32,8 @@ pub(crate) struct Gossip {
     prompted_at: BTreeMap<Identity, Duration>,
     /// Each is shown its own, so that it can tell whether its log is old.
     last_votes: BTreeMap<Identity, Vote>,
+    /// The peers whose last status had no other line of handovers than this replica's.
+    in_line: BTreeSet<Identity>,
 }
 
 /// What a status is made from, and where it goes.
@@ -63,6 +65,25 @@ impl Gossip {
     pub fn forget(&mut self, peer: &Identity) {
         self.prompted_at.remove(peer);
         self.last_votes.remove(peer);
+        self.in_line.remove(peer);
+    }
+
+    /// Returns whether the peer's line of handovers differs for every ledger. It is then told so.
+    pub fn on_lines(&mut self, cx: &Context, outbox: &mut Outbox, from: Identity, sides: &[SideStatus]) -> bool {
+        let differing = sides.iter().filter(|side| lines::differs(cx.sets(), side.set, side.line)).count();
+        _ = if differing == 0 { self.in_line.insert(from) } else { self.in_line.remove(&from) };
+        let is_estranged = differing == sides.len();
+        // It can't tell from the status of a later set.
+        let behind = sides.iter().filter(|side| is_estranged && cx.sets().has_retired(side.set));
+        behind.for_each(|side| cx.members.on_fetch_line(from, side.set, outbox));
+        is_estranged
+    }
+
+    /// A reader must know of which chain an answer's heights are.
+    pub fn before_answer(&self, around: &mut Surroundings, reader: Identity) {
+        if !self.in_line.contains(&reader) && around.facts.cx.sets().latest_ids().iter().any(|set| set.epoch > 0) {
+            self.send_status(around, [reader], true);
+        }
     }
 
     pub fn send_status(&self, around: &mut Surroundings, to: impl IntoIterator<Item = Identity>, reply: bool) {

@@ -107,6 +107,9 @@ impl Acceptor {
         let &Ending { epoch, height, block, highest, decided, is_lost, abandon } = ending;
         let rank = (epoch, u32::MAX, u32::MAX - u32::from(is_lost));
         let Votes { voted, lock } = self.votes(ledger);
+        if let Some(lock) = lock.filter(|lock| lock.rank.0 == epoch && self.is_pledged(ledger)) {
+            return lock.block == block;
+        }
         let allowed = match lock {
             // The record of that vote would be lost.
             _ if voted.is_some_and(|voted| voted.rank.0 > epoch) => false,
@@ -118,6 +121,18 @@ impl Acceptor {
             self.0.insert(ledger, Votes { voted: mark, lock: mark });
         }
         allowed
+    }
+
+    /// Never abandons the end of an epoch that it has just signed. A handover leaves only once a quorum has pledged itself,
+    /// so no two do.
+    pub fn pledge(&mut self, ledger: LedgerId) {
+        let votes = self.0.entry(ledger).or_default();
+        votes.voted = votes.lock.map(|lock| Mark { height: 0, block: Hash::ZERO, ..lock });
+    }
+
+    pub fn is_pledged(&self, ledger: LedgerId) -> bool {
+        let Votes { voted, lock } = self.votes(ledger);
+        voted.zip(lock).is_some_and(|(voted, lock)| (voted.rank, voted.height, lock.rank.1) == (lock.rank, 0, u32::MAX))
     }
 
     /// Votes no more in an epoch, so that a recovery finds its chain at rest. It keeps its lock, and so is still a witness.

@@ -82,6 +82,11 @@ impl Voter {
         self.acceptor.end_epoch(ledger, ending)
     }
 
+    /// See [`Acceptor::pledge`].
+    pub fn pledge(&mut self, ledger: LedgerId) {
+        self.acceptor.pledge(ledger);
+    }
+
     /// See [`Acceptor::halt`].
     pub fn halt(&mut self, set: SetId) {
         self.advance(|acceptor| acceptor.halt(set.ledger, set.epoch));

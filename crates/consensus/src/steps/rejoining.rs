@@ -1,13 +1,13 @@
 //! Stops this validator from voting when its log is in doubt, and lets it vote again once it has caught up.
 
-use chimera_types::{Disk, Header, LedgerId, Statement, Vote};
+use chimera_types::{Disk, Header, Kind, LedgerId, Quorum, Statement, Vote};
 
 use super::gossiping::gossiping;
 use super::submitting::submitting;
 use super::voting::{sign, voting};
 use crate::facts::facts;
 use crate::rejoin::{self, Step};
-use crate::{Anchor, Note, Output, salvage};
+use crate::{Anchor, Fit, Note, Output, salvage};
 
 steps! {
     Rejoining<D>, built by rejoining!;
@@ -76,11 +76,32 @@ impl<D: Disk> Rejoining<'_, D> {
         voting!(self).log_votes();
     }
 
+    pub fn give_up_standing(&mut self, ledger: LedgerId) {
+        self.rejoin.on_epoch_ended(ledger, true);
+        self.start_over();
+        voting!(self).log_votes();
+    }
+
+    /// Returns whether this validator is pledged to that handover.
+    pub fn pledge(&mut self, header: &Header, decision: &Quorum) -> bool {
+        let Statement { kind, ballot, block, .. } = &decision.statement;
+        let &[set] = &ballot.sets[..] else { return false };
+        let is_due = (*kind, *block) == (Kind::TwoA, header.hash())
+            && salvage::fit(facts!(self), set, header) == Fit::Signed
+            && decision.enclosed.is_empty()
+            && self.cx.sets().verify(decision).is_ok_and(|ledgers| ledgers.contains(&set.ledger));
+        if is_due && !self.voter.record().is_pledged(set.ledger) {
+            self.voter.pledge(set.ledger);
+            voting!(self).log_votes();
+        }
+        is_due
+    }
+
     pub fn sign_recovery(&mut self, anchor: &Anchor, header: &Header, abandon: bool) -> Result<Vote, String> {
         let (statement, ending) = salvage::decision(facts!(self), anchor, header, abandon)?;
         let ledger = anchor.ballot.sets[0].ledger;
         if !self.voter.end_epoch(ledger, &ending) {
-            return Err(salvage::LOCKED.into());
+            return Err(if self.voter.record().is_pledged(ledger) { salvage::PLEDGED } else { salvage::LOCKED }.into());
         }
         self.rejoin.on_epoch_ended(ledger, ending.is_lost && anchor.next_set.is_some());
         voting!(self).log_votes();

@@ -9,9 +9,8 @@ use super::gossiping::gossiping;
 use super::rejoining::rejoining;
 use super::submitting::submitting;
 use super::traffic::traffic;
-use super::voting::voting;
 use crate::facts::facts;
-use crate::{Note, Output, Record, salvage};
+use crate::{Note, Output, Record, lines, salvage};
 
 steps! {
     Views<D>, built by views!;
@@ -48,9 +47,7 @@ impl<D: Disk> Views<'_, D> {
             return None;
         }
         if salvage::has_signed_in_vain(self.voter, &handover) {
-            self.rejoin.on_epoch_ended(ledger, true);
-            rejoining!(self).start_over();
-            voting!(self).log_votes();
+            rejoining!(self).give_up_standing(ledger);
         }
         let long_gone = self.cx.sets().get(handover.set.id.previous().previous());
         long_gone
@@ -71,7 +68,12 @@ impl<D: Disk> Views<'_, D> {
     }
 
     pub fn on_line(&mut self, from: Identity, handover: &Arc<Handover>, line: Hash) {
-        if self.cx.members.on_line(from, handover, line, self.outbox) {
+        if lines::differs(self.cx.sets(), handover.set.id, line) {
+            self.cx.members.note_line(from, handover.set.id, line);
+            self.outbox.emit(Output::Changed);
+        }
+        // Only a partner needs the proof.
+        if self.cx.ledgers().len() > 1 && self.cx.members.on_line(from, handover, line, self.outbox) {
             self.expose(handover);
         }
     }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use chimera_consensus::{Message, Note, OpenError, Output, Record, Repairs, Replica};
-use chimera_types::{Disk, Hash, Height, Kind};
+use chimera_types::testing::signed_by;
+use chimera_types::{Disk, Handover, Hash, Height, Kind};
 
 use crate::cluster::{A, Cluster, GATEWAY, secret, set};
 use crate::fakes::{ACCOUNT, Command, Flaw, MemoryDisk, Records, config};
@@ -353,5 +354,49 @@ fn a_handover_that_every_archive_has_and_no_log_is_still_decided() {
         let bundle = cluster.submit(Command::Bundle(0));
         cluster.run(10_000);
         assert!(cluster.proven(&bundle).is_some_and(|proven| proven.full));
+    }
+}
+
+#[test]
+fn disks_with_a_handover_that_a_recovery_forgot_answer_nothing_and_mislead_nobody() {
+    for later_handovers in 0..2 {
+        let mut cluster = Cluster::base_chain(0..4);
+        let handover = |epoch| Command::NextSet(set(A, epoch, 0..4));
+        cluster.load(100, |_, _| {});
+        cluster.submit(handover(1));
+        cluster.load(10_000, |_, _| {});
+        (0..=GATEWAY).for_each(|index| cluster.kill(index));
+        cluster.run(1_000);
+        cluster.decided.clear();
+        for index in 0..3 {
+            cluster.disks[index] = MemoryDisk::default();
+            cluster.start(index);
+        }
+        let anchor = cluster.replica(0).anchor(A).unwrap();
+        let [(header, vote), ..] = [0, 1, 2].map(|index| {
+            let header = cluster.replica(index).build_recovery(A, &anchor, handover(1).entry()).unwrap();
+            let vote = cluster.replica(index).sign_recovery(&anchor, &header, false).unwrap();
+            (header, vote)
+        });
+        let (decision, now) =
+            (signed_by(cluster.replica(0).sets(), vote.statement, (0..3).map(secret)), cluster.clock());
+        let news = Message::Handovers(vec![Arc::new(Handover { set: set(A, 1, 0..4), header, decision })]);
+        (0..3).for_each(|index| cluster.replica(index).receive(secret(0).identity(), news.clone(), now));
+        cluster.run(20_000);
+        for epoch in 2..2 + later_handovers {
+            cluster.replica(0).submit(handover(epoch).entry()).unwrap();
+            cluster.run(5_000);
+            assert_eq!(cluster.replica(0).sets().latest(A).id.epoch, epoch);
+        }
+
+        for index in [GATEWAY, 3, GATEWAY] {
+            cluster.start(index);
+            let read = cluster.replica(index).begin_read();
+            cluster.run(10_000);
+            assert!(cluster.replica(index).decided(A).0 > cluster.replica(0).decided(A).0);
+            assert!(!cluster.replica(index).read_is_fresh(read, A) && !cluster.replica(index).has_started(A));
+            assert!(cluster.replica(index).is_on_dropped_fork(A));
+            assert!((0..3).all(|index| is_ready(&mut cluster, index) && !cluster.replica(index).lags(A)));
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! Recoveries amid what else may have happened since the backups, or happens between their steps.
 
+use chimera::recover::finishing::settle_on;
+use chimera::recover::plan::PlanFile;
 use serde_json::json;
 
 use super::{PLAN, units};
@@ -107,7 +109,7 @@ fn no_plan_leaves_two_chains_that_can_never_merge() {
     ["a", "e"].iter().for_each(|name| site.back_up(name));
     (0..5).for_each(|key| drop(site.book(&format!("k{key}"))));
     site.run_at(site.api("saved"), "account", "booking k4 --partition hotel+rail").ok();
-    site.kill("saved");
+    site.stop("saved");
     site.lose(&[GATEWAY, "a", "e"]);
     site.without("a", PLAN)
         .fails_with("validators of rail don't answer, and may have bundles that nobody here has: saved");
@@ -203,7 +205,7 @@ fn finish_refuses_a_plan_that_another_has_replaced_or_a_returning_disk_has_overt
     site.back_up("a");
     site.run("account", "book --key late hotel:home").ok();
     site.run_at(site.api("saved"), "account", "booking late --partition hotel").ok();
-    site.kill("saved");
+    site.stop("saved");
     site.lose(&[GATEWAY, "a"]);
     let sign = |site: &mut Site, plan: &str, name: &str| drop(site.sign_anew(name, plan).ok());
     for plan in ["first", "second"] {
@@ -257,4 +259,45 @@ fn a_new_plan_is_made_when_the_signers_of_the_last_leave_the_returning_disks_no_
     ["a", "b"].iter().for_each(|name| drop(site.sign_anew(name, "second").ok()));
     site.finish("second", &["a", "b"]).ok();
     site.book("after");
+}
+
+#[test]
+fn no_other_plan_is_signed_while_a_finish_is_about_to_deliver_its_handovers() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.back_up("a");
+    site.lose(&[GATEWAY, "a"]);
+    for plan in ["first", "second"] {
+        site.hotels_plan(plan);
+        site.approve(plan, "hotel").ok();
+    }
+    site.sign("a", "first").ok();
+    let network = chimera_node::read_network(&site.path("genesis.json")).unwrap();
+    settle_on(&network, &PlanFile::read(&site.path("first"), &network).unwrap().plan, &[site.path("first.a")]).unwrap();
+    site.kill("a");
+    site.start("a");
+    site.sign_anew("a", "second").fails_with("has begun to carry out another plan");
+    site.finish("first", &["a"]).ok();
+}
+
+#[test]
+fn newcomers_are_no_witnesses_after_a_handover_that_lost_blocks_may_have_replaced() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.configure_validator("new", "hotel");
+    site.local("validator init --config new.validator.toml").ok();
+    site.begin_change("new=9");
+    site.await_log("a", "a new validator set took over");
+    ["change", GATEWAY, "a"].iter().for_each(|name| site.kill(name));
+    site.forget_handover("a");
+    site.local("validator backup --config a.validator.toml --to a.backup").ok();
+    site.replace_disk("a", Some("a.backup"));
+    site.start("new");
+
+    assert!(site.hotels_plan("first").contains("hotel may have dropped this handover"));
+    site.approve("first", "hotel").ok();
+    site.sign("a", "first").ok();
+    site.finish("first", &["a"]).fails_with("These are missing: new");
+    site.sign("new", "first").ok();
+    site.finish("first", &["a", "new"]).ok();
+    site.hotels_plan("second");
+    assert!(site.read("second.csv").contains("hotel,home,0-99,hotel"));
 }

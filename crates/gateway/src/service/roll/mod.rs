@@ -120,6 +120,7 @@ impl Roster {
             Some(RollCall::Exclusions(number, closed)) if context.replica.is_validator(&from) => {
                 self.inquirer.hear(from, number, closed, context)
             }
+            Some(RollCall::Pledge(to)) => context.replica.pledge((&to.0, &to.1), from, RollCall::Pledged.encode()),
             Some(RollCall::Ending(set, header)) => {
                 let fit = context.replica.fit(set, &header);
                 context.replica.send_roll_call([from], RollCall::Fit(fit).encode());
