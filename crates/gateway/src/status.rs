@@ -112,6 +112,10 @@ pub enum Absence {
     LostDisk,
     /// It has taken part in a recovery that was not finished, and votes only in a later set.
     LeftEpoch,
+    /// Its disk has blocks that a recovery has dropped.
+    DroppedFork,
+    /// Its program lacks the rules that the partition has taken up.
+    OldRelease,
     WrongClock,
     StuckDisk,
 }
@@ -124,6 +128,8 @@ impl Absence {
             Absence::CutOff => "is cut off from the other validators",
             Absence::LostDisk => "has lost its latest votes",
             Absence::LeftEpoch => "has joined a recovery that was not finished, and votes only in a later set",
+            Absence::DroppedFork => "has blocks that a recovery has dropped",
+            Absence::OldRelease => "runs a release that lacks the present rules",
             Absence::WrongClock => "has a wrong clock",
             Absence::StuckDisk => "has a stuck disk",
         }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use chimera_node::roll::{Presence, call_from_outside};
-use chimera_types::{Card, Identity, LedgerId, Network, ValidatorSet};
+use chimera_node::roll::{Call, Presence, RollCall, ask_from_outside, call_from_outside};
+use chimera_types::{Card, Identity, LedgerId, Network, Rules, ValidatorSet};
 
 use crate::status::{Absence, CLOCK_ERROR_MAX_MS, LedgerStatus, ValidatorStatus};
 
@@ -45,6 +45,31 @@ pub fn objection(
         prospects.extend(of_newcomers(network, set.id.ledger, &newcomers, wait_max)?);
     }
     Ok(shortfall(next, prospects))
+}
+
+/// The same for the newcomers that [`objection`] has counted on, if their programs lack the ledger's rules.
+pub fn objection_to_releases(
+    network: &Network,
+    (set, next): (&ValidatorSet, &ValidatorSet),
+    rules: Rules,
+    mut prospects: Prospects,
+    wait_max: Duration,
+) -> Result<Option<String>> {
+    let is_counted = |card: &&Card| set.weight_of(&card.identity) == 0 && prospects.get(&card.identity) == Some(&None);
+    let newcomers = Vec::from_iter(next.validators.iter().map(|validator| &validator.card).filter(is_counted));
+    let Some(any) = newcomers.first().filter(|_| rules > Rules::V2) else { return Ok(None) };
+    // Only a call that names a leader is answered with particulars, and never by 0.2.0.
+    let call = RollCall::Call(Call { leaders: vec![any.identity], ..Call::default() });
+    let knows = |answer| match answer {
+        RollCall::Particulars(_, sides) => Some(sides.first()?.newest_rules >= rules.number()),
+        _ => None,
+    };
+    let answers =
+        ask_from_outside((network, network.base_chain(set.id.ledger)), &newcomers, (None, call), wait_max, knows)?;
+    for card in newcomers.iter().filter(|card| answers.get(&card.identity) != Some(&true)) {
+        prospects.insert(card.identity, Some(Absence::OldRelease.words().into()));
+    }
+    Ok(shortfall(next, &prospects))
 }
 
 /// The objection when the status lacks one of the ledger's partitions.

@@ -9,6 +9,9 @@ pub struct Particulars {
     pub ledger: LedgerId,
     /// It has taken part in a recovery, and so votes only in a later set.
     pub has_left_epoch: bool,
+    pub is_on_dropped_fork: bool,
+    /// The number of the newest rules that its program knows.
+    pub newest_rules: u32,
     /// The ledger has decided a block here.
     pub has_begun: bool,
     pub has_all_handovers: bool,

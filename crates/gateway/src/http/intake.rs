@@ -150,6 +150,9 @@ impl<'a> Intake<'a> {
             (Operation::SetValidators(change), Some(ledger)) if !(change.force || change.validators.is_empty()) => {
                 tokio::spawn(vet(self.router.clone(), ledger, Box::new(write)));
             }
+            (Operation::Upgrade(consent), Some(ledger)) if consent.rules > chimera_types::Rules::V2.number() => {
+                tokio::spawn(vet(self.router.clone(), ledger, Box::new(write)));
+            }
             _ => self.bucket(partition).jobs.push(Job::Write(Box::new(write))),
         }
         Ok(())

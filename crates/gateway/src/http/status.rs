@@ -19,7 +19,7 @@ const PENDING_WARNING_MS: u64 = 5_000;
 
 type Reports = BTreeMap<PartitionId, Report>;
 
-async fn reports(router: &Router, partitions: &[PartitionId], roll_call: bool) -> Reports {
+pub(super) async fn reports(router: &Router, partitions: &[PartitionId], roll_call: bool) -> Reports {
     let ask = |&partition| {
         let (sender, report) = oneshot::channel();
         router.send(partition, &mut vec![Job::Report { sender, roll_call }], &mut Outbox::default());

@@ -1,6 +1,7 @@
 //! Holds a change of validators back until the set that it would make is seen to have a running quorum.
 //!
 //! The change then leaves with the number of the set that it was checked against, and has no effect on any other.
+//! A consent to new rules is held back too, until a quorum is seen to know them. No block that has it could commit before.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,11 +9,11 @@ use std::time::Duration;
 
 use chimera_ops::wire::Body;
 use chimera_ops::{ErrorCode, OpError};
-use chimera_types::{Epoch, Identity, LedgerId, PartitionId};
+use chimera_types::{Epoch, Identity, LedgerId, PartitionId, Rules};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::status::gather;
+use super::status::{gather, reports};
 use crate::batcher::{Vetted, Write};
 use crate::errors;
 use crate::reply::{Answer, Outbox};
@@ -57,7 +58,7 @@ async fn check(
     let (start, (sender, recalled)) = (Instant::now(), oneshot::channel());
     let key = write.command.key.clone();
     router.send(base, &mut vec![Job::Recall { ledger, key, sender }], &mut Outbox::default());
-    let Ok(Ok((epoch, is_repeat))) = timeout_at(deadline.max(start + ATTEMPT_TIME_MAX), recalled).await else {
+    let Ok(Ok((epoch, present, is_repeat))) = timeout_at(deadline.max(start + ATTEMPT_TIME_MAX), recalled).await else {
         return Err(errors::unconfirmed());
     };
     if is_repeat {
@@ -65,7 +66,10 @@ async fn check(
     }
     let mut able = BTreeSet::new();
     loop {
-        let verdict = attempt(router, ledger, &write.command.body, &mut able).await;
+        let verdict = match &write.command.body {
+            &Body::Upgrade { rules } => attempt_consent(router, ledger, rules, &mut able).await.map(|()| epoch),
+            change => attempt(router, (ledger, present), change, &mut able).await,
+        };
         if verdict.is_ok() || start.elapsed() >= SILENCE_WAIT_MAX || Instant::now() + ATTEMPT_TIME_MAX > deadline {
             return verdict;
         }
@@ -73,10 +77,27 @@ async fn check(
     }
 }
 
+async fn attempt_consent(
+    router: &Router,
+    ledger: LedgerId,
+    rules: u32,
+    able: &mut BTreeSet<Identity>,
+) -> Result<(), OpError> {
+    let base = router.shared().network().base_chain(ledger);
+    let report = reports(router, &[base], true).await.remove(&base).ok_or_else(errors::behind)?;
+    let knowing = report.particulars.iter().filter(|(_, said)| said.newest_rules >= rules);
+    able.extend(knowing.map(|((_, validator), _)| *validator));
+    let set = report.serving().next().ok_or_else(errors::behind)?;
+    let why = |member: &Identity| (!able.contains(member)).then(|| "runs an older release, or doesn't answer".into());
+    let prospects = set.validators.iter().map(|member| (member.card.identity, why(&member.card.identity))).collect();
+    let refusal = |shortfall| Err(OpError::invalid("rules", format!("too few validators know these: {shortfall}")));
+    succession::shortfall(set, &prospects).map_or(Ok(()), refusal)
+}
+
 /// One roll call may miss members who are busy, so `able` keeps those that the earlier ones have found.
 async fn attempt(
     router: &Router,
-    ledger: LedgerId,
+    (ledger, rules): (LedgerId, Rules),
     body: &Body,
     able: &mut BTreeSet<Identity>,
 ) -> Result<Epoch, OpError> {
@@ -103,8 +124,11 @@ async fn attempt(
     let objection = tokio::task::spawn_blocking(move || {
         // The ledger itself refuses a change that makes no valid set.
         let next = chimera_inventory::changed_set((*seen.set).clone(), &changes, None, None, known.scheme());
-        let mut prospects = succession::of_members(&seen);
-        next.map_or(Ok(None), |next| succession::objection(&known, &seen.set, &next, &mut prospects, NEWCOMER_WAIT_MAX))
+        let (Some(next), mut prospects) = (next, succession::of_members(&seen)) else { return Ok(None) };
+        match succession::objection(&known, &seen.set, &next, &mut prospects, NEWCOMER_WAIT_MAX)? {
+            None => succession::objection_to_releases(&known, (&seen.set, &next), rules, prospects, NEWCOMER_WAIT_MAX),
+            objection => Ok(objection),
+        }
     });
     match objection.await.map_err(anyhow::Error::from).flatten() {
         Ok(None) => Ok(epoch),

@@ -33,7 +33,7 @@ pub enum Job {
     Recall {
         ledger: LedgerId,
         key: Key,
-        sender: oneshot::Sender<(Epoch, bool)>,
+        sender: oneshot::Sender<(Epoch, chimera_types::Rules, bool)>,
     },
 }
 

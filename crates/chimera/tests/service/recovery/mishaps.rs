@@ -301,3 +301,17 @@ fn newcomers_are_no_witnesses_after_a_handover_that_lost_blocks_may_have_replace
     site.hotels_plan("second");
     assert!(site.read("second.csv").contains("hotel,home,0-99,hotel"));
 }
+
+#[test]
+fn a_change_of_validators_does_not_count_on_one_with_dropped_blocks() {
+    let mut site = started(&[("a", 3, 0), ("saved", 1, 0), ("r", 0, 1)]);
+    site.back_up("a");
+    site.run("account", "book --key late hotel:home").ok();
+    site.run_at(site.api("saved"), "account", "booking late --partition hotel").ok();
+    site.stop("saved");
+    site.lose(&[GATEWAY, "a"]);
+    site.recover("plan", &["a"]);
+    site.start("saved");
+    site.await_command("status", 0, "saved has blocks that a recovery has dropped");
+    site.run("hotel", "validators set --ledger hotel a=1").exits(3);
+}

@@ -144,7 +144,10 @@ impl Roster {
         let round = self.round.as_mut().filter(is_for);
         let particulars = self.particulars.remove(&from).filter(|(sent_ms, _)| *sent_ms == presence.sent_ms);
         let particulars = particulars.map(|(_, particulars)| particulars).unwrap_or_default();
-        let answer = Answer { presence, particulars, lead_ms, doubt_ms };
+        // 0.2.0 sends no particulars, where later releases do.
+        let newest_rules = particulars.first().map(|said| said.newest_rules).or(presence.reaches.as_ref().map(|_| 2));
+        let lacks_rules = newest_rules.is_some_and(|newest| newest < context.replica.app().committed_rules().number());
+        let answer = Answer { presence, particulars, lacks_rules, lead_ms, doubt_ms };
         if let Some(round) = round {
             round.idle.insert(from);
             round.answers.insert(from, answer.clone());

@@ -13,6 +13,8 @@ use crate::status::{Absence, CLOCK_ERROR_MAX_MS};
 pub struct Answer {
     pub presence: Presence,
     pub particulars: Vec<Particulars>,
+    /// Its program can't execute the partition's blocks.
+    pub lacks_rules: bool,
     /// How far its clock is ahead of this process's, give or take `doubt_ms`.
     pub lead_ms: i64,
     pub doubt_ms: u64,
@@ -63,7 +65,12 @@ impl<'a> Verdict<'a> {
     pub fn absence_of(&self, validator: &Validator) -> Option<Absence> {
         let Some(answer) = self.answers.get(&validator.card.identity) else { return Some(Absence::Silent) };
         let seat = answer.presence.seat(self.set.id.ledger);
-        if answer.presence.disk_is_stuck {
+        let said = answer.particulars.iter().find(|said| said.ledger == self.set.id.ledger);
+        if answer.lacks_rules {
+            Some(Absence::OldRelease)
+        } else if said.is_some_and(|said| said.is_on_dropped_fork) {
+            Some(Absence::DroppedFork)
+        } else if answer.presence.disk_is_stuck {
             Some(Absence::StuckDisk)
         } else if self.lead_ms.is_some_and(|lead_ms| answer.differs_from(lead_ms)) {
             Some(Absence::WrongClock)
@@ -71,7 +78,7 @@ impl<'a> Verdict<'a> {
             Some(Absence::LostDisk)
         } else if seat.is_none_or(|seat| seat.set < self.set.id) {
             Some(Absence::CatchingUp)
-        } else if answer.particulars.iter().any(|said| said.ledger == self.set.id.ledger && said.has_left_epoch) {
+        } else if said.is_some_and(|said| said.has_left_epoch) {
             Some(Absence::LeftEpoch)
         } else if !self.leader.is_some_and(|leader| answer.reaches(&leader)) {
             // One that was behind when it was cut off stays behind, and the cut is the cause to name.
@@ -98,7 +105,7 @@ mod tests {
         let answer = |(n, &(lead_ms, reached)): (usize, &(i64, usize))| {
             let sides = vec![Seat { set: id, votes: reached < 2, lost: false }];
             let presence = Presence { sides, reaches: Some(vec![identity(reached)]), ..Presence::default() };
-            (identity(n), Answer { presence, particulars: Vec::new(), lead_ms, doubt_ms: 100 })
+            (identity(n), Answer { presence, particulars: Vec::new(), lacks_rules: false, lead_ms, doubt_ms: 100 })
         };
         let answers = validators.iter().enumerate().map(answer).collect();
         let set = ValidatorSet { id, validators: members.clone(), min_margin: 1, require_overlap: false };
