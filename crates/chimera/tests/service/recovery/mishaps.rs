@@ -315,3 +315,19 @@ fn a_change_of_validators_does_not_count_on_one_with_dropped_blocks() {
     site.await_command("status", 0, "saved has blocks that a recovery has dropped");
     site.run("hotel", "validators set --ledger hotel a=1").exits(3);
 }
+
+#[test]
+fn a_cap_that_was_changed_and_changed_back_since_the_backup_holds_no_sale_up() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    let cap =
+        |site: &Site, most: u32| site.run("hotel", &format!("rules --ledger hotel --max-per-account {most} room")).ok();
+    cap(&site, 2);
+    site.back_up("a");
+    [3, 2].into_iter().for_each(|most| drop(cap(&site, most)));
+    site.lose(&[GATEWAY, "a"]);
+    site.recover("plan", &["a"]);
+    site.await_ready(GATEWAY);
+    site.run("hotel", "stock import plan.csv --restock").ok();
+    ["first", "second"].iter().for_each(|key| drop(site.book(key)));
+    assert_eq!(site.run("account", "book --json hotel:room rail:seat").exits(3).json()["reason"], "max_per_account");
+}
