@@ -1,5 +1,6 @@
 use chimera_inventory::{Config, Inventory, SIDE_BYTES_DEFAULT};
-use chimera_ops::{Reason, Status};
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Ask, Reason, Status};
 use chimera_types::{Application, Entry, Rejection};
 use serde_json::{Value, json};
 
@@ -253,4 +254,16 @@ fn no_account_can_use_up_the_quota_with_pulls_in_vain() {
     assert!((25..40).contains(&(0..100).take_while(&mut is_ordered).count()));
     (0..2).for_each(|_| _ = chain.commit(vec![]));
     assert!(chain.app.admit(&pull_room(chain, 100)).is_ok());
+}
+
+/// A known limit: quota under a cap doesn't go home with the units, and it takes a pull to fetch it.
+#[test]
+#[should_panic = "it waits for the merge"]
+fn an_accounts_share_of_a_cap_can_be_fetched_however_long_the_outage() {
+    let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 10);
+    set_rules(&mut world, &["room"], json!({"shared": true, "max_per_account": 8}));
+    let chain = world.main();
+    (0..40).for_each(|_| _ = chain.solo(HOTEL, vec![]));
+    let entry = batch(chain, &[pull("p", "hotel", chain.time_ms, Ask::Quota(vec![(PoolDigest::of("room"), 2)]))]);
+    assert!(chain.app.admit(&entry).is_ok(), "it waits for the merge");
 }
