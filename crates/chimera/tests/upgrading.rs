@@ -98,6 +98,15 @@ impl Running {
                 json!(self.ask(json!({"op": "read_pool", "partition": partition, "ledger": ledger, "pool": pool})))
             });
             assert_eq!(shared["booked"], json!(BTreeSet::from_iter(&units)));
+            let closes = answers.iter().filter_map(|(op, _)| match op {
+                Operation::Close(close) if close.ledger == ledger && close.pools.contains(&pool) => {
+                    close.units.as_ref()
+                }
+                _ => None,
+            });
+            let closed = BTreeSet::from_iter(closes.flat_map(|units| Vec::from_iter(units.parse().unwrap().iter())));
+            let shown = [&shared, &home].into_iter().filter_map(|read| read.get("closed"));
+            assert_eq!(BTreeSet::from_iter(shown.flat_map(|list| Vec::<u16>::deserialize(list).unwrap())), closed);
             let lists = [&shared, &home].into_iter().flat_map(|read| [read.get("free"), read.get("closed")]).flatten();
             units.extend(lists.flat_map(|list| Vec::<u16>::deserialize(list).unwrap()));
             units.sort_unstable();

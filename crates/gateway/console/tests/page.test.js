@@ -15,6 +15,7 @@ const INVENTORY = [
   "hotel,room,10-14,hotel",
   "hotel,suite,0-0,hotel+rail",
   ...["twin", "firm", "shut", "annex"].map((pool) => `hotel,zone/${pool},0-3,hotel+rail`),
+  "hotel,zone/loft,0-0,hotel+rail",
   "hotel,single,0-9,hotel+rail",
   "hotel,zone/Graz/Harborline/Double/2027-07-14,0-39,air+hotel+rail",
   ...Array.from({ length: 3_000 }, (_, number) => `hotel,zone/Bern/${number},0-0,hotel`),
@@ -194,6 +195,20 @@ pageTest("after a lost answer and a reload, the form is locked until the page ha
   // There is only one suite, so a second booking would be refused.
   await shows(page.locator("#outcome"), /^booked.*nothing new.*hotelsuite0/);
   assert.ok(await page.getByLabel("Booking key").isEnabled());
+});
+
+pageTest("after a lost answer and a reload, booking again takes nothing more", async (page) => {
+  await bookInDoubt(page, "zone/loft", true);
+  await page.reload();
+  await connect(page, net.token);
+  await shows(page.locator("#outcome"), /^pending.*outcome is not known/);
+  await page.route("**/v1/ops", (route) => {
+    const { op } = route.request().postDataJSON();
+    return op === "book" ? route.continue() : route.fallback();
+  });
+  // There is only one loft, so a second booking would be refused.
+  await submit(page);
+  await shows(page.locator("#outcome"), /^present state unknown.*nothing new/);
 });
 
 /**
