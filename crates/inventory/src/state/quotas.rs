@@ -198,7 +198,7 @@ impl Side {
             let released = self.released_by(number, (pool, cap.round), released, (book, slot));
             let used = (used.len() + released.without(&used).len()) as u32;
             if self.summary.rules.proves_refusals() && self.partition == self.base {
-                self.recall(account, pool);
+                self.recall((account, to), pool);
             }
             let cap = self.summary.v2.quotas.caps.get(&pool).cloned().unwrap_or(cap);
             let spared = if to == self.partition { 0 } else { quota.min(count.into()).max(quota / 2) };

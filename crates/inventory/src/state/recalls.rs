@@ -1,7 +1,7 @@
 //! Getting back the parts of a cap that lie in partitions where the account can't pull, since a ledger there doesn't admit it.
 //!
-//! The base chain can't tell which those are. So whenever the account asks it for quota, it *recalls* that from all which
-//! might be, and those that don't know the account answer. A sealed account goes by an *alias*, the id of its seals.
+//! The base chain can't tell which those are. So whenever the account asks it for quota, it *recalls* that from all but
+//! the one that needs it. A sealed account goes by an *alias*, the id of its seals.
 
 use chimera_types::{Hash, PartitionId};
 
@@ -14,16 +14,10 @@ const RECALL_INTERVAL_MS: u64 = 10_000;
 
 impl Side {
     /// On the base chain: adds what has come back to the account's remainder, and asks for the rest.
-    pub(super) fn recall(&mut self, account: &str, pool: u32) {
+    pub(super) fn recall(&mut self, (account, to): (&str, PartitionId), pool: u32) {
         let Some(mut cap) = self.summary.v2.quotas.caps.get(&pool).cloned() else { return };
         let seal = self.summary.v2.seals.keys.get(account).map(id_of);
-        let may_be_closed = |peer: &PartitionId| {
-            // The network may know of further partitions by now, but the genesis never changes.
-            let ledgers = self.network.genesis().partitions.get(usize::from(*peer));
-            let admits = |&ledger| self.network.ledger(ledger).accounts.contains_key(account);
-            seal.is_some() || ledgers.is_none_or(|ledgers| !ledgers.iter().all(admits))
-        };
-        let peers = Vec::from_iter(self.summary.peers().filter(may_be_closed));
+        let peers = Vec::from_iter(self.summary.peers().filter(|&peer| peer != to));
         if peers.is_empty() || self.is_private(pool) {
             return;
         }

@@ -317,3 +317,12 @@ fn a_unit_that_was_booked_after_the_count_is_not_added_to_those_that_were_counte
         assert_eq!(chain.send_batch(entry, &trip("b", 1)).status, status);
     }
 }
+
+#[test]
+fn an_account_that_a_third_ledger_has_removed_can_use_all_of_its_cap() {
+    let mut world = capped_world();
+    world.send(json!({"op": "admit_account", "key": "out", "ledger": "air", "account": ACCOUNT, "identities": []}));
+    set_rules(&mut world, &["room"], json!({"max_per_account": 13}));
+    assert_eq!(try_capped(&mut world, trip("a", 13), &["hotel", "hotel+rail"]).status, Status::Committed);
+    assert_eq!(try_capped(&mut world, trip("b", 1), &["hotel", "hotel+rail"]).status, Status::Refused);
+}
