@@ -26,6 +26,9 @@ impl PullTask {
             self.round.heard.insert((here, ledger));
         }
         let app = context.replica.app();
+        // The round may have begun before the gateway noted that a ledger here has removed the account.
+        let signer = context.shared.authority.signers.get(&None);
+        let can_pull = can_pull && signer.is_some_and(|(author, secret)| app.may_sign(author, &secret.identity()));
         let Sight { pullable, possible, transits } = app.sight(self.bundle(), ledger, context.wall_ms);
         let round = &mut self.round;
         round.transits.extend(transits);
