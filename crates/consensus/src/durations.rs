@@ -48,6 +48,8 @@ pub const ANNOUNCED_MARGIN_MAX: Duration = ms(1_000);
 pub const ANNOUNCEMENT_LIFETIME: Duration = ms(2_000);
 /// Two leaders within this time that had only stalled show that the margin is too short.
 pub const MISJUDGMENT_LIFETIME: Duration = ms(10_000);
+/// A leader that keeps its pace for this long after a commit shows that the long stalls of the last ones are over.
+pub const STEADY_AFTER: Duration = ms(2_000);
 /// How long a peer stays suspected after the last probe or broken connection.
 pub const SUSPICION_LIFETIME: Duration = ms(3_000);
 /// How long the lateness of an answer counts, and how long a leader's stall takes to be forgotten by half.

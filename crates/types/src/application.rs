@@ -65,9 +65,9 @@ pub struct Execution {
 /// What a faulty leader could abuse in a valid block.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Concerns {
-    /// An entry was put off for the work of its author's earlier ones. The author may have sent too much, or the leader
-    /// may have replayed those.
-    pub crowds_out: bool,
+    /// An entry of this author was put off for the work of older ones, which the leader may have replayed. That never
+    /// happens in a block that has an author's entries newest first, by [`Application::date_of`] and then by their hashes.
+    pub crowds_out: Option<Party>,
     /// Validators sign it only by hand.
     pub is_recovery: bool,
     /// It drops records, which reads then miss although it isn't decided.
@@ -138,6 +138,11 @@ pub trait Application {
     /// Otherwise that takes a quorum's. Replicas needn't agree on this.
     fn is_affordable(&self, _entries: &[Entry]) -> bool {
         true
+    }
+
+    /// Who has signed an entry, and when by its own word.
+    fn date_of(&self, _entry: &Entry) -> Option<(Party, u64)> {
+        None
     }
 
     /// Like [`Application::execute`], for a caller that has the [`Entry::hash`] of each entry already.

@@ -24,6 +24,10 @@ pub enum Command {
     Recovery(Arc<ValidatorSet>),
     /// A bundle whose block drops old records.
     Pruning,
+    /// A bundle that takes so many milliseconds to execute.
+    Slow(u64),
+    /// The rival's, with its date. It uses up the rival's share of a block.
+    Heavy(u64),
 }
 
 impl Command {
@@ -63,6 +67,10 @@ pub struct Tape {
     /// With this too, followers are offered snapshots. It is the length of their guides.
     pub guide_bytes: Option<usize>,
     pub piece_bytes: usize,
+    /// How long every joint block takes that is no merge.
+    pub slowness_ms: u64,
+    /// How long the blocks have taken, since a driver last took this.
+    pub spent_ms: u64,
 }
 
 impl Default for Tape {
@@ -76,6 +84,8 @@ impl Default for Tape {
             long_blocks: [Hash::ZERO; 8],
             guide_bytes: None,
             piece_bytes: 1,
+            slowness_ms: 0,
+            spent_ms: 0,
         }
     }
 }
@@ -90,9 +100,11 @@ impl Frozen for Tape {
 impl Application for Tape {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let (owner, author, work) = match Command::of(entry).ok_or(Rejection::Invalid)? {
-            Command::Bundle(_) | Command::Large(..) | Command::Pruning => (None, Party::account("account"), 1),
+            Command::Bundle(_) | Command::Large(..) | Command::Pruning | Command::Slow(_) => {
+                (None, Party::account("account"), 1)
+            }
             Command::Rivals(_, work) => (None, Party::account("rival"), work),
-            Command::CrowdedOut(_) => (None, Party::account("rival"), 1),
+            Command::CrowdedOut(_) | Command::Heavy(_) => (None, Party::account("rival"), 1),
             Command::Recovery(_) => return Err(Rejection::Stale),
             Command::Own(ledger, _) => (Some(ledger), Party::Operator(ledger), 1),
             Command::NextSet(set) => (Some(set.id.ledger), Party::Operator(set.id.ledger), 1),
@@ -112,8 +124,18 @@ impl Application for Tape {
         let due = (draft.height.is_multiple_of(self.snapshot_every) && joint)
             || (draft.height.is_multiple_of(REQUESTS_PER_SNAPSHOT) && entries.contains(&Entry::SnapshotRequest));
         let has = |is_it: fn(Command) -> bool| entries.iter().filter_map(Command::of).any(is_it);
+        self.spent_ms += if joint { self.slowness_ms } else { 0 };
+        let mut heavy = Vec::new();
+        for command in entries.iter().filter_map(Command::of) {
+            match command {
+                Command::Slow(ms) => self.spent_ms += ms,
+                Command::Heavy(date_ms) => heavy.push(date_ms),
+                _ => {}
+            }
+        }
+        let crowds_out = has(|command| matches!(command, Command::CrowdedOut(_))) || !heavy.iter().rev().is_sorted();
         let concerns = Concerns {
-            crowds_out: has(|command| matches!(command, Command::CrowdedOut(_))),
+            crowds_out: crowds_out.then(|| Party::account("rival")),
             is_recovery: has(|command| matches!(command, Command::Recovery(_))),
             prunes: has(|command| matches!(command, Command::Pruning)),
         };
@@ -134,6 +156,10 @@ impl Application for Tape {
                 .collect(),
             concerns,
         })
+    }
+
+    fn date_of(&self, entry: &Entry) -> Option<(Party, u64)> {
+        if let Command::Heavy(date_ms) = Command::of(entry)? { Some((Party::account("rival"), date_ms)) } else { None }
     }
 
     fn discard(&mut self, _: &Hash) {}

@@ -3,10 +3,13 @@
 //! Parties take turns by work, and so do the senders within a party. Both levels are self-clocked fair queues: whoever
 //! would have been served least after its next entry goes first, and a newcomer counts as served like the last to go.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chimera_types::{Admission, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Entry, Hash, Identity, LedgerId, Party};
+use chimera_types::{
+    Admission, Application, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Entry, Hash, Identity, LedgerId, Party,
+};
 
 use super::throttle::Throttle;
 use super::{Submitter, Usage, cost_of};
@@ -119,6 +122,21 @@ impl Picked {
             self.hashes.push(entry.hash());
             self.entries.push(entry);
         }
+    }
+
+    /// Changes only the order of one author's entries among themselves. Returns whether that was another.
+    pub fn put_newest_first(&mut self, app: &dyn Application, author: Party) -> bool {
+        let date_of = |entry| app.date_of(entry).filter(|(of, _)| *of == author).map(|(_, date)| date);
+        let own =
+            |(place, entry): (usize, _)| Some((place, (date_of(entry)?, self.hashes[place], Entry::clone(entry))));
+        let (places, mut dated): (Vec<_>, Vec<_>) = self.entries.iter().enumerate().filter_map(own).unzip();
+        dated.sort_by_key(|&(date, hash, _)| Reverse((date, hash)));
+        let mut has_changed = false;
+        for (place, (_, hash, entry)) in places.into_iter().zip(dated) {
+            has_changed |= self.hashes[place] != hash;
+            (self.hashes[place], self.entries[place]) = (hash, entry);
+        }
+        has_changed
     }
 }
 

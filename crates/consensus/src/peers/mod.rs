@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use chimera_types::{Identity, LedgerId, Position};
 
-use self::stalls::{GROWTH_MAX, Longest, OwnStalls};
+use self::stalls::{CommonStalls, GROWTH_MAX, Longest, OwnStalls};
 use crate::Message;
 use crate::context::Context;
 use crate::durations::{
@@ -65,6 +65,7 @@ pub(crate) struct FailureDetector {
     ambient_delay: Duration,
     /// The longest that a leader's heartbeat has been overdue lately.
     stall: Longest,
+    common_stalls: CommonStalls,
     own_stalls: OwnStalls,
     /// The last leader that came back after counting as silent, and when.
     misjudged: Option<(Identity, Duration)>,
@@ -97,6 +98,7 @@ impl FailureDetector {
         {
             let slack = std::mem::replace(&mut peer.slack, promised - interval);
             self.note_stall(cx, from, (now + slack).saturating_sub(due));
+            self.common_stalls.on_heartbeat(now);
         }
     }
 
@@ -140,6 +142,13 @@ impl FailureDetector {
             overdue.min(margin * GROWTH_MAX / STALLS_PER_MARGIN) * u32::from(overdue * STALLS_PER_MARGIN < MARGIN_MAX)
         };
         self.stall.raise(counted, now);
+        let unheard = overdue.saturating_sub(self.own_stalls.lost_since(now.saturating_sub(overdue)));
+        self.common_stalls.note(cx, leader, unheard);
+    }
+
+    /// A block that is no merge has been committed, or a joint leader says that it has none to make.
+    pub fn on_commit(&mut self, cx: &Context) {
+        self.common_stalls.on_commit(cx.now.monotonic);
     }
 
     /// The driver should begin the next turn then. If it is late, this replica has stalled.
@@ -148,7 +157,8 @@ impl FailureDetector {
     }
 
     pub fn on_clock(&mut self, cx: &Context) {
-        self.own_stalls.on_clock(cx.now.monotonic);
+        let stall = self.own_stalls.on_clock(cx.now.monotonic);
+        self.common_stalls.note(cx, cx.me, stall);
     }
 
     pub fn on_vote_logged(&mut self, cx: &Context, position: Position) {
@@ -160,8 +170,9 @@ impl FailureDetector {
         self.own_stalls.watch_disk(is_durable, cx.now.monotonic);
     }
 
-    fn own_margin(&self, cx: &Context) -> Duration {
-        STALLS_PER_MARGIN * self.own_stalls.longest(cx.now.monotonic)
+    /// The margin by the stalls that faulty peers can't feign.
+    fn proven_margin(&self, cx: &Context) -> Duration {
+        STALLS_PER_MARGIN * self.own_stalls.longest(cx.now.monotonic).max(self.common_stalls.get(cx.now.monotonic))
     }
 
     /// When a wait that began `since` has lasted for this `length`, not counting this replica's last stall.
@@ -230,7 +241,7 @@ impl FailureDetector {
 
     pub fn on_pong(&mut self, cx: &Context, from: Identity, sent_us: u64) {
         let (sent, now) = (Duration::from_micros(sent_us), cx.now.monotonic);
-        let own_margin = self.own_margin(cx);
+        let proven_margin = self.proven_margin(cx);
         let is_member = cx.members.everyone().committee.index_of(&from).is_some();
         let Some(peer) = self.peers.get_mut(&from) else { return };
         peer.answered_us = sent_us;
@@ -238,7 +249,7 @@ impl FailureDetector {
             return;
         }
         let lateness = now.saturating_sub(sent + cx.round_trip_to(&from));
-        let slow = lateness > SLOW_BY + (2 * DELAYS_PER_MARGIN * self.ambient_delay).max(own_margin);
+        let slow = lateness > SLOW_BY + (2 * DELAYS_PER_MARGIN * self.ambient_delay).max(proven_margin);
         peer.answers.truncate(ANSWERS_KEPT - 1);
         peer.answers.push_front((lateness, now));
         // One stall delays the answers to all the probes that were sent during it.
@@ -289,7 +300,7 @@ impl FailureDetector {
         (DELAYS_PER_MARGIN * self.ambient_delay)
             .max(STALLS_PER_MARGIN * self.stall.get(cx.now.monotonic))
             .clamp(MARGIN_MIN, MARGIN_MAX)
-            .max(self.own_margin(cx))
+            .max(self.proven_margin(cx))
     }
 
     /// How long to wait for what takes a few round trips and some work.
@@ -427,6 +438,28 @@ mod tests {
             detector.on_message(&cx, peer(leader));
             assert_eq!(detector.margin(&cx), margin);
         }
+    }
+
+    #[test]
+    fn stalls_of_any_length_count_once_over_a_third_of_its_own_ledger_has_had_them() {
+        let (mut cx, mut detector) = watching();
+        let margins = [1, 4, 5, 1, 2].map(|leader| {
+            detector.watch(&cx, &[peer(leader)], &[peer(leader)]);
+            cx.now.monotonic = detector.overdue_at(&cx, &peer(leader)).unwrap() + ms(30_000);
+            detector.on_heartbeat(&cx, peer(leader), HEARTBEAT, HEARTBEAT);
+            detector.margin(&cx)
+        });
+        assert_eq!(margins, [MARGIN_MIN, MARGIN_MIN, MARGIN_MIN, MARGIN_MIN, ms(60_000)]);
+    }
+
+    #[test]
+    fn a_replica_that_was_paused_does_not_take_that_for_a_stall_of_its_leader_too() {
+        let (mut cx, mut detector) = watching();
+        detector.expect_turn(&cx, cx.now.monotonic + ms(10));
+        cx.now.monotonic += ms(30_000);
+        detector.on_clock(&cx);
+        detector.on_heartbeat(&cx, peer(1), HEARTBEAT, HEARTBEAT);
+        assert_eq!(detector.margin(&cx), 3 * MARGIN_MIN);
     }
 
     #[test]

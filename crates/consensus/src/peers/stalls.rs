@@ -1,16 +1,21 @@
 //! How long threads have lately stood still: leaders', by their heartbeats, and this replica's own.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chimera_types::Position;
+use chimera_types::{Identity, Position};
 
-use crate::durations::{MARGIN_MIN, OWN_STALL_MAX, STALL_HALF_LIFE};
+use crate::context::Context;
+use crate::durations::{MARGIN_MAX, MARGIN_MIN, OWN_STALL_MAX, STALL_HALF_LIFE, STEADY_AFTER};
 
 /// A long stall is rare even on a starved machine, so it is remembered for this many times its length, by half.
 const HALF_LIFE_PER_LENGTH: u32 = 10;
 /// One stall can make the longest this many times longer, so that a single pause leaves no lasting mark.
 pub(super) const GROWTH_MAX: u32 = 3;
+
+/// A leader's long stall is remembered for this many times its length, in which many others can have had their turn.
+const MEMORY_PER_LENGTH: u32 = 100;
 
 /// The longest recent stall, which fades.
 #[derive(Default)]
@@ -38,6 +43,53 @@ impl Longest {
     }
 }
 
+/// Stalls too long to forgive any one leader. Once leaders with over a third of a ledger's weight have come back from such,
+/// one of them is correct, and the work or the machines are that slow. No limit applies then, since another leader would
+/// do no better. It all ends when a leader keeps its pace after a commit.
+#[derive(Default)]
+pub(super) struct CommonStalls {
+    /// The longest of each leader and of this replica, and when it ended.
+    by_leader: BTreeMap<Identity, (Duration, Duration)>,
+    common: Longest,
+    /// The first commit since the last stall, or a leader's word that nothing waits for one.
+    committed_at: Option<Duration>,
+}
+
+impl CommonStalls {
+    pub fn note(&mut self, cx: &Context, leader: Identity, length: Duration) {
+        if length < MARGIN_MAX {
+            return;
+        }
+        let (now, committee) = (cx.now.monotonic, &cx.members.everyone().committee);
+        self.committed_at = None;
+        self.by_leader.retain(|_, (length, at)| now < *at + MEMORY_PER_LENGTH * *length);
+        let longest = self.by_leader.entry(leader).or_default();
+        *longest = (length, now).max(*longest);
+        let is_common = |least: &Duration| {
+            let stalled = self.by_leader.iter().filter(|(_, (length, _))| length >= least);
+            let vouched = committee.vouched(stalled.clone().filter_map(|(leader, _)| committee.index_of(leader)));
+            // One validator, however heavy, may just have been paused.
+            stalled.count() > 1 && cx.mine().iter().any(|ledger| vouched.contains(ledger))
+        };
+        let common = self.by_leader.values().map(|&(length, _)| length).filter(is_common).max();
+        self.common.raise(common.unwrap_or_default(), now);
+    }
+
+    pub fn on_commit(&mut self, now: Duration) {
+        self.committed_at.get_or_insert(now);
+    }
+
+    pub fn on_heartbeat(&mut self, now: Duration) {
+        if self.committed_at.is_some_and(|at| now >= at + STEADY_AFTER) {
+            *self = CommonStalls::default();
+        }
+    }
+
+    pub fn get(&self, now: Duration) -> Duration {
+        self.common.get(now)
+    }
+}
+
 /// A replica that gets no core, or waits for its disk, can't tell a silent leader from its own deafness. And when it is
 /// starved the others probably are too, since they run the same blocks. No peer can forge this measure.
 #[derive(Default)]
@@ -56,11 +108,12 @@ impl OwnStalls {
         self.turn_due.set(Some(at));
     }
 
-    pub fn on_clock(&mut self, now: Duration) {
-        if let Some(due) = self.turn_due.get().filter(|&due| due < now) {
-            self.turn_due.set(Some(now));
-            self.note(due, now);
-        }
+    /// Returns how late it is.
+    pub fn on_clock(&mut self, now: Duration) -> Duration {
+        let Some(due) = self.turn_due.get().filter(|&due| due < now) else { return Duration::ZERO };
+        self.turn_due.set(Some(now));
+        self.note(due, now);
+        now - due
     }
 
     pub fn on_vote_logged(&mut self, position: Position, now: Duration) {

@@ -39,7 +39,7 @@ impl Lead {
     /// `None` while it must wait, and once it has begun.
     pub fn start(&self, facts: Facts, app: &dyn Application, ballot: &Ballot) -> Option<Start> {
         let Facts { cx, chain, voter, pacemaker, detector, offers, .. } = facts;
-        if self.last.is_some() || !ballot.ledgers().all(|ledger| facts.has_caught_up(ledger)) {
+        if self.last.is_some() || self.held.is_some() || !ballot.ledgers().all(|ledger| facts.has_caught_up(ledger)) {
             return None;
         }
         // Whoever is locked on a polka has its block, and will serve it soon.
@@ -90,6 +90,9 @@ impl Lead {
         mempool: &Mempool,
         ballot: &Ballot,
     ) -> Option<Duration> {
+        if self.held.is_some() {
+            return Some(facts.cx.now.monotonic);
+        }
         let (cx, tip) = (facts.cx, self.tip(facts)?);
         let handed_over = ballot.sets.iter().all(|set| tip.child_link(set.ledger).is_some_and(|link| link.set == *set));
         let merging = ballot.is_joint() && tip.draft().is_merge();
@@ -126,7 +129,9 @@ impl Lead {
 
     /// The links of a block on top of the last proposal.
     pub fn next_links(&self, ballot: &Ballot) -> Option<Vec<Link>> {
-        self.last.map(|last| ballot.sets.iter().map(|&set| Link { set, parent: last.block }).collect())
+        self.last
+            .filter(|_| self.held.is_none())
+            .map(|last| ballot.sets.iter().map(|&set| Link { set, parent: last.block }).collect())
     }
 
     /// Executes a new block on these parents.
@@ -169,8 +174,20 @@ impl Lead {
         draft.settled = height_to_settle(facts, ballot, &draft, parent, wanted);
         // Under rules that this program lacks, execution fails and the lead is given up.
         let rules = Rules::for_new_block(app.agreed_rules(&draft));
-        draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
-        let execution = app.execute_hashed(&draft, &picked.entries, &picked.hashes)?;
+        self.overspenders.iter().for_each(|&author| _ = picked.put_newest_first(app, author));
+        let execution = loop {
+            draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
+            let execution = app.execute_hashed(&draft, &picked.entries, &picked.hashes)?;
+            // Voters would take this author's older entries for replays.
+            let author = execution.concerns.crowds_out.filter(|&author| self.overspenders.insert(author));
+            if !author.is_some_and(|author| picked.put_newest_first(app, author)) {
+                break execution;
+            }
+            let discarded = Header { draft: draft.clone(), results: execution.results }.hash();
+            if !tree.contains(&discarded) {
+                app.discard(&discarded);
+            }
+        };
         self.on_built(cx, execution.work.iter().map(|(_, work)| work).sum(), early);
         let block = Block { header: Header { draft, results: execution.results.clone() }, entries: picked.entries };
         Ok(Built { block: Arc::new(block), entry_hashes: picked.hashes, execution })

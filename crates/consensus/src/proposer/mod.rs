@@ -2,6 +2,7 @@
 //! handed off.
 
 mod building;
+mod dating;
 mod heartbeats;
 mod opening;
 mod tempo;
@@ -12,9 +13,11 @@ mod window;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, LedgerId, Signers, Statement};
+use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, LedgerId, Party, Signers, Statement};
 
 pub(crate) use self::building::{Content, Start, promises_more, verdict};
+use self::dating::Held;
+pub(crate) use self::dating::Release;
 use self::opening::{Opening, Tip};
 pub use self::tempo::Busiest;
 use self::tempo::Tempo;
@@ -55,6 +58,11 @@ pub(crate) struct Lead {
     reports: BTreeSet<Identity>,
     locks: BTreeMap<(Identity, LedgerId), Mark>,
     last: Option<Proposed>,
+    held: Option<Held>,
+    /// A slow block's height, and until when the next waits for its polka. It would grow too old in the voters' queues.
+    awaited: Option<(Height, Duration)>,
+    /// The authors who have sent more than their share of a block. Blocks have their entries newest first from then on.
+    overspenders: BTreeSet<Party>,
     /// The ballot has had no proposal, or no block of its own. After a handover it has had neither, but has a `last`.
     is_new: bool,
     owes_block: bool,
@@ -131,6 +139,7 @@ impl Lead {
         let last = self.last.filter(|_| !self.window.is_full() && self.handing_off(cx, detector).is_none())?;
         let paced =
             self.built_at + self.tempo.gap_after(last.bytes, &cx.config.timing, cx.busiest, detector.ambient_delay());
+        let paced = self.awaited.map_or(paced, |(_, until)| paced.max(until));
         let tail = last.more.then_some(self.built_at + TAIL_DELAY);
         if work || self.owes_block {
             Some(paced)
@@ -275,6 +284,7 @@ impl Proposer {
             let lead = match old.extract_if(.., |known, _| same(known)).next() {
                 Some((known, lead)) if known == ballot => lead,
                 Some((_, lead)) if lead.last.is_some() => Lead {
+                    held: None,
                     is_new: true,
                     owes_block: true,
                     planner,
@@ -286,6 +296,9 @@ impl Proposer {
                     reports: BTreeSet::from([cx.me]),
                     locks: BTreeMap::new(),
                     last: None,
+                    held: None,
+                    awaited: None,
+                    overspenders: BTreeSet::new(),
                     is_new: true,
                     owes_block: true,
                     built_at: Duration::ZERO,
@@ -341,6 +354,7 @@ impl Proposer {
         if statement.kind == Kind::OneB {
             lead.tempo.on_polka(statement.height, round_trip, now);
         }
+        lead.awaited.take_if(|(height, _)| *height <= statement.height);
         lead.window.on_delivered(statement.height, round_trip, now);
     }
 

@@ -136,8 +136,11 @@ impl<D: Disk> Deciding<'_, D> {
         self.mempool.on_decided(node, ledger);
         self.verdicts.on_decided(&block.header.draft);
         self.quota.on_decided(node);
-        if node.concerns.crowds_out {
+        if node.concerns.crowds_out.is_some() {
             self.pacemaker.on_crowding_out(ledger);
+        }
+        if committed && !block.header.draft.is_merge() {
+            self.detector.on_commit(cx);
         }
         self.app.decide(ledger, &hash);
         self.rejoin.on_decided(cx, ledger, &block);

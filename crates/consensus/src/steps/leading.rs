@@ -12,7 +12,7 @@ use super::voting::voting;
 use crate::executor::surroundings;
 use crate::facts::{Facts, facts};
 use crate::mempool::Mempool;
-use crate::proposer::{self, Content, Proposer, Start};
+use crate::proposer::{self, Content, Proposer, Release, Start};
 use crate::{Heartbeat, Lack, Note, Proposal};
 
 steps! {
@@ -25,6 +25,9 @@ const FILLERS_MAX: usize = 3;
 impl<D: Disk> Leading<'_, D> {
     pub fn lead(&mut self) {
         for ballot in &self.proposer.ballots().cloned().collect::<Vec<_>>() {
+            if self.release(ballot) {
+                continue;
+            }
             match self.proposer.get(ballot).and_then(|lead| lead.start(facts!(self), self.app, ballot)) {
                 Some(Start::Propose(block, quorums)) => self.propose(ballot, block, quorums),
                 Some(Start::Build(links)) => self.build(ballot, links, Content::Entries),
@@ -54,16 +57,37 @@ impl<D: Disk> Leading<'_, D> {
 
     fn build(&mut self, ballot: &Ballot, links: Vec<Link>, content: Content) {
         let Some(lead) = self.proposer.get_mut(ballot) else { return };
-        match (lead.is_new(), lead.build(facts!(self), (self.app, self.mempool), ballot, links, content)) {
-            (is_new, Ok(built)) => {
+        match lead.build(facts!(self), (self.app, self.mempool), ballot, links, content) {
+            Ok(built) => {
                 let block = self.executor.adopt_own(&mut surroundings!(self), built);
-                self.propose(ballot, block, if is_new { facts!(self).justification(ballot) } else { Vec::new() });
+                match lead.hold(facts!(self), &block) {
+                    true => self.proposer.beat_at_once(),
+                    false => self.propose_own(ballot, block),
+                }
             }
-            (_, Err(problem)) => {
-                self.proposer.abandon(ballot);
-                self.outbox.note(Note::InvalidBlock(problem));
-            }
+            Err(problem) => self.abandon(ballot, problem),
         }
+    }
+
+    /// Returns whether a block was held. Another must wait for the next turn then, or this one would leave only after it.
+    fn release(&mut self, ballot: &Ballot) -> bool {
+        match self.proposer.get_mut(ballot).map_or(Ok(None), |lead| lead.release(facts!(self), self.app)) {
+            Ok(None) => return false,
+            Ok(Some(Release::Propose(block))) => self.propose_own(ballot, block),
+            Ok(Some(Release::Adopt(built))) => drop(self.executor.adopt_own(&mut surroundings!(self), built)),
+            Err(problem) => self.abandon(ballot, problem),
+        }
+        true
+    }
+
+    fn abandon(&mut self, ballot: &Ballot, problem: String) {
+        self.proposer.abandon(ballot);
+        self.outbox.note(Note::InvalidBlock(problem));
+    }
+
+    fn propose_own(&mut self, ballot: &Ballot, block: Arc<Block>) {
+        let is_new = self.proposer.get(ballot).is_some_and(|lead| lead.is_new());
+        self.propose(ballot, block, if is_new { facts!(self).justification(ballot) } else { Vec::new() });
     }
 
     fn propose(&mut self, ballot: &Ballot, block: Arc<Block>, mut quorums: Vec<Quorum>) {

@@ -103,6 +103,9 @@ impl Traffic<'_> {
             self.detector.on_announced_margin(cx, announced);
         }
         self.detector.on_heartbeat(cx, from, interval, promised);
+        if heartbeat.idle && ballot.is_joint() {
+            self.detector.on_commit(cx);
+        }
         for ledger in ballot.ledgers() {
             self.pacemaker.on_heartbeat(cx, ledger, heartbeat.handoff);
             self.offers.on_heartbeat(ledger, heartbeat.tip);

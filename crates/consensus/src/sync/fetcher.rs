@@ -12,7 +12,9 @@ use super::sources::{Sources, recent_speaker};
 use super::{FETCH_BLOCKS_MAX, Inquiry, inquiry};
 use crate::Message;
 use crate::context::Context;
-use crate::durations::{FEED_PATIENCE, FETCH_GRACE, FETCH_RETRY_DELAY, FETCH_TIMEOUT, MARGIN_MIN, SOURCE_TURN};
+use crate::durations::{
+    FEED_PATIENCE, FETCH_GRACE, FETCH_RETRY_DELAY, FETCH_TIMEOUT, MARGIN_MIN, OWN_STALL_MAX, SOURCE_TURN,
+};
 use crate::outbox::Outbox;
 use crate::peers::FailureDetector;
 
@@ -274,8 +276,9 @@ impl Fetcher {
     }
 }
 
+/// Whatever holds a leader up, asking another peer costs little.
 fn answer_timeout(cx: &Context, detector: &FailureDetector) -> Duration {
-    FETCH_TIMEOUT + 2 * (detector.margin(cx) - MARGIN_MIN)
+    FETCH_TIMEOUT + 2 * (detector.margin(cx).min(2 * OWN_STALL_MAX) - MARGIN_MIN)
 }
 
 #[cfg(test)]

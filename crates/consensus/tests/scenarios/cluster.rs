@@ -27,6 +27,8 @@ pub struct Cluster {
     replicas: Vec<Option<Replica<Tape, MemoryDisk>>>,
     wire: VecDeque<(Duration, usize, usize, Option<Message>)>,
     pub now: Duration,
+    /// Until when slow blocks keep each thread.
+    busy_until: [Duration; GATEWAY + 1],
     pub cut: BTreeSet<usize>,
     /// Which of a sender's messages are lost.
     pub losing: Option<fn(usize, &Message) -> bool>,
@@ -123,6 +125,7 @@ impl Cluster {
             replicas: (0..=GATEWAY).map(|_| None).collect(),
             wire: VecDeque::new(),
             now: Duration::from_secs(100),
+            busy_until: Default::default(),
             cut: BTreeSet::new(),
             losing: None,
             severed: BTreeSet::new(),
@@ -208,7 +211,7 @@ impl Cluster {
 
     /// Sends a message, or else the news that the connection has broken.
     fn post(&mut self, from: usize, to: usize, mut message: Option<Message>) {
-        let mut at = self.now + DELAY;
+        let mut at = self.now.max(self.busy_until[from]) + DELAY;
         if let Some(((_, tamper), message)) = self.tampering.filter(|(who, _)| *who == from).zip(message.as_mut()) {
             at += tamper(message, self.now);
         }
@@ -217,6 +220,10 @@ impl Cluster {
             at = at.max(*busy_until) + Duration::from_millis(bytes as u64) / *rate;
             (*busy_until, self.narrow_bytes) = (at, self.narrow_bytes + bytes);
         }
+        self.deliver_at(at, from, to, message);
+    }
+
+    fn deliver_at(&mut self, at: Duration, from: usize, to: usize, message: Option<Message>) {
         self.wire.insert(self.wire.partition_point(|(other, ..)| *other <= at), (at, from, to, message));
     }
 
@@ -255,6 +262,10 @@ impl Cluster {
             self.now += Duration::from_millis(1);
             let mut woken = BTreeSet::from([GATEWAY]);
             while let Some((_, from, to, message)) = self.wire.pop_front_if(|(at, ..)| *at <= self.now) {
+                if self.is_busy(to) {
+                    self.deliver_at(self.busy_until[to], from, to, message);
+                    continue;
+                }
                 let (sender, clock) = (self.secrets[from].identity(), self.clock_of(to));
                 match (self.replicas[to].as_mut(), message) {
                     _ if self.cut.contains(&from) != self.cut.contains(&to) => {}
@@ -266,18 +277,41 @@ impl Cluster {
                     (None, None) => {}
                 }
                 woken.insert(to);
+                if self.replicas[to].as_ref().is_some_and(|replica| replica.app().spent_ms > 0) {
+                    self.turn(to);
+                }
             }
             for index in 0..=GATEWAY {
-                if self.replicas[index].as_ref().is_some_and(|r| woken.contains(&index) || r.deadline() <= self.now) {
+                let is_woken = woken.contains(&index) || self.busy_until[index] == self.now;
+                if !self.is_busy(index)
+                    && self.replicas[index].as_ref().is_some_and(|r| is_woken || r.deadline() <= self.now)
+                {
                     self.turn(index);
                 }
             }
         }
     }
 
+    fn is_busy(&self, index: usize) -> bool {
+        self.now < self.busy_until[index]
+    }
+
     fn turn(&mut self, index: usize) {
         let clock = self.clock_of(index);
-        for output in fakes::turn(self.replica(index), clock) {
+        let (mut outputs, me) = (fakes::turn(self.replica(index), clock), self.secrets[index].identity());
+        let spent = Duration::from_millis(std::mem::take(&mut self.replica(index).app_mut().spent_ms));
+        // A real gateway executes no block.
+        if !spent.is_zero() && index != GATEWAY {
+            // A real driver passes a block on before it is executed.
+            let is_relayed = |output: &mut Output| matches!(output, Output::Send { message: Message::Proposal(p), .. } if p.route.aggregators[0] != me);
+            self.handle(index, outputs.extract_if(.., is_relayed).collect());
+            self.busy_until[index] = self.now + spent;
+        }
+        self.handle(index, outputs);
+    }
+
+    fn handle(&mut self, index: usize, outputs: Vec<Output>) {
+        for output in outputs {
             match output {
                 Output::Send { message, .. } if self.losing.is_some_and(|loses| loses(index, &message)) => {}
                 Output::Send { message: Message::Proposal(_), .. } if self.withholding.contains(&index) => {}

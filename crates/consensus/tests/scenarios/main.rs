@@ -14,6 +14,7 @@ mod pacemaker;
 mod partner;
 mod relays;
 mod retired;
+mod slow_blocks;
 mod snapshots;
 mod standbys;
 mod verdicts;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use chimera_ops::{Author, Batch, Reason, SIGNATURE_WORK};
 use chimera_types::merkle::Tree;
 use chimera_types::{
-    BLOCK_WORK_MAX, Concerns, Draft, EXTRACT_BYTES_MAX, Entry, Execution, Footprint, Hash, Header, RESULTS_DIFFER,
-    Results, Rules, ValidatorSet,
+    Application, BLOCK_WORK_MAX, Concerns, Draft, EXTRACT_BYTES_MAX, Entry, Execution, Footprint, Hash, Header, Party,
+    RESULTS_DIFFER, Results, Rules, ValidatorSet,
 };
 
 use crate::channels::Commitment;
@@ -45,7 +45,7 @@ struct Run<'a> {
     /// How many old records it has looked at, if any of them went.
     pruned: u64,
     footprint: Footprint,
-    is_recovery: bool,
+    concerns: Concerns,
 }
 
 fn spend(spent: &mut u64, work: u64) -> Result<(), String> {
@@ -107,13 +107,25 @@ impl Inventory {
             if run.place.trades && !self.market(draft).has_lapsed_holds() {
                 self.market(draft).carry_out_orders();
             }
-            if run.place.parts.len() < self.sides.len() && rules.sends_shared_units_home() && !run.is_recovery {
+            if run.place.parts.len() < self.sides.len() && rules.sends_shared_units_home() && !run.concerns.is_recovery
+            {
                 self.end_solo_block(&mut run);
             }
+            run.concerns.crowds_out = self.crowded_out(rules, entries, hashes);
             self.finish(run, hashes, batches, entries.contains(&Entry::SnapshotRequest), expected)
         });
         self.end_block(result.is_ok());
         result
+    }
+
+    /// See [`Concerns::crowds_out`]. Where batches have no dates, nothing shows that those which came first are no replays.
+    fn crowded_out(&self, rules: Rules, entries: &[Entry], hashes: &[Hash]) -> Option<Party> {
+        self.scratch.meter.crowded_out().find(|&party| {
+            let dated = entries.iter().zip(hashes).filter_map(|(entry, hash)| Some((self.date_of(entry)?, hash)));
+            let is_newest_first =
+                dated.filter(|((author, _), _)| *author == party).is_sorted_by(|one, next| one > next);
+            !(is_newest_first && rules.dates_batches() && matches!(party, Party::Account(_)))
+        })
     }
 
     /// Does what comes before a block's entries.
@@ -157,8 +169,8 @@ impl Inventory {
             side.pools.lookups.are_doubtful = side.summary.is_unsettled_at(side.summary.frozen_at);
             side.pools.lookups.skips_inferred = self.scratch.meter.guess.skips_inferred;
         }
-        let (work, bytes, is_recovery) = (0, bytes as u64, false);
-        Ok(Run { draft, rules, place, lacks_overlap, leaves, work, bytes, growth: 0, pruned, footprint, is_recovery })
+        let (work, bytes, concerns) = (0, bytes as u64, Concerns::default());
+        Ok(Run { draft, rules, place, lacks_overlap, leaves, work, bytes, growth: 0, pruned, footprint, concerns })
     }
 
     fn end_solo_block(&mut self, run: &mut Run) {
@@ -231,7 +243,7 @@ impl Inventory {
             }
             Opened::Recovery(approved) => {
                 side.recover(&self.book, run.draft, &approved)?;
-                run.is_recovery = true;
+                run.concerns.is_recovery = true;
                 *next_set = Some(ValidatorSet::clone(&approved.recovery.next_set));
             }
             Opened::Reveal(reveal) => side.reveal(&reveal),
@@ -308,7 +320,7 @@ impl Inventory {
         requests_snapshot: bool,
         expected: Option<&Results>,
     ) -> Result<Execution, Failure> {
-        let Run { draft, rules, mut place, mut leaves, work, bytes, pruned, mut footprint, is_recovery, .. } = run;
+        let Run { draft, rules, mut place, mut leaves, work, bytes, pruned, mut footprint, concerns, .. } = run;
         let mut next_sets = Vec::new();
         for part in &mut place.parts {
             let side = &mut self.sides[part.slot].state;
@@ -369,8 +381,7 @@ impl Inventory {
         }
         let block = Header { draft: draft.clone(), results: results.clone() }.hash();
 
-        let (crowds_out, prunes) = (self.scratch.meter.has_crowded_out(), self.has_pruned(&place));
-        let concerns = Concerns { crowds_out, is_recovery, prunes };
+        let concerns = Concerns { prunes: self.has_pruned(&place), ..concerns };
         self.note_block(&place, draft, block);
         let frozen = commitment.extracts.filter(|_| freezes).map(|extracts| self.freeze(draft.height, extracts));
         let tree = self.history.recent.feeds_gateway().then_some(tree);

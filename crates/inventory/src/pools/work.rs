@@ -1,7 +1,7 @@
 //! Counts the work that depends on the state, and not on an operation's size. See journal/work.md.
 
 use chimera_ops::Author;
-use chimera_types::BLOCK_WORK_MAX;
+use chimera_types::{BLOCK_WORK_MAX, Party};
 
 use crate::pools::guess::Guess;
 use crate::pools::unit_set::LISTED_RUNS_MAX;
@@ -30,7 +30,6 @@ pub struct Meter {
     current: usize,
     /// What that batch has paid for and not used, unless it has overrun.
     batch_credit: Option<u64>,
-    has_crowded_out: bool,
     is_doubtful: bool,
 }
 
@@ -38,6 +37,7 @@ struct Share {
     author: Author,
     paid: u64,
     extra: u64,
+    is_crowded_out: bool,
     doubtful_lookups: u64,
     /// The least rate for those at which the block would have put off one more operation.
     next_rate: Option<u64>,
@@ -45,13 +45,20 @@ struct Share {
 
 impl Meter {
     pub fn begin_block(&mut self) {
-        (self.extra, self.has_crowded_out, self.is_doubtful) = (0, false, false);
+        (self.extra, self.is_doubtful) = (0, false);
         self.shares.clear();
     }
 
     pub fn begin_batch(&mut self, author: &Author, paid: u64) {
         self.current = self.shares.iter().rposition(|share| share.author == *author).unwrap_or_else(|| {
-            self.shares.push(Share { author: author.clone(), paid: 0, extra: 0, doubtful_lookups: 0, next_rate: None });
+            self.shares.push(Share {
+                author: author.clone(),
+                paid: 0,
+                extra: 0,
+                is_crowded_out: false,
+                doubtful_lookups: 0,
+                next_rate: None,
+            });
             self.shares.len() - 1
         });
         self.shares[self.current].paid += paid;
@@ -62,9 +69,9 @@ impl Meter {
         self.extra
     }
 
-    /// Whether an operation was put off although its own batch had not overrun.
-    pub fn has_crowded_out(&self) -> bool {
-        self.has_crowded_out
+    /// The authors of operations that were put off although their own batches had not overrun.
+    pub fn crowded_out(&self) -> impl Iterator<Item = Party> {
+        self.shares.iter().filter(|share| share.is_crowded_out).map(|share| share.author.party())
     }
 
     #[inline]
@@ -82,7 +89,7 @@ impl Meter {
         let (in_block, in_share) =
             ((budget + 1).saturating_sub(self.extra), (share.paid + 1).saturating_sub(share.extra));
         let is_spent = in_block == 0 && in_share == 0;
-        self.has_crowded_out |= is_spent && self.batch_credit.is_some();
+        self.shares[self.current].is_crowded_out |= is_spent && self.batch_credit.is_some();
         if self.is_doubtful && !is_spent {
             self.note_next_rates(in_block, in_share);
         }

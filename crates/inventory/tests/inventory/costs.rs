@@ -76,11 +76,20 @@ fn a_leader_that_crowds_out_new_bookings_with_replays_shows_it() {
     chain.commit(vec![chain.batch(&[large])]);
     // Any small operation on a large or an old record will do.
     let old = chain.batch(&Vec::from_iter((0..1_000).map(|n| amend("cancel", "old", &n.to_string()))));
+    // Time passes, since a replay is older than the batch that it crowds out.
+    chain.commit(Vec::new());
     let new = chain.batch(&[trip("new", 1)]);
     let block = chain.commit(vec![old, new.clone()]);
-    assert_eq!((put_off(chain, block, 1, 1), chain.concerns.crowds_out), (1, true));
-    let block = chain.commit(vec![new]);
-    assert_eq!((put_off(chain, block, 0, 1), chain.concerns.crowds_out), (0, false));
+    assert_eq!((put_off(chain, block, 1, 1), chain.concerns.crowds_out.is_some()), (1, true));
+    let block = chain.commit(vec![new.clone()]);
+    assert_eq!((put_off(chain, block, 0, 1), chain.concerns.crowds_out), (0, None));
+
+    // A newer batch is no replay, unless it comes twice.
+    let newer = chain.batch(&Vec::from_iter((1_000..2_000).map(|n| amend("cancel", "old", &n.to_string()))));
+    let block = chain.commit(vec![newer.clone(), new.clone()]);
+    assert_eq!((put_off(chain, block, 1, 1), chain.concerns.crowds_out), (1, None));
+    let block = chain.commit(vec![newer.clone(), newer, new]);
+    assert_eq!((put_off(chain, block, 2, 1), chain.concerns.crowds_out.is_some()), (1, true));
 }
 
 #[test]

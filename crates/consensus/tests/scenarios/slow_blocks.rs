@@ -1,0 +1,47 @@
+//! Blocks that take every validator longer than the clocks' tolerance.
+
+use chimera_types::CLOCK_TOLERANCE_MS;
+
+use crate::cluster::{A, Cluster};
+use crate::fakes::Command;
+use crate::{disjoint, overlapping};
+
+/// Runs until a command is committed, and checks that no decided block is ahead of the clocks meanwhile.
+#[track_caller]
+fn commit(cluster: &mut Cluster, command: Command, within_ms: u64) {
+    let (bundle, began) = (cluster.submit(command), cluster.now);
+    while !cluster.proven(&bundle).is_some_and(|proven| proven.full) {
+        assert!((cluster.now - began).as_millis() < within_ms.into(), "{:?}", cluster.notes);
+        cluster.run(100);
+        assert!(cluster.tip(A).draft.time_ms <= cluster.clock().wall_ms);
+    }
+}
+
+#[test]
+fn a_slow_entry_commits_in_the_end() {
+    for mut cluster in [Cluster::base_chain(0..4), overlapping(), disjoint()] {
+        for ms in [CLOCK_TOLERANCE_MS + 1_000, 4 * CLOCK_TOLERANCE_MS] {
+            commit(&mut cluster, Command::Slow(ms), 20 * ms);
+            cluster.run(5_000);
+        }
+    }
+}
+
+#[test]
+fn so_does_slow_work_that_every_leader_owes() {
+    for (mut cluster, validators) in [(overlapping(), 0..11), (disjoint(), 0..8)] {
+        validators.for_each(|index| cluster.replica(index).app_mut().slowness_ms = 7_000);
+        (0..3).for_each(|number| commit(&mut cluster, Command::Bundle(number), 140_000));
+    }
+}
+
+#[test]
+fn a_silent_leader_is_soon_replaced_again_once_blocks_are_quick() {
+    let mut cluster = overlapping();
+    commit(&mut cluster, Command::Slow(6_000), 120_000);
+    cluster.run(5_000);
+    let leader = cluster.leader();
+    cluster.cut.insert(leader);
+    // Validators still allow up to 8 s for their own stalls, but not twice the block's time.
+    assert!(cluster.commits_within(10_000), "{:?}", cluster.notes);
+}
