@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chimera_types::{Entry, Hash, Identity, LedgerId, Rejection};
+use chimera_types::{Ballot, Entry, Hash, Identity, LedgerId, Rejection};
 
 use super::queue::Queued;
 use super::tracked::{Role, Tracked};
@@ -27,10 +27,17 @@ impl Mempool {
         let is_joint = route.ballot.is_joint() && route.is_current;
         let Some(admission) = item.admission.filter(|admission| admission.owner.is_some() || is_joint) else { return };
         let arrears = admission.author.and_then(|author| self.arrears.remove(&author)).unwrap_or_default();
-        item.offered_at.get_or_insert(now.saturating_sub(arrears));
+        let offered_at = *item.offered_at.get_or_insert(now.saturating_sub(arrears));
         item.offer_at =
             now + route.timeout / 2 + item.repeat_delay(cx) + ORDERING_TIME_PER_BYTE * self.tracked_bytes as u32;
         let mut to: Vec<_> = [cx.members.leader(&route.ballot)].into_iter().chain(route.heir).collect();
+        // The leader may stay although the heir has lost it too. Then the others are tried, until entries stop waiting.
+        if route.heir.is_some() && cx.mine().is_empty() {
+            if now >= offered_at.max(self.detour.1) + around.patience {
+                self.detour = (self.detour.0 + 1, now);
+            }
+            to.extend(detour(cx, &route.ballot, self.detour.0, &to));
+        }
         if to.extract_if(.., |peer| *peer == cx.me).count() > 0 && item.included_in.is_none() {
             let (entry, bytes, carried) = (item.entry.clone(), item.bytes, item.role == Role::Carried);
             let (sender, submitter) = (cx.me, Submitter::Validator(cx.me));
@@ -45,6 +52,9 @@ impl Mempool {
         if heirs.iter().any(|heir| !self.heirs.contains(heir)) {
             let offered = self.tracked.values_mut().filter(|item| item.offered_at.is_some());
             offered.for_each(|item| item.offer_at = cx.now.monotonic);
+        }
+        if self.heirs.is_empty() {
+            self.detour = (0, cx.now.monotonic);
         }
         self.heirs = heirs;
     }
@@ -148,6 +158,13 @@ impl Mempool {
             around.outbox.send(members.filter(|member| *member != cx.me), Message::Complain(item.entry.clone()));
         }
     }
+}
+
+/// The validator to go through at this `attempt`, besides the `usual` ones. It is drawn, since neighbours fail together.
+fn detour(cx: &Context, ballot: &Ballot, attempt: u64, usual: &[Identity]) -> Option<Identity> {
+    let [low, high, ..] = (attempt > 0).then(|| Hash::of("chimera/1/detour", &(cx.me, attempt)))?.0;
+    let others: Vec<_> = cx.members.placement(ballot).members().filter(|member| !usual.contains(member)).collect();
+    others.get(usize::from(u16::from_le_bytes([low, high])) % others.len().max(1)).copied()
 }
 
 /// Whether an own entry waits behind an older one that the present leader has just ordered.

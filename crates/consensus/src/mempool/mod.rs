@@ -34,6 +34,8 @@ const QUEUED_THROTTLED_MAX: Usage = Usage { cost: 250_000, ..QUEUED_MAX };
 /// A correct sender complains only of its oldest entry for each ledger. Each complaint makes every validator send it on,
 /// and screen it again whenever it does.
 const WATCHED_MAX: Usage = Usage { count: 16, bytes: BLOCK_BYTES_MAX, cost: BLOCK_WORK_AIM };
+/// What any validator passes on for a follower that has lost the leader. It is no more than complaints could be.
+const PASSED_ON_MAX: Usage = Usage { count: 4_096, ..WATCHED_MAX };
 /// An entry's bytes count as work too, so that one with neither can't be had for nothing.
 const BYTES_PER_WORK: usize = 32;
 const WORK_PER_ENTRY: u64 = 16;
@@ -189,6 +191,8 @@ pub(crate) struct Mempool {
     rejections: u64,
     /// Those who are about to lead, and have been offered what waits.
     heirs: Vec<Identity>,
+    /// How many other validators a follower has tried since as its way to the leader, and when it last changed its way.
+    detour: (u64, Duration),
     freshness: BTreeMap<LedgerId, Freshness>,
 }
 
@@ -250,6 +254,11 @@ impl Mempool {
             }
             self.queue.push(Queued { entry, hash, bytes, admission, sender: from, submitter, carried: false, born_at });
         }
+    }
+
+    /// Whether a validator that won't lead soon should take a submitter's entry all the same.
+    pub fn would_pass_on(&self, submitter: Submitter) -> bool {
+        matches!(submitter, Submitter::Party(_)) && self.queue.usage_of(&submitter).is_below(PASSED_ON_MAX)
     }
 
     pub fn on_complaint(

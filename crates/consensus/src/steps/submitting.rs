@@ -29,15 +29,16 @@ impl<D: Disk> Submitting<'_, D> {
         self.with_mempool(|mempool, around| mempool.carry(around, entry))
     }
 
-    /// One of the next leaders keeps an entry too. It also passes a follower's on, since only that follower may have lost
-    /// the leader.
+    /// One of the next leaders keeps an entry too. Any validator passes a follower's on, since only that follower may have
+    /// lost the leader.
     pub fn on_submit(&mut self, from: Identity, entry: Entry) {
         let leads = self.proposer.leads_any();
         if !leads {
             gossiping!(self).prompt(from);
         }
-        if (leads || self.cx.ledgers().iter().any(|&ledger| self.pacemaker.may_lead_soon(self.cx, ledger)))
-            && let Some(submitter) = self.followers.submitter_of(self.cx, self.app, &from)
+        let keeps = leads || self.cx.ledgers().iter().any(|&ledger| self.pacemaker.may_lead_soon(self.cx, ledger));
+        if let Some(submitter) = self.followers.submitter_of(self.cx, self.app, &from)
+            && (keeps || (!self.cx.mine().is_empty() && self.mempool.would_pass_on(submitter)))
         {
             self.with_mempool(|mempool, around| mempool.on_submit(around, from, submitter, entry));
         }

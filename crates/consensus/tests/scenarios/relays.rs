@@ -86,3 +86,19 @@ fn a_polka_below_the_root_is_not_passed_on_each_time_it_comes() {
         assert!(!deliver(), "validator {index}");
     }
 }
+
+#[test]
+fn a_gateway_finds_a_way_to_a_leader_that_has_lost_it_and_any_one_validator() {
+    // In the second layout, two validators take all of the first turns to lead.
+    for validators in [[0, 1, 2, 3], [0, 1, 2, 5]] {
+        for lost in validators {
+            let mut cluster = Cluster::base_chain(validators);
+            let leader = cluster.leader();
+            cluster.severed =
+                [GATEWAY, lost].into_iter().filter(|&peer| peer != leader).map(|peer| (leader, peer)).collect();
+            cluster.load(2_000, |_, _| {});
+            let wait = cluster.load(2_000, |_, _| {});
+            assert!(wait < 1_000 && cluster.leader() == leader, "{lost} of {validators:?}: {wait}");
+        }
+    }
+}
