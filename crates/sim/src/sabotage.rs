@@ -25,7 +25,7 @@ const SERVED_BLOCKS_MAX: usize = 512;
 enum Trick {
     /// A timeout certificate for another ballot, and votes for the next joint term.
     NewViews,
-    /// A quorum on a block that doesn't exist.
+    /// A quorum on a block that doesn't exist, or on a real one at a false height.
     Phantom,
     /// A handover at a block that no chain has, which the saboteurs follow too.
     Handover,
@@ -83,7 +83,8 @@ impl World {
             }
             Trick::Phantom | Trick::Snapshot => {
                 let height = decided.saturating_add(self.dice.pick(&[0, 1, 1_000, Height::MAX]));
-                (if trick == Trick::Snapshot { Kind::Snapshot } else { kind }, height, Hash::of("nowhere", &self.now))
+                let block = self.dice.pick(&[Hash::of("nowhere", &self.now), self.replica(seat)?.decided(rogue).1]);
+                (if trick == Trick::Snapshot { Kind::Snapshot } else { kind }, height, block)
             }
             Trick::Fork | Trick::Merge => {
                 let header = if trick == Trick::Fork { self.fork(seat) } else { self.false_merge(seat) }?;

@@ -224,6 +224,9 @@ impl Chain {
     pub fn raise(&mut self, cert: &Verified) {
         let (statement, is_decision) = (cert.statement(), cert.statement().kind == Kind::TwoA);
         assert!(is_decision || statement.kind == Kind::OneB, "only votes on blocks reach the chain");
+        if self.is_at_false_height(statement) {
+            return self.retract(cert);
+        }
         for &ledger in cert.ledgers() {
             if (is_decision || self.tree.contains(&statement.block)) && self.would_raise(statement, ledger) {
                 self.side_mut(ledger).best = Some(cert.quorum().clone());
@@ -231,8 +234,28 @@ impl Chain {
         }
     }
 
+    fn is_at_false_height(&self, statement: &Statement) -> bool {
+        self.tree.get(&statement.block).is_some_and(|node| node.height() != statement.height)
+    }
+
+    /// Takes back what a quorum has raised before its block showed it false. Only a ledger beyond its bound signs one. That
+    /// a block is missing or fails to execute shows nothing, since the fault may be this replica's.
+    fn retract(&mut self, cert: &Verified) {
+        for &ledger in cert.ledgers() {
+            let is_it = |quorum: Option<&Quorum>| quorum.is_some_and(|quorum| quorum.statement == *cert.statement());
+            let decisions = self.tree.get(&self.decided(ledger).1).into_iter().flat_map(|node| &node.decisions);
+            let executed = decisions.filter(|decision| decision.ledgers.contains(&ledger)).map(|d| &d.quorum);
+            let waiting = self.waiting.iter().filter(|other| other.ledgers().contains(&ledger)).map(Verified::quorum);
+            let others = executed.chain(waiting).filter(|quorum| quorum.statement.kind == Kind::TwoA);
+            let highest = others.max_by_key(|quorum| quorum.statement.height).cloned();
+            let Side { best, decision, .. } = self.side_mut(ledger);
+            [best, decision].into_iter().filter(|slot| is_it(slot.as_ref())).for_each(|slot| slot.clone_from(&highest));
+        }
+    }
+
     pub fn raise_decision(&mut self, cert: &Verified) {
-        for &ledger in cert.ledgers().iter().filter(|_| cert.statement().kind == Kind::TwoA) {
+        let counts = cert.statement().kind == Kind::TwoA && !self.is_at_false_height(cert.statement());
+        for &ledger in cert.ledgers().iter().filter(|_| counts) {
             if self.decision(ledger).is_none_or(|old| old.statement.height <= cert.statement().height) {
                 self.side_mut(ledger).decision = Some(cert.quorum().clone());
             }

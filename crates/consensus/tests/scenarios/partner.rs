@@ -6,7 +6,7 @@ use chimera_consensus::{Message, Now, Output, Standing};
 use chimera_types::testing::signed_by;
 use chimera_types::*;
 
-use crate::cluster::{A, B, Cluster, GATEWAY, secret, set};
+use crate::cluster::{A, B, Cluster, DELAY, GATEWAY, secret, set};
 use crate::disjoint;
 use crate::fakes::{Command, MemoryDisk, Tape};
 
@@ -32,16 +32,19 @@ fn decide(cluster: &mut Cluster, term: u32, signers: std::ops::Range<usize>, blo
     let (header, sets) = (&blocks.last().unwrap().header, cluster.replica(GATEWAY).sets().clone());
     let ballot = Ballot { term, round: 0, sets: sets.latest_ids() };
     let statement = Statement { kind: Kind::TwoA, ballot, height: header.draft.height, block: header.hash() };
-    let quorum = quorum(&sets, statement, signers);
+    show(cluster, GATEWAY, quorum(&sets, statement, signers), blocks, cluster.clock());
+    cluster.now += 10 * DELAY;
+}
 
+/// Shows one replica a quorum, and answers its fetches with `blocks`, for ten delays from `now`.
+fn show(cluster: &mut Cluster, index: usize, quorum: Quorum, blocks: &[Arc<Block>], mut now: Now) {
     let mut inbox = vec![(secret(0).identity(), Message::Quorum(quorum))];
     for _ in 0..10 {
-        cluster.now += std::time::Duration::from_millis(20);
-        let now = Now { monotonic: cluster.now, wall_ms: cluster.now.as_millis() as u64 };
-        let gateway = cluster.replica(GATEWAY);
-        inbox.drain(..).for_each(|(from, message)| gateway.receive(from, message, now));
-        gateway.tick(now);
-        for output in gateway.outputs() {
+        now = Now { monotonic: now.monotonic + DELAY, wall_ms: now.wall_ms + DELAY.as_millis() as u64 };
+        let replica = cluster.replica(index);
+        inbox.drain(..).for_each(|(from, message)| replica.receive(from, message, now));
+        replica.tick(now);
+        for output in replica.outputs() {
             if let Output::Send { to, message: Message::Fetch { .. }, .. } = output {
                 inbox.push((to[0], Message::Blocks { blocks: blocks.to_vec(), quorums: Vec::new(), settled_to: 0 }));
             }
@@ -193,5 +196,26 @@ fn a_partner_that_never_stops_handing_over_does_not_stop_own_business() {
             cluster.run(gap_ms);
         }
         assert!(cluster.proven(&entry).is_some(), "with a handover every {gap_ms} ms");
+    }
+}
+
+#[test]
+fn a_decision_at_a_false_height_is_forgotten_once_its_block_shows_that() {
+    for is_block_first in [true, false] {
+        let mut cluster = disjoint();
+        let ((_, start), ballot, now) = (cluster.replica(GATEWAY).decided(A), cluster.joint_ballot(), cluster.clock());
+        let next = block(&mut cluster, &[(B, start)], 0);
+        let block = if is_block_first { start } else { next.header.hash() };
+        let lie = cluster.quorum(Statement { kind: Kind::TwoA, ballot, height: 1 << 40, block }, 4..8);
+        for index in (0..4).chain([GATEWAY]) {
+            show(&mut cluster, index, lie.clone(), std::slice::from_ref(&next), now);
+        }
+        cluster.now += 10 * DELAY;
+        cluster.run(1_000);
+        assert!(!cluster.replica(GATEWAY).lags(B) && !cluster.replica(0).lags(B));
+        // A new leader opens its ballot only when it has caught up.
+        let leader = cluster.leader();
+        cluster.kill(leader);
+        assert!(cluster.commits_within(3_000), "{:?}", cluster.notes);
     }
 }
