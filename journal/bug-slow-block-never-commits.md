@@ -19,6 +19,7 @@ its execution began, so voters refused it as too old. And the next proposal grew
 | The margin doubles with each leader that stalls | Not built. Two faulty leaders who hand off to each other could raise it without end. |
 | Date every block ahead by the last leaders' stalls | Not built. A merge or solo block between two attempts is quick, and would be ahead of all clocks. |
 | Count all of a leader's silence | Tried. In seed 9200288 a validator that had been away took that for a common stall, and waited 90 s before it fetched. Its own stall is now taken off, two must have stalled, and an idle leader ends the patience. |
+| Count the time without heartbeats | Tried. A joint leader stops those when one ledger goes solo. In seed 4303460082 the other took that for stalls, and its terms grew to 16 s. Only a time without any message counts now. |
 | No heartbeat between the two executions | Tried. The silence was as long as the margin, and the leader was deposed. |
 
 **What it cost.** Such a block commits after 5 to 18 times its execution time in networks of 4 to 11, since a third of the weight must try first. A large network needs more terms. Until two

@@ -79,6 +79,10 @@ impl FailureDetector {
     pub fn on_message(&mut self, cx: &Context, from: Identity) {
         let now = cx.now.monotonic;
         let peer = self.peers.entry(from).or_default();
+        // A leader whose ballot has ended sends no heartbeats either, so only a time without any message counts.
+        if let Some(since) = peer.heartbeat_due.zip(peer.heard_at).map(|(due, heard_at)| due.max(heard_at)) {
+            self.common_stalls.note(cx, from, now.saturating_sub(since + self.own_stalls.lost_since(since)));
+        }
         (peer.heard_at, peer.broken, peer.answer_due) = (Some(now), false, None);
         peer.connected_at.get_or_insert(now);
         // A leader that was replaced for its silence had only stalled.
@@ -142,8 +146,6 @@ impl FailureDetector {
             overdue.min(margin * GROWTH_MAX / STALLS_PER_MARGIN) * u32::from(overdue * STALLS_PER_MARGIN < MARGIN_MAX)
         };
         self.stall.raise(counted, now);
-        let unheard = overdue.saturating_sub(self.own_stalls.lost_since(now.saturating_sub(overdue)));
-        self.common_stalls.note(cx, leader, unheard);
     }
 
     /// A block that is no merge has been committed, or a joint leader says that it has none to make.
@@ -446,6 +448,7 @@ mod tests {
         let margins = [1, 4, 5, 1, 2].map(|leader| {
             detector.watch(&cx, &[peer(leader)], &[peer(leader)]);
             cx.now.monotonic = detector.overdue_at(&cx, &peer(leader)).unwrap() + ms(30_000);
+            detector.on_message(&cx, peer(leader));
             detector.on_heartbeat(&cx, peer(leader), HEARTBEAT, HEARTBEAT);
             detector.margin(&cx)
         });
@@ -458,6 +461,7 @@ mod tests {
         detector.expect_turn(&cx, cx.now.monotonic + ms(10));
         cx.now.monotonic += ms(30_000);
         detector.on_clock(&cx);
+        detector.on_message(&cx, peer(1));
         detector.on_heartbeat(&cx, peer(1), HEARTBEAT, HEARTBEAT);
         assert_eq!(detector.margin(&cx), 3 * MARGIN_MIN);
     }
