@@ -27,7 +27,7 @@ pub(super) struct Held {
 pub(crate) enum Release {
     Propose(Arc<Block>),
     /// It is held in place of the other, and must be added to the tree.
-    Adopt(Built),
+    Adopt(Box<Built>),
 }
 
 impl Lead {
@@ -58,6 +58,6 @@ impl Lead {
         let block = Arc::new(Block { header: Header { draft, results: execution.results.clone() }, entries });
         self.built_at = now.monotonic;
         self.held = Some(Held { block: block.header.hash(), executions: held.executions + 1 });
-        Ok(Some(Release::Adopt(Built { block, entry_hashes: node.entry_hashes.clone(), execution })))
+        Ok(Some(Release::Adopt(Built { block, entry_hashes: node.entry_hashes.clone(), execution }.into())))
     }
 }

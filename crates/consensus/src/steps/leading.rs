@@ -74,7 +74,7 @@ impl<D: Disk> Leading<'_, D> {
         match self.proposer.get_mut(ballot).map_or(Ok(None), |lead| lead.release(facts!(self), self.app)) {
             Ok(None) => return false,
             Ok(Some(Release::Propose(block))) => self.propose_own(ballot, block),
-            Ok(Some(Release::Adopt(built))) => drop(self.executor.adopt_own(&mut surroundings!(self), built)),
+            Ok(Some(Release::Adopt(built))) => drop(self.executor.adopt_own(&mut surroundings!(self), *built)),
             Err(problem) => self.abandon(ballot, problem),
         }
         true
