@@ -6,7 +6,7 @@
 
 **Cause.** The account can't pull in the airline's partitions. The base chain didn't recall their parts, since it assumed that whom the genesis admits is never removed. A recall also brought back only unused quota, and not what a partition was charged for bookings that had ended or were other accounts'.
 
-**Fix.** The base chain recalls from every partition but the one that asks. The charges still stay where they are.
+**Fix.** The base chain recalls from every partition but the one that asks. Each then also gives up the charges that the account doesn't use, as it does for a pull.
 
 **Cost.** An account that runs out of quota causes a recall of that pool in each partition, at most once in 10 s. Its next booking there may have to pull.
 

@@ -224,7 +224,14 @@ impl Inventory {
         let side = &mut self.sides[*slot].state;
         match entry {
             Opened::Batch(batch) => return self.run_batch(run, &batch, link),
-            Opened::Import(import) => side.import(&self.network, *import, checks),
+            Opened::Import(import) => {
+                side.import(&self.network, *import, checks);
+                let joint = run.place.trades.then_some(&self.book.state.summary);
+                let book = joint.or_else(|| self.book.mark(&side.summary.book).map(|mark| &mark.summary));
+                if !side.summary.v2.quotas.recalled.is_empty() {
+                    side.return_recalled(book.ok_or("the last joint block is unknown")?, *slot);
+                }
+            }
             Opened::PeerHandover(carried) => drop(side.learn(&self.network, &carried.handover)),
             Opened::Handover(handover) => {
                 if next_set.is_none()

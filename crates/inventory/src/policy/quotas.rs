@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::limits::KEY;
+use chimera_ops::wire::PoolDigest;
 use chimera_types::PartitionId;
 
 use crate::storage::Tree;
@@ -106,6 +107,9 @@ pub struct Quotas {
     pub newest_round: Round,
     /// The newest round that began with older bookings.
     pub round_to_scan: Round,
+    /// The accounts and pools whose recalls an import has brought. It is empty between entries.
+    #[borsh(skip)]
+    pub recalled: Vec<(String, PoolDigest)>,
     /// How many caps, shares and remainders there are.
     items: u64,
 }

@@ -101,6 +101,9 @@ impl Side {
         match news {
             News::Grant(account, 0) if cap.is_open && recalls => {
                 let returned = self.give_back(&account, &mut cap);
+                if self.summary.authority.accounts.contains_key(&account) && cap.share(&account).charged > 0 {
+                    self.summary.v2.quotas.recalled.push((account.clone(), *digest));
+                }
                 told.extend((returned > 0).then_some((self.base, News::Return(account, returned, self.base))));
             }
             News::Return(alias, units, _)
@@ -170,6 +173,15 @@ impl Side {
         quotas.round_to_scan = quotas.round_to_scan.max(if cap.has_older_bookings { round } else { 0 });
         quotas.set(pool, cap);
         self.tell(self.base, (pool, round), News::Report(self.partition, charged));
+    }
+
+    /// Finishes the answers to the recalls of an import, with the charges for units that their accounts don't hold.
+    pub fn return_recalled(&mut self, book: &BookSummary, slot: usize) {
+        let unsettled = self.summary.unsettled_above(0).unwrap_or(self.block_start);
+        for (account, pool) in std::mem::take(&mut self.summary.v2.quotas.recalled) {
+            // If nothing can go yet, a later recall gets it.
+            _ = self.return_quota((&account, self.base), &[(pool, 0)], (book, slot), unsettled);
+        }
     }
 
     /// Gives up what this partition is charged for an account and doesn't use, and some of its quota, for the sake of

@@ -43,7 +43,7 @@ impl Side {
 
     /// Answers a recall, and returns how much less the partition is charged.
     ///
-    /// An account that is still sealed here has never booked here. Of one that is known, only unused quota can go.
+    /// An account that is still sealed here has never booked here. Of one that is known, only unused quota goes at once.
     pub(super) fn give_back(&self, account: &str, cap: &mut Cap) -> u32 {
         let share = cap.share(account);
         let is_sealed = account.parse().is_ok_and(|id: Hash| self.summary.v2.seals.closed.contains_key(&id));

@@ -321,6 +321,9 @@ fn a_unit_that_was_booked_after_the_count_is_not_added_to_those_that_were_counte
 #[test]
 fn an_account_that_a_third_ledger_has_removed_can_use_all_of_its_cap() {
     let mut world = capped_world();
+    admit_rival(&mut world, &["air", "hotel"]);
+    let chain = world.chain("air+hotel");
+    chain.commit(vec![by_rival(chain, rooms_by_air("theirs", 5))]);
     world.send(json!({"op": "admit_account", "key": "out", "ledger": "air", "account": ACCOUNT, "identities": []}));
     set_rules(&mut world, &["room"], json!({"max_per_account": 13}));
     assert_eq!(try_capped(&mut world, trip("a", 13), &["hotel", "hotel+rail"]).status, Status::Committed);
