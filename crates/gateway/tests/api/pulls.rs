@@ -142,6 +142,23 @@ fn units_in_a_partition_that_a_gateway_does_not_follow_count_unless_that_is_clos
 }
 
 #[test]
+fn a_partition_is_found_closed_although_its_first_leader_is_down() {
+    let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
+    cluster.commit(ACCOUNT, &room_alone("last"));
+    let out = json!({"op": "admit_account", "key": "out", "ledger": "rail", "account": "market", "identities": []});
+    cluster.commit(RAIL, &out);
+    cluster.start_gateway("agency", |config| config.operator_keys.clear());
+    let book =
+        |cluster: &Cluster, key| cluster.post("agency", ACCOUNT, &with(room_alone(key), json!({"wait_ms": 5_000})));
+    eventually("a refusal", || book(&cluster, "before").reason == Some(Reason::SoldOut));
+    let status: serde_json::Value = cluster.get("agency", "/v1/status");
+    cluster.stop(status["partitions"][2]["leader"].as_str().unwrap());
+    cluster.stop("agency");
+    cluster.start_gateway("agency", |config| config.operator_keys.clear());
+    eventually("a refusal without that leader", || book(&cluster, "after").reason == Some(Reason::SoldOut));
+}
+
+#[test]
 fn a_gateway_that_is_behind_lets_nothing_be_refused_for_what_it_has_not_seen() {
     let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
     let stock = |pool: &str, units| json!({"op": "stock", "key": format!("more {pool}"), "ledger": "hotel", "pool": pool, "units": units, "partition": "hotel"});

@@ -255,7 +255,9 @@ impl Roster {
         let alone = attendance(context.replica.sets().latest(ledger), |validator| Some(*validator) == me);
         self.findings.needs_others = alone.spare_weight < 0;
         let of_leader = self.heard.get(&leader).map(|answer| &answer.presence);
-        let is_unknown = of_leader.is_some_and(|presence| !presence.knows_caller);
+        // A gateway that is turned away learns of no new leader, so it goes by the others while that one is silent.
+        let is_known_to_others = self.heard.values().map(|answer| answer.presence.knows_caller).max();
+        let is_unknown = of_leader.map(|presence| presence.knows_caller).or(is_known_to_others) == Some(false);
         self.findings.is_unknown = std::mem::replace(&mut self.was_unknown, is_unknown) && is_unknown;
 
         let quorate = of_leader.and_then(|presence| presence.attendance).filter(|counted| counted.spare_weight >= 0);
