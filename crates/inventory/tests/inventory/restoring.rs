@@ -12,7 +12,8 @@ use chimera_ops::*;
 use chimera_types::{Application, BLOCK_WORK_MAX, Block, Entry, Execution, Hash, LedgerId, Rules};
 use proptest::prelude::*;
 use proptest::sample::{select, subsequence};
-use proptest::test_runner::RngSeed;
+use proptest::strategy::ValueTree;
+use proptest::test_runner::{RngAlgorithm, RngSeed, TestRng, TestRunner};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -305,16 +306,33 @@ proptest! {
         budget in 0..2_000u64,
         steps in prop::collection::vec(step(), 1..40),
     ) {
-        let mut history = History::of(Rules::V2, snapshot_work, budget, steps);
-        let (mut replica, chain) = (history.replica(MAIN), history.world.main());
-        for (&root, snapshot) in &chain.snapshots {
-            replica.restore(&chain.blocks[&root].header, &mut snapshot.iter().cloned()).unwrap();
-            for (hash, block) in blocks_after(chain, root) {
-                let frozen = offer(&mut replica, block).unwrap().frozen;
-                prop_assert!(frozen.map(pieces).as_ref() == chain.snapshots.get(&hash));
-            }
+        follow_from_each_snapshot_of_rules_2(snapshot_work, budget, steps);
+    }
+}
+
+fn follow_from_each_snapshot_of_rules_2(snapshot_work: u64, budget: u64, steps: Vec<Step>) {
+    let mut history = History::of(Rules::V2, snapshot_work, budget, steps);
+    let (mut replica, chain) = (history.replica(MAIN), history.world.main());
+    for (&root, snapshot) in &chain.snapshots {
+        replica.restore(&chain.blocks[&root].header, &mut snapshot.iter().cloned()).unwrap();
+        for (hash, block) in blocks_after(chain, root) {
+            let frozen = offer(&mut replica, block).unwrap().frozen;
+            assert!(frozen.map(pieces).as_ref() == chain.snapshots.get(&hash));
         }
     }
+}
+
+/// A known issue. A snapshot of rules 2 lacks some of what is counted, and here the search doesn't make up for that.
+#[test]
+#[should_panic = "its results differ from ours"]
+fn a_restored_replica_follows_every_history_of_rules_2() {
+    let seed: Hash =
+        serde_json::from_value(json!("114f63d429aa3f193a3b4b45b05180690c1c0a1139d417ced7abaddc55c8b7c4")).unwrap();
+    let mut runner =
+        TestRunner::new_with_rng(ProptestConfig::default(), TestRng::from_seed(RngAlgorithm::ChaCha, &seed.0));
+    let histories = (snapshot_work(), 0..2_000u64, prop::collection::vec(step(), 1..40));
+    let (snapshot_work, budget, steps) = histories.new_tree(&mut runner).unwrap().current();
+    follow_from_each_snapshot_of_rules_2(snapshot_work, budget, steps);
 }
 
 fn joint(op: Value, count: usize) -> Step {
