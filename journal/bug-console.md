@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | After `pending`, removing a leg and pressing Book booked a second time. Changing the units said "not booked" of a booking that stood. | The form stayed open for changes, and a key is unique only in its partition. | The key and legs are locked until the booking is decided or given up. The page reads its state at each refresh, and fetches the certificate once it is ordered. |
-| A second test found that a broken connection still led to "not booked" and a second booking. The operator's form said "not done" likewise. | The browser repeats a request by itself, and the page took the error of that repeat for the only answer. | Only an error that holds for every attempt counts as final. A booking for a solo partition isn't sent. |
+| A second test found that a broken connection still led to "not booked" and a second booking. The operator's form said "not done" likewise. | The browser repeats a request by itself, and the page took the error of that repeat for the only answer. | Only an error that holds for every attempt counts as final. A booking for a solo partition isn't sent. A lack of rights is final at the first attempt, since doubting that too locked the form for good. |
 | A booking that Give up had cancelled ended green. | The page forgot a cancel that was in doubt, and offered to book again. | It keeps the cancel's key, and offers only to repeat that. |
 | A refused cancel was silent. | Any certificate counted as success. | The reason is shown. |
 | A booking that was found stayed green after it had ended. | It was read once. | It is read at each refresh. |

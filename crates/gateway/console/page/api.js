@@ -122,9 +122,13 @@ export class Api {
 /**
  * Whether the error holds for every attempt with the same key and body. Any other may be the answer to a repeat of a write
  * that is under way, since a browser or a proxy sends a request again by itself when its connection breaks.
- * @type {(outcome: Outcome) => boolean}
+ * A lack of rights counts only if the page has sent the write once, since it may have had them before.
+ * @type {(outcome: Outcome, isFirst: boolean) => boolean}
  */
-export const canNeverAct = ({ error }) => ["key_reused", "invalid", "too_large"].includes(error?.code ?? "");
+export const canNeverAct = ({ error }, isFirst) =>
+  ["key_reused", "invalid", "too_large", ...(isFirst ? ["unauthorized", "account_full"] : [])].includes(
+    error?.code ?? "",
+  );
 
 export function freshKey() {
   const digits = [...crypto.getRandomValues(new Uint8Array(12))].map((byte) => byte.toString(16).padStart(2, "0"));

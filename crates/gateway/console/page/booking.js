@@ -162,7 +162,7 @@ export class Booking {
         this.#fill(outcome.reason ? { legs: order.legs } : {});
         this.#await(undefined);
         this.#booked(outcome.partition ?? "");
-      } else if (canNeverAct(outcome)) {
+      } else if (canNeverAct(outcome, !earlier)) {
         showNotBooked(outcome);
         this.#await(undefined);
       } else {

@@ -59,8 +59,8 @@ export class Tools {
     const [op, partition] = [this.#action.value, this.#partition.value];
     const place = op === "move" ? { from: partition, to: this.#to.value } : { partition };
     const request = { op, ledger: this.#ledger.value, pools: [this.#pool.value], units: this.#units.value, ...place };
-    if (JSON.stringify(request) !== this.#undecided.request)
-      this.#undecided = { request: JSON.stringify(request), key: freshKey() };
+    const isFirst = JSON.stringify(request) !== this.#undecided.request;
+    if (isFirst) this.#undecided = { request: JSON.stringify(request), key: freshKey() };
     this.#fields.disabled = true;
     show("#tools-outcome", muted("Sending…"));
     const { outcome } = await this.#api.write({ ...request, key: this.#undecided.key });
@@ -83,7 +83,7 @@ export class Tools {
         badge("bad", "refused"),
         element("p", "", `Nothing changed in ${partition}: ${explainRefusal(outcome)}.`),
       );
-    } else if (canNeverAct(outcome)) {
+    } else if (canNeverAct(outcome, isFirst)) {
       show("#tools-outcome", badge("bad", "not done"), element("p", "problem", explainError(outcome)));
     } else {
       const why = outcome.error ? `${explainError(outcome)} ` : "";

@@ -233,6 +233,17 @@ pageTest("a passing error is no proof that nothing was booked", async (page) => 
   assert.match(await page.locator("#outcome").innerText(), /^booked/);
 });
 
+pageTest("a booking that the account may not make leaves the form open", async (page) => {
+  await fillTrip(page, "zone/twin");
+  const refusal = { status: 401, json: { status: "error", error: { code: "unauthorized" } } };
+  await page.route("**/v1/ops", (route) =>
+    route.request().postDataJSON().op === "book" ? route.fulfill(refusal) : route.continue(),
+  );
+  await submit(page);
+  await shows(page.locator("#outcome"), "may not do that");
+  assert.ok(await page.getByLabel("Booking key").isEnabled());
+});
+
 pageTest("a booking that is given up can't arrive later, and the form gets a new key", async (page) => {
   await (await bookInDoubt(page, "zone/twin", false))();
   const key = await page.getByLabel("Booking key").inputValue();
