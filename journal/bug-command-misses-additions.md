@@ -8,6 +8,8 @@
 
 **Fix.** It asks with the same patience as for anything else, and fails without an answer. `status` asks once, as it does for the status itself.
 
-**Cost.** With no gateway running, a write now exits with 1, since nothing was sent.
+A later check of the status was at first made only once too, so one broken connection ended a command. It now has the same patience.
+
+**Cost.** With no gateway running, a command takes its whole timeout to fail. One with `--key` exits with 4, since it may be a repeat.
 
 **Test.** `a_command_whose_first_request_fails_still_learns_of_additions` in `crates/chimera/tests/service/joining.rs`.

@@ -15,3 +15,5 @@
 What a recovery takes off sale was in no feed, which was [fixed later](bug-old-file-undoes-recovery.md).
 
 **Tests.** `withdrawn_units_stay_off_sale_however_the_file_changes` and `units_on_their_way_are_not_called_withdrawn` in `crates/chimera/tests/completion.rs`.
+
+A later tester found that `--restock` failed for withdrawn units in over 1,024 ranges. They are now split, as `withdrawn_units_are_restocked_however_scattered` shows.

@@ -62,6 +62,18 @@ fn a_row_that_was_withdrawn_in_part_can_be_restocked() {
 }
 
 #[test]
+fn withdrawn_units_are_restocked_however_scattered() {
+    let net = Net::up(&[]);
+    import(&net, ["hotel,hall,0-2099,hotel"]).ok();
+    for half in [0..1_050, 1_050..2_100] {
+        let units = Vec::from_iter(half.step_by(2).map(|unit| unit.to_string())).join(",");
+        net.run("withdraw --ledger hotel --partition hotel hall --units", &[&units]).ok();
+    }
+    assert!(net.run("stock import stock.csv --restock", &[]).ok().out.contains("1 loaded"));
+    assert_eq!(net.free_rooms("hall", "hotel"), 2_100);
+}
+
+#[test]
 fn a_command_that_is_killed_has_named_the_key_to_repeat_it_with() {
     let net = Net::up(&[]);
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -160,6 +172,8 @@ fn what_may_yet_be_done_exits_with_4() {
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || listener.incoming().flatten().for_each(|stream| _ = stream.peek(&mut [0])));
     assert!(net.run("book --key lost --timeout 0 hotel:any --url", &[&url]).exits(4).err.contains("the key lost"));
+    let genesis = net.manifest().genesis;
+    net.run("book --key lost --timeout 0 hotel:any --url", &[&url, "--genesis", genesis.to_str().unwrap()]).exits(4);
 }
 
 #[test]

@@ -71,7 +71,7 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
         }
     }
     let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms };
-    let connection = target.connect().await?.accepting(accept);
+    let connection = key.connect(&target).await?.accepting(accept);
     key.announce(&book.key);
     show(&connection.send(Operation::Book(book)).await?, target.json)
 }
@@ -112,7 +112,7 @@ pub async fn cancel(CancelArgs { legs, amend: args }: CancelArgs) -> Result<Exit
 
 /// `operation` makes a cancel or a confirm.
 pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amend) -> Operation) -> Result<ExitCode> {
-    let connection = of.target.connect().await?.accepting(of.accept);
+    let connection = key.connect(&of.target).await?.accepting(of.accept);
     let (partition, booking) = (connection.partition(&of.partition)?, of.booking);
     let amend = Amend { key: key.or_random()?, partition: partition.clone(), booking: booking.clone(), legs: None };
     let outcome = connection.send(operation(amend)).await?;

@@ -117,7 +117,7 @@ impl Record {
 
 pub async fn move_items(args: MoveArgs) -> Result<ExitCode> {
     let MoveArgs { pools, ledger, from, to, amount, conditions, all, record, back, key: given, target } = args;
-    let (connection, key) = (target.connect().await?, given.or_random()?);
+    let (connection, key) = (given.connect(&target).await?, given.or_random()?);
     // A record keeps the key itself.
     if record.is_none() {
         given.announce(&key);

@@ -224,12 +224,19 @@ impl Import<'_> {
             Ok(withdrawn) => withdrawn,
             Err(error) => return self.fail(&Vec::from_iter(rows.drain(..).map(|(row, _)| row)), error),
         };
+        let before = rows.len();
         let parts = rows.extract_if(.., |(row, missing)| {
             *missing != row.units && withdrawn.get(&row.pool).is_some_and(|all| missing.without(all).is_empty())
         });
-        let parts = Vec::from_iter(parts.map(|(row, missing)| row.part(missing)));
+        let parts = Vec::from_iter(parts.flat_map(|(row, missing)| {
+            let chunks = missing.runs().chunks(chimera_ops::limits::RANGES_MAX);
+            Vec::from_iter(chunks.map(|runs| row.part(runs.iter().copied().collect())))
+        }));
         if !parts.is_empty() {
+            let loaded_max = self.summary.loaded + before - rows.len();
             Box::pin(self.load_ledger(ledger, &parts, Withdrawn::Restock)).await;
+            // A row counts once, however many parts it took.
+            self.summary.loaded = self.summary.loaded.min(loaded_max);
         }
     }
 

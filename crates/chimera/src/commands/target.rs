@@ -23,7 +23,7 @@ use crate::tables::{ledger_named, partition_named};
 pub const QUORUM_WAIT_MS: u64 = 3_000;
 const URL_VARIABLE: &str = "CHIMERA_URL";
 const PATIENCE_S_DEFAULT: u64 = 30;
-const DIRECTORY_PAUSE: Duration = Duration::from_millis(250);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone, clap::Args)]
@@ -124,24 +124,36 @@ impl Target {
 
 /// Takes the word of the first gateway that answers. Without it, a command would leave the added partitions out.
 async fn learn_of_additions(config: &Config, patience: Duration) -> Result<()> {
-    let deadline = Instant::now() + patience;
     let ask = async |url: &String| {
         let client = Client::new(Config { gateways: vec![url.clone()], ..config.clone() })?;
-        loop {
-            match client.fetch_directory().await {
-                Err(Error::Unreachable { .. } | Error::Rejected { status: 429 | 500.., .. })
-                    if Instant::now() < deadline =>
-                {
-                    tokio::time::sleep(DIRECTORY_PAUSE).await
-                }
-                result => return result,
-            }
-        }
+        patiently(patience, || client.fetch_directory()).await
     };
     match select_ok(config.gateways.iter().map(|url| Box::pin(ask(url)))).await {
         Err(Error::Rejected { status: 401, message }) => bail!("unauthorized: {message}"),
         result => Ok(result.map(drop)?),
     }
+}
+
+/// Repeats a request that is no operation, and that the client therefore makes only once.
+async fn patiently<T, F: Future<Output = Result<T, Error>>>(
+    patience: Duration,
+    ask: impl Fn() -> F,
+) -> Result<T, Error> {
+    let deadline = Instant::now() + patience;
+    loop {
+        match ask().await {
+            Err(error) if may_pass(&error) && Instant::now() < deadline => tokio::time::sleep(RETRY_PAUSE).await,
+            result => return result,
+        }
+    }
+}
+
+fn may_pass(error: &Error) -> bool {
+    matches!(error, Error::Unreachable { .. } | Error::Rejected { status: 429 | 500.., .. })
+}
+
+fn repeat_advice(key: &str) -> String {
+    format!("the outcome is unknown; to learn it, repeat the command with the key {key}")
 }
 
 fn gateway_urls(manifest: &Manifest) -> Vec<String> {
@@ -213,9 +225,7 @@ impl Connection {
         let client = op.operator_role().map_or(&self.client, |ledger| self.operator(ledger));
         let key = op.key().map(str::to_owned);
         client.send(request).await.map_err(|error| match key {
-            Some(key) => {
-                unanswered(error, format!("the outcome is unknown; to learn it, repeat the command with the key {key}"))
-            }
+            Some(key) => unanswered(error, repeat_advice(&key)),
             None => anyhow::Error::from(error).context("the read failed"),
         })
     }
@@ -274,7 +284,7 @@ impl Connection {
     /// Fails if the ledger, or else any, has opened a partition that the command doesn't know. It follows `latest` reads
     /// by the same client, whose gateway is then up to date.
     pub async fn ensure_knows_partitions(&self, client: &Client, ledger: Option<&str>) -> Result<()> {
-        let ledgers = client.get::<Status>("/v1/status").await?.ledgers;
+        let ledgers = patiently(self.patience(), || client.get::<Status>("/v1/status")).await?.ledgers;
         // No chain opens a new ledger's base chain, so only the approvals tell that there may be one.
         let testimonies = Vec::from_iter(ledgers.iter().filter_map(|one| one.testimony.as_ref()));
         let may_have_grown = !testimonies.is_empty() && testimonies.iter().all(|said| said.approved.is_some());
@@ -310,6 +320,14 @@ pub struct Key {
 }
 
 impl Key {
+    /// A key that is given may be that of a write which is under way, so finding no gateway doesn't make it a failure.
+    pub async fn connect(&self, target: &Target) -> Result<Connection> {
+        target.connect().await.map_err(|error| match (&self.key, error.downcast_ref()) {
+            (Some(key), Some(cause)) if may_pass(cause) => unanswered(cause.clone(), repeat_advice(key)),
+            _ => error,
+        })
+    }
+
     pub fn or_random(&self) -> Result<String> {
         self.key.clone().map_or_else(random_key, Ok)
     }
@@ -340,7 +358,7 @@ impl Operator {
 
     /// Also returns the ledger's own spelling of its name, and the write's key.
     pub async fn connect(&self) -> Result<(Connection, String, String)> {
-        let connection = self.target.connect().await?;
+        let connection = self.key.connect(&self.target).await?;
         let ledger = connection.ledger(&self.ledger)?.1;
         Ok((connection, ledger, self.key.or_random()?))
     }

@@ -1,6 +1,8 @@
 //! A ledger joins a network whose parties each use their own key, and pass files between them.
 
-use std::net::{TcpListener, TcpStream};
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
 
 use serde_json::Value;
 
@@ -116,17 +118,26 @@ fn a_command_whose_first_request_fails_still_learns_of_additions() {
     let (site, proxy) = (site_with_ferry(), TcpListener::bind("127.0.0.1:0").unwrap());
     let (url, gateway) = (format!("http://{}", proxy.local_addr().unwrap()), site.api(GATEWAY));
     std::thread::spawn(move || {
-        for near in proxy.incoming().flatten().skip(1) {
-            let far = TcpStream::connect(gateway).unwrap();
-            for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
-                std::thread::spawn(move || std::io::copy(&mut from, &mut to));
-            }
+        let unbroken = Arc::new(Mutex::new(vec!["GET /v1/directory", "GET /v1/status"]));
+        for mut near in proxy.incoming().flatten() {
+            let (mut far, unbroken, mut bytes) = (TcpStream::connect(gateway).unwrap(), unbroken.clone(), [0; 4_096]);
+            let (mut from, mut to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            std::thread::spawn(move || {
+                while let Ok(count @ 1..) = near.read(&mut bytes)
+                    && unbroken.lock().unwrap().extract_if(.., |line| bytes.starts_with(line.as_bytes())).count() == 0
+                {
+                    far.write_all(&bytes[..count])?;
+                }
+                near.shutdown(Shutdown::Both)
+            });
         }
     });
     std::fs::create_dir(site.path("bare")).unwrap();
     site.write("bare/genesis.json", site.read("genesis.json"));
     let target = format!("--url {url} --genesis bare/genesis.json --token-file ../account.token");
     site.local(&format!("search --ledger ferry --partition ferry {target}")).ok();
+    site.local(&format!("pool room --ledger hotel {target}")).ok();
 }
 
 #[test]
