@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use chimera_net::{Transport, Waker};
-use chimera_types::{Checkpoint, PartitionId, Secret, Sets};
+use chimera_types::{Checkpoint, LedgerId, PartitionId, Secret, Sets};
 
 use crate::additions::Additions;
 use crate::data_dir::DataDir;
@@ -128,12 +128,17 @@ impl<H: Hook> Launcher<H> {
             if sets.in_memory(ledger).any(|step| step.handover.set.weight_of(&self.shared.identity) > 0) {
                 ensure!(self.validates(), "this gateway's key was made a validator's; a gateway needs its own");
                 tracing::info!(ledger = self.shared.network().ledger(ledger).name, "a ledger has named this validator");
-                self.data.mark_joined(ledger)?;
-                self.warn_of_unserved_ledgers();
-                self.start_wanted()?;
+                self.enter(ledger)?;
             }
         }
         Ok(())
+    }
+
+    /// Runs a ledger's partitions from now on.
+    pub fn enter(self: &Arc<Self>, ledger: LedgerId) -> Result<()> {
+        self.data.mark_joined(ledger)?;
+        self.warn_of_unserved_ledgers();
+        self.start_wanted()
     }
 
     /// Such a ledger counts this validator as down, though the process is ready.

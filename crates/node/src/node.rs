@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use chimera_net::{Listener, Settings, Transport};
 use chimera_ops::Author;
-use chimera_types::{Card, Identity, Network, PartitionId, Secret};
+use chimera_types::{Card, Identity, LedgerId, Network, PartitionId, Secret};
 
 use crate::additions::Additions;
 use crate::data_dir::DataDir;
@@ -40,6 +40,7 @@ pub struct Node<R> {
     handle: Handle<R>,
     acceptor: Option<Listener>,
     join: Box<dyn Fn() + Send + Sync>,
+    enter: Box<dyn Fn(LedgerId) -> Result<()> + Send + Sync>,
 }
 
 /// Prepares an empty data directory for a validator's key that has never voted, so that its log counts as intact.
@@ -136,7 +137,9 @@ impl<R: Send + 'static> Node<R> {
             .grow
             .get_or_init(|| Box::new(move |duties| weak.upgrade().map_or(Ok(()), |launcher| launcher.grow(duties))));
         let (joined, woken) = (launcher.clone(), launcher.clone());
-        let mut node = Node { handle: Handle(shared), acceptor: None, join: Box::new(move || joined.join()) };
+        let weak = Arc::downgrade(&launcher);
+        let enter = Box::new(move |ledger| weak.upgrade().map_or(Ok(()), |launcher| launcher.enter(ledger)));
+        let mut node = Node { handle: Handle(shared), acceptor: None, enter, join: Box::new(move || joined.join()) };
         launcher.warn_of_unserved_ledgers();
         if age == Age::Older {
             launcher.begin_upgrade()?;
@@ -145,6 +148,11 @@ impl<R: Send + 'static> Node<R> {
         let listen = |listener| launcher.transport.listen(listener, move |partition| woken.wake(partition));
         node.acceptor = listener.map(listen).transpose()?;
         Ok(node)
+    }
+
+    /// Has a validator run a ledger's partitions, although no decided handover has named it yet.
+    pub fn enter(&self, ledger: LedgerId) -> Result<()> {
+        (self.enter)(ledger)
     }
 
     pub fn handle(&self) -> Handle<R> {

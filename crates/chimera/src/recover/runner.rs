@@ -104,6 +104,10 @@ impl Runner {
         Ok(Runner { network: node.handle().network().clone(), identity: node.handle().identity(), node })
     }
 
+    pub fn enter(&self, ledger: LedgerId) -> Result<()> {
+        self.node.enter(ledger)
+    }
+
     pub fn partitions_of(&self, ledger: LedgerId) -> Result<Vec<PartitionId>> {
         let own = self.network.partitions().filter(|&partition| self.network.ledgers_of(partition).contains(&ledger));
         let (own, running): (Vec<_>, _) = (own.collect(), self.node.handle().running());

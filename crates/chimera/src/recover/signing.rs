@@ -66,12 +66,16 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
     let file = PlanFile::read(path, &network)?;
     let (plan, ledger) = (&file.plan, file.plan.ledger);
     plan.print(&network);
-    runner.partitions_of(ledger)?;
     let own: BTreeMap<_, _> = plan.parts.iter().filter(|(_, part)| part.set.weight_of(&me) > 0).collect();
     let succeeds = |(_, part): &(_, &Part)| part.may_have_dropped_handover() && part.next_set.weight_of(&me) > 0;
     let inherited = Vec::from_iter(plan.parts.iter().filter(succeeds));
     ensure!(!(own.is_empty() && inherited.is_empty()), "this key is in none of the validator sets that must sign");
     inherited.iter().try_for_each(|&(&partition, _)| file.approved(&network, partition).map(drop))?;
+    if !inherited.is_empty() {
+        // Only the approved plan can tell a newcomer of a handover that nobody has decided.
+        runner.enter(ledger)?;
+    }
+    runner.partitions_of(ledger)?;
     let approvals = own.keys().map(|&&partition| file.approved(&network, partition)).collect::<Result<Vec<_>>>()?;
     runner.canvass(&Vec::from_iter(own.keys().copied().copied()))?;
     let (mut headers, base_operators) = (Vec::new(), runner.operators_on_base_chain(ledger)?);
