@@ -36,7 +36,8 @@ class Trickle:
     def leader(self) -> str:
         awake = [name for name in self.net.weights(self.ledger) if not self.net.nodes[name].paused]
         seen = [p for name in awake for p in self.net.call(name, "/v1/status").get("partitions", [])]
-        return str(Counter(p["leader"] for p in seen if p["name"] == self.partition).most_common(1)[0][0])
+        sides = [side for p in seen if p["name"] == self.partition for side in p["sides"]]
+        return str(Counter(side["leader"] for side in sides if side["ledger"] == self.ledger).most_common(1)[0][0])
 
     def wait_since(self, began: float, limit_s: float) -> float:
         """How long it takes from `began` until a later write commits, or `limit_s`."""
