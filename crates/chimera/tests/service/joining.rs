@@ -20,6 +20,12 @@ pub fn install(site: &Site, files: &str) -> crate::common::Ran {
 }
 
 impl Site {
+    /// The gateway takes ferry's token only once it has read the new directory.
+    pub fn await_ferry(&self) {
+        self.await_ready("f");
+        self.await_log(GATEWAY, "the network has grown");
+    }
+
     pub fn give_the_gateway_ferrys_key(&self) {
         let (config, keys) = (self.read("gateway.gateway.toml"), "[operator_keys]\nferry = 'ferry.operator.key'");
         self.write("gateway.gateway.toml", config.replace("[operator_keys]", keys));
@@ -66,7 +72,7 @@ fn a_ledger_joins_once_every_ledger_has_approved() {
     site.write("../ferry.token", site.local("token add --file tokens.toml --operator ferry").ok().out);
     site.local("validator init --config f.validator.toml").ok();
     site.start("f");
-    site.await_ready("f");
+    site.await_ferry();
 
     // The newcomer hasn't admitted the marketplace, whose gateway goes on serving.
     site.await_log(GATEWAY, "ferry does not admit");
@@ -109,7 +115,7 @@ fn site_with_ferry() -> Site {
     site.write("../ferry.token", site.local("token add --file tokens.toml --operator ferry").ok().out);
     site.local("validator init --config f.validator.toml").ok();
     site.start("f");
-    site.await_ready("f");
+    site.await_ferry();
     site
 }
 

@@ -361,7 +361,7 @@ fn ledgers_recover_on_a_network_that_has_grown_since_their_backups() {
         install(site, &format!("{partition}.proposal.json")).ok();
         site.await_log(GATEWAY, partition);
     };
-    site.await_ready("f");
+    site.await_ferry();
     approve(&site, "ferry+hotel");
     add(&site, "ferry+hotel");
     site.write("ferry.csv", "ledger,pool,units,partition\nferry,deck,0-9,ferry+hotel");
