@@ -162,7 +162,8 @@ impl Application for Stub {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         self.screenings += 1;
         let Entry::Application(bytes) = entry else { return Err(Rejection::Invalid) };
-        let (account, era, work, _): (u8, u8, u64, u64) = borsh::from_slice(bytes).map_err(|_| Rejection::Invalid)?;
+        let (account, era, work, _): (u8, u8, u64, u64) =
+            borsh::BorshDeserialize::deserialize(&mut &bytes[..]).map_err(|_| Rejection::Invalid)?;
         match era.cmp(&self.era) {
             Ordering::Less => Err(Rejection::Stale),
             Ordering::Equal => Ok(Admission { owner: None, author: Some(party(account)), work, essential: false }),

@@ -62,6 +62,11 @@ impl Committee {
         &self.members
     }
 
+    /// The weight of each of the sets.
+    pub fn totals(&self) -> &[u64] {
+        &self.totals
+    }
+
     pub fn index_of(&self, identity: &Identity) -> Option<usize> {
         let prefix = prefix_of(identity);
         let first = self.prefixes.partition_point(|&other| other < prefix);

@@ -7,7 +7,7 @@ use chimera_types::{Ballot, Entry, Hash, Identity, LedgerId, Rejection};
 
 use super::queue::Queued;
 use super::tracked::{Role, Tracked};
-use super::{Mempool, RAISED_TIMEOUTS, Submitter, Surroundings};
+use super::{Mempool, RAISED_TIMEOUTS, Surroundings};
 use crate::context::Context;
 use crate::safety::tree::Node;
 use crate::{Message, Output};
@@ -40,8 +40,7 @@ impl Mempool {
         }
         if to.extract_if(.., |peer| *peer == cx.me).count() > 0 && item.included_in.is_none() {
             let (entry, bytes, carried) = (item.entry.clone(), item.bytes, item.role == Role::Carried);
-            let (sender, submitter) = (cx.me, Submitter::Validator(cx.me));
-            self.queue.expedite(hash, sender);
+            let (sender, submitter) = (cx.me, None);
             self.queue.push(Queued { entry, hash: *hash, bytes, admission, sender, submitter, carried, born_at: now });
         }
         around.outbox.send(to, Message::Submit(item.entry.clone()));

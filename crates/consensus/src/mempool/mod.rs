@@ -6,6 +6,7 @@
 
 mod chasing;
 mod queue;
+mod room;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -237,9 +238,7 @@ impl Mempool {
         }
         let hash = entry.hash();
         if self.queue.contains(&hash) {
-            if let Submitter::Validator(validator) = submitter {
-                self.queue.expedite(&hash, validator);
-            }
+            self.queue.push_again(&hash, from, submitter);
         } else if self.get_mut(&hash).is_none_or(|item| item.included_in.is_none())
             && let Some(admission) = self.screen_for_peer(around, &entry)
         {
@@ -252,8 +251,18 @@ impl Mempool {
             {
                 around.outbox.send([next], Message::Submit(entry.clone()));
             }
-            self.queue.push(Queued { entry, hash, bytes, admission, sender: from, submitter, carried: false, born_at });
+            self.queue.push(Queued {
+                entry,
+                hash,
+                bytes,
+                admission,
+                sender: from,
+                submitter: Some(submitter),
+                carried: false,
+                born_at,
+            });
         }
+        self.queue.make_room(&around.cx.members.everyone().committee);
     }
 
     /// Whether a validator that won't lead soon should take a submitter's entry all the same.

@@ -2,15 +2,17 @@
 //!
 //! Parties take turns by work, and so do the senders within a party. Both levels are self-clocked fair queues: whoever
 //! would have been served least after its next entry goes first, and a newcomer counts as served like the last to go.
+//! An entry has a place for each submitter and goes at the earliest, so nobody can bury another's in its own backlog.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chimera_types::{
-    Admission, Application, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Entry, Hash, Identity, LedgerId, Party,
+    Admission, Application, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Committee, Entry, Hash, Identity, LedgerId, Party,
 };
 
+use super::room::Room;
 use super::throttle::Throttle;
 use super::{Submitter, Usage, cost_of};
 
@@ -44,12 +46,14 @@ pub(super) enum Flow {
     /// What a party's followers send, whoever signed it. Otherwise replaying a rival's batches would use up its turns.
     Direct(Party),
     /// What validators send for this author: complaints that they pass on, and their own entries.
-    Relayed(Option<Party>),
+    Relayed(Party),
+    /// What they send without an author, by its ledger.
+    Unsigned(Option<LedgerId>),
 }
 
 impl Flow {
     pub fn account(self) -> Option<Party> {
-        let (Flow::Direct(party) | Flow::Relayed(Some(party))) = self else { return None };
+        let (Flow::Direct(party) | Flow::Relayed(party)) = self else { return None };
         matches!(party, Party::Account(_)).then_some(party)
     }
 }
@@ -57,13 +61,15 @@ impl Flow {
 /// One sender's entries for one owner, which keep their order.
 type LaneId = (Identity, Option<LedgerId>);
 
+#[derive(Clone)]
 pub(super) struct Queued {
     pub entry: Entry,
     pub hash: Hash,
     pub bytes: usize,
     pub admission: Admission,
     pub sender: Identity,
-    pub submitter: Submitter,
+    /// `None` is this replica, which holds the entry anyway.
+    pub submitter: Option<Submitter>,
     pub carried: bool,
     pub born_at: Duration,
 }
@@ -71,8 +77,8 @@ pub(super) struct Queued {
 impl Queued {
     fn place(&self) -> (Flow, LaneId) {
         let flow = match self.submitter {
-            Submitter::Party(party) => Flow::Direct(party),
-            Submitter::Validator(_) => Flow::Relayed(self.admission.author),
+            Some(Submitter::Party(party)) => Flow::Direct(party),
+            _ => self.admission.author.map_or(Flow::Unsigned(self.admission.owner), Flow::Relayed),
         };
         (flow, (self.sender, self.admission.owner))
     }
@@ -90,21 +96,24 @@ struct FlowQueue {
     lanes: BTreeMap<LaneId, Lane>,
 }
 
+#[derive(Default)]
 struct Lane {
     served: u64,
     arrivals: BTreeSet<u64>,
+    usage: Usage,
 }
 
 #[derive(Default)]
 pub(super) struct Queue {
     /// In order of arrival.
     entries: BTreeMap<u64, Queued>,
-    by_hash: BTreeMap<Hash, u64>,
+    by_hash: BTreeMap<(Hash, Option<Submitter>), u64>,
     arrivals: u64,
     flows: BTreeMap<Flow, FlowQueue>,
     /// How much the flow that went last had been served.
     clock: u64,
-    usage: BTreeMap<Submitter, Usage>,
+    usage: BTreeMap<Option<Submitter>, Usage>,
+    room: Room,
     pub throttle: Throttle,
 }
 
@@ -146,55 +155,79 @@ impl Queue {
     }
 
     pub fn contains(&self, hash: &Hash) -> bool {
-        self.by_hash.contains_key(hash)
+        self.find(hash).is_some()
+    }
+
+    fn find(&self, hash: &Hash) -> Option<u64> {
+        self.by_hash.range((*hash, None)..).next().filter(|((of, _), _)| of == hash).map(|(_, &arrival)| arrival)
     }
 
     pub fn usage_of(&self, submitter: &Submitter) -> Usage {
-        self.usage.get(submitter).copied().unwrap_or_default()
+        self.usage.get(&Some(*submitter)).copied().unwrap_or_default()
     }
 
     pub fn push(&mut self, queued: Queued) {
-        if self.contains(&queued.hash) {
+        if self.by_hash.contains_key(&(queued.hash, queued.submitter)) {
             return;
         }
         self.arrivals += 1;
-        let (flow, lane) = queued.place();
+        let ((flow, lane), bytes, cost) = (queued.place(), queued.bytes, queued.cost());
         let flow = self.flows.entry(flow).or_insert_with(|| FlowQueue { served: self.clock, ..FlowQueue::default() });
-        let lane = flow.lanes.entry(lane).or_insert(Lane { served: flow.clock, arrivals: BTreeSet::new() });
+        let lane = flow.lanes.entry(lane).or_insert(Lane { served: flow.clock, ..Lane::default() });
         lane.arrivals.insert(self.arrivals);
-        self.usage.entry(queued.submitter).or_default().add(queued.bytes, queued.cost());
-        self.by_hash.insert(queued.hash, self.arrivals);
+        lane.usage.add(bytes, cost);
+        self.usage.entry(queued.submitter).or_default().add(bytes, cost);
+        if let Some(Submitter::Validator(validator)) = queued.submitter {
+            self.room.usage.add(bytes, cost);
+            self.room.sent.entry(validator).or_default().add(bytes, cost);
+        }
+        self.by_hash.insert((queued.hash, queued.submitter), self.arrivals);
         self.entries.insert(self.arrivals, queued);
     }
 
-    /// A validator passes on an entry that is waiting already. Since the validator will want another leader if it waits
-    /// much longer, it leaves its party's backlog for that validator's lane.
-    pub fn expedite(&mut self, hash: &Hash, validator: Identity) {
-        let is_direct = |arrival: &u64| matches!(self.entries[arrival].submitter, Submitter::Party(_));
-        if self.by_hash.get(hash).is_some_and(is_direct)
-            && let Some(queued) = self.remove(hash)
-        {
-            self.push(Queued { sender: validator, submitter: Submitter::Validator(validator), ..queued });
+    /// Gives an entry that is waiting already a place in this submitter's lane too.
+    pub fn push_again(&mut self, hash: &Hash, sender: Identity, submitter: Submitter) {
+        if let Some(arrival) = self.find(hash) {
+            self.push(Queued { sender, submitter: Some(submitter), ..self.entries[&arrival].clone() });
         }
     }
 
     pub fn remove(&mut self, hash: &Hash) -> Option<Queued> {
-        let arrival = self.by_hash.remove(hash)?;
+        std::iter::from_fn(|| self.remove_place(self.find(hash)?)).last()
+    }
+
+    fn remove_place(&mut self, arrival: u64) -> Option<Queued> {
         let queued = self.entries.remove(&arrival)?;
-        let (flow_id, lane_id) = queued.place();
+        self.by_hash.remove(&(queued.hash, queued.submitter));
+        let ((flow_id, lane_id), bytes, cost) = (queued.place(), queued.bytes, queued.cost());
         let flow = self.flows.get_mut(&flow_id)?;
         let lane = flow.lanes.get_mut(&lane_id)?;
         lane.arrivals.remove(&arrival);
-        if lane.arrivals.is_empty() {
+        if lane.usage.subtract(bytes, cost) {
             flow.lanes.remove(&lane_id);
         }
         if flow.lanes.is_empty() {
             self.flows.remove(&flow_id);
         }
-        if self.usage.get_mut(&queued.submitter)?.subtract(queued.bytes, queued.cost()) {
+        if self.usage.get_mut(&queued.submitter)?.subtract(bytes, cost) {
             self.usage.remove(&queued.submitter);
         }
+        if matches!(queued.submitter, Some(Submitter::Validator(_))) && self.room.usage.subtract(bytes, cost) {
+            self.room.sent.clear();
+        }
         Some(queued)
+    }
+
+    /// Brings what validators have sent within their room. One gives up the newest entries of its longest lane, since it may
+    /// only have passed on an account's flood.
+    pub fn make_room(&mut self, committee: &Committee) -> Option<()> {
+        while let Some(validator) = self.room.evictee(committee, |one| self.usage_of(&Submitter::Validator(one))) {
+            let own = (validator, None)..=(validator, Some(LedgerId::MAX));
+            let lanes = self.flows.values().flat_map(|flow| flow.lanes.range(own.clone()));
+            let (_, longest) = lanes.max_by_key(|(_, lane)| lane.usage.room())?;
+            self.remove_place(*longest.arrivals.last()?);
+        }
+        Some(())
     }
 
     /// Drops what is too old, and what these ledgers may no longer order.
@@ -230,12 +263,20 @@ impl Queue {
     pub fn pick(&mut self, ballot: &Ballot, essential_only: bool, aim: Aim, now: Duration) -> Picked {
         let turn_of = |queue: &Queue, id: Flow| {
             let flow = queue.flows.get(&id).filter(|_| queue.throttle.allows(id, now))?;
-            queue.head_of(flow, ballot, essential_only).map(|head| (flow.served + head.cost(), id, head.hash))
+            queue
+                .head_of(flow, ballot, essential_only)
+                .map(|head| (flow.served + head.cost(), id, head.hash, head.submitter))
         };
         let mut turns: BTreeSet<_> = self.flows.keys().filter_map(|&id| turn_of(self, id)).collect();
         let (mut picked, mut bytes, mut work) = (Picked::default(), 0, 0);
-        while let Some((served, id, hash)) = turns.pop_first().filter(|_| work < aim.work && bytes < aim.bytes) {
-            let next = &self.entries[&self.by_hash[&hash]];
+        while let Some((served, id, hash, submitter)) =
+            turns.pop_first().filter(|_| work < aim.work && bytes < aim.bytes)
+        {
+            let Some(next) = self.by_hash.get(&(hash, submitter)).map(|arrival| &self.entries[arrival]) else {
+                // It has just gone at another flow's turn.
+                turns.extend(turn_of(self, id));
+                continue;
+            };
             (bytes, work) = (bytes + next.bytes, work + next.admission.work);
             if bytes > BLOCK_BYTES_MAX || work > BLOCK_WORK_MAX {
                 break;
@@ -265,7 +306,7 @@ mod tests {
         let entry = Entry::Application([&[account, sender][..], &queue.arrivals.to_be_bytes()].concat().into());
         let admission = Admission { owner: None, author: Some(Party::Operator(account)), work, essential: false };
         let (hash, sender, submitter) =
-            (entry.hash(), Identity([sender; 32]), Submitter::Party(Party::Operator(account)));
+            (entry.hash(), Identity([sender; 32]), Some(Submitter::Party(Party::Operator(account))));
         queue.push(Queued {
             entry,
             hash,
@@ -326,7 +367,7 @@ mod tests {
     fn a_sender_keeps_its_order_and_a_complaint_passes_it() {
         let mut queue = Queue::default();
         let hashes = [40_000, 100, 40_000, 40_000, 300].map(|work| push(&mut queue, [1, 0], work));
-        queue.expedite(&hashes[4], Identity([9; 32]));
+        queue.push_again(&hashes[4], Identity([9; 32]), Submitter::Validator(Identity([9; 32])));
         assert!(!queue.has_work_for(&solo_ballot(A, 1), false, Duration::ZERO));
         assert_eq!(
             queue.pick(&joint_ballot(0), false, Aim::new(usize::MAX, Duration::ZERO), Duration::ZERO).hashes,

@@ -49,6 +49,26 @@ impl Bench {
         self.with(|mempool, around| mempool.on_submit(around, from, submitter, entry));
     }
 
+    fn relay(&mut self, from: u8, entry: Entry) {
+        let from = secret(from).identity();
+        self.with(|mempool, around| mempool.on_submit(around, from, Submitter::Validator(from), entry));
+    }
+
+    /// The validators but this one.
+    fn peers(&self) -> Vec<u8> {
+        (0..8).filter(|&index| secret(index).identity() != self.cx.me).collect()
+    }
+
+    /// All that is queued, in the order of the blocks.
+    fn drain(&mut self) -> Vec<Entry> {
+        let aim = Aim::new(usize::MAX, Duration::ZERO);
+        let block = || {
+            self.cx.now.monotonic += TIMEOUT;
+            self.mempool.pick(&self.cx, &joint_ballot(0), false, aim, [].into_iter()).entries
+        };
+        std::iter::repeat_with(block).take_while(|entries| !entries.is_empty()).flatten().collect()
+    }
+
     fn complain(&mut self, from: u8, account: u8, entry: Entry) {
         let (from, submitter, hash) = (secret(from).identity(), Submitter::Party(party(account)), entry.hash());
         self.with(|mempool, around| mempool.on_complaint(around, from, submitter, entry, hash));
@@ -127,4 +147,68 @@ fn a_complaints_clock_runs_on_in_a_new_era() {
     assert_eq!(bench.waited(), None);
     bench.complain(GATEWAY, 1, Stub::batch(1, 1, 100, 0));
     assert_eq!(bench.waited(), Some(TIMEOUT / 2));
+}
+
+/// A batch of 1 MiB.
+fn large(account: u8, number: u64) -> Entry {
+    let Entry::Application(batch) = Stub::batch(account, 0, 1, number) else { unreachable!() };
+    let mut bytes = vec![0; 1 << 20];
+    bytes[..batch.len()].copy_from_slice(&batch);
+    Entry::Application(bytes.into())
+}
+
+#[test]
+fn validators_share_one_room_and_whoever_fills_it_loses_only_its_own_flood() {
+    let mut bench = Bench::new(true);
+    let [modest, ref flooders @ ..] = bench.peers()[..] else { unreachable!() };
+    for (number, &flooder) in (0..300).zip(flooders.iter().cycle()) {
+        bench.relay(flooder, large(1, number));
+    }
+    // A correct validator may have passed that flood on, and then passes on another account's complaint.
+    let kept = [(modest, large(1, 1_000)), (flooders[0], Stub::batch(2, 0, 1, 0))];
+    kept.iter().for_each(|(from, entry)| bench.relay(*from, entry.clone()));
+    (300..350).for_each(|number| bench.relay(flooders[0], large(1, number)));
+    let queued = bench.drain();
+    assert!((120..=128).contains(&queued.len()), "{} MiB", queued.len());
+    assert!(kept.iter().all(|(_, entry)| queued.contains(entry)));
+}
+
+#[test]
+fn whoever_sends_an_entry_first_cannot_keep_it_behind_its_own_backlog() {
+    let victim = Stub::batch(1, 0, 100, 0);
+    for is_validator in [true, false] {
+        let mut bench = Bench::new(true);
+        let peers = bench.peers();
+        for entry in (1..100).map(|number| Stub::batch(1, 0, 30_000, number)).chain([victim.clone()]) {
+            if is_validator { bench.relay(peers[0], entry) } else { bench.submit(GATEWAY + 1, entry) }
+        }
+        if is_validator {
+            bench.relay(peers[1], victim.clone())
+        } else {
+            bench.submit(GATEWAY, victim.clone())
+        }
+        let places = Vec::from_iter(bench.drain().iter().enumerate().filter(|(_, e)| **e == victim).map(|(at, _)| at));
+        assert_eq!(places, [0]);
+    }
+}
+
+#[test]
+fn an_entry_that_several_have_sent_is_screened_and_ordered_once() {
+    let (mut bench, entries) = (Bench::new(true), [0, 1].map(|number| Stub::batch(1, 0, 100, number)));
+    bench.submit(GATEWAY, entries[0].clone());
+    entries.iter().for_each(|entry| bench.relay(bench.peers()[0], entry.clone()));
+    assert_eq!((bench.drain(), bench.app.screenings), (entries.into(), 2));
+}
+
+#[test]
+fn a_ledgers_validators_share_their_turns_however_many_they_are() {
+    let mut bench = Bench::new(true);
+    let marker = |ledger, from: u8, n: u8| Entry::Marker { ledger, nonce: Hash::of("", &[from, n]), rejoin: false };
+    let peers = bench.peers();
+    for number in 0..100 {
+        peers.iter().filter(|&&from| from >= 4).for_each(|&from| bench.relay(from, marker(B, from, number)));
+        bench.relay(peers[0], marker(A, peers[0], number));
+    }
+    let own = bench.drain()[..100].iter().filter(|entry| matches!(entry, Entry::Marker { ledger: A, .. })).count();
+    assert_eq!(own, 50);
 }
