@@ -27,12 +27,20 @@ pub fn troubles(shared: &Shared) -> Vec<Trouble> {
     let findings = || partitions.values().map(|vitals| &vitals.findings);
     let is_silent = health.hears_nobody();
     let is_running = partitions.values().all(|vitals| vitals.at.elapsed() <= TURN_GAP_MAX);
-    troubles.extend((is_silent && is_running && findings().any(|found| found.needs_others)).then(cut_off));
+    let is_cut_off = is_silent && is_running && findings().any(|found| found.needs_others);
+    troubles.extend(is_cut_off.then(cut_off));
     let mut add = |kind, partition: Option<&str>, text| {
         troubles.push(Trouble { kind, partition: partition.map(Into::into), text })
     };
     if shared.drain.admit().is_err() {
         add(Stopping, None, "stopping".into());
+    }
+    let is_out_of_reach =
+        |&ledger: &_| partitions.get(&network.base_chain(ledger)).is_some_and(|base| base.findings.is_out_of_reach);
+    let is_blocked = |&partition: &_| network.ledgers_of(partition).iter().any(is_out_of_reach);
+    if shared.role() == Role::Gateway && !is_cut_off && !partitions.is_empty() && partitions.keys().all(is_blocked) {
+        let cause = "it is cut off together with some validators, or the others are down";
+        add(Stalled, None, format!("this gateway reaches too few validators to book in any partition: {cause}"));
     }
     if health.disk_is_stuck() {
         add(StuckDisk, None, "this node's disk is stuck: a write has not finished for seconds".into());

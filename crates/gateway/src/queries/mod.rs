@@ -1,5 +1,6 @@
 //! The queries that wait on one partition: first for a read barrier, then for its state.
 
+mod contact;
 mod queue;
 mod read;
 
@@ -9,6 +10,7 @@ use std::time::Instant;
 use chimera_ops::{Assurance, OpError};
 use chimera_types::{LedgerId, Network, PartitionId};
 
+use self::contact::Contact;
 use self::queue::Queue;
 pub use self::queue::TURN;
 pub use self::read::{Progress, Read};
@@ -71,6 +73,7 @@ pub struct Queries<T> {
     awaits_partners: bool,
     next_expiry_ms: Option<u64>,
     forwarded: Vec<(PartitionId, Query<T>)>,
+    contact: Contact,
 }
 
 /// Who must confirm a barrier.
@@ -93,14 +96,17 @@ impl<T> Step<T> {
 
 impl<T> Default for Queries<T> {
     fn default() -> Queries<T> {
-        let (barriers, express, runnable, blocked, awaits_partners, next_expiry_ms, forwarded) = Default::default();
-        Queries { barriers, express, runnable, blocked, awaits_partners, next_expiry_ms, forwarded }
+        let (barriers, express, runnable, blocked, awaits_partners, next_expiry_ms, forwarded, contact) = Default::default();
+        Queries { barriers, express, runnable, blocked, awaits_partners, next_expiry_ms, forwarded, contact }
     }
 }
 
 impl<T: Task> Queries<T> {
     pub fn enqueue(&mut self, query: Query<T>, context: &mut Context) {
         let mut waiting = Waiting { deadline_ms: context.now_ms + query.wait_ms, query };
+        if waiting.query.task.as_read().is_some_and(|read| read.follows()) {
+            self.contact.watch_until(waiting.deadline_ms);
+        }
         match waiting.query.task.as_read() {
             Some(read) if read.needs_barrier() || !read.is_ready(context.view()) => {
                 self.expire_by(waiting.deadline_ms);
@@ -155,6 +161,7 @@ impl<T: Task> Queries<T> {
     }
 
     pub fn turn(&mut self, context: &mut Context) {
+        self.contact.turn(context);
         self.pass_barriers(context);
         // Each queue has its own share, so that neither starves the other.
         self.run_some(|queries| &mut queries.express, context);
@@ -171,7 +178,8 @@ impl<T: Task> Queries<T> {
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
-        if self.express.is_empty() && self.runnable.is_empty() { self.next_expiry_ms } else { Some(0) }
+        let at_once = (!self.express.is_empty() || !self.runnable.is_empty()).then_some(0);
+        [at_once, self.next_expiry_ms, self.contact.deadline_ms()].into_iter().flatten().min()
     }
 
     fn pass_barriers(&mut self, context: &mut Context) {
@@ -213,6 +221,9 @@ impl<T: Task> Queries<T> {
 
     fn run(&mut self, Waiting { deadline_ms, mut query }: Waiting<T>, context: &mut Context) {
         let patient = context.now_ms < deadline_ms;
+        if let Some(read) = query.task.as_read().filter(|read| !patient && read.follows()) {
+            read.lacks_contact = self.contact.is_lost(read.mover(context.view()), context);
+        }
         match query.task.step(&query.reply, patient, context.view()) {
             Step::Answer(answer) => context.answer(query.reply, answer),
             Step::Wait(task) if !patient => {

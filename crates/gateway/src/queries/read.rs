@@ -35,6 +35,8 @@ pub struct Read {
     pub(super) barrier: u64,
     /// It would show a hold, and waits for the other ledgers to confirm its barrier too.
     pub(super) awaits_partners: bool,
+    /// It follows a feed, and no quorum that would know of a change has answered for seconds.
+    pub(super) lacks_contact: bool,
     /// How many orders to revoke a base chain had when it reached the tokens.
     orders: Option<u64>,
 }
@@ -96,6 +98,7 @@ impl Read {
             undecided,
             barrier,
             awaits_partners,
+            lacks_contact: false,
             orders,
         }
     }
@@ -198,7 +201,7 @@ impl Read {
         if patient && let Some(step) = self.look_further(&answer, view) {
             return step(self);
         }
-        if self.is_quiet_feed(&answer) && is_out_of_touch(view.shared, view.partition) {
+        if self.is_quiet_feed(&answer) && (self.lacks_contact || is_out_of_touch(view.shared, view.partition)) {
             return Progress::Answer(Answer::error(None, errors::behind()));
         }
         match (answer, self.side) {
@@ -217,7 +220,7 @@ impl Read {
             return true;
         }
         // A feed has the moves that its ledger has decided, whatever else it counts.
-        let mover = self.op().filter(|op| matches!(op, Operation::Feed(_))).and_then(|op| operator(op, view));
+        let mover = self.mover(view);
         let is_decided =
             |place: &Place| mover.is_none() || app.has_reached(&Place { ledger: place.ledger.or(mover), ..*place });
         if !own.all(|place| app.includes(state, self.side, place) && is_decided(place)) {
@@ -266,11 +269,20 @@ impl Read {
         if let Subject::Other(op) = &self.subject { Some(op) } else { None }
     }
 
+    /// The ledger whose feed it reads, if it reads one's.
+    pub(super) fn mover(&self, view: ReadView) -> Option<LedgerId> {
+        self.op().filter(|op| matches!(op, Operation::Feed(_))).and_then(|op| operator(op, view))
+    }
+
+    pub(super) fn follows(&self) -> bool {
+        matches!(self.op(), Some(Operation::Feed(feed)) if feed.follow)
+    }
+
     /// Whether it follows a feed, and the answer has nothing to tell. After a gap from pruning, only that page can tell of it.
     fn is_quiet_feed(&self, answer: &Answer) -> bool {
-        let (Some(Operation::Feed(feed)), Answer::Ready(page)) = (self.op(), answer) else { return false };
+        let Answer::Ready(page) = answer else { return false };
         let is_empty = page.changes.as_ref().is_some_and(Vec::is_empty) && page.moves.iter().all(Vec::is_empty);
-        feed.follow && is_empty && page.pruned_ms.is_none()
+        self.follows() && is_empty && page.pruned_ms.is_none()
     }
 
     /// Moves the cursor past an empty page that the client would rather not get, and says how the read goes on.

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 const PROBE_FILE: &str = ".probe";
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const WRITE_TIME_MAX: Duration = Duration::from_secs(3);
-const SILENCE_MAX: Duration = Duration::from_secs(7);
+pub const SILENCE_MAX: Duration = Duration::from_secs(7);
 const TWIN_LIFE: Duration = Duration::from_secs(10);
 
 /// What a partition's roll calls have shown.
@@ -28,6 +28,8 @@ pub struct Findings {
     /// How far this process's clock is ahead of its ledger's, if that is too far either way.
     pub clock_error_ms: Option<i64>,
     pub attendance: Option<(LedgerId, Attendance)>,
+    /// That ledger's leader has vouched for no quorum for seconds, and none has answered the roll call.
+    pub is_out_of_reach: bool,
     /// It should hear from other validators, since it is no quorum alone.
     pub needs_others: bool,
     /// Validators admit none of this gateway's keys.

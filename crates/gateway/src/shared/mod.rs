@@ -15,7 +15,7 @@ use parking_lot::RwLock;
 pub use self::authority::Authority;
 pub use self::drain::{Drain, Phase};
 use self::exclusions::Exclusions;
-pub use self::health::{Findings, Health, Vitals, probe_disk};
+pub use self::health::{Findings, Health, SILENCE_MAX, Vitals, probe_disk};
 pub(crate) use self::signing::batch_signer;
 use crate::status::Role;
 

@@ -108,6 +108,30 @@ fn a_gateway_that_is_cut_off_does_not_say_that_a_followed_feed_is_quiet() {
 }
 
 #[test]
+fn nor_does_a_process_that_is_cut_off_together_with_some_validators() {
+    let (cluster, feed) = (Cluster::start(), with(follow(), json!({"consistency": "local", "wait_ms": 50})));
+    let of_hotel = with(feed.clone(), json!({"ledger": "hotel"}));
+    for (cut, error, readiness) in [(&["gateway", "h", "s0"][..], Some(ErrorCode::Behind), 503), (&[], None, 200)] {
+        cluster.cut_off(cut);
+        eventually("the feeds say so", || {
+            let answers = [cluster.send(&feed), cluster.post("h", HOTEL, &of_hotel)];
+            answers.map(|answer| answer.error.map(|error| error.code)) == [error; 2]
+        });
+        eventually("the gateway says so", || cluster.call("gateway", "", "/readyz", None).status() == readiness);
+    }
+}
+
+#[test]
+fn a_dark_partner_ends_only_its_own_followed_feed() {
+    let (cluster, feed) = (Cluster::start(), with(follow(), json!({"consistency": "local", "wait_ms": 50})));
+    let of = |token, ledger| cluster.post("gateway", token, &with(feed.clone(), json!({"ledger": ledger})));
+    cluster.cut_off(&["r"]);
+    eventually("rail's feed fails", || of(RAIL, "rail").error.is_some_and(|error| error.code == ErrorCode::Behind));
+    assert_eq!([cluster.send(&feed).changes, of(HOTEL, "hotel").changes], [Some(Vec::new()), Some(Vec::new())]);
+    assert_eq!(cluster.call("gateway", "", "/readyz", None).status(), 200);
+}
+
+#[test]
 fn the_reads_of_a_client_that_has_hung_up_give_their_room_back() {
     let cluster = Cluster::start();
     let read = json!({"op": "read_booking", "partition": SHARED, "booking": "b"});

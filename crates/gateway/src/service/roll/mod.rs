@@ -234,11 +234,17 @@ impl Roster {
             let set = context.replica.sets().latest(ledger);
             self.findings.attendance =
                 Some((ledger, attendance(set, |validator| roll[&(ledger, *validator)].is_none())));
+            let answered = attendance(set, |validator| round.answers.contains_key(validator));
+            self.findings.is_out_of_reach = answered.spare_weight < 0 && self.doubts_quorum(context.now_ms);
             if let Some(lead_ms) = Verdict::new(set, &round.answers, leaders).lead_ms {
                 let is_wrong = lead_ms.unsigned_abs() > CLOCK_ERROR_MAX_MS;
                 self.findings.clock_error_ms = is_wrong.then_some(lead_ms.saturating_neg());
             }
         }
+    }
+
+    fn doubts_quorum(&self, now_ms: u64) -> bool {
+        self.doubted_ms.is_some_and(|ms| now_ms >= ms + DOUBT_MIN_MS)
     }
 
     /// Judges the answers to the last turn's calls, and makes the next.
@@ -262,10 +268,9 @@ impl Roster {
 
         let quorate = of_leader.and_then(|presence| presence.attendance).filter(|counted| counted.spare_weight >= 0);
         if let Some(counted) = quorate.filter(|_| watches) {
-            self.findings.attendance = Some((ledger, counted));
+            (self.findings.attendance, self.findings.is_out_of_reach) = (Some((ledger, counted)), false);
         }
         self.doubted_ms = quorate.is_none().then(|| self.doubted_ms.unwrap_or(now_ms));
-        let doubts_quorum = self.doubted_ms.is_some_and(|ms| now_ms >= ms + DOUBT_MIN_MS);
         let mut others = self.heard.iter().filter(|(peer, _)| Some(**peer) != me);
         let doubts_clock = others.any(|(_, answer)| answer.differs_from(0) != self.findings.clock_error_ms.is_some());
 
@@ -282,7 +287,7 @@ impl Roster {
         self.watch_turn += step;
         self.call(called, Vec::new(), context);
         if watches
-            && (doubts_clock || doubts_quorum)
+            && (doubts_clock || self.doubts_quorum(now_ms))
             && self.round.as_ref().is_none_or(|round| now_ms >= round.begun_ms + DOUBTFUL_ROLL_GAP_MS)
         {
             self.roll(context);
