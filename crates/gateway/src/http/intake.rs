@@ -203,7 +203,7 @@ impl<'a> Intake<'a> {
         let lists_alone =
             matches!(request.op, Operation::ListBookings(_)) && self.router.route(partition).solo.load(Relaxed);
         let lister = self.ledger(request.op.operator_role().filter(|_| lists_alone))?;
-        let mut read = Read::new(request, side, places);
+        let mut read = Read::new(request, partition, side, places);
         read.lister = lister.filter(|_| !read.takes_any_ledger());
         let gates = self.router.gates(partition, read.ledger()).or_else(|error| {
             let mut ledgers = self.network.ledgers_of(partition).iter().filter(|_| read.takes_any_ledger());

@@ -1,6 +1,7 @@
 //! The queries that wait on one partition: first for a read barrier, then for its state.
 
 mod contact;
+mod delivery;
 mod queue;
 mod read;
 
@@ -11,6 +12,7 @@ use chimera_ops::{Assurance, OpError};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use self::contact::Contact;
+pub use self::delivery::Delivery;
 use self::queue::Queue;
 pub use self::queue::TURN;
 pub use self::read::{Progress, Read};

@@ -6,11 +6,12 @@ use chimera_inventory::{Audience, Moment, PoolView, View};
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{
-    Assurance, Author, BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Place, Places, PoolRules,
+    After, Assurance, Author, BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Place, Places, PoolRules,
     Request, Tally, Token, Units,
 };
-use chimera_types::{Height, LedgerId};
+use chimera_types::{Height, LedgerId, PartitionId};
 
+use super::delivery::Delivery;
 use crate::errors;
 use crate::reply::{Answer, Source};
 use crate::troubles::is_out_of_touch;
@@ -29,6 +30,8 @@ pub struct Read {
     /// It has passed its barrier, and only looks further.
     is_fresh: bool,
     after: Places,
+    /// Those of the certificates in `after`, until their places are known.
+    deliveries: Vec<Delivery>,
     /// By the clock. Holds that were overdue then don't read as live.
     begun_ms: u64,
     undecided: Option<Undecided>,
@@ -77,7 +80,11 @@ fn operator(op: &Operation, view: ReadView) -> Option<LedgerId> {
 }
 
 impl Read {
-    pub fn new(request: Request, side: Option<LedgerId>, after: Places) -> Read {
+    pub fn new(request: Request, partition: PartitionId, side: Option<LedgerId>, after: Places) -> Read {
+        let deliveries = Vec::from_iter(request.after.iter().filter_map(|after| match after {
+            After::Certificate(certificate) => Delivery::claimed(certificate, partition),
+            After::Token(_) => None,
+        }));
         let (consistency, assurance) = (request.consistency.unwrap_or_default(), request.assurance.unwrap_or_default());
         let subject = match request.op {
             Operation::ReadPool(read) => Subject::Pool { digest: PoolDigest::of(&read.pool), counts: read.counts },
@@ -94,6 +101,7 @@ impl Read {
             restarts,
             is_fresh,
             after,
+            deliveries,
             begun_ms,
             undecided,
             barrier,
@@ -151,6 +159,10 @@ impl Read {
         if self.owner(view).is_some_and(|owner| !app.covers(&owner)) {
             let message = "this gateway has no key for that which the ledgers accept, so it is not shown those records";
             return Progress::Answer(Answer::error(None, OpError::new(ErrorCode::Unauthorized, message)));
+        }
+        self.deliveries.retain_mut(|delivery| delivery.place(view).map(|place| self.after.push(place)).is_none());
+        if !self.deliveries.is_empty() {
+            return Progress::Wait(self);
         }
         let assured = (self.assurance == Assurance::Overlap).then(|| view.replica.assured());
         let widest = app.view_for(self.side, assured, &self.after);
@@ -226,7 +238,7 @@ impl Read {
         if !own.all(|place| app.includes(state, self.side, place) && is_decided(place)) {
             return false;
         }
-        // A revocation's certificate names only the block with the order, and later blocks may carry that out.
+        // Before rules 3 a revocation's token names only the block with the order, and later blocks may carry that out.
         let &[ledger] = view.ledgers() else { return true };
         let (ordered, done) = app.revocations(ledger);
         done >= *self.orders.get_or_insert(ordered)

@@ -141,6 +141,31 @@ fn a_repeated_revocation_does_not_wait_for_a_later_one() {
 }
 
 #[test]
+fn a_read_with_the_certificate_of_an_operators_write_has_what_that_did_in_other_partitions() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    cluster.commit(ACCOUNT, &bundle("trip"));
+    cluster.start_gateway("behind", |_| {});
+    cluster.await_ready("behind");
+    cluster.cut_off(&["behind"]);
+    let revoke = json!({"op": "revoke", "key": "flood", "ledger": "hotel", "pools": ["room"], "reason": "flood"});
+    let home = json!({"op": "move", "key": "home", "ledger": "hotel", "pools": ["room"], "units": [9], "from": SHARED, "to": "hotel"});
+    let booking = json!({"op": "read_booking", "partition": SHARED, "booking": "trip"});
+    let cases = [(revoke, booking, "/booking/state", json!("revoked")), (home, read_rooms("hotel"), "/free", json!([9]))];
+    let cases = cases.map(|(write, read, part, expected)| {
+        let read = with(read, json!({"consistency": "local", "after": [cluster.commit(HOTEL, &write).certificate]}));
+        let stale = cluster.post("behind", ACCOUNT, &with(read.clone(), json!({"wait_ms": 100})));
+        assert_eq!(at(&stale, "/error/code"), "behind");
+        (read, part, expected)
+    });
+    cluster.cut_off(&[]);
+    for (read, part, expected) in cases {
+        eventually("it has caught up", || cluster.post("behind", ACCOUNT, &read).error.is_none());
+        assert_eq!(at(&cluster.post("behind", ACCOUNT, &read), part), expected);
+    }
+}
+
+#[test]
 fn a_hold_runs_out_and_its_room_comes_home_while_rail_is_dark() {
     let mut cluster = Cluster::start();
     cluster.stock("0-0");
