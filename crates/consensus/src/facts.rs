@@ -106,16 +106,17 @@ impl Facts<'_> {
     }
 
     /// Whether this replica has decided blocks of an old epoch that don't lead to the handover which ended it, or has a
-    /// handover that the validators have forgotten. A disk that returns after a recovery can have those. A partner's word
-    /// could be false, so it counts only if every ledger says the same.
+    /// handover that the validators have forgotten. A disk that returns after a recovery can have those.
+    pub fn has_dropped_blocks(&self, ledger: LedgerId) -> bool {
+        self.is_dropped(ledger, self.chain.decided(ledger).1)
+            || self.cx.members.lines().is_deserted(self.cx.sets(), ledger)
+    }
+
+    /// The same, but a partner's word could be false, so it counts only if every ledger says the same.
     pub fn is_on_dropped_fork(&self, ledger: LedgerId) -> bool {
-        let is_on_one = |&ledger: &LedgerId| {
-            self.is_dropped(ledger, self.chain.decided(ledger).1)
-                || self.cx.members.lines().is_deserted(self.cx.sets(), ledger)
-        };
         match self.cx.mine().contains(&ledger) {
-            true => is_on_one(&ledger),
-            false => self.cx.ledgers().iter().all(is_on_one),
+            true => self.has_dropped_blocks(ledger),
+            false => self.cx.ledgers().iter().all(|&ledger| self.has_dropped_blocks(ledger)),
         }
     }
 

@@ -454,6 +454,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         facts!(self).is_on_dropped_fork(ledger)
     }
 
+    /// Whether it would be on one as a validator of the ledger, even if it is none now.
+    pub fn has_dropped_blocks(&self, ledger: LedgerId) -> bool {
+        facts!(self).has_dropped_blocks(ledger)
+    }
+
     /// Whether a ledger has decided more than this replica has executed, and some validator of it is in touch.
     pub fn lags(&self, ledger: LedgerId) -> bool {
         let is_heard = |peer: &Validator| self.detector.heard_within(&self.cx, &peer.card.identity, IN_TOUCH_FOR);

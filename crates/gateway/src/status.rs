@@ -210,6 +210,9 @@ pub struct LedgerStatus {
     /// The number of the last partition that its chains have opened, which this node's directory may lack.
     #[serde(default)]
     pub last_partition: u16,
+    /// The number of the rules that its base chain has taken up, or 0 if this node doesn't follow that.
+    #[serde(default)]
+    pub rules: u32,
 }
 
 /// What a ledger's validators say of their records.

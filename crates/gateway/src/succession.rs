@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use chimera_node::roll::{Call, Presence, RollCall, ask_from_outside, call_from_outside};
+use chimera_node::roll::{Response, call_from_outside};
 use chimera_types::{Card, Identity, LedgerId, Network, Rules, ValidatorSet};
 
 use crate::status::{Absence, CLOCK_ERROR_MAX_MS, LedgerStatus, ValidatorStatus};
@@ -27,8 +27,8 @@ pub fn of_members(ledger: &LedgerStatus) -> Prospects {
 /// what they say to `prospects`.
 pub fn objection(
     network: &Network,
-    set: &ValidatorSet,
-    next: &ValidatorSet,
+    (set, next): (&ValidatorSet, &ValidatorSet),
+    rules: u32,
     prospects: &mut Prospects,
     wait_max: Duration,
 ) -> Result<Option<String>> {
@@ -42,34 +42,9 @@ pub fn objection(
     cards().filter(has_moved).for_each(|card| drop(prospects.remove(&card.identity)));
     if shortfall(next, prospects).is_some() {
         let newcomers: Vec<_> = cards().filter(|card| !prospects.contains_key(&card.identity)).collect();
-        prospects.extend(of_newcomers(network, set.id.ledger, &newcomers, wait_max)?);
+        prospects.extend(of_newcomers(network, (set.id.ledger, rules), &newcomers, wait_max)?);
     }
     Ok(shortfall(next, prospects))
-}
-
-/// The same for the newcomers that [`objection`] has counted on, if their programs lack the ledger's rules.
-pub fn objection_to_releases(
-    network: &Network,
-    (set, next): (&ValidatorSet, &ValidatorSet),
-    rules: Rules,
-    mut prospects: Prospects,
-    wait_max: Duration,
-) -> Result<Option<String>> {
-    let is_counted = |card: &&Card| set.weight_of(&card.identity) == 0 && prospects.get(&card.identity) == Some(&None);
-    let newcomers = Vec::from_iter(next.validators.iter().map(|validator| &validator.card).filter(is_counted));
-    let Some(any) = newcomers.first().filter(|_| rules > Rules::V2) else { return Ok(None) };
-    // Only a call that names a leader is answered with particulars, and never by 0.2.0.
-    let call = RollCall::Call(Call { leaders: vec![any.identity], ..Call::default() });
-    let knows = |answer| match answer {
-        RollCall::Particulars(_, sides) => Some(sides.first()?.newest_rules >= rules.number()),
-        _ => None,
-    };
-    let answers =
-        ask_from_outside((network, network.base_chain(set.id.ledger)), &newcomers, (None, call), wait_max, knows)?;
-    for card in newcomers.iter().filter(|card| answers.get(&card.identity) != Some(&true)) {
-        prospects.insert(card.identity, Some(Absence::OldRelease.words().into()));
-    }
-    Ok(shortfall(next, &prospects))
 }
 
 /// The objection when the status lacks one of the ledger's partitions.
@@ -82,7 +57,12 @@ pub fn refusal(network: &Network, ledger: LedgerId, objection: &str) -> String {
 }
 
 /// Calls keys that aren't in the ledger yet, at their cards' addresses, in each of its partitions.
-fn of_newcomers(network: &Network, ledger: LedgerId, cards: &[&Card], wait_max: Duration) -> Result<Prospects> {
+fn of_newcomers(
+    network: &Network,
+    (ledger, rules): (LedgerId, u32),
+    cards: &[&Card],
+    wait_max: Duration,
+) -> Result<Prospects> {
     let partitions = network.partitions().filter(|&partition| network.ledgers_of(partition).contains(&ledger));
     let answers = std::thread::scope(|scope| {
         let call = |partition| anyhow::Ok((partition, call_from_outside(network, partition, cards, None, wait_max)?));
@@ -91,7 +71,7 @@ fn of_newcomers(network: &Network, ledger: LedgerId, cards: &[&Card], wait_max: 
     })?;
     let prospect = |card: &&Card| {
         let why = answers.iter().find_map(|(partition, answers)| match answers.get(&card.identity) {
-            Some((presence, lead_ms)) => flaw(presence, ledger, *lead_ms).map(Into::into),
+            Some(response) => flaw(response, ledger, rules).map(Into::into),
             None => Some(format!("doesn't answer for {} at {}", network.partition_name(*partition), card.address)),
         });
         (card.identity, why)
@@ -99,8 +79,13 @@ fn of_newcomers(network: &Network, ledger: LedgerId, cards: &[&Card], wait_max: 
     Ok(cards.iter().map(prospect).collect())
 }
 
-fn flaw(presence: &Presence, ledger: LedgerId, lead_ms: i64) -> Option<&'static str> {
-    if presence.seat(ledger).is_none_or(|seat| seat.lost) {
+fn flaw(Response { presence, particulars, lead_ms }: &Response, ledger: LedgerId, rules: u32) -> Option<&'static str> {
+    let said = particulars.iter().find(|said| said.ledger == ledger);
+    if said.map_or(Rules::V2.number(), |said| said.newest_rules) < rules {
+        Some(Absence::OldRelease.words())
+    } else if said.is_some_and(|said| said.is_on_dropped_fork) {
+        Some(Absence::DroppedFork.words())
+    } else if presence.seat(ledger).is_none_or(|seat| seat.lost) {
         Some("started without `init`, so it votes only after the others have decided a block without it")
     } else if lead_ms.unsigned_abs() > CLOCK_ERROR_MAX_MS {
         Some("has a clock that differs from the caller's")
@@ -124,4 +109,28 @@ pub fn shortfall(set: &ValidatorSet, prospects: &Prospects) -> Option<String> {
     }
     let quorum = chimera_types::trust::quorum(total);
     (running < quorum).then(|| format!("weight {running} of {total} can vote, and it needs {quorum}{reasons}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_node::particulars::Particulars;
+    use chimera_node::roll::{Presence, Seat};
+    use chimera_types::SetId;
+
+    use super::*;
+
+    #[test]
+    fn a_newcomer_that_names_no_rules_counts_only_under_those_of_0_2_0() {
+        let counts = |newest: Option<u32>, rules| {
+            let sides = vec![Seat { set: SetId { ledger: 0, epoch: 0 }, votes: false, lost: false }];
+            let particulars =
+                Vec::from_iter(newest.map(|newest_rules| Particulars { newest_rules, ..Particulars::default() }));
+            flaw(&Response { presence: Presence { sides, ..Presence::default() }, particulars, lead_ms: 0 }, 0, rules)
+                .is_none()
+        };
+        assert_eq!(
+            [counts(None, 2), counts(None, 3), counts(Some(3), 3), counts(Some(3), 4)],
+            [true, false, true, false]
+        );
+    }
 }

@@ -98,20 +98,34 @@ impl Presence {
     }
 }
 
+/// A validator's answer to [`call_from_outside`].
+pub struct Response {
+    pub presence: Presence,
+    /// Empty from 0.2.0.
+    pub particulars: Vec<Particulars>,
+    /// How far its clock is ahead of this one's.
+    pub lead_ms: i64,
+}
+
 /// Calls validators at their cards' addresses from a key of no standing, as a command can. The handshake proves their
-/// keys and their network. Any `news` goes first. Returns the answers that came in time, each with how far its clock is ahead of this one's.
+/// keys and their network. Any `news` goes first. Returns the answers that came in time.
 pub fn call_from_outside(
     network: &Network,
     partition: PartitionId,
     cards: &[&Card],
     news: Option<&Message>,
     wait_max: Duration,
-) -> Result<BTreeMap<Identity, (Presence, i64)>> {
-    let start = Instant::now();
-    ask_from_outside((network, partition), cards, (news, RollCall::Call(Call::default())), wait_max, |answer| {
+) -> Result<BTreeMap<Identity, Response>> {
+    let (start, mut said) = (Instant::now(), BTreeMap::new());
+    // Only a call that names a leader is answered with particulars.
+    let call = Call { leaders: Vec::from_iter(cards.first().map(|card| card.identity)), ..Call::default() };
+    ask_from_outside((network, partition), cards, (news, RollCall::Call(call)), wait_max, |from, answer| {
+        if let RollCall::Particulars(_, particulars) = &answer {
+            said.insert(from, particulars.clone());
+        }
         let RollCall::Presence(presence) = answer else { return None };
         let lead_ms = presence.wall_ms.wrapping_sub(crate::partition::read_clocks(start).wall_ms) as i64;
-        Some((presence, lead_ms))
+        Some(Response { presence, particulars: said.get(&from).cloned().unwrap_or_default(), lead_ms })
     })
 }
 
@@ -121,7 +135,7 @@ pub fn ask_from_outside<T>(
     cards: &[&Card],
     (news, question): (Option<&Message>, RollCall),
     wait_max: Duration,
-    read: impl Fn(RollCall) -> Option<T>,
+    mut read: impl FnMut(Identity, RollCall) -> Option<T>,
 ) -> Result<BTreeMap<Identity, T>> {
     let transport = Transport::new(Settings::new(network.id(), Secret::from_seed(crate::random()?)))?;
     let mut endpoint = transport.endpoint(partition)?;
@@ -141,7 +155,7 @@ pub fn ask_from_outside<T>(
         for event in events.drain(..) {
             if let Event::Frame(from, frame) = event
                 && let Ok(Message::RollCall(bytes)) = borsh::from_slice(&frame)
-                && let Some(answer) = RollCall::decode(&bytes).and_then(&read)
+                && let Some(answer) = RollCall::decode(&bytes).and_then(|answer| read(from, answer))
             {
                 answers.insert(from, answer);
             }

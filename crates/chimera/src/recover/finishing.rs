@@ -72,7 +72,7 @@ fn ensure_fits(network: &Network, partition: PartitionId, set: &Arc<ValidatorSet
     let mut has_left = false;
     persist(|| {
         let question = (None, RollCall::Ending(set.id, header.clone().into()));
-        let read = |answer| if let RollCall::Fit(fit) = answer { Some(fit) } else { None };
+        let read = |_, answer| if let RollCall::Fit(fit) = answer { Some(fit) } else { None };
         let fits = ask_from_outside((network, partition), &cards(set), question, CALL_WAIT_MAX, read)?;
         let (any, who) =
             (|fit| fits.values().any(|&own| own == fit), |fit| names([set], |v| fits.get(v) == Some(&fit)));
@@ -105,7 +105,7 @@ fn ensure_fits(network: &Network, partition: PartitionId, set: &Arc<ValidatorSet
 fn ensure_successors_have_signed(network: &Network, partition: PartitionId, next: &Arc<ValidatorSet>) -> Result<()> {
     persist(|| {
         let answers = call_from_outside(network, partition, &cards(next), None, CALL_WAIT_MAX)?;
-        let is_lost = |validator: &Identity| Some(answers.get(validator)?.0.seat(next.id.ledger)?.lost);
+        let is_lost = |validator: &Identity| Some(answers.get(validator)?.presence.seat(next.id.ledger)?.lost);
         let owing = names([next], |validator| is_lost(validator) != Some(true));
         let complaint =
             format!("a quorum of the new validators must sign too, and be running. These are missing: {owing}");
@@ -118,7 +118,7 @@ fn ensure_successors_have_signed(network: &Network, partition: PartitionId, next
 fn gather_pledges(network: &Network, partition: PartitionId, set: &Arc<ValidatorSet>, to: &Handover) -> Result<()> {
     persist(|| {
         let question = (None, RollCall::Pledge((to.header.clone(), to.decision.clone()).into()));
-        let read = |answer| matches!(answer, RollCall::Pledged).then_some(());
+        let read = |_, answer| matches!(answer, RollCall::Pledged).then_some(());
         let pledged = ask_from_outside((network, partition), &cards(set), question, CALL_WAIT_MAX, read)?;
         let has_pledged = |validator: &Identity| pledged.contains_key(validator);
         let is_done = is_quorum(set, has_pledged) || ensure_fits(network, partition, set, &to.header)?;
@@ -136,7 +136,7 @@ fn await_quorum(
 ) -> Result<()> {
     persist(|| {
         let answers = call_from_outside(network, partition, &cards(set), news, CALL_WAIT_MAX)?;
-        let seat = |validator: &Identity| answers.get(validator).and_then(|(presence, _)| presence.seat(set.id.ledger));
+        let seat = |validator: &Identity| answers.get(validator).and_then(|answer| answer.presence.seat(set.id.ledger));
         let is_there = |validator: &Identity| seat(validator).is_some_and(&has_reached);
         let complaint = || format!("only these {stage}: {}. Start the others, and repeat this", names([set], is_there));
         Ok((!is_quorum(set, is_there)).then(complaint))

@@ -184,6 +184,7 @@ impl<'a> Picture<'a> {
             set: set.clone(),
             testimony: self.testimony(set),
             last_partition: last_partitions.max().copied().unwrap_or_default(),
+            rules: self.reports.get(&self.network.base_chain(set.id.ledger)).map_or(0, |base| base.rules.number()),
         }
     }
 

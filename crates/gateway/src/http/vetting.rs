@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use chimera_ops::wire::Body;
 use chimera_ops::{ErrorCode, OpError};
-use chimera_types::{Epoch, Identity, LedgerId, PartitionId, Rules};
+use chimera_types::{Epoch, Identity, LedgerId, PartitionId, ValidatorSet};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -17,7 +17,7 @@ use super::status::{gather, reports};
 use crate::batcher::{Vetted, Write};
 use crate::errors;
 use crate::reply::{Answer, Outbox};
-use crate::router::{Job, Router};
+use crate::router::{Job, Roll, Router, Statements};
 use crate::status::{Absence, Status, TroubleKind};
 use crate::succession::{self, SILENCE_WAIT_MAX};
 
@@ -58,7 +58,7 @@ async fn check(
     let (start, (sender, recalled)) = (Instant::now(), oneshot::channel());
     let key = write.command.key.clone();
     router.send(base, &mut vec![Job::Recall { ledger, key, sender }], &mut Outbox::default());
-    let Ok(Ok((epoch, present, is_repeat))) = timeout_at(deadline.max(start + ATTEMPT_TIME_MAX), recalled).await else {
+    let Ok(Ok((epoch, is_repeat))) = timeout_at(deadline.max(start + ATTEMPT_TIME_MAX), recalled).await else {
         return Err(errors::unconfirmed());
     };
     if is_repeat {
@@ -68,7 +68,7 @@ async fn check(
     loop {
         let verdict = match &write.command.body {
             &Body::Upgrade { rules } => attempt_consent(router, ledger, rules, &mut able).await.map(|()| epoch),
-            change => attempt(router, (ledger, present), change, &mut able).await,
+            change => attempt(router, ledger, change, &mut able).await,
         };
         if verdict.is_ok() || start.elapsed() >= SILENCE_WAIT_MAX || Instant::now() + ATTEMPT_TIME_MAX > deadline {
             return verdict;
@@ -85,19 +85,33 @@ async fn attempt_consent(
 ) -> Result<(), OpError> {
     let base = router.shared().network().base_chain(ledger);
     let report = reports(router, &[base], true).await.remove(&base).ok_or_else(errors::behind)?;
-    let knowing = report.particulars.iter().filter(|(_, said)| said.newest_rules >= rules);
-    able.extend(knowing.map(|((_, validator), _)| *validator));
     let set = report.serving().next().ok_or_else(errors::behind)?;
-    let why = |member: &Identity| (!able.contains(member)).then(|| "runs an older release, or doesn't answer".into());
-    let prospects = set.validators.iter().map(|member| (member.card.identity, why(&member.card.identity))).collect();
     let refusal = |shortfall| Err(OpError::invalid("rules", format!("too few validators know these: {shortfall}")));
-    succession::shortfall(set, &prospects).map_or(Ok(()), refusal)
+    shortfall_under(rules, set, (&report.reachable, &report.particulars), able).map_or(Ok(()), refusal)
+}
+
+/// What would stand in the way of a quorum under these rules. Those who would vote are added to `able`.
+fn shortfall_under(
+    rules: u32,
+    set: &ValidatorSet,
+    (roll, statements): (&Roll, &Statements),
+    able: &mut BTreeSet<Identity>,
+) -> Option<String> {
+    let prospect = |member: Identity| {
+        let seat = (set.id.ledger, member);
+        let absence = roll.get(&seat).copied().flatten().filter(|absence| *absence != Absence::CatchingUp);
+        let knows = statements.get(&seat).is_some_and(|said| said.newest_rules >= rules);
+        let why = absence.map(Absence::words).or((!knows).then_some("runs an older release"));
+        able.extend(why.is_none().then_some(member));
+        (member, why.filter(|_| !able.contains(&member)).map(Into::into))
+    };
+    succession::shortfall(set, &set.validators.iter().map(|member| member.card.identity).map(prospect).collect())
 }
 
 /// One roll call may miss members who are busy, so `able` keeps those that the earlier ones have found.
 async fn attempt(
     router: &Router,
-    (ledger, rules): (LedgerId, Rules),
+    ledger: LedgerId,
     body: &Body,
     able: &mut BTreeSet<Identity>,
 ) -> Result<Epoch, OpError> {
@@ -125,14 +139,36 @@ async fn attempt(
         // The ledger itself refuses a change that makes no valid set.
         let next = chimera_inventory::changed_set((*seen.set).clone(), &changes, None, None, known.scheme());
         let (Some(next), mut prospects) = (next, succession::of_members(&seen)) else { return Ok(None) };
-        match succession::objection(&known, &seen.set, &next, &mut prospects, NEWCOMER_WAIT_MAX)? {
-            None => succession::objection_to_releases(&known, (&seen.set, &next), rules, prospects, NEWCOMER_WAIT_MAX),
-            objection => Ok(objection),
-        }
+        succession::objection(&known, (&seen.set, &next), seen.rules, &mut prospects, NEWCOMER_WAIT_MAX)
     });
     match objection.await.map_err(anyhow::Error::from).flatten() {
         Ok(None) => Ok(epoch),
         Ok(Some(objection)) => Err(refusal(&objection)),
         Err(error) => Err(OpError::new(ErrorCode::Overloaded, format!("cannot call the new validators: {error:#}"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_node::particulars::Particulars;
+    use chimera_types::{Card, Secret, SetId, Validator};
+
+    use super::*;
+
+    #[test]
+    fn a_validator_that_knows_the_rules_counts_toward_a_consent_only_if_it_will_vote() {
+        let card = |n: u8| Card::new(n.to_string(), String::new(), String::new(), &Secret::from_seed([n; 32]));
+        let validators = Vec::from_iter((0..4).map(|n| Validator { card: card(n), weight: 1 }));
+        let set = ValidatorSet { id: SetId { ledger: 0, epoch: 0 }, validators, min_margin: 1, require_overlap: false };
+        let seats = || set.validators.iter().map(|member| (0, member.card.identity));
+        // The last one runs 0.2.0, so the new rules need all the others.
+        let statements =
+            seats().take(3).map(|seat| (seat, Particulars { newest_rules: 3, ..Particulars::default() })).collect();
+        let passes = |absence| {
+            let roll = seats().zip([absence, None, None, None]).collect();
+            shortfall_under(3, &set, (&roll, &statements), &mut BTreeSet::new()).is_none()
+        };
+        let absences = [None, Some(Absence::CatchingUp), Some(Absence::LostDisk), Some(Absence::DroppedFork)];
+        assert_eq!(absences.map(passes), [true, true, false, false]);
     }
 }

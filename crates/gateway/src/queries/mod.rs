@@ -98,7 +98,8 @@ impl<T> Step<T> {
 
 impl<T> Default for Queries<T> {
     fn default() -> Queries<T> {
-        let (barriers, express, runnable, blocked, awaits_partners, next_expiry_ms, forwarded, contact) = Default::default();
+        let (barriers, express, runnable, blocked, awaits_partners, next_expiry_ms, forwarded, contact) =
+            Default::default();
         Queries { barriers, express, runnable, blocked, awaits_partners, next_expiry_ms, forwarded, contact }
     }
 }

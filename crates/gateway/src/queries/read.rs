@@ -6,8 +6,8 @@ use chimera_inventory::{Audience, Moment, PoolView, View};
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{
-    After, Assurance, Author, BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Place, Places, PoolRules,
-    Request, Tally, Token, Units,
+    After, Assurance, Author, BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Place, Places,
+    PoolRules, Request, Tally, Token, Units,
 };
 use chimera_types::{Height, LedgerId, PartitionId};
 

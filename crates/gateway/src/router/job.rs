@@ -33,7 +33,7 @@ pub enum Job {
     Recall {
         ledger: LedgerId,
         key: Key,
-        sender: oneshot::Sender<(Epoch, chimera_types::Rules, bool)>,
+        sender: oneshot::Sender<(Epoch, bool)>,
     },
 }
 
@@ -47,6 +47,7 @@ pub type Statements = BTreeMap<(LedgerId, Identity), Particulars>;
 pub struct Report {
     pub status: PartitionStatus,
     pub sets: Sets,
+    pub rules: chimera_types::Rules,
     pub ready: bool,
     pub oldest_pending_ms: Option<u64>,
     pub channels: BTreeMap<(LedgerId, PartitionId), Counts>,

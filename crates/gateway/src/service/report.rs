@@ -107,6 +107,7 @@ fn report(
     Report {
         status: context.replica.status(),
         sets: context.replica.sets().clone(),
+        rules: app.committed_rules(),
         ready: route.is_ready(None),
         oldest_pending_ms: oldest_ms.map(|sealed_ms| context.now_ms.saturating_sub(sealed_ms)),
         channels: ends.map(counted).collect(),

@@ -151,7 +151,8 @@ fn a_read_with_the_certificate_of_an_operators_write_has_what_that_did_in_other_
     let revoke = json!({"op": "revoke", "key": "flood", "ledger": "hotel", "pools": ["room"], "reason": "flood"});
     let home = json!({"op": "move", "key": "home", "ledger": "hotel", "pools": ["room"], "units": [9], "from": SHARED, "to": "hotel"});
     let booking = json!({"op": "read_booking", "partition": SHARED, "booking": "trip"});
-    let cases = [(revoke, booking, "/booking/state", json!("revoked")), (home, read_rooms("hotel"), "/free", json!([9]))];
+    let cases =
+        [(revoke, booking, "/booking/state", json!("revoked")), (home, read_rooms("hotel"), "/free", json!([9]))];
     let cases = cases.map(|(write, read, part, expected)| {
         let read = with(read, json!({"consistency": "local", "after": [cluster.commit(HOTEL, &write).certificate]}));
         let stale = cluster.post("behind", ACCOUNT, &with(read.clone(), json!({"wait_ms": 100})));

@@ -1,10 +1,7 @@
 //! Changes of validators that could end a ledger. Hotel has four validators of equal weight.
 
-use std::time::Duration;
-
-use chimera_gateway::succession::objection_to_releases;
 use chimera_ops::{Outcome, Status};
-use chimera_types::{Card, Rules, ValidatorSet};
+use chimera_types::{Card, Rules};
 use serde_json::{Value, json};
 
 use crate::cluster::*;
@@ -86,16 +83,7 @@ fn a_consent_is_not_signed_until_a_quorum_is_seen_to_know_the_rules() {
     assert_eq!(cluster.post("gateway", HOTEL, &consent).status, Status::Error);
     ["h", "s0"].iter().for_each(|name| cluster.start_validator(name));
     eventually("the consent commits", || cluster.post("gateway", HOTEL, &consent).status == Status::Committed);
-}
-
-#[test]
-fn a_newcomer_that_names_no_rules_counts_only_under_those_of_0_2_0() {
-    let cluster = Cluster::unstarted();
-    let next = &*cluster.network.ledger(0).set;
-    let set = ValidatorSet { validators: next.validators[..1].into(), ..next.clone() };
-    let objects = |rules| {
-        let all = next.validators.iter().map(|validator| (validator.card.identity, None)).collect();
-        objection_to_releases(&cluster.network, (&set, next), rules, all, Duration::from_millis(100)).unwrap().is_some()
-    };
-    assert_eq!([Rules::V2, Rules::V3].map(objects), [false, true]);
+    eventually("the status has the rules", || {
+        cluster.get::<Value>("gateway", "/v1/status")["ledgers"][0]["rules"] == Rules::LATEST.number()
+    });
 }

@@ -145,7 +145,7 @@ impl Inquiry<'_> {
         }
         let seat = |ledger: LedgerId, card: &Card| {
             let answers = call_from_outside(network, network.base_chain(ledger), &[card], None, PROCESS_WAIT_MAX)?;
-            anyhow::Ok(answers.into_values().next().and_then(|(presence, _)| presence.seat(ledger).copied()))
+            anyhow::Ok(answers.into_values().next().and_then(|answer| answer.presence.seat(ledger).copied()))
         };
         // A process answers only for the ledgers that it agrees to serve, so its silence counts if it answers for another.
         for (ledger, card) in served {

@@ -146,9 +146,12 @@ impl Draft {
         let (network, mut set, mut prospects) = (&self.connection.network, self.set().clone(), self.members());
         let cards = change.validators.iter().filter_map(|change| change.card.as_ref());
         prospects.extend(cards.filter(|card| unmade.contains(&card.name)).map(|card| (card.identity, None)));
+        let rules = self.status.ledgers.iter().find(|seen| seen.name == self.ledger).map_or(0, |seen| seen.rules);
         for step in steps(change.clone()) {
             let next = apply(&set, &step)?;
-            if let Some(objection) = succession::objection(network, &set, &next, &mut prospects, NEWCOMER_WAIT_MAX)? {
+            if let Some(objection) =
+                succession::objection(network, (&set, &next), rules, &mut prospects, NEWCOMER_WAIT_MAX)?
+            {
                 return Ok(Some(self.refusal(&objection)));
             }
             set = next;

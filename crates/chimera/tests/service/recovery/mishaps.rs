@@ -314,6 +314,12 @@ fn a_change_of_validators_does_not_count_on_one_with_dropped_blocks() {
     site.start("saved");
     site.await_command("status", 0, "saved has blocks that a recovery has dropped");
     site.run("hotel", "validators set --ledger hotel a=1").exits(3);
+
+    site.run("hotel", "validators set --ledger hotel saved=0").ok();
+    for how in ["--dry-run", "--key again"] {
+        let ran = site.run("hotel", &format!("validators set --ledger hotel saved=3 --card ../saved.card.json {how}"));
+        assert!(ran.code == 3 && ran.out.contains("saved has blocks that a recovery has dropped"), "{ran:?}");
+    }
 }
 
 #[test]

@@ -65,7 +65,7 @@ fn particulars(context: &Context) -> Vec<Particulars> {
     let of = |&ledger| Particulars {
         ledger,
         has_left_epoch: replica.has_left_epoch(ledger),
-        is_on_dropped_fork: replica.is_on_dropped_fork(ledger),
+        is_on_dropped_fork: replica.has_dropped_blocks(ledger),
         newest_rules: chimera_types::Rules::LATEST.number(),
         has_begun: replica.decided(ledger).0 > 0,
         has_all_handovers: handovers.as_ref().is_some_and(|handovers| handovers.has_all_of(ledger)),
