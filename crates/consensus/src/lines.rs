@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use chimera_types::{Hash, Identity, LedgerId, SetId, Sets};
 
 use crate::witnesses::is_quorum;
+use crate::{Message, disclosure};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Doubt {
@@ -21,6 +22,16 @@ pub(crate) struct Lines(BTreeMap<(Identity, LedgerId), Doubt>);
 
 pub(crate) fn differs(sets: &Sets, set: SetId, line: Hash) -> bool {
     sets.line(set).is_some_and(|own| own != line)
+}
+
+/// What a replica may still send of a message once its ledgers have left its line. A peer with an empty disk would take
+/// its handovers and blocks for the ledgers' own, since their signatures are real.
+pub(crate) fn harmless_part(message: Message) -> Option<Message> {
+    match message {
+        Message::Handovers(_) | Message::Steps { .. } | Message::Line { .. } => None,
+        _ if disclosure::tells_of_blocks(&message) => disclosure::up_to(&message, 0),
+        _ => Some(message),
+    }
 }
 
 impl Lines {

@@ -182,6 +182,12 @@ impl Membership {
         &self.lines
     }
 
+    /// Whether all of this validator's ledgers have left its line, or for any other replica all of the partition's.
+    pub fn is_deserted(&self) -> bool {
+        let ledgers = if self.mine.is_empty() { self.sets.ledgers() } else { &self.mine };
+        ledgers.iter().all(|&ledger| self.lines.is_deserted(&self.sets, ledger))
+    }
+
     /// A peer says that it has come to a set by this line of handovers.
     pub fn note_line(&mut self, peer: Identity, set: SetId, line: Hash) {
         if self.is_validator(&peer) {

@@ -293,7 +293,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub fn outputs(&mut self) -> Vec<Output> {
         self.chain.release();
-        egress!(self).filter(self.outbox.take())
+        let outputs = egress!(self).filter(self.outbox.take());
+        if !self.cx.members.is_deserted() {
+            return outputs;
+        }
+        let harmless = |output| match output {
+            Output::Send { to, message, durable } => {
+                Some(Output::Send { to, message: crate::lines::harmless_part(message)?, durable })
+            }
+            other => Some(other),
+        };
+        outputs.into_iter().filter_map(harmless).collect()
     }
 }
 

@@ -52,6 +52,14 @@ pub(crate) struct Comparison {
     informed: bool,
 }
 
+/// Returns whether a peer's line differs for every ledger. It can't tell that from the status of a later set.
+fn show_lines_if_estranged(cx: &Context, outbox: &mut Outbox, peer: Identity, sides: &[SideStatus]) -> bool {
+    let is_estranged = sides.iter().all(|side| lines::differs(cx.sets(), side.set, side.line));
+    let behind = sides.iter().filter(|side| is_estranged && cx.sets().has_retired(side.set));
+    behind.for_each(|side| cx.members.on_fetch_line(peer, side.set, outbox));
+    is_estranged
+}
+
 impl Gossip {
     pub fn on_vote(&mut self, from: Identity, vote: Vote) {
         // A log may lack the last 1b votes of a ballot, so a 2a is the better sign of an old disk.
@@ -72,11 +80,7 @@ impl Gossip {
     pub fn on_lines(&mut self, cx: &Context, outbox: &mut Outbox, from: Identity, sides: &[SideStatus]) -> bool {
         let differing = sides.iter().filter(|side| lines::differs(cx.sets(), side.set, side.line)).count();
         _ = if differing == 0 { self.in_line.insert(from) } else { self.in_line.remove(&from) };
-        let is_estranged = differing == sides.len();
-        // It can't tell from the status of a later set.
-        let behind = sides.iter().filter(|side| is_estranged && cx.sets().has_retired(side.set));
-        behind.for_each(|side| cx.members.on_fetch_line(from, side.set, outbox));
-        is_estranged
+        show_lines_if_estranged(cx, outbox, from, sides)
     }
 
     /// A reader must know of which chain an answer's heights are.
@@ -130,7 +134,11 @@ impl Gossip {
             Message::Status(status) if status.sides.len() == cx.ledgers().len() => {
                 cx.members.compare_lines(from, &status.sides, around.outbox);
                 let behind = status.sides.iter().any(|side| !cx.sets().has_reached(side.set));
-                if !cx.members.send_handovers(from, &status.sides, around.outbox) && behind && status.reply {
+                let is_estranged = show_lines_if_estranged(cx, around.outbox, from, &status.sides);
+                if !cx.members.send_handovers(from, &status.sides, around.outbox)
+                    && (behind || is_estranged)
+                    && status.reply
+                {
                     self.send_status(around, [from], false);
                 }
             }

@@ -357,38 +357,42 @@ fn a_handover_that_every_archive_has_and_no_log_is_still_decided() {
     }
 }
 
+/// Validator 3 and the gateway are off, with a handover that the others' recovery has forgotten. Later sets have `members`.
+fn recovered_from_an_older_epoch(later_handovers: u32, members: std::ops::Range<usize>) -> Cluster {
+    let mut cluster = Cluster::base_chain(0..4);
+    let handover = |epoch| Command::NextSet(set(A, epoch, 0..4));
+    cluster.load(100, |_, _| {});
+    cluster.submit(handover(1));
+    cluster.load(10_000, |_, _| {});
+    (0..=GATEWAY).for_each(|index| cluster.kill(index));
+    cluster.run(1_000);
+    cluster.decided.clear();
+    for index in 0..3 {
+        cluster.disks[index] = MemoryDisk::default();
+        cluster.start(index);
+    }
+    let anchor = cluster.replica(0).anchor(A).unwrap();
+    let [(header, vote), ..] = [0, 1, 2].map(|index| {
+        let header = cluster.replica(index).build_recovery(A, &anchor, handover(1).entry()).unwrap();
+        let vote = cluster.replica(index).sign_recovery(&anchor, &header, false).unwrap();
+        (header, vote)
+    });
+    let (decision, now) = (signed_by(cluster.replica(0).sets(), vote.statement, (0..3).map(secret)), cluster.clock());
+    let news = Message::Handovers(vec![Arc::new(Handover { set: set(A, 1, 0..4), header, decision })]);
+    (0..3).for_each(|index| cluster.replica(index).receive(secret(0).identity(), news.clone(), now));
+    cluster.run(20_000);
+    for epoch in 2..2 + later_handovers {
+        cluster.replica(0).submit(Command::NextSet(set(A, epoch, members.clone())).entry()).unwrap();
+        cluster.run(5_000);
+        assert_eq!(cluster.replica(0).sets().latest(A).id.epoch, epoch);
+    }
+    cluster
+}
+
 #[test]
 fn disks_with_a_handover_that_a_recovery_forgot_answer_nothing_and_mislead_nobody() {
     for later_handovers in 0..2 {
-        let mut cluster = Cluster::base_chain(0..4);
-        let handover = |epoch| Command::NextSet(set(A, epoch, 0..4));
-        cluster.load(100, |_, _| {});
-        cluster.submit(handover(1));
-        cluster.load(10_000, |_, _| {});
-        (0..=GATEWAY).for_each(|index| cluster.kill(index));
-        cluster.run(1_000);
-        cluster.decided.clear();
-        for index in 0..3 {
-            cluster.disks[index] = MemoryDisk::default();
-            cluster.start(index);
-        }
-        let anchor = cluster.replica(0).anchor(A).unwrap();
-        let [(header, vote), ..] = [0, 1, 2].map(|index| {
-            let header = cluster.replica(index).build_recovery(A, &anchor, handover(1).entry()).unwrap();
-            let vote = cluster.replica(index).sign_recovery(&anchor, &header, false).unwrap();
-            (header, vote)
-        });
-        let (decision, now) =
-            (signed_by(cluster.replica(0).sets(), vote.statement, (0..3).map(secret)), cluster.clock());
-        let news = Message::Handovers(vec![Arc::new(Handover { set: set(A, 1, 0..4), header, decision })]);
-        (0..3).for_each(|index| cluster.replica(index).receive(secret(0).identity(), news.clone(), now));
-        cluster.run(20_000);
-        for epoch in 2..2 + later_handovers {
-            cluster.replica(0).submit(handover(epoch).entry()).unwrap();
-            cluster.run(5_000);
-            assert_eq!(cluster.replica(0).sets().latest(A).id.epoch, epoch);
-        }
-
+        let mut cluster = recovered_from_an_older_epoch(later_handovers, 0..4);
         for index in [GATEWAY, 3, GATEWAY] {
             cluster.start(index);
             let read = cluster.replica(index).begin_read();
@@ -399,4 +403,27 @@ fn disks_with_a_handover_that_a_recovery_forgot_answer_nothing_and_mislead_nobod
             assert!((0..3).all(|index| is_ready(&mut cluster, index) && !cluster.replica(index).lags(A)));
         }
     }
+}
+
+#[test]
+fn such_a_disk_leads_no_empty_one_astray_even_if_it_is_the_first_to_answer() {
+    let mut cluster = recovered_from_an_older_epoch(0, 0..4);
+    cluster.start(3);
+    cluster.run(10_000);
+    let others = [0, 1, 2].map(|index| (index, cluster.suspend(index)));
+    cluster.disks[GATEWAY] = MemoryDisk::default();
+    cluster.start(GATEWAY);
+    cluster.run(10_000);
+    assert_eq!(cluster.replica(GATEWAY).sets().latest(A).id.epoch, 0);
+    others.into_iter().for_each(|(index, replica)| cluster.resume(index, replica));
+    cluster.run(10_000);
+    assert!(cluster.replica(GATEWAY).has_started(A));
+}
+
+#[test]
+fn such_a_disk_learns_of_it_even_if_its_validator_was_removed_long_ago() {
+    let mut cluster = recovered_from_an_older_epoch(3, 0..3);
+    cluster.start(3);
+    cluster.run(10_000);
+    assert!(cluster.replica(3).has_dropped_blocks(A));
 }

@@ -52,6 +52,9 @@ async fn read<T: Send + 'static>(
     partition: PartitionId,
     read: impl FnOnce(&Handovers) -> anyhow::Result<T> + Send + 'static,
 ) -> Result<T, OpError> {
+    if api.shared.health.vitals().get(&partition).is_some_and(|vitals| vitals.is_on_dropped_fork) {
+        return Err(OpError::new(ErrorCode::Behind, "this node has blocks that a recovery has dropped; ask another"));
+    }
     let handovers = api.router.shared().node().and_then(|node| node.handovers(partition));
     let handovers = handovers.ok_or_else(|| api.router.not_ready(partition))?;
     let turn = READERS.acquire().await;

@@ -314,6 +314,8 @@ fn a_change_of_validators_does_not_count_on_one_with_dropped_blocks() {
     site.start("saved");
     site.await_command("status", 0, "saved has blocks that a recovery has dropped");
     site.run("hotel", "validators set --ledger hotel a=1").exits(3);
+    site.await_unready("saved", "has dropped");
+    assert_eq!(site.get("saved", "/v1/checkpoint").unwrap().0, 503);
 
     site.run("hotel", "validators set --ledger hotel saved=0").ok();
     for how in ["--dry-run", "--key again"] {
