@@ -6,8 +6,8 @@
 
 **Cause.** The API and the node each read the directory at the start. If only the node saw the addition, the watcher took it for done, since it compared the file with the node's network alone.
 
-**Fix.** The watcher goes by the smaller of the two networks.
+**Fix.** The directory is read once, and the node is given that network. A first fix only had the watcher go by the smaller of the two, which left the node running partitions that the API had no route to.
 
 **Cost.** None.
 
-**Test.** `a_ledger_uses_a_new_partition_and_retires_a_key_while_its_partner_has_not_started_it` in `crates/chimera/tests/service/retiring.rs` shows it, but only by that race.
+**Test.** `an_addition_that_is_installed_while_a_gateway_starts_is_taken_on` in `crates/chimera/tests/service/late_directory.rs` holds the start up with a named pipe.

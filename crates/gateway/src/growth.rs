@@ -31,9 +31,7 @@ pub fn follow_directory(router: Arc<Router>, node: Handle<()>, config: PathBuf) 
 
 /// The config is read again, since it may name a new ledger: one that a validator serves, or a gateway operates.
 fn grow(router: &Router, node: &Handle<()>, config: &Path) -> Result<()> {
-    // The API and the node each read the directory at the start, and an addition may be installed in between.
-    let known = std::cmp::min_by_key(node.network(), router.shared().network(), |network| network.partitions().len());
-    let authority = &router.shared().authority;
+    let (known, authority) = (node.network(), &router.shared().authority);
     let network = extend_network(&known, node.genesis())?;
     if network.partitions() == known.partitions() {
         return Ok(());

@@ -83,8 +83,9 @@ impl Server {
         let router = Arc::new(Router::new(shared.clone()));
         let served = router.clone();
         let data_dir = &node.data_dir;
-        let node =
-            Node::start(node, role, move |partition, replica: &mut _| Service::new(&served, partition, replica))?;
+        let node = Node::start_in(shared.network(), node, role, move |partition, replica: &mut _| {
+            Service::new(&served, partition, replica)
+        })?;
         shared.connect(node.handle());
         probe_disk(Arc::downgrade(&shared.health), data_dir)?;
         workers[0].spawn(troubles::log_changes(shared.clone()));

@@ -84,7 +84,17 @@ impl<R: Send + 'static> Node<R> {
         role: Role,
         make_hook: impl Fn(PartitionId, &mut Replica) -> H + Send + Sync + 'static,
     ) -> Result<Node<R>> {
-        let (network, secret) = (read_network(&config.genesis)?, read_key(&config.key)?);
+        Node::start_in(read_network(&config.genesis)?, config, role, make_hook)
+    }
+
+    /// The same for a caller that has read the network. The directory may have grown since.
+    pub fn start_in<H: Hook<Request = R>>(
+        network: Arc<Network>,
+        config: &Config,
+        role: Role,
+        make_hook: impl Fn(PartitionId, &mut Replica) -> H + Send + Sync + 'static,
+    ) -> Result<Node<R>> {
+        let secret = read_key(&config.key)?;
         let (identity, validates, mut config) = (secret.identity(), matches!(role, Role::Validator), config.clone());
         let (duties, card) = (Duties::new(network.clone(), &config, role, &identity)?, first_card(&network, &identity));
         let checkpoint = config.checkpoint.as_deref().map(|path| read_checkpoint(path, &network)).transpose()?;

@@ -1,6 +1,11 @@
 //! A validator that lost its disk gets an addition to the network. It is alone in the new ledger, which so runs only if
 //! the validator takes itself never to have voted there.
 
+use std::fs::File;
+use std::io::Write;
+use std::process::Command;
+
+use crate::common::finish;
 use crate::joining::{approve_by_all, install};
 use crate::site::*;
 
@@ -57,4 +62,23 @@ fn a_disk_of_0_2_0_that_is_upgraded_after_the_approval_has_never_voted_there() {
     site.start("a");
     site.await_ready("a");
     assert_ne!(standing_in_ferry(&site), "Lost", "the disk was never lost");
+}
+
+#[test]
+fn an_addition_that_is_installed_while_a_gateway_starts_is_taken_on() {
+    let mut site = Site::up(&["a"]);
+    approve_ferry(&site);
+    site.kill(GATEWAY);
+    // The gateway reads this key after the directory, and a pipe makes it wait there.
+    let (name, config) = ("marketplace.account.key", "gateway.gateway.toml");
+    finish(Command::new("mkfifo").arg("-m600").arg(site.path("slow.key"))).ok();
+    site.write(config, site.read(config).replace(name, "slow.key"));
+    site.start(GATEWAY);
+    let mut pipe = File::options().write(true).open(site.path("slow.key")).unwrap();
+    install(&site, "ferry.proposal.json").ok();
+    pipe.write_all(site.read(name).as_bytes()).unwrap();
+    std::fs::rename(site.path(name), site.path("slow.key")).unwrap();
+    drop(pipe);
+    site.await_log(GATEWAY, "the network has grown");
+    site.run("account", "pool cabin --ledger ferry").ok();
 }
