@@ -74,6 +74,21 @@ fn withdrawn_units_are_restocked_however_scattered() {
 }
 
 #[test]
+fn a_row_that_is_restocked_in_parts_does_not_make_up_for_one_that_fails() {
+    let net = Net::up(&[]);
+    import(&net, ["hotel,hall,0-2099,hotel", "hotel,wing,0-2099,hotel"]).ok();
+    for half in [0..1_050, 1_050..2_100] {
+        let units = Vec::from_iter(half.step_by(2).map(|unit| unit.to_string())).join(",");
+        net.run("withdraw --ledger hotel --partition hotel hall --units", &[&units]).ok();
+    }
+    for words in ["book hotel:wing", "withdraw --ledger hotel --partition hotel wing", "retire --ledger hotel wing"] {
+        net.run(words, &[]).ok();
+    }
+    let ran = net.run("stock import stock.csv --restock", &[]).exits(1);
+    assert!(ran.out.contains("1 loaded, 0 already") && ran.err.contains("row 3: the pool is retired"), "{ran:?}");
+}
+
+#[test]
 fn a_command_that_is_killed_has_named_the_key_to_repeat_it_with() {
     let net = Net::up(&[]);
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

@@ -60,9 +60,9 @@ pub struct Summary {
     already_loaded: usize,
     /// By row.
     failed: BTreeMap<usize, String>,
-    /// How many of those may yet be loaded.
+    /// Some of those are not merely pending.
     #[serde(skip)]
-    pending: usize,
+    hopeless: bool,
 }
 
 pub async fn run(Command::Import { file, dry_run, restock, target }: Command) -> Result<()> {
@@ -95,7 +95,7 @@ impl Summary {
         }
         let shown = self.failed.iter().take(FAILURES_SHOWN_MAX).map(|(row, why)| format!("\n  row {row}: {why}"));
         let rows = counted(self.failed.len(), "row");
-        if self.pending == self.failed.len() {
+        if !self.hopeless {
             bail!(Undone::Pending(format!(
                 "{rows} may yet be loaded. Run the import again{}",
                 shown.collect::<String>()
@@ -224,7 +224,6 @@ impl Import<'_> {
             Ok(withdrawn) => withdrawn,
             Err(error) => return self.fail(&Vec::from_iter(rows.drain(..).map(|(row, _)| row)), error),
         };
-        let before = rows.len();
         let parts = rows.extract_if(.., |(row, missing)| {
             *missing != row.units && withdrawn.get(&row.pool).is_some_and(|all| missing.without(all).is_empty())
         });
@@ -232,12 +231,15 @@ impl Import<'_> {
             let chunks = missing.runs().chunks(chimera_ops::limits::RANGES_MAX);
             Vec::from_iter(chunks.map(|runs| row.part(runs.iter().copied().collect())))
         }));
-        if !parts.is_empty() {
-            let loaded_max = self.summary.loaded + before - rows.len();
-            Box::pin(self.load_ledger(ledger, &parts, Withdrawn::Restock)).await;
-            // A row counts once, however many parts it took.
-            self.summary.loaded = self.summary.loaded.min(loaded_max);
+        if parts.is_empty() {
+            return;
         }
+        let Summary { mut failed, hopeless, .. } = Box::pin(load(self.connection, &parts, Withdrawn::Restock)).await;
+        // A row counts once, however many parts it took.
+        self.succeed(parts.chunk_by(|a, b| a.number == b.number).count() - failed.len(), true);
+        self.bar.inc(failed.len() as u64);
+        self.summary.failed.append(&mut failed);
+        self.summary.hopeless |= hopeless;
     }
 
     /// The keys are new each time, since the pools may have had other rules meanwhile.
@@ -382,7 +384,7 @@ impl Import<'_> {
 
     fn fail(&mut self, rows: &[&StockRow], error: Error) {
         let why = format!("{error:#}");
-        self.summary.pending += if is_pending(&error) { rows.len() } else { 0 };
+        self.summary.hopeless |= !rows.is_empty() && !is_pending(&error);
         self.summary.failed.extend(rows.iter().map(|row| (row.number, why.clone())));
         self.bar.inc(rows.len() as u64);
     }
