@@ -126,6 +126,21 @@ fn sigterm_answers_what_was_accepted_and_turns_the_rest_away() {
 }
 
 #[test]
+fn sigterm_turns_away_requests_that_are_only_half_sent() {
+    let mut site = Site::up(&["a"]);
+    let sockets = ["/v1/ops", "/v1/stream"].map(|path| {
+        let (mut socket, mut go_on) = (site.connect(GATEWAY).unwrap(), *b"HTTP/1.1 100 Continue\r\n\r\n");
+        write!(socket, "{}expect: 100-continue\r\ncontent-length: 100\r\n\r\n", site.head("POST", path)).unwrap();
+        std::io::Read::read_exact(&mut socket, &mut go_on).unwrap();
+        socket.write_all(b"{").unwrap();
+        socket
+    });
+    site.signal(GATEWAY, Signal::TERM);
+    assert_eq!(sockets.map(|socket| answer(socket).map(|(status, _)| status)), [Some(503); 2]);
+    assert!(site.await_exit(GATEWAY).success());
+}
+
+#[test]
 fn sigterm_answers_pending_where_no_outcome_comes() {
     let mut site = Site::up(&["a"]);
     site.signal("a", Signal::STOP);

@@ -79,7 +79,11 @@ pub fn router(api: Arc<Api>) -> Router {
     (status = 503, description = "`partition_unavailable` or `behind`", body = Outcome, headers(("Retry-After" = u32))),
 ))]
 async fn operate(State(api): State<Arc<Api>>, caller: Caller, body: Body) -> Response {
-    let body = tokio::time::timeout(BODY_WAIT_MAX, receive(body, OPERATION_BYTES_MAX, &caller.holder)).await;
+    let body = tokio::time::timeout(BODY_WAIT_MAX, receive(body, OPERATION_BYTES_MAX, &caller.holder));
+    let body = match api.shared.drain.receive(body).await {
+        Ok(body) => body,
+        Err(stopping) => return Failure::from(stopping).into_response(),
+    };
     let mut session = Session::new(api.clone(), caller, Renderer::for_one(api));
     session.take(|intake, received| {
         *received = 1;
@@ -146,11 +150,11 @@ async fn operate_many(
     let Query(StreamOptions { share_proofs }) = options?;
     if body.size_hint().exact().is_some_and(|length| length <= WHOLE_STREAM_BYTES_MAX as u64) {
         // A proxy such as nginx sends no more of a request once it has the response's head.
-        let whole = receive(body, WHOLE_STREAM_BYTES_MAX, &caller.holder).await;
+        let whole = api.shared.drain.receive(receive(body, WHOLE_STREAM_BYTES_MAX, &caller.holder)).await?;
         body = Body::from_stream(futures_util::stream::iter([whole]));
     } else if asked.contains_key(header::EXPECT) {
         // `100 Continue` goes out when the body is first read, and only before the response.
-        let (first, rest) = body.into_data_stream().into_future().await;
+        let (first, rest) = api.shared.drain.receive(body.into_data_stream().into_future()).await?;
         body = Body::from_stream(futures_util::stream::iter(first).chain(rest));
     }
     // Without the second, nginx holds answers back until it has a buffer full.

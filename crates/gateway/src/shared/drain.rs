@@ -38,9 +38,19 @@ impl Drain {
     }
 
     pub fn admit(&self) -> Result<(), OpError> {
-        match self.has_reached(Phase::Draining) {
-            true => Err(OpError::new(ErrorCode::PartitionUnavailable, "this node is stopping; ask another")),
-            false => Ok(()),
+        if self.has_reached(Phase::Draining) { Err(stopping()) } else { Ok(()) }
+    }
+
+    /// Waits for the rest of a request only as long as that could be admitted.
+    pub async fn receive<T>(&self, rest: impl Future<Output = T>) -> Result<T, OpError> {
+        tokio::select! {
+            biased;
+            whole = rest => Ok(whole),
+            () = self.begun() => Err(stopping()),
         }
     }
+}
+
+fn stopping() -> OpError {
+    OpError::new(ErrorCode::PartitionUnavailable, "this node is stopping; ask another")
 }
