@@ -131,12 +131,12 @@ pub async fn move_items(args: MoveArgs) -> Result<ExitCode> {
     if all {
         return move_all(&connection, route, record.as_deref(), target.json).await;
     }
-    let until_empty = amount.needs_rounds(&conditions);
+    let extent = (amount.count, amount.needs_rounds(&conditions));
     let ((count, units), Conditions { same_units, all_or_none }) = (amount.split(&conditions, &pools), conditions);
     release(
         &connection,
         Operation::Move(Move { pools, count, units, same_units, all_or_none, ..route }),
-        until_empty,
+        extent,
         target.json,
     )
     .await
@@ -214,10 +214,10 @@ pub struct WithdrawArgs {
 }
 
 pub async fn withdraw(WithdrawArgs { pools, partition, amount, conditions, by }: WithdrawArgs) -> Result<ExitCode> {
-    let until_empty = amount.needs_rounds(&conditions);
+    let extent = (amount.count, amount.needs_rounds(&conditions));
     let ((connection, ledger, key), (count, units)) = (by.connect().await?, amount.split(&conditions, &pools));
     let (Conditions { same_units, all_or_none }, partition) = (conditions, connection.partition(&partition)?);
     by.key.announce(&key);
     let withdraw = Withdraw { key, ledger, pools, count, units, same_units, all_or_none, partition };
-    release(&connection, Operation::Withdraw(withdraw), until_empty, by.target.json).await
+    release(&connection, Operation::Withdraw(withdraw), extent, by.target.json).await
 }

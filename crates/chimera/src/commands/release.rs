@@ -20,6 +20,8 @@ pub struct Total {
     pub pools: BTreeSet<String>,
     pub units: usize,
     pub unsettled: bool,
+    /// What the user gave as `--count`.
+    pub count: Option<u32>,
 }
 
 impl Total {
@@ -54,16 +56,20 @@ impl Total {
         } else {
             println!("{text}")
         }
-        ensure_none_left(self.unsettled)?;
+        ensure_none_left(self.unsettled, self.count)?;
         Ok(ExitCode::SUCCESS)
     }
 }
 
-fn ensure_none_left(unsettled: bool) -> Result<()> {
-    ensure!(
-        !unsettled,
-        Undone::Refused(format!("{UNSETTLED}; run the command again later, with a new key, to take those"))
-    );
+fn ensure_none_left(unsettled: bool, count: Option<u32>) -> Result<()> {
+    let advice = match count {
+        Some(count) => format!(
+            "ask later, with a new key, for just what each pool fell short of {count}. The same --count would take that many \
+             more. `chimera feed --ledger` lists what each pool gave"
+        ),
+        None => "run the command again later, with a new key, to take those".into(),
+    };
+    ensure!(!unsettled, Undone::Refused(format!("{UNSETTLED}; {advice}")));
     Ok(())
 }
 
@@ -138,8 +144,13 @@ pub async fn send_all(connection: &Connection, mut ops: Vec<Operation>, mut done
 }
 
 /// Carries out a move or a withdrawal that lists its pools. Prints the outcome if there is only one, and else the total.
-/// With `until_empty`, one that takes all that it asks for is sent again.
-pub async fn release(connection: &Connection, mut whole: Operation, until_empty: bool, json: bool) -> Result<ExitCode> {
+/// With `until_empty`, one that takes all that it asks for is sent again. `count` is what the user gave as `--count`.
+pub async fn release(
+    connection: &Connection,
+    mut whole: Operation,
+    (count, until_empty): (Option<u32>, bool),
+    json: bool,
+) -> Result<ExitCode> {
     let (mut parts, ledger) = (split(&whole)?, whole.operator().unwrap_or_default().to_owned());
     let (key, pools, most) = parts_of(&mut whole);
     let (key, is_filled) = (key.clone(), |outcome: &Outcome| {
@@ -157,13 +168,13 @@ pub async fn release(connection: &Connection, mut whole: Operation, until_empty:
             if outcome.status == Status::Committed {
                 outcome.holds.iter().for_each(|hold| _ = untouched.remove(&hold.pool));
                 check(untouched).await?;
-                ensure_none_left(outcome.unsettled)?;
+                ensure_none_left(outcome.unsettled, count)?;
             }
             return Ok(code);
         }
     }
     // A part that was sent above is answered again with the same outcome.
-    let (mut total, mut refusals) = (Total::default(), Vec::new());
+    let (mut total, mut refusals) = (Total { count, ..Total::default() }, Vec::new());
     for round in 1.. {
         let mut may_have_more = false;
         let sent = send_all(connection, parts.clone(), |outcome| {
@@ -201,5 +212,13 @@ mod tests {
         assert!(total.report(&op, false).is_ok());
         total.add(&Outcome { unsettled: true, ..Outcome::default() });
         assert!(matches!(total.report(&op, false).unwrap_err().downcast_ref(), Some(Undone::Refused(_))));
+    }
+
+    #[test]
+    fn a_command_with_a_count_is_not_to_be_run_again_as_it_is() {
+        let op = Operation::Withdraw(Withdraw::default());
+        let advice =
+            |count| Total { unsettled: true, count, ..Total::default() }.report(&op, false).unwrap_err().to_string();
+        assert_eq!([None, Some(3)].map(|count| advice(count).contains("run the command again")), [true, false]);
     }
 }
