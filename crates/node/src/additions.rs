@@ -69,6 +69,13 @@ impl Recorded {
     }
 }
 
+/// All that a disk of 0.2.0 can show of being its key's first. Only `init` begins the logs of the genesis's partitions as unvoted.
+fn goes_back_to_init(data: &DataDir) -> Result<bool> {
+    let network = data.network();
+    let mut first = network.partitions().take(network.genesis().partitions.len());
+    first.try_fold(false, |found, partition| Ok(found || data.is_unbroken(partition)?))
+}
+
 pub(crate) struct Additions {
     path: PathBuf,
     genesis: PathBuf,
@@ -77,16 +84,16 @@ pub(crate) struct Additions {
 
 impl Additions {
     /// Takes on the directory's network. That must come before the directory is marked as used.
-    pub fn open(data: &DataDir, genesis: &Path) -> Result<Additions> {
+    pub fn open(data: &DataDir, genesis: &Path, validates: bool) -> Result<Additions> {
         let (path, network) = (data.path().join(ADDITIONS), data.network());
         let found = Stored::read(&path, Recorded::parse)?.whole();
         let is_there = found.is_some();
         let mut recorded = found.unwrap_or_else(|| Recorded::new(network.head(), Tenure::default()));
-        let is_new_key = data.is_unused()?;
-        recorded.tenure.is_first_disk |= is_new_key;
+        let proves_first = data.is_unused()? || (validates && recorded.tenure == Tenure::default() && goes_back_to_init(data)?);
+        recorded.tenure.is_first_disk |= proves_first;
         let additions = Additions { path, genesis: genesis.into(), recorded: recorded.into() };
         additions.take_on(data, network)?;
-        if !is_there || is_new_key {
+        if !is_there || proves_first {
             additions.write(&additions.recorded.lock())?;
         }
         Ok(additions)

@@ -103,6 +103,24 @@ impl DataDir {
         Ok(store.close()?)
     }
 
+    /// Whether a log goes back to the record that the key had never voted, with no gap and no word of lost votes since.
+    /// A backup has that word in every log.
+    pub fn is_unbroken(&self, partition: PartitionId) -> Result<bool> {
+        let (path, network) = (self.store_path(partition), self.network());
+        if !owner::check(&path, network.id(), network.partition_name(partition), Some(self.identity))? {
+            return Ok(false);
+        }
+        let mut store = Store::open(&path, Durability::Synced)?;
+        let is_intact = |record| match record {
+            Some(Record::Lost(lost) | Record::Voter { lost, .. }) => Vec::is_empty(&lost),
+            record => record.is_some(),
+        };
+        let mut records = store.recovered().into_iter().map(|position| Record::read(&mut store, position));
+        let is_unbroken = records.next() == Some(Some(Record::Born)) && records.all(is_intact);
+        store.check().map_err(anyhow::Error::msg)?;
+        Ok(is_unbroken && !store.damaged())
+    }
+
     /// Ignores what a new file system or an interrupted write leaves.
     pub fn is_empty(&self) -> Result<bool> {
         let names = names_in(&self.path)?;

@@ -60,7 +60,7 @@ pub fn initialize(config: &Config) -> Result<()> {
     data.write_label()?;
     // Those of other ledgers too, which the validator may join later.
     partitions.into_iter().try_for_each(|partition| data.mark_born(partition))?;
-    Additions::open(&data, &config.genesis)?;
+    Additions::open(&data, &config.genesis, true)?;
     data.mark_unused(true)
 }
 
@@ -108,7 +108,7 @@ impl<R: Send + 'static> Node<R> {
         let listener = validates.then(|| TcpListener::bind(config.listen)).transpose();
         let listener = listener.with_context(|| format!("cannot listen for peers on {}", config.listen))?;
         let age = claim(&data, validates)?;
-        let additions = Additions::open(&data, &config.genesis)?;
+        let additions = Additions::open(&data, &config.genesis, validates)?;
         data.mark_used()?;
 
         let (connected, shutdown, doors, handovers, grow) = Default::default();

@@ -17,6 +17,14 @@ fn replace_machine(site: &mut Site) {
     site.await_ready("a");
 }
 
+/// Restarts `a` as if it had run 0.2.0, which didn't record since when the key has had the disk.
+fn upgrade(site: &mut Site) {
+    site.kill("a");
+    std::fs::remove_file(site.path("data/a/additions")).unwrap();
+    site.start("a");
+    site.await_ready("a");
+}
+
 fn approve_ferry(site: &Site) {
     site.local("keygen operator ferry").ok();
     site.run("account", "ledger add ferry a=1 --cards ferry.operator.card.json").ok();
@@ -52,16 +60,35 @@ fn a_disk_that_had_caught_up_before_the_approval_has_never_voted_there() {
 }
 
 #[test]
-#[should_panic(expected = "the disk was never lost")]
 fn a_disk_of_0_2_0_that_is_upgraded_after_the_approval_has_never_voted_there() {
     let mut site = Site::up(&["a", "b", "c", "d"]);
     approve_ferry(&site);
+    upgrade(&mut site);
+    assert_ne!(standing_in_ferry(&site), "Lost", "the disk was never lost");
+}
+
+#[test]
+fn a_backup_of_the_first_disk_is_not_taken_for_that() {
+    let mut site = Site::up(&["a", "b", "c", "d"]);
+    approve_ferry(&site);
     site.kill("a");
-    // 0.2.0 didn't record since when the key has had the disk.
-    std::fs::remove_file(site.path("data/a/additions")).unwrap();
+    site.local("validator backup --config a.validator.toml --to a.backup").ok();
+    std::fs::remove_dir_all(site.path("data/a")).unwrap();
+    std::fs::rename(site.path("a.backup"), site.path("data/a")).unwrap();
     site.start("a");
     site.await_ready("a");
-    assert_ne!(standing_in_ferry(&site), "Lost", "the disk was never lost");
+    upgrade(&mut site);
+    assert_eq!(standing_in_ferry(&site), "Lost");
+}
+
+#[test]
+#[should_panic(expected = "the disk is older than the approval")]
+fn a_disk_that_replaced_another_under_0_2_0_before_the_approval_has_never_voted_there() {
+    let mut site = Site::up(&["a", "b", "c", "d"]);
+    replace_machine(&mut site);
+    approve_ferry(&site);
+    upgrade(&mut site);
+    assert_ne!(standing_in_ferry(&site), "Lost", "the disk is older than the approval");
 }
 
 #[test]
@@ -80,5 +107,5 @@ fn an_addition_that_is_installed_while_a_gateway_starts_is_taken_on() {
     std::fs::rename(site.path(name), site.path("slow.key")).unwrap();
     drop(pipe);
     site.await_log(GATEWAY, "the network has grown");
-    site.run("account", "pool cabin --ledger ferry").ok();
+    assert!(site.get(GATEWAY, "/v1/directory").unwrap().1.contains("ferry"));
 }
