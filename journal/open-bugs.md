@@ -6,9 +6,6 @@ Models that had written none of the code found these on 2027-01-08, while they t
 |---|---|---|
 | `cap-forgets-owners-after-recovery` | A recovered base chain numbers a cap's new round by the backup's time. If the shared partition has scanned for owners in a later round of any pool, no scan runs, and older bookings count for nothing. | Compare a recovered chain's `Begin` with the partition's newest round. A new partition gets old rounds in any order, and must not be taken for that case. |
 | `cap-changed-after-backup-stops-sales --new` | The base chain has forgotten a cap that the shared partition still has. | Have a recovery compare the partitions' rules. |
-| `follow-is-silent-in-cut-off-region` | A gateway counts as cut off only if it hears nobody. | Call a feed quiet only if some ledger's quorum has answered during the wait. |
-| `set-counts-newcomer-on-dropped-fork` | The check of a change reads a newcomer's particulars only for its rules. | Judge it as a member is judged. |
-| `dropped-fork-spreads-to-empty-disks` | A replica that knows it is on a dropped fork still hands out its handovers. | Have it hand out none. |
 | `solo-ledger-never-forgets-stalls` | [The margin for common stalls](bug-slow-block-never-commits.md) ends only after a commit, and an outage has none. That fix brought this in. | End it after solo blocks too, unless joint blocks are what is slow. |
 | `cap-refusals-use-up-pulls` | A gateway pulls a booking's units before any block has judged its cap. | Judge the cap first. |
 
