@@ -89,7 +89,8 @@ impl Additions {
         let found = Stored::read(&path, Recorded::parse)?.whole();
         let is_there = found.is_some();
         let mut recorded = found.unwrap_or_else(|| Recorded::new(network.head(), Tenure::default()));
-        let proves_first = data.is_unused()? || (validates && recorded.tenure == Tenure::default() && goes_back_to_init(data)?);
+        let proves_first =
+            data.is_unused()? || (validates && recorded.tenure == Tenure::default() && goes_back_to_init(data)?);
         recorded.tenure.is_first_disk |= proves_first;
         let additions = Additions { path, genesis: genesis.into(), recorded: recorded.into() };
         additions.take_on(data, network)?;

@@ -319,7 +319,8 @@ fn a_change_of_validators_does_not_count_on_one_with_dropped_blocks() {
 
     site.run("hotel", "validators set --ledger hotel saved=0").ok();
     for how in ["--dry-run", "--key again"] {
-        let ran = site.run("hotel", &format!("validators set --ledger hotel saved=3 --card ../keys/saved.card.json {how}"));
+        let ran =
+            site.run("hotel", &format!("validators set --ledger hotel saved=3 --card ../keys/saved.card.json {how}"));
         assert!(ran.code == 3 && ran.out.contains("saved has blocks that a recovery has dropped"), "{ran:?}");
     }
 }
