@@ -40,10 +40,20 @@ Old blocks keep their results, and old processes must be able to read a new one'
 
 A snapshot is written only once a later block has settled it. So the blocks that need a search nearly always have their quorum already.
 
-In 300 random histories with pulls, arrivals and up to three authors in a block, restored at 4,389 snapshots, 243 blocks needed the search.
-It found each within 16 tries. It is not complete: one rate for each author may fit no try if several authors are put off in one block and
-their pools differ widely, and it doesn't cover a `too_complex` that only pulls or arrivals brought about. A validator then stops with 74, as before.
-Nor is the order to revoke mended under rules 2.
+In 300 random histories with pulls, arrivals and up to three authors in a block, restored at 4,389 snapshots, 243 blocks needed the search,
+and the rates found each within 16 tries. The 382nd history had no rate that fitted. Two kinds of block have none: one in which an author's missing
+work takes the block beyond its budget and another author is put off, and one whose author names a pool that was pulled and a pool that wasn't.
+
+| Search | Random histories | Tries: median, 99th percentile, most |
+|---|---|---|
+| The place at which the block passes its budget is guessed apart from the rates | 1 of about 1,300 failed, with the second kind | 4, 185, 1,154 |
+| That, in turns with a search for the operation at which each batch is cut off | 1 of about 3,300 failed | 8, 930, 3,518 |
+| **The first rates, and cuts from each outcome that they give** | All 3,600 passed, and 2,661 blocks needed it | 4, 145, 675 |
+
+Cuts can express any count: the first operation on which a try differs from the header is one that the header puts off, and stepping that batch's cut
+back reaches it. But the tries are bounded at 8,192, since a false block must be refused in the end. A validator still stops with 74 beyond that, and in two
+cases that are no matter of what is put off. One is a strict move that only pulls or arrivals took past a million runs, and so to `too_complex`.
+The other is an order to revoke that has waited until its pools were pruned, which takes a week. On that one, replicas of 0.2.0 differ among themselves.
 
 A first version of the property test had batches of a dozen operations, and never put one off: an author must have cost twice what it paid.
 

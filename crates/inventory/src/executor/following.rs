@@ -16,9 +16,40 @@ use crate::executor::execute::Failure;
 use crate::inventory::Inventory;
 use crate::local::import::Checks;
 use crate::pools::guess::Guess;
+use crate::pools::work::Meter;
 
-/// A block whose results are false would otherwise take every combination of its authors' rates.
+/// Of each kind. A block whose results are false would otherwise take every combination of guesses.
 const GUESSES_MAX: usize = 4_096;
+
+/// Few steps of the rates come near the true count, however many batches there are. Cuts can reach any count from there.
+#[derive(Default)]
+struct Search {
+    by_rate: VecDeque<Guess>,
+    by_cut: VecDeque<Guess>,
+    outcomes: BTreeSet<Hash>,
+    cuts: BTreeSet<Guess>,
+    tries: usize,
+}
+
+impl Search {
+    fn new() -> Search {
+        Search { by_rate: [Guess::without_inferred()].into(), ..Search::default() }
+    }
+
+    /// What to try now that the meter's guess has given these wrong outcomes.
+    fn after(&mut self, meter: &Meter, outcomes: Hash) -> Option<Guess> {
+        let has_cuts = !meter.guess.cuts.is_empty();
+        if has_cuts || self.outcomes.insert(outcomes) {
+            self.by_rate.extend(meter.next_rates().filter(|_| !has_cuts));
+            let room = GUESSES_MAX - self.cuts.len();
+            self.by_cut.extend(meter.next_cuts().filter(|guess| self.cuts.insert(guess.clone())).take(room));
+        }
+        self.tries += 1;
+        let mut queues = [&mut self.by_cut, &mut self.by_rate];
+        queues.rotate_left(self.tries % 2);
+        queues.into_iter().find_map(VecDeque::pop_front).filter(|_| self.tries < 2 * GUESSES_MAX)
+    }
+}
 
 impl Inventory {
     /// Keeps the block only if it has its header's results.
@@ -28,19 +59,17 @@ impl Inventory {
         entries: (&[Entry], &[Hash]),
         checks: Checks,
     ) -> Result<Execution, Failure> {
-        let mut guesses = VecDeque::from([Guess::without_inferred()]);
-        let mut tried = BTreeSet::new();
+        let mut search = None;
         let result = loop {
             let result = self.execute_block(&header.draft, entries, checks, Some(&header.results));
             let meter = &self.scratch.meter;
             let Err(Failure::Differs(results)) = &result else { break result };
-            if meter.doubtful_work() == 0 || !self.lacks_effects(header) || tried.len() >= GUESSES_MAX {
+            if meter.doubtful_work() == 0 || !self.lacks_effects(header) {
                 break result;
             }
-            if tried.insert(results.outcomes) {
-                guesses.extend(meter.next_guesses());
-            }
-            let Some(guess) = guesses.pop_front() else { break result };
+            let Some(guess) = search.get_or_insert_with(Search::new).after(meter, results.outcomes) else {
+                break result;
+            };
             self.scratch.meter.guess = guess;
         };
         self.scratch.meter.guess = Guess::default();

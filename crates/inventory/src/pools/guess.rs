@@ -2,6 +2,7 @@
 //!
 //! See [`crate::executor::following`].
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -29,17 +30,19 @@ impl Lookups {
 }
 
 /// What is added for the effects that are missing.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Guess {
     /// As 0.2.0 counts after a restore.
     pub skips_inferred: bool,
     /// The rate for each author's doubtful lookups, in the order of their first batches. One that is absent is 0.
     rates: Vec<u64>,
+    /// The operations at which just enough is added to put them off. No rate may fit an author whose pools differ.
+    pub cuts: BTreeSet<usize>,
 }
 
 impl Guess {
     pub fn without_inferred() -> Guess {
-        Guess { skips_inferred: true, rates: Vec::new() }
+        Guess { skips_inferred: true, ..Guess::default() }
     }
 
     pub fn work(&self, author: usize, lookups: u64) -> u64 {
@@ -55,6 +58,12 @@ impl Guess {
         let mut guess = self.clone();
         guess.rates.resize(self.rates.len().max(author + 1), 0);
         guess.rates[author] = rate;
+        guess
+    }
+
+    pub fn with_cut(&self, operation: usize) -> Guess {
+        let mut guess = self.clone();
+        guess.cuts.insert(operation);
         guess
     }
 }

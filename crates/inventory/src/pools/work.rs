@@ -31,6 +31,10 @@ pub struct Meter {
     /// What that batch has paid for and not used, unless it has overrun.
     batch_credit: Option<u64>,
     is_doubtful: bool,
+    /// How many operations have asked whether they are put off since the first doubtful lookup.
+    operations: usize,
+    /// For each batch, the last of those that wasn't, and that missing work could have put off.
+    next_cuts: Vec<Option<usize>>,
 }
 
 struct Share {
@@ -45,7 +49,8 @@ struct Share {
 
 impl Meter {
     pub fn begin_block(&mut self) {
-        (self.extra, self.is_doubtful) = (0, false);
+        (self.extra, self.is_doubtful, self.operations) = (0, false, 0);
+        self.next_cuts.clear();
         self.shares.clear();
     }
 
@@ -63,6 +68,7 @@ impl Meter {
         });
         self.shares[self.current].paid += paid;
         self.batch_credit = Some(paid);
+        self.next_cuts.push(None);
     }
 
     pub fn extra(&self) -> u64 {
@@ -90,10 +96,8 @@ impl Meter {
             ((budget + 1).saturating_sub(self.extra), (share.paid + 1).saturating_sub(share.extra));
         let is_spent = in_block == 0 && in_share == 0;
         self.shares[self.current].is_crowded_out |= is_spent && self.batch_credit.is_some();
-        if self.is_doubtful && !is_spent {
-            self.note_next_rates(in_block, in_share);
-        }
-        is_spent
+        self.operations += usize::from(self.is_doubtful);
+        is_spent || self.is_doubtful && self.is_guessed_spent(in_block, in_share)
     }
 }
 
@@ -113,6 +117,20 @@ impl Meter {
     }
 
     /// The operation in hand would be put off with this much more work in the block and in its author's share.
+    fn is_guessed_spent(&mut self, in_block: u64, in_share: u64) -> bool {
+        let share = &mut self.shares[self.current];
+        if self.guess.cuts.contains(&self.operations) {
+            self.extra += in_block;
+            share.extra += in_share;
+            return true;
+        }
+        if let Some(next) = self.next_cuts.last_mut().filter(|_| in_share == 0 || share.doubtful_lookups > 0) {
+            *next = Some(self.operations);
+        }
+        self.note_next_rates(in_block, in_share);
+        false
+    }
+
     fn note_next_rates(&mut self, in_block: u64, in_share: u64) {
         for (author, share) in self.shares.iter_mut().enumerate() {
             if share.doubtful_lookups > 0 && (author == self.current || in_share == 0) {
@@ -122,9 +140,14 @@ impl Meter {
         }
     }
 
-    /// The nearest guesses under which the last block would have put off more.
-    pub fn next_guesses(&self) -> impl Iterator<Item = Guess> {
+    /// The nearest rates under which the last block would have put off more.
+    pub fn next_rates(&self) -> impl Iterator<Item = Guess> {
         let shares = self.shares.iter().enumerate();
         shares.filter_map(|(author, share)| Some(self.guess.with_rate(author, share.next_rate?)))
+    }
+
+    /// The guesses under which one of its batches would have been put off one operation sooner.
+    pub fn next_cuts(&self) -> impl Iterator<Item = Guess> {
+        self.next_cuts.iter().flatten().map(|&operation| self.guess.with_cut(operation))
     }
 }

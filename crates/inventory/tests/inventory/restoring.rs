@@ -322,10 +322,9 @@ fn follow_from_each_snapshot_of_rules_2(snapshot_work: u64, budget: u64, steps: 
     }
 }
 
-/// A known issue. A snapshot of rules 2 lacks some of what is counted, and here the search doesn't make up for that.
+/// In this history one author's missing work takes a block beyond its budget, and another is put off.
 #[test]
-#[should_panic = "its results differ from ours"]
-fn a_restored_replica_follows_every_history_of_rules_2() {
+fn under_rules_2_a_restored_replica_finds_where_a_block_passed_its_budget() {
     let seed: Hash =
         serde_json::from_value(json!("114f63d429aa3f193a3b4b45b05180690c1c0a1139d417ced7abaddc55c8b7c4")).unwrap();
     let mut runner =
@@ -333,6 +332,19 @@ fn a_restored_replica_follows_every_history_of_rules_2() {
     let histories = (snapshot_work(), 0..2_000u64, prop::collection::vec(step(), 1..40));
     let (snapshot_work, budget, steps) = histories.new_tree(&mut runner).unwrap().current();
     follow_from_each_snapshot_of_rules_2(snapshot_work, budget, steps);
+}
+
+#[test]
+fn under_rules_2_a_restored_replica_follows_an_author_of_whose_pools_only_one_was_pulled() {
+    let withdraw = |pool| json!({"op": "withdraw", "ledger": "hotel", "partition": MAIN, "pools": [pool], "count": 1});
+    let stay = |ledger, pools: &[&str]| json!({"ledger": ledger, "pools": pools, "count": 1});
+    let book = json!({"op": "book", "legs": [stay("hotel", &POOLS[..2]), stay("rail", &POOLS[2..])]});
+    let blocks = [
+        vec![Batch::Pulls(vec![pulling::any_rooms(1); 50])],
+        vec![Batch::Of(vec![book; 100])],
+        vec![Batch::Of(vec![withdraw("suite"); 50]), Batch::Of(vec![withdraw("room"); 40])],
+    ];
+    follow_from_each_snapshot_of_rules_2(1, 0, blocks.map(|batches| Step::Joint(BOTH.into(), batches)).into());
 }
 
 fn joint(op: Value, count: usize) -> Step {
