@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `a_cap_that_was_changed_and_changed_back_since_the_backup_holds_no_sale_up` in `chimera/tests/service/recovery/mishaps.rs`.
+
+That fix was too narrow, and [a later one](bug-recovery-leaves-policies-apart.md) has replaced it.

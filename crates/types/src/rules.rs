@@ -225,8 +225,9 @@ impl Rules {
         self >= Rules::V3
     }
 
-    /// Whether a recovered base chain is told of a cap's round that it has forgotten. Under `V2` its own never opened.
-    pub fn recalls_forgotten_rounds(self) -> bool {
+    /// Whether a recovery gives every side the latest rules, closures and accounts that any has. Under `V2` they stayed
+    /// apart, and a cap then held too little or too much.
+    pub fn recovery_compares_policies(self) -> bool {
         self >= Rules::V3
     }
 

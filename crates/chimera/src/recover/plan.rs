@@ -48,6 +48,8 @@ pub struct Plan {
     /// The partitions whose rules are too old for a recovery to close units.
     pub unclosing: BTreeSet<PartitionId>,
     pub booked_twice: Vec<Lot>,
+    /// See [`chimera_inventory::Audit::unamended`].
+    pub unamended: u64,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -183,6 +185,13 @@ impl Plan {
                     repair.strike.len()
                 );
             }
+            let pools: usize = repair.amends.policies.iter().map(|(_, pools)| pools.len()).sum();
+            let (accounts, orders) = (repair.amends.accounts.len(), repair.amends.revocations.len());
+            if pools + accounts + orders > 0 {
+                println!(
+                    "  It is brought up to date in the rules or closures of {pools} pools, in {accounts} accounts and in {orders} revocations."
+                );
+            }
             if part.is_witnessed() {
                 println!("  Every quorum had a witness, so no decided block is lost.");
             } else if self.is_preliminary {
@@ -210,6 +219,13 @@ impl Plan {
                 "{} is on rules before 3, and closes no unit. Run `chimera close --list` on the list of closed units before \
                  any marketplace books again. A pool with a unit that is booked twice takes no more bookings there.",
                 network.partition_name(partition)
+            ));
+        }
+        if self.unamended > 0 {
+            doubts.push(format!(
+                "The partitions differ in {} more rules, closures, accounts or revocations than a block can list. Repeat \
+                 the latest of those under new keys before any marketplace books again.",
+                self.unamended
             ));
         }
         println!("\nFree units that go off sale: {}.", self.units_off_sale);

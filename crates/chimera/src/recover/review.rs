@@ -45,6 +45,7 @@ pub fn ensure_repairs_are_due(runner: &Runner, plan: &Plan) -> Result<()> {
     let is_true = (unit_count(&audit.off_sale), unit_count(&audit.closed), &audit.unclosing, &audit.booked_twice)
         == (plan.units_off_sale, plan.units_closed, &plan.unclosing, &plan.booked_twice);
     ensure!(is_true, "the plan misstates the units that go off sale or are booked twice; {ADVICE}");
+    ensure!(audit.unamended == plan.unamended, "the plan misstates the differences that it leaves; {ADVICE}");
     Ok(())
 }
 

@@ -230,6 +230,7 @@ pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result
         units_closed: unit_count(&audit.closed),
         unclosing: audit.unclosing,
         booked_twice: audit.booked_twice,
+        unamended: audit.unamended,
     };
     plan.print(&network);
     if plan.parts.values().any(|part| !part.is_stuck()) {

@@ -13,6 +13,7 @@ use chimera_types::{
 
 use crate::channels::Item;
 use crate::channels::introduction::Introduction;
+use crate::local::amends::Amends;
 use crate::pools::change::Change;
 use crate::pools::picking::RANGES_MAX;
 use crate::records::format::{Answer, Head, Name, Role};
@@ -51,8 +52,7 @@ pub struct Repair {
     pub withhold: Vec<String>,
     /// The partitions to which the side has no open channel, since it or they were added too recently.
     pub open: Vec<Introduction>,
-    /// On a base chain that has forgotten approving it, the network's last addition. The next must follow that.
-    pub approved: Option<(PartitionId, Hash)>,
+    pub amends: Amends,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -114,6 +114,7 @@ impl Side {
         let (repair, base) = (&recovery.repair, network.base_chain(self.ledger));
         repair.open.iter().for_each(|introduction| self.reopen(introduction));
         self.renumber_channels(repair);
+        self.amend(&repair.amends)?;
         let mut withdrawn = Vec::new();
         for Lot { pool: name, units } in &repair.strike {
             let pool = self.pools.find(&PoolDigest::of(name));
@@ -147,7 +148,6 @@ impl Side {
             self.record_withdrawals(draft.height, recovery.parent, withdrawn);
         }
         if draft.partition == base {
-            self.summary.v2.approved = repair.approved.or(self.summary.v2.approved);
             // The transfers that told the other partitions may have been dropped, and so may those in which a pool first left.
             self.summary.v2.private_pools = Default::default();
             self.restart_caps();

@@ -19,7 +19,7 @@ use crate::pools::work::RUNS_PER_WORK;
 const POLICY_BYTES: u64 = 192;
 const CHANGE_BYTES: u64 = 1_024;
 
-#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Policy {
     /// Whether or not they are in this partition.
     pub closed: Units,

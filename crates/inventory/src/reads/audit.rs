@@ -4,38 +4,19 @@
 //! lost them, once their transfer was acknowledged. Afterwards every unit is in one place, or else withdrawn or closed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use borsh::BorshDeserialize;
 use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::{Lot, Units};
-use chimera_types::{Hash, Identity, LedgerId, Link, Network, PartitionId, Rules, SetId, Sets, ValidatorSet};
+use chimera_types::{BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, encode};
 
-use crate::channels::introduction::Introduction;
-use crate::channels::{Channel, Item};
+use crate::channels::Item;
 use crate::inventory::Inventory;
 use crate::local::recovery::{Approved, Repair, covering};
+use crate::reads::census::{Census, Holding};
+use crate::reads::policy_audit::PolicyAudit;
 
-/// One side's state at one block.
-pub struct Census {
-    pub set: Arc<ValidatorSet>,
-    /// Whether the rules of its next block let a recovery close units.
-    pub closes: bool,
-    introduction: Introduction,
-    approved: Option<(PartitionId, Hash)>,
-    channels: BTreeMap<PartitionId, Channel>,
-    pools: BTreeMap<String, Holding>,
-}
-
-#[derive(Default)]
-struct Holding {
-    removable: Units,
-    /// Booked, or awaiting a verdict.
-    bound: Units,
-    issued: Units,
-    closed: Units,
-    retired: bool,
-}
+/// Amends fill a repair up to this. The rest of its block is for validator sets, and the proofs of channels that it opens.
+const AMENDED_BYTES_MAX: usize = BLOCK_BYTES_MAX / 4 * 3;
 
 #[derive(Debug, Default)]
 pub struct Audit {
@@ -48,47 +29,8 @@ pub struct Audit {
     pub booked_twice: Vec<Lot>,
     /// The partitions whose rules are too old to close units. Their operator must do that.
     pub unclosing: BTreeSet<PartitionId>,
-}
-
-impl Census {
-    /// The set that each of the ledger's other partitions is known here to have reached.
-    pub fn peer_sets(&self) -> impl Iterator<Item = (PartitionId, SetId)> {
-        self.channels.iter().map(|(&peer, channel)| (peer, channel.peer_sets.latest(self.set.id.ledger).id))
-    }
-
-    fn open_channel(&self, peer: PartitionId) -> Option<&Channel> {
-        self.channels.get(&peer).filter(|channel| channel.is_open)
-    }
-}
-
-impl Inventory {
-    /// The block must have been executed, and not pruned. `sets` are this partition's.
-    pub fn census(&mut self, ledger: LedgerId, block: Hash, sets: &Sets) -> Option<Census> {
-        let slot = self.slot(ledger)?;
-        let link = Link { set: self.sides[slot].mark(&block)?.summary.set.id, parent: block };
-        let closes = Rules::for_new_block(self.rules_after(&[link])).is_some_and(Rules::recovery_closes_taken_units);
-        let track = &mut self.sides[slot];
-        let census = track.seek(block).then(|| {
-            let side = &track.state;
-            let holding = |pool| {
-                let (removable, retired) = (side.removable(pool), side.pools.get(pool).is_retired());
-                let bound = side.pools.present(pool).to_units().without(&removable);
-                let issued = side.pools.issued(pool).map(|issued| issued.to_units()).unwrap_or_default();
-                let closed = side.summary.v2.policies.get_or_default(pool).closed;
-                (side.pools.name_text(pool), Holding { removable, bound, issued, closed, retired })
-            };
-            Census {
-                set: side.summary.set.clone(),
-                closes,
-                introduction: Introduction::of(sets),
-                approved: side.summary.v2.approved,
-                channels: side.summary.channels.clone(),
-                pools: side.pools.numbers().map(holding).collect(),
-            }
-        });
-        track.rest();
-        census
-    }
+    /// How many differences in policies, accounts and orders to revoke are left, since no block could list them.
+    pub unamended: u64,
 }
 
 /// A pool's units that channels will still deliver.
@@ -118,27 +60,44 @@ pub fn reconcile(
     doubtful: &BTreeSet<PartitionId>,
 ) -> Audit {
     let repair = |&partition| (partition, Repair { withdraw_all: doubtful.contains(&partition), ..Repair::default() });
-    let unclosing = sides.iter().filter(|(_, side)| !side.closes).map(|(&partition, _)| partition).collect();
+    let unclosing = sides
+        .iter()
+        .filter(|(_, side)| !side.rules.recovery_closes_taken_units())
+        .map(|(&partition, _)| partition)
+        .collect();
     let mut audit = Audit { repairs: sides.keys().map(repair).collect(), unclosing, ..Audit::default() };
-    let last = network.additions().last().map(|addition| (addition.partition, addition.hash()));
-    // A later approval awaits those of other ledgers.
-    let is_forgotten = |last: &(PartitionId, Hash)| {
-        sides.get(&base).is_some_and(|side| side.approved.is_none_or(|own| own != *last && own.0 <= last.0))
-    };
-    audit.repair(base).approved = last.filter(is_forgotten);
+    let policies = PolicyAudit::new(sides, base);
     let mut transits = audit.join_channels(sides, doubtful);
     let names: BTreeSet<_> =
         sides.values().flat_map(|side| side.pools.keys()).chain(transits.keys()).cloned().collect();
     for name in names {
         let holdings: Vec<_> = sides.iter().filter_map(|(&at, side)| Some((at, side.pools.get(&name)?))).collect();
-        audit.place_units(&name, holdings, transits.remove(&name).unwrap_or_default(), base, doubtful);
+        let anywhere = || holdings.iter().fold(Units::default(), |all, (_, holding)| all.union(&holding.policy.closed));
+        let closed = policies.as_ref().map_or_else(anywhere, |policies| policies.policy(&name).closed);
+        audit.place_units((&name, closed), holdings, transits.remove(&name).unwrap_or_default(), base, doubtful);
     }
+    policies.iter().for_each(|policies| audit.amend(policies, base));
+    let last = network.additions().last().map(|addition| (addition.partition, addition.hash()));
+    // A later approval awaits those of other ledgers.
+    let is_forgotten = |last: &(PartitionId, Hash)| {
+        sides.get(&base).is_some_and(|side| side.approved.is_none_or(|own| own != *last && own.0 <= last.0))
+    };
+    audit.repair(base).amends.approved = last.filter(is_forgotten);
     audit
 }
 
 impl Audit {
     fn repair(&mut self, partition: PartitionId) -> &mut Repair {
         self.repairs.entry(partition).or_default()
+    }
+
+    fn amend(&mut self, policies: &PolicyAudit, base: PartitionId) {
+        // Signers must arrive at the same room, and their proofs may differ in size.
+        let size = |repair: &Repair| encode(repair).len() - encode(&repair.open).len();
+        let room = AMENDED_BYTES_MAX.saturating_sub(self.repairs.values().map(size).max().unwrap_or(0));
+        let (all, left_out) = policies.amends(&self.repair(base).sent.iter().map(|&(to, _)| to).collect(), room);
+        all.into_iter().for_each(|(partition, amends)| self.repair(partition).amends = amends);
+        self.unamended = left_out;
     }
 
     fn renumber(&mut self, from: PartitionId, to: PartitionId, next: u64) {
@@ -157,12 +116,11 @@ impl Audit {
         let mut transits = BTreeMap::<String, Transit>::new();
         for (&from, side) in sides {
             for (&to, peer) in sides.iter().filter(|(to, _)| **to != from) {
-                let received = peer.open_channel(from).map_or(0, |end| end.head.received);
+                let received = peer.received(from);
                 let Some(channel) = side.open_channel(to) else {
                     self.repair(from).open.push(peer.introduction.clone());
                     // A greeting may still be on its way, so its number isn't used again.
-                    let greetings = side.channels.get(&to).map_or(0, |closed| closed.head.sent);
-                    self.renumber(from, to, greetings.max(received));
+                    self.renumber(from, to, side.sent(to).max(received));
                     continue;
                 };
                 let sent = channel.head.sent;
@@ -171,22 +129,17 @@ impl Audit {
                 if !is_kept {
                     self.renumber(from, to, sent.max(received));
                 }
-                for transfer in channel.outbox.iter().skip(received.saturating_sub(channel.acknowledged()) as usize) {
-                    let mut rest = &transfer.bytes[..];
-                    while let Ok(item) = Item::deserialize(&mut rest) {
-                        match item {
-                            Item::Units(lot) if is_kept => {
-                                transits.entry(lot.pool).or_default().arriving.push(lot.units)
-                            }
-                            Item::Withdrawn(lot) => {
-                                let transit = transits.entry(lot.pool).or_default();
-                                add(if is_kept { &mut transit.withdrawn } else { &mut transit.forgotten }, &lot.units)
-                            }
-                            Item::Withheld(lot, _) if !is_kept => {
-                                add(&mut transits.entry(lot.pool).or_default().withheld, &lot.units)
-                            }
-                            _ => {}
+                for item in side.undelivered(to, received) {
+                    match item {
+                        Item::Units(lot) if is_kept => transits.entry(lot.pool).or_default().arriving.push(lot.units),
+                        Item::Withdrawn(lot) => {
+                            let transit = transits.entry(lot.pool).or_default();
+                            add(if is_kept { &mut transit.withdrawn } else { &mut transit.forgotten }, &lot.units)
                         }
+                        Item::Withheld(lot, _) if !is_kept => {
+                            add(&mut transits.entry(lot.pool).or_default().withheld, &lot.units)
+                        }
+                        _ => {}
                     }
                 }
             }
@@ -197,7 +150,7 @@ impl Audit {
     /// Lists what the sides will close, apart from what the operator had closed.
     fn list_closures(
         &mut self,
-        name: &str,
+        (name, mut listed): (&str, Units),
         holdings: &[(PartitionId, &Holding)],
         twice: &Units,
         base: PartitionId,
@@ -206,8 +159,6 @@ impl Audit {
         let taken = holdings.iter().filter(|(at, _)| doubtful.contains(at));
         let mut due = Vec::from_iter(taken.map(|&(at, holding)| (at, covering(holding.bound.clone()))));
         due.push((base, covering(twice.clone())));
-        let mut listed = Units::default();
-        holdings.iter().for_each(|(_, holding)| add(&mut listed, &holding.closed));
         let runs: usize = due.iter().map(|(_, units)| units.runs().len()).sum();
         if runs > 0 && runs + listed.runs().len() > CLOSED_RANGES.most {
             due.push((base, Units::every()));
@@ -220,7 +171,7 @@ impl Audit {
 
     fn place_units(
         &mut self,
-        name: &str,
+        (name, closed): (&str, Units),
         mut holdings: Vec<(PartitionId, &Holding)>,
         transit: Transit,
         base: PartitionId,
@@ -242,7 +193,7 @@ impl Audit {
             add(&mut twice, &kept.intersection(units));
             add(&mut kept, units);
         }
-        self.list_closures(name, &holdings, &twice, base, doubtful);
+        self.list_closures((name, closed), &holdings, &twice, base, doubtful);
         let all_bound = kept.clone();
         let mut listed = Units::default();
         // Of two free copies, that in a partition which has forgotten nothing is the later.
@@ -320,7 +271,13 @@ mod tests {
             ..Holding::default()
         };
         let (holdings, mut audit) = (sides.map(holding), Audit::default());
-        audit.place_units("p", (0..).zip(&holdings).collect(), transit, 0, &doubtful.iter().copied().collect());
+        audit.place_units(
+            ("p", Units::default()),
+            (0..).zip(&holdings).collect(),
+            transit,
+            0,
+            &doubtful.iter().copied().collect(),
+        );
         audit
     }
 

@@ -4,9 +4,11 @@
 
 pub mod audit;
 pub mod bookings;
+pub mod census;
 mod counted;
 pub mod feed;
 pub mod plan;
+mod policy_audit;
 pub mod supply;
 
 use std::collections::{BTreeMap, BTreeSet};

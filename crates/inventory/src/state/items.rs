@@ -52,10 +52,7 @@ impl Side {
                 let pool = pools.find(&digest).into_iter();
                 pool.for_each(|pool| self.summary.v2.pulls.note_arrival((pool, unit), claim.clone(), pools.time_ms));
             }
-            Item::Quota(digest, round, news) => {
-                self.recall_round(&digest, round, &news);
-                self.hear_of_cap(&digest, round, news)
-            }
+            Item::Quota(digest, round, news) => self.hear_of_cap(&digest, round, news),
             Item::Open(introduction) => self.meet(*introduction),
             Item::Rules(number) => self.summary.v2.consent = self.summary.v2.consent.max(number),
         }

@@ -3,7 +3,6 @@
 pub mod book;
 pub mod deadlines;
 pub mod fences;
-pub mod forgotten_rounds;
 pub mod holds;
 pub mod inferring;
 pub mod items;

@@ -69,7 +69,7 @@ impl Side {
     }
 
     /// Changes a pool's policy. The pool is created if need be, since its units may arrive later.
-    fn edit_policy(&mut self, name: &str, edit: impl FnOnce(&mut Policy)) {
+    pub fn edit_policy(&mut self, name: &str, edit: impl FnOnce(&mut Policy)) {
         if let Some(pool) = self.pool_for(name).filter(|&pool| !self.pools.get(pool).is_retired()) {
             let policies = &mut self.summary.v2.policies;
             let mut policy = policies.get_or_default(pool);

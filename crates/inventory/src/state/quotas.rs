@@ -28,7 +28,7 @@ impl Side {
 
     /// On the base chain, after a recovery: begins a new round here for every cap. Its other partitions must be told.
     pub fn restart_caps(&mut self) {
-        for pool in Vec::from_iter(self.summary.v2.quotas.caps.keys().copied()) {
+        for pool in Vec::from_iter(self.summary.v2.policies.in_order().into_iter().map(|(&pool, _)| pool)) {
             self.summary.v2.quotas.lift(pool);
             self.new_round(pool).into_iter().for_each(|item| self.receive(item));
         }

@@ -10,11 +10,11 @@ use crate::harness::*;
 use crate::merging::split;
 use crate::pulling::{batch, compile, pull, refusal, rooms_by_air, set_rules};
 
-const PARTITIONS: [&str; 4] = ["hotel", "air+hotel", "hotel+rail", "air+hotel+rail"];
+pub const PARTITIONS: [&str; 4] = ["hotel", "air+hotel", "hotel+rail", "air+hotel+rail"];
 const RIVAL_SEED: u8 = 101;
 
 /// Books in `hotel+rail` or in `air+hotel`. In between it pulls quota, and tells the booking what the pulls have counted.
-fn book_capped(world: &mut World, op: Value) -> Option<Reason> {
+pub fn book_capped(world: &mut World, op: Value) -> Option<Reason> {
     let outcome = try_capped(world, op, &PARTITIONS);
     assert!(outcome.is_final(), "{outcome:?}");
     outcome.reason
@@ -46,7 +46,7 @@ fn try_capped(world: &mut World, op: Value, sources: &[&str]) -> Outcome {
     unreachable!()
 }
 
-fn capped_world() -> World {
+pub fn capped_world() -> World {
     let mut world = World::new(1);
     for (ledger, pool, units, partition) in [
         ("hotel", "room", "0-19", "hotel+rail"),
@@ -122,7 +122,7 @@ fn a_cancellation_that_may_be_voided_returns_no_quota() {
     assert_eq!(book_capped(&mut world, rooms_by_air("b", 1)), Some(Reason::MaxPerAccount));
 }
 
-fn admit_rival(world: &mut World, ledgers: &[&str]) {
+pub fn admit_rival(world: &mut World, ledgers: &[&str]) {
     for ledger in ledgers {
         let identities = [secret(RIVAL_SEED).identity()];
         world.send(
@@ -140,7 +140,7 @@ fn ask_for_rooms(key: &str, to: &str) -> Command {
 }
 
 /// Has the rival pull quota to `hotel+rail` from these partitions.
-fn pull_as_rival(world: &mut World, key: &str, sources: &[&str]) {
+pub fn pull_as_rival(world: &mut World, key: &str, sources: &[&str]) {
     for from in sources {
         let chain = world.chain(from);
         let (author, secret) = (Author::Account("rival".into()), secret(RIVAL_SEED).clone());
@@ -150,7 +150,7 @@ fn pull_as_rival(world: &mut World, key: &str, sources: &[&str]) {
     }
 }
 
-fn book_as_rival(world: &mut World, op: Value) -> Status {
+pub fn book_as_rival(world: &mut World, op: Value) -> Status {
     let chain = world.main();
     chain.send_batch(by_rival(chain, op.clone()), &op).status
 }

@@ -1,6 +1,7 @@
 //! The inventory, driven as consensus drives it, with every outcome verified as a client would.
 
 mod agreeing;
+mod amending;
 mod authority;
 mod back_office;
 mod booking;

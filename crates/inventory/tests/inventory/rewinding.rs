@@ -14,7 +14,11 @@ fn book(world: &mut World, keys: &[&str]) -> FeedCursor {
 
 /// Any block of the hotel may be lost.
 fn recover(chain: &mut Chain) {
-    let (set, repair) = (chain.sets.latest(HOTEL), Repair { withdraw_all: true, ..Repair::default() });
+    repair(chain, Repair { withdraw_all: true, ..Repair::default() });
+}
+
+pub fn repair(chain: &mut Chain, repair: Repair) {
+    let set = chain.sets.latest(HOTEL);
     let next_set = ValidatorSet { id: set.id.next(), ..ValidatorSet::clone(set) }.into();
     let recovery = Recovery { ledger: HOTEL, parent: chain.tips[&HOTEL], plan: Hash::ZERO, repair, next_set };
     let signature = NETWORK.scheme().sign(secret(110 + HOTEL), &recovery.digest(&NETWORK));

@@ -1,0 +1,111 @@
+//! The part of a recovery that gives all of a ledger's sides the same rules, closures and accounts again.
+
+use borsh::io::{self, Read, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::Units;
+use chimera_ops::limits::{CLOSED_RANGES, POOL_NAME};
+use chimera_ops::wire::PoolDigest;
+use chimera_types::{Hash, PartitionId};
+
+use crate::channels::Item;
+use crate::policy::authority::{ACCOUNTS_MAX, Account};
+use crate::policy::policies::Policy;
+use crate::policy::quotas::Round;
+use crate::policy::sealed::id_of;
+use crate::state::side::Side;
+
+/// It follows the two tags of an option.
+const FULL_FORM_TAG: u8 = 2;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Amends {
+    /// On a base chain that has forgotten approving it, the network's last addition. The next must follow that.
+    pub approved: Option<(PartitionId, Hash)>,
+    /// On a base chain, the newest round of any cap in any partition.
+    pub newest_round: Round,
+    /// Each with the pools that are to have it.
+    pub policies: Vec<(Policy, Vec<String>)>,
+    /// One that the base chain has forgotten altogether comes with a new key for its seals.
+    pub accounts: Vec<(String, Account, Option<Hash>)>,
+    /// The orders to revoke in the transfers that are dropped.
+    pub revocations: Vec<(Vec<PoolDigest>, Units, String)>,
+}
+
+impl Amends {
+    /// Whether it has no more than older rules know of. It is then encoded as they encode `approved`.
+    fn is_short(&self) -> bool {
+        *self == Amends { approved: self.approved, ..Amends::default() }
+    }
+
+    fn items(&self) -> impl Iterator<Item = Item> {
+        let accounts = self.accounts.iter().cloned().map(|(name, account, _)| Item::Account(name, account));
+        accounts
+            .chain(self.revocations.iter().cloned().map(|(pools, units, reason)| Item::Revoke(pools, units, reason)))
+    }
+
+    fn is_valid(&self) -> bool {
+        let is_valid = |(policy, names): &(Policy, Vec<String>)| {
+            CLOSED_RANGES.allows(policy.closed.runs().len()) && names.iter().all(|name| POOL_NAME.allows(name.len()))
+        };
+        self.policies.iter().all(is_valid) && self.items().all(|item| item.is_valid())
+    }
+}
+
+impl Side {
+    /// It comes before the recovery closes any unit, so that none of those is reopened.
+    pub(super) fn amend(&mut self, amends: &Amends) -> Result<(), String> {
+        if !(amends.is_short() || (self.summary.rules.recovery_compares_policies() && amends.is_valid())) {
+            return Err("the recovery is malformed".into());
+        }
+        let is_base = self.partition == self.base;
+        if is_base {
+            let own = &mut self.summary.v2;
+            own.approved = amends.approved.or(own.approved);
+            own.quotas.newest_round = own.quotas.newest_round.max(amends.newest_round);
+        }
+        for (policy, names) in &amends.policies {
+            for name in names {
+                self.set_rules(name, policy.rules);
+                self.edit_policy(name, |own| own.closed = policy.closed.clone());
+                // A base chain goes on to tell of every policy, but that leaves out the pools that have none.
+                for peer in self.peers().into_iter().filter(|_| is_base && *policy == Policy::default()) {
+                    self.send(peer, &Item::PoolRules(name.clone(), policy.rules));
+                }
+            }
+        }
+        let seals = &mut self.summary.v2.seals;
+        for (name, key) in amends.accounts.iter().filter_map(|(name, _, key)| Some((name, (*key)?))) {
+            if is_base {
+                seals.keys.insert_mut(name.clone(), key);
+            } else if seals.closed.size() + seals.revealed.size() < ACCOUNTS_MAX {
+                seals.revealed.insert_mut(id_of(&key), key);
+            }
+        }
+        for mut item in amends.items() {
+            item.drop_weak_keys();
+            self.receive(item);
+        }
+        Ok(())
+    }
+}
+
+impl BorshSerialize for Amends {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Amends { approved, newest_round, policies, accounts, revocations } = self;
+        match self.is_short() {
+            true => approved.serialize(writer),
+            false => (FULL_FORM_TAG, approved, newest_round, policies, accounts, revocations).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Amends {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Amends> {
+        let tag = [u8::deserialize_reader(reader)?];
+        if tag != [FULL_FORM_TAG] {
+            return Ok(Amends { approved: Option::deserialize_reader(&mut tag.chain(reader))?, ..Amends::default() });
+        }
+        let (approved, newest_round, policies, accounts, revocations) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Amends { approved, newest_round, policies, accounts, revocations })
+    }
+}

@@ -1,0 +1,112 @@
+//! What a recovery needs to know of one side.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use chimera_ops::Units;
+use chimera_types::{Hash, LedgerId, Link, PartitionId, Rules, SetId, Sets, ValidatorSet};
+
+use crate::channels::introduction::Introduction;
+use crate::channels::{Channel, Item};
+use crate::inventory::Inventory;
+use crate::policy::authority::Authority;
+use crate::policy::policies::Policy;
+use crate::policy::quotas::Round;
+
+/// One side's state at one block.
+pub struct Census {
+    pub set: Arc<ValidatorSet>,
+    /// Those of its next block.
+    pub(super) rules: Rules,
+    pub(super) time_ms: u64,
+    pub(super) introduction: Introduction,
+    pub(super) approved: Option<(PartitionId, Hash)>,
+    pub(super) authority: Arc<Authority>,
+    pub(super) newest_round: Round,
+    pub(super) secret: Hash,
+    channels: BTreeMap<PartitionId, Channel>,
+    pub(super) pools: BTreeMap<String, Holding>,
+}
+
+#[derive(Default)]
+pub(super) struct Holding {
+    pub removable: Units,
+    /// Booked, or awaiting a verdict.
+    pub bound: Units,
+    pub issued: Units,
+    pub policy: Policy,
+    pub retired: bool,
+}
+
+impl Census {
+    /// The set that each of the ledger's other partitions is known here to have reached.
+    pub fn peer_sets(&self) -> impl Iterator<Item = (PartitionId, SetId)> {
+        self.channels.iter().map(|(&peer, channel)| (peer, channel.peer_sets.latest(self.set.id.ledger).id))
+    }
+
+    pub(super) fn open_channel(&self, peer: PartitionId) -> Option<&Channel> {
+        self.channels.get(&peer).filter(|channel| channel.is_open)
+    }
+
+    pub(super) fn sent(&self, to: PartitionId) -> u64 {
+        self.channels.get(&to).map_or(0, |channel| channel.head.sent)
+    }
+
+    pub(super) fn acknowledged(&self, by: PartitionId) -> u64 {
+        self.channels.get(&by).map_or(0, Channel::acknowledged)
+    }
+
+    pub(super) fn received(&self, from: PartitionId) -> u64 {
+        self.open_channel(from).map_or(0, |channel| channel.head.received)
+    }
+
+    /// What its outbox has for a peer that has received so many transfers.
+    pub(super) fn undelivered(&self, to: PartitionId, received: u64) -> impl Iterator<Item = Item> {
+        let outbox = self.open_channel(to).into_iter().flat_map(|channel| channel.outbox.iter());
+        outbox.skip(received.saturating_sub(self.acknowledged(to)) as usize).flat_map(|transfer| {
+            let mut rest = &transfer.bytes[..];
+            std::iter::from_fn(move || Item::deserialize(&mut rest).ok())
+        })
+    }
+
+    /// Nothing if it doesn't know the pool.
+    pub(super) fn policy(&self, pool: &str) -> Option<&Policy> {
+        self.pools.get(pool).map(|holding| &holding.policy)
+    }
+}
+
+impl Inventory {
+    /// The block must have been executed, and not pruned. `sets` are this partition's.
+    pub fn census(&mut self, ledger: LedgerId, block: Hash, sets: &Sets) -> Option<Census> {
+        let slot = self.slot(ledger)?;
+        let link = Link { set: self.sides[slot].mark(&block)?.summary.set.id, parent: block };
+        let rules = Rules::for_new_block(self.rules_after(&[link])).unwrap_or_default();
+        let track = &mut self.sides[slot];
+        let time_ms = track.mark(&block)?.time_ms;
+        let census = track.seek(block).then(|| {
+            let side = &track.state;
+            let holding = |pool| {
+                let (removable, retired) = (side.removable(pool), side.pools.get(pool).is_retired());
+                let bound = side.pools.present(pool).to_units().without(&removable);
+                let issued = side.pools.issued(pool).map(|issued| issued.to_units()).unwrap_or_default();
+                let policy = side.summary.v2.policies.get_or_default(pool);
+                (side.pools.name_text(pool), Holding { removable, bound, issued, policy, retired })
+            };
+            Census {
+                set: side.summary.set.clone(),
+                rules,
+                time_ms,
+                authority: side.summary.authority.clone(),
+                newest_round: side.summary.v2.quotas.newest_round,
+                secret: side.summary.v2.secret,
+                introduction: Introduction::of(sets),
+                approved: side.summary.v2.approved,
+                channels: side.summary.channels.clone(),
+                pools: side.pools.numbers().map(holding).collect(),
+            }
+        });
+        track.rest();
+        census
+    }
+}

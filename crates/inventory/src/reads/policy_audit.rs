@@ -1,0 +1,138 @@
+//! Compares what a ledger's sides have been told by its base chain, for a recovery.
+//!
+//! A partition that has received more than the base chain remembers sending is *ahead*, and the base chain learns from it.
+//! Otherwise the base chain's word holds. Either way every side ends up with the same.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use chimera_ops::Units;
+use chimera_types::{Hash, PartitionId, encode};
+
+use crate::channels::Item;
+use crate::local::amends::Amends;
+use crate::policy::policies::Policy;
+use crate::reads::census::Census;
+
+pub struct PolicyAudit<'a> {
+    sides: &'a BTreeMap<PartitionId, Census>,
+    base: PartitionId,
+    /// The latest first.
+    ahead: Vec<&'a Census>,
+    /// By pool, what an earlier recovery has closed, if the base chain has yet to hear of it.
+    withheld: BTreeMap<String, Units>,
+}
+
+impl<'a> PolicyAudit<'a> {
+    /// There is none under rules that can't carry it out.
+    pub fn new(sides: &'a BTreeMap<PartitionId, Census>, base: PartitionId) -> Option<PolicyAudit<'a>> {
+        let own = sides.get(&base).filter(|side| side.rules.recovery_compares_policies())?;
+        let (mut ahead, mut withheld) = (Vec::new(), BTreeMap::<_, Units>::new());
+        for (&at, side) in sides {
+            // A new partition is told the accounts last.
+            if side.received(base) > own.sent(at) && !side.authority.accounts.is_empty() {
+                ahead.push(side);
+            }
+            for item in side.undelivered(base, own.received(at)) {
+                if let Item::Withheld(lot, _) = item {
+                    let units = withheld.entry(lot.pool).or_default();
+                    *units = units.union(&lot.units);
+                }
+            }
+        }
+        ahead.sort_by_key(|side| Reverse((side.newest_round, side.time_ms)));
+        Some(PolicyAudit { sides, base, ahead, withheld })
+    }
+
+    /// What a pool is to have on every side.
+    pub fn policy(&self, name: &str) -> Policy {
+        let own = &self.sides[&self.base];
+        let remembered = own.policy(name).cloned().unwrap_or_default();
+        let mut later = self.ahead.iter().filter_map(|side| side.policy(name));
+        let policy = later.next().unwrap_or(&remembered);
+        // Which side is the latest isn't certain, and nor is what the base chain has forgotten hearing. So those units stay closed.
+        let withheld = self.withheld.get(name).cloned().unwrap_or_default();
+        let mut closed = later.fold(withheld, |all, other| all.union(&other.closed));
+        for (&at, side) in self.sides {
+            if let Some(other) = side.policy(name).filter(|_| side.acknowledged(self.base) > own.received(at)) {
+                closed = closed.union(&other.closed.without(&remembered.closed));
+            }
+        }
+        Policy { closed: policy.closed_after(&closed, true).unwrap_or_else(Units::every), rules: policy.rules }
+    }
+
+    /// Each side's amends, in about `room` bytes, and how many pools and orders didn't fit. `dropped` are the partitions to
+    /// which the base chain won't deliver what it has sent.
+    pub fn amends(&self, dropped: &BTreeSet<PartitionId>, mut room: usize) -> (BTreeMap<PartitionId, Amends>, u64) {
+        let able = self.sides.iter().filter(|(_, side)| side.rules.recovery_compares_policies());
+        let (mut all, mut left_out) = (BTreeMap::from_iter(able.map(|(&at, _)| (at, Amends::default()))), 0);
+        let mut fits = |bytes: usize| {
+            let left = room.checked_sub(bytes);
+            (room, left_out) = (left.unwrap_or(room), left_out + u64::from(left.is_none()));
+            left.is_some()
+        };
+        let (base, own) = (self.base, &self.sides[&self.base]);
+        all.entry(base).or_default().newest_round =
+            self.sides.values().map(|side| side.newest_round).max().unwrap_or(0);
+
+        let mut accounts = BTreeMap::new();
+        accounts.extend(self.ahead.iter().rev().flat_map(|side| &side.authority.accounts));
+        for (name, account) in accounts {
+            let remembered = own.authority.accounts.get(name);
+            let key = remembered.is_none().then(|| Hash::of("chimera/3/seal-key", &(own.secret, name, account)));
+            let entry = (name.clone(), account.clone(), key);
+            if remembered != Some(account) && fits(encode(&entry).len()) {
+                let knows = |at: &PartitionId| *at == base || self.sides[at].authority.accounts.contains_key(name);
+                all.iter_mut().filter(|(at, _)| knows(at)).for_each(|(_, amends)| amends.accounts.push(entry.clone()));
+            }
+        }
+
+        for (&at, amends) in all.iter_mut().filter(|(at, _)| dropped.contains(at)) {
+            for item in own.undelivered(at, self.sides[&at].received(base)) {
+                if let Item::Revoke(pools, units, reason) = item
+                    && fits(encode(&(&pools, &units, &reason)).len())
+                {
+                    amends.revocations.push((pools, units, reason));
+                }
+            }
+        }
+
+        let mut groups = BTreeMap::<Vec<u8>, (Policy, BTreeMap<PartitionId, Vec<String>>)>::new();
+        for (name, policy, places) in self.differences(dropped) {
+            let key = encode(&policy);
+            if fits(encode(name).len() + if groups.contains_key(&key) { 0 } else { key.len() + size_of::<u32>() }) {
+                let (_, names) = groups.entry(key).or_insert((policy, BTreeMap::new()));
+                places.into_iter().for_each(|at| names.entry(at).or_default().push(name.clone()));
+            }
+        }
+        for (policy, names) in groups.into_values() {
+            for (at, names) in names {
+                all.entry(at).and_modify(|amends| amends.policies.push((policy.clone(), names)));
+            }
+        }
+        (all, left_out)
+    }
+
+    /// The pools whose policy some sides must change, each with that policy and those sides. The base chain is among them.
+    fn differences(
+        &self,
+        dropped: &BTreeSet<PartitionId>,
+    ) -> impl Iterator<Item = (&String, Policy, BTreeSet<PartitionId>)> {
+        let names = BTreeSet::from_iter(self.sides.values().flat_map(|side| side.pools.keys()));
+        let is_on_sale =
+            |name: &&String| self.sides.values().all(|side| side.pools.get(*name).is_none_or(|pool| !pool.retired));
+        names.into_iter().filter(is_on_sale).filter_map(|name| {
+            let (policy, own) = (self.policy(name), &self.sides[&self.base]);
+            // One that is only behind will get all that the base chain has.
+            let is_behind = |at, side: &Census| side.received(self.base) < own.sent(at) && !dropped.contains(&at);
+            let differs = |&(&at, side): &(&PartitionId, &Census)| match side.policy(name) {
+                Some(present) => *present != policy && !is_behind(at, side),
+                None => at == self.base && policy != Policy::default(),
+            };
+            let mut places = self.sides.iter().filter(differs).map(|(&at, _)| at).peekable();
+            places.peek()?;
+            let places = places.chain([self.base]).collect();
+            Some((name, policy, places))
+        })
+    }
+}
