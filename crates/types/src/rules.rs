@@ -157,6 +157,12 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// Whether the search among competing legs ends early only for a request beyond a stated limit. Under `V2` it ended after
+    /// a multiple of the request's own work.
+    pub fn completes_searches(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// Whether a move or a withdrawal waits for unsettled units, and says what it leaves. `V1` left them in silence, and
     /// so too all beyond its limit, toward which retired pools counted.
     pub fn releases_every_unit(self) -> bool {

@@ -9,7 +9,7 @@ use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Command};
 
 use crate::inventory::Inventory;
-use crate::joint::search;
+use crate::joint::rivalry;
 use crate::pools::change::UNKNOWN_POOL;
 use crate::pools::numbers::number_of;
 use crate::pools::work::lookup_work;
@@ -60,7 +60,7 @@ impl Inventory {
 
     fn booking_work(&self, body: &Body) -> u64 {
         let Body::Book(bundle) = body else { return 0 };
-        let may_search = search::may_compete(bundle);
+        let may_search = rivalry::may_compete(bundle);
         let is_plain = |side: &Side| !side.pools.has_bitmaps() && side.summary.v2.policies.bytes() == 0;
         if !may_search && self.sides.iter().all(|side| is_plain(&side.state)) {
             return 0;
@@ -75,7 +75,7 @@ impl Inventory {
                 numbers.push(number);
             }
         }
-        lookups + if may_search && search::compete(bundle, &numbers) { search::budget(bundle) } else { 0 }
+        lookups + if may_search && rivalry::compete(bundle, &numbers) { rivalry::budget(bundle) } else { 0 }
     }
 }
 

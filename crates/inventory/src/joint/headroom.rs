@@ -9,23 +9,28 @@ use chimera_types::LedgerId;
 /// By ledger and pool. A pool that isn't here has no limit.
 pub type Headrooms<Pool> = BTreeMap<(LedgerId, Pool), Headroom>;
 
-/// The booking's units of a pool and the `kept` ones may together be this many.
+/// A booking may have any of the `kept` units of a pool, and so many `others`.
 #[derive(Clone)]
 pub struct Headroom {
-    kept: Units,
-    most: usize,
+    pub(crate) kept: Units,
+    pub(crate) others: usize,
 }
 
 impl Headroom {
     /// For an account that `may_hold` so many units in this partition, and `holds` so many. Among those are the `old` units of
     /// the booking to replace, which may stand on beside the new one. A replacement that doesn't grow is always within a cap.
     pub(crate) fn new(may_hold: usize, holds: usize, old: Units, stands: bool) -> Headroom {
-        Headroom { most: may_hold.saturating_sub(holds) + old.len(), kept: if stands { old } else { Units::default() } }
+        let others = may_hold.saturating_sub(holds);
+        if stands {
+            Headroom { kept: old, others }
+        } else {
+            Headroom { kept: Units::default(), others: others + old.len() }
+        }
     }
 
     /// Whether any `count` units are within it.
     pub(crate) fn has_room_for(&self, count: usize) -> bool {
-        self.kept.len() + count <= self.most
+        count <= self.others
     }
 }
 
@@ -36,9 +41,4 @@ pub fn units_by_pool<'a>(holds: impl IntoIterator<Item = &'a Held<Var>>) -> BTre
         *units = units.union(&held.units);
     }
     all
-}
-
-pub fn are_within(holds: &[Held<Var>], headrooms: &Headrooms<u32>) -> bool {
-    let capped = holds.iter().filter(|held| headrooms.contains_key(&(held.ledger, held.pool.0 as u32)));
-    units_by_pool(capped).iter().all(|(pool, units)| units.union(&headrooms[pool].kept).len() <= headrooms[pool].most)
 }

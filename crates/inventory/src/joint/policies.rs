@@ -39,9 +39,9 @@ impl Market<'_> {
     ) -> Result<(), Refused> {
         let has_policy =
             |offer: Offer| offer.numbers.iter().any(|&pool| self.policy(offer.choice.ledger, pool).is_some());
-        if self.sides.iter().all(|side| side.state.summary.v2.policies.bytes == 0)
-            || !offers(bundle, numbers).any(has_policy)
-        {
+        let is_plain = self.sides.iter().all(|side| side.state.summary.v2.policies.bytes == 0)
+            || !offers(bundle, numbers).any(has_policy);
+        if is_plain && headrooms.is_empty() {
             return self.take_legs(bundle, numbers, answer);
         }
         self.take_under_policies(bundle, numbers, headrooms, answer)
@@ -67,10 +67,11 @@ impl Market<'_> {
             let is_new = |pool: &&u32| seen.insert((choice.ledger, **pool)) || !hides_once;
             numbers.iter().filter(is_new).for_each(|&pool| self.hide_barred_units(bundle, choice.ledger, pool));
         }
-        let fitted = self.fit_snugly(bundle, &allowed);
+        let has_free_choice = headrooms.values().all(|headroom| headroom.kept.is_empty());
+        let fitted = if has_free_choice { self.fit_snugly(bundle, &allowed) } else { None };
         let chosen = match fitted.as_ref().unwrap_or(bundle) {
             fitted if headrooms.is_empty() => self.take_legs(fitted, &allowed, answer),
-            fitted => search::search(self, fitted, &allowed, headrooms, 0, answer),
+            fitted => search::search(self, fitted, &allowed, headrooms, answer),
         };
         self.undo_to(before);
         self.sides.iter_mut().for_each(|side| side.state.pools.show_hidden());

@@ -1,251 +1,284 @@
 //! Finding units for legs that compete for a pool, once taking them in order has failed or has passed a cap.
 //!
-//! Combinations of options are tried in order. Within one, listed units are taken first, since they have no choice, and
-//! plain counts last, since any units will do for them. Between those, the options with `same_units` are matched.
+//! It finds the first combination of options that can be had. A plain count needs only enough units in each pool, and the
+//! other options are [matched](matching). After a dead end it goes straight back to the last leg that is to blame, and it
+//! tries no set of options twice, whichever legs have them.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use chimera_ops::codec::Var;
+use chimera_ops::limits::COMBINATIONS_MAX;
 use chimera_ops::wire::{Bundle, Choice, Want};
-use chimera_ops::{Reason, Units};
-use smallvec::SmallVec;
+use chimera_ops::{Held, Reason, Units};
 
-use crate::joint::headroom::{Headrooms, are_within};
+use crate::joint::headroom::Headrooms;
+use crate::joint::matching::{self, LOOKUP_STEPS, Need, Ration};
 use crate::joint::options::{Offer, Refused, Shelves, named, offers, take_option, telling, want_of};
+use crate::joint::rivalry::{BUDGET_MAX, Legs, OutOfBudget, members, rivals, spend};
 use crate::pools::change::UNKNOWN_POOL;
+use crate::pools::work::{RUNS_PER_WORK, lookup_work};
 use crate::records::format::Answer;
 
-/// A search may take this many times the work of trying each of the bundle's options once.
-const BUDGET_FACTOR: u64 = 16;
-const BUDGET_MIN: u64 = 1_024;
-const BUDGET_MAX: u64 = 40_000;
+const STEPS_PER_WORK: u64 = 64;
 
-/// Legs, as bits.
-type Legs = u8;
-
-pub fn budget(bundle: &Bundle) -> u64 {
-    (BUDGET_FACTOR * bundle.choices.iter().map(Choice::work).sum::<u64>()).clamp(BUDGET_MIN, BUDGET_MAX)
+/// One pool. Of the units that aren't `kept`, the bundle may have only so many `others`.
+struct Stock {
+    kept: Units,
+    others: usize,
+    /// How many more units the chosen options could have, and the legs of those that name it.
+    left: usize,
+    users: Legs,
 }
 
-/// Whether two legs are on one ledger, and one of them has a choice that matters to the other.
-#[inline]
-pub fn may_compete(bundle: &Bundle) -> bool {
-    let is_plain = |options: &[Choice]| matches!(options, [Choice { want: Want::Lowest(_), .. }]);
-    let has_rival =
-        |own: &Choice| bundle.choices.iter().any(|other| other.ledger == own.ledger && other.leg != own.leg);
-    bundle.legs().any(|options| !is_plain(options) && has_rival(&options[0]))
+/// All that the search needs to know of an option.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Clone)]
+struct Demand {
+    /// By their positions among the stocks.
+    pools: Vec<usize>,
+    count: usize,
+    /// The units that it may have in all its pools, unless it is a plain count.
+    candidates: Option<Vec<u16>>,
 }
 
-/// Whether two legs name the same pool.
-pub fn compete(bundle: &Bundle, numbers: &[u32]) -> bool {
-    shared_pools(offers(bundle, numbers)).next().is_some()
+struct Candidate<'a> {
+    offer: Offer<'a>,
+    demand: Demand,
+    /// The same for options with the same demand.
+    kind: usize,
 }
 
-/// For each pool that several legs name, those legs.
-fn shared_pools<'a>(offers: impl Iterator<Item = Offer<'a>>) -> impl Iterator<Item = Legs> {
-    let mut uses: SmallVec<[_; 32]> = SmallVec::new();
-    for Offer { choice, numbers } in offers {
-        let known = numbers.iter().filter(|&&number| number != UNKNOWN_POOL);
-        uses.extend(known.map(|&number| ((choice.ledger, number), 1 << choice.leg)));
-    }
-    uses.sort_unstable();
-    uses.dedup_by(|later, first| {
-        first.1 |= if later.0 == first.0 { later.1 } else { 0 };
-        later.0 == first.0
-    });
-    uses.into_iter().map(|(_, legs): (_, Legs)| legs).filter(|legs| legs.count_ones() > 1)
+struct Search<'a> {
+    stocks: Vec<Stock>,
+    /// For the first legs.
+    chosen: Vec<&'a Candidate<'a>>,
+    /// The kinds of options that can't be extended to all legs, sorted, each with those of them that are to blame.
+    dead_ends: BTreeMap<Vec<usize>, Vec<usize>>,
+    deepest: usize,
+    steps: u64,
 }
 
-/// For each leg, itself and those with which it shares a pool.
-fn rivals<'a>(offers: impl Iterator<Item = Offer<'a>>) -> [Legs; Legs::BITS as usize] {
-    let mut rivals = std::array::from_fn(|leg| 1 << leg);
-    for legs in shared_pools(offers) {
-        members(legs).for_each(|leg| rivals[leg] |= legs);
-    }
-    rivals
-}
-
-fn members(legs: Legs) -> impl Iterator<Item = usize> {
-    (0..Legs::BITS as usize).filter(move |leg| legs >> leg & 1 == 1)
-}
-
-struct OutOfBudget;
-
-struct Search<'a, S> {
-    shelves: &'a mut S,
-    answer: &'a mut Answer,
-    headrooms: &'a Headrooms<u32>,
-    budget: u64,
-}
-
-/// Takes a bundle's units, trying every choice. `failed` is the leg at which taking them in order stopped.
+/// Takes a bundle's units, trying every choice. After a refusal the caller undoes what it has taken.
 pub fn search(
     shelves: &mut impl Shelves,
     bundle: &Bundle,
     numbers: &[u32],
     headrooms: &Headrooms<u32>,
-    failed: u8,
     answer: &mut Answer,
 ) -> Result<(), Refused> {
-    let mut search = Search { shelves, answer, headrooms, budget: budget(bundle) };
-    let result = search.run(bundle, numbers).unwrap_or(Err((Reason::TooComplex, failed)));
-    let spent = budget(bundle) - search.budget;
-    shelves.pools_mut(bundle.choices[0].ledger).work += spent;
+    let (stocks, legs) = survey(shelves, bundle, numbers, headrooms)?;
+    let most = most_of_a_pool(bundle);
+    let is_rationed = |option: &Candidate| {
+        matches!(option.offer.choice.want, Want::Same(_))
+            && option.demand.pools.iter().any(|&at| stocks[at].rations(most))
+    };
+    let is_bounded = combinations(bundle, numbers) <= COMBINATIONS_MAX && !legs.iter().flatten().any(is_rationed);
+    let budget = if is_bounded { u64::MAX / 2 } else { BUDGET_MAX * STEPS_PER_WORK };
+    let mut search = Search { stocks, chosen: Vec::new(), dead_ends: BTreeMap::new(), deepest: 0, steps: budget };
+    let blamed = search.extend(&legs);
+    // Taking the units only repeats matchings that have succeeded.
+    search.steps += budget;
+    let result = match (blamed, legs[search.deepest][0].offer.choice) {
+        (Ok(None), _) => search.take(shelves, answer),
+        (Ok(Some(_)), last) => Err((want_of(&last.want), last.leg)),
+        (Err(OutOfBudget), last) => Err((Reason::TooComplex, last.leg)),
+    };
+    shelves.pools_mut(bundle.choices[0].ledger).work += (2 * budget - search.steps) / STEPS_PER_WORK;
+    let is_taken = |offer: &Offer| search.chosen.iter().any(|own| std::ptr::eq(own.offer.choice, offer.choice));
+    let passed = offers(bundle, numbers).filter(|offer| !is_taken(offer));
+    answer.others.extend(passed.flat_map(|offer| named(offer.choice.ledger, offer.numbers)));
     result
 }
 
-impl<S: Shelves> Search<'_, S> {
-    fn run(&mut self, bundle: &Bundle, numbers: &[u32]) -> Result<Result<(), Refused>, OutOfBudget> {
-        let all: Vec<Offer> = offers(bundle, numbers).collect();
-        let mut legs = Vec::new();
-        for options in all.chunk_by(|a, b| a.choice.leg == b.choice.leg) {
-            let (mut available, mut reason) = (Vec::new(), Reason::UnknownPool);
-            for &offer in options {
-                match self.try_out(&[offer], false)? {
-                    Ok(()) => available.push(offer),
-                    Err(own) => reason = telling(reason, own),
-                }
-            }
-            if available.is_empty() {
-                return Ok(Err((reason, options[0].choice.leg)));
-            }
-            legs.push(available);
-        }
-        let (rivals, mut done, mut taken) = (rivals(legs.iter().flatten().copied()), 0, Vec::new());
-        for first in 0..legs.len() {
-            let widen = |group: Legs, _| members(group).fold(group, |group, leg| group | rivals[leg]);
-            let group = (0..legs.len()).fold(1 << first, widen) & !done;
-            let options: Vec<&[Offer]> = members(group).map(|leg| &legs[leg][..]).collect();
-            let (mut chosen, mut deepest) = (Vec::new(), 0);
-            if !self.choose(&options, &mut chosen, &mut deepest)? {
-                let choice = options[deepest][0].choice;
-                return Ok(Err((want_of(&choice.want), choice.leg)));
-            }
-            taken.extend(chosen);
-            done |= group;
-        }
-        self.answer.holds.sort_by_key(|held| held.leg);
-        let is_taken = |offer: &Offer| taken.iter().any(|own| std::ptr::eq(own.choice, offer.choice));
-        let passed = all.iter().filter(|offer| !is_taken(offer));
-        self.answer.others.extend(passed.flat_map(|offer| named(offer.choice.ledger, offer.numbers)));
-        Ok(Ok(()))
-    }
-
-    /// Extends `chosen` to an option for each of `legs`, and takes them. `deepest` is the last leg that it came to.
-    fn choose<'o>(
-        &mut self,
-        legs: &[&[Offer<'o>]],
-        chosen: &mut Vec<Offer<'o>>,
-        deepest: &mut usize,
-    ) -> Result<bool, OutOfBudget> {
-        let Some(options) = legs.get(chosen.len()) else { return Ok(true) };
-        *deepest = chosen.len().max(*deepest);
-        for &offer in *options {
-            chosen.push(offer);
-            if self.try_out(chosen, chosen.len() == legs.len())?.is_ok() && self.choose(legs, chosen, deepest)? {
-                return Ok(true);
-            }
-            chosen.pop();
-        }
-        Ok(false)
-    }
-
-    /// Whether these options, all of one ledger, can be had together. If so and if asked, keeps them taken.
-    fn try_out(&mut self, chosen: &[Offer], keep: bool) -> Result<Result<(), Reason>, OutOfBudget> {
-        let ledger = chosen[0].choice.ledger;
-        let pools = self.shelves.pools_mut(ledger);
-        let (journal, work) = (pools.mark().journal, pools.work);
-        let holds = self.answer.holds.len();
-        let mut result = self.take(chosen)?;
-        if result.is_ok() && !are_within(&self.answer.holds[holds..], self.headrooms) {
-            result = Err(Reason::MaxPerAccount);
-        }
-        let pools = self.shelves.pools_mut(ledger);
-        if !keep || result.is_err() {
-            pools.undo_to(journal);
-            self.answer.holds.truncate(holds);
-        }
-        let lookups = std::mem::replace(&mut pools.work, work) - work;
-        spend(&mut self.budget, lookups + chosen.iter().map(|offer| offer.choice.work()).sum::<u64>())?;
-        Ok(result)
-    }
-
-    fn take(&mut self, chosen: &[Offer]) -> Result<Result<(), Reason>, OutOfBudget> {
-        let (pools, answer) = (self.shelves.pools_mut(chosen[0].choice.ledger), &mut *self.answer);
-        let of_kind = |kind: fn(&Want) -> bool| chosen.iter().copied().filter(move |offer| kind(&offer.choice.want));
-        let same: SmallVec<[Offer; 4]> = of_kind(|want| matches!(want, Want::Same(_))).collect();
-        let mut listed = of_kind(|want| matches!(want, Want::Units(_)));
-        if let Err(reason) = listed.try_for_each(|offer| take_option(pools, offer, &offer.choice.want, answer)) {
-            return Ok(Err(reason));
-        }
-        let mut wants: SmallVec<[Want; 4]> = same.iter().map(|offer| offer.choice.want.clone()).collect();
-        if same.len() > 1 {
-            // An option with as many candidates as all of them need together can always be served from those.
-            let needed = wants.iter().map(Want::count).sum();
-            let candidates = same.iter().map(|offer| (offer.choice, pools.lowest_in_all(offer.numbers, needed)));
-            let mut matching = Matching::new(candidates, rivals(same.iter().copied()));
-            if !matching.fill(0, 0, &mut self.budget)? {
-                return Ok(Err(Reason::SoldOut));
-            }
-            wants = same.iter().map(|offer| Want::Units(matching.units_of(offer.choice.leg))).collect();
-        }
-        let counts = of_kind(|want| matches!(want, Want::Lowest(_))).map(|offer| (offer, &offer.choice.want));
-        let mut rest = same.iter().copied().zip(&wants).chain(counts);
-        Ok(rest.try_for_each(|(offer, want)| take_option(pools, offer, want, answer)))
-    }
+/// See [`COMBINATIONS_MAX`]. It is the number of states that the matchings of all combinations have together.
+fn combinations(bundle: &Bundle, numbers: &[u32]) -> usize {
+    let states = |choice: &Choice| if let Want::Same(count) = choice.want { 1 + usize::from(count) } else { 1 };
+    let competing = bundle.legs().zip(rivals(offers(bundle, numbers))).filter(|(_, rivals)| rivals.count_ones() > 1);
+    competing.map(|(options, _)| options.iter().map(states).sum()).fold(1, usize::saturating_mul)
 }
 
-fn spend(budget: &mut u64, work: u64) -> Result<(), OutOfBudget> {
-    let left = budget.checked_sub(work);
-    *budget = left.unwrap_or(0);
-    left.map(drop).ok_or(OutOfBudget)
+fn most_of_a_pool(bundle: &Bundle) -> usize {
+    bundle.legs().filter_map(|options| options.iter().map(|choice| choice.want.count()).max()).sum()
 }
 
-/// Gives each leg its number of units, so that no two legs that share a pool have the same one.
-struct Matching {
-    /// One for each unit that is needed: the leg that needs it. Legs ascend.
-    needs: Vec<u8>,
-    /// The candidates in ascending order, each with the legs that can still have it.
-    open: Vec<(u16, Legs)>,
-    rivals: [Legs; Legs::BITS as usize],
-    /// The units of the first needs.
-    given: Vec<u16>,
-}
-
-impl Matching {
-    /// Candidates are scanned this many in one unit of work.
-    const SCAN_PER_WORK: usize = 64;
-
-    fn new<'a>(candidates: impl Iterator<Item = (&'a Choice, Units)>, rivals: [Legs; Legs::BITS as usize]) -> Matching {
-        let (mut needs, mut open) = (Vec::new(), std::collections::BTreeMap::<u16, Legs>::new());
-        for (choice, units) in candidates {
-            needs.extend(std::iter::repeat_n(choice.leg, choice.want.count()));
-            units.iter().for_each(|unit| *open.entry(unit).or_default() |= 1 << choice.leg);
-        }
-        Matching { needs, open: open.into_iter().collect(), rivals, given: Vec::new() }
-    }
-
-    /// Serves the needs from this one on. A leg's units ascend, so its next is a candidate at `start` or later.
-    fn fill(&mut self, need: usize, start: usize, budget: &mut u64) -> Result<bool, OutOfBudget> {
-        let Some(&leg) = self.needs.get(need) else { return Ok(true) };
-        spend(budget, 1 + (self.open.len() / Matching::SCAN_PER_WORK) as u64)?;
-        // Two units that are open to the same legs are alike, so when one has failed the other needs no try.
-        let mut failed: SmallVec<[Legs; 8]> = SmallVec::new();
-        for at in start..self.open.len() {
-            let (unit, legs) = self.open[at];
-            if legs >> leg & 1 == 0 || failed.contains(&(legs >> leg)) {
+/// Reads each pool once, and keeps for each leg the options that may be had alone.
+fn survey<'a>(
+    shelves: &mut impl Shelves,
+    bundle: &'a Bundle,
+    numbers: &'a [u32],
+    headrooms: &Headrooms<u32>,
+) -> Result<(Vec<Stock>, Vec<Vec<Candidate<'a>>>), Refused> {
+    let (mut stocks, mut places, mut kinds) = (Vec::<Stock>::new(), BTreeMap::new(), BTreeMap::new());
+    let (most, mut offers, mut legs) = (most_of_a_pool(bundle), offers(bundle, numbers), Vec::new());
+    for options in bundle.legs() {
+        let (ledger, mut available, mut reason) = (options[0].ledger, Vec::new(), Reason::UnknownPool);
+        let pools = shelves.pools_mut(ledger);
+        for offer @ Offer { choice, numbers } in offers.by_ref().take(options.len()) {
+            if numbers.iter().any(|&pool| pool == UNKNOWN_POOL || pools.get(pool).is_retired()) {
                 continue;
             }
-            self.open[at].1 &= !self.rivals[usize::from(leg)];
-            self.given.push(unit);
-            if self.fill(need + 1, if self.needs.get(need + 1) == Some(&leg) { at + 1 } else { 0 }, budget)? {
-                return Ok(true);
+            let mut own = Vec::new();
+            for &pool in numbers {
+                pools.work += 2 + lookup_work(pools.fragments(pool));
+                own.push(*places.entry((ledger, pool)).or_insert_with(|| {
+                    let headroom = headrooms.get(&(ledger, pool));
+                    let (kept, others) =
+                        headroom.map_or((Units::default(), most), |own| (own.kept.clone(), own.others));
+                    let (free, others) = (pools.free(pool), others.min(most));
+                    let left = free.lowest(free.intersection(&kept).len() + others).len();
+                    stocks.push(Stock { kept, others, left, users: 0 });
+                    stocks.len() - 1
+                }));
             }
-            self.given.pop();
-            self.open[at].1 = legs;
-            failed.push(legs >> leg);
+            let free = |units: Units| numbers.iter().fold(units, |all, &pool| pools.free(pool).intersection(&all));
+            let candidates = match &choice.want {
+                Want::Lowest(_) => None,
+                Want::Units(listed) => Some(free(listed.clone())),
+                Want::Same(_) => {
+                    let kept = free(own.iter().fold(Units::default(), |all, &at| all.union(&stocks[at].kept)));
+                    Some(pools.lowest_in_all(numbers, most + kept.len()).union(&kept))
+                }
+            };
+            let runs = own.iter().map(|&at| stocks[at].kept.runs().len()).sum::<usize>() * own.len();
+            pools.work += ((runs + candidates.as_ref().map_or(0, Units::len)) / RUNS_PER_WORK) as u64;
+            let full = own.iter().map(|&at| &stocks[at]).filter(|stock| stock.others == 0);
+            let candidates = candidates.map(|all| full.fold(all, |all, stock| all.intersection(&stock.kept)));
+            let count = choice.want.count();
+            if own.iter().any(|&at| stocks[at].left < count) || candidates.as_ref().is_some_and(|all| all.len() < count)
+            {
+                let is_capped = own.iter().any(|&at| stocks[at].kept.len() + stocks[at].others < count);
+                reason = telling(reason, if is_capped { Reason::MaxPerAccount } else { want_of(&choice.want) });
+                continue;
+            }
+            let demand = Demand { pools: own, count, candidates: candidates.map(|all| all.iter().collect()) };
+            let next = kinds.len();
+            available.push(Candidate { offer, kind: *kinds.entry(demand.clone()).or_insert(next), demand });
         }
-        Ok(false)
+        legs.push(Some(available).filter(|all| !all.is_empty()).ok_or((reason, options[0].leg))?);
+    }
+    Ok((stocks, legs))
+}
+
+impl Stock {
+    /// Whether it matters which of so many units are kept ones, though some needn't be.
+    fn rations(&self, count: usize) -> bool {
+        !self.kept.is_empty() && (1..count).contains(&self.others)
+    }
+}
+
+impl<'a> Search<'a> {
+    /// Chooses an option for each further leg, or else returns the legs whose choices leave none.
+    fn extend(&mut self, legs: &'a [Vec<Candidate<'a>>]) -> Result<Option<Legs>, OutOfBudget> {
+        let leg = self.chosen.len();
+        let Some(options) = legs.get(leg) else { return Ok(None) };
+        self.deepest = self.deepest.max(leg);
+        spend(&mut self.steps, 4 * LOOKUP_STEPS as u64)?;
+        let mut kinds = Vec::from_iter(self.chosen.iter().map(|option| option.kind));
+        kinds.sort_unstable();
+        if let Some(blamed) = self.dead_ends.get(&kinds) {
+            return Ok(Some((0..leg).map(|at| Legs::from(blamed.contains(&self.chosen[at].kind)) << at).sum()));
+        }
+        let mut blamed = 0;
+        for option @ Candidate { demand: Demand { pools, count, candidates }, .. } in options {
+            spend(&mut self.steps, 4 * pools.len() as u64)?;
+            if let Some(users) = pools
+                .iter()
+                .map(|&at| &self.stocks[at])
+                .filter(|stock| stock.left < *count)
+                .map(|stock| stock.users)
+                .min()
+            {
+                blamed |= users;
+                continue;
+            }
+            self.toggle(option, usize::wrapping_sub);
+            self.chosen.push(option);
+            let culprits = match candidates.is_some().then(|| self.matched_with(leg)) {
+                Some(group) if self.serve(group)?.is_none() => Some(group),
+                _ => self.extend(legs)?,
+            };
+            let Some(culprits) = culprits else { return Ok(None) };
+            self.chosen.pop();
+            self.toggle(option, usize::wrapping_add);
+            if culprits >> leg & 1 == 0 {
+                blamed = culprits;
+                break;
+            }
+            blamed |= culprits & !(1 << leg);
+        }
+        self.dead_ends.insert(kinds, members(blamed).map(|at| self.chosen[at].kind).collect());
+        Ok(Some(blamed))
     }
 
-    fn units_of(&self, leg: u8) -> Units {
-        self.needs.iter().zip(&self.given).filter(|(own, _)| **own == leg).map(|(_, &unit)| unit).collect()
+    /// Counts an option's units as taken, or as free again.
+    fn toggle(&mut self, option: &Candidate, combine: fn(usize, usize) -> usize) {
+        for &at in &option.demand.pools {
+            let Stock { left, users, .. } = &mut self.stocks[at];
+            (*left, *users) = (combine(*left, option.demand.count), *users ^ 1 << option.offer.choice.leg);
+        }
+    }
+
+    /// The legs whose chosen options share a pool with this one's, and are no plain counts.
+    fn rivals_of(&self, leg: usize) -> Legs {
+        let users = self.chosen[leg].demand.pools.iter().fold(0, |all, &at| all | self.stocks[at].users);
+        members(users).map(|at| Legs::from(self.chosen[at].demand.candidates.is_some()) << at).sum()
+    }
+
+    /// Its rivals, theirs, and so on.
+    fn matched_with(&self, leg: usize) -> Legs {
+        let (mut group, mut seen) = (1 << leg, 0);
+        while let Some(next) = members(group & !seen).next() {
+            (group, seen) = (group | self.rivals_of(next), seen | 1 << next);
+        }
+        group
+    }
+
+    fn serve(&mut self, group: Legs) -> Result<Option<Vec<Units>>, OutOfBudget> {
+        let positions = |legs: Legs| members(group).enumerate().map(|(at, leg)| (legs >> leg & 1) << at).sum();
+        let need = |leg: usize| {
+            let Demand { count, candidates, .. } = &self.chosen[leg].demand;
+            let candidates = candidates.as_deref().unwrap_or_default();
+            Need { count: *count, candidates, rivals: positions(self.rivals_of(leg)) }
+        };
+        let ration = |at: usize| {
+            let stock @ Stock { kept, others, users, .. } = &self.stocks[at];
+            let count = members(users & group).map(|leg| self.chosen[leg].demand.count).sum();
+            stock.rations(count).then(|| Ration { needs: positions(*users), kept, others: *others as u8 })
+        };
+        let pools = || members(group).flat_map(|leg| &self.chosen[leg].demand.pools).copied();
+        let with_kept = BTreeSet::from_iter(pools().filter(|&at| !self.stocks[at].kept.is_empty()));
+        let (needs, mut rations) =
+            (Vec::from_iter(members(group).map(need)), Vec::from_iter(with_kept.into_iter().filter_map(ration)));
+        rations.dedup();
+        spend(&mut self.steps, 4 * pools().count() as u64)?;
+        matching::serve(&needs, &rations, &mut self.steps)
+    }
+
+    /// Takes the chosen options. Plain counts come last, since any units will do for them.
+    fn take(&mut self, shelves: &mut impl Shelves, answer: &mut Answer) -> Result<(), Refused> {
+        let (counts, matched): (Vec<&Candidate>, Vec<_>) =
+            self.chosen.iter().partition(|option| option.demand.candidates.is_none());
+        for group in BTreeSet::from_iter(matched.iter().map(|option| self.matched_with(option.offer.choice.leg.into())))
+        {
+            let served = self.serve(group).ok().flatten().expect("the search has matched these legs");
+            for (offer, units) in members(group).map(|leg| self.chosen[leg].offer).zip(served) {
+                let taken = take_option(shelves.pools_mut(offer.choice.ledger), offer, &Want::Units(units), answer);
+                taken.map_err(|reason| (reason, offer.choice.leg))?;
+            }
+        }
+        for Candidate { offer: Offer { choice, numbers }, demand, .. } in counts {
+            let (&&Choice { leg, ledger, .. }, count) = (choice, demand.count);
+            let pools = shelves.pools_mut(ledger);
+            for (&pool, &at) in numbers.iter().zip(&demand.pools) {
+                let (Stock { kept, others, .. }, free) = (&self.stocks[at], pools.free(pool));
+                let earlier = answer.holds.iter().filter(|held| (held.ledger, held.pool.0) == (ledger, pool.into()));
+                let others = others.saturating_sub(earlier.map(|held| held.units.without(kept).len()).sum());
+                let allowed =
+                    free.lowest(count + kept.len()).without(kept).lowest(others).union(&free.intersection(kept));
+                let units = pools.take(pool, allowed.lowest(count), count).ok_or((Reason::SoldOut, leg))?;
+                answer.holds.push(Held { leg, ledger, pool: Var(pool.into()), units });
+            }
+        }
+        answer.holds.sort_by_key(|held| held.leg);
+        Ok(())
     }
 }

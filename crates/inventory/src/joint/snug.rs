@@ -7,7 +7,7 @@ use chimera_ops::wire::{Bundle, Want};
 use chimera_ops::{Neighbours, Units};
 
 use crate::joint::options::offers;
-use crate::joint::{Market, search};
+use crate::joint::{Market, rivalry};
 use crate::pools::Pools;
 use crate::pools::change::UNKNOWN_POOL;
 use crate::pools::work::{RUNS_PER_WORK, lookup_work};
@@ -18,7 +18,7 @@ const COMPARED_MAX: usize = 256;
 impl Market<'_> {
     /// The bundle with listed units in place of `same_units`, where its gateway has named the neighbouring pools.
     pub fn fit_snugly(&mut self, bundle: &Bundle, numbers: &[u32]) -> Option<Bundle> {
-        let advice = bundle.advice.as_ref().filter(|_| !search::may_compete(bundle))?;
+        let advice = bundle.advice.as_ref().filter(|_| !rivalry::may_compete(bundle))?;
         let mut fitted = None;
         for Neighbours { choice: at, pools: around } in &advice.neighbours {
             let Some(offer) = offers(bundle, numbers).nth(usize::from(*at)) else { continue };

@@ -2,10 +2,11 @@
 
 use chimera_ops::Reason;
 use chimera_ops::wire::Bundle;
+use chimera_types::Rules;
 
 use crate::joint::headroom::Headrooms;
 use crate::joint::options::{Refused, Shelves, named, offers, take_option, telling};
-use crate::joint::{Market, search};
+use crate::joint::{Market, rivalry, search, search_v2};
 use crate::pools::change::UNKNOWN_POOL;
 use crate::records::format::Answer;
 
@@ -20,7 +21,8 @@ impl Market<'_> {
         {
             return Err((Reason::Invalid, offer.choice.leg));
         }
-        take(self, bundle, numbers, answer)
+        let rules = self.book.summary.rules;
+        take(self, rules, bundle, numbers, answer)
     }
 }
 
@@ -29,14 +31,23 @@ impl Market<'_> {
 ///
 /// After a refusal the caller undoes the earlier legs.
 #[inline]
-pub fn take(shelves: &mut impl Shelves, bundle: &Bundle, numbers: &[u32], answer: &mut Answer) -> Result<(), Refused> {
+pub fn take(
+    shelves: &mut impl Shelves,
+    rules: Rules,
+    bundle: &Bundle,
+    numbers: &[u32],
+    answer: &mut Answer,
+) -> Result<(), Refused> {
     let before = shelves.journals();
     match take_in_order(shelves, bundle, numbers, answer) {
-        Err((_, leg @ 1..)) if search::may_compete(bundle) && search::compete(bundle, numbers) => {
+        Err((_, leg @ 1..)) if rivalry::may_compete(bundle) && rivalry::compete(bundle, numbers) => {
             shelves.undo_to(before);
             answer.holds.clear();
             answer.others.clear();
-            search::search(shelves, bundle, numbers, &Headrooms::new(), leg, answer)
+            match rules.completes_searches() {
+                true => search::search(shelves, bundle, numbers, &Headrooms::new(), answer),
+                false => search_v2::search(shelves, bundle, numbers, leg, answer),
+            }
         }
         result => result,
     }

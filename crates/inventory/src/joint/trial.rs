@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use chimera_ops::wire::{Bundle, PoolDigest, PoolRef, Want};
 use chimera_ops::{Reason, Units};
-use chimera_types::LedgerId;
+use chimera_types::{LedgerId, Rules};
 
 use crate::joint::headroom::Headrooms;
 use crate::joint::options::{Journals, Shelves, offers};
@@ -64,8 +64,8 @@ pub fn choose(
         Some(((ledger, number), headrooms.get(&(ledger, *digest))?.clone()))
     }));
     let taken = match headrooms.is_empty() {
-        true => take(&mut pools, bundle, &numbers, &mut answer),
-        false => search(&mut pools, bundle, &numbers, &headrooms, 0, &mut answer),
+        true => take(&mut pools, Rules::LATEST, bundle, &numbers, &mut answer),
+        false => search(&mut pools, bundle, &numbers, &headrooms, &mut answer),
     };
     taken.map_err(|(reason, _)| reason)?;
     let chosen = answer.holds.chunk_by(|one, other| one.leg == other.leg).map(|holds| {

@@ -8,7 +8,7 @@ use chimera_ops::{Candidates, Need, Reason, Units};
 use chimera_types::{LedgerId, PartitionId};
 
 use crate::joint::headroom::Headrooms;
-use crate::joint::search;
+use crate::joint::rivalry;
 use crate::joint::trial::{self, Chosen};
 use crate::reads::supply::Supply;
 
@@ -49,7 +49,8 @@ pub fn plan(
     attempt: usize,
 ) -> Result<Plan, Reason> {
     let planner = Planner { bundle, own, others, attempt };
-    if headrooms.is_empty() && !(search::may_compete(bundle) && search::compete(bundle, &trial::numbers(bundle, own))) {
+    if headrooms.is_empty() && !(rivalry::may_compete(bundle) && rivalry::compete(bundle, &trial::numbers(bundle, own)))
+    {
         let options = Vec::from_iter(bundle.choices.iter().enumerate().map(|(at, choice)| (at, choice.want.clone())));
         let legs = options.chunk_by(|(one, _), (other, _)| bundle.choices[*one].leg == bundle.choices[*other].leg);
         return planner.serve(legs).ok_or(Reason::SoldOut);

@@ -47,6 +47,44 @@ fn a_search_that_runs_out_of_work_says_so_and_takes_nothing() {
     assert_eq!(world.send(booking("seven", &vec![any; 7])).holds.len(), 7);
 }
 
+/// Each of these pools has one unit.
+fn single_rooms(count: usize) -> (World, Vec<Value>) {
+    let pools = Vec::from_iter((0..count).map(|n| format!("p{n}")));
+    let world = world_with(&Vec::from_iter(pools.iter().map(|pool| (&pool[..], "0"))), Rules::V3);
+    (world, pools.iter().map(|pool| one(pool)).collect())
+}
+
+#[test]
+fn eight_legs_with_all_their_options_get_a_true_answer() {
+    let (mut world, rooms) = single_rooms(32);
+    assert_eq!(world.send(booking("eight of seven", &vec![json!(rooms[..7]); 8])).reason, Some(Reason::SoldOut));
+    let outcome = world.send(booking("k", &[vec![json!(rooms); 4], vec![json!(rooms[..4]); 4]].concat()));
+    assert_eq!(Vec::from_iter(outcome.holds.iter().map(|hold| &*hold.pool)).join(" "), "p4 p5 p6 p7 p0 p1 p2 p3");
+}
+
+#[test]
+fn large_parties_leave_the_rooms_that_later_ones_need() {
+    let mut world = world_with(&[("a", "0-127"), ("b", "0-63")], Rules::V3);
+    let party = |pools: &[&str]| vec![json!([{"pools": pools, "count": 16, "same_units": true}]); 4];
+    let outcome = world.send(booking("k", &[party(&["a"]), party(&["a", "b"])].concat()));
+    assert_eq!(
+        Vec::from_iter(units(&outcome).iter().map(|own| own[0])),
+        [64, 80, 96, 112, 0, 0, 16, 16, 32, 32, 48, 48]
+    );
+}
+
+#[test]
+fn only_a_request_beyond_the_limit_is_too_complex_and_its_work_is_bounded() {
+    // No two options are alike, so nothing spares the search any combination.
+    let (mut world, _) = single_rooms(7 + 8 * 32);
+    let option = |leg: usize, at: usize| json!({"pools": [format!("p{}", at % 7), format!("p{}", 7 + 32 * leg + at)], "count": 1});
+    let legs = Vec::from_iter((0..8).map(|leg| (0..32).map(|at| option(leg, at)).collect()));
+    assert_eq!(world.send(booking("beyond", &legs)).reason, Some(Reason::TooComplex));
+    assert!((40_000..50_000).contains(&world.chain("hotel").app.counted_work()));
+    let legs = Vec::from_iter((0..4).map(|leg| (0..8).map(|at| option(leg, at / 3 * 7 + at % 3)).collect()));
+    assert_eq!(world.send(booking("within", &legs)).reason, Some(Reason::SoldOut));
+}
+
 #[test]
 fn two_large_parties_for_too_few_rooms_are_sold_out_without_trying_every_split() {
     let mut world = world_with(&[("a", "0-30"), ("b", "0-30")], Rules::V2);
@@ -123,15 +161,16 @@ fn any_choice() -> impl Strategy<Value = Choice> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(1_500))]
+    #![proptest_config(ProptestConfig::with_cases(3_000))]
 
     #[test]
     fn a_bundle_is_refused_only_if_no_choice_of_options_and_units_serves_it(
         stock in prop::array::uniform3(prop_oneof![1..16u8, Just(15)]),
         legs in prop::collection::vec(prop::collection::vec(any_choice(), 1..3), 2..5),
+        rules in prop_oneof![Just(Rules::V2), Just(Rules::V3)],
     ) {
         let units = stock.map(|set| Units::from_iter(listed(set)).to_string());
-        let mut world = world_with(&std::array::from_fn::<_, 3, _>(|at| (POOLS[at], &units[at][..])), Rules::V2);
+        let mut world = world_with(&std::array::from_fn::<_, 3, _>(|at| (POOLS[at], &units[at][..])), rules);
         let option = |(pools, wish): &Choice| {
             let pools: Vec<_> = pools.iter().map(|&pool| POOLS[pool]).collect();
             match *wish {
@@ -149,11 +188,21 @@ proptest! {
         let is_possible = !legs.iter().fold(BTreeSet::from([stock]), after).is_empty();
         prop_assert_ne!(outcome.reason, Some(Reason::TooComplex));
         prop_assert_eq!(outcome.status == Status::Committed, is_possible);
+        // If taking them in order fails, each leg has its first option that leaves the later legs a choice.
+        let in_order = legs.iter().try_fold(stock, |free, leg| leg.iter().flat_map(ways).find_map(|way| less(free, way)));
+        let mut states = BTreeSet::from([stock]);
+        let mut first_option = |number: usize| {
+            let with = |option: &Choice| after(states.clone(), &vec![option.clone()]);
+            let option = legs[number].iter().find(|own| !legs[number + 1..].iter().fold(with(own), after).is_empty()).unwrap();
+            states = with(option);
+            option
+        };
         let mut free = stock;
         for (number, leg) in legs.iter().enumerate().filter(|_| is_possible) {
             let held = |pool| outcome.holds.iter().filter(move |hold| usize::from(hold.leg) == number && hold.pool == pool);
             let taken = POOLS.map(|pool| held(pool).flat_map(|hold| &hold.units).map(|unit| 1 << unit).sum());
             prop_assert!(leg.iter().flat_map(ways).any(|way| way == taken));
+prop_assert!(in_order.is_some() || ways(first_option(number)).contains(&taken));
             free = less(free, taken).expect("a unit is held twice, or was never there");
         }
         let left = POOLS.map(|pool| world.chain("hotel").pool(HOTEL, pool)[0].clone());
