@@ -304,7 +304,8 @@ impl Rules {
         self >= Rules::V3
     }
 
-    /// Whether a booking whose first choice would pass a pool's cap tries its other options. `V2` refused it.
+    /// Whether a booking whose first choice would pass a cap tries its other options and the units that it replaces, and one
+    /// that must pass a cap is refused before it pulls. `V2` judged only the first choice, once it had those units.
     pub fn passes_over_capped_options(self) -> bool {
         self >= Rules::V3
     }

@@ -63,6 +63,8 @@ pub struct Side<'a> {
     sharers: HashMap<(Name, u32), usize>,
     /// When the first unanswered move of every pool was sent.
     blurred_ms: f64,
+    /// When the ledger's first limit on an account was sent.
+    limited_ms: f64,
     /// When the newest bundle so far was sent.
     bundled_ms: f64,
     /// The bookings that wanted each pool from which units were moved.
@@ -130,6 +132,7 @@ impl<'a> Side<'a> {
             holders: HashMap::default(),
             sharers: HashMap::default(),
             blurred_ms: f64::INFINITY,
+            limited_ms: f64::INFINITY,
             bundled_ms: f64::NEG_INFINITY,
             contenders: HashMap::default(),
             cursors: HashMap::default(),
@@ -147,6 +150,9 @@ impl<'a> Side<'a> {
             let comes_here = destination(write) == Some(chain);
             if write.op.op == Kind::Retire && write.op.ledger == self.ledger {
                 self.expect_retirement(write);
+            }
+            if write.op.op == Kind::LimitAccount && write.op.ledger == self.ledger && write.may_count() {
+                self.limited_ms = self.limited_ms.min(write.sent_ms);
             }
             if matches!(write.op.op, Kind::Close | Kind::SetRules)
                 && write.op.ledger == self.ledger

@@ -63,7 +63,7 @@ impl Side<'_> {
             if let Some(chosen) = chosen_option(leg, position, &outcome.holds)
                 .filter(|_| !op.has_rival_legs() && !self.is_restricted(leg))
             {
-                self.check_choice(op, leg, chosen, &holds);
+                self.check_choice(number, op, leg, chosen, &holds);
             }
             holds.into_iter().for_each(|hold| self.take(number, hold));
         }
@@ -75,7 +75,7 @@ impl Side<'_> {
         since.any(|restricted_ms| restricted_ms <= self.window.latest_ms)
     }
 
-    fn check_choice(&mut self, op: &Request, leg: &Leg, chosen: usize, holds: &[&Hold]) {
+    fn check_choice(&mut self, number: usize, op: &Request, leg: &Leg, chosen: usize, holds: &[&Hold]) {
         for (position, option) in leg.options[..chosen].iter().enumerate() {
             let was_free = self.is_surely_available(option, &[]);
             self.infer(&option.pools, Promise::LowestUnits, !was_free, || {
@@ -89,7 +89,10 @@ impl Side<'_> {
         for hold in holds {
             let pools = if option.same_units { &option.pools[..] } else { std::slice::from_ref(&hold.pool) };
             let taken: RoaringBitmap = holds.iter().filter(|h| h.pool == hold.pool).flat_map(|h| h.set()).collect();
-            let highest = taken.max().unwrap_or_default();
+            // Under a limit, a held replacement may keep its original's units in place of lower ones.
+            let may_keep = self.limited_ms <= self.window.latest_ms;
+            let is_kept = |unit: &u32| may_keep && self.sharers.get(&(hold.pool, *unit)) == Some(&number);
+            let highest = taken.iter().rfind(|unit| !is_kept(unit)).unwrap_or_default();
             let below = self.pool_states[&hold.pool].free.range(..highest);
             let is_free_in_all = |unit: &u32| pools.iter().all(|pool| self.pool_states[pool].free.contains(*unit));
             let lower = below.filter(|unit| !taken.contains(*unit)).find(is_free_in_all);

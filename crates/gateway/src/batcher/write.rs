@@ -52,6 +52,8 @@ pub struct Pulling {
     pub reads: BTreeMap<PartitionId, u64>,
     /// What its last pulls of quota have counted.
     pub holdings: Holdings,
+    /// What it has counted before pulling any units. Nothing once the booking has been sent with counts.
+    pub forecast: Option<Holdings>,
     /// Why its last round could neither serve nor refuse it.
     pub doubt: Reason,
     /// The partitions that this is due to.
@@ -70,6 +72,7 @@ impl Pulling {
             pulls,
             reads,
             holdings,
+            forecast: Some(Holdings::new()),
             doubt: Reason::Busy,
             passed_over,
             closed,

@@ -7,6 +7,7 @@
 //! cap is then reached. So no quota that is out of reach or on its way can lead to a refusal. An option that has
 //! reached a cap is passed over, by the block and in the next round, which then seeks what another option lacks.
 
+use chimera_inventory::{CappedPools, Headrooms, Holdings};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Ask, Holding, Reason};
 use chimera_types::LedgerId;
@@ -25,9 +26,22 @@ impl PullTask {
             self.pulling().holdings.clear();
         }
         let headrooms = self.headrooms(context);
-        let Some(mut capped) = context.replica.app().capped_pools(account, self.bundle(), &headrooms) else {
-            return self.seek_units(peers, context);
-        };
+        match context.replica.app().capped_pools(account, self.bundle(), &headrooms) {
+            Some(capped) if !(capped.is_empty() && headrooms.is_empty()) => {
+                self.ask_for_quota((capped, &headrooms), Step::BookWithQuota, peers, context)
+            }
+            _ => self.seek_units(peers, context),
+        }
+    }
+
+    /// Lays out a round for the `capped` pools, which ends at home with the `last` step.
+    pub(super) fn ask_for_quota(
+        &mut self,
+        (mut capped, headrooms): (CappedPools, &Headrooms<PoolDigest>),
+        last: Step,
+        peers: Peers,
+        context: &Context,
+    ) {
         // The pools that it passes over are counted again too.
         for &(ledger, pool) in headrooms.keys() {
             let pools = capped.entry(ledger).or_default();
@@ -35,16 +49,13 @@ impl PullTask {
                 pools.insert(at, (pool, 1));
             }
         }
-        if capped.is_empty() {
-            return self.seek_units(peers, context);
-        }
         let mut sources = self.begin_round(capped.keys().copied(), peers, context);
         let asked = capped.iter().flat_map(|(&ledger, pools)| pools.iter().map(move |&(pool, _)| (ledger, pool)));
         self.round.holdings.extend(asked.map(|pool| (pool, Holding::default())));
         let own = Vec::from_iter(capped.keys().map(|&ledger| (self.home, ledger)));
         self.round.sources.extend(&own);
         sources.extend(own);
-        self.steps.push((self.home, Step::BookWithQuota));
+        self.steps.push((self.home, last));
         let bases = sources.iter().filter(|&&(source, ledger)| source == context.network.base_chain(ledger));
         self.steps.extend(bases.map(|&(base, ledger)| (base, Step::FollowGrant(ledger))));
         let ask = |(source, ledger)| (source, Step::Ask(ledger, Ask::Quota(capped[&ledger].clone())));
@@ -80,13 +91,17 @@ impl PullTask {
         // Under older rules all that can be known is that no partition has any quota to give.
         let is_exhausted = (self.round.is_uncounted || !proves) && silent.is_empty() && !self.round.has_hope;
         let holdings = std::mem::take(&mut self.round.holdings);
-        let elsewhere = holdings.iter().map(|(&pool, &holding)| (pool, holding)).filter(|(_, held)| held.elsewhere > 0);
-        let held = (proves && !is_exhausted).then(|| Vec::from_iter(elsewhere));
+        let held = (proves && !is_exhausted).then(|| held_elsewhere(&holdings));
         self.pulling().holdings = if proves { holdings } else { Default::default() };
+        self.pulling().forecast = None;
         self.advise(!is_exhausted, context);
         self.bundle().advice.iter_mut().for_each(|advice| advice.held = held.clone());
         self.pulling().closed = self.round.closed.iter().filter(|_| is_exhausted).map(|&(source, _)| source).collect();
         let reason = if silent.is_empty() { Reason::Unsettled } else { Reason::Busy };
         self.doubt(reason, silent.into_iter().map(|(source, _)| source));
     }
+}
+
+pub(super) fn held_elsewhere(holdings: &Holdings) -> Vec<((LedgerId, PoolDigest), Holding)> {
+    holdings.iter().map(|(&pool, &holding)| (pool, holding)).filter(|(_, held)| held.elsewhere > 0).collect()
 }

@@ -80,6 +80,7 @@ pub(super) enum Step {
     /// At a base chain: follows what that has granted.
     FollowGrant(LedgerId),
     BookWithQuota,
+    Forecast,
 }
 
 pub enum Progress {
@@ -186,7 +187,8 @@ impl PullTask {
                     let pools = self.round.holdings.keys().filter(|(own, _)| *own == ledger);
                     self.round.watches.extend(pools.map(|&pool| ((context.partition, pool), gains.watch(pool))))
                 }
-                Step::Decide => self.decide(context),
+                Step::Decide => self.decide(peers, context),
+                Step::Forecast => self.note_forecast(),
                 Step::Ask(ledger, ask) if can_pull(senders, ledger, context) => self.ask(ledger, ask, senders, context),
                 Step::Hear(ledger, ticket) => ticket.get().into_iter().for_each(|own| self.hear(ledger, own, context)),
                 Step::Count(ledger, pools, ticket) => self.count(ledger, &pools, ticket.get(), context),

@@ -48,7 +48,7 @@ impl PullTask {
     }
 
     /// At home, once it has looked at every source: lays out the next steps, or has the booking sent.
-    pub(super) fn decide(&mut self, context: &mut Context) {
+    pub(super) fn decide(&mut self, peers: Peers, context: &mut Context) {
         let account = context.shared.authority.account.as_deref().unwrap_or_default();
         if !context.replica.is_joint() || context.replica.app().is_foregone(account, &self.write.command.key) {
             return self.advise(true, context);
@@ -60,6 +60,7 @@ impl PullTask {
             Ok(plan) if plan.is_empty() => self.advise(true, context),
             Ok(plan) => {
                 self.doubt(Reason::Busy, plan.keys().map(|&(source, _)| source));
+                let Some(plan) = self.heed_caps(plan, (&own, &pullable), peers, context) else { return };
                 self.next_round(Step::SeekUnits);
                 let ask = |((source, ledger), needs)| (source, Step::Ask(ledger, Ask::Units(needs)));
                 self.steps.extend(plan.into_iter().map(ask));

@@ -211,6 +211,27 @@ fn an_account_that_has_cancelled_can_use_its_cap_again_at_once_anywhere() {
 }
 
 #[test]
+fn a_booking_that_no_units_would_help_pulls_none() {
+    let cluster = with_rooms_at_home("0-1", json!({"shared": true, "max_per_account": 1}));
+    cluster.commit(ACCOUNT, &room_alone("first"));
+    let refuses = |booking: Value, reason| {
+        let refusal = cluster.send(&with(booking, json!({"wait_ms": PATIENCE.as_millis() as u64})));
+        assert_eq!((refusal.status, refusal.reason), (Status::Refused, Some(reason)));
+        assert_eq!(at(&cluster.send(&read_rooms("hotel")), "/free"), json!([1]), "{reason:?}");
+    };
+    refuses(bundle("capped"), Reason::MaxPerAccount);
+    refuses(with(bundle("instead"), json!({"replaces": "nothing"})), Reason::UnknownBooking);
+    let rules = json!({"shared": true});
+    cluster
+        .commit(HOTEL, &json!({"op": "set_rules", "key": "s", "ledger": "hotel", "pools": ["room"], "rules": rules}));
+    cluster.commit(
+        RAIL,
+        &json!({"op": "limit_account", "key": "l", "ledger": "rail", "account": "market", "max_units": 0}),
+    );
+    refuses(bundle("limited"), Reason::AccountLimit);
+}
+
+#[test]
 fn a_cap_refuses_no_booking_for_how_many_options_it_has_or_for_the_order_of_its_legs() {
     let cluster = with_rooms_at_home("0-9", json!({"max_per_account": 2}));
     let seat_0 = json!({"ledger": "hotel", "pools": ["room"], "units": [0]});

@@ -5,7 +5,7 @@ use chimera_ops::wire::{Body, Bundle, Command, PoolRef};
 use chimera_ops::{BookingState, Held, Reason, Verdict};
 
 use crate::joint::headroom::Headrooms;
-use crate::joint::options::{Offer, Shelves, named, offers};
+use crate::joint::options::{Shelves, named, offers};
 use crate::joint::{Market, Permissions, Refusal};
 use crate::policy::usage::Room;
 use crate::pools::change::{Change, UNKNOWN_POOL};
@@ -143,19 +143,11 @@ impl Market<'_> {
         if !self.book.summary.rules.proves_refusals() {
             return may_pull == Some(true);
         }
-        // A gateway that gives no advice may not have heard yet that the pool is shared.
-        let is_shared = |offer: Offer| {
-            let side = &self.sides[self.slot(offer.choice.ledger)].state;
-            offer.numbers.iter().any(|&pool| side.is_shared(pool))
-        };
         match reason {
-            Reason::MaxPerAccount if verdict.leg.is_none() => true,
-            // An option that is within its caps may have units elsewhere.
-            Reason::MaxPerAccount => {
-                bundle.has_alternatives() && may_pull != Some(false) && offers(bundle, numbers).any(is_shared)
-            }
-            // No pull helps with a pool that is withheld, and that refusal names no leg.
-            _ => verdict.leg.is_some() && may_pull.unwrap_or_else(|| offers(bundle, numbers).any(is_shared)),
+            Reason::MaxPerAccount => verdict.leg.is_none(),
+            // No pull helps with a pool that is withheld, and that refusal names no leg. A gateway that gives no advice may
+            // not have heard yet that the pool is shared.
+            _ => verdict.leg.is_some() && may_pull.unwrap_or_else(|| self.names_shared_pool(bundle, numbers)),
         }
     }
 
@@ -306,34 +298,6 @@ impl Market<'_> {
         added.iter().for_each(|held| self.pools_mut(held.ledger).change(held.pool.0 as u32, Change::Take, &held.units));
         self.count(permissions.account, &added, u64::saturating_add);
         Ok(())
-    }
-
-    /// Makes an `attempt`, which changes nothing if it fails. If its choice passes a cap, a second one avoids all that do.
-    #[inline]
-    fn take_within_caps<T>(
-        &mut self,
-        permissions: &Permissions,
-        (bundle, numbers): (&Bundle, &[u32]),
-        replaced: (&[Held<Var>], bool),
-        answer: &mut Answer,
-        attempt: impl Fn(&mut Self, &Headrooms<u32>, &mut Answer) -> Result<T, Refusal>,
-    ) -> Result<T, Refusal> {
-        match attempt(self, &Headrooms::new(), answer) {
-            Err(capped @ (Reason::MaxPerAccount, leg @ Some(_)))
-                if self.book.summary.rules.passes_over_capped_options() && bundle.has_alternatives() =>
-            {
-                answer.holds.clear();
-                answer.others.clear();
-                answer.trailer.cancel_until.clear();
-                let headrooms = self.headrooms(permissions, (bundle, numbers), replaced);
-                attempt(self, &headrooms, answer).map_err(|refusal| match refusal.0 {
-                    Reason::SoldOut | Reason::UnitUnavailable => capped,
-                    Reason::TooComplex => (Reason::TooComplex, leg),
-                    _ => refusal,
-                })
-            }
-            result => result,
-        }
     }
 
     pub fn free(&mut self, holds: &[Held<Var>]) {

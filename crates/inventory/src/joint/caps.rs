@@ -84,12 +84,16 @@ impl Market<'_> {
             let units = |holds: &[Held<Var>]| -> u64 {
                 holds.iter().filter(|held| held.ledger == ledger).map(|held| held.units.len() as u64).sum()
             };
-            let held = self.book.summary.units_held[permissions.account.0 as usize * self.ledgers.len() + slot];
+            let held = self.units_held(permissions.account, slot);
             if units(new) > units(old) && held + units(new) > u64::from(limit) + units(old) {
                 return Err((Reason::AccountLimit, new.iter().find(|held| held.ledger == ledger).map(|held| held.leg)));
             }
         }
         Ok(())
+    }
+
+    pub fn units_held(&self, account: Var, slot: usize) -> u64 {
+        self.book.summary.units_held[account.0 as usize * self.ledgers.len() + slot]
     }
 
     /// Adds to, or subtracts from, the units that an account holds.

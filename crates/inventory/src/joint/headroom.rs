@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
+use chimera_ops::wire::{Bundle, Choice};
 use chimera_ops::{Held, Units};
 use chimera_types::LedgerId;
 
@@ -41,4 +42,32 @@ pub fn units_by_pool<'a>(holds: impl IntoIterator<Item = &'a Held<Var>>) -> BTre
         *units = units.union(&held.units);
     }
     all
+}
+
+/// The first leg by which every choice passes some headroom, whatever units are free. `pools` are the bundle's.
+pub fn leg_beyond<Pool: Ord + Copy>(bundle: &Bundle, mut pools: &[Pool], headrooms: &Headrooms<Pool>) -> Option<u8> {
+    let mut left = BTreeMap::from_iter(headrooms.iter().map(|(&pool, own)| (pool, own.kept.len() + own.others)));
+    for options in bundle.legs().filter(|_| !headrooms.is_empty()) {
+        let (ledger, mut within) = (options[0].ledger, Vec::new());
+        for choice in options {
+            let (own, count) = (pools.split_off(..choice.pools.into())?, choice.want.count());
+            let fits = |&pool: &Pool| left.get(&(ledger, pool)).is_none_or(|&left| count <= left);
+            within.extend(own.iter().all(fits).then_some((own, count)));
+        }
+        let Some(least) = within.iter().map(|&(_, count)| count).min() else { return Some(options[0].leg) };
+        for &pool in within[0].0.iter().filter(|pool| within.iter().all(|(own, _)| own.contains(pool))) {
+            left.entry((ledger, pool)).and_modify(|left| *left = left.saturating_sub(least));
+        }
+    }
+    None
+}
+
+/// The fewest units that any choice takes on a ledger.
+pub fn least_units(bundle: &Bundle, ledger: LedgerId) -> u64 {
+    let units = |choice: &Choice| u64::from(choice.pools) * choice.want.count() as u64;
+    bundle
+        .legs()
+        .filter(|options| options[0].ledger == ledger)
+        .filter_map(|options| options.iter().map(units).min())
+        .sum()
 }

@@ -1,5 +1,6 @@
 //! What only joint blocks do, and a merge may void: booking, confirming, ending and pruning bookings.
 
+pub mod attempts;
 pub mod booking;
 pub mod caps;
 pub mod headroom;

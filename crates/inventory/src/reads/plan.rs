@@ -58,11 +58,7 @@ pub fn plan(
     if trial::choose(bundle, own, headrooms).is_ok() {
         return Ok(Plan::new());
     }
-    let mut all = own.to_vec();
-    for (at, more) in others.iter().flat_map(|(_, supply)| supply.iter().enumerate()) {
-        all[at].iter_mut().for_each(|units| *units = units.union(more));
-    }
-    let mut chosen = trial::choose(bundle, &all, headrooms).map_err(|reason| match reason {
+    let mut chosen = trial::choose(bundle, &pooled(own, others), headrooms).map_err(|reason| match reason {
         Reason::TooComplex => reason,
         _ => Reason::SoldOut,
     })?;
@@ -81,6 +77,15 @@ pub fn plan(
         Vec::from_iter(chosen.iter().map(want))
     };
     [false, true].into_iter().find_map(|is_listed| planner.serve(wants(is_listed).chunks(1))).ok_or(Reason::TooComplex)
+}
+
+/// What a booking could take if it had pulled everything.
+pub fn pooled(own: &[Option<Units>], others: &[(PartitionId, Supply)]) -> Vec<Option<Units>> {
+    let mut all = own.to_vec();
+    for (at, more) in others.iter().flat_map(|(_, supply)| supply.iter().enumerate()) {
+        all[at].iter_mut().for_each(|units| *units = units.union(more));
+    }
+    all
 }
 
 struct Planner<'a> {

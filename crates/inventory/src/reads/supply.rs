@@ -8,7 +8,7 @@ use chimera_ops::{Advice, Holding, Neighbours, Units};
 use chimera_types::{Height, LedgerId, PartitionId, Rules};
 
 use crate::inventory::Inventory;
-use crate::joint::headroom::{Headroom, Headrooms, units_by_pool};
+use crate::joint::headroom::{Headroom, Headrooms, least_units, leg_beyond, units_by_pool};
 use crate::joint::trial;
 use crate::policy::departures::Transit;
 use crate::pools::change::UNKNOWN_POOL;
@@ -31,6 +31,8 @@ pub struct Sight {
 }
 
 pub type Holdings = BTreeMap<(LedgerId, PoolDigest), Holding>;
+/// By ledger, each with the number of units that a booking takes of it.
+pub type CappedPools = BTreeMap<LedgerId, Vec<(PoolDigest, u8)>>;
 
 impl Inventory {
     /// For each of a bundle's pools: its side here, if the partition has that ledger, and its number.
@@ -110,9 +112,29 @@ impl Inventory {
 
     /// The caps that limit a booking's choice among its options, as far as `holdings` tell.
     pub fn headrooms(&self, account: &str, bundle: &Bundle, holdings: &Holdings) -> Headrooms<PoolDigest> {
-        if holdings.is_empty() || !bundle.has_alternatives() {
-            return Headrooms::new();
-        }
+        let has_choice = !holdings.is_empty() && bundle.has_alternatives();
+        if has_choice { self.limiting_caps(account, bundle, holdings) } else { Headrooms::new() }
+    }
+
+    /// Whether a block would refuse the booking whatever it pulled, as far as this replica and `holdings` tell.
+    pub fn is_hopeless(&self, account: &str, bundle: &Bundle, holdings: &Holdings) -> bool {
+        let passes_limit = |ledger| {
+            let standing = self.read_account(ledger, account);
+            standing.is_some_and(|own| {
+                own.max_units.is_some_and(|limit| own.units + least_units(bundle, ledger) > limit.into())
+            })
+        };
+        let is_barred = match &bundle.replaces {
+            Some(key) => self.live_now(account, key).is_none(),
+            None => self.sides.iter().any(|side| passes_limit(side.state.ledger)),
+        };
+        let digest = |pool: &PoolRef| if let PoolRef::Digest(digest) = pool { Some(*digest) } else { None };
+        let pools = Vec::from_iter(bundle.pools.iter().map_while(digest));
+        is_barred || leg_beyond(bundle, &pools, &self.limiting_caps(account, bundle, holdings)).is_some()
+    }
+
+    /// Those of the pools in `holdings` whose caps some choice of the booking would pass.
+    pub fn limiting_caps(&self, account: &str, bundle: &Bundle, holdings: &Holdings) -> Headrooms<PoolDigest> {
         let mut wanted = BTreeMap::<_, BTreeMap<u8, usize>>::new();
         for (choice, references) in bundle.options() {
             for reference in references {
@@ -199,9 +221,23 @@ impl Inventory {
         account: &str,
         bundle: &Bundle,
         headrooms: &Headrooms<PoolDigest>,
-    ) -> Option<BTreeMap<LedgerId, Vec<(PoolDigest, u8)>>> {
+    ) -> Option<CappedPools> {
+        self.capped_pools_among(&self.own_supply(account, bundle), bundle, headrooms)
+    }
+
+    pub fn names_capped_pool(&self, bundle: &Bundle) -> bool {
+        self.find_pools(bundle).flatten().any(|(side, pool)| side.cap_of(pool).is_some())
+    }
+
+    /// Like [`Inventory::capped_pools`], if the booking had this `supply`.
+    pub fn capped_pools_among(
+        &self,
+        supply: &[Option<Units>],
+        bundle: &Bundle,
+        headrooms: &Headrooms<PoolDigest>,
+    ) -> Option<CappedPools> {
         let (options, mut counts) = (Vec::from_iter(bundle.options()), BTreeMap::<_, u8>::new());
-        for (at, _) in trial::choose(bundle, &self.own_supply(account, bundle), headrooms).ok()? {
+        for (at, _) in trial::choose(bundle, supply, headrooms).ok()? {
             let (choice, references) = options[at];
             let Some(side) = self.side(choice.ledger).map(|side| &side.state) else { continue };
             let pools = references.iter().map(|reference| number_of(&side.pools, reference));

@@ -329,3 +329,46 @@ fn an_account_that_a_third_ledger_has_removed_can_use_all_of_its_cap() {
     assert_eq!(try_capped(&mut world, trip("a", 13), &["hotel", "hotel+rail"]).status, Status::Committed);
     assert_eq!(try_capped(&mut world, trip("b", 1), &["hotel", "hotel+rail"]).status, Status::Refused);
 }
+
+#[test]
+fn a_held_replacement_at_a_cap_keeps_as_many_of_its_own_units_as_it_must() {
+    let limit = json!({"op": "limit_account", "key": "l", "ledger": "hotel", "account": ACCOUNT, "max_units": 6});
+    let cap =
+        json!({"op": "set_rules", "key": "r", "ledger": "hotel", "pools": ["a", "b"], "rules": {"max_per_account": 3}});
+    for (rule, reason) in [(cap, Reason::MaxPerAccount), (limit, Reason::AccountLimit)] {
+        for (same_units, first) in [(false, 0), (true, 1)] {
+            let mut world = World::new(u64::MAX);
+            [("a", "0-9"), ("b", "1-9")]
+                .into_iter()
+                .for_each(|(pool, units)| _ = world.stock("hotel", pool, units, "hotel"));
+            world.send(rule.clone());
+            let leg = json!({"ledger": "hotel", "pools": ["a", "b"]});
+            world.send(json!({"op": "book", "key": "old", "legs": [with(leg.clone(), "units", vec![7, 8])]}));
+            let [over, within] = [4, 3].map(|count| {
+                let legs = [with(with(leg.clone(), "count", count), "same_units", same_units)];
+                world.send(
+                    json!({"op": "book", "key": count.to_string(), "replaces": "old", "hold_ms": 60_000, "legs": legs}),
+                )
+            });
+            assert_eq!(over.reason, Some(reason));
+            assert_eq!(units(&within), [[first, 7, 8], [1, 7, 8]]);
+        }
+    }
+}
+
+#[test]
+fn a_booking_that_must_pass_a_cap_is_refused_before_it_has_its_units() {
+    let mut world = World::stocked();
+    set_rules(&mut world, &["room"], json!({"shared": true, "max_per_account": 12}));
+    for (count, elsewhere, status) in [(11, 1, Status::Pending), (12, 1, Status::Refused), (13, 0, Status::Refused)] {
+        let op = trip(&count.to_string(), count);
+        let ((key, mut bundle), chain) = (compile(&op), world.main());
+        let held = Some(vec![((HOTEL, PoolDigest::of("room")), Holding { here: 0, elsewhere })]);
+        bundle.advice = Some(Advice { may_pull: true, held, ..Advice::default() }.into());
+        let outcome = chain.send_batch(batch(chain, &[Command { key, body: Body::Book(bundle) }]), &op);
+        assert_eq!(
+            (outcome.status, outcome.reason == Some(Reason::MaxPerAccount)),
+            (status, status == Status::Refused)
+        );
+    }
+}

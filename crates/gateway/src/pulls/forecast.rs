@@ -1,0 +1,53 @@
+//! Judges a booking's caps before it pulls units, since an account may pull a unit in vain only a few times.
+//!
+//! A booking that no units would help is sent at once with the counts. Its block checks that, and otherwise puts it off.
+
+use chimera_inventory::{Plan, Supply, plan, pooled};
+use chimera_ops::Units;
+use chimera_types::PartitionId;
+
+use super::quota::held_elsewhere;
+use super::task::{Peers, PullTask, Step};
+use crate::view::Context;
+
+impl PullTask {
+    /// What to pull in place of the `planned`. Nothing if it must count first, or has the booking sent as it is.
+    pub(super) fn heed_caps(
+        &mut self,
+        planned: Plan,
+        (own, pullable): (&[Option<Units>], &[(PartitionId, Supply)]),
+        peers: Peers,
+        context: &Context,
+    ) -> Option<Plan> {
+        let (app, account) = (context.replica.app(), context.shared.authority.account.as_deref().unwrap_or_default());
+        let (attempt, counted) = (self.pulling().rounds - 1, self.pulling().forecast.clone());
+        let Some(mut counted) = counted.filter(|_| app.committed_rules().passes_over_capped_options()) else {
+            return Some(planned);
+        };
+        let limiting = app.limiting_caps(account, self.bundle(), &counted);
+        if app.is_hopeless(account, self.bundle(), &counted) {
+            // Only those were all counted in the last round.
+            counted.retain(|pool, _| limiting.contains_key(pool));
+            self.pulling().forecast = None;
+            self.advise(true, context);
+            self.bundle().advice.iter_mut().for_each(|advice| advice.held = Some(held_elsewhere(&counted)));
+            return None;
+        }
+        let bundle = self.bundle();
+        let capped =
+            app.names_capped_pool(bundle).then(|| app.capped_pools_among(&pooled(own, pullable), bundle, &limiting));
+        let Some(capped) = capped.flatten() else { return Some(planned) };
+        if capped.iter().any(|(&ledger, pools)| pools.iter().any(|&(pool, _)| !counted.contains_key(&(ledger, pool)))) {
+            self.ask_for_quota((capped, &limiting), Step::Forecast, peers, context);
+            return None;
+        }
+        let within = (!limiting.is_empty()).then(|| plan(self.bundle(), (own, &limiting), pullable, attempt));
+        Some(within.and_then(Result::ok).filter(|within| !within.is_empty()).unwrap_or(planned))
+    }
+
+    pub(super) fn note_forecast(&mut self) {
+        let counted = std::mem::take(&mut self.round.holdings);
+        self.pulling().forecast.get_or_insert_default().extend(counted);
+        self.steps.push((self.home, Step::SeekUnits));
+    }
+}
