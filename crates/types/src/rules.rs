@@ -69,6 +69,11 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Whether gateways are told of the caps and suspensions that a solo block changes. Under `V2` they were after the merge.
+    pub fn tells_standings_when_solo(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// Whether operators' gateways are told that a booking was refused. Under `V2` only its account's were.
     pub fn tells_ledgers_of_refusals(self) -> bool {
         self >= Rules::V3

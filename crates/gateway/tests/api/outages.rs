@@ -358,6 +358,8 @@ fn a_latest_read_with_overlap_lacks_nothing_of_a_ledgers_own_business() {
         &json!({"op": "suspend_account", "key": "s", "ledger": "hotel", "account": "market", "suspended": true}),
     );
     let patient = with(account("hotel"), json!({"wait_ms": PATIENCE.as_millis() as u64}));
-    assert_eq!(at(&read("h", HOTEL, patient), "/account/suspended"), true);
-    assert_eq!(at(&read("gateway", HOTEL, account("hotel")), "/error/code"), "partition_unavailable");
+    for (node, consistency) in [("gateway", "local"), ("gateway", "latest"), ("h", "latest")] {
+        let op = with(patient.clone(), json!({"consistency": consistency}));
+        assert_eq!(at(&read(node, HOTEL, op), "/account/suspended"), true, "{node}, {consistency}");
+    }
 }

@@ -1,7 +1,7 @@
 //! The form of an extract, and the tree of hashes that ties it to a header.
 //!
 //! The tree's leaves are the public part, a part for each ledger of the block, and in a joint block one for each account.
-//! A solo block has one for each account that pulls in it.
+//! A solo block has one for each account that pulls in it, or for all if its [`Sequel`] concerns them.
 //! Every part but the first is salted, so that its hash doesn't show whether it is empty.
 
 use std::collections::BTreeSet;
@@ -53,6 +53,15 @@ pub enum Sequel {
     Snapshot,
     /// It is a recovery that may have lost blocks, and the book's records ended here.
     Rewind(u64),
+    /// It is a solo block that changes some account's cap or suspension.
+    Standings,
+}
+
+impl Sequel {
+    /// Whether every account has a part even if the block is solo.
+    pub fn concerns_accounts(&self) -> bool {
+        matches!(self, Sequel::Rewind(_) | Sequel::Standings)
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -36,6 +36,9 @@ pub struct Source {
     pub batches: Vec<(Author, Placed)>,
     pub sides: Vec<SideSource>,
     pub book: Option<BookSource>,
+    /// Its accounts have a part, whatever they did.
+    pub roster: Option<Arc<Authority>>,
+    pub standings: Vec<Listed>,
 }
 
 pub struct SideSource {
@@ -51,11 +54,8 @@ pub struct BookSource {
     pub appended: Range<Ordinal>,
     /// With their accounts.
     pub pruned: Vec<(Ordinal, Var)>,
-    /// Its accounts are those that have a part.
-    pub roster: Arc<Authority>,
     pub numbers: Arc<BTreeMap<String, u32>>,
     pub full: Vec<String>,
-    pub standings: Vec<Listed>,
 }
 
 /// Each account's records in a block, by its number.

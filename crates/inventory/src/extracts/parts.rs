@@ -19,9 +19,9 @@ pub fn records_of(holder: &Holder, own: &OwnRecords) -> Bytes {
 }
 
 impl Source {
-    /// The accounts that have a part, in order. In a solo block those are the ones that have pulled.
+    /// The accounts that have a part, in order. In a solo block those that have pulled are among them.
     pub fn accounts(&self) -> Vec<&String> {
-        let mut names = Vec::from_iter(self.book.iter().flat_map(|book| book.roster.accounts.keys()));
+        let mut names = Vec::from_iter(self.roster.iter().flat_map(|roster| roster.accounts.keys()));
         for (author, _) in self.batches.iter().filter(|_| self.book.is_none()) {
             if let Author::Account(name) = author
                 && !names.contains(&name)
@@ -69,11 +69,11 @@ impl<'a> Parts<'a> {
 
     fn part(&self, author: Author, records: Records, party: Party) -> Part {
         let salt = Hash::of("chimera/2/salt", &(self.source.secret, &author));
-        let standings = shown_to(&author, self.source.book.as_ref().map_or(&[], |book| &book.standings));
+        let standings = shown_to(&author, &self.source.standings);
         Part { salt, batches: self.batches.get(&author).cloned().unwrap_or_default(), records, standings, party }
     }
 
-    /// In a solo block it only tells what became of its pulls.
+    /// In a solo block it only tells its standing, and what became of its pulls.
     fn of_account(&self, name: &String) -> Part {
         let book = self.source.book.as_ref();
         let holder = Holder { name: name.clone(), number: book.and_then(|book| book.numbers.get(name)).copied() };
@@ -86,9 +86,9 @@ impl<'a> Parts<'a> {
     fn of_ledgers(&self, lists: &mut Vec<Sparse>) -> (Vec<Part>, usize) {
         lists.resize_with(self.ledgers.len(), Sparse::new);
         let (mut legs, mut lacking_bytes) = (vec![Vec::new(); self.source.sides.len()], 0);
-        let numbered = self.source.book.iter().flat_map(|book| book.numbers.iter().map(move |account| (book, account)));
-        for (book, (name, &number)) in numbered {
-            let own = self.own.get(&number.into()).filter(|_| book.roster.accounts.contains_key(name));
+        let has_part = |name| self.source.roster.iter().any(|roster| roster.accounts.contains_key(name));
+        for (name, &number) in self.source.book.iter().flat_map(|book| book.numbers.iter()) {
+            let own = self.own.get(&number.into()).filter(|_| has_part(name));
             let Some(own) = own else { continue };
             legs::cut(own, self.ledgers, lists);
             lacking_bytes += own.len();

@@ -154,10 +154,11 @@ impl Inventory {
         Booking { cancel_until_ms: None, ..booking }
     }
 
-    /// Whether the ledger may have changed a cap or a suspension unknown to this mirror, which is told of them only in joint
-    /// blocks. Each such change comes from the base chain.
+    /// Whether the ledger may have changed a cap or a suspension unknown to this mirror, which older rules tell of them only
+    /// in joint blocks. Each such change comes from the base chain.
     pub fn may_lack_standings(&self, view: View, ledger: LedgerId) -> bool {
-        let Some(side) = self.side(ledger).filter(|_| self.mirror.is_some()) else { return false };
+        let is_untold = self.mirror.is_some() && !self.book.decided().summary.rules.tells_standings_when_solo();
+        let Some(side) = self.side(ledger).filter(|_| is_untold) else { return false };
         let told = side.mark(&self.standing_block(view)).and_then(|mark| mark.summary.channels.get(&side.state.base));
         told.map_or(0, |channel| channel.head.received) < self.channel_in(view, ledger, side.state.base).received
     }
@@ -170,10 +171,12 @@ impl Inventory {
     /// The same, as of the blocks that count in `view`.
     pub fn read_account_in(&self, view: View, ledger: LedgerId, name: &str) -> Option<AccountStanding> {
         let (slot, book) = (self.slot(ledger)?, &self.last_standing(view).0.summary);
-        let authority = &self.mark(view, &self.sides[slot]).summary.authority;
+        let side = &self.mark(view, &self.sides[slot]).summary;
+        let authority = &side.authority;
         let mirrored = book.mirrored.standings.get(&(ledger, name.into())).copied();
         let AccountState { suspended, max_units, units } =
             mirrored.or_else(|| AccountState::of(name, authority, book, (slot, self.sides.len())))?;
+        let (suspended, max_units) = side.told_limits.get(name).copied().unwrap_or((suspended, max_units));
         let admitted = authority.accounts.get(name).is_some_and(|account| !account.identities.is_empty());
         Some(AccountStanding { name: name.into(), admitted, suspended, max_units, units })
     }

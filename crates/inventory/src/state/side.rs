@@ -26,7 +26,7 @@ use crate::pools::{Pools, PoolsMark, PoolsStash};
 use crate::records::format::Pruned;
 use crate::records::{Records, RecordsMark, RecordsStash};
 use crate::state::track::Rewind;
-use crate::storage::{ColdReader, Tombstones};
+use crate::storage::{ColdReader, Tombstones, Tree};
 
 /// A joint block that may yet be voided, and its span of the pools' journal.
 #[derive(Clone)]
@@ -97,6 +97,8 @@ pub struct SideSummary {
     pub rewinds: Rewinds,
     /// Only a mirror has any.
     pub departures: Departures,
+    /// At a mirror, the accounts' suspensions and caps that blocks have told of since its snapshot. No merge voids those.
+    pub told_limits: Tree<String, (bool, Option<u32>)>,
 }
 
 pub struct SideMark {
@@ -176,6 +178,7 @@ impl Side {
             solo_owners: None,
             rewinds: Rewinds::default(),
             departures: Departures::default(),
+            told_limits: Tree::default(),
         };
         let (pools, keys) = (Pools::new(&config.seed, base == partition), Records::new(config));
         Side {

@@ -10,7 +10,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_ops::codec::{Var, append};
-use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Height, Identity, Rules, ValidatorSet, encode};
+use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Identity, Rules, ValidatorSet, encode};
 
 use crate::extracts::effects::BUFFER_BYTES_MAX;
 use crate::extracts::extract::{BookNews, Extract, Part, Party, Public, Sequel};
@@ -27,6 +27,7 @@ use crate::records::receipts::Placed;
 use crate::state::deadlines::Changes;
 use crate::storage::{CHUNK_ITEMS, Chunk};
 use crate::views::speaks_for;
+use crate::views::standings::changed_alone;
 
 impl BookSource {
     /// `add` adds the records that the block appended.
@@ -62,16 +63,38 @@ impl Inventory {
             news.push(side.state.news(side.start(), effects, next_set));
             sides.push(side.state.source(side.start()));
         }
-        let (book_news, book) = place.trades.then(|| self.book_news(draft.height)).unzip();
+        let (book_news, book) = place.trades.then(|| self.book_news()).unzip();
         let rules = self.sides[place.parts[0].slot].state.summary.rules;
         let first = &self.sides[place.parts[0].slot];
         let rewind = first.state.summary.rewinds.get(first.start().summary.rewinds.len());
-        let sequel = rewind.map_or(Sequel::Nothing, |&end| Sequel::Rewind(end));
+        let is_solo = place.parts.len() < self.sides.len();
+        let standings = match place.trades {
+            // A merge may void blocks that told of changes, so the first block after it has every standing.
+            true => self.standings(draft.height <= self.book.state.summary.era + 1),
+            false if is_solo && rules.tells_standings_when_solo() => changed_alone(first),
+            false => Vec::new(),
+        };
+        let sequel = match rewind {
+            Some(&end) => Sequel::Rewind(end),
+            None if is_solo && !standings.is_empty() => Sequel::Standings,
+            None => Sequel::Nothing,
+        };
+        let roster = (place.trades || sequel.concerns_accounts()).then(|| first.state.summary.authority.clone());
         // It is kept until the next snapshot, so it gets no room to spare.
         let mut public = Vec::new();
         append(&mut public, &Public { rules, sides: news, book: book_news, sequel });
         let public = Bytes::copy_from_slice(&public);
-        let source = Source { height: draft.height, time_ms: draft.time_ms, public, secret, batches, sides, book };
+        let source = Source {
+            height: draft.height,
+            time_ms: draft.time_ms,
+            public,
+            secret,
+            batches,
+            sides,
+            book,
+            roster,
+            standings,
+        };
         let own =
             source.book.as_ref().map_or_else(OwnRecords::new, |book| self.records_in_book(book, &BTreeMap::new()));
         let mut lists = std::mem::take(&mut self.history.lists);
@@ -88,11 +111,10 @@ impl Inventory {
         if has_holds { self.book.state.note_deadlines(first, before) } else { Changes::default() }
     }
 
-    fn book_news(&mut self, height: Height) -> (BookNews, BookSource) {
+    fn book_news(&mut self) -> (BookNews, BookSource) {
         let deadlines = self.note_deadlines();
         let (book, before) = (&self.book.state, self.book.start());
-        let (appended, roster) =
-            (before.records.end..book.records.len(), self.sides[0].state.summary.authority.clone());
+        let appended = before.records.end..book.records.len();
         let news = BookNews {
             end: Var(appended.end),
             revoked: book.summary.v2.revoking[..self.sides.len()].iter().map(|progress| Var(progress.done)).collect(),
@@ -105,9 +127,7 @@ impl Inventory {
         };
         let pruned = self.history.note_pruning(&book.records, before.records);
         let full = book.summary.accounts.keys().filter(|name| self.is_full_now(name)).cloned().collect();
-        // Solo blocks tell accounts no standings, so the first block after a merge has every standing.
-        let standings = self.standings(height <= book.summary.era + 1);
-        (news, BookSource { appended, pruned, roster, numbers: book.summary.accounts.clone(), full, standings })
+        (news, BookSource { appended, pruned, numbers: book.summary.accounts.clone(), full })
     }
 
     /// They come from the `unpruned` chunks, or else from the book.

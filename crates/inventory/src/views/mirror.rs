@@ -97,11 +97,14 @@ impl Inventory {
         {
             return Err(MALFORMED.into());
         }
-        let shown = self.find_parts(header, extract.parts.iter())?;
+        let has_accounts = place.trades || sequel.concerns_accounts();
+        let shown = self.find_parts((header, has_accounts), extract.parts.iter())?;
         let parties = self.mirror.iter().flat_map(Mirror::authors).count();
         let is_owed = |(position, part): &&(u32, Part)| {
             shown.iter().take(parties).any(|(_, own)| own.is_some_and(|own| std::ptr::eq(own, part)))
-                && self.find_parts(header, extract.parts.iter().filter(|(other, _)| other != position)).is_err()
+                && self
+                    .find_parts((header, has_accounts), extract.parts.iter().filter(|(other, _)| other != position))
+                    .is_err()
         };
         let positions: Vec<_> = extract.parts.iter().filter(is_owed).map(|(position, _)| *position).collect();
         for (part, news) in place.parts.iter().zip(sides) {
@@ -121,6 +124,16 @@ impl Inventory {
         for (author, part) in &shown {
             if let (Some(slot), Some(part)) = (author.operator().and_then(|ledger| self.slot(ledger)), part) {
                 bytes += mirror_keys(&mut self.sides[slot].state, part, draft.time_ms)?;
+            }
+        }
+        for ((ledger, name), standing) in own().flat_map(|part| &part.standings) {
+            let link = draft.links.iter().position(|link| link.set.ledger == *ledger).ok_or(MALFORMED)?;
+            let (told, limits) = (
+                &mut self.sides[place.parts[link].slot].state.summary.told_limits,
+                (standing.suspended, standing.max_units),
+            );
+            if told.get(name) != Some(&limits) {
+                told.insert_mut(name.clone(), limits);
             }
         }
         if let Some(news) = book {
@@ -166,17 +179,16 @@ impl Inventory {
     /// accepted before the block.
     fn find_parts<'a>(
         &self,
-        header: &Header,
+        (header, has_accounts): (&Header, bool),
         parts: impl Iterator<Item = &'a (u32, Part)> + Clone,
     ) -> Result<Vec<(Author, Option<&'a Part>)>, String> {
         let (mirror, links) = (self.mirror.as_ref().ok_or("a validator takes no extracts")?, &header.draft.links);
-        let trades = links.len() == self.sides.len() && !header.draft.is_merge();
         let sides = links.iter().filter_map(|link| self.side(link.set.ledger));
         let authorities = sides.map(|side| (side.state.ledger, &*side.start().summary.authority));
         let mut shown = Vec::new();
         for author in mirror.authors() {
             let part = match author {
-                Author::Account(name) if trades => parts.clone().find(|(_, part)| part.account() == Some(name)),
+                Author::Account(name) if has_accounts => parts.clone().find(|(_, part)| part.account() == Some(name)),
                 Author::Operator(own) if let Some(link) = links.iter().position(|link| link.set.ledger == *own) => {
                     parts.clone().find(|(position, _)| *position as usize == 1 + link)
                 }

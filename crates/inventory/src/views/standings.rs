@@ -1,9 +1,13 @@
 //! An account's cap, suspension and units on a ledger, which only it and that ledger's operator are told.
 
+use std::sync::Arc;
+
 use crate::inventory::Inventory;
-use crate::policy::authority::Authority;
+use crate::policy::authority::{Account, Authority};
 use crate::state::book::BookSummary;
 use crate::state::mirrored::{AccountState, Listed};
+use crate::state::side::Side;
+use crate::state::track::Track;
 
 impl AccountState {
     /// On the side in `slot`, of a partition that has `sides`.
@@ -38,4 +42,16 @@ impl Inventory {
         }
         listed
     }
+}
+
+/// The caps and suspensions that the solo block which is being executed has changed. It has no book to count units in.
+pub fn changed_alone(side: &Track<Side>) -> Vec<Listed> {
+    let (old, new) = (&side.start().summary.authority, &side.state.summary.authority);
+    if Arc::ptr_eq(old, new) {
+        return Vec::new();
+    }
+    let state = |&Account { suspended, max_units, .. }: &Account| AccountState { suspended, max_units, units: 0 };
+    let changed =
+        new.accounts.iter().filter(|&(name, account)| old.accounts.get(name).map(state) != Some(state(account)));
+    changed.map(|(name, account)| ((side.state.ledger, name.clone()), state(account))).collect()
 }

@@ -338,3 +338,29 @@ fn a_withdrawn_key_is_shown_no_more_of_its_account() {
     gateway.follow(chain, tip(chain));
     assert!(!mentions(&gateway.received, "afterwards") && !gateway.app.covers(&acme().0));
 }
+
+#[test]
+fn a_solo_block_tells_an_account_and_its_operator_of_a_new_limit_and_nobody_else() {
+    let mut world = World::stocked();
+    crate::capping::admit_rival(&mut world, &["hotel", "rail"]);
+    world.send(trip("a", 2));
+    let mut gateways = [acme(), operator(HOTEL), rival(), operator(RAIL)].map(|role| Gateway::new(&[role]));
+    let chain = world.main();
+    gateways.iter_mut().for_each(|gateway| gateway.follow(chain, tip(chain)));
+    let before = gateways.each_ref().map(|gateway| gateway.app.read_account(HOTEL, ACCOUNT));
+    world.order(json!({"op": "limit_account", "key": "l", "ledger": "hotel", "account": ACCOUNT, "max_units": 7}));
+    world.order(json!({"op": "suspend_account", "key": "s", "ledger": "hotel", "account": ACCOUNT, "suspended": true}));
+    let imports = world.imports(HOTEL, "hotel", "hotel+rail");
+    let chain = world.main();
+    let block = chain.solo(HOTEL, imports);
+    let (header, now) = (&chain.blocks[&block].header, chain.app.read_account(HOTEL, ACCOUNT));
+    assert!(matches!(now, Some(AccountStanding { suspended: true, max_units: Some(7), units: 2, .. })));
+    for (at, (gateway, before)) in gateways.iter_mut().zip(before).enumerate() {
+        let without_parts = chain.app.extract(&block, &[]).unwrap();
+        assert!(at == 3 || gateway.app.apply(header, &without_parts).is_err());
+        gateway.app.apply(header, &chain.app.extract(&block, &gateway.keys()).unwrap()).unwrap();
+        gateway.app.decide(HOTEL, &block);
+        assert_eq!(gateway.app.read_account(HOTEL, ACCOUNT), if at < 2 { now.clone() } else { before });
+        assert!(!gateway.app.may_lack_standings(View::Decided, HOTEL));
+    }
+}
