@@ -142,8 +142,8 @@ impl Rules {
         self >= Rules::V3
     }
 
-    /// Whether a long solo chain sends the free units of shared pools to the base chain. Under `V2` each sale took a solo
-    /// block, until the ledger was restricted.
+    /// Whether a long solo chain sends the free units of shared pools and the unused parts of caps to the base chain.
+    /// Under `V2` each sale took a solo block, until the ledger was restricted.
     pub fn sends_shared_units_home(self) -> bool {
         self >= Rules::V3
     }

@@ -178,9 +178,12 @@ impl Inventory {
         let has_settled = track.state.summary.settled != track.start().summary.settled;
         let side = &mut track.state;
         side.summary.outage.count_block(run.bytes + run.work + run.growth);
-        if side.summary.outage.is_long(self.config.quota_bytes) {
+        if side.summary.outage.is_long(self.config.quota_bytes)
+            && let Some(book) = self.book.mark(&side.summary.book)
+        {
             let before = side.extent();
-            side.summary.solo_work += side.send_shared_units_home(has_settled);
+            side.summary.solo_work +=
+                side.send_shared_units_home(has_settled, (&book.summary, run.place.parts[0].slot));
             run.footprint.released += side.extent().saturating_sub(before);
         }
     }

@@ -1,4 +1,4 @@
-//! In a long outage a side sends the free units of its shared pools to the base chain.
+//! In a long outage a side sends the free units of its shared pools to the base chain, and the unused parts of caps.
 //!
 //! Each pull takes a solo block, and those are limited, since the partner must execute them all to merge. No bundle can
 //! use the units here meanwhile. From the base chain they can be sold or pulled for any length of time.
@@ -10,17 +10,19 @@ use chimera_ops::Lot;
 use crate::channels::Item;
 use crate::pools::change::Change;
 use crate::pools::picking::RANGES_MAX;
+use crate::state::book::BookSummary;
 use crate::state::side::Side;
 
 /// One block's share. Looking at a pool counts 1, and so does each run.
 const STEP_WORK: usize = RANGES_MAX;
-const SHARED_POOL_WORK: usize = 16;
+const POOL_WORK: usize = 16;
 
 impl Side {
     /// Takes one step, at the end of a solo block, and returns its work. `has_settled` says that the block has recorded a
     /// verdict, which lets released units leave.
-    pub fn send_shared_units_home(&mut self, has_settled: bool) -> u64 {
-        if has_settled {
+    pub fn send_shared_units_home(&mut self, has_settled: bool, (book, slot): (&BookSummary, usize)) -> u64 {
+        let seeks_owners = self.seeks_owners(self.owners(book), slot);
+        if (std::mem::replace(&mut self.summary.outage.sought_owners, seeks_owners) && !seeks_owners) || has_settled {
             (self.summary.outage.next_pool, self.summary.outage.changed) = Default::default();
         }
         self.note_changed_pools();
@@ -31,6 +33,7 @@ impl Side {
             && let Some(pool) = self.next_to_go_home()
         {
             work += 1 + self.send_home(pool);
+            work += self.cap_of(pool).map_or(0, |_| POOL_WORK + self.yield_quotas(pool, (book, slot)));
         }
         self.summary.outage.runs_sent = self.pools.mark().journal - start;
         let outage = &self.summary.outage;
@@ -45,8 +48,8 @@ impl Side {
         let freed = effects.filter(|effect| matches!(effect.change, Change::Arrive | Change::Lapse));
         let ruled = self.summary.v2.policies.changes().into_iter().map(|(pool, _)| pool);
         for pool in BTreeSet::from_iter(freed.map(|effect| effect.pool).chain(ruled)) {
-            if pool < self.summary.outage.next_pool && self.is_shared(pool) {
-                self.summary.outage.changed.insert_mut(pool, ());
+            if self.is_shared(pool) || self.cap_of(pool).is_some() {
+                self.summary.outage.note_change(pool);
             }
         }
     }
@@ -72,6 +75,6 @@ impl Side {
             self.send(self.base, &Item::Units(Lot { pool: self.pools.name_text(pool), units }));
             self.summary.v2.pulls.urgent_sends += 1;
         }
-        SHARED_POOL_WORK + free.runs().len() + released.runs().len()
+        POOL_WORK + free.runs().len() + released.runs().len()
     }
 }

@@ -10,6 +10,7 @@ use chimera_types::{
 };
 
 use crate::channels::{Channel, ChannelHead, Commitment, Heads, Item, extend_chain};
+use crate::policy::quotas::News;
 use crate::state::side::Side;
 
 pub const IMPORT_TAG: u8 = 2;
@@ -85,8 +86,11 @@ impl Import {
     }
 
     pub fn work(&self) -> u64 {
-        // An order to revoke looks up many pools.
-        let weight = |item: &Item| if let Item::Revoke(pools, ..) = item { 1 + pools.len() / 16 } else { 1 };
+        let weight = |item: &Item| match item {
+            Item::Revoke(pools, ..) => 1 + pools.len() / 16,
+            Item::Quota(.., News::Yield(_, accounts)) => 1 + accounts.len() / 32,
+            _ => 1,
+        };
         let items: usize = self.transfers.iter().flatten().map(weight).sum();
         let work = PAIRING_WORK * self.proof.quorums.len() as u64 + ITEM_WORK * items as u64;
         // An enclosed set may need a pairing for each card, so such an import has a block to itself.

@@ -1,4 +1,4 @@
-//! How much a side's solo blocks have used of its ledger's quota, and which shared pools have yet to go home.
+//! How much a side's solo blocks have used of its ledger's quota, and which pools have yet to go home.
 
 use crate::storage::Tree;
 
@@ -13,6 +13,8 @@ pub struct Outage {
     /// The pools below this number have been sent home, but for those that have changed since.
     pub next_pool: u32,
     pub changed: Tree<u32, ()>,
+    /// The owners of some capped pool's units were unknown at the last step.
+    pub sought_owners: bool,
     /// How many runs the last block has sent. They are its last effects.
     pub runs_sent: u64,
     /// When another block should come, to send more.
@@ -22,6 +24,12 @@ pub struct Outage {
 impl Outage {
     pub fn count_block(&mut self, bytes: u64) {
         self.bytes += BLOCK_BYTES + bytes;
+    }
+
+    pub fn note_change(&mut self, pool: u32) {
+        if pool < self.next_pool {
+            self.changed.insert_mut(pool, ());
+        }
     }
 
     /// Whether a quarter of the quota is used.

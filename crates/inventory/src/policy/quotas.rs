@@ -36,15 +36,21 @@ pub enum News {
     Return(String, u32, PartitionId),
     /// A grant of nothing is a [recall](crate::state::recalls), which older rules take no notice of.
     Grant(String, u32),
+    /// In a long outage: every account is charged this much less, but for those that are listed with their own amounts.
+    Yield(u32, Vec<(String, u32)>),
 }
 
 impl News {
     pub fn is_valid(&self) -> bool {
-        !matches!(self, News::Return(account, ..) | News::Grant(account, _) if !KEY.allows(account.len()))
+        match self {
+            News::Return(account, ..) | News::Grant(account, _) => KEY.allows(account.len()),
+            News::Yield(_, listed) => listed.iter().all(|(account, _)| KEY.allows(account.len())),
+            _ => true,
+        }
     }
 
     pub fn is_for_base(&self) -> bool {
-        matches!(self, News::Report(..) | News::Return(..))
+        matches!(self, News::Report(..) | News::Return(..) | News::Yield(..))
     }
 }
 

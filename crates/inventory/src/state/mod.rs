@@ -22,3 +22,4 @@ pub mod supply;
 pub mod track;
 pub mod upgrade;
 pub mod welcome;
+pub mod yielding;

@@ -35,14 +35,14 @@ impl Side {
     }
 
     /// The units of a pool that are booked, and those that a merge may give back to their bookings.
-    fn booked_units(&mut self, pool: u32, unsettled: u64) -> (Units, Units) {
+    pub(super) fn booked_units(&mut self, pool: u32, unsettled: u64) -> (Units, Units) {
         let booked = self.pools.present(pool).to_units().without(&self.pools.free(pool).to_units());
         let (releases, effects) = self.pools.releases(pool, unsettled);
         self.pools.work += ((booked.runs().len() + effects) / RUNS_PER_WORK) as u64;
         (booked, releases.into_iter().map(|(_, run)| run).collect())
     }
 
-    fn owners<'a>(&'a self, book: &'a BookSummary) -> &'a Owners {
+    pub fn owners<'a>(&'a self, book: &'a BookSummary) -> &'a Owners {
         self.summary.solo_owners.as_ref().unwrap_or(&book.v2.owners)
     }
 
@@ -79,6 +79,20 @@ impl Side {
         }
         self.pools.work += (runs / RUNS_PER_WORK) as u64;
         released.without(&others)
+    }
+
+    /// How many of a pool's `booked` and `released` units an account must stay charged for, and whether their owners are known.
+    pub(super) fn used_by(
+        &mut self,
+        account: Option<u32>,
+        (pool, cap): (u32, &Cap),
+        (booked, released): (&Units, Units),
+        (book, slot): (&BookSummary, usize),
+    ) -> (u32, bool) {
+        let own = self.owners(book).units_of((slot, pool), cap, account);
+        let used = own.as_ref().map_or_else(|| booked.clone(), |own| own.intersection(booked));
+        let released = self.released_by(account, (pool, cap.round), released, (book, slot));
+        ((used.len() + released.without(&used).len()) as u32, own.is_some())
     }
 
     pub(super) fn tell(&mut self, to: PartitionId, (pool, round): (u32, Round), news: News) {
@@ -130,6 +144,9 @@ impl Side {
             News::Return(account, units, to)
                 if cap.is_open && self.summary.authority.accounts.contains_key(&account) =>
             {
+                if recalls {
+                    self.merge_alias(&account, &mut cap);
+                }
                 let remainder = cap.remainder(&account).saturating_add(units.into());
                 let can_grant = to == self.partition || self.summary.serves_pulls_to(to);
                 let granted = if can_grant { remainder.clamp(0, u32::MAX.into()) } else { 0 };
@@ -144,9 +161,11 @@ impl Side {
                 let share = cap.share(&account).grown(units);
                 cap.shares.insert_mut(account, share);
             }
+            News::Yield(each, listed) if cap.is_open => self.take_back(&mut cap, each.into(), listed),
             _ => return,
         }
         self.summary.v2.quotas.set(pool, cap);
+        self.summary.outage.note_change(pool);
         told.into_iter().for_each(|(to, news)| self.tell(to, (pool, round), news));
     }
 
@@ -204,11 +223,8 @@ impl Side {
             };
             let ((booked, released), Share { quota, charged, sent_ms }) =
                 (self.booked_units(pool, unsettled), cap.share(account));
-            let number = book.accounts.get(account).copied();
-            let own = self.owners(book).units_of((slot, pool), &cap, number);
-            let used = own.as_ref().map_or(booked.clone(), |own| own.intersection(&booked));
-            let released = self.released_by(number, (pool, cap.round), released, (book, slot));
-            let used = (used.len() + released.without(&used).len()) as u32;
+            let (used, is_known) =
+                self.used_by(book.accounts.get(account).copied(), (pool, &cap), (&booked, released), (book, slot));
             if self.summary.rules.proves_refusals() && self.partition == self.base {
                 self.recall((account, to), pool);
             }
@@ -220,7 +236,7 @@ impl Side {
                 self.summary.v2.quotas.set_share(pool, account, share);
                 self.tell(self.base, (pool, cap.round), News::Return(account.into(), returned, to));
                 result = Ok(());
-            } else if own.is_none() {
+            } else if !is_known {
                 result = result.or(Err(Reason::Busy));
             } else if self.pools.time_ms < sent_ms.saturating_add(TRANSIT_MS) && result == Err(Reason::MaxPerAccount) {
                 result = Err(Reason::Unsettled);

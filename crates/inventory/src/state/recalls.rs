@@ -16,29 +16,35 @@ impl Side {
     /// On the base chain: adds what has come back to the account's remainder, and asks for the rest.
     pub(super) fn recall(&mut self, (account, to): (&str, PartitionId), pool: u32) {
         let Some(mut cap) = self.summary.v2.quotas.caps.get(&pool).cloned() else { return };
-        let seal = self.summary.v2.seals.keys.get(account).map(id_of);
+        let is_sealed = self.summary.v2.seals.keys.contains_key(account);
         let peers = Vec::from_iter(self.summary.peers().filter(|&peer| peer != to));
         if peers.is_empty() || self.is_private(pool) {
             return;
         }
-        let (alias, now_ms) =
-            (seal.unwrap_or_else(|| Hash::of("chimera/3/alias", account)).to_string(), self.pools.time_ms);
-        if let Some(recalled) = cap.remainders.get(&alias).copied() {
-            let remainder = cap.remainder(account).saturating_add(recalled);
-            cap.remainders.insert_mut(account.into(), remainder);
-            cap.remainders.remove_mut(&alias);
-        }
+        let (alias, now_ms) = (self.merge_alias(account, &mut cap), self.pools.time_ms);
         let is_due = cap.shares.get(&alias).is_none_or(|last| last.sent_ms + RECALL_INTERVAL_MS <= now_ms);
         if is_due {
             cap.shares.insert_mut(alias.clone(), Share { sent_ms: now_ms, ..Share::default() });
         }
-        let (round, name) = (cap.round, if seal.is_some() { alias } else { account.into() });
+        let (round, name) = (cap.round, if is_sealed { alias } else { account.into() });
         self.summary.v2.quotas.set(pool, cap);
         for peer in peers.into_iter().filter(|_| is_due) {
             if self.summary.serves_pulls_to(peer) {
                 self.tell(peer, (pool, round), News::Grant(name.clone(), 0));
             }
         }
+    }
+
+    /// On the base chain: adds what stands under an account's alias to its remainder, and returns that alias.
+    pub(super) fn merge_alias(&self, account: &str, cap: &mut Cap) -> String {
+        let seal = self.summary.v2.seals.keys.get(account).map(id_of);
+        let alias = seal.unwrap_or_else(|| Hash::of("chimera/3/alias", account)).to_string();
+        if let Some(recalled) = cap.remainders.get(&alias).copied() {
+            let remainder = cap.remainder(account).saturating_add(recalled);
+            cap.remainders.insert_mut(account.into(), remainder);
+            cap.remainders.remove_mut(&alias);
+        }
+        alias
     }
 
     /// Answers a recall, and returns how much less the partition is charged.

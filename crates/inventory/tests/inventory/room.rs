@@ -1,6 +1,6 @@
 use chimera_inventory::{Config, Inventory, SIDE_BYTES_DEFAULT};
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Ask, Reason, Status};
+use chimera_ops::{Ask, Author, BatchSigner, Reason, Status};
 use chimera_types::{Application, Entry, Rejection};
 use serde_json::{Value, json};
 
@@ -256,14 +256,49 @@ fn no_account_can_use_up_the_quota_with_pulls_in_vain() {
     assert!(chain.app.admit(&pull_room(chain, 100)).is_ok());
 }
 
-/// A known limit: quota under a cap doesn't go home with the units, and it takes a pull to fetch it.
 #[test]
-#[should_panic = "it waits for the merge"]
-fn an_accounts_share_of_a_cap_can_be_fetched_however_long_the_outage() {
+fn in_a_long_outage_every_account_can_use_all_of_its_cap_and_no_more_without_a_pull_there() {
     let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 10);
-    set_rules(&mut world, &["room"], json!({"shared": true, "max_per_account": 8}));
-    let chain = world.main();
-    (0..40).for_each(|_| _ = chain.solo(HOTEL, vec![]));
-    let entry = batch(chain, &[pull("p", "hotel", chain.time_ms, Ask::Quota(vec![(PoolDigest::of("room"), 2)]))]);
-    assert!(chain.app.admit(&entry).is_ok(), "it waits for the merge");
+    world.stock("hotel", "room", "100-199", "hotel");
+    world.send(trip("older", 2));
+    // One is known in `hotel+rail`. The others are sealed there, and one of those has its part recalled before the outage.
+    let accounts = [(ACCOUNT, ACCOUNT_SEED, 5), ("known", 101, 8), ("sealed", 102, 8), ("recalled", 103, 8)];
+    for (ledger, (name, seed, _)) in
+        [("rail", 1), ("hotel", 1), ("hotel", 2), ("hotel", 3)].map(|(ledger, at)| (ledger, accounts[at]))
+    {
+        let identities = [secret(seed).identity()];
+        world.send(
+            json!({"op": "admit_account", "key": name, "ledger": ledger, "account": name, "identities": identities}),
+        );
+    }
+    set_rules(&mut world, &["room"], json!({"max_per_account": 8}));
+    let fetch = |world: &mut World, (name, seed, _): (&str, u8, u32), from: &str| {
+        let chain = world.chain(from);
+        let ask =
+            pull(&chain.time_ms.to_string(), "hotel", chain.time_ms, Ask::Quota(vec![(PoolDigest::of("room"), 8)]));
+        let mut signer =
+            BatchSigner::new(NETWORK.clone(), chain.id, Author::Account(name.into()), secret(seed).clone());
+        chain.commit(vec![signer.seal(0, &[ask]).0]);
+    };
+    fetch(&mut world, accounts[3], "hotel");
+    assert_eq!(world.send(trip("newer", 1)).status, Status::Committed);
+    split(world.main(), HOTEL, &[amend("cancel", "may be voided", "newer")]);
+    (0..40).for_each(|_| _ = world.main().solo(HOTEL, vec![]));
+
+    let pass = |world: &mut World, from, to| {
+        world.imports(HOTEL, from, to).into_iter().for_each(|entry| _ = world.chain(to).commit(vec![entry]))
+    };
+    pass(&mut world, "hotel+rail", "hotel");
+    for account @ (name, seed, left) in accounts {
+        for source in ["air+hotel", "air+hotel+rail"].repeat(2) {
+            [source, "hotel"].into_iter().for_each(|from| fetch(&mut world, account, from));
+            [("hotel", source), (source, "hotel")].into_iter().for_each(|(from, to)| pass(&mut world, from, to));
+        }
+        let statuses = [left, 1].map(|count| {
+            let legs = json!([{"ledger": "hotel", "pools": ["room"], "count": count}]);
+            let (chain, op) = (world.chain("hotel"), json!({"op": "book", "key": count.to_string(), "legs": legs}));
+            chain.send_batch(chain.batch_by(Author::Account(name.into()), seed, std::slice::from_ref(&op)), &op).status
+        });
+        assert_eq!(statuses, [Status::Committed, if left < 8 { Status::Pending } else { Status::Refused }], "{name}");
+    }
 }
