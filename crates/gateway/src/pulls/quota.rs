@@ -12,7 +12,6 @@ use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Ask, Holding, Reason};
 use chimera_types::LedgerId;
 
-use super::gains::Watch;
 use super::sender::Heard;
 use super::task::{Peers, PullTask, Step};
 use crate::view::Context;
@@ -70,8 +69,7 @@ impl PullTask {
         self.round.is_uncounted |= !heard.is_counted;
         self.round.has_hope |= pools.iter().any(|pool| app.has_unsettled_releases(ledger, pool));
         for &(pool, count) in &heard.held {
-            let count =
-                count.saturating_sub(self.round.watches.get(&(here, (ledger, pool))).map_or(count, Watch::gained));
+            let count = self.round.watches.get(&(here, (ledger, pool))).map_or(0, |watch| watch.held_throughout(count));
             let holding = self.round.holdings.entry((ledger, pool)).or_default();
             if here == self.home {
                 holding.here = count;
