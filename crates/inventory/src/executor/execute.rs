@@ -146,8 +146,8 @@ impl Inventory {
                 pruned = if market.prune(pace) { pace.records() } else { 0 };
                 market.recount(pace);
                 market.expire();
-                market.find_owners();
             }
+            market.find_owners();
         }
         let mut footprint = Footprint::default();
         if parts.len() < self.sides.len() && rules.lets_holds_lapse() {

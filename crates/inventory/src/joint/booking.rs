@@ -38,8 +38,11 @@ impl Market<'_> {
             let pools = if let Body::Book(bundle) = body { bundle.pools.len() } else { 0 };
             let own = numbers.split_off(..pools).unwrap_or_default();
             let subject = Subject { author: permissions.author, key, operation, kind: body.kind() };
-            let answered = match self.has_lapsed_holds() || (rules.meters_work() && meter.puts_off()) {
+            let answered = match rules.meters_work() && meter.puts_off() {
                 true => Err(Reason::Busy),
+                false if self.has_lapsed_holds() && self.touches_lapsed_hold(permissions.account, body, own) => {
+                    Err(Reason::Busy)
+                }
                 false if self.predates_booking(permissions.account, body, commands.date_ms) => Err(Reason::Busy),
                 false => self.answer(permissions, (&subject, body, own, probe), leaves.next_index(), &mut answer),
             };
@@ -200,7 +203,7 @@ impl Market<'_> {
     fn may_be_for_overdue_holds(&self, reason: Reason) -> bool {
         matches!(reason, Reason::SoldOut | Reason::UnitUnavailable | Reason::AccountLimit | Reason::MaxPerAccount)
             && self.book.summary.rules.refusals_await_expiries()
-            && self.book.has_overdue_holds()
+            && (self.book.has_overdue_holds() || self.has_lapsed_holds())
     }
 
     fn replace_and_take(

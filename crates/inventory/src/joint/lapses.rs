@@ -2,17 +2,20 @@
 //!
 //! A confirmation commits only in a block that every ledger decides. So a solo ledger whose chain has none for a hold
 //! knows that none can commit before the next merge. It lets the hold *lapse*: its own units come free at once, and the
-//! blocks after the merge end the hold on every ledger before any account's command runs.
+//! blocks after the merge end the hold on every ledger before any command on it or on those units' pools runs.
 
 use std::collections::BTreeSet;
 
 use chimera_ops::BookingState;
+use chimera_ops::codec::Var;
+use chimera_ops::wire::Body;
 
 use crate::joint::Market;
+use crate::joint::options::{Offer, offers};
 use crate::policy::expiry::{EXPIRY_POOLS_MAX, GAP_DIVISOR, GAP_MS_MIN, LAPSE_WAIT_MS};
 use crate::pools::change::Change;
 use crate::records::Records;
-use crate::records::format::Ordinal;
+use crate::records::format::{Name, Ordinal};
 use crate::records::live::{Live, only_in};
 use crate::state::book::Book;
 use crate::state::holds::Turn;
@@ -82,6 +85,7 @@ impl Side {
         };
         for held in freed.iter().filter(|held| held.ledger == self.ledger) {
             self.pools.change(held.pool.0 as u32, Change::Lapse, &held.units);
+            self.summary.lapses.note_pool(held.pool.0 as u32);
         }
         Some(hold.holds().len() + partner.map_or(0, |partner| partner.holds().len()))
     }
@@ -114,8 +118,28 @@ impl Market<'_> {
         None
     }
 
-    /// Until those have ended, a unit may be free and yet in an open hold, so nothing else touches the book.
+    /// Until those have ended, a unit may be free and yet in an open hold, so no pass changes the book.
     pub fn has_lapsed_holds(&self) -> bool {
         self.book.summary.next_lapsed.is_some()
+    }
+
+    /// Whether a command could take such a unit, or names such a hold or its partner.
+    pub fn touches_lapsed_hold(&self, account: Var, body: &Body, numbers: &[u32]) -> bool {
+        let has_freed = |offer: Offer| {
+            let lapses = &self.sides[self.slot(offer.choice.ledger)].state.summary.lapses;
+            offer.numbers.iter().any(|&pool| lapses.has_freed(pool))
+        };
+        let key = match body {
+            Body::Book(bundle) if offers(bundle, numbers).any(has_freed) => return true,
+            Body::Book(bundle) => bundle.replaces.as_deref(),
+            other => other.booking(),
+        };
+        let named =
+            key.and_then(|key| Live::find(&self.book.records, Name { account, key: key.clone() }, Ordinal::MAX).ok());
+        named.is_some_and(|named| self.partner(&named).iter().chain([&named]).any(|hold| self.has_lapsed(hold)))
+    }
+
+    pub fn has_lapsed(&self, hold: &Live) -> bool {
+        self.sides.iter().any(|side| side.state.summary.lapses.contains(hold.ordinal))
     }
 }

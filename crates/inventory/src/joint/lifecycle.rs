@@ -71,8 +71,7 @@ impl Market<'_> {
             }
             _ => self.uncount(ending[0], staying),
         }
-        let has_lapsed = |hold: &Live| self.sides.iter().any(|side| side.state.summary.lapses.contains(hold.ordinal));
-        if !ending.iter().copied().chain(staying).any(has_lapsed) {
+        if !ending.iter().copied().chain(staying).any(|hold| self.has_lapsed(hold)) {
             self.free(&ended);
         } else {
             // On a side where a hold has lapsed, it has no units left.

@@ -14,7 +14,7 @@ pub const LAPSE_WAIT_MS: u64 = 2 * CLOCK_TOLERANCE_MS + OVERDUE_GRACE_MS;
 /// the last joint block. That makes about 800 in the day that the longest hold lasts.
 pub const GAP_MS_MIN: u64 = 1_000;
 pub const GAP_DIVISOR: u64 = 100;
-/// About what a side keeps for each hold that has lapsed.
+/// About what a side keeps for each hold that has lapsed, and for each pool of those.
 pub const LAPSE_BYTES: u64 = 128;
 /// One block expires holds until it has released units of this many pools. The rest wait for the next.
 pub const EXPIRY_POOLS_MAX: usize = 20_000;
@@ -34,6 +34,8 @@ pub struct Lapses {
     /// Every solo block keeps a copy, so the copies share their nodes.
     holds: RedBlackTreeSetSync<Ordinal>,
     newest_first: ListSync<Ordinal>,
+    /// Those in which their units came free.
+    pools: RedBlackTreeSetSync<u32>,
     /// The height of the block that ended the last of them. It may yet be voided, so they stay until it is settled.
     ended_at: Option<Height>,
     /// The latest time of a block in which one lapsed.
@@ -66,6 +68,16 @@ impl Lapses {
         (self.ended_at, self.time_ms) = (None, self.time_ms.max(time_ms));
     }
 
+    pub fn note_pool(&mut self, pool: u32) {
+        if !self.has_freed(pool) {
+            self.pools.insert_mut(pool);
+        }
+    }
+
+    pub fn has_freed(&self, pool: u32) -> bool {
+        self.pools.contains(&pool)
+    }
+
     /// A reader's time by which they are all overdue, unless the blocks up to `standing` have ended them.
     pub fn overdue_at_ms(&self, standing: Height) -> Option<u64> {
         let are_open = !self.holds.is_empty() && self.ended_at.is_none_or(|ended_at| ended_at > standing);
@@ -77,8 +89,9 @@ impl Lapses {
         (self.ended_at, self.due_ms) = (height, None);
     }
 
+    /// Of holds and pools.
     pub fn count(&self) -> u64 {
-        self.holds.size() as u64
+        (self.holds.size() + self.pools.size()) as u64
     }
 
     /// When another solo block should come for the holds' sake.

@@ -213,17 +213,33 @@ fn making_accounts_known_in_a_partition_costs_no_more_for_its_many_caps() {
     assert!(many < 4 * few, "{many:?} against {few:?}");
 }
 
-/// A known bug: every account waits one block for each 20,000 pools of holds that have lapsed, whoever's they are.
-#[test]
-#[should_panic(expected = "a rival's lapsed holds put the booking off")]
-fn after_a_merge_a_booking_waits_for_no_other_accounts_lapsed_holds() {
+/// The first block after a merge that has three blocks' worth of a rival's lapsed holds to end.
+fn book_amid_lapsed_holds(op: Value) -> Outcome {
     let mut world = with_wide_holds(200, 1);
     admit_modest(&mut world);
     let chain = world.main();
     let late = chain.time_ms + 60_000 + LAPSE_WAIT_MS;
     (0..3).for_each(|_| lapsing::solo_at(chain, HOTEL, late));
     lapsing::merge(chain);
-    let booking = chain.batch_by(Author::Account("modest".into()), 9, &[trip("a", 1)]);
-    let outcome = chain.send_batch(booking, &trip("a", 1));
-    assert_ne!(outcome.reason, Some(Reason::Busy), "a rival's lapsed holds put the booking off");
+    let outcome = chain.send_batch(chain.batch_by(Author::Account("modest".into()), 9, std::slice::from_ref(&op)), &op);
+    assert_eq!(chain.app.due_ms(), Some(0));
+    (0..3).for_each(|_| _ = chain.commit(vec![]));
+    assert_eq!(chain.pool(RAIL, "seat")[1], if outcome.reason.is_none() { "0" } else { "" });
+    outcome
+}
+
+#[test]
+fn after_a_merge_a_booking_waits_for_no_other_accounts_lapsed_holds() {
+    assert_eq!(book_amid_lapsed_holds(trip("a", 1)).reason, None);
+    let mut held_seat = trip("b", 1);
+    held_seat["legs"][1] = json!({"ledger": "rail", "pools": ["seat"], "units": [199]});
+    assert_eq!(book_amid_lapsed_holds(held_seat).reason, Some(Reason::Busy));
+}
+
+#[test]
+#[should_panic(expected = "a rival's lapsed holds put the booking off")]
+fn after_a_merge_a_booking_waits_for_no_lapsed_holds_of_its_own_pools() {
+    let mut op = trip("a", 1);
+    op["legs"][0]["pools"] = json!(["p0"]);
+    assert_ne!(book_amid_lapsed_holds(op).reason, Some(Reason::Busy), "a rival's lapsed holds put the booking off");
 }
