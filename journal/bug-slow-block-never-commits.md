@@ -9,7 +9,7 @@ its execution began, so voters refused it as too old. And the next proposal grew
 
 **The fix.** No voting rule has changed, so a leader can move time no further than before.
 
-- Once several leaders with over a third of a ledger's weight have come back from long stalls, the margin is twice their length, without limit. One of them is correct, so faulty ones can't feign that.
+- Once several leaders with over a third of a ledger's weight have come back from long stalls, the margin is twice their length. It had no limit [at first](bug-common-stalls-never-forgotten.md). One of them is correct, so faulty ones can't feign that.
 - A leader with such a margin holds each new block until its next turn, when it sees how long that took. If the time is off, it executes the block again, dated ahead.
 - It then waits for the polka before it makes the next block.
 
@@ -25,5 +25,5 @@ its execution began, so voters refused it as too old. And the next proposal grew
 **What it cost.** Such a block commits after 5 to 18 times its execution time in networks of 4 to 11, since a third of the weight must try first. A large network needs more terms. Until two
 seconds after that commit, a leader that really hangs is awaited for twice the block's time. Two leaders of four that are paused one right after the other have the same effect.
 
-**Tests.** `slow_blocks.rs` in the scenarios of `consensus`, and `stalls_of_any_length_count_once_over_a_third_of_its_own_ledger_has_had_them`. Time stands still while a replica of the
+**Tests.** `slow_blocks.rs` in the scenarios of `consensus`, and `long_stalls_count_once_over_a_third_of_its_own_ledger_has_had_them`. Time stands still while a replica of the
 seeded simulator works, so that has no slow blocks.

@@ -43,12 +43,14 @@ pub const MARGIN_MIN: Duration = ms(100);
 pub const MARGIN_MAX: Duration = ms(2_000);
 /// Peers can make it that long at most. A replica's own stalls count up to this length, for twice as long a margin.
 pub const OWN_STALL_MAX: Duration = ms(4_000);
+/// The same for the stalls that leaders have in common, while nothing is decided.
+pub const COMMON_STALL_MAX: Duration = ms(30_000);
 /// The most that a leader can make its members' margin, and for how long after its heartbeat.
 pub const ANNOUNCED_MARGIN_MAX: Duration = ms(1_000);
 pub const ANNOUNCEMENT_LIFETIME: Duration = ms(2_000);
 /// Two leaders within this time that had only stalled show that the margin is too short.
 pub const MISJUDGMENT_LIFETIME: Duration = ms(10_000);
-/// A leader that keeps its pace for this long after a commit shows that the long stalls of the last ones are over.
+/// A leader that keeps its pace for this long after a decision shows that the long stalls of the last ones are over.
 pub const STEADY_AFTER: Duration = ms(2_000);
 /// How long a peer stays suspected after the last probe or broken connection.
 pub const SUSPICION_LIFETIME: Duration = ms(3_000);

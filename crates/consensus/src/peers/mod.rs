@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use chimera_types::{Identity, LedgerId, Position};
+use chimera_types::{Ballot, Identity, LedgerId, Position};
 
 use self::stalls::{CommonStalls, GROWTH_MAX, Longest, OwnStalls};
 use crate::Message;
@@ -35,6 +35,8 @@ struct Peer {
     /// When it was first heard on the connection that it has now, and last heard at all.
     connected_at: Option<Duration>,
     heard_at: Option<Duration>,
+    /// The sum of this replica's own delays by then.
+    own_lateness: Duration,
     /// Its connection has broken since.
     broken: bool,
     /// When it should have answered the oldest probe, and when it was last probed or found broken.
@@ -46,6 +48,8 @@ struct Peer {
     heartbeat_due: Option<Duration>,
     slack: Duration,
     leads: bool,
+    /// This replica was solo when the peer last began to lead.
+    led_solo: bool,
     /// Its last heartbeat in this ballot said so.
     dormant: bool,
     /// It has just succeeded another leader. Until when that excuses it, once its heartbeats have begun.
@@ -65,7 +69,10 @@ pub(crate) struct FailureDetector {
     ambient_delay: Duration,
     /// The longest that a leader's heartbeat has been overdue lately.
     stall: Longest,
-    common_stalls: CommonStalls,
+    /// Those of joint ballots, and those of solo rounds. Quick blocks of one kind say nothing about the other.
+    common_stalls: [CommonStalls; 2],
+    /// None of this replica's ledgers is in a joint ballot.
+    is_solo: bool,
     own_stalls: OwnStalls,
     /// The last leader that came back after counting as silent, and when.
     misjudged: Option<(Identity, Duration)>,
@@ -80,8 +87,9 @@ impl FailureDetector {
         let now = cx.now.monotonic;
         let peer = self.peers.entry(from).or_default();
         // A leader whose ballot has ended sends no heartbeats either, so only a time without any message counts.
+        let lost = self.own_stalls.lateness - std::mem::replace(&mut peer.own_lateness, self.own_stalls.lateness);
         if let Some(since) = peer.heartbeat_due.zip(peer.heard_at).map(|(due, heard_at)| due.max(heard_at)) {
-            self.common_stalls.note(cx, from, now.saturating_sub(since + self.own_stalls.lost_since(since)));
+            self.common_stalls[usize::from(peer.led_solo)].note(cx, from, now.saturating_sub(since + lost));
         }
         (peer.heard_at, peer.broken, peer.answer_due) = (Some(now), false, None);
         peer.connected_at.get_or_insert(now);
@@ -102,7 +110,6 @@ impl FailureDetector {
         {
             let slack = std::mem::replace(&mut peer.slack, promised - interval);
             self.note_stall(cx, from, (now + slack).saturating_sub(due));
-            self.common_stalls.on_heartbeat(now);
         }
     }
 
@@ -148,9 +155,24 @@ impl FailureDetector {
         self.stall.raise(counted, now);
     }
 
-    /// A block that is no merge has been committed, or a joint leader says that it has none to make.
+    /// A block that is no merge has been committed.
     pub fn on_commit(&mut self, cx: &Context) {
-        self.common_stalls.on_commit(cx.now.monotonic);
+        self.common_stalls[0].on_decided(cx.now.monotonic);
+    }
+
+    pub fn on_solo_decision(&mut self, cx: &Context, ledger: LedgerId) {
+        if cx.mine().contains(&ledger) {
+            self.common_stalls[1].on_decided(cx.now.monotonic);
+        }
+    }
+
+    /// A ballot's leader, which may be this replica, has sent a heartbeat.
+    pub fn on_pace_kept(&mut self, cx: &Context, ballot: &Ballot, idle: bool) {
+        self.common_stalls[usize::from(!ballot.is_joint())].on_heartbeat(idle, cx.now.monotonic);
+    }
+
+    pub fn set_solo(&mut self, is_solo: bool) {
+        self.is_solo = is_solo;
     }
 
     /// The driver should begin the next turn then. If it is late, this replica has stalled.
@@ -160,7 +182,7 @@ impl FailureDetector {
 
     pub fn on_clock(&mut self, cx: &Context) {
         let stall = self.own_stalls.on_clock(cx.now.monotonic);
-        self.common_stalls.note(cx, cx.me, stall);
+        self.common_stalls[usize::from(self.is_solo)].note(cx, cx.me, stall);
     }
 
     pub fn on_vote_logged(&mut self, cx: &Context, position: Position) {
@@ -174,7 +196,8 @@ impl FailureDetector {
 
     /// The margin by the stalls that faulty peers can't feign.
     fn proven_margin(&self, cx: &Context) -> Duration {
-        STALLS_PER_MARGIN * self.own_stalls.longest(cx.now.monotonic).max(self.common_stalls.get(cx.now.monotonic))
+        let (common, now) = (&self.common_stalls[usize::from(self.is_solo)], cx.now.monotonic);
+        STALLS_PER_MARGIN * self.own_stalls.longest(now).max(common.get(now))
     }
 
     /// When a wait that began `since` has lasted for this `length`, not counting this replica's last stall.
@@ -205,7 +228,7 @@ impl FailureDetector {
                 now + self.time_to_answer(cx, &leader) + if cold { cx.config.timing.timeout } else { HEARTBEAT };
             let peer = self.peers.entry(leader).or_default();
             if !std::mem::replace(&mut peer.leads, true) || fresh.contains(&leader) {
-                peer.dormant = false;
+                (peer.dormant, peer.led_solo) = (false, self.is_solo);
                 (peer.heartbeat_due, peer.slack, peer.slow_answers) = (Some(first_due), Duration::ZERO, (0, now));
                 peer.takeover = follows_another.then_some(None);
             }
@@ -363,8 +386,8 @@ impl FailureDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::durations::STALL_HALF_LIFE;
-    use crate::testing::{context, peer};
+    use crate::durations::{STALL_HALF_LIFE, STEADY_AFTER};
+    use crate::testing::{A, context, joint_ballot, peer, solo_ballot};
 
     fn ms(count: u64) -> Duration {
         Duration::from_millis(count)
@@ -443,7 +466,7 @@ mod tests {
     }
 
     #[test]
-    fn stalls_of_any_length_count_once_over_a_third_of_its_own_ledger_has_had_them() {
+    fn long_stalls_count_once_over_a_third_of_its_own_ledger_has_had_them() {
         let (mut cx, mut detector) = watching();
         let margins = [1, 4, 5, 1, 2].map(|leader| {
             detector.watch(&cx, &[peer(leader)], &[peer(leader)]);
@@ -464,6 +487,60 @@ mod tests {
         detector.on_message(&cx, peer(1));
         detector.on_heartbeat(&cx, peer(1), HEARTBEAT, HEARTBEAT);
         assert_eq!(detector.margin(&cx), 3 * MARGIN_MIN);
+    }
+
+    /// Validators 1 and 2 lead in turn, and each sends no heartbeat for so many periods, but a message after each.
+    fn after_two_leaders_without_heartbeats(periods: u32, period: Duration) -> (Context, FailureDetector) {
+        let (mut cx, mut detector) = watching();
+        for leader in [peer(1), peer(2)] {
+            detector.watch(&cx, &[leader], &[leader]);
+            cx.now.monotonic = detector.overdue_at(&cx, &leader).unwrap();
+            for _ in 0..periods {
+                cx.now.monotonic += period;
+                detector.on_message(&cx, leader);
+            }
+        }
+        (cx, detector)
+    }
+
+    #[test]
+    fn a_leader_that_sends_other_messages_has_not_stalled() {
+        let (cx, detector) = after_two_leaders_without_heartbeats(10, ms(1_000));
+        assert_eq!(detector.margin(&cx), MARGIN_MIN);
+    }
+
+    #[test]
+    fn the_margin_for_common_stalls_is_a_minute_at_most_and_longer_ones_are_outages() {
+        for (stall, margin) in [(ms(50_000), ms(60_000)), (ms(300_000), MARGIN_MIN)] {
+            let (cx, detector) = after_two_leaders_without_heartbeats(1, stall);
+            assert_eq!(detector.margin(&cx), margin);
+        }
+    }
+
+    #[test]
+    fn stalls_of_joint_leaders_neither_count_nor_end_in_a_solo_round() {
+        let (mut cx, mut detector) = after_two_leaders_without_heartbeats(1, ms(10_000));
+        detector.set_solo(true);
+        assert_eq!(detector.margin(&cx), MARGIN_MIN);
+        detector.set_solo(false);
+        for (ballot, ends) in [(solo_ballot(A, 1), false), (joint_ballot(1), true)] {
+            detector.on_pace_kept(&cx, &ballot, true);
+            cx.now.monotonic += STEADY_AFTER;
+            detector.on_pace_kept(&cx, &ballot, false);
+            assert_eq!(detector.margin(&cx) == MARGIN_MIN, ends);
+        }
+    }
+
+    #[test]
+    fn a_pause_of_everyone_is_no_stall_of_the_leader_although_a_short_delay_follows_it() {
+        let (mut cx, mut detector) = watching();
+        for delay in [ms(20_000), ms(60)] {
+            detector.expect_turn(&cx, cx.now.monotonic);
+            cx.now.monotonic += delay;
+            detector.on_clock(&cx);
+        }
+        detector.on_message(&cx, peer(1));
+        assert!(detector.margin(&cx) <= 3 * MARGIN_MIN);
     }
 
     #[test]

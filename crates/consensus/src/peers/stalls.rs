@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use chimera_types::{Identity, Position};
 
+use super::STALLS_PER_MARGIN;
 use crate::context::Context;
-use crate::durations::{MARGIN_MAX, MARGIN_MIN, OWN_STALL_MAX, STALL_HALF_LIFE, STEADY_AFTER};
+use crate::durations::{COMMON_STALL_MAX, MARGIN_MAX, MARGIN_MIN, OWN_STALL_MAX, STALL_HALF_LIFE, STEADY_AFTER};
 
 /// A long stall is rare even on a starved machine, so it is remembered for this many times its length, by half.
 const HALF_LIFE_PER_LENGTH: u32 = 10;
@@ -44,24 +45,25 @@ impl Longest {
 }
 
 /// Stalls too long to forgive any one leader. Once leaders with over a third of a ledger's weight have come back from such,
-/// one of them is correct, and the work or the machines are that slow. No limit applies then, since another leader would
-/// do no better. It all ends when a leader keeps its pace after a commit.
+/// one of them is correct, and the work or the machines are that slow. Another leader would do no better then.
+/// It all ends when a leader keeps its pace after a decision.
 #[derive(Default)]
 pub(super) struct CommonStalls {
     /// The longest of each leader and of this replica, and when it ended.
     by_leader: BTreeMap<Identity, (Duration, Duration)>,
     common: Longest,
-    /// The first commit since the last stall, or a leader's word that nothing waits for one.
-    committed_at: Option<Duration>,
+    /// The first decision since the last stall, or a leader's word that nothing waits for one.
+    decided_at: Option<Duration>,
 }
 
 impl CommonStalls {
     pub fn note(&mut self, cx: &Context, leader: Identity, length: Duration) {
-        if length < MARGIN_MAX {
+        // One that no margin would cover was an outage.
+        if !(MARGIN_MAX..STALLS_PER_MARGIN * COMMON_STALL_MAX).contains(&length) {
             return;
         }
         let (now, committee) = (cx.now.monotonic, &cx.members.everyone().committee);
-        self.committed_at = None;
+        self.decided_at = None;
         self.by_leader.retain(|_, (length, at)| now < *at + MEMORY_PER_LENGTH * *length);
         let longest = self.by_leader.entry(leader).or_default();
         *longest = (length, now).max(*longest);
@@ -72,15 +74,18 @@ impl CommonStalls {
             stalled.count() > 1 && cx.mine().iter().any(|ledger| vouched.contains(ledger))
         };
         let common = self.by_leader.values().map(|&(length, _)| length).filter(is_common).max();
-        self.common.raise(common.unwrap_or_default(), now);
+        self.common.raise(common.unwrap_or_default().min(COMMON_STALL_MAX), now);
     }
 
-    pub fn on_commit(&mut self, now: Duration) {
-        self.committed_at.get_or_insert(now);
+    pub fn on_decided(&mut self, now: Duration) {
+        self.decided_at.get_or_insert(now);
     }
 
-    pub fn on_heartbeat(&mut self, now: Duration) {
-        if self.committed_at.is_some_and(|at| now >= at + STEADY_AFTER) {
+    pub fn on_heartbeat(&mut self, idle: bool, now: Duration) {
+        if idle {
+            self.on_decided(now);
+        }
+        if self.decided_at.is_some_and(|at| now >= at + STEADY_AFTER) {
             *self = CommonStalls::default();
         }
     }
@@ -101,6 +106,8 @@ pub(super) struct OwnStalls {
     longest: Longest,
     /// The last stall that counted, from when until when.
     last: (Duration, Duration),
+    /// How late all turns have been together.
+    pub lateness: Duration,
 }
 
 impl OwnStalls {
@@ -113,6 +120,7 @@ impl OwnStalls {
         let Some(due) = self.turn_due.get().filter(|&due| due < now) else { return Duration::ZERO };
         self.turn_due.set(Some(now));
         self.note(due, now);
+        self.lateness += now - due;
         now - due
     }
 

@@ -74,6 +74,10 @@ impl<D: Disk> Learner<'_, D> {
         for &ledger in cert.ledgers().iter().filter(|&&ledger| self.chain.would_raise(cert.statement(), ledger)) {
             self.pacemaker.on_polka(self.cx, ledger);
         }
+        let Statement { kind, ballot, .. } = cert.statement();
+        if *kind == Kind::TwoA && !ballot.is_joint() {
+            self.detector.on_solo_decision(self.cx, ballot.sets[0].ledger);
+        }
         self.chain.raise_decision(&cert);
         if self.chain.tree().contains(&cert.statement().block) {
             return Some(cert);

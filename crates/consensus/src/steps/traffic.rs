@@ -103,9 +103,7 @@ impl Traffic<'_> {
             self.detector.on_announced_margin(cx, announced);
         }
         self.detector.on_heartbeat(cx, from, interval, promised);
-        if heartbeat.idle && ballot.is_joint() {
-            self.detector.on_commit(cx);
-        }
+        self.detector.on_pace_kept(cx, ballot, heartbeat.idle);
         for ledger in ballot.ledgers() {
             self.pacemaker.on_heartbeat(cx, ledger, heartbeat.handoff);
             self.offers.on_heartbeat(ledger, heartbeat.tip);
@@ -153,6 +151,7 @@ impl Traffic<'_> {
             served.map(|&ledger| self.pacemaker.leader(cx, ledger)).collect()
         };
         let (watched, fresh) = (leaders(cx.ledgers()), leaders(ledgers));
+        self.detector.set_solo(cx.served().iter().all(|&ledger| self.pacemaker.view(ledger).1 > 0));
         self.detector.watch(cx, &watched, &fresh);
         fresh
     }

@@ -45,3 +45,29 @@ fn a_silent_leader_is_soon_replaced_again_once_blocks_are_quick() {
     // Validators still allow up to 8 s for their own stalls, but not twice the block's time.
     assert!(cluster.commits_within(10_000), "{:?}", cluster.notes);
 }
+
+/// Cuts A's leader off until A has decided an entry without it, and for `least_ms`. Returns how long the entry took.
+fn pause_leader(cluster: &mut Cluster, least_ms: u64) -> u64 {
+    let (leader, mut waited_ms) = (cluster.leader(), 0);
+    cluster.cut.insert(leader);
+    let own = cluster.submit(Command::Own(A, cluster.clock().wall_ms));
+    while cluster.proven(&own).is_none() && waited_ms < 100_000 {
+        cluster.run(100);
+        waited_ms += 100;
+    }
+    cluster.run(least_ms.saturating_sub(waited_ms));
+    cluster.cut.remove(&leader);
+    waited_ms
+}
+
+#[test]
+fn a_ledger_whose_partner_is_dark_forgets_the_stalls_of_its_leaders() {
+    let mut cluster = disjoint();
+    (4..8).for_each(|index| cluster.kill(index));
+    cluster.submit(Command::Own(A, 0));
+    for _ in 0..6 {
+        cluster.run(5_000);
+        let waited_ms = pause_leader(&mut cluster, 12_000);
+        assert!(waited_ms <= 2_500, "{waited_ms}");
+    }
+}
