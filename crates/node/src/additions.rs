@@ -9,31 +9,45 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use borsh::BorshSerialize;
 use chimera_ops::Proposal;
-use chimera_types::{Epoch, Hash, Height, LedgerId, Network};
+use chimera_types::{Addition, Epoch, Hash, LedgerId, Network, PartitionId, SetId, ValidatorSet};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::data_dir::{ADDITIONS, DataDir};
 use crate::files::{self, Existing, PRIVATE, Stored};
-use crate::{directory_path, read_directory};
+use crate::{Replica, directory_path, read_directory};
 
-/// Where a base chain stood once this disk had caught up with it. A recovery may use a height again, but not an epoch.
+/// Where a base chain stood once this disk had caught up with it.
 #[derive(Clone, PartialEq, Serialize, Deserialize, BorshSerialize)]
 pub(crate) struct Sighting {
-    pub ledger: LedgerId,
-    pub epoch: Epoch,
-    pub height: Height,
+    ledger: LedgerId,
+    epoch: Epoch,
+    /// The block that began the epoch. A recovery from an older one uses its number again.
+    handover: Option<Hash>,
+    /// The last place in the directory for which the ledger had approved any addition.
+    approved: Option<PartitionId>,
 }
 
 impl Sighting {
-    fn precedes(&self, network: &Network, proposal: &Proposal) -> bool {
-        let approval = || {
-            let certificate =
-                proposal.approvals.get(&network.ledger(self.ledger).name)?.outcome.certificate.as_ref()?;
-            let epoch = proposal.addition.sets.get(usize::from(self.ledger))?.id.epoch;
-            Some((epoch, certificate.proof.as_ref()?.header.draft.height))
-        };
-        approval() > Some((self.epoch, self.height))
+    pub fn of(replica: &Replica, ledger: LedgerId) -> Sighting {
+        Sighting {
+            ledger,
+            epoch: replica.sets().latest(ledger).id.epoch,
+            handover: replica.sets().last_handover(ledger).map(|handover| handover.header.hash()),
+            approved: replica.app().last_approval(ledger).map(|(partition, ..)| partition),
+        }
+    }
+
+    /// Whether the ledger had yet to approve the addition. No certificate can tell, since an approval may be given again.
+    fn precedes(&self, addition: &Addition, directory: &[Arc<Proposal>]) -> bool {
+        let (ledger, approvals) = (self.ledger, directory.iter().flat_map(|proposal| proposal.approvals.values()));
+        let is_of_this_chain = (approvals.flat_map(|approval| &approval.handovers))
+            .filter(|handover| handover.set.id == SetId { ledger, epoch: self.epoch })
+            .all(|handover| Some(handover.header.hash()) == self.handover);
+        // A ledger approves an addition first in the epoch that this names.
+        let is_earlier =
+            |set: &Arc<ValidatorSet>| (self.epoch, self.approved) < (set.id.epoch, Some(addition.partition));
+        is_of_this_chain && addition.sets.get(usize::from(ledger)).is_some_and(is_earlier)
     }
 }
 
@@ -114,11 +128,9 @@ impl Additions {
         })?;
         let proposals = read_directory(&directory_path(&self.genesis))?.additions;
         for addition in &network.additions()[first..] {
-            let is_later = |proposal: &Arc<Proposal>| {
-                let all_precede = || tenure.sightings.iter().all(|sighting| sighting.precedes(&network, proposal));
-                proposal.addition == *addition && !tenure.sightings.is_empty() && all_precede()
-            };
-            if tenure.is_first_disk || proposals.iter().any(is_later) {
+            let is_listed = proposals.iter().any(|proposal| proposal.addition == *addition);
+            let all_precede = tenure.sightings.iter().all(|sighting| sighting.precedes(addition, &proposals));
+            if tenure.is_first_disk || (is_listed && !tenure.sightings.is_empty() && all_precede) {
                 data.mark_born(addition.partition)?;
             }
         }

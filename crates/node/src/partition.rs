@@ -247,8 +247,7 @@ impl<H: Hook> Partition<H> {
         let news = self.handle_outputs()?;
 
         if let Some(ledger) = self.unsighted.take_if(|ledger| self.replica.has_started(*ledger)) {
-            let (epoch, height) = (self.replica.sets().latest(ledger).id.epoch, self.replica.decided(ledger).0);
-            self.launcher.additions.note(Sighting { ledger, epoch, height })?;
+            self.launcher.additions.note(Sighting::of(&self.replica, ledger))?;
         }
         self.storage.scrub(self.replica.disk_mut(), now.monotonic)?;
         self.report.turn(&self.replica, &self.endpoint, now.monotonic);

@@ -49,6 +49,15 @@ fn a_disk_that_began_after_the_approval_counts_as_lost_in_the_new_partition() {
 }
 
 #[test]
+fn it_does_so_even_if_the_approval_is_then_given_again() {
+    let mut site = Site::up(&["a", "b", "c", "d"]);
+    approve_ferry(&site);
+    replace_machine(&mut site);
+    approve_by_all(&site, "ferry.proposal.json", &["hotel", "rail"], "");
+    assert_eq!(standing_in_ferry(&site), "Lost");
+}
+
+#[test]
 fn a_disk_that_had_caught_up_before_the_approval_has_never_voted_there() {
     let mut site = Site::up(&["a", "b", "c", "d"]);
     replace_machine(&mut site);
