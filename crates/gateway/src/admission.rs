@@ -14,6 +14,8 @@ pub const BULKY_WORK_MIN: u64 = 256;
 /// Bulky operations have this much room of their own, and use no other. The largest goes alone, and so can delay the
 /// ordinary ones in its block but never build a queue before them.
 pub const BULKY_WORK_IN_FLIGHT_MAX: u64 = 24_000;
+/// What a followed feed keeps while it waits for a change, whatever its page may hold. That makes room for 10,000.
+pub const FOLLOWER_WORK: u64 = 50;
 pub const BYTES_IN_FLIGHT_MAX: u64 = 32 << 20;
 /// Under overload, admission keeps operations from waiting much longer than this.
 const WAIT_TARGET_MS: u64 = 750;
@@ -35,7 +37,10 @@ pub struct Gates {
     pub writes: Arc<Gate>,
     /// Only the account uses it.
     pub bulky_writes: Arc<Gate>,
+    /// Anybody's reads of this ledger's pools.
     pub reads: Arc<Gate>,
+    /// This party's reads of its bookings, accounts and feed.
+    pub own_reads: Arc<Gate>,
 }
 
 /// An operation's share of a gate, until it is dropped.
@@ -47,8 +52,8 @@ pub struct Permit {
 
 impl Default for Gates {
     fn default() -> Gates {
-        let (writes, reads) = Default::default();
-        Gates { writes, bulky_writes: Gate::with_room(BULKY_WORK_IN_FLIGHT_MAX).into(), reads }
+        let (writes, reads, own_reads) = Default::default();
+        Gates { writes, bulky_writes: Gate::with_room(BULKY_WORK_IN_FLIGHT_MAX).into(), reads, own_reads }
     }
 }
 
@@ -93,6 +98,13 @@ impl Gate {
 impl Permit {
     pub fn work(&self) -> u64 {
         self.work
+    }
+
+    /// Gives back all work beyond this.
+    pub fn shrink_to(&mut self, work: u64) {
+        let spare = self.work.saturating_sub(work);
+        self.gate.work.fetch_sub(spare, Relaxed);
+        self.work -= spare;
     }
 }
 

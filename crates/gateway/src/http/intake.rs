@@ -202,14 +202,18 @@ impl<'a> Intake<'a> {
         let wait_ms = request.wait_ms();
         let lists_alone =
             matches!(request.op, Operation::ListBookings(_)) && self.router.route(partition).solo.load(Relaxed);
-        let lister = self.ledger(request.op.operator_role().filter(|_| lists_alone))?;
+        let reader = self.ledger(request.op.operator_role())?;
         let mut read = Read::new(request, partition, side, places);
-        read.lister = lister.filter(|_| !read.takes_any_ledger());
+        read.lister = reader.filter(|_| lists_alone && !read.takes_any_ledger());
         let gates = self.router.gates(partition, read.ledger()).or_else(|error| {
             let mut ledgers = self.network.ledgers_of(partition).iter().filter(|_| read.takes_any_ledger());
             ledgers.find_map(|&ledger| self.router.gates(partition, Some(ledger)).ok()).ok_or(error)
         })?;
-        let permit = gates.reads.admit(READ_WORK * u64::from(items), bytes).ok_or_else(errors::overloaded)?;
+        let gate = match self.router.route(partition).parties.get(&reader) {
+            Some(party) if side.is_none() => &party.gates.own_reads,
+            _ => &gates.reads,
+        };
+        let permit = gate.admit(READ_WORK * u64::from(items), bytes).ok_or_else(errors::overloaded)?;
         let (is_inline, bucket) = (read.is_inline(), self.bucket(partition));
         let query = Query { task: Workflow::Read(read), wait_ms, reply, permit };
         if is_inline {

@@ -16,7 +16,7 @@ pub use self::delivery::Delivery;
 use self::queue::Queue;
 pub use self::queue::TURN;
 pub use self::read::{Progress, Read};
-use crate::admission::Permit;
+use crate::admission::{FOLLOWER_WORK, Permit};
 use crate::errors;
 use crate::reply::{Answer, Reply};
 use crate::view::{Context, ReadView};
@@ -52,7 +52,6 @@ pub struct Query<T> {
     /// The time that is left.
     pub wait_ms: u64,
     pub reply: Reply,
-    #[expect(dead_code, reason = "it keeps the room until it is dropped")]
     pub permit: Permit,
 }
 
@@ -236,6 +235,9 @@ impl<T: Task> Queries<T> {
                 let deadline_ms = task.wait_max_ms().map_or(deadline_ms, |ms| deadline_ms.min(context.now_ms + ms));
                 query.task = task;
                 self.awaits_partners |= query.task.as_read().is_some_and(|read| read.awaits_partners);
+                if query.task.as_read().is_some_and(|read| read.awaits_changes()) {
+                    query.permit.shrink_to(FOLLOWER_WORK);
+                }
                 self.expire_by(deadline_ms);
                 self.blocked.push(Waiting { deadline_ms, query });
             }

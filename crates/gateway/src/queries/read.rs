@@ -290,6 +290,11 @@ impl Read {
         matches!(self.op(), Some(Operation::Feed(feed)) if feed.follow)
     }
 
+    /// Whether it follows a feed, and has found nothing so far.
+    pub(super) fn awaits_changes(&self) -> bool {
+        self.follows() && self.is_fresh
+    }
+
     /// Whether it follows a feed, and the answer has nothing to tell. After a gap from pruning, only that page can tell of it.
     fn is_quiet_feed(&self, answer: &Answer) -> bool {
         let Answer::Ready(page) = answer else { return false };

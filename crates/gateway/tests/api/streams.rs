@@ -4,7 +4,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use bytes::Bytes;
-use chimera_ops::{ErrorCode, Outcome, ProvenBlock, Request};
+use chimera_ops::{ErrorCode, Outcome, Place, ProvenBlock, Request, Token};
 use serde_json::json;
 
 use crate::cluster::*;
@@ -131,16 +131,45 @@ fn a_dark_partner_ends_only_its_own_followed_feed() {
     assert_eq!(cluster.call("gateway", "", "/readyz", None).status(), 200);
 }
 
+/// Sends a request, and reads no answer.
+fn begin(cluster: &Cluster, token: &str, op: &serde_json::Value) -> TcpStream {
+    let (mut socket, op) = (TcpStream::connect(cluster.address("gateway")).unwrap(), op.to_string());
+    let head = format!("POST /v1/ops HTTP/1.1\r\nauthorization: Bearer {token}");
+    write!(socket, "{head}\r\nhost: test\r\ncontent-length: {}\r\n\r\n{op}", op.len()).unwrap();
+    socket
+}
+
+/// A feed that waits for a block which never comes, and keeps the room for a whole page.
+fn out_of_reach(cluster: &Cluster) -> serde_json::Value {
+    let token = Token::new(&cluster.network, [Place { partition: 2, ledger: None, height: 1 << 40 }]);
+    with(follow(), json!({"after": [token]}))
+}
+
+#[test]
+fn an_operators_reads_take_no_other_partys_room() {
+    let cluster = Cluster::start();
+    let (hotel, feed) = (json!({"ledger": "hotel"}), json!({"op": "feed", "partition": SHARED}));
+    let _sockets = [(); 120].map(|()| begin(&cluster, HOTEL, &with(out_of_reach(&cluster), hotel.clone())));
+    let status = |token, more| cluster.post("gateway", token, &with(feed.clone(), more)).http_status();
+    eventually("the hotel's feeds take all of its room", || status(HOTEL, hotel.clone()) == 429);
+    assert_eq!([status(ACCOUNT, json!({})), status(RAIL, json!({"ledger": "rail"}))], [200; 2]);
+    assert_eq!(cluster.send(&read_rooms(SHARED)).http_status(), 200);
+}
+
+#[test]
+fn a_feed_that_waits_for_a_change_keeps_no_room_for_a_page() {
+    let (cluster, feed) = (Cluster::start(), with(follow(), json!({"consistency": "local"})));
+    let _sockets = [(); 150].map(|()| {
+        assert_eq!(cluster.send(&with(feed.clone(), json!({"follow": false}))).http_status(), 200);
+        begin(&cluster, ACCOUNT, &feed)
+    });
+}
+
 #[test]
 fn the_reads_of_a_client_that_has_hung_up_give_their_room_back() {
     let cluster = Cluster::start();
     let read = json!({"op": "read_booking", "partition": SHARED, "booking": "b"});
-    let (feed, head) = (follow().to_string(), format!("POST /v1/ops HTTP/1.1\r\nauthorization: Bearer {ACCOUNT}"));
-    let sockets = [(); 120].map(|()| {
-        let mut socket = TcpStream::connect(cluster.address("gateway")).unwrap();
-        write!(socket, "{head}\r\nhost: test\r\ncontent-length: {}\r\n\r\n{feed}", feed.len()).unwrap();
-        socket
-    });
+    let sockets = [(); 120].map(|()| begin(&cluster, ACCOUNT, &out_of_reach(&cluster)));
     eventually("the feeds take all the room", || cluster.send(&read).http_status() == 429);
     drop(sockets);
     eventually("there is room again", || cluster.send(&read).http_status() == 200);
