@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use chimera_ops::Outcome;
@@ -22,6 +22,8 @@ use crate::{Config, Error, lock};
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(3);
 /// Less than a load balancer's usual 60 s, so that no request meets a connection just as that is closed.
 const IDLE_MAX: Duration = Duration::from_secs(50);
+/// A closed connection keeps its port for a minute. At this pace a client's 500 take about half of Linux's 28,000.
+const RECONNECT_GAP_MIN: Duration = Duration::from_secs(2);
 /// Leaves room for a whole answer of `/v1/sets`.
 const RESPONSE_BYTES_MAX: usize = 256 << 20;
 /// The largest outcome, a move that lists four million units, takes about 25 MB.
@@ -39,6 +41,8 @@ type Pool = hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Bo
 pub struct Connections {
     connector: HttpsConnector<HttpConnector>,
     pool: Pool,
+    /// When it took another's place, if it did.
+    renewed_at: Option<Instant>,
 }
 
 impl Connections {
@@ -58,7 +62,7 @@ impl Connections {
             .pool_idle_timeout(IDLE_MAX)
             .pool_timer(TokioTimer::new())
             .build(connector.clone());
-        Connections { connector, pool }
+        Connections { connector, pool, renewed_at: None }
     }
 
     /// Posts `json`, and returns the answer's body whatever its status.
@@ -121,7 +125,10 @@ impl Http {
     /// Gives later requests new connections, which a load balancer may lead to another process. Open requests go on.
     pub fn reconnect(&self, gateway: usize) {
         let mut connections = lock(&self.connections[gateway]);
-        *connections = Connections::over(connections.connector.clone());
+        if connections.renewed_at.is_none_or(|at| at.elapsed() >= RECONNECT_GAP_MIN) {
+            *connections =
+                Connections { renewed_at: Some(Instant::now()), ..Connections::over(connections.connector.clone()) };
+        }
     }
 
     pub fn unreachable(&self, gateway: usize, cause: impl std::fmt::Display) -> Error {

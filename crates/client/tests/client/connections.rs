@@ -1,5 +1,8 @@
 //! How calls share requests and connections, also behind balancers and proxies.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use chimera_client::Client;
 use chimera_ops::{ErrorCode, Feed, Operation, Outcome, Request, Status};
 use tokio::net::{TcpListener, TcpStream};
@@ -34,6 +37,25 @@ async fn a_kept_connection_ties_no_client_to_a_failing_gateway() {
         assert_ne!(client.send(booking()).await.unwrap().status, Status::Committed);
         assert_eq!(client.send(booking()).await.unwrap().status, Status::Committed);
     }
+}
+
+#[tokio::test]
+async fn calls_that_keep_failing_do_not_each_use_up_a_port() {
+    let dark = Gateway::start(|_| Some(error(ErrorCode::PartitionUnavailable))).await;
+    let (listener, accepted) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(AtomicU64::new(0)));
+    let client = Client::new(once(&format!("http://{}", listener.local_addr().unwrap()))).unwrap();
+    let (count, address, start) = (accepted.clone(), dark.url.replace("http://", ""), std::time::Instant::now());
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            count.fetch_add(1, Relaxed);
+            let mut far = TcpStream::connect(&address).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    for _ in 0..200 {
+        assert_eq!(client.send(booking()).await, Ok(error(ErrorCode::PartitionUnavailable)));
+    }
+    assert!(accepted.load(Relaxed) < 10 + 5 * start.elapsed().as_secs(), "{accepted:?}");
 }
 
 #[tokio::test]
