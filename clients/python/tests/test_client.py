@@ -132,6 +132,11 @@ def test_a_lasting_error_does_not_end_the_doubt(start: Start, code: str) -> None
         client(start({"status": "pending"}), start(error(code))).send(BUNDLE["op"])
 
 
+def test_half_of_a_surrogate_pair_is_invalid(start: Start) -> None:
+    outcome = client(start()).send({**BUNDLE["op"], "traveler": "R\ud83d"})
+    assert outcome["error"]["code"] == "invalid"
+
+
 def test_no_answer_raises(start: Start) -> None:
     with pytest.raises(UnreachableError):
         client(start(DROP), patience_s=0).send(BUNDLE["op"])

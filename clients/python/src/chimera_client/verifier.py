@@ -7,7 +7,13 @@ from .errors import translated
 from .shapes import Json, Operation, Outcome, RetiredSet
 
 # An operation's size is limited, so it gets no spaces or escapes that a gateway wouldn't be sent.
-encode = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False).encode
+_compact = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False).encode
+
+
+def encode(op: Operation) -> str:
+    """Half of a surrogate pair has no UTF-8. It becomes JSON's escape for it, and is then refused as `invalid`."""
+    text = _compact(op)
+    return text if text.isascii() else text.encode(errors="backslashreplace").decode()
 
 
 class Verifier:
