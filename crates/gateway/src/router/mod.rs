@@ -84,15 +84,21 @@ impl Router {
     /// One that was added may be waiting for other parties, or never admit this gateway. So it counts only if none is ready.
     /// The same goes for one in which a gateway waits only for a dark ledger, which no other gateway can serve either.
     pub fn awaited(&self) -> Vec<PartitionId> {
-        let (running, network) = (self.running(), self.shared.network());
-        let mut awaited = running.clone();
+        self.awaited_among(&self.running())
+    }
+
+    fn awaited_among(&self, running: &[PartitionId]) -> Vec<PartitionId> {
+        let (mut awaited, network) = (running.to_vec(), self.shared.network());
         awaited.retain(|&partition| !self.route(partition).is_ready(None));
         if awaited.len() < running.len() {
             awaited.retain(|&partition| network.addition_of(partition).is_none());
             if self.shared.authority.is_gateway() {
-                awaited.retain(|&partition| !self.awaits_only_the_dark(&network, partition, &running));
+                awaited.retain(|&partition| !self.awaits_only_the_dark(&network, partition, running));
             }
         }
+        let has_fallen_behind =
+            |&partition: &_| self.route(partition).is_ready(None) && self.shared.health.has_fallen_behind_in(partition);
+        awaited.extend(running.iter().copied().filter(has_fallen_behind));
         awaited
     }
 
@@ -198,6 +204,41 @@ mod tests {
             round_trips_ms: Default::default(),
         };
         Network::new(genesis).unwrap()
+    }
+
+    #[test]
+    fn a_partition_that_had_caught_up_is_awaited_again_once_it_has_been_behind_for_seconds() {
+        let router = Router::new(Shared::new(network(&[&[0], &[1]]), Default::default()).unwrap().into());
+        router.route(1).parties[&None].ready.store(true, Relaxed);
+        let awaited = |behind_s| {
+            let (
+                at,
+                (
+                    findings,
+                    unwritten_since,
+                    time_ahead_ms,
+                    account_is_refused,
+                    repairs,
+                    is_on_dropped_fork,
+                    stuck_since,
+                ),
+            ) = (std::time::Instant::now(), Default::default());
+            let behind_since = Some(at - std::time::Duration::from_secs(behind_s));
+            let vitals = crate::shared::Vitals {
+                at,
+                findings,
+                unwritten_since,
+                time_ahead_ms,
+                account_is_refused,
+                repairs,
+                is_on_dropped_fork,
+                stuck_since,
+                behind_since,
+            };
+            router.shared.health.update(1, Some(vitals));
+            router.awaited_among(&[1])
+        };
+        assert_eq!([0, 5].map(awaited), [vec![], vec![1]]);
     }
 
     #[test]

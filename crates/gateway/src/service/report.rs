@@ -22,6 +22,7 @@ pub(super) struct Reporter {
     /// The last write that the log had finished, and since when others have waited behind it.
     unwritten: Option<(u64, Instant)>,
     progress: Progress,
+    behind_since: Option<Instant>,
     next_poll_ms: u64,
 }
 
@@ -74,7 +75,9 @@ impl Reporter {
         let lags = ledgers.iter().all(|&ledger| replica.lags(ledger))
             || ledgers.iter().any(|&ledger| signers.get(&Some(ledger)).is_some() && replica.lags(ledger));
         let heights = ledgers.iter().map(|&ledger| replica.decided(ledger).0).sum();
+        self.behind_since = (lags && context.is_lagging).then(|| self.behind_since.unwrap_or(at));
         let vitals = Vitals {
+            behind_since: self.behind_since,
             stuck_since: self.progress.stuck_since(lags, heights, at),
             at,
             findings: roster.findings,

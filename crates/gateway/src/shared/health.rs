@@ -20,6 +20,8 @@ const PROBE_FILE: &str = ".probe";
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const WRITE_TIME_MAX: Duration = Duration::from_secs(3);
 pub const SILENCE_MAX: Duration = Duration::from_secs(7);
+/// A busy network has replicas fetch blocks for a moment, which must not take them all out of service.
+const BEHIND_MAX: Duration = Duration::from_secs(3);
 const TWIN_LIFE: Duration = Duration::from_secs(10);
 
 /// What a partition's roll calls have shown.
@@ -51,6 +53,8 @@ pub struct Vitals {
     pub is_on_dropped_fork: bool,
     /// Since when it has got no further, although it lacks decided blocks.
     pub stuck_since: Option<Instant>,
+    /// Since when it has been fetching those, and has given no local reads.
+    pub behind_since: Option<Instant>,
 }
 
 pub struct Health {
@@ -109,6 +113,11 @@ impl Health {
 
     pub fn vitals(&self) -> BTreeMap<PartitionId, Vitals> {
         self.partitions.lock().clone()
+    }
+
+    pub fn has_fallen_behind_in(&self, partition: PartitionId) -> bool {
+        let since = self.partitions.lock().get(&partition).and_then(|vitals| vitals.behind_since);
+        since.is_some_and(|since| since.elapsed() > BEHIND_MAX)
     }
 
     pub fn is_unknown_in(&self, partition: PartitionId) -> bool {
