@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{File, Permissions};
 use std::io::{ErrorKind, Read, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -108,7 +108,9 @@ pub enum Existing {
 
 pub fn write_file(path: &Path, bytes: &[u8], mode: u32, existing: Existing) -> Result<()> {
     let write = || {
-        let mut file = tempfile::NamedTempFile::new_in(parent(path))?;
+        // `NamedTempFile::new_in` hides the error's number, which tells a want of descriptors from a failed disk.
+        let create = |name: &Path| File::options().write(true).create_new(true).mode(PRIVATE).open(name);
+        let mut file = tempfile::Builder::new().make_in(parent(path), create)?;
         file.as_file().set_permissions(Permissions::from_mode(mode))?;
         if let (Existing::Replace, Ok(old)) = (existing, path.symlink_metadata()) {
             // A rename would replace the link, and whoever reads its target would never see the change.
