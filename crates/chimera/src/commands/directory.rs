@@ -130,8 +130,8 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         Command::Approve { file, dry_run, replace, by } => {
             let (connection, ledger, key) = by.connect().await?;
             let (mut proposal, json): (Proposal, _) = (files::read_json(&file)?, by.target.json);
-            let (grown, _) =
-                proposal.check(&connection.network).map_err(|problem| anyhow!("{}: {problem}", file.display()))?;
+            let network = network_before(&connection.network, &proposal.addition);
+            let (grown, _) = proposal.check(&network).map_err(|problem| anyhow!("{}: {problem}", file.display()))?;
             ensure_keys_are_live(&connection, &proposal.addition).await?;
             if !json {
                 describe(&grown);
@@ -142,7 +142,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
                 }
                 files::replace(&file, &files::json_text(&proposal)?, PUBLIC)?;
             }
-            report(&connection.network, &proposal, &file, json)
+            report(&network, &proposal, &file, json)
         }
         Command::Install { files, target } => {
             let offered = match files.is_empty() {
@@ -312,6 +312,14 @@ async fn ensure_keys_are_live(connection: &Connection, addition: &Addition) -> R
     )
 }
 
+/// An approval that was given up still verifies. If the others install that addition, the ledger has to approve it again.
+fn network_before(network: &Arc<Network>, addition: &Arc<Addition>) -> Arc<Network> {
+    match network.additions().last() == Some(addition) {
+        true => network.as_of(addition.partition - 1),
+        false => network.clone(),
+    }
+}
+
 /// Adds a ledger's approval to the proposal, or returns the outcome that isn't one.
 async fn approve(
     connection: &Connection,
@@ -320,7 +328,7 @@ async fn approve(
     key: String,
     replace: bool,
 ) -> Result<Option<Outcome>> {
-    let (network, ledger) = (&connection.network, connection.ledger(name)?.0);
+    let (network, ledger) = (&network_before(&connection.network, &proposal.addition), connection.ledger(name)?.0);
     let op = Approve::of(network, &proposal.addition, ledger, key, replace);
     let outcome = connection.send(Operation::Approve(op)).await?;
     if outcome.status != chimera_ops::Status::Committed {
@@ -340,7 +348,8 @@ fn refusal(outcome: &Outcome, json: bool) -> Result<ExitCode> {
             println!("The proposal names other validators than the ledger has now. Make it anew.")
         }
         Some(Reason::RivalAddition) => println!(
-            "The ledger has approved another proposal. Install that if every ledger has, and otherwise give --replace."
+            "The ledger has approved another proposal. Install that if every ledger has, and otherwise agree with the \
+             others to drop it, and give --replace."
         ),
         _ => {}
     }

@@ -119,6 +119,37 @@ fn site_with_ferry() -> Site {
     site
 }
 
+/// The hotel has given up `ferry+hotel` for a rival, and it is installed all the same.
+fn site_with_abandoned_partition() -> Site {
+    let site = site_with_ferry();
+    ["ferry+hotel", "ferry+rail"]
+        .iter()
+        .for_each(|name| drop(site.run("ferry", &format!("partition add {name}")).ok()));
+    let (first, rival) = ("ferry+hotel.proposal.json", "ferry+rail.proposal.json");
+    approve_by_all(&site, first, &["hotel"], "");
+    approve_by_all(&site, rival, &["hotel"], " --replace");
+    approve_by_all(&site, first, &["ferry", "rail"], "");
+    install(&site, first).ok();
+    site
+}
+
+#[test]
+fn a_ledger_can_return_to_an_addition_that_was_installed_after_it_had_given_it_up() {
+    let site = site_with_abandoned_partition();
+    approve_by_all(&site, "ferry+hotel.proposal.json", &["hotel"], " --replace");
+    site.write("more.csv", "ledger,pool,units,partition\nhotel,suite,0-9,ferry+hotel");
+    site.await_command("stock import more.csv", 0, "1 row");
+}
+
+#[test]
+#[should_panic(expected = "the approval is refused")]
+fn it_can_do_so_after_a_change_of_its_validators_too() {
+    let site = site_with_abandoned_partition();
+    site.run("hotel", "validators set --ledger hotel a=2 --force").ok();
+    let ran = site.run("hotel", "directory approve ferry+hotel.proposal.json --ledger hotel --replace");
+    assert_eq!(ran.code, 0, "the approval is refused");
+}
+
 #[test]
 fn a_command_whose_first_request_fails_still_learns_of_additions() {
     let (site, proxy) = (site_with_ferry(), TcpListener::bind("127.0.0.1:0").unwrap());
