@@ -133,7 +133,7 @@ def test_a_lasting_error_does_not_end_the_doubt(start: Start, code: str) -> None
 
 
 def test_half_of_a_surrogate_pair_is_invalid(start: Start) -> None:
-    outcome = client(start()).send({**BUNDLE["op"], "traveler": "R\ud83d"})
+    outcome = client(start()).send(BUNDLE["op"] | {"traveler": "R\ud83d"})
     assert outcome["error"]["code"] == "invalid"
 
 
