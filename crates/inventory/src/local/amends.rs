@@ -23,6 +23,8 @@ pub struct Amends {
     pub approved: Option<(PartitionId, Hash)>,
     /// On a base chain, the newest round of any cap in any partition.
     pub newest_round: Round,
+    /// The same for [fences](crate::policy::fences).
+    pub last_fence: u64,
     /// Each with the pools that are to have it.
     pub policies: Vec<(Policy, Vec<String>)>,
     /// One that the base chain has forgotten altogether comes with a new key for its seals.
@@ -62,6 +64,7 @@ impl Side {
             let own = &mut self.summary.v2;
             own.approved = amends.approved.or(own.approved);
             own.quotas.newest_round = own.quotas.newest_round.max(amends.newest_round);
+            own.fences.skip_to(amends.last_fence);
         }
         for (policy, names) in &amends.policies {
             for name in names {
@@ -91,10 +94,12 @@ impl Side {
 
 impl BorshSerialize for Amends {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Amends { approved, newest_round, policies, accounts, revocations } = self;
+        let Amends { approved, newest_round, last_fence, policies, accounts, revocations } = self;
         match self.is_short() {
             true => approved.serialize(writer),
-            false => (FULL_FORM_TAG, approved, newest_round, policies, accounts, revocations).serialize(writer),
+            false => {
+                (FULL_FORM_TAG, approved, newest_round, last_fence, policies, accounts, revocations).serialize(writer)
+            }
         }
     }
 }
@@ -105,7 +110,8 @@ impl BorshDeserialize for Amends {
         if tag != [FULL_FORM_TAG] {
             return Ok(Amends { approved: Option::deserialize_reader(&mut tag.chain(reader))?, ..Amends::default() });
         }
-        let (approved, newest_round, policies, accounts, revocations) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Amends { approved, newest_round, policies, accounts, revocations })
+        let (approved, newest_round, last_fence, policies, accounts, revocations) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Amends { approved, newest_round, last_fence, policies, accounts, revocations })
     }
 }

@@ -44,6 +44,18 @@ impl Fences {
         self.sent
     }
 
+    /// The highest number that this side knows of.
+    pub fn last(&self) -> u64 {
+        let awaited = self.groups.iter().filter_map(|group| group.fence);
+        self.heard.values().copied().chain(awaited).fold(self.sent, u64::max)
+    }
+
+    /// A recovered base chain must not use a number again, or that fence would seem to have passed.
+    pub fn skip_to(&mut self, last: u64) {
+        // Half of the numbers are left, so that none can overflow.
+        self.sent = self.sent.max(last.min(u64::MAX / 2));
+    }
+
     /// A fence has come from `source`, which is the base chain or one of the `others`.
     pub fn on_fence(&mut self, source: PartitionId, fence: u64, is_base: bool, others: &[PartitionId]) {
         let Fences { heard, groups, .. } = self;

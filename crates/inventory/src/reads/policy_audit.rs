@@ -72,8 +72,9 @@ impl<'a> PolicyAudit<'a> {
             left.is_some()
         };
         let (base, own) = (self.base, &self.sides[&self.base]);
-        all.entry(base).or_default().newest_round =
-            self.sides.values().map(|side| side.newest_round).max().unwrap_or(0);
+        let highest = |number: fn(&Census) -> u64| self.sides.values().map(number).max().unwrap_or(0);
+        let (newest_round, last_fence) = (highest(|side| side.newest_round), highest(|side| side.last_fence));
+        all.insert(base, Amends { newest_round, last_fence, ..Amends::default() });
 
         let mut accounts = BTreeMap::new();
         accounts.extend(self.ahead.iter().rev().flat_map(|side| &side.authority.accounts));

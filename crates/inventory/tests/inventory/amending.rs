@@ -128,6 +128,23 @@ fn dropped_transfers_still_revoke_reopen_and_lift_but_reopen_nothing_that_the_re
 }
 
 #[test]
+fn a_pool_that_is_retired_after_a_recovery_sells_none_of_the_units_that_were_on_their_way() {
+    let retire = |pool: &str| json!({"op": "retire", "key": pool, "ledger": "hotel", "pools": [pool]});
+    let before = |world: &mut World| {
+        ["past", "suite"].iter().for_each(|pool| _ = world.stock("hotel", pool, "0-9", "air+hotel"))
+    };
+    let mut world = forgetting(before, |world| _ = world.send(retire("past")));
+    assert_eq!(world.order(with(move_rooms("m", 5, "air+hotel", "hotel+rail"), "pools", vec!["suite"])).reason, None);
+    world.order(retire("suite"));
+    let retirement = world.imports(HOTEL, "hotel", "hotel+rail");
+    world.main().commit(retirement);
+    world.carry();
+    let mut suite = trip("late", 1);
+    suite["legs"][0]["pools"] = json!(["suite"]);
+    assert_eq!(world.send(suite).reason, Some(Reason::UnknownPool));
+}
+
+#[test]
 fn more_differences_than_a_block_can_list_do_not_bar_a_recovery() {
     let mut world = World::new(u64::MAX);
     for page in 0..13 {
