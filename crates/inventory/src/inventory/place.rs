@@ -106,7 +106,12 @@ impl Inventory {
     pub(crate) fn note_block(&mut self, place: &Place, draft: &Draft, block: Hash) {
         let can_be_voided = self.sides.len() > 1;
         for part in place.parts.iter().filter(|_| place.trades) {
+            let rewinds = self.sides[part.slot].start().summary.rewinds.len();
             let side = &mut self.sides[part.slot].state;
+            // Older batches may give pools by numbers that lost blocks had made. A shared partition's merge bars those.
+            if side.summary.rewinds.len() > rewinds {
+                self.book.state.summary.era = draft.height;
+            }
             (side.summary.book, side.summary.outage) = (block, Outage::default());
             if can_be_voided {
                 let effects = part.journal..side.pools.mark().journal;

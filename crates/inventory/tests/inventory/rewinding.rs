@@ -82,3 +82,17 @@ fn no_moves_take_a_unit_ahead_of_the_news_that_a_recovery_has_closed_it() {
     world.order(serde_json::json!({"op": "reopen", "key": "reopen", "ledger": "hotel", "pools": ["room"]}));
     assert_eq!(units(&world.order(with(alone, "key", "reopened"))), [[0]]);
 }
+
+#[test]
+fn a_batch_from_before_a_recovery_takes_nothing_of_the_pool_that_has_its_number_since() {
+    let [mut lost, mut world] = [(); 2].map(|()| World::stocked());
+    lost.stock("hotel", "single", "0-9", "hotel");
+    let book = |pool| serde_json::json!({"op": "book", "key": pool, "legs": [{"ledger": "hotel", "pools": [pool], "count": 1}]});
+    let pending = lost.chain("hotel").batch(&[book("single")]);
+    recover(world.chain("hotel"));
+    world.stock("hotel", "penthouse", "0-9", "hotel");
+    let admission = world.chain("hotel").app.admit(&pending);
+    world.chain("hotel").commit(vec![pending]);
+    assert_eq!(units(&world.order(book("penthouse"))), [[0]]);
+    assert_eq!(admission, Err(Rejection::Stale));
+}
