@@ -166,7 +166,10 @@ impl Side {
         }
         self.summary.v2.quotas.set(pool, cap);
         self.summary.outage.note_change(pool);
-        told.into_iter().for_each(|(to, news)| self.tell(to, (pool, round), news));
+        for (to, news) in told {
+            self.tell_ahead(to, pool);
+            self.tell(to, (pool, round), news);
+        }
     }
 
     /// Those that know of the pool.

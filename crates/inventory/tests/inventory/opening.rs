@@ -262,3 +262,31 @@ fn until_a_new_partition_has_the_whole_policy_nobody_books_there_and_no_unit_arr
         assert_eq!([books, is_open(&world, ADDED, 3)], [is_done; 2]);
     }
 }
+
+#[test]
+fn a_new_partition_keeps_its_part_of_a_cap_that_is_divided_before_it_is_told_of_the_pool() {
+    let mut world = greeted();
+    for page in 0..26 {
+        let (count, rules) = if page < 25 { (1_024, json!({})) } else { (1, json!({"max_per_account": 8})) };
+        let pools = Vec::from_iter((0..count).map(|pool| format!("{page}/{pool}")));
+        let (key, rules) = (page.to_string(), with(rules, "shared", true));
+        world.order(
+            json!({"op": "set_rules", "key": key, "ledger": "air", "pools": pools, "create": true, "rules": rules}),
+        );
+    }
+    [3, 5].repeat(8).into_iter().for_each(|to| carry(&mut world, 0, to));
+    // The channel opens, and the last reports come in.
+    let entries = [ADDED, 3, 5].map(|from| news(&world, from, 0)).concat();
+    world.chain("air").commit(entries);
+    for _ in 0..8 {
+        world.chain("air").commit(vec![]);
+        carry(&mut world, 0, ADDED);
+        carry(&mut world, ADDED, 0);
+    }
+    let chain = &mut world.chains[usize::from(ADDED)];
+    let ask = crate::pulling::pull("q", "air", chain.time_ms, Ask::Quota(vec![(PoolDigest::of("25/0"), 2)]));
+    let Body::Pull(pull) = ask.body else { unreachable!() };
+    let ask = Command { body: Body::Pull(Pull { ledger: AIR, ..*pull }.into()), ..ask };
+    let block = chain.commit(vec![crate::pulling::batch(chain, &[ask])]);
+    assert_eq!(crate::pulling::refusal(chain, block), None, "it has no quota to give");
+}
