@@ -115,7 +115,7 @@ impl Inventory {
             proof: proof.clone(),
             commitment: executed.commitment.clone(),
             outbox: channel.outbox.clone(),
-            seal_keys: SealKeys::of(ledger, &mark.summary),
+            seal_keys: SealKeys::of(ledger, &mark.summary).filter(|_| self.sides.len() == 1),
             sets: sets.clone(),
         };
         used.map(export).collect()

@@ -18,6 +18,7 @@ pub struct Sealed {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Seals {
     /// On a base chain, by account. Those of the genesis have none, and nor do those that older rules made known.
+    /// Elsewhere, those that have opened a seal under rules 3.
     pub keys: Tree<String, Hash>,
     /// Elsewhere, by id: the latest of each account that is still unknown, and the keys of the others.
     pub closed: Tree<Hash, Sealed>,

@@ -114,6 +114,7 @@ impl Side {
         let (mut told, recalls) = (Vec::new(), self.summary.rules.proves_refusals());
         match news {
             News::Grant(account, 0) if cap.is_open && recalls => {
+                let account = self.unmask(account);
                 let returned = self.give_back(&account, &mut cap);
                 if self.summary.authority.accounts.contains_key(&account) && cap.share(&account).charged > 0 {
                     self.summary.v2.quotas.recalled.push((account.clone(), *digest));
@@ -217,7 +218,7 @@ impl Side {
         (book, slot): (&BookSummary, usize),
         unsettled: u64,
     ) -> Result<(), Reason> {
-        let mut result = Err(Reason::MaxPerAccount);
+        let (mut result, mut told) = (Err(Reason::MaxPerAccount), BTreeSet::new());
         for &(digest, count) in wanted {
             let Some(pool) = self.pools.find(&digest).filter(|&pool| self.cap_of(pool).is_some()) else { continue };
             let Some(cap) = self.summary.v2.quotas.caps.get(&pool).filter(|cap| cap.is_open).cloned() else {
@@ -229,7 +230,7 @@ impl Side {
             let (used, is_known) =
                 self.used_by(book.accounts.get(account).copied(), (pool, &cap), (&booked, released), (book, slot));
             if self.summary.rules.proves_refusals() && self.partition == self.base {
-                self.recall((account, to), pool);
+                self.recall((account, to), pool, &mut told);
             }
             let cap = self.summary.v2.quotas.caps.get(&pool).cloned().unwrap_or(cap);
             let spared = if to == self.partition { 0 } else { quota.min(count.into()).max(quota / 2) };

@@ -3,6 +3,8 @@
 //! The base chain can't tell which those are. So whenever the account asks it for quota, it *recalls* that from all but
 //! the one that needs it. A sealed account goes by an *alias*, the id of its seals.
 
+use std::collections::BTreeSet;
+
 use chimera_types::{Hash, PartitionId};
 
 use crate::policy::quotas::{Cap, News, Share};
@@ -14,7 +16,9 @@ const RECALL_INTERVAL_MS: u64 = 10_000;
 
 impl Side {
     /// On the base chain: adds what has come back to the account's remainder, and asks for the rest.
-    pub(super) fn recall(&mut self, (account, to): (&str, PartitionId), pool: u32) {
+    ///
+    /// A sealed account's seal goes ahead, so that a partition which can open it knows the alias. `told` have had it.
+    pub(super) fn recall(&mut self, (account, to): (&str, PartitionId), pool: u32, told: &mut BTreeSet<PartitionId>) {
         let Some(mut cap) = self.summary.v2.quotas.caps.get(&pool).cloned() else { return };
         let is_sealed = self.summary.v2.seals.keys.contains_key(account);
         let peers = Vec::from_iter(self.summary.peers().filter(|&peer| peer != to));
@@ -30,6 +34,11 @@ impl Side {
         self.summary.v2.quotas.set(pool, cap);
         for peer in peers.into_iter().filter(|_| is_due) {
             if self.summary.serves_pulls_to(peer) {
+                if let Some(own) =
+                    self.summary.authority.accounts.get(account).filter(|_| is_sealed && told.insert(peer))
+                {
+                    self.send(peer, &self.account_item(account, own));
+                }
                 self.tell(peer, (pool, round), News::Grant(name.clone(), 0));
             }
         }
@@ -45,6 +54,13 @@ impl Side {
             cap.remainders.remove_mut(&alias);
         }
         alias
+    }
+
+    /// The name under which this partition has the share of the account that a recall names.
+    pub(super) fn unmask(&self, recalled: String) -> String {
+        let seals = &self.summary.v2.seals;
+        let key = recalled.parse().ok().and_then(|id: Hash| seals.revealed.get(&id));
+        key.and_then(|key| seals.keys.iter().find(|(_, own)| *own == key)).map_or(recalled, |(name, _)| name.clone())
     }
 
     /// Answers a recall, and returns how much less the partition is charged.

@@ -108,9 +108,15 @@ impl Side {
     }
 
     pub fn receive_sealed(&mut self, sealed: Sealed) {
-        let Seals { closed, revealed, .. } = &mut self.summary.v2.seals;
+        let Seals { closed, revealed, keys } = &mut self.summary.v2.seals;
         if let Some(key) = revealed.get(&sealed.id) {
-            sealed.open(key).into_iter().for_each(|item| self.receive(item));
+            let Some(Item::Account(name, account)) = sealed.open(key) else { return };
+            if self.summary.rules.proves_refusals() && (keys.size() < ACCOUNTS_MAX || keys.contains_key(&name)) {
+                keys.insert_mut(name.clone(), *key);
+            }
+            if self.summary.authority.accounts.get(&name) != Some(&account) {
+                self.receive(Item::Account(name, account));
+            }
         } else if closed.size() + revealed.size() < ACCOUNTS_MAX || closed.contains_key(&sealed.id) {
             closed.insert_mut(sealed.id, sealed);
         }

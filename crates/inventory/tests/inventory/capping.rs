@@ -372,3 +372,28 @@ fn a_booking_that_must_pass_a_cap_is_refused_before_it_has_its_units() {
         );
     }
 }
+
+#[test]
+fn a_later_account_that_a_third_ledger_has_removed_can_use_all_of_its_cap_whichever_rules_revealed_it() {
+    for rules in [Rules::V2, Rules::V3] {
+        let mut world = World::stocked_under(rules);
+        admit_rival(&mut world, &["air", "hotel", "rail"]);
+        world.send(json!({"op": "admit_account", "key": "out", "ledger": "air", "account": "rival", "identities": []}));
+        world.set_rules(Rules::V3);
+        set_rules(&mut world, &["room"], json!({"max_per_account": 8}));
+        ["a", "b"].iter().for_each(|round| pull_as_rival(&mut world, round, &["hotel", "hotel+rail"]));
+        let statuses = [8, 1].map(|count| book_as_rival(&mut world, trip(&count.to_string(), count)));
+        assert_eq!(statuses, [Status::Committed, Status::Refused]);
+    }
+}
+
+/// A known bug: nobody counts an account's units in a partition that is closed to it.
+#[test]
+#[should_panic = "it is put off for ever"]
+fn a_booking_is_refused_for_a_cap_that_is_used_up_where_the_account_has_been_removed() {
+    let mut world = capped_world();
+    set_rules(&mut world, &["room"], json!({"max_per_account": 2}));
+    assert_eq!(book_capped(&mut world, rooms_by_air("a", 2)), None);
+    world.send(json!({"op": "admit_account", "key": "out", "ledger": "air", "account": ACCOUNT, "identities": []}));
+    assert!(try_capped(&mut world, trip("b", 1), &["hotel", "hotel+rail"]).is_final(), "it is put off for ever");
+}
