@@ -297,6 +297,11 @@ impl Rules {
         self >= Rules::V2
     }
 
+    /// An account that has no room can still cancel some of a booking's legs. Under `V2` it could cancel only the whole.
+    pub fn full_accounts_release_legs(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// A hold on a retired pool can't be confirmed. It used to be possible.
     pub fn retiring_bars_confirmation(self) -> bool {
         self >= Rules::V2

@@ -159,6 +159,9 @@ impl Market<'_> {
         match (self.book.summary.usage_mut(permissions.account).room(permissions.basic_room, suspended), body) {
             (Room::Anything, _) | (Room::Amendments, Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_)) => true,
             (_, Body::Cancel(key)) => self.live(permissions.account, key).is_ok(),
+            (_, Body::CancelLegs(key, legs)) if self.book.summary.rules.full_accounts_release_legs() => {
+                self.live(permissions.account, key).is_ok_and(|booking| self.would_release(&booking, *legs))
+            }
             _ => false,
         }
     }

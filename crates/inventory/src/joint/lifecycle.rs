@@ -155,6 +155,14 @@ impl Market<'_> {
         Ok(Effect::Confirmed)
     }
 
+    /// Whether a cancel of these `legs` would free some, which can happen only once for each.
+    pub fn would_release(&self, booking: &Live, legs: u8) -> bool {
+        let held = booking.holds().iter().fold(0, |bits, held| bits | 1 << held.leg);
+        (legs & held != 0 && legs & !(held | booking.released) == 0)
+            && (held & !legs == 0 || self.partner(booking).is_none())
+            && self.check_cancel_deadline(booking, legs).is_ok()
+    }
+
     /// Releases those of `legs` that the booking still has. If that is all of them, the booking is cancelled.
     fn cancel_legs(&mut self, mut booking: Live, legs: u8, unknown: &mut Option<u8>) -> Result<Effect, Reason> {
         let permissions = booking.holds().iter().fold(0, |bits, held| bits | 1 << held.leg);

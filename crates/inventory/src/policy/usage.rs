@@ -22,7 +22,7 @@ pub struct Usage {
 /// What an account may still store.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Room {
-    /// Only the cancellation of a booking that stands, which each booking has once.
+    /// Only the cancellation of a booking that stands or of its legs, which each has once.
     Releases,
     Amendments,
     Anything,

@@ -153,6 +153,9 @@ fn a_suspended_account_stores_little_and_can_still_cancel() {
     assert!((400..800).contains(&flood(world.main(), |key| amend("cancel", key, &format!("x{key}")))));
 
     assert_eq!(world.send(trip("b", 1)).height, refusal.height);
+    let cancels = [("unknown", 2), ("seat", 1), ("seat again", 1)];
+    let statuses = cancels.map(|(key, leg)| world.send(with(amend("cancel", key, "a"), "legs", vec![leg])).status);
+    assert_eq!(statuses, [Status::Pending, Status::Committed, Status::Pending]);
     assert_eq!(world.send(amend("cancel", "undo", "a")).effect, Some(Effect::Released));
     assert_eq!(world.send(amend("cancel", "again", "a")).status, Status::Pending);
     suspend(&mut world, false);
