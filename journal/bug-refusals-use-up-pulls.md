@@ -11,7 +11,7 @@ would help as it is, and pulls for an option within its caps where there is one.
 
 **What was not chosen.** Forgiving the pull after a refusal would let an account at its cap keep a unit in motion for ever.
 
-**What is left.** A booking whose options within their caps are all sold out still pulls for a capped one before it is refused. So does a replacement that grows past `max_units`.
+**What is left.** A replacement that grows past `max_units` still pulls before it is refused.
 
 **Cost.** A booking of a capped pool that must pull takes one more round first. That round also fetches its quota.
 

@@ -20,6 +20,18 @@ pub struct Advice {
     /// it, since only [`chimera_types::Rules::proves_refusals`] allows it.
     #[borsh(skip)]
     pub held: Option<HeldElsewhere>,
+    /// Why it may not pull. The bundle encodes this too, and only with `held`.
+    #[borsh(skip)]
+    pub grounds: Option<Grounds>,
+}
+
+/// A gateway pulls for no option that breaks a rule, so its word that no pull can help says nothing of that option's units.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grounds {
+    /// A digest of the rules of the booking's pools. Under any others it may pull after all.
+    pub rules: chimera_types::Hash,
+    /// There may be units, but only for choices that pass a cap.
+    pub is_capped: bool,
 }
 
 /// For some capped pools, in ascending order.

@@ -2,8 +2,8 @@
 //!
 //! A booking that no units would help is sent at once with the counts. Its block checks that, and otherwise puts it off.
 
-use chimera_inventory::{Plan, Supply, plan, pooled};
-use chimera_ops::Units;
+use chimera_inventory::{Holdings, Plan, Supply, plan, pooled};
+use chimera_ops::{Reason, Units};
 use chimera_types::PartitionId;
 
 use super::quota::held_elsewhere;
@@ -17,7 +17,7 @@ impl PullTask {
         planned: Plan,
         (own, pullable): (&[Option<Units>], &[(PartitionId, Supply)]),
         peers: Peers,
-        context: &Context,
+        context: &mut Context,
     ) -> Option<Plan> {
         let (app, account) = (context.replica.app(), context.shared.authority.account.as_deref().unwrap_or_default());
         let (attempt, counted) = (self.pulling().rounds - 1, self.pulling().forecast.clone());
@@ -36,12 +36,21 @@ impl PullTask {
         let bundle = self.bundle();
         let capped =
             app.names_capped_pool(bundle).then(|| app.capped_pools_among(&pooled(own, pullable), bundle, &limiting));
-        let Some(capped) = capped.flatten() else { return Some(planned) };
+        let capped = capped.flatten().unwrap_or_default();
         if capped.iter().any(|(&ledger, pools)| pools.iter().any(|&(pool, _)| !counted.contains_key(&(ledger, pool)))) {
             self.ask_for_quota((capped, &limiting), Step::Forecast, peers, context);
             return None;
         }
         let within = (!limiting.is_empty()).then(|| plan(self.bundle(), (own, &limiting), pullable, attempt));
+        if within == Some(Err(Reason::SoldOut)) && self.bundle().has_alternatives() {
+            counted.retain(|pool, _| limiting.contains_key(pool));
+            self.bundle().advice.get_or_insert_default().held = Some(held_elsewhere(&counted));
+            // If it has to wait, it counts again.
+            (self.pulling().holdings, self.pulling().forecast) = (counted, Some(Holdings::new()));
+            self.refuse_unless_in_doubt(own.to_vec(), context);
+            self.pulling().holdings.clear();
+            return None;
+        }
         Some(within.and_then(Result::ok).filter(|within| !within.is_empty()).unwrap_or(planned))
     }
 

@@ -254,7 +254,7 @@ impl PullTask {
     pub(super) fn advise(&mut self, may_pull: bool, context: &Context) {
         let seniority = Some(self.pulling().seniority);
         let advice = self.bundle().advice.get_or_insert_default();
-        (advice.may_pull, advice.seniority) = (may_pull, seniority);
+        (advice.may_pull, advice.seniority, advice.grounds) = (may_pull, seniority, None);
         if context.replica.app().committed_rules().proves_refusals() {
             advice.held.get_or_insert_default();
         }

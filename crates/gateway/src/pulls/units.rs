@@ -3,8 +3,8 @@
 //! A booking is let be refused only if no choice serves it even when every unit in doubt counts as free: those of blocks
 //! that may be dropped or voided, those on their way, and all of a source whose present state the gateway hasn't seen.
 
-use chimera_inventory::{Sight, Supply, Transit, plan};
-use chimera_ops::{Ask, Reason, Units};
+use chimera_inventory::{Headrooms, Sight, Supply, Transit, plan};
+use chimera_ops::{Ask, Grounds, Reason, Units};
 use chimera_types::{LedgerId, PartitionId};
 
 use super::task::{Peers, PullTask, Step};
@@ -69,7 +69,7 @@ impl PullTask {
         }
     }
 
-    fn refuse_unless_in_doubt(&mut self, mut own: Vec<Option<Units>>, context: &mut Context) {
+    pub(super) fn refuse_unless_in_doubt(&mut self, mut own: Vec<Option<Units>>, context: &mut Context) {
         context.ledgers().iter().for_each(|&ledger| self.look(ledger, false, context));
         let (app, home, free) = (context.replica.app(), self.home, own.clone());
         app.widen(&mut own, self.bundle(), context.wall_ms);
@@ -89,7 +89,11 @@ impl PullTask {
         let silent = Vec::from_iter(silent.into_iter().filter(|_| verdict != Err(Reason::SoldOut)).chain(behind));
         if verdict == Err(Reason::SoldOut) && silent.is_empty() {
             self.pulling().closed = self.round.closed.iter().map(|&(source, _)| source).collect();
-            return self.advise(false, context);
+            let is_capped =
+                !headrooms.is_empty() && plan(self.bundle(), (&own, &Headrooms::new()), &possible, 0) != verdict;
+            let grounds = Some(Grounds { rules: app.rules_digest(self.bundle()), is_capped });
+            self.advise(false, context);
+            return self.bundle().advice.iter_mut().for_each(|advice| advice.grounds = grounds);
         }
         let unsettled = std::mem::take(&mut self.round.unsettled);
         let unheard = silent.iter().map(|&(source, _)| source).chain(moving.iter().map(|(_, transit)| transit.to));

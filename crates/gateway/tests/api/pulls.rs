@@ -220,6 +220,10 @@ fn a_booking_that_no_units_would_help_pulls_none() {
         assert_eq!(at(&cluster.send(&read_rooms("hotel")), "/free"), json!([1]), "{reason:?}");
     };
     refuses(bundle("capped"), Reason::MaxPerAccount);
+    let mut either = bundle("either");
+    let options = json!([{"pools": ["room"], "count": 1}, {"pools": ["none"], "count": 1}]);
+    either["legs"] = json!([{"ledger": "hotel", "any_of": options}, {"ledger": "rail", "pools": ["seat"], "count": 1}]);
+    refuses(either, Reason::MaxPerAccount);
     refuses(with(bundle("instead"), json!({"replaces": "nothing"})), Reason::UnknownBooking);
     let rules = json!({"shared": true});
     cluster
@@ -229,6 +233,18 @@ fn a_booking_that_no_units_would_help_pulls_none() {
         &json!({"op": "limit_account", "key": "l", "ledger": "rail", "account": "market", "max_units": 0}),
     );
     refuses(bundle("limited"), Reason::AccountLimit);
+}
+
+#[test]
+fn a_rule_that_a_later_leg_breaks_is_not_reported_as_an_earlier_leg_being_sold_out() {
+    let cluster = with_rooms_at_home("0-9", json!({"shared": true}));
+    let rules = json!({"min_pools": 2});
+    cluster.commit(RAIL, &json!({"op": "set_rules", "key": "r", "ledger": "rail", "pools": ["seat"], "rules": rules}));
+    let legs =
+        json!([{"ledger": "hotel", "pools": ["room"], "count": 1}, {"ledger": "rail", "pools": ["seat"], "count": 1}]);
+    let refusal =
+        cluster.send(&json!({"op": "book", "key": "k", "legs": legs, "wait_ms": PATIENCE.as_millis() as u64}));
+    assert_eq!((refusal.reason, refusal.leg), (Some(Reason::MinPools), Some(1)));
 }
 
 #[test]

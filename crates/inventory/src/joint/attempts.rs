@@ -5,7 +5,7 @@ use chimera_ops::wire::Bundle;
 use chimera_ops::{Held, Reason};
 
 use crate::joint::headroom::{Headroom, Headrooms, least_units, leg_beyond, units_by_pool};
-use crate::joint::options::offers;
+use crate::joint::options::{Offer, offers};
 use crate::joint::{Market, Permissions, Refusal};
 use crate::records::format::Answer;
 
@@ -27,10 +27,13 @@ impl Market<'_> {
             Err(first @ (_, Some(_))) if self.book.summary.rules.passes_over_capped_options() => first,
             result => return result,
         };
-        let may_pull = bundle.advice.as_ref().map(|advice| advice.may_pull);
+        let may_pull = self.may_pull(bundle, numbers);
         match first.0 {
             Reason::SoldOut | Reason::UnitUnavailable if may_pull == Some(true) => {
                 return Err(self.refusal_with_any_units(permissions, (bundle, numbers), replaced).unwrap_or(first));
+            }
+            Reason::SoldOut | Reason::UnitUnavailable if may_pull == Some(false) => {
+                return Err(self.why_nothing_was_pulled(permissions, (bundle, numbers), replaced).unwrap_or(first));
             }
             Reason::MaxPerAccount if stands || bundle.has_alternatives() => {}
             Reason::AccountLimit if stands => {}
@@ -68,6 +71,25 @@ impl Market<'_> {
             let side = &self.sides[self.slot(offer.choice.ledger)].state;
             offer.numbers.iter().any(|&pool| side.is_shared(pool))
         })
+    }
+
+    /// What a booking lacks here may be free elsewhere, if a rule or a cap has kept its gateway from pulling.
+    fn why_nothing_was_pulled(
+        &mut self,
+        permissions: &Permissions,
+        (bundle, numbers): (&Bundle, &[u32]),
+        replaced: Replaced,
+    ) -> Option<Refusal> {
+        if let Some((reason, leg)) = self.barred_leg(bundle, numbers) {
+            return Some((reason, Some(leg)));
+        }
+        bundle.advice.as_ref()?.grounds.filter(|grounds| grounds.is_capped)?;
+        let headrooms = self.headrooms(permissions, (bundle, numbers), replaced);
+        let spare = |Offer { choice, numbers }| {
+            let least = numbers.iter().filter_map(|&pool| Some(headrooms.get(&(choice.ledger, pool))?.others)).min()?;
+            Some((least as i64 - choice.want.count() as i64, choice.leg))
+        };
+        offers(bundle, numbers).filter_map(spare).min().map(|(_, leg)| (Reason::MaxPerAccount, Some(leg)))
     }
 
     /// The cap that a booking would pass whatever it pulled.

@@ -142,7 +142,7 @@ impl Market<'_> {
         else {
             return verdict.reason == Some(Reason::Busy);
         };
-        let may_pull = bundle.advice.as_ref().map(|advice| advice.may_pull);
+        let may_pull = self.may_pull(bundle, numbers);
         if !self.book.summary.rules.proves_refusals() {
             return may_pull == Some(true);
         }

@@ -10,7 +10,7 @@ use chimera_types::LedgerId;
 use crate::joint::headroom::Headrooms;
 use crate::joint::options::{Offer, Refused, Shelves, named, offers};
 use crate::joint::{Market, search};
-use crate::policy::policies::Policy;
+use crate::policy::policies::{Policy, rules_digest};
 use crate::pools::change::{Change, UNKNOWN_POOL};
 use crate::pools::work::RUNS_PER_WORK;
 use crate::records::format::Answer;
@@ -26,6 +26,28 @@ impl Market<'_> {
     fn broken_rule(&self, bundle: &Bundle, Offer { choice, numbers }: Offer) -> Option<Reason> {
         let mut policies = numbers.iter().filter_map(|&pool| self.policy(choice.ledger, pool));
         policies.find_map(|policy| policy.broken_rule(bundle, choice, self.book.summary.time_ms))
+    }
+
+    /// What the booking's gateway says, if anything. Its word that no pull can help holds only under the rules that it saw.
+    pub fn may_pull(&self, bundle: &Bundle, numbers: &[u32]) -> Option<bool> {
+        let advice = bundle.advice.as_ref()?;
+        let policies = offers(bundle, numbers)
+            .flat_map(|offer| offer.numbers.iter().map(move |&pool| self.policy(offer.choice.ledger, pool)));
+        Some(advice.may_pull || advice.grounds.is_some_and(|grounds| grounds.rules != rules_digest(policies)))
+    }
+
+    /// The first leg that no units could serve, since each of its options breaks a rule or has a pool that isn't on sale.
+    pub fn barred_leg(&self, bundle: &Bundle, numbers: &[u32]) -> Option<Refused> {
+        let is_off_sale = |offer: &Offer| {
+            offer
+                .numbers
+                .iter()
+                .any(|&pool| pool == UNKNOWN_POOL || self.pools(offer.choice.ledger).get(pool).is_retired())
+        };
+        let all = Vec::from_iter(offers(bundle, numbers).map(|offer| (offer, self.broken_rule(bundle, offer))));
+        let mut legs = all.chunk_by(|(one, _), (other, _)| one.choice.leg == other.choice.leg);
+        let barred = legs.find(|options| options.iter().all(|(offer, rule)| rule.is_some() || is_off_sale(offer)))?;
+        Some((barred.iter().find_map(|(_, rule)| *rule).unwrap_or(Reason::UnknownPool), barred[0].0.choice.leg))
     }
 
     /// Like [`Market::take_legs`], but passes over closed units, and options that break a rule or have no headroom.

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::wire::{Bundle, Choice};
 use chimera_ops::{PoolRules, Reason, Units};
+use chimera_types::Hash;
 use rpds::HashTrieMapSync;
 
 use crate::pools::unit_set::LISTED_RUNS_MAX;
@@ -72,6 +73,11 @@ impl Policy {
         };
         CLOSED_RANGES.allows(closed.runs().len()).then_some(closed)
     }
+}
+
+/// See [`chimera_ops::Grounds::rules`].
+pub fn rules_digest<'a>(policies: impl Iterator<Item = Option<&'a Policy>>) -> Hash {
+    Hash::of("chimera/3/rules", &Vec::from_iter(policies.map(|policy| policy.map(|own| own.rules).unwrap_or_default())))
 }
 
 impl Policies {

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 
 use chimera_ops::wire::{Bundle, Key, PoolDigest, PoolRef, Want};
 use chimera_ops::{Advice, Holding, Neighbours, Units};
-use chimera_types::{Height, LedgerId, PartitionId, Rules};
+use chimera_types::{Hash, Height, LedgerId, PartitionId, Rules};
 
 use crate::inventory::Inventory;
 use crate::joint::headroom::{Headroom, Headrooms, least_units, leg_beyond, units_by_pool};
 use crate::joint::trial;
 use crate::policy::departures::Transit;
+use crate::policy::policies::rules_digest;
 use crate::pools::change::UNKNOWN_POOL;
 use crate::pools::numbers::number_of;
 use crate::records::format::{Name, Ordinal};
@@ -55,7 +56,12 @@ impl Inventory {
         let neighbours = same.filter_map(|((option, references), choice)| {
             Some(Neighbours { choice, pools: self.neighbours(self.slot(option.ledger)?, references)? })
         });
-        Some(Advice { may_pull: true, seniority: None, neighbours: neighbours.collect(), held: None })
+        Some(Advice { may_pull: true, neighbours: neighbours.collect(), ..Advice::default() })
+    }
+
+    /// See [`chimera_ops::Grounds::rules`].
+    pub fn rules_digest(&self, bundle: &Bundle) -> Hash {
+        rules_digest(self.find_pools(bundle).flatten().map(|(side, pool)| side.summary.v2.policies.get(pool)))
     }
 
     /// The pools before and after these in order of name, if these are shared.

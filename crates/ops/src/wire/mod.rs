@@ -236,6 +236,7 @@ const HAS_TRAVELER: u8 = 1;
 const HAS_TERMS: u8 = 2;
 const HAS_ADVICE: u8 = 4;
 const HAS_HELD: u8 = 8;
+const HAS_GROUNDS: u8 = 16;
 
 impl BorshSerialize for Bundle {
     #[inline]
@@ -243,12 +244,15 @@ impl BorshSerialize for Bundle {
         let Bundle { traveler, terms, hold_ms, replaces, choices, pools, advice } = self;
         let parts = traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS);
         let held = self.held_elsewhere();
+        let grounds = held.and(advice.as_ref()).and_then(|advice| advice.grounds);
+        let parts = parts | grounds.map_or(0, |_| HAS_GROUNDS);
         (parts | advice.as_ref().map_or(0, |_| HAS_ADVICE) | held.map_or(0, |_| HAS_HELD)).serialize(writer)?;
         traveler.iter().try_for_each(|traveler| traveler.serialize(writer))?;
         terms.iter().try_for_each(|terms| terms.serialize(writer))?;
         (hold_ms, replaces, choices, pools).serialize(writer)?;
         advice.iter().try_for_each(|advice| advice.serialize(writer))?;
-        held.iter().try_for_each(|held| held.serialize(writer))
+        held.iter().try_for_each(|held| held.serialize(writer))?;
+        grounds.iter().try_for_each(|grounds| grounds.serialize(writer))
     }
 }
 
@@ -279,7 +283,9 @@ impl Bundle {
     #[inline]
     fn read_over(&mut self, reader: &mut impl Read) -> io::Result<()> {
         let parts = u8::deserialize_reader(reader)?;
-        if parts > HAS_TRAVELER | HAS_TERMS | HAS_ADVICE | HAS_HELD || parts & (HAS_ADVICE | HAS_HELD) == HAS_HELD {
+        // Each part of the advice needs those before it.
+        let forms = [0, HAS_ADVICE, HAS_ADVICE | HAS_HELD, HAS_ADVICE | HAS_HELD | HAS_GROUNDS];
+        if !forms.contains(&(parts & !(HAS_TRAVELER | HAS_TERMS))) {
             return Err(malformed("a booking has unknown parts"));
         }
         self.traveler =
@@ -292,6 +298,8 @@ impl Bundle {
         self.advice = (parts & HAS_ADVICE != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
         if let Some(advice) = self.advice.as_mut().filter(|_| parts & HAS_HELD != 0) {
             advice.held = Some(BorshDeserialize::deserialize_reader(reader)?);
+            advice.grounds =
+                (parts & HAS_GROUNDS != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
         }
         Ok(())
     }
