@@ -6,5 +6,4 @@ Models that had written none of the code found these on 2027-01-08, while they t
 |---|---|---|
 | `solo-ledger-never-forgets-stalls` | [The margin for common stalls](bug-slow-block-never-commits.md) ends only after a commit, and an outage has none. That fix brought this in. | End it after solo blocks too, unless joint blocks are what is slow. |
 
-A reader of the same fixes noted two more things. Since a batch with a later date no longer counts as a replay, a faulty leader can put an account off with replays of such a batch, and isn't replaced for it.
-And no test fails without the rule that only a time with no message at all counts as a leader's stall.
+A reader of the same fixes noted that no test fails without the rule that only a time with no message at all counts as a leader's stall.

@@ -153,6 +153,9 @@ pub struct Stub {
 impl Stub {
     pub const OPERATOR_KEYS: std::ops::Range<u8> = 12..16;
 
+    /// Batches from this number on may be replays.
+    pub const REPLAYS: u64 = 1 << 32;
+
     pub fn batch(account: u8, era: u8, work: u64, number: u64) -> Entry {
         Entry::Application(encode(&(account, era, work, number)).into())
     }
@@ -162,11 +165,17 @@ impl Application for Stub {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         self.screenings += 1;
         let Entry::Application(bytes) = entry else { return Err(Rejection::Invalid) };
-        let (account, era, work, _): (u8, u8, u64, u64) =
+        let (account, era, work, number): (u8, u8, u64, u64) =
             borsh::BorshDeserialize::deserialize(&mut &bytes[..]).map_err(|_| Rejection::Invalid)?;
         match era.cmp(&self.era) {
             Ordering::Less => Err(Rejection::Stale),
-            Ordering::Equal => Ok(Admission { owner: None, author: Some(party(account)), work, essential: false }),
+            Ordering::Equal => Ok(Admission {
+                owner: None,
+                author: Some(party(account)),
+                work,
+                essential: false,
+                may_be_replay: number >= Stub::REPLAYS,
+            }),
             Ordering::Greater => Err(Rejection::Early),
         }
     }

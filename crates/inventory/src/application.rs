@@ -1,7 +1,7 @@
 //! What consensus calls: the inventory as an [`Application`].
 
 use bytes::Bytes;
-use chimera_ops::{Author, Batch};
+use chimera_ops::Author;
 use chimera_types::{
     Admission, Application, Draft, Entry, Execution, Hash, Header, Height, Identity, LedgerId, PartitionId, Party,
     Rejection, Views,
@@ -28,11 +28,6 @@ impl Application for Inventory {
 
     fn follow(&mut self, header: &Header, entries: &[Entry], hashes: &[Hash]) -> Result<Execution, String> {
         self.follow_block(header, (entries, hashes), Checks::All).map_err(Failure::problem)
-    }
-
-    fn date_of(&self, entry: &Entry) -> Option<(Party, u64)> {
-        let Entry::Application(bytes) = entry else { return None };
-        Batch::open(&self.network, self.partition, bytes).map(|b| (b.head.author.party(), b.date_ms.unwrap_or(0)))
     }
 
     fn is_affordable(&self, entries: &[Entry]) -> bool {

@@ -64,7 +64,7 @@ pub struct Batch<'a> {
     pub head: BatchHead,
     /// The ledger whose own business it is: an operator's, or the one that an account pulls from.
     pub owner: Option<LedgerId>,
-    /// When it was signed. In a partition that has pruned keys, an account's batch has no effect long after that.
+    /// The time of the last block that its signer knew.
     pub date_ms: Option<u64>,
     signature: &'a [u8; 64],
     signed: &'a [u8],

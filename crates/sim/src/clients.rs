@@ -164,8 +164,12 @@ impl World {
         // About half of the operators' batches wait for every unsettled unit, as a gateway's first attempts do.
         let is_patient = author.operator().is_some() && self.clients.orders.len().is_multiple_of(2);
         let era = if is_patient { u64::MAX } else { self.host(seat).replica.app().era() };
-        let wall_ms = self.processes[seat.process].now(self.now).wall_ms;
-        let date_ms = self.host(seat).replica.app().batch_date(wall_ms).filter(|_| author.operator().is_none());
+        let owner = if let [Command { body: Body::Pull(pull), .. }, ..] = commands {
+            Some(pull.ledger)
+        } else {
+            author.operator()
+        };
+        let date_ms = self.host(seat).replica.app().batch_date(owner);
         let signer = self.clients.signers.entry((seat, format!("{author:?}"), place)).or_insert_with(|| {
             BatchSigner::new(self.network.clone(), seat.partition, author.clone(), KEYS.ring(author)[place].clone())
         });

@@ -213,7 +213,7 @@ impl World {
 
     fn seal_at(&self, gateway: Seat, signer: &mut BatchSigner, commands: &[Command]) -> Entry {
         let app = self.gateway(gateway.partition);
-        signer.date_ms = app.batch_date(self.processes[gateway.process].now(self.now).wall_ms);
+        signer.date_ms = app.batch_date(None);
         signer.seal(app.era(), commands).0
     }
 

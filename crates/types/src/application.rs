@@ -36,6 +36,8 @@ pub struct Admission {
     pub work: u64,
     /// Its ledger needs it to bring its items home or change its validators, and nobody else can make another such.
     pub essential: bool,
+    /// Unless this is set, its first block won't take it for a replay either, even after a wait in a leader's queue.
+    pub may_be_replay: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -57,16 +59,24 @@ pub struct Execution {
     /// ones that are neither merges nor handovers.
     pub frozen: Option<Box<dyn Frozen>>,
     pub footprint: Footprint,
-    /// The author and work of each entry that has an author.
-    pub work: Vec<(Party, u64)>,
+    /// For each entry that has an author.
+    pub work: Vec<Served>,
     pub concerns: Concerns,
+}
+
+/// What one entry of a block has done for its author.
+#[derive(Debug, Clone, Copy)]
+pub struct Served {
+    pub author: Party,
+    pub work: u64,
+    /// Nothing shows that the author was still waiting for it.
+    pub may_be_replay: bool,
 }
 
 /// What a faulty leader could abuse in a valid block.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Concerns {
-    /// An entry of this author was put off for the work of older ones, which the leader may have replayed. That never
-    /// happens in a block that has an author's entries newest first, by [`Application::date_of`] and then by their hashes.
+    /// An entry of this author was put off for the work of its others, under rules that can't tell whether those are replays.
     pub crowds_out: Option<Party>,
     /// Validators sign it only by hand.
     pub is_recovery: bool,
@@ -138,11 +148,6 @@ pub trait Application {
     /// Otherwise that takes a quorum's. Replicas needn't agree on this.
     fn is_affordable(&self, _entries: &[Entry]) -> bool {
         true
-    }
-
-    /// Who has signed an entry, and when by its own word.
-    fn date_of(&self, _entry: &Entry) -> Option<(Party, u64)> {
-        None
     }
 
     /// Like [`Application::execute`], for a caller that has the [`Entry::hash`] of each entry already.

@@ -10,6 +10,8 @@ use crate::{Evidence, Handover, Hash, Height, LEDGERS_PER_PARTITION_MAX, LedgerI
 pub const BLOCK_BYTES_MAX: usize = 2 << 20;
 /// The most work in one block, and so in one entry; see [`crate::Admission::work`].
 pub const BLOCK_WORK_MAX: u64 = 200_000;
+/// So many blocks with an [`Entry::SnapshotRequest`] bring a snapshot.
+pub const REQUESTS_PER_SNAPSHOT: u64 = 80;
 
 /// What each ledger of a shared partition may make a replica hold by working solo.
 pub const QUOTA_BYTES: u64 = 512 << 20;

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use chimera_types::{
     Admission, Application, Disk, Draft, Entry, Execution, Hash, Header, Identity, LedgerId, Party, Position,
-    Rejection, Results, Secret,
+    Rejection, Results, Secret, Served,
 };
 
 pub static ACCOUNT: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([255; 32]));
@@ -99,7 +99,13 @@ impl Application for Counter {
             Some(place) if place != self.executed_imports => return Err(Rejection::Early),
             place => place.is_none().then_some(author),
         };
-        Ok(Admission { owner: owner_of(entry), author, work: bookings * BOOKING_WORK, essential: false })
+        Ok(Admission {
+            owner: owner_of(entry),
+            author,
+            work: bookings * BOOKING_WORK,
+            essential: false,
+            may_be_replay: false,
+        })
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
@@ -113,8 +119,11 @@ impl Application for Counter {
             self.imports
                 .insert(Header { draft: draft.clone(), results: results.clone() }.hash(), self.executed_imports);
         }
-        let work =
-            entries.iter().filter_map(weigh).map(|(author, bookings)| (author, bookings * BOOKING_WORK)).collect();
+        let work = entries
+            .iter()
+            .filter_map(weigh)
+            .map(|(author, bookings)| Served { author, work: bookings * BOOKING_WORK, may_be_replay: false })
+            .collect();
         let (next_sets, footprint, concerns) = Default::default();
         Ok(Execution { results, next_sets, frozen: None, footprint, work, concerns })
     }

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
     Admission, Application, Applied, Concerns, Draft, Entry, Execution, Footprint, Frozen, Hash, Header, Height,
-    Identity, LedgerId, Party, Piece, PieceSource, Rejection, Results, Secret, ValidatorSet, Views, encode,
+    Identity, LedgerId, Party, Piece, PieceSource, REQUESTS_PER_SNAPSHOT, Rejection, Results, Secret, Served,
+    ValidatorSet, Views, encode,
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -26,8 +27,6 @@ pub enum Command {
     Pruning,
     /// A bundle that takes so many milliseconds to execute.
     Slow(u64),
-    /// The rival's, with its date. It uses up the rival's share of a block.
-    Heavy(u64),
 }
 
 impl Command {
@@ -42,8 +41,6 @@ impl Command {
 
 pub static ACCOUNT: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([200; 32]));
 pub static RIVAL: LazyLock<Secret> = LazyLock::new(|| Secret::from_seed([201; 32]));
-
-const REQUESTS_PER_SNAPSHOT: Height = 80;
 
 /// How a wrong state shows. Restoring a snapshot ends it.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -104,12 +101,12 @@ impl Application for Tape {
                 (None, Party::account("account"), 1)
             }
             Command::Rivals(_, work) => (None, Party::account("rival"), work),
-            Command::CrowdedOut(_) | Command::Heavy(_) => (None, Party::account("rival"), 1),
+            Command::CrowdedOut(_) => (None, Party::account("rival"), 1),
             Command::Recovery(_) => return Err(Rejection::Stale),
             Command::Own(ledger, _) => (Some(ledger), Party::Operator(ledger), 1),
             Command::NextSet(set) => (Some(set.id.ledger), Party::Operator(set.id.ledger), 1),
         };
-        Ok(Admission { owner, author: Some(author), work, essential: owner.is_some() })
+        Ok(Admission { owner, author: Some(author), work, essential: owner.is_some(), may_be_replay: false })
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
@@ -125,17 +122,11 @@ impl Application for Tape {
             || (draft.height.is_multiple_of(REQUESTS_PER_SNAPSHOT) && entries.contains(&Entry::SnapshotRequest));
         let has = |is_it: fn(Command) -> bool| entries.iter().filter_map(Command::of).any(is_it);
         self.spent_ms += if joint { self.slowness_ms } else { 0 };
-        let mut heavy = Vec::new();
         for command in entries.iter().filter_map(Command::of) {
-            match command {
-                Command::Slow(ms) => self.spent_ms += ms,
-                Command::Heavy(date_ms) => heavy.push(date_ms),
-                _ => {}
-            }
+            self.spent_ms += if let Command::Slow(ms) = command { ms } else { 0 };
         }
-        let crowds_out = has(|command| matches!(command, Command::CrowdedOut(_))) || !heavy.iter().rev().is_sorted();
         let concerns = Concerns {
-            crowds_out: crowds_out.then(|| Party::account("rival")),
+            crowds_out: has(|command| matches!(command, Command::CrowdedOut(_))).then(|| Party::account("rival")),
             is_recovery: has(|command| matches!(command, Command::Recovery(_))),
             prunes: has(|command| matches!(command, Command::Pruning)),
         };
@@ -152,14 +143,13 @@ impl Application for Tape {
             footprint: Footprint::default(),
             work: entries
                 .iter()
-                .filter_map(|entry| self.admit(entry).ok().and_then(|a| Some((a.author?, a.work))))
+                .filter_map(|entry| self.admit(entry).ok())
+                .filter_map(|Admission { author, work, may_be_replay, .. }| {
+                    Some(Served { author: author?, work, may_be_replay })
+                })
                 .collect(),
             concerns,
         })
-    }
-
-    fn date_of(&self, entry: &Entry) -> Option<(Party, u64)> {
-        if let Command::Heavy(date_ms) = Command::of(entry)? { Some((Party::account("rival"), date_ms)) } else { None }
     }
 
     fn discard(&mut self, _: &Hash) {}

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use chimera_types::{
     Admission, Application, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Entry, Hash, Height, Identity, LedgerId, Party,
-    Rejection,
+    Rejection, Served,
 };
 
 pub(crate) use self::queue::{Aim, Picked};
@@ -121,7 +121,9 @@ pub(crate) struct Surroundings<'a> {
 pub(crate) fn screen(cx: &Context, app: &mut dyn Application, entry: &Entry) -> Result<Admission, Rejection> {
     let admission = match entry {
         _ if entry.size() > BLOCK_BYTES_MAX => return Err(Rejection::Invalid),
-        Entry::Marker { ledger, .. } => Admission { owner: Some(*ledger), author: None, work: 1, essential: false },
+        Entry::Marker { ledger, .. } => {
+            Admission { owner: Some(*ledger), author: None, work: 1, essential: false, may_be_replay: false }
+        }
         Entry::SnapshotRequest => return Err(Rejection::Invalid),
         _ => app.admit(entry)?,
     };
@@ -290,10 +292,11 @@ impl Mempool {
         }
         let Some(admission) = self.screen_for_peer(around, &entry) else { return };
         let mut item = Tracked::new(entry, hash, Role::Watched(submitter), Some(admission), now);
-        // In the leader's queue every validator's lane gets as much as this one's, and the author's backlog as much as all.
+        // In the leader's queue every validator's lane gets as much as this one's, and each other flow of the author as much as all.
         let in_lane =
             self.watched(|other| other.author() == admission.author).cost + cost_of(admission.work, item.bytes);
-        item.work_ahead = 2 * cx.members.validator_count() as u64 * in_lane;
+        let flows = 2 + u64::from(admission.may_be_replay);
+        item.work_ahead = flows * cx.members.validator_count() as u64 * in_lane;
         let (ledger, route) = (item.ledger(cx), &around.routes[&item.ledger(cx)]);
         let proposed = route.proposed.iter().flat_map(|tip| around.tree.chain(ledger, tip));
         let mut undecided = proposed.take_while(|node| !node.committed && !node.decided_through.contains_key(&ledger));
@@ -364,7 +367,7 @@ impl Mempool {
     }
 
     /// A block has been executed, with this much work for each author.
-    pub fn on_block(&mut self, cx: &Context, block: Hash, entries: &[Hash], work: &[(Party, u64)]) {
+    pub fn on_block(&mut self, cx: &Context, block: Hash, entries: &[Hash], work: &[Served]) {
         // A backlog isn't censorship: own entries aren't repeated or complained of while older ones are being ordered.
         let is_awaited = |arrival: &u64| self.tracked[arrival].is_own() && self.tracked[arrival].included_in.is_none();
         let served = entries.iter().filter_map(|hash| self.by_hash.get(hash).copied()).filter(is_awaited).min();
@@ -372,8 +375,7 @@ impl Mempool {
         self.mark_included(entries, block);
         self.queue.throttle.on_block(block, cx.now.monotonic);
         for item in self.tracked.values_mut().filter(|item| item.work_ahead > 0) {
-            let served = work.iter().filter(|(author, _)| Some(*author) == item.author()).map(|(_, work)| work).sum();
-            item.excuse(served, cx.now.monotonic);
+            item.excuse(work, cx.now.monotonic);
         }
     }
 

@@ -4,12 +4,11 @@
 //! would have been served least after its next entry goes first, and a newcomer counts as served like the last to go.
 //! An entry has a place for each submitter and goes at the earliest, so nobody can bury another's in its own backlog.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chimera_types::{
-    Admission, Application, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Committee, Entry, Hash, Identity, LedgerId, Party,
+    Admission, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Committee, Entry, Hash, Identity, LedgerId, Party,
 };
 
 use super::room::Room;
@@ -47,13 +46,15 @@ pub(super) enum Flow {
     Direct(Party),
     /// What validators send for this author: complaints that they pass on, and their own entries.
     Relayed(Party),
+    /// The same, if they may be replays. Validators excuse no wait of a new entry for those.
+    Replayed(Party),
     /// What they send without an author, by its ledger.
     Unsigned(Option<LedgerId>),
 }
 
 impl Flow {
     pub fn account(self) -> Option<Party> {
-        let (Flow::Direct(party) | Flow::Relayed(party)) = self else { return None };
+        let (Flow::Direct(party) | Flow::Relayed(party) | Flow::Replayed(party)) = self else { return None };
         matches!(party, Party::Account(_)).then_some(party)
     }
 }
@@ -76,9 +77,11 @@ pub(super) struct Queued {
 
 impl Queued {
     fn place(&self) -> (Flow, LaneId) {
-        let flow = match self.submitter {
-            Some(Submitter::Party(party)) => Flow::Direct(party),
-            _ => self.admission.author.map_or(Flow::Unsigned(self.admission.owner), Flow::Relayed),
+        let flow = match (self.submitter, self.admission.author) {
+            (Some(Submitter::Party(party)), _) => Flow::Direct(party),
+            (_, Some(author)) if self.admission.may_be_replay => Flow::Replayed(author),
+            (_, Some(author)) => Flow::Relayed(author),
+            (_, None) => Flow::Unsigned(self.admission.owner),
         };
         (flow, (self.sender, self.admission.owner))
     }
@@ -131,21 +134,6 @@ impl Picked {
             self.hashes.push(entry.hash());
             self.entries.push(entry);
         }
-    }
-
-    /// Changes only the order of one author's entries among themselves. Returns whether that was another.
-    pub fn put_newest_first(&mut self, app: &dyn Application, author: Party) -> bool {
-        let date_of = |entry| app.date_of(entry).filter(|(of, _)| *of == author).map(|(_, date)| date);
-        let own =
-            |(place, entry): (usize, _)| Some((place, (date_of(entry)?, self.hashes[place], Entry::clone(entry))));
-        let (places, mut dated): (Vec<_>, Vec<_>) = self.entries.iter().enumerate().filter_map(own).unzip();
-        dated.sort_by_key(|&(date, hash, _)| Reverse((date, hash)));
-        let mut has_changed = false;
-        for (place, (_, hash, entry)) in places.into_iter().zip(dated) {
-            has_changed |= self.hashes[place] != hash;
-            (self.hashes[place], self.entries[place]) = (hash, entry);
-        }
-        has_changed
     }
 }
 
@@ -304,7 +292,13 @@ mod tests {
     /// The entry's first byte names the party, and its second the sender. Operators are never throttled.
     fn push(queue: &mut Queue, [account, sender]: [u8; 2], work: u64) -> Hash {
         let entry = Entry::Application([&[account, sender][..], &queue.arrivals.to_be_bytes()].concat().into());
-        let admission = Admission { owner: None, author: Some(Party::Operator(account)), work, essential: false };
+        let admission = Admission {
+            owner: None,
+            author: Some(Party::Operator(account)),
+            work,
+            essential: false,
+            may_be_replay: false,
+        };
         let (hash, sender, submitter) =
             (entry.hash(), Identity([sender; 32]), Some(Submitter::Party(Party::Operator(account))));
         queue.push(Queued {

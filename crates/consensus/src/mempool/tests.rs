@@ -128,7 +128,8 @@ fn a_leader_is_excused_only_while_it_works_off_the_same_authors_backlog() {
         bench.complain(GATEWAY, 1, Stub::batch(1, 0, work, 0));
         for _ in 0..20 {
             bench.wait(TIMEOUT / 5);
-            bench.mempool.on_block(&bench.cx, Hash::ZERO, &[], &[(party(served), BLOCK_WORK_AIM)]);
+            let served = Served { author: party(served), work: BLOCK_WORK_AIM, may_be_replay: false };
+            bench.mempool.on_block(&bench.cx, Hash::ZERO, &[], &[served]);
         }
         bench.waited().unwrap()
     };
@@ -136,6 +137,30 @@ fn a_leader_is_excused_only_while_it_works_off_the_same_authors_backlog() {
     assert_eq!(waited(100_000, 2), 4 * TIMEOUT);
     // No backlog can keep a light entry waiting in a fair queue.
     assert_eq!(waited(200, 1), 4 * TIMEOUT);
+}
+
+#[test]
+fn replays_excuse_a_leader_only_for_what_may_be_one_too() {
+    let waited = |number| {
+        let mut bench = Bench::new(false);
+        bench.complain(GATEWAY, 1, Stub::batch(1, 0, 100_000, number));
+        for _ in 0..20 {
+            bench.wait(TIMEOUT / 5);
+            let served = Served { author: party(1), work: BLOCK_WORK_AIM, may_be_replay: true };
+            bench.mempool.on_block(&bench.cx, Hash::ZERO, &[], &[served]);
+        }
+        bench.waited().unwrap()
+    };
+    assert_eq!([0, Stub::REPLAYS].map(waited), [4 * TIMEOUT, Duration::ZERO]);
+}
+
+#[test]
+fn so_a_correct_leader_lets_a_new_entry_pass_them() {
+    let mut bench = Bench::new(true);
+    for number in (Stub::REPLAYS..).take(100).chain([0]) {
+        bench.relay(bench.peers()[0], Stub::batch(1, 0, 30_000, number));
+    }
+    assert_eq!(bench.drain()[0], Stub::batch(1, 0, 30_000, 0));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chimera_types::{Admission, Entry, Hash, Height, LedgerId, Party};
+use chimera_types::{Admission, Entry, Hash, Height, LedgerId, Party, Served};
 
 use super::Submitter;
 use super::queue::BLOCK_WORK_AIM;
@@ -101,10 +101,12 @@ impl Tracked {
         Some(self.offered_at? + CARRYING_TIME_PER_BYTE * bytes as u32)
     }
 
-    /// A block has this much of its author's work. An account could otherwise depose every leader, by complaining of
-    /// more than any can order. The excuse runs out, since a censor can serve an account with replays.
-    pub fn excuse(&mut self, work: u64, now: Duration) {
-        self.work_served += work;
+    /// Counts a block's work for its author, who could otherwise depose every leader by complaining of more than any can
+    /// order. A censor can serve an author with replays, so those are no excuse for leaving a new entry out.
+    pub fn excuse(&mut self, block: &[Served], now: Duration) {
+        let Some(Admission { author, may_be_replay, .. }) = self.admission else { return };
+        let counts = |served: &&Served| Some(served.author) == author && (may_be_replay || !served.may_be_replay);
+        self.work_served += block.iter().filter(counts).map(|served| served.work).sum::<u64>();
         if self.work_served >= SHARE_WORK && self.work_ahead >= SHARE_WORK && self.offered_at.is_some() {
             self.work_ahead = self.work_ahead.saturating_sub(std::mem::take(&mut self.work_served));
             self.offered_at = Some(now);

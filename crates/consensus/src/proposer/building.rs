@@ -174,21 +174,9 @@ impl Lead {
         draft.settled = height_to_settle(facts, ballot, &draft, parent, wanted);
         // Under rules that this program lacks, execution fails and the lead is given up.
         let rules = Rules::for_new_block(app.agreed_rules(&draft));
-        self.overspenders.iter().for_each(|&author| _ = picked.put_newest_first(app, author));
-        let execution = loop {
-            draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
-            let execution = app.execute_hashed(&draft, &picked.entries, &picked.hashes)?;
-            // Voters would take this author's older entries for replays.
-            let author = execution.concerns.crowds_out.filter(|&author| self.overspenders.insert(author));
-            if !author.is_some_and(|author| picked.put_newest_first(app, author)) {
-                break execution;
-            }
-            let discarded = Header { draft: draft.clone(), results: execution.results }.hash();
-            if !tree.contains(&discarded) {
-                app.discard(&discarded);
-            }
-        };
-        self.on_built(cx, execution.work.iter().map(|(_, work)| work).sum(), early);
+        draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
+        let execution = app.execute_hashed(&draft, &picked.entries, &picked.hashes)?;
+        self.on_built(cx, execution.work.iter().map(|served| served.work).sum(), early);
         let block = Block { header: Header { draft, results: execution.results.clone() }, entries: picked.entries };
         Ok(Built { block: Arc::new(block), entry_hashes: picked.hashes, execution })
     }

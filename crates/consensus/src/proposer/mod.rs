@@ -13,7 +13,7 @@ mod window;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, LedgerId, Party, Signers, Statement};
+use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, LedgerId, Signers, Statement};
 
 pub(crate) use self::building::{Content, Start, promises_more, verdict};
 use self::dating::Held;
@@ -61,8 +61,6 @@ pub(crate) struct Lead {
     held: Option<Held>,
     /// A slow block's height, and until when the next waits for its polka. It would grow too old in the voters' queues.
     awaited: Option<(Height, Duration)>,
-    /// The authors who have sent more than their share of a block. Blocks have their entries newest first from then on.
-    overspenders: BTreeSet<Party>,
     /// The ballot has had no proposal, or no block of its own. After a handover it has had neither, but has a `last`.
     is_new: bool,
     owes_block: bool,
@@ -298,7 +296,6 @@ impl Proposer {
                     last: None,
                     held: None,
                     awaited: None,
-                    overspenders: BTreeSet::new(),
                     is_new: true,
                     owes_block: true,
                     built_at: Duration::ZERO,

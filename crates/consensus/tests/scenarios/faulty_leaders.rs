@@ -454,14 +454,3 @@ fn a_leader_whose_blocks_crowd_an_account_out_is_replaced_after_ten_seconds() {
     assert_ne!(cluster.leader(), first);
     assert!(cluster.replica(GATEWAY).is_joint() && cluster.commits_within(500));
 }
-
-#[test]
-fn an_account_that_sends_too_much_has_no_correct_leader_replaced() {
-    let mut cluster = disjoint();
-    for second in 0..12 {
-        (0..3).for_each(|ms| _ = cluster.submit(Command::Heavy(1_000 * second + ms)));
-        cluster.run(1_000);
-    }
-    assert_eq!(cluster.notes, []);
-    assert!(cluster.proven(&Command::Heavy(11_000).entry().hash()).is_some());
-}

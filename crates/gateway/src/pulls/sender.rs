@@ -78,6 +78,7 @@ impl Sender {
             return;
         }
         self.next_seal_ms = context.now_ms + SEAL_INTERVAL_MS;
+        self.signer.date_ms = context.replica.app().batch_date(Some(self.ledger));
         while !self.queued.is_empty() {
             let (entry, count) = self.signer.seal(0, self.queued.iter().map(|(command, _)| command));
             let awaited = self.queued.drain(..count).map(|(_, awaited)| awaited).collect();

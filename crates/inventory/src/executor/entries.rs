@@ -33,12 +33,12 @@ impl Inventory {
     pub(crate) fn screen(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let opened = Opened::new(&self.network, self.partition, entry).ok_or(Rejection::Invalid)?;
         let (owner, author) = (opened.owner(), opened.author().map(Author::party));
-        let work = match &opened {
-            Opened::Batch(batch) => self.screen_batch(batch)?,
-            _ => self.screen_carried(&opened, entry)?,
+        let (work, may_be_replay) = match &opened {
+            Opened::Batch(batch) => (self.screen_batch(batch)?, self.may_be_replay(batch, entry)),
+            _ => (self.screen_carried(&opened, entry)?, false),
         };
         let Some(side) = owner.and_then(|ledger| self.side(ledger)) else {
-            return Ok(Admission { owner, author, work, essential: false });
+            return Ok(Admission { owner, author, work, essential: false, may_be_replay });
         };
         if self.awaits_room(&side.state, &opened) {
             return Err(Rejection::Early);
@@ -50,7 +50,7 @@ impl Inventory {
             Opened::PeerHandover(PeerHandover { ledger, handover }) => handover.set.id.ledger == *ledger,
             _ => true,
         };
-        Ok(Admission { owner, author, work, essential })
+        Ok(Admission { owner, author, work, essential, may_be_replay })
     }
 
     /// Whether the operator's batch just decoded is more than a replay, which anybody could send.
@@ -99,12 +99,7 @@ impl Inventory {
 
     fn screen_batch(&mut self, batch: &Batch) -> Result<u64, Rejection> {
         let head = &batch.head;
-        let committed = &self.book.decided().summary;
-        if committed.has_outlived(batch) {
-            return Err(Rejection::Stale);
-        }
-        if self.book.state.summary.has_outlived(batch) || (batch.date_ms.is_some() && !committed.rules.dates_batches())
-        {
+        if batch.date_ms.is_some() && !self.committed_rules().dates_batches() {
             return Err(Rejection::Early);
         }
         if !self.is_authorized(batch) {
@@ -163,10 +158,9 @@ impl Inventory {
         self.commands.iter().any(|command| command.body.names_weak_key())
     }
 
-    /// Whether its signer may speak for its author, and that word hasn't lapsed.
+    /// Whether its signer may speak for its author.
     pub(crate) fn is_authorized(&self, batch: &Batch) -> bool {
         match (&batch.head.author, batch.owner.and_then(|ledger| self.side(ledger))) {
-            _ if self.book.state.summary.has_outlived(batch) => false,
             // A pull is one ledger's business, and so is who may send it.
             (Author::Account(name), Some(side)) => side.state.summary.admits(name, &batch.head.signer),
             (author, _) => self.sides_allow(|side| &side.state.summary, author, &batch.head.signer),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use chimera_ops::{Author, Batch, Reason, SIGNATURE_WORK};
 use chimera_types::merkle::Tree;
 use chimera_types::{
-    Application, BLOCK_WORK_MAX, Concerns, Draft, EXTRACT_BYTES_MAX, Entry, Execution, Footprint, Hash, Header, Party,
-    RESULTS_DIFFER, Results, Rules, ValidatorSet,
+    BLOCK_WORK_MAX, Concerns, Draft, EXTRACT_BYTES_MAX, Entry, Execution, Footprint, Hash, Header, RESULTS_DIFFER,
+    Results, Rules, Served, ValidatorSet,
 };
 
 use crate::channels::Commitment;
@@ -18,6 +18,7 @@ use crate::local::import::Checks;
 use crate::local::opened::Opened;
 use crate::local::{Local, validators};
 use crate::policy::expiry::LAPSE_BYTES;
+use crate::policy::replays::REMEMBERED_BYTES;
 use crate::policy::retention::{Pace, STEP_GAP_MS};
 use crate::records::receipts::{Leaves, Placed, Receipts};
 use crate::state::book::Book;
@@ -46,6 +47,10 @@ struct Run<'a> {
     pruned: u64,
     footprint: Footprint,
     concerns: Concerns,
+    /// The entry in hand, and whether it is a batch that counts as new.
+    entry: Hash,
+    is_new: bool,
+    served: Vec<Served>,
 }
 
 fn spend(spent: &mut u64, work: u64) -> Result<(), String> {
@@ -100,8 +105,11 @@ impl Inventory {
             let mut batches = Vec::with_capacity(entries.len());
             for (entry, &hash) in opened.into_iter().zip(hashes) {
                 let (author, before) = (entry.author().cloned(), run.work);
+                (run.entry, run.is_new) = (hash, !rules.dates_batches());
                 self.run_entry(&mut run, entry, checks)?;
-                let placed = run.leaves.end_entry(hash, run.work - before);
+                let (work, may_be_replay) = (run.work - before, !run.is_new);
+                run.served.extend(author.iter().map(|author| Served { author: author.party(), work, may_be_replay }));
+                let placed = run.leaves.end_entry(hash, work);
                 batches.extend(author.map(|author| (author, placed)));
             }
             if run.place.trades && !self.market(draft).has_lapsed_holds() {
@@ -111,21 +119,11 @@ impl Inventory {
             {
                 self.end_solo_block(&mut run);
             }
-            run.concerns.crowds_out = self.crowded_out(rules, entries, hashes);
+            run.concerns.crowds_out = self.scratch.meter.crowded_out().find(|_| !rules.dates_batches());
             self.finish(run, hashes, batches, entries.contains(&Entry::SnapshotRequest), expected)
         });
         self.end_block(result.is_ok());
         result
-    }
-
-    /// See [`Concerns::crowds_out`]. Where batches have no dates, nothing shows that those which came first are no replays.
-    fn crowded_out(&self, rules: Rules, entries: &[Entry], hashes: &[Hash]) -> Option<Party> {
-        self.scratch.meter.crowded_out().find(|&party| {
-            let dated = entries.iter().zip(hashes).filter_map(|(entry, hash)| Some((self.date_of(entry)?, hash)));
-            let is_newest_first =
-                dated.filter(|((author, _), _)| *author == party).is_sorted_by(|one, next| one > next);
-            !(is_newest_first && rules.dates_batches() && matches!(party, Party::Account(_)))
-        })
     }
 
     /// Does what comes before a block's entries.
@@ -165,12 +163,31 @@ impl Inventory {
         let bytes = entries.iter().map(Entry::size).sum();
         let leaves = Leaves::new(rules, self.config.keep_receipts, entries.len(), bytes);
         self.scratch.meter.begin_block();
+        if rules.dates_batches() {
+            parts.iter().for_each(|part| self.sides[part.slot].state.summary.replays.age(draft.time_ms));
+            trades.then(|| self.book.state.summary.v3.replays.age(draft.time_ms));
+        }
         for Track { state: side, .. } in &mut self.sides {
             side.pools.lookups.are_doubtful = side.summary.is_unsettled_at(side.summary.frozen_at);
             side.pools.lookups.skips_inferred = self.scratch.meter.guess.skips_inferred;
         }
         let (work, bytes, concerns) = (0, bytes as u64, Concerns::default());
-        Ok(Run { draft, rules, place, lacks_overlap, leaves, work, bytes, growth: 0, pruned, footprint, concerns })
+        Ok(Run {
+            draft,
+            rules,
+            place,
+            lacks_overlap,
+            leaves,
+            work,
+            bytes,
+            growth: 0,
+            pruned,
+            footprint,
+            concerns,
+            entry: Hash::ZERO,
+            is_new: false,
+            served: Vec::new(),
+        })
     }
 
     fn end_solo_block(&mut self, run: &mut Run) {
@@ -271,7 +288,12 @@ impl Inventory {
         if self.commands.is_empty() || !self.is_authorized(batch) {
             return Ok(());
         }
-        self.scratch.meter.begin_batch(&batch.head.author, work);
+        if run.rules.dates_batches() && self.note_batch(batch, &run.entry, run.draft.time_ms) {
+            run.is_new = true;
+            run.growth += REMEMBERED_BYTES;
+            run.footprint.other += REMEMBERED_BYTES;
+        }
+        self.scratch.meter.begin_batch(&batch.head.author, run.is_new, work);
         let height = run.draft.height;
         if let (Author::Account(name), None) = (&batch.head.author, batch.owner) {
             if batch.head.era.0 == self.book.state.summary.era && self.has_numbered_pools() {
@@ -330,7 +352,7 @@ impl Inventory {
         requests_snapshot: bool,
         expected: Option<&Results>,
     ) -> Result<Execution, Failure> {
-        let Run { draft, rules, mut place, mut leaves, work, bytes, pruned, mut footprint, concerns, .. } = run;
+        let Run { draft, rules, mut place, mut leaves, work, bytes, pruned, mut footprint, concerns, served, .. } = run;
         let mut next_sets = Vec::new();
         for part in &mut place.parts {
             let side = &mut self.sides[part.slot].state;
@@ -353,7 +375,6 @@ impl Inventory {
             }
         }
         self.note_doubtful_work(&place);
-        let work = batches.iter().map(|(author, placed)| (author.party(), placed.work.0)).collect();
         let mut making = rules.has_extracts().then(|| self.begin_extracts(draft, &place, entries, &next_sets, batches));
         if trades && making.is_none() {
             self.note_deadlines();
@@ -398,7 +419,7 @@ impl Inventory {
         let receipts = self.config.keep_receipts.then(|| Arc::new(Receipts::new(self.partition, block, tree, leaves)));
         making.into_iter().for_each(|making| self.history.keep(block, making, receipts.clone()));
         self.commit_block(&place, draft, block, Executed { commitment, deciders: 0, receipts, lacking: Vec::new() });
-        Ok(Execution { results, next_sets, frozen, footprint, work, concerns })
+        Ok(Execution { results, next_sets, frozen, footprint, work: served, concerns })
     }
 
     /// It goes the way of the block's work: to the book, or in a solo block to its side until the next joint one.

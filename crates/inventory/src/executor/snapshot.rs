@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::Run;
 use chimera_ops::codec::Var;
-use chimera_types::{Frozen, Handover, Hash, Header, Height, Rules, Step, ValidatorSet};
+use chimera_types::{Frozen, Handover, Hash, Header, Height, REQUESTS_PER_SNAPSHOT, Rules, Step, ValidatorSet};
 
 use crate::channels::{ChannelHead, Transfer};
 use crate::extracts::export::PublicState;
@@ -22,9 +22,6 @@ use crate::state::opening::Added;
 use crate::state::side::{Side, Unsettled};
 use crate::storage::{BlobReader, CHUNK_ITEMS, Digester, Tombstones};
 use crate::views::restore::MIRROR_FORMAT;
-
-/// Fewer full blocks bring a snapshot too, so requests give a faulty leader no new way to cause work.
-const REQUESTS_PER_SNAPSHOT: u64 = 80;
 
 /// Its encoding, and that of everything in it, is that of format 1.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -139,6 +136,7 @@ impl Side {
         let rest = [later(saved), later(summary.v2.clone()), later(self.added_channels())].into_iter().chain(sets);
         let rest = rest.chain([part(summary.tombstones.freeze())]);
         let rest = rest.chain(summary.rules.welcomes_in_steps().then(|| later(summary.newcomers.clone())));
+        let rest = rest.chain(summary.rules.dates_batches().then(|| later(summary.replays.clone())));
         parts.extend(rest.map(|part| (Section::Validators, part)));
     }
 
@@ -180,6 +178,7 @@ impl Side {
             self.summary.tombstones = Tombstones::restore(reader, self.cold.as_ref())?;
         }
         self.summary.newcomers = reader.since(Rules::V3)?;
+        self.summary.replays = reader.since(Rules::V3)?;
         Ok(())
     }
 }

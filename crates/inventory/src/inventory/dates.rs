@@ -1,28 +1,32 @@
-//! The dates of accounts' batches. A key keeps a write from acting twice only until it is pruned, and whoever has the
-//! signed batch can keep it for longer.
+//! The dates of batches. A date is the time of the last block that the gateway knew, so it rests on no gateway's clock.
 
 use chimera_ops::Batch;
+use chimera_types::{Entry, Hash, LedgerId};
 
 use crate::inventory::Inventory;
-use crate::state::book::BookSummary;
-
-/// Far longer than any client waits, and than a gateway's clock may be behind.
-const BATCH_LIFE_MS: u64 = 10 * 60_000;
-
-impl BookSummary {
-    /// Whether an account's batch is so old that its keys may have been pruned since. One without a date is older than all
-    /// pruning. An operator's pruned keys name only retired pools, and a pull has its own time.
-    pub fn has_outlived(&self, batch: &Batch) -> bool {
-        let is_old = batch.date_ms.unwrap_or(0).saturating_add(BATCH_LIFE_MS) <= self.time_ms;
-        is_old && batch.owner.is_none() && self.rules.dates_batches() && self.v2.pruned.end > 0
-    }
-}
 
 impl Inventory {
-    /// The date for an account's batch that is signed now, if the committed rules allow one. The chain's time makes up for
-    /// a clock that is behind.
-    pub fn batch_date(&self, wall_ms: u64) -> Option<u64> {
-        let book = &self.book.decided().summary;
-        book.rules.dates_batches().then(|| wall_ms.max(book.time_ms))
+    /// The date for a batch that is signed now, if the committed rules allow one. `owner` is its [`Batch::owner`].
+    pub fn batch_date(&self, owner: Option<LedgerId>) -> Option<u64> {
+        let (book, side) = (&self.book.decided().summary, owner.and_then(|ledger| self.side(ledger)));
+        book.rules.dates_batches().then(|| side.map_or(book.time_ms, |side| side.decided().time_ms))
+    }
+
+    /// See [`chimera_types::Admission::may_be_replay`].
+    pub(crate) fn may_be_replay(&self, batch: &Batch, entry: &Entry) -> bool {
+        let book = &self.book.state.summary;
+        let (rules, replays, now_ms) = match batch.owner.and_then(|ledger| self.side(ledger)).map(|side| &side.state) {
+            Some(side) => (side.summary.rules, &side.summary.replays, side.pools.time_ms),
+            None => (book.rules, &book.v3.replays, book.time_ms),
+        };
+        rules.dates_batches() && !replays.stays_new(batch, &entry.hash(), now_ms)
+    }
+
+    /// A batch runs in a block of this time. Returns whether it is sure to be new.
+    pub(crate) fn note_batch(&mut self, batch: &Batch, hash: &Hash, now_ms: u64) -> bool {
+        match batch.owner.and_then(|ledger| self.slot(ledger)) {
+            Some(slot) => self.sides[slot].state.summary.replays.note(batch, hash, now_ms),
+            None => self.book.state.summary.v3.replays.note(batch, hash, now_ms),
+        }
     }
 }

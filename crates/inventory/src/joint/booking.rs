@@ -43,6 +43,7 @@ impl Market<'_> {
                 false if self.has_lapsed_holds() && self.touches_lapsed_hold(permissions.account, body, own) => {
                     Err(Reason::Busy)
                 }
+                false if self.book.summary.is_out_of_date(commands.date_ms) => Err(Reason::Busy),
                 false if self.predates_booking(permissions.account, body, commands.date_ms) => Err(Reason::Busy),
                 false => self.answer(permissions, (&subject, body, own, probe), leaves.next_index(), &mut answer),
             };
@@ -68,7 +69,7 @@ impl Market<'_> {
         self.book.records.work() + self.sides.iter().map(|side| side.state.pools.work).sum::<u64>()
     }
 
-    /// Whether an amendment was signed before the booking that it names was made. It may then be a repeat whose key has been
+    /// Whether an amendment is dated before the booking that it names was made. It may then be a repeat whose key has been
     /// pruned since, and meant for an earlier booking. Its gateway signs it anew if a client still waits.
     #[inline]
     fn predates_booking(&self, account: Var, body: &Body, date_ms: Option<u64>) -> bool {

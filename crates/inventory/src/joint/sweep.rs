@@ -86,6 +86,9 @@ impl Market<'_> {
         }
         let Book { summary, records, .. } = &mut *self.book;
         summary.v2.pass = pass;
+        if turn.rules.dates_batches() && !gone.is_empty() {
+            summary.v3.pruned_at_ms = turn.now;
+        }
         summary.sweep.prune(records, &gone, &mut summary.v2.pruned)
     }
 

@@ -14,6 +14,7 @@ pub mod owners;
 pub mod policies;
 pub mod quotas;
 pub mod recount;
+pub mod replays;
 pub mod retention;
 pub mod rewinds;
 pub mod sealed;

@@ -21,6 +21,8 @@ const AFTERMATH: [(u64, bool); 4] = [(500, true), (1_000, false), (60_000, true)
 const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
 /// How long a key outlives its own operation, and the retirement of its last pool.
 pub const RETENTION_MS: u64 = 7 * DAY_MS;
+/// For this long after its date a batch counts although keys were pruned since, or none would get through during a pass.
+pub const BATCH_LIFE_MS: u64 = 10 * 60_000;
 /// How long a cancellation waits for a booking that doesn't arrive, and whose pools are therefore unknown.
 pub const PREEMPTION_MS: u64 = 366 * DAY_MS;
 /// Between two steps of a pass, so that few blocks have one.

@@ -37,8 +37,10 @@ pub struct Meter {
     next_cuts: Vec<Option<usize>>,
 }
 
+/// An author has one for its new batches, and one for those that somebody may have replayed.
 struct Share {
     author: Author,
+    is_new: bool,
     paid: u64,
     extra: u64,
     is_crowded_out: bool,
@@ -54,18 +56,22 @@ impl Meter {
         self.shares.clear();
     }
 
-    pub fn begin_batch(&mut self, author: &Author, paid: u64) {
-        self.current = self.shares.iter().rposition(|share| share.author == *author).unwrap_or_else(|| {
-            self.shares.push(Share {
-                author: author.clone(),
-                paid: 0,
-                extra: 0,
-                is_crowded_out: false,
-                doubtful_lookups: 0,
-                next_rate: None,
-            });
-            self.shares.len() - 1
-        });
+    pub fn begin_batch(&mut self, author: &Author, is_new: bool, paid: u64) {
+        self.current =
+            self.shares.iter().rposition(|share| share.is_new == is_new && share.author == *author).unwrap_or_else(
+                || {
+                    self.shares.push(Share {
+                        author: author.clone(),
+                        is_new,
+                        paid: 0,
+                        extra: 0,
+                        is_crowded_out: false,
+                        doubtful_lookups: 0,
+                        next_rate: None,
+                    });
+                    self.shares.len() - 1
+                },
+            );
         self.shares[self.current].paid += paid;
         self.batch_credit = Some(paid);
         self.next_cuts.push(None);

@@ -15,7 +15,8 @@ use crate::policy::expiry::until_ms;
 use crate::policy::orders::Progress;
 use crate::policy::owners::Owners;
 use crate::policy::recount::Recount;
-use crate::policy::retention::{OwedSnapshots, Pass, Sweep};
+use crate::policy::replays::Replays;
+use crate::policy::retention::{BATCH_LIFE_MS, OwedSnapshots, Pass, Sweep};
 use crate::policy::usage::Usage;
 use crate::records::format::{Answer, Head, Ordinal, Pruned, Revocation, Role, head_of};
 use crate::records::{Records, RecordsMark, RecordsStash};
@@ -43,6 +44,10 @@ pub struct BookV2 {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct BookV3 {
     pub cessions: Cessions,
+    /// Of accounts' batches, but for their pulls.
+    pub replays: Replays,
+    /// The time of the last block that pruned records.
+    pub pruned_at_ms: u64,
 }
 
 /// The small part of the book, which every block copies. Its encoding is that of snapshot format 1.
@@ -81,6 +86,18 @@ pub struct BookSummary {
     pub units_held: Vec<u64>,
     pub sweep: Sweep,
     pub work_since_snapshot: u64,
+}
+
+impl BookSummary {
+    /// Whether an account's batch of this date must be signed anew. A key keeps a write from acting twice only until it is
+    /// pruned, and whoever has the batch can keep it for longer. An operator's pruned keys name only retired pools, and a
+    /// pull has its own time.
+    pub fn is_out_of_date(&self, date_ms: Option<u64>) -> bool {
+        let date_ms = date_ms.unwrap_or(0);
+        let has_pruned_since = self.v2.pruned.end > 0 && date_ms <= self.v3.pruned_at_ms;
+        let age_ms = self.time_ms.checked_sub(date_ms);
+        self.rules.dates_batches() && age_ms.is_none_or(|age_ms| has_pruned_since && age_ms >= BATCH_LIFE_MS)
+    }
 }
 
 pub struct BookMark {

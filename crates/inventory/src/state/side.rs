@@ -19,6 +19,7 @@ use crate::policy::outage::Outage;
 use crate::policy::owners::Owners;
 use crate::policy::policies::Policies;
 use crate::policy::quotas::Quotas;
+use crate::policy::replays::Replays;
 use crate::policy::retention::{Clearing, Pass, Sweep};
 use crate::policy::rewinds::Rewinds;
 use crate::policy::sealed::{PrivatePools, Seals};
@@ -95,6 +96,8 @@ pub struct SideSummary {
     /// What the solo blocks since the last joint one have found of the book's owners, so no snapshot has it.
     pub solo_owners: Option<Owners>,
     pub rewinds: Rewinds,
+    /// Of the operator's batches, and of accounts' pulls.
+    pub replays: Replays,
     /// Only a mirror has any.
     pub departures: Departures,
     /// At a mirror, the accounts' suspensions and caps that blocks have told of since its snapshot. No merge voids those.
@@ -177,6 +180,7 @@ impl Side {
             tombstones: Tombstones::default(),
             solo_owners: None,
             rewinds: Rewinds::default(),
+            replays: Replays::default(),
             departures: Departures::default(),
             told_limits: Tree::default(),
         };

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chimera_ops::Author;
-use chimera_types::{Applied, BLOCK_WORK_MAX, Concerns, Execution, Footprint, Header};
+use chimera_types::{Applied, BLOCK_WORK_MAX, Concerns, Execution, Footprint, Header, Served};
 
 use crate::channels::Commitment;
 use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, Sequel, SideNews};
@@ -152,7 +152,7 @@ impl Inventory {
         let work = shown.iter().flat_map(|(author, part)| {
             part.iter().flat_map(|part| &part.batches).map(|placed| (author.party(), placed.work.0))
         });
-        let work = work.collect();
+        let work = work.map(|(author, work)| Served { author, work, may_be_replay: true }).collect();
         let has_outcomes = extract.outcomes.is_some();
         let receipts = Receipts::mirrored(self.partition, header, batches, extract.outcomes);
         let receipts = Some(Arc::new(receipts.ok_or("the outcomes are not those of this block")?));

@@ -2,7 +2,7 @@
 
 use chimera_inventory::{Config, Inventory, RETENTION_MS, View};
 use chimera_ops::*;
-use chimera_types::{Application, BLOCK_WORK_MAX, Entry, Hash};
+use chimera_types::{Application, BLOCK_WORK_MAX, Entry, Hash, Rules};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -56,40 +56,72 @@ fn a_block_beyond_its_budget_puts_off_only_the_author_that_overran() {
     world.send(json!({"op": "admit_account", "key": "a", "ledger": "hotel", "account": "rival", "identities": [secret(9).identity()]}));
     world.send(at_hotel("large", vec![json!({"any_of": vec![json!({"pools": nights, "count": 2}); 32]}); 8]));
     let chain = world.chain("hotel");
-    let reuse = chain.batch(&vec![with(amend("cancel", "large", "x"), "partition", "hotel"); 1_000]);
+    let [reuse, more] =
+        ["x", "y"].map(|of| chain.batch(&vec![with(amend("cancel", "large", of), "partition", "hotel"); 1_000]));
     assert_eq!(chain.app.admit(&reuse).unwrap().work, BLOCK_WORK_MAX);
 
     let modest = at_hotel("modest", vec![json!({"pools": ["n0"], "count": 1})]);
     let rival = chain.batch_by(Author::Account("rival".into()), 9, std::slice::from_ref(&modest));
-    let block = chain.commit(vec![reuse.clone(), reuse, rival]);
+    let block = chain.commit(vec![reuse, more, rival]);
     assert!((850..1_000).contains(&put_off(chain, block, 0, 1_000)) && put_off(chain, block, 1, 1_000) == 1_000);
     assert_eq!(chain.outcome(block, (2, 0), &modest, &[HOTEL]).status, Status::Committed);
 }
 
-#[test]
-fn a_leader_that_crowds_out_new_bookings_with_replays_shows_it() {
-    let mut world = World::stocked();
-    let chain = world.main();
-    let options = json!({"ledger": "hotel", "any_of": vec![json!({"pools": nights(), "count": 1}); 32]});
+/// Commits a batch that costs more than a block's budget whenever it runs. Any small operation on a large or an old record will do.
+fn costly_batch(chain: &mut Chain) -> Entry {
     let mut large = trip("old", 1);
-    large["legs"][0] = options;
+    large["legs"][0] = json!({"ledger": "hotel", "any_of": vec![json!({"pools": nights(), "count": 1}); 32]});
     chain.commit(vec![chain.batch(&[large])]);
-    // Any small operation on a large or an old record will do.
-    let old = chain.batch(&Vec::from_iter((0..1_000).map(|n| amend("cancel", "old", &n.to_string()))));
-    // Time passes, since a replay is older than the batch that it crowds out.
-    chain.commit(Vec::new());
-    let new = chain.batch(&[trip("new", 1)]);
+    let costly = chain.batch(&Vec::from_iter((0..1_000).map(|n| amend("cancel", "old", &n.to_string()))));
+    chain.commit(vec![costly.clone()]);
+    costly
+}
+
+#[test]
+fn under_rules_2_a_leader_that_crowds_out_new_bookings_with_replays_shows_it() {
+    let mut world = World::stocked_under(Rules::V2);
+    let chain = world.main();
+    let (old, new) = (costly_batch(chain), chain.batch(&[trip("new", 1)]));
     let block = chain.commit(vec![old, new.clone()]);
     assert_eq!((put_off(chain, block, 1, 1), chain.concerns.crowds_out.is_some()), (1, true));
-    let block = chain.commit(vec![new.clone()]);
-    assert_eq!((put_off(chain, block, 0, 1), chain.concerns.crowds_out), (0, None));
+    let block = chain.commit(vec![new]);
+    assert_eq!((put_off(chain, block, 0, 1), chain.concerns.crowds_out.is_some()), (0, false));
+}
 
-    // A newer batch is no replay, unless it comes twice.
-    let newer = chain.batch(&Vec::from_iter((1_000..2_000).map(|n| amend("cancel", "old", &n.to_string()))));
-    let block = chain.commit(vec![newer.clone(), new.clone()]);
-    assert_eq!((put_off(chain, block, 1, 1), chain.concerns.crowds_out), (1, None));
-    let block = chain.commit(vec![newer.clone(), newer, new]);
-    assert_eq!((put_off(chain, block, 2, 1), chain.concerns.crowds_out.is_some()), (1, true));
+#[test]
+fn a_replay_of_any_age_puts_no_new_batch_off() {
+    let mut world = World::stocked();
+    let chain = world.main();
+    // The leader holds this one back until a later one has run.
+    let mut new = chain.batch(&[trip("held", 1)]);
+    let replay = costly_batch(chain);
+    for wait_ms in [0, 11_000, 11_001, 11_002, 3_600_000, 1] {
+        assert_eq!([&replay, &new].map(|batch| chain.app.admit(batch).unwrap().may_be_replay), [true, false]);
+        let block = chain.commit(vec![replay.clone(), new.clone(), replay.clone(), new]);
+        assert_eq!([1, 3].map(|entry| put_off(chain, block, entry, 1)), [0, 1]);
+        chain.time_ms += wait_ms;
+        new = chain.batch(&[trip(&wait_ms.to_string(), 1)]);
+    }
+}
+
+#[test]
+fn an_author_that_sends_too_much_has_no_leader_blamed() {
+    let mut world = World::stocked();
+    let chain = world.main();
+    costly_batch(chain);
+    let costly = chain.batch(&Vec::from_iter((1_000..2_000).map(|n| amend("cancel", "old", &n.to_string()))));
+    chain.commit(Vec::new());
+    let block = chain.commit(vec![costly, chain.batch(&[trip("new", 1)])]);
+    let by_account = (put_off(chain, block, 1, 1), chain.concerns.crowds_out.is_some());
+
+    let (chain, pools) = (world.chain("hotel"), Vec::from_iter((0..1_000).map(|pool| format!("p{pool}"))));
+    let stock = |key: &str, pools: &[String]| json!({"op": "stock", "key": key, "ledger": "hotel", "pools": pools, "units": "0", "partition": "hotel"});
+    chain.commit(vec![chain.batch(&[stock("large", &pools)])]);
+    let costly = chain.batch(&vec![stock("large", &pools[..1]); 1_000]);
+    let block = chain.commit(vec![costly.clone(), chain.batch(&[stock("new", &pools[..1])])]);
+    assert_eq!([(put_off(chain, block, 1, 1), chain.concerns.crowds_out.is_some()), by_account], [(1, false); 2]);
+    let block = chain.commit(vec![costly, chain.batch(&[stock("new", &pools[..1])])]);
+    assert_eq!(put_off(chain, block, 1, 1), 0, "it is a replay now");
 }
 
 #[test]

@@ -164,8 +164,8 @@ impl Chain {
             command
         };
         let commands: Vec<_> = ops.iter().map(command).collect();
-        let mut signer = BatchSigner::new(NETWORK.clone(), self.id, author, secret(seed).clone());
-        signer.date_ms = self.app.batch_date(self.time_ms).filter(|_| self.rules.dates_batches());
+        let mut signer = BatchSigner::new(NETWORK.clone(), self.id, author.clone(), secret(seed).clone());
+        signer.date_ms = self.app.batch_date(author.operator()).filter(|_| self.rules.dates_batches());
         let (entry, count) = signer.seal(self.app.era(), &commands);
         assert_eq!(count, ops.len());
         entry

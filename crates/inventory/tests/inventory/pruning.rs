@@ -151,18 +151,19 @@ fn an_old_cancellation_does_not_end_a_new_booking_that_has_its_pruned_key() {
         retire_both(&mut world);
         // A client repeats it on the last day, at a gateway that is cut off.
         wait(world.main(), RETENTION_MS - 3_600_000);
-        let repeat = world.main().batch(&[cancel]);
+        let repeat = world.main().batch(std::slice::from_ref(&cancel));
         world.main().app.admit(&repeat).unwrap();
         world.set_rules(Rules::LATEST);
         wait(world.main(), RETENTION_MS);
+        // Neither may take its key again, which would preempt the new booking.
+        assert!([&first, &repeat].iter().all(|&old| !world.main().send_batch(old.clone(), &cancel).is_final()));
         assert_eq!(world.main().state("order"), BookingState::Unknown);
 
         let legs = ["hotel", "rail"].map(|ledger| json!({"ledger": ledger, "pools": ["new"], "count": 1}));
         assert_eq!(world.send(json!({"op": "book", "key": "order", "legs": legs})).status, Status::Committed);
         for old in [first, repeat] {
-            let admission = world.main().app.admit(&old);
-            world.main().commit(vec![old]);
-            assert_eq!((world.main().state("order"), admission), (BookingState::Booked, Err(Rejection::Stale)));
+            assert!(!world.main().send_batch(old, &cancel).is_final());
+            assert_eq!(world.main().state("order"), BookingState::Booked);
         }
         assert_eq!(world.send(amend("cancel", "undo", "order")).effect, Some(Effect::Released));
     }
@@ -170,6 +171,15 @@ fn an_old_cancellation_does_not_end_a_new_booking_that_has_its_pruned_key() {
 
 #[test]
 fn nor_does_a_repeat_that_was_signed_just_before_the_pruning() {
+    repeat_before_the_pruning(0);
+}
+
+#[test]
+fn however_far_ahead_the_clock_of_its_gateway_is() {
+    [60_000, 10 * RETENTION_MS].into_iter().for_each(repeat_before_the_pruning);
+}
+
+fn repeat_before_the_pruning(clock_ahead_ms: u64) {
     let mut world = World::stocked();
     ["hotel", "rail"].iter().for_each(|ledger| _ = world.stock(ledger, "new", "0", "hotel+rail"));
     let cancel = amend("cancel", "undo", "order");
@@ -177,8 +187,9 @@ fn nor_does_a_repeat_that_was_signed_just_before_the_pruning() {
     retire_both(&mut world);
     let chain = world.main();
     let repeat = loop {
-        chain.time_ms += 3_600_000;
+        chain.time_ms += 3_600_000 + clock_ahead_ms;
         let repeat = chain.batch(std::slice::from_ref(&cancel));
+        chain.time_ms -= clock_ahead_ms;
         chain.commit(Vec::new());
         if chain.state("order") == BookingState::Unknown {
             break repeat;
@@ -189,6 +200,14 @@ fn nor_does_a_repeat_that_was_signed_just_before_the_pruning() {
     assert!(!world.main().send_batch(repeat, &cancel).is_final());
     assert_eq!(world.main().state("order"), BookingState::Booked);
     assert_eq!(world.send(cancel).effect, Some(Effect::Released));
+}
+
+#[test]
+fn a_batch_that_is_dated_after_its_block_is_put_off() {
+    let (mut ahead, mut world) = (World::stocked(), World::stocked());
+    ahead.main().time_ms += RETENTION_MS;
+    ahead.main().commit(Vec::new());
+    assert!(!world.main().send_batch(ahead.main().batch(&[trip("k", 1)]), &trip("k", 1)).is_final());
 }
 
 #[test]
