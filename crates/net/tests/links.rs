@@ -27,6 +27,9 @@ struct Path {
     /// The shares of packets that come 10 ms late, and twice.
     late: f64,
     twice: f64,
+    /// Each packet is late by up to this much, and this share of them by so much more.
+    jitter: Duration,
+    detour: (f64, Duration),
     /// Bytes a second, and the longest that a packet waits for them.
     cap: Option<(f64, Duration)>,
     /// When packets over this size vanish.
@@ -85,6 +88,7 @@ fn run(path: &Path, links: usize, sizes: &[usize], gap: Duration, seconds: u32) 
     let mut outcome = Outcome { late: vec![Vec::new(); links], ..Outcome::default() };
     let (mut dice, mut serial, mut free_at, mut packets) =
         (fastrand::Rng::with_seed(1), 0, Time::ZERO, Packets::default());
+    let mut disorder = fastrand::Rng::with_seed(2);
     let frames: Vec<_> = (0..sizes.len() * 3).map(|serial| frame(serial, sizes[serial % sizes.len()])).collect();
     let (total, mut offered, mut now) = ((seconds * ms(1_000)).div_duration_f64(gap) as usize, 0, Time::ZERO);
     for [sender, receiver] in &mut pairs {
@@ -148,6 +152,9 @@ fn run(path: &Path, links: usize, sizes: &[usize], gap: Duration, seconds: u32) 
                     path.outage.contains(&now) || path.blocked.0.contains(&now) && packet.len() > path.blocked.1;
                 for _ in 0..if end.losing || blocked { 0 } else { 1 + usize::from(dice.f64() < path.twice) } {
                     let arrives = leaves + path.one_way + if dice.f64() < path.late { ms(10) } else { Duration::ZERO };
+                    let is_detoured = disorder.f64() < path.detour.0;
+                    let arrives =
+                        arrives + path.jitter.mul_f64(disorder.f64()) + path.detour.1 * u32::from(is_detoured);
                     serial += 1;
                     other.inbox.insert((arrives, serial), Arrival::Packet(packet.to_vec()));
                 }
@@ -229,6 +236,25 @@ fn a_burst_after_an_idle_minute_waits_for_no_window() {
 fn reordering_and_duplicates_are_not_taken_for_congestion() {
     let outcome = run(&Path { late: 0.3, twice: 0.1, ..far(0.0) }, 1, BLOCKS_AND_VOTES, ms(4), 20);
     assert!(outcome.late_ms(1.0) <= 10, "{}", outcome.late_ms(1.0));
+}
+
+#[test]
+fn nor_are_packets_that_many_others_have_overtaken() {
+    for one_way in [ms(1), ms(74)] {
+        for (jitter, detoured) in [(50, 0.0), (300, 0.0), (0, 0.25), (0, 0.75)] {
+            let path = Path { one_way, jitter: ms(jitter), detour: (detoured, ms(300)), ..Path::default() };
+            let late_ms = run(&path, 1, BLOCKS_AND_VOTES, ms(4), 20).late_ms(1.0);
+            assert!(late_ms <= 300, "{one_way:?}, {jitter}, {detoured}: {late_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_cap_is_still_found_on_a_path_that_reorders() {
+    let path = Path { cap: Some((5e6, ms(20))), detour: (0.02, ms(300)), ..far(0.0) };
+    let outcome = run(&path, 4, &[50_000], ms(20), 20);
+    let dropped = outcome.overflowed_bytes as f64 / outcome.datagram_bytes as f64;
+    assert!(dropped < 0.33, "{dropped}");
 }
 
 #[test]

@@ -35,7 +35,7 @@ pub type Time = Duration;
 /// How far a sender may be ahead of what the receiver has delivered.
 const SPAN_BYTES_MAX: usize = 16 << 20;
 const SPAN_PARTS_MAX: usize = 4_096;
-/// A packet that has been overtaken for this long counts as lost.
+/// A packet that has been overtaken for this long counts as lost, unless the path has lately delivered later ones.
 const GAP_AGE_MAX: Duration = Duration::from_millis(40);
 /// The longest that an acknowledgement waits. Far peers are many, and their spares hardly need it.
 const NEAR_ACK_PERIOD: Duration = Duration::from_millis(25);
