@@ -33,7 +33,7 @@ impl Executor {
     ) {
         let (cx, mut wanted) = (around.cx, self.wanted(around));
         let is_here = |block: Hash| matches!(self.orphans.lineage(block, around.chain.tree()), Lineage::Complete(_));
-        wanted.retain(|&(_, block)| self.premature.is_none() || !is_here(block));
+        wanted.retain(|&(_, block)| self.premature.is_empty() || !is_here(block));
         if wanted.is_empty() {
             return around.fetcher.finish();
         }

@@ -6,7 +6,7 @@ mod terms;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use chimera_types::{
@@ -46,8 +46,8 @@ pub(crate) struct Executor {
     sides: BTreeMap<LedgerId, Side>,
     orphans: Orphans,
     anchors: Anchors,
-    /// The last orphan that was [`Failure::Premature`].
-    premature: Option<Hash>,
+    /// The orphans that were [`Failure::Premature`].
+    premature: BTreeSet<Hash>,
 }
 
 /// What the executor reads and changes.
@@ -133,7 +133,7 @@ impl Executor {
     pub fn new(cx: &Context, tree: &Tree) -> Executor {
         let side = || Side { latest: tree.root().hash, pad_to: 0, last_essential: None };
         let sides = cx.ledgers().iter().map(|&ledger| (ledger, side())).collect();
-        Executor { sides, orphans: Orphans::default(), anchors: Anchors::default(), premature: None }
+        Executor { sides, orphans: Orphans::default(), anchors: Anchors::default(), premature: BTreeSet::new() }
     }
 
     pub fn latest(&self, ledger: LedgerId) -> Hash {
@@ -154,9 +154,14 @@ impl Executor {
     /// The root has moved up, or is a snapshot's.
     pub fn on_new_root(&mut self, chain: &Chain) {
         self.orphans.drop_up_to(chain.tree().root().height());
+        self.sweep_premature();
         for (&ledger, side) in self.sides.iter_mut().filter(|(_, side)| !chain.tree().contains(&side.latest)) {
             side.latest = chain.decided(ledger).1;
         }
+    }
+
+    fn sweep_premature(&mut self) {
+        self.premature.retain(|hash| self.orphans.draft(hash).is_some());
     }
 
     pub fn sweep_anchors(&mut self, tree: &Tree) {
@@ -205,7 +210,7 @@ impl Executor {
         let last_joint = line.iter().rposition(is_joint);
         let (vouchers, checked) = (self.anchors.vouchers(around, wanted), around.is_decided_by_all(wanted));
         for (index, &hash) in line.iter().enumerate() {
-            if vouchers.is_empty() && self.premature == Some(hash) {
+            if vouchers.is_empty() && self.premature.contains(&hash) {
                 break;
             }
             let whole = self.orphans.take(&hash).ok_or((Failure::Refused, true))?;
@@ -219,8 +224,9 @@ impl Executor {
             let may_prune = !vouchers.is_empty() || around.believes_pruning(&whole.block.header.draft);
             let executed = self.execute_if(around, whole.clone(), checked, may_prune);
             if matches!(executed, Err(Failure::Premature)) {
-                self.premature = Some(hash);
+                self.premature.insert(hash);
                 self.orphans.insert(whole);
+                self.sweep_premature();
                 break;
             }
             executed.map_err(|failure| match failure {
@@ -333,7 +339,7 @@ impl Executor {
             around.app.discard(&hash);
             return Err(Failure::Premature);
         }
-        self.premature.take_if(|premature| *premature == hash);
+        self.premature.remove(&hash);
         self.adopt(around, hash, built);
         Ok(())
     }

@@ -80,3 +80,22 @@ fn a_follower_drops_no_records_on_a_leaders_word_and_need_not_fetch_the_block_ag
     assert_eq!(modules.executor.reach(&mut surroundings!(modules), hash), Ok(()));
     assert!(modules.chain.tree().contains(&hash));
 }
+
+#[test]
+fn rival_blocks_that_drop_records_are_each_tried_once_until_a_quorum_comes() {
+    let (mut forest, (mut modules, [])) = (Forest::new(), Modules::with_blocks(0));
+    (modules.app.withholder, modules.cx.mirrors) = (Some(Withholder(Hash::ZERO)), true);
+    let rivals = [0, 1].map(|time_ms| forest.joint(forest.root(), time_ms));
+    for hash in rivals {
+        let header = forest.node(hash).block.header.clone();
+        let extract = Block { header, entries: vec![Entry::Extract(Withholder::PRUNING.into())] };
+        let whole = Whole::check(&modules.cx, extract.into(), Some(peer(1))).unwrap();
+        modules.executor.receive(modules.chain.tree(), whole);
+        modules.offers.accept(one_b(1, hash), false);
+        assert_eq!(modules.executor.reach(&mut surroundings!(modules), hash), Ok(()));
+    }
+    // Another try would fail now.
+    modules.app.withholder = None;
+    assert_eq!(modules.executor.wanted(&surroundings!(modules)).len(), 2);
+    assert_eq!(rivals.map(|hash| modules.executor.reach(&mut surroundings!(modules), hash)), [Ok(()), Ok(())]);
+}
