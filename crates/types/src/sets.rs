@@ -362,7 +362,7 @@ impl Sets {
     }
 
     /// Whether the set was the partition's at this height, as far as is known. One whose end is forgotten never was.
-    fn served_at(&self, id: SetId, height: Height) -> bool {
+    pub fn served_at(&self, id: SetId, height: Height) -> bool {
         let height_of = |id: SetId| self.handover(id).map(|handover| handover.header.draft.height);
         height_of(id).is_none_or(|start| start < height)
             && (!self.has_retired(id) || height_of(id.next()).is_some_and(|end| height <= end))

@@ -11,17 +11,22 @@ use crate::context::Context;
 
 /// How many terms and rounds beyond the latest handover an older set's quorum may lead.
 const RETIRED_VIEWS_MAX: u32 = 16;
+/// The same for the set that made it, which may have gone on for days while a faulty validator hid the decision.
+const OUTGOING_VIEWS_MAX: u32 = 1 << 20;
 
-/// A set that retired long ago may have lost its keys, so it can't send a ledger far. It can't be ignored either: those
+/// A set that has retired may have lost its keys, so it can't send a ledger far. It can't be ignored either: those
 /// who followed its certificate in time would wait for the rest for ever.
 pub(super) fn is_credible(cx: &Context, ballot: &Ballot, ledger: LedgerId) -> bool {
     let Some(((epoch, term, round), handover)) = ballot.rank(ledger).zip(cx.sets().last_handover(ledger)) else {
         return true;
     };
     let last = &handover.decision.statement.ballot;
-    epoch + 1 >= handover.set.id.epoch
-        || (term <= last.term.saturating_add(RETIRED_VIEWS_MAX)
-            && round <= last.round.saturating_add(RETIRED_VIEWS_MAX))
+    let views_max = match handover.set.id.epoch.saturating_sub(epoch) {
+        0 => return true,
+        1 => OUTGOING_VIEWS_MAX,
+        _ => RETIRED_VIEWS_MAX,
+    };
+    term <= last.term.saturating_add(views_max) && round <= last.round.saturating_add(views_max)
 }
 
 #[derive(Default)]

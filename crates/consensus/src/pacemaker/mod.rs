@@ -301,9 +301,17 @@ impl Pacemaker {
         true
     }
 
-    /// A handover has changed the ballot, though not the view, and its leader owes a block again.
+    /// A handover has changed the ballot, and its leader owes a block again. The view stays, unless retired keys have led
+    /// this replica to one that nobody who knew of the handover would follow it into.
     pub fn on_handover(&mut self, cx: &Context, ledger: LedgerId) {
         let pace = self.pace(ledger);
+        if let Some(decision) = cx.sets().last_handover(ledger).map(|handover| &handover.decision)
+            && let view = (decision.statement.ballot.term, decision.statement.ballot.round)
+            && view < pace.view
+            && !pace.certificate.iter().all(|quorum| is_credible(cx, &quorum.statement.ballot, ledger))
+        {
+            *pace = Pace { view, certificate: vec![decision.clone()], entered_at: cx.now.monotonic, ..Pace::default() };
+        }
         (pace.promised_at, pace.handoff) = (Some(cx.now.monotonic), None);
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use chimera_types::{Ballot, Frozen, Hash, Header, Height, Kind, LedgerId, Position, Quorum, Sets, Statement};
+use chimera_types::{Ballot, Frozen, Hash, Header, Height, Kind, LedgerId, Position, Quorum, SetId, Sets, Statement};
 
 use super::acceptor::{Chains, Mark};
 use super::certs::{Authenticated, Verified};
@@ -225,7 +225,7 @@ impl Chain {
         let (statement, is_decision) = (cert.statement(), cert.statement().kind == Kind::TwoA);
         assert!(is_decision || statement.kind == Kind::OneB, "only votes on blocks reach the chain");
         if self.is_at_false_height(statement) {
-            return self.retract(cert);
+            return cert.ledgers().iter().for_each(|&ledger| self.retract(ledger, |_, other| other == statement));
         }
         for &ledger in cert.ledgers() {
             if (is_decision || self.tree.contains(&statement.block)) && self.would_raise(statement, ledger) {
@@ -238,19 +238,44 @@ impl Chain {
         self.tree.get(&statement.block).is_some_and(|node| node.height() != statement.height)
     }
 
-    /// Takes back what a quorum has raised before its block showed it false. Only a ledger beyond its bound signs one. That
-    /// a block is missing or fails to execute shows nothing, since the fault may be this replica's.
-    fn retract(&mut self, cert: &Verified) {
-        for &ledger in cert.ledgers() {
-            let is_it = |quorum: Option<&Quorum>| quorum.is_some_and(|quorum| quorum.statement == *cert.statement());
-            let decisions = self.tree.get(&self.decided(ledger).1).into_iter().flat_map(|node| &node.decisions);
-            let executed = decisions.filter(|decision| decision.ledgers.contains(&ledger)).map(|d| &d.quorum);
-            let waiting = self.waiting.iter().filter(|other| other.ledgers().contains(&ledger)).map(Verified::quorum);
-            let others = executed.chain(waiting).filter(|quorum| quorum.statement.kind == Kind::TwoA);
-            let highest = others.max_by_key(|quorum| quorum.statement.height).cloned();
-            let Side { best, decision, .. } = self.side_mut(ledger);
-            [best, decision].into_iter().filter(|slot| is_it(slot.as_ref())).for_each(|slot| slot.clone_from(&highest));
+    /// Forgets the quorums whose blocks can't be on their ledger's chain: those beyond their set's handover, and those
+    /// above a partner's polka of a higher rank, which would extend a decided block. That a block is missing or fails to
+    /// execute shows nothing, since the fault may be this replica's.
+    ///
+    /// In `mine` and on a base chain the second kind stays, since it shows validators that their disks were rolled back.
+    pub fn drop_disproved(&mut self, sets: &Sets, mine: &[LedgerId]) {
+        let is_disproved = |chain: &Chain, ledger: LedgerId, statement: &Statement| {
+            let Some(mark) = Mark::of(statement, ledger) else { return false };
+            let is_partner = sets.ledgers().len() > 1 && !mine.contains(&ledger);
+            let is_later_and_lower = |best: Mark| best.rank > mark.rank && best.height < mark.height;
+            mark.height > chain.decided(ledger).0
+                && !chain.tree.contains(&mark.block)
+                && (!sets.served_at(SetId { ledger, epoch: mark.rank.0 }, mark.height)
+                    || (is_partner && chain.polka(ledger).is_some_and(is_later_and_lower)))
+        };
+        let mut waiting = std::mem::take(&mut self.waiting);
+        waiting.retain(|cert| !cert.ledgers().iter().all(|&ledger| is_disproved(self, ledger, cert.statement())));
+        self.waiting = waiting;
+        for &ledger in sets.ledgers() {
+            self.retract(ledger, |chain, statement| is_disproved(chain, ledger, statement));
         }
+    }
+
+    /// Replaces a ledger's highest quorums, if they have turned out false, with its highest other decision.
+    fn retract(&mut self, ledger: LedgerId, is_false: impl Fn(&Chain, &Statement) -> bool) {
+        let slots = [self.best(ledger), self.decision(ledger)];
+        let are_false = slots.map(|slot| slot.is_some_and(|quorum| is_false(self, &quorum.statement)));
+        if !are_false.contains(&true) {
+            return;
+        }
+        let decisions = self.tree.get(&self.decided(ledger).1).into_iter().flat_map(|node| &node.decisions);
+        let executed = decisions.filter(|decision| decision.ledgers.contains(&ledger)).map(|d| &d.quorum);
+        let waiting = self.waiting.iter().filter(|other| other.ledgers().contains(&ledger)).map(Verified::quorum);
+        let stands = |quorum: &&Quorum| quorum.statement.kind == Kind::TwoA && !is_false(self, &quorum.statement);
+        let highest = executed.chain(waiting).filter(stands).max_by_key(|quorum| quorum.statement.height).cloned();
+        let Side { best, decision, .. } = self.side_mut(ledger);
+        let slots = [best, decision].into_iter().zip(are_false).filter(|&(_, is_false)| is_false);
+        slots.for_each(|(slot, _)| slot.clone_from(&highest));
     }
 
     pub fn raise_decision(&mut self, cert: &Verified) {

@@ -31,7 +31,7 @@ impl<D: Disk> Counting<'_, D> {
             Sum::Unaudited(sum) => self.pass_on(&sum),
             Sum::Audited(cert) if *kind == Kind::Timeout => self.on_timeout_quorum(cert),
             Sum::Audited(cert) => {
-                self.fetcher.hint(from);
+                self.fetcher.hint(self.cx, from);
                 deciding!(self).learn(cert);
             }
             Sum::Short if *kind == Kind::OneB && self.proposer.leads(ballot) => {

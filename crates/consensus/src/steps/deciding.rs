@@ -36,7 +36,7 @@ impl<D: Disk> Deciding<'_, D> {
     pub fn on_quorum(&mut self, from: Identity, quorum: Quorum) {
         match learner!(self).verify(from, quorum) {
             Ok(cert) => {
-                self.fetcher.hint(from);
+                self.fetcher.hint(self.cx, from);
                 self.learn(cert);
             }
             Err(Unused::UnknownSets) => gossiping!(self).prompt(from),
@@ -94,6 +94,7 @@ impl<D: Disk> Deciding<'_, D> {
     pub fn apply_waiting(&mut self) {
         self.executor.sweep_anchors(self.chain.tree());
         self.chain.take_ready().iter().for_each(|cert| self.apply(cert));
+        self.chain.drop_disproved(self.cx.sets(), self.cx.mine());
     }
 
     /// Acts on a polka or decision whose block has been executed.
@@ -105,7 +106,10 @@ impl<D: Disk> Deciding<'_, D> {
             let position = self.storage.log(Record::Quorum(cert.quorum().clone()));
             self.chain.record_decision(cert, position).into_iter().for_each(|consequence| self.act_on(consequence));
             for set in next_sets.into_iter().filter(|set| cert.ledgers().contains(&set.id.ledger)) {
-                self.adopt_handover(Handover { set, header: block.header.clone(), decision: cert.quorum().clone() });
+                self.adopt_handover(
+                    self.cx.me,
+                    Handover { set, header: block.header.clone(), decision: cert.quorum().clone() },
+                );
             }
         } else if cert.is_complete() {
             self.chain.record_polka(cert);
@@ -195,7 +199,7 @@ impl<D: Disk> Deciding<'_, D> {
     pub fn on_handovers(&mut self, from: Identity, handovers: &[Arc<Handover>]) {
         let before = self.cx.sets().latest_ids();
         for handover in handovers.iter().take(HANDOVERS_PER_MESSAGE_MAX) {
-            if self.cx.members.can_afford_handover(handover) && self.adopt_handover(Handover::clone(handover)) {
+            if self.cx.members.can_afford_handover(handover) && self.adopt_handover(from, Handover::clone(handover)) {
                 self.on_quorum(from, handover.decision.clone());
             }
         }
@@ -205,8 +209,8 @@ impl<D: Disk> Deciding<'_, D> {
     }
 
     /// Returns whether the handover was valid and new.
-    fn adopt_handover(&mut self, handover: Handover) -> bool {
-        let Some(changed) = views!(self).hand_over(handover) else { return false };
+    fn adopt_handover(&mut self, from: Identity, handover: Handover) -> bool {
+        let Some(changed) = views!(self).hand_over(from, handover) else { return false };
         self.on_new_ballots(&changed);
         true
     }

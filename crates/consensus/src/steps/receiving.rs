@@ -64,7 +64,7 @@ impl<D: Disk> Receiving<'_, D> {
     pub fn finish_proposal(&mut self, Unfinished { from, proposal, whole }: Unfinished) {
         let hash = whole.hash;
         deciding!(self).on_quorums(from, &proposal.quorums);
-        self.fetcher.hint(from);
+        self.fetcher.hint(self.cx, from);
         self.executor.receive(self.chain.tree(), whole);
         self.execute_wanted();
         self.chain.set_followed(&hash, proposal.more);
@@ -115,6 +115,7 @@ impl<D: Disk> Receiving<'_, D> {
             self.proposer.on_report(from, &status.sides);
             self.rejoin.on_status(self.cx, from, &status.sides);
         }
+        self.storage.vouchers().note_status(self.cx, from, &status.sides);
         gossiping!(self).with_gossip(|gossip, around| gossip.answer(around, from, status, comparison));
     }
 

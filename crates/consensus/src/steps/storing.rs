@@ -6,6 +6,7 @@ use chimera_types::{Disk, Height, Identity, Quorum};
 
 use super::contacts::contacts;
 use super::gathering::gathering;
+use super::gossiping::gossiping;
 use super::rejoining::rejoining;
 use super::submitting::submitting;
 use super::voting::voting;
@@ -44,6 +45,10 @@ impl<D: Disk> Storing<'_, D> {
             self.with_storage(Storage::advance_repair);
         }
         self.with_storage(Storage::repeat_votes);
+        let unheard = self.storage.vouchers().take_unheard();
+        if !unheard.is_empty() {
+            gossiping!(self).send_status(unheard, true);
+        }
     }
 
     /// Moves the root up, and what lies below it into the archive.

@@ -72,7 +72,7 @@ fn a_state_that_was_found_wrong_stops_the_voting() {
 #[test]
 fn a_handover_is_logged_once_and_changes_the_joint_ballot_of_every_ledger() {
     let ((mut modules, []), handover) = (Modules::with_blocks(1), handover_to(set(A, 1, 1..5)));
-    let changed = [(); 2].map(|()| views!(modules).hand_over((*handover).clone()));
+    let changed = [(); 2].map(|()| views!(modules).hand_over(peer(1), (*handover).clone()));
     assert_eq!(changed, [Some(vec![A, B]), None]);
     assert!(matches!(modules.records()[..], [Record::Handover(_)]));
 }

@@ -36,13 +36,13 @@ impl<D: Disk> Views<'_, D> {
     }
 
     /// Moves a ledger to its next set. If the handover was valid and new, returns the ledgers whose ballot it changes.
-    pub fn hand_over(&mut self, mut handover: Handover) -> Option<Vec<LedgerId>> {
+    pub fn hand_over(&mut self, from: Identity, mut handover: Handover) -> Option<Vec<LedgerId>> {
         let (old, ledger) = (self.cx.members.everyone().clone(), handover.set.id.ledger);
         let readable = self.cx.members.unwrap_enclosed(&mut handover.decision);
         let handover = Arc::new(handover);
         if !readable || !self.cx.members.adopt(&handover) {
             if !self.cx.members.is_disputed(ledger) && self.cx.sets().is_rival(&handover) {
-                self.expose(&handover);
+                self.expose(from, &handover);
             }
             return None;
         }
@@ -74,13 +74,19 @@ impl<D: Disk> Views<'_, D> {
         }
         // Only a partner needs the proof.
         if self.cx.ledgers().len() > 1 && self.cx.members.on_line(from, handover, line, self.outbox) {
-            self.expose(handover);
+            self.expose(from, handover);
         }
     }
 
     /// Tells everyone that a ledger has signed two sets under one number.
-    fn expose(&mut self, rival: &Arc<Handover>) {
-        if self.cx.members.add_rival(rival) {
+    ///
+    /// That ends the bundles, for the sake of validators who have taken the rival. Once every ledger has built on this
+    /// replica's handover, the present ones can speak for themselves, and anybody else may just have retired keys.
+    fn expose(&mut self, from: Identity, rival: &Arc<Handover>) {
+        let own = self.cx.sets().handover(rival.set.id);
+        let is_built_on = own.is_some_and(|own| own.header.draft.height < self.chain.committed());
+        let is_member = self.cx.members.everyone().committee.index_of(&from).is_some() || from == self.cx.me;
+        if (is_member || !is_built_on) && self.cx.members.add_rival(rival) {
             self.storage.log(Record::Rival(rival.clone()));
             self.outbox.note(Note::RivalSets(rival.set.id.ledger));
             let everyone = self.cx.members.everyone().members().chain(self.followers.subscribers(false));

@@ -9,7 +9,7 @@ use super::{Storage, Surroundings};
 use crate::outbox::Outbox;
 use crate::safety::chain::Chain;
 use crate::safety::tree::{Node, Tree};
-use crate::sync::{Archive, Certified, Inquiry};
+use crate::sync::{Archive, Certified, Inquiry, Vouchers};
 use crate::{Manifest, Message, Note, Output};
 
 /// A peer's snapshot, whose quorum hasn't been checked.
@@ -33,7 +33,8 @@ pub(super) struct Occasion {
 /// What a peer's snapshot is good for.
 #[derive(PartialEq)]
 pub(super) enum Purpose {
-    /// Peers may have dropped the blocks that the archive has lost. Their snapshot then stands in for those.
+    /// Peers may have dropped the blocks that the archive has lost. Their snapshot then stands in for those. A follower
+    /// has none of its pieces, and so waits for its own.
     StandIn,
     Install,
 }
@@ -85,6 +86,7 @@ impl<D: Disk> Storage<D> {
         let (cx, height) = (around.cx, header.draft.height);
         let fits = (quorum.statement.kind, quorum.statement.height) == (Kind::Snapshot, height);
         if for_repair
+            && !cx.mirrors
             && fits
             && height > self.snapshots.certified_height()
             && self.archive.knows(&header.hash())
@@ -118,12 +120,16 @@ impl<D: Disk> Storage<D> {
     }
 
     /// Asks for more vouchers if need be. A recovery must do with the one copy that its operator has left.
-    fn is_vouched_for(&self, around: &mut Surroundings, quorum: &Quorum) -> bool {
-        let is_vouched_for = around.rejoin.stays_out || self.vouchers.vouch_for(around.cx, quorum);
+    fn is_vouched_for(&mut self, around: &mut Surroundings, quorum: &Quorum) -> bool {
+        let is_vouched_for = around.rejoin.stays_out || self.vouchers.vouch_for(around.cx, around.chain, quorum);
         if !is_vouched_for {
-            self.vouchers.canvass(around.cx, around.outbox, quorum);
+            self.vouchers.canvass(around.cx, around.chain, around.outbox, quorum);
         }
         is_vouched_for
+    }
+
+    pub fn vouchers(&mut self) -> &mut Vouchers {
+        &mut self.vouchers
     }
 
     /// The follower's own share of a certified snapshot, if the guide leads to it.

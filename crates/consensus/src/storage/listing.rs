@@ -57,7 +57,7 @@ impl<D: Disk> Storage<D> {
         if !is_newer || self.purpose_of(around, occasion, header, &mut outline.quorum.clone()).is_none() {
             return false;
         } else if !self.claims.is_credible(cx, length) {
-            self.vouchers.canvass(cx, around.outbox, &outline.quorum);
+            self.vouchers.canvass(cx, around.chain, around.outbox, &outline.quorum);
             return false;
         }
         let parts = outline.parts.iter().map(|&hash| (hash, None)).collect();

@@ -23,7 +23,7 @@ const FEED_LAG_MAX: Height = 16;
 #[derive(Default)]
 pub(crate) struct Fetcher {
     sources: Sources,
-    /// A peer that has shown that it knows more.
+    /// A validator that has shown that it knows more.
     hint: Option<Identity>,
     asked: Option<Identity>,
     /// From when that peer's silence is a reason to ask another. It is none if the peer was silent already, and was asked
@@ -88,8 +88,11 @@ pub(crate) struct Answer {
 }
 
 impl Fetcher {
-    pub fn hint(&mut self, peer: Identity) {
-        self.hint = Some(peer);
+    /// A follower has no blocks to give, and new ones cost their account nothing.
+    pub fn hint(&mut self, cx: &Context, peer: Identity) {
+        if cx.members.is_validator(&peer) {
+            self.hint = Some(peer);
+        }
     }
 
     pub fn on_fed(&mut self, height: Height, now: Duration) {
@@ -327,7 +330,7 @@ mod tests {
     #[test]
     fn after_the_relay_it_asks_the_aggregator_and_then_the_leader() {
         let (cx, mut fetcher, block) = (context(0), Fetcher::default(), Hash([1; 32]));
-        fetcher.hint(peer(5));
+        fetcher.hint(&cx, peer(5));
         for expected in [5, 2, 1] {
             let target = fetcher.aim(&cx, &[(9, block)], &[None], &BTreeSet::new()).block;
             let feeders = vec![peer(2), peer(1)];
@@ -356,7 +359,7 @@ mod tests {
         let first_source = |start: u64| {
             let (mut fetcher, mut cx, block) = (Fetcher::default(), context(0), Hash([1; 32]));
             (cx.mirrors, cx.config.nonce) = (true, Hash::of("nonce", &start));
-            fetcher.hint(crate::testing::secret(1).identity());
+            fetcher.hint(&cx, crate::testing::secret(1).identity());
             let question = Question {
                 target: block,
                 missing: Some(block),
@@ -394,5 +397,12 @@ mod tests {
         fetcher.on_answer(first, Answer { grounded: Some(900), progressed: false, decided: 190 }, Duration::ZERO);
         let (second, above) = ask(&mut fetcher, &cx);
         assert!(second != first && second != cx.me && above == 5);
+    }
+
+    #[test]
+    fn a_follower_that_shows_a_quorum_is_not_asked_for_its_blocks() {
+        let (mut fetcher, cx) = (Fetcher::default(), context(0));
+        [5, 9].into_iter().for_each(|index| fetcher.hint(&cx, peer(index)));
+        assert_eq!(ask(&mut fetcher, &cx).0, peer(5));
     }
 }

@@ -1,7 +1,7 @@
 //! Snapshots whose lists fit in no message and in no record of the log.
 
 use chimera_consensus::{Message, Record, Repairs, Timing};
-use chimera_types::Hash;
+use chimera_types::{Disk, Hash};
 
 use crate::cluster::{A, Cluster, GATEWAY};
 use crate::fakes::{self, MemoryDisk, Records};
@@ -101,4 +101,29 @@ fn the_log_has_the_list_in_parts_and_one_that_lacks_a_part_is_repaired() {
     cluster.run(10_000);
     assert_restored(&mut cluster, 0);
     assert_eq!(cluster.replica(0).repairs(), Repairs::default());
+}
+
+#[test]
+fn a_gateway_that_repairs_its_log_does_not_take_the_validators_list_for_its_own() {
+    let mut cluster = with_snapshots(Timing::default().list_bytes, Some(1));
+    cluster.disks[GATEWAY] = MemoryDisk::default();
+    cluster.restart_with(cluster.timing);
+    for serial in 0..400 {
+        cluster.replica(0).submit(fakes::Command::Bundle(serial).entry()).unwrap();
+        cluster.run(10);
+    }
+    cluster.run(3_000);
+    let position = cluster.disks[GATEWAY].find(|record| matches!(record, Record::Block(_)))[0];
+    cluster.disks[GATEWAY].lose_record(position);
+    assert!(Record::read(cluster.replica(GATEWAY).disk_mut(), position).is_none());
+    let lists = |cluster: &mut Cluster| {
+        let disk = &mut cluster.disks[GATEWAY];
+        let records = disk.recovered().into_iter().filter_map(|position| Record::read(disk, position));
+        let height = |record| if let Record::Snapshot(own) = record { Some(own.header.draft.height) } else { None };
+        records.filter_map(height).max()
+    };
+    let own = lists(&mut cluster);
+    cluster.run(3_000);
+    assert!(own.is_some());
+    assert_eq!(lists(&mut cluster), own);
 }

@@ -219,3 +219,24 @@ fn a_decision_at_a_false_height_is_forgotten_once_its_block_shows_that() {
         assert!(cluster.commits_within(3_000), "{:?}", cluster.notes);
     }
 }
+
+#[test]
+fn a_decision_on_a_block_that_does_not_exist_is_forgotten_once_the_partner_has_gone_on_below_it() {
+    let mut cluster = disjoint();
+    cluster.load(100, |_, _| {});
+    let (ballot, leader) = (cluster.joint_ballot(), cluster.leader());
+    let lie = cluster.quorum(Statement { kind: Kind::TwoA, ballot, height: 1 << 40, block: Hash([7; 32]) }, 4..8);
+    // The partner's replicas are correct programs, which would stop voting if they were shown what their keys have signed.
+    cluster.losing = Some(|_, message| encode(message).windows(32).any(|bytes| bytes == [7; 32]));
+    for is_believed in [true, false] {
+        for index in [(leader + 2) % 4, GATEWAY] {
+            let now = cluster.clock();
+            cluster.replica(index).receive(secret(4).identity(), Message::Quorum(lie.clone()), now);
+            cluster.run(1_000);
+            assert_eq!([cluster.replica(index).lags(B), cluster.replica(index).status().behind], [is_believed; 2]);
+        }
+        cluster.replica(leader).step_down();
+        cluster.run(5_000);
+        cluster.load(100, |_, _| {});
+    }
+}

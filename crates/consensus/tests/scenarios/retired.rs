@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_consensus::{Manifest, Message, Output};
+use chimera_consensus::{Manifest, Message, Note, Output};
 use chimera_types::testing::signed_by;
 use chimera_types::*;
 
@@ -13,6 +13,7 @@ use crate::fakes::{Command, MemoryDisk, Tape};
 
 const OLD: Range<usize> = 0..4;
 const NEW: Range<usize> = 4..8;
+const LATEST: Range<usize> = 8..12;
 
 /// A base chain that has replaced all of its validators after `before_ms` of load, and gone on.
 fn handed_over(before_ms: u64) -> (Cluster, Arc<Handover>) {
@@ -116,11 +117,19 @@ fn a_long_past_counts_once_it_leads_to_the_handover() {
 
 #[test]
 fn retired_keys_cannot_give_a_newcomer_false_state_for_a_true_block() {
-    const LATEST: Range<usize> = 8..12;
+    false_state_is_refused_after(&[NEW, LATEST]);
+}
+
+#[test]
+fn nor_can_those_of_the_set_that_retired_last() {
+    false_state_is_refused_after(&[LATEST]);
+}
+
+fn false_state_is_refused_after(changes: &[Range<usize>]) {
     let (mut cluster, liar, victim) = (Cluster::new(OLD, OLD), LATEST.start, LATEST.end - 1);
     cluster.load(9_000, |_, _| {});
     (0..=GATEWAY).for_each(|index| cluster.replica(index).app_mut().snapshot_every = Height::MAX);
-    for (epoch, members) in [(1, NEW), (2, LATEST)] {
+    for (epoch, members) in (1..).zip(changes) {
         for ledger in [A, B] {
             cluster.submit(Command::NextSet(set(ledger, epoch, members.clone())));
             cluster.run(5_000);
@@ -155,4 +164,97 @@ fn retired_keys_cannot_give_a_newcomer_false_state_for_a_true_block() {
     cluster.run(10_000);
     assert!(cluster.restored.contains(&victim) && !cluster.disks[victim].has_piece(&Hash::of_bulk(b"false")));
     assert_eq!(cluster.replica(victim).decided(A), cluster.replica(liar + 1).decided(A));
+}
+
+#[test]
+fn a_retired_sets_decision_at_a_false_height_is_forgotten_at_its_handover() {
+    newcomer_recovers_from_a_false_decision_in(0);
+}
+
+#[test]
+fn and_so_is_a_far_term_that_it_has_shown() {
+    newcomer_recovers_from_a_false_decision_in(u32::MAX);
+}
+
+#[test]
+fn the_set_that_retired_last_cannot_use_up_the_terms() {
+    let (mut cluster, _) = handed_over(100);
+    let (sets, now) = (cluster.replica(GATEWAY).sets().clone(), cluster.clock());
+    let ballot = Ballot { term: u32::MAX, round: 0, sets: sets.first_ids() };
+    let lie = signed_by_the_old_set(&sets, Statement { kind: Kind::OneB, ballot, height: 1, block: Hash([7; 32]) });
+    NEW.for_each(|index| {
+        cluster.replica(index).receive(secret(OLD.start).identity(), Message::Quorum(lie.clone()), now)
+    });
+    cluster.run(3_000);
+    let leader = cluster.leader();
+    cluster.kill(leader);
+    cluster.load(100, |_, _| {});
+}
+
+fn newcomer_recovers_from_a_false_decision_in(term: u32) {
+    let (mut cluster, _) = handed_over(100);
+    let (victim, sets) = (NEW.end - 1, cluster.replica(GATEWAY).sets().clone());
+    let ballot = Ballot { term, round: 0, sets: sets.first_ids() };
+    let lie = Statement { kind: Kind::TwoA, ballot, height: 1 << 40, block: Hash([7; 32]) };
+    cluster.disks[victim] = MemoryDisk::default();
+    cluster.start(victim);
+    answers(&mut cluster, OLD.start, victim, Message::Quorum(signed_by_the_old_set(&sets, lie)));
+    assert!(cluster.replica(victim).lags(A));
+    cluster.run(10_000);
+    assert!(cluster.replica(victim).has_started(A) && !cluster.replica(victim).status().behind);
+    cluster.kill(NEW.start);
+    cluster.load(100, |_, _| {});
+}
+
+#[test]
+fn a_newcomer_that_has_not_heard_of_its_handover_takes_no_snapshot() {
+    let (mut cluster, _) = handed_over(100);
+    let (victim, sets) = (NEW.end - 1, cluster.replica(GATEWAY).sets().clone());
+    cluster.disks[victim] = MemoryDisk::default();
+    cluster.start(victim);
+    let manifest = Arc::new(Manifest { header: made_up_block(&sets).header, pieces: vec![Hash([7; 32])] });
+    let decision = Statement { kind: Kind::TwoA, block: manifest.header.hash(), ..manifest.statement() };
+    answers(&mut cluster, OLD.start, victim, Message::Quorum(signed_by_the_old_set(&sets, decision)));
+    let quorum = signed_by_the_old_set(&sets, manifest.statement());
+    let sent = tell(&mut cluster, victim, &Message::Snapshot { manifest, quorum });
+    assert!(sent.iter().any(|message| matches!(message, Message::Fetch { .. })));
+    assert!(!sent.contains(&Message::FetchPiece(Hash([7; 32]))));
+}
+
+/// A second handover by the old set of A, to these validators.
+fn rival_of(handover: &Handover, sets: &Sets, members: Range<usize>) -> Message {
+    let (set, mut header) = (set(A, 1, members), handover.header.clone());
+    header.results.handovers = vec![set.hash()];
+    let decision =
+        signed_by_the_old_set(sets, Statement { block: header.hash(), ..handover.decision.statement.clone() });
+    Message::Handovers(vec![Handover { set, header, decision }.into()])
+}
+
+#[test]
+fn retired_keys_end_bundles_only_with_the_help_of_a_present_validator() {
+    let mut cluster = Cluster::new(OLD, LATEST);
+    cluster.submit(Command::NextSet(set(A, 1, NEW)));
+    cluster.run(5_000);
+    cluster.load(100, |_, _| {});
+    let sets = cluster.replica(GATEWAY).sets().clone();
+    let rival = rival_of(sets.last_handover(A).unwrap(), &sets, OLD);
+    for (sender, counts) in [(OLD.start, false), (GATEWAY, false), (20, false), (NEW.start, true)] {
+        let now = cluster.clock();
+        cluster.replica(LATEST.start).receive(secret(sender).identity(), rival.clone(), now);
+        cluster.run(1_000);
+        assert_eq!(cluster.notes.contains(&(LATEST.start, Note::RivalSets(A))), counts, "{sender}");
+    }
+}
+
+/// No protocol can mend this. All that the newcomer has seen, it would also have seen had the forged handover been the true one.
+#[test]
+#[should_panic(expected = "the newcomer has taken the forged handover")]
+fn retired_keys_cannot_mislead_a_newcomer_that_hears_from_them_first() {
+    let (mut cluster, handover) = handed_over(100);
+    let (victim, sets) = (NEW.end - 1, cluster.replica(GATEWAY).sets().clone());
+    cluster.disks[victim] = MemoryDisk::default();
+    cluster.start(victim);
+    answers(&mut cluster, OLD.start, victim, rival_of(&handover, &sets, OLD.start..NEW.end));
+    cluster.run(10_000);
+    assert!(*cluster.replica(victim).sets().latest(A) == handover.set, "the newcomer has taken the forged handover");
 }
