@@ -150,6 +150,13 @@ impl Extracts {
         Some(Message::Blocks { blocks, quorums, settled_to })
     }
 
+    pub fn drop_waiting_for(&mut self, follower: &Identity) {
+        self.waiting.retain_mut(|((_, to), ..)| {
+            to.retain(|peer| peer != follower);
+            !to.is_empty()
+        });
+    }
+
     pub fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
     }

@@ -24,7 +24,7 @@ struct Subscription {
 
 #[derive(Default)]
 pub(crate) struct Followers {
-    /// The keys that have vouched for each, and whose the first was.
+    /// The keys that have vouched for each on its present connection, and whose the first was.
     sponsors: BTreeMap<Identity, (Vec<Identity>, Party)>,
     subscriptions: BTreeMap<Identity, Subscription>,
 }
@@ -82,9 +82,15 @@ impl Followers {
             self.sponsors.iter().filter(|&(peer, (_, of))| *of == party && *peer != from).map(|(peer, _)| *peer);
         let is_crowded = fellows.clone().count() >= FOLLOWERS_PER_PARTY_MAX;
         let quietest = fellows.filter(|_| is_crowded).min_by_key(heard_at)?;
-        self.sponsors.remove(&quietest);
-        self.unsubscribe(&quietest);
+        self.dismiss(&quietest);
         Some(quietest)
+    }
+
+    /// It must show its credentials again.
+    pub fn dismiss(&mut self, peer: &Identity) {
+        if self.sponsors.remove(peer).is_some() {
+            self.unsubscribe(peer);
+        }
     }
 
     /// When there is no room, a party with more subscriptions than the newcomer's gives one up.

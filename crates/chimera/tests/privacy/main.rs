@@ -68,6 +68,28 @@ fn a_rivals_gateway_keeps_and_shows_only_its_own_bookings() {
     net.assert_kept(&own, &[]);
 }
 
+#[test]
+fn a_key_that_has_left_a_gateways_config_opens_nothing_more_to_it() {
+    let net = Net::up(&["--marketplaces", "2", "--no-restart"]);
+    let rival = net.manifest().other_gateways.remove(0);
+    let (config, data) = (net.path(&format!("net/config/{}.toml", rival.name)), net.path("net/data").join(&rival.name));
+    let plain = std::fs::read_to_string(&config).unwrap();
+    let mut with_hotel: toml::Table = plain.parse().unwrap();
+    let hotel = std::collections::BTreeMap::from([("hotel", net.path("net/keys/hotel.operator.key"))]);
+    with_hotel.insert("operator_keys".into(), toml::Value::try_from(hotel).unwrap());
+
+    for (text, is_shown) in [(with_hotel.to_string(), true), (plain, false)] {
+        net.control().ask(Request::Kill(rival.name.clone())).unwrap();
+        std::fs::write(&config, text).unwrap();
+        net.control().ask(Request::Start(rival.name.clone())).unwrap();
+        net.bundle(&format!("{MARK}-{is_shown}"), "rail");
+        let words = format!("book --key open-{is_shown} --url {} --token {}", rival.url, rival.token.as_ref().unwrap());
+        net.run(&words, &[&format!("rail:{TRAIN}"), &format!("hotel:{ROOM}")]).ok();
+        eventually("it to be on the disk", || mentions(&data, &format!("open-{is_shown}")).then_some(()));
+        assert_eq!(mentions(&data, MARK), is_shown);
+    }
+}
+
 /// Sends an operator's operations all at once.
 fn as_operator(net: &Net, ledger: &str, operations: impl Iterator<Item = Value>) {
     let manifest = net.manifest();

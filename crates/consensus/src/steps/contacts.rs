@@ -52,8 +52,11 @@ impl<D: Disk> Contacts<'_, D> {
     }
 
     pub fn on_broken(&mut self, peer: Identity) {
+        // A follower may come back with fewer keys.
+        self.followers.dismiss(&peer);
+        self.extracts.drop_waiting_for(&peer);
         if !self.followers.knows(self.cx, self.app, &peer) {
-            return;
+            return self.forget_unless_known(&peer);
         }
         self.credentials.show_again(&peer);
         if self.detector.on_broken(self.cx, peer) {

@@ -109,9 +109,10 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::Manifest;
     use crate::followers::credential;
-    use crate::testing::{B, Modules, NETWORK, Stub, Withholder, handover_to, peer, quorum, secret, set};
+    use crate::steps::contacts::contacts;
+    use crate::testing::{B, Modules, NETWORK, Stub, Withholder, handover_to, joint_ballot, peer, quorum, secret, set};
+    use crate::{Manifest, Proposal};
 
     #[test]
     fn a_followers_offer_of_a_snapshot_has_the_disputed_sets_that_signed_it() {
@@ -149,5 +150,33 @@ mod tests {
             _ => Vec::new(),
         };
         assert_eq!(egress!(modules).filter(vec![sent]).into_iter().flat_map(has_blocks).collect::<Vec<_>>(), [peer(1)]);
+    }
+
+    #[test]
+    fn a_followers_keys_end_with_its_connection_and_so_does_what_waits_for_it() {
+        let ((mut modules, []), (other, [block])) = (Modules::with_blocks(0), Modules::with_blocks(0));
+        modules.app.withholder = Some(Withholder(Hash::ZERO));
+        let (follower, [kept, dropped]) = (peer(9), [0, 1].map(|at| secret(Stub::OPERATOR_KEYS.start + at)));
+        let introduce = |modules: &mut Modules, key: &chimera_types::Secret| {
+            let signature = NETWORK.scheme().sign(key, &credential(&NETWORK, &follower));
+            contacts!(modules).on_introduction(follower, key.identity(), &signature);
+        };
+        [kept, dropped].into_iter().for_each(|key| introduce(&mut modules, key));
+        let proposal = Proposal {
+            ballot: joint_ballot(0),
+            block: other.chain.tree().get(&block).unwrap().block.clone(),
+            route: Default::default(),
+            more: false,
+            signature: chimera_types::Signature([0; 64]),
+            quorums: Vec::new(),
+        };
+        let message = Message::Proposal(proposal.into());
+        egress!(modules).filter(vec![Output::Send { to: vec![follower], message, durable: false }]);
+        assert!(modules.extracts.has_waiting());
+
+        contacts!(modules).on_broken(follower);
+        introduce(&mut modules, kept);
+        assert_eq!(modules.followers.keys_of(&follower), [kept.identity()]);
+        assert!(!modules.extracts.has_waiting());
     }
 }
