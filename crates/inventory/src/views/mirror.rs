@@ -121,7 +121,8 @@ impl Inventory {
 
         let own = || shown.iter().filter_map(|(_, part)| *part);
         let mut bytes = 0;
-        for (author, part) in &shown {
+        // Later keys don't fit on a past that is missing, and are of no use without it.
+        for (author, part) in Vec::from_iter(shown.iter().filter(|(author, _)| self.covers(author))) {
             if let (Some(slot), Some(part)) = (author.operator().and_then(|ledger| self.slot(ledger)), part) {
                 bytes += mirror_keys(&mut self.sides[slot].state, part, draft.time_ms)?;
             }

@@ -364,3 +364,22 @@ fn a_solo_block_tells_an_account_and_its_operator_of_a_new_limit_and_nobody_else
         assert!(!gateway.app.may_lack_standings(View::Decided, HOTEL));
     }
 }
+
+#[test]
+fn a_gateway_whose_guide_left_out_its_operators_share_follows_on_until_it_can_start_afresh() {
+    let mut world = traded();
+    world.send(move_rooms("m", 1, "hotel+rail", "hotel"));
+    crate::retention::retire(&mut world, "hotel", "room");
+    let chain = world.main();
+    let earlier = chain.snapshots.len();
+    (0..3).for_each(|_| crate::retention::wait(chain, 2 * chimera_inventory::RETENTION_MS));
+    // The block after one of these snapshots prunes keys.
+    for back in 0..=chain.snapshots.len() - earlier {
+        let mut gateway = Gateway::new(&[operator(HOTEL)]);
+        let roles = std::mem::take(&mut gateway.roles);
+        gateway.restore(chain, back);
+        gateway.roles = roles;
+        gateway.follow(chain, tip(chain));
+        assert!(gateway.app.has_gap_to_fill());
+    }
+}
