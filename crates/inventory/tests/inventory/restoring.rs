@@ -341,7 +341,7 @@ fn under_rules_2_a_restored_replica_follows_an_author_of_whose_pools_only_one_wa
     let book = json!({"op": "book", "legs": [stay("hotel", &POOLS[..2]), stay("rail", &POOLS[2..])]});
     let blocks = [
         vec![Batch::Pulls(vec![pulling::any_rooms(1); 50])],
-        vec![Batch::Of(vec![book; 100])],
+        vec![Batch::Of(vec![book; 250])],
         vec![Batch::Of(vec![withdraw("suite"); 50]), Batch::Of(vec![withdraw("room"); 40])],
     ];
     follow_from_each_snapshot_of_rules_2(1, 0, blocks.map(|batches| Step::Joint(BOTH.into(), batches)).into());
