@@ -105,7 +105,7 @@ impl Ancestry {
     /// Headers prove themselves, but only an answer is worth hashing.
     pub fn on_headers(&mut self, from: Identity, ledger: LedgerId, headers: &[Header], now: Duration) {
         let Some(trace) = self.traces.get_mut(&ledger) else { return };
-        if !trace.inquiry.on_answer(&from, now) {
+        if !trace.inquiry.on_answer(&from, now, trace.asked.as_mut().map(|(_, until)| until)) {
             return;
         }
         let linked = headers.iter().take(HEADERS_PER_MESSAGE_MAX).take_while(|header| trace.extend(ledger, header));

@@ -196,7 +196,7 @@ impl Archive {
     /// Whether a peer that sends blocks has been asked, now or earlier. Each question counts once.
     pub fn take_blocks(&mut self, from: &Identity, now: Duration) -> bool {
         self.asked.take_if(|asked| asked == from);
-        self.inquiry.on_answer(from, now)
+        self.inquiry.on_answer(from, now, Some(&mut self.ask_at))
     }
 
     /// The same for any other answer.

@@ -140,7 +140,12 @@ impl Fetcher {
 
     /// Whether a peer that sends blocks has been asked, now or earlier. Each question counts once.
     pub fn take_answer(&mut self, peer: &Identity, now: Duration) -> bool {
-        self.inquiry.on_answer(peer, now)
+        let before = self.next_at;
+        let was_owed = self.inquiry.on_answer(peer, now, self.next_at.as_mut());
+        if self.next_at > before {
+            self.silence_counts_from = self.silence_counts_from.map(|from| from.max(now + self.inquiry.transfer()));
+        }
+        was_owed
     }
 
     /// The same for one that sends something else in their place.
@@ -198,7 +203,7 @@ impl Fetcher {
     ) -> Aim {
         if let Some(peer) = self.asked {
             self.pass_over(peer);
-            (self.helper, self.hint, self.cursor, self.from_root) = (None, None, 0, true);
+            (self.helper, self.hint, self.cursor) = (None, None, 0);
             if self.is_sliced {
                 self.slice_transfer = inquiry::longer(self.slice_transfer);
             }
@@ -273,6 +278,7 @@ impl Fetcher {
             (self.asked, self.helper, self.cursor, self.next_at) = (None, Some(from), cursor, Some(now));
             self.sources.acquit(&from);
         } else {
+            self.from_root = true;
             // Further answers that don't help must not put off asking another peer.
             self.next_at = Some(self.next_at.map_or(now, |at| at.min(now + FETCH_RETRY_DELAY)));
         }
@@ -404,5 +410,11 @@ mod tests {
         let (mut fetcher, cx) = (Fetcher::default(), context(0));
         [5, 9].into_iter().for_each(|index| fetcher.hint(&cx, peer(index)));
         assert_eq!(ask(&mut fetcher, &cx).0, peer(5));
+    }
+
+    #[test]
+    fn an_overdue_answer_is_no_reason_to_fetch_executed_blocks_again() {
+        let (mut fetcher, cx) = (Fetcher::default(), context(0));
+        assert_eq!([(); 2].map(|()| ask(&mut fetcher, &cx).1), [7, 7]);
     }
 }

@@ -1,7 +1,8 @@
 //! Questions that go to one peer at a time, and whose answers may be large.
 //!
 //! On a narrow link an answer can take any time, and each repeat of its question puts another copy on that link. So the
-//! wait follows how long answers take, and one that comes late still counts.
+//! wait follows how long answers take, and one that comes late still counts. It also shows that the link was busy until
+//! then, so the wait for the last question starts over. Otherwise each copy would make the next overdue, for good.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +19,8 @@ pub(crate) struct Inquiry {
     open: BTreeMap<Identity, Duration>,
     /// The last question, while it is open: to whom, when, and when its answer is overdue.
     last: Option<(Identity, Duration, Duration)>,
+    /// What that question allowed for a short answer.
+    timeout: Duration,
     transfer: Duration,
     /// An answer is under way and overdue, and none has come since. Even the answers to probes may be queued behind it.
     is_congested: bool,
@@ -37,6 +40,7 @@ impl Inquiry {
             self.transfer = longer(self.transfer);
         }
         self.open.entry(peer).or_insert(now);
+        self.timeout = timeout;
         self.last.insert((peer, now, now + timeout + self.transfer)).2
     }
 
@@ -45,10 +49,17 @@ impl Inquiry {
         self.transfer
     }
 
-    /// Returns whether the peer owed an answer.
-    pub fn on_answer(&mut self, peer: &Identity, now: Duration) -> bool {
+    /// Returns whether the peer owed an answer. A late one puts off the time of the next question.
+    pub fn on_answer(&mut self, peer: &Identity, now: Duration, next_at: Option<&mut Duration>) -> bool {
         if let Some(&since) = self.open.get(peer) {
             self.transfer = (2 * (now - since)).saturating_sub(FETCH_TIMEOUT).min(longer(self.transfer));
+            if let Some(((asked, _, due), next_at)) = self.last.as_mut().zip(next_at)
+                && asked != peer
+                && next_at == due
+            {
+                *due = (now + self.timeout + self.transfer).max(*due);
+                *next_at = *due;
+            }
         }
         self.close(peer)
     }
@@ -88,7 +99,7 @@ mod tests {
         assert_eq!(waits, [1, 1, 2, 4].map(|times| times * FETCH_TIMEOUT));
         inquiry.ask(&detector, peer(5), cx.now.monotonic, FETCH_TIMEOUT);
         assert_eq!(
-            [2, 2, 6, 5].map(|index| inquiry.on_answer(&peer(index), cx.now.monotonic)),
+            [2, 2, 6, 5].map(|index| inquiry.on_answer(&peer(index), cx.now.monotonic, None)),
             [true, false, false, true]
         );
         assert_eq!(inquiry.transfer(), Duration::ZERO);

@@ -79,21 +79,21 @@ fn order_large_blocks(cluster: &mut Cluster) -> Height {
     cluster.replica(GATEWAY).decided(A).0
 }
 
-/// Starts validator 2 behind a link of so many Mbit/s, and gives it twice the time that the large blocks take there.
-fn start_behind_a_narrow_link(cluster: &mut Cluster, mbit: u32) {
-    cluster.narrow = Some((2, 125 * mbit, cluster.now));
+/// Starts validator 2 behind a link of so many kbit/s, and gives it twice the time that the large blocks take there.
+fn start_behind_a_narrow_link(cluster: &mut Cluster, kbit: u32) {
+    cluster.narrow = Some((2, kbit / 8, cluster.now));
     cluster.start(2);
-    cluster.run(2 * MISSED_BYTES as u64 / u64::from(125 * mbit));
-    assert!(cluster.narrow_bytes < 2 * MISSED_BYTES, "{} bytes at {mbit} Mbit/s", cluster.narrow_bytes);
+    cluster.run(2 * MISSED_BYTES as u64 / u64::from(kbit / 8));
+    assert!(cluster.narrow_bytes < 2 * MISSED_BYTES, "{} bytes at {kbit} kbit/s", cluster.narrow_bytes);
 }
 
 #[test]
 fn a_narrow_link_is_not_filled_with_copies_of_the_same_blocks() {
-    for mbit in [10, 2] {
+    for kbit in [10_000, 2_000, 800] {
         let mut cluster = Cluster::base_chain(0..7);
         cluster.kill(2);
         let goal = order_large_blocks(&mut cluster);
-        start_behind_a_narrow_link(&mut cluster, mbit);
+        start_behind_a_narrow_link(&mut cluster, kbit);
         assert!(cluster.replica(2).decided(A).0 >= goal);
     }
 }
