@@ -91,6 +91,8 @@ pub enum Note {
     Repaired,
     /// The state at this height isn't what a quorum has certified. A certified snapshot will replace it.
     Diverged(Height),
+    /// Follows that, if no certified snapshot is known that would end it. Opening the log again may.
+    DivergedWithoutSnapshot(Height),
 }
 
 /// Why a proposal got no 1b.

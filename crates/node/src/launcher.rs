@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use chimera_net::{Transport, Waker};
-use chimera_types::{Checkpoint, LedgerId, PartitionId, Secret, Sets};
+use chimera_types::{Checkpoint, Height, LedgerId, PartitionId, Secret, Sets};
 
 use crate::additions::Additions;
 use crate::data_dir::DataDir;
@@ -40,6 +40,8 @@ pub(crate) struct Launcher<H: Hook> {
     pub parcels: Mutex<BTreeMap<PartitionId, BTreeMap<Slot, Parcel>>>,
     /// Those that were taken, for a partition that is opened again.
     pub taken_parcels: Mutex<BTreeMap<PartitionId, BTreeMap<Slot, Parcel>>>,
+    /// The height at which each partition last diverged with no snapshot to install.
+    pub divergences: Mutex<BTreeMap<PartitionId, Height>>,
     pub newest_sets: NewestSets,
 }
 
@@ -181,6 +183,11 @@ impl<H: Hook> Launcher<H> {
         let handle = span.in_scope(|| shutdown.spawn(name.into(), work)).with_context(failed)?;
         threads.insert(partition, Thread { handle, requests, waker });
         Ok(())
+    }
+
+    /// A divergence that comes again at the same block isn't the memory's, so another opening wouldn't help.
+    pub fn is_new_divergence(&self, partition: PartitionId, height: Height) -> bool {
+        lock(&self.divergences).insert(partition, height) != Some(height)
     }
 
     pub fn leave_parcel(&self, to: PartitionId, parcel: Parcel) {

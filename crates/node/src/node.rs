@@ -140,6 +140,7 @@ impl<R: Send + 'static> Node<R> {
             threads: Default::default(),
             parcels: Default::default(),
             taken_parcels: Default::default(),
+            divergences: Default::default(),
             newest_sets: Default::default(),
         });
         let weak = Arc::downgrade(&launcher);

@@ -7,11 +7,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use chimera_consensus::{History, Message, Now, Output, Timing};
+use chimera_consensus::{History, Message, Note, Now, Output, Timing};
 use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
 use chimera_net::{Endpoint, Event, Lane};
 use chimera_store::{Durability, OsDirectory, Store};
-use chimera_types::{Disk, Hash, Identity, LedgerId, PartitionId};
+use chimera_types::{Disk, Hash, Height, Identity, LedgerId, PartitionId};
 use parking_lot::{ArcMutexGuard, RawMutex};
 
 use crate::additions::Sighting;
@@ -54,6 +54,7 @@ pub(crate) struct Partition<H: Hook> {
     load: Load,
     /// Messages from the replica to itself.
     own_messages: Vec<Message>,
+    diverged_at: Option<Height>,
 }
 
 pub(crate) fn read_clocks(started: Instant) -> Now {
@@ -155,6 +156,7 @@ impl<H: Hook> Partition<H> {
             report: Report::new(meters, id, shared.connected.clone()),
             load: Load::new(shared.loads.clone(), id),
             own_messages: Vec::new(),
+            diverged_at: None,
             launcher,
         })
     }
@@ -188,6 +190,10 @@ impl<H: Hook> Partition<H> {
                 tracing::error!(
                     "the state differs from the snapshot on the disk, and is read from that again; check the memory"
                 );
+                break;
+            }
+            if self.diverged_at.take().is_some_and(|height| self.launcher.is_new_divergence(self.id, height)) {
+                tracing::info!("reading the state from the disk again");
                 break;
             }
             let due = if unfinished { now } else { self.deadline() };
@@ -322,6 +328,9 @@ impl<H: Hook> Partition<H> {
         for output in &news {
             if let Output::Executed { block, .. } = output {
                 self.load.on_block(block.size(), block.header.draft.time_ms);
+            }
+            if let Output::Noted(Note::DivergedWithoutSnapshot(height)) = output {
+                self.diverged_at = Some(*height);
             }
             self.report.observe(&self.replica, output);
             self.relayer.iter_mut().for_each(|relayer| relayer.observe(output));

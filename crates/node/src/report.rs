@@ -83,9 +83,9 @@ impl Report {
             }
             Output::Noted(Note::Diverged(height)) => error!(
                 height,
-                "the state differs from the certified one; not voting or answering until a certified snapshot or a \
-                 restart has replaced it. Check the memory"
+                "the state differs from the certified one; not voting or answering until it is replaced. Check the memory"
             ),
+            Output::Noted(Note::DivergedWithoutSnapshot(_)) => warn!("no certified snapshot can replace the state"),
             Output::Noted(Note::BadExtract(validator, problem)) => {
                 warn!(%validator, problem, "turning to another validator, since this one's extract is bad")
             }

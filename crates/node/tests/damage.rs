@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use chimera_consensus::{Record, Repairs};
+use chimera_inventory::{Config, Inventory};
 use chimera_store::{Durability, Store, place_of};
 use chimera_types::{Disk, Height};
 use common::*;
@@ -91,4 +92,18 @@ fn the_scrub_finds_a_bad_block_under_a_running_validator() {
     FOUR.into_iter().chain([GATEWAY]).for_each(|number| cluster.stop(number));
     cluster.start(0);
     cluster.wait_booked(0, "f");
+}
+
+#[test]
+fn a_validator_whose_memory_went_wrong_before_the_first_snapshot_reads_its_log_again() {
+    let cluster = busy_cluster();
+    let forget = |replica: &mut chimera_node::Replica| {
+        let (seed, [snapshot_work, side_bytes_max, quota_bytes]) = ([0; 16], [u64::MAX; 3]);
+        let config = Config { seed, keep_receipts: true, snapshot_work, side_bytes_max, quota_bytes, cold: None };
+        *replica.app_mut() = Inventory::new(replica.app().network().clone(), BOTH, config);
+    };
+    cluster.ask(0, BOTH, forget).unwrap();
+    cluster.book(GATEWAY, "g");
+    cluster.wait_booked(0, "g");
+    cluster.wait_ready(0, BOTH);
 }

@@ -170,7 +170,9 @@ impl World {
             Note::Overdrawn if self.exhaustion.is_some() && !self.is_sound(seat.partition) => Path::Overdrawn,
             Note::TimedOut(_) | Note::RefusedVote(..) => return Ok(()),
             // A ledger beyond its bound can certify a snapshot of another fork of its base chain.
-            Note::Diverged(_) if !self.has_a_sound_ledger(seat.partition) => return Ok(()),
+            Note::Diverged(_) | Note::DivergedWithoutSnapshot(_) if !self.has_a_sound_ledger(seat.partition) => {
+                return Ok(());
+            }
             Note::Repaired if process.tampered || process.decayed => Path::Repaired,
             Note::Damaged { .. } | Note::DamagedAfterLeaving { .. } | Note::BadSnapshot(_)
                 if process.tampered || process.decayed =>

@@ -72,6 +72,10 @@ impl<D: Disk> Storage<D> {
         if is_news {
             self.snapshots.diverge(least);
             outbox.note(Note::Diverged(height));
+            let newest = self.snapshots.newest_quorum().map_or(0, |quorum| quorum.statement.height);
+            if !self.snapshots.ends_divergence(newest) {
+                outbox.note(Note::DivergedWithoutSnapshot(height));
+            }
         }
         is_news
     }
