@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use chimera_ops::{Outcome, SetHistory, VerifyError};
 use chimera_types::{Handover, PartitionId, ProofError, Quorum, SetId, Sets, Step};
+use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 
 use crate::{Client, Error};
@@ -38,15 +39,27 @@ impl Client {
     }
 
     /// Gives the verifier the sets that an outcome's certificate names, however old or new they are.
+    ///
+    /// It asks every gateway, since one that is behind can't tell that it lacks any.
     pub async fn fetch_sets_for(&self, outcome: &Outcome) -> Result<(), Error> {
         let proof = outcome.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
         let proof = proof.ok_or(VerifyError::Missing)?;
-        if outcome.is_ahead_of(self.network()) {
-            self.fetch_directory().await?;
+        let partition = proof.header.draft.partition;
+        let learn_from = async |gateway| {
+            if outcome.is_ahead_of(self.network()) {
+                self.follow_directory(Some(gateway)).await?;
+            }
+            if !self.network().partitions().contains(&partition) {
+                return Err(VerifyError::Proof(ProofError::Malformed).into());
+            }
+            self.follow(Some(gateway), partition).await
+        };
+        let results = join_all((0..self.http.gateway_count()).map(learn_from)).await;
+        let mut named = proof.quorums.iter().flat_map(|quorum| &quorum.statement.ballot.sets);
+        let is_known = |&id| self.config.verifier.sets(partition).has_reached(id);
+        if !(results.iter().any(Result::is_ok) && named.all(is_known)) {
+            results.into_iter().collect::<Result<(), Error>>()?;
         }
-        let partition = Some(proof.header.draft.partition).filter(|id| self.network().partitions().contains(id));
-        let partition = partition.ok_or(VerifyError::Proof(ProofError::Malformed))?;
-        self.follow(None, partition).await?;
         self.recall_for(partition, &proof.quorums).await
     }
 

@@ -60,6 +60,16 @@ async fn the_sets_of_one_old_certificate_stay_while_those_of_the_next_are_fetche
 }
 
 #[tokio::test]
+async fn a_certificates_sets_are_fetched_past_a_gateway_that_is_behind() {
+    let outcome = FORGE.certify(&Record::bundle("order-81").at(500));
+    let (behind, healthy) = (Gateway::start(|_| None).await, Gateway::start(|_| None).await);
+    *healthy.sets.lock().unwrap() = history(FORGE.handovers());
+    let client = Client::new(config(&[&behind.url, &Gateway::broken().await, &healthy.url])).unwrap();
+    client.fetch_sets_for(&outcome).await.unwrap();
+    assert_eq!(client.verifier().check(&outcome, None), Ok(()));
+}
+
+#[tokio::test]
 async fn concurrent_calls_share_a_slow_fetch_of_handovers() {
     let outcome = FORGE.certify(&Record::bundle("order-81").at(500));
     let gateway = Gateway::start(move |_| Some(outcome.clone())).await;
