@@ -303,6 +303,38 @@ fn newcomers_are_no_witnesses_after_a_handover_that_lost_blocks_may_have_replace
 }
 
 #[test]
+#[should_panic(expected = "the partition's bundles have ended")]
+fn a_disk_with_a_handover_that_a_recovery_forgot_ends_no_bundles() {
+    let mut site = started(&[("a", 9, 0), ("saved", 1, 0), ("r", 0, 1)]);
+    site.back_up("a");
+    site.stop("r");
+    site.run("hotel", "validators set --ledger hotel saved=2 --force").ok();
+    eventually("the shared partition's handover", || {
+        let status: serde_json::Value = serde_json::from_str(&site.get("saved", "/v1/status")?.1).ok()?;
+        (status["partitions"][1]["sides"][0]["epoch"] == 1).then_some(())
+    });
+    site.stop("saved");
+    site.lose(&[GATEWAY, "a"]);
+    site.start("r");
+    site.recover("plan", &["a"]);
+    site.await_ready(GATEWAY);
+    site.run("hotel", "stock import plan.csv --restock").ok();
+    site.book("before");
+    // It meets the partner before its own ledger can tell it.
+    site.stop("a");
+    site.start("saved");
+    site.without("r", "--version");
+    site.await_log("r", "two validator sets");
+    site.start("a");
+    site.await_ready("a");
+    assert_eq!(
+        site.run("account", "book --timeout 10 hotel:room rail:seat").code,
+        0,
+        "the partition's bundles have ended"
+    );
+}
+
+#[test]
 fn a_change_of_validators_does_not_count_on_one_with_dropped_blocks() {
     let mut site = started(&[("a", 3, 0), ("saved", 1, 0), ("r", 0, 1)]);
     site.back_up("a");
