@@ -166,6 +166,17 @@ fn a_selection_is_carried_out_whole_and_no_further() {
 }
 
 #[test]
+fn a_list_reopens_all_that_lies_between_as_many_closures_as_a_pool_may_have() {
+    let net = Net::up(&[]);
+    import(&net, ["hotel,hall,0-512,hotel"]).ok();
+    net.run("close --ledger hotel hall", &[]).ok();
+    let rows: String = (0..256).map(|gap| format!("\nhotel,hall,{0}-{0},hotel", 2 * gap)).collect();
+    net.write("list.csv", format!("ledger,pool,units,partition{rows}\nhotel,hall,512-65535,hotel"));
+    net.run("reopen --ledger hotel --list list.csv", &[]).ok();
+    assert_eq!(net.free_rooms("hall", "hotel"), 257);
+}
+
+#[test]
 fn what_may_yet_be_done_exits_with_4() {
     let net = Net::up(&[]);
     net.write("bundle.json", net.bundle("order", "air"));

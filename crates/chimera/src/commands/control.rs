@@ -1,13 +1,14 @@
 //! An operator's say over its pools, given by name or by a pattern such as a date: `retire`, `close`, `reopen`, `rules`
 //! and `revoke`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
+use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::{
-    Close, ListBookings, Operation, PoolRules, Retire, Revoke, Search, SetRules, Status, UnitList, Units,
+    Close, ListBookings, Operation, PoolRules, Retire, Revoke, Run, Search, SetRules, Status, UnitList, Units,
 };
 use chimera_types::Hash;
 use clap::builder::NonEmptyStringValueParser;
@@ -148,7 +149,16 @@ pub async fn close(CloseArgs { list, units, selection }: CloseArgs, closes: bool
     selection.resolve(false).await?.apply(done, operation).await
 }
 
-/// A pool's rows go as one operation, since its closures may be too scattered halfway through them.
+/// The fewest operations' worth, since a pool's closures may be too scattered halfway through them. None is a whole pool,
+/// whose reopening would leave out what a recovery has closed.
+fn portions(units: Units) -> Vec<Units> {
+    if units == Units::every() {
+        let last = Units::from(Run { first: u16::MAX, last: u16::MAX });
+        return vec![units.without(&last), last];
+    }
+    units.runs().chunks(CLOSED_RANGES.most).map(|runs| runs.iter().copied().collect()).collect()
+}
+
 async fn close_listed(list: &Path, by: &Operator, done: &str, kind: fn(Close) -> Operation) -> Result<ExitCode> {
     let (source, (connection, ledger, key)) = (Source::read(list)?, by.connect().await?);
     let (rows, mut alike) = (parse_inventory(&source, &connection.network)?, BTreeMap::<_, Vec<_>>::new());
@@ -157,15 +167,16 @@ async fn close_listed(list: &Path, by: &Operator, done: &str, kind: fn(Close) ->
     }
     for rows in rows.chunk_by(|a, b| a.pool == b.pool) {
         let units: Units = rows.iter().flat_map(|row| row.units.runs()).copied().collect();
-        alike.entry(units.to_string()).or_default().push(rows[0].pool.clone());
+        portions(units).iter().for_each(|units| alike.entry(units.to_string()).or_default().push(rows[0].pool.clone()));
     }
     let chunks =
         alike.iter().flat_map(|(units, pools)| pools.chunks(POOLS_PER_CHUNK_MAX).map(move |pools| (units, pools)));
     let operation = |(units, pools): (&String, &[String])| {
-        let (key, units) = (chunk_key(&(done, &key, pools)), Some(UnitList::Ranges(units.clone())));
+        let (key, units) =
+            (chunk_key(&(done, &format!("{key} {units}"), pools)), Some(UnitList::Ranges(units.clone())));
         kind(Close { key, ledger: ledger.clone(), pools: pools.to_vec(), units })
     };
-    let pools = Vec::from_iter(alike.values().flatten().cloned());
+    let pools = Vec::from_iter(BTreeSet::from_iter(alike.values().flatten().cloned()));
     catalog::ensure_known(&connection, &ledger, &pools).await.context("nothing was changed")?;
     write_all(&connection, chunks.map(operation).collect()).await?;
     match by.target.json {
