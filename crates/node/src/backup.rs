@@ -24,12 +24,7 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
     let inside = std::path::absolute(&partial)?.starts_with(std::path::absolute(&config.data_dir)?);
     ensure!(!inside && !partial.exists(), "{} is in the way, or in the data directory", partial.display());
 
-    let known = |name: &String| {
-        let lacking = || format!("the disk has the partition {name}, which directory.json beside the genesis lacks");
-        network.partition_named(name).with_context(lacking)
-    };
-    let stores: Vec<_> = source.stores()?.iter().map(known).collect::<Result<_>>()?;
-
+    let stores = source.partitions()?;
     let copy = DataDir::lock(&partial, network.clone(), identity)?;
     for partition in stores {
         let (from, into) = (source.store_path(partition), copy.store_path(partition));

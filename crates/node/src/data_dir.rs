@@ -211,12 +211,22 @@ impl DataDir {
     }
 
     /// The names of the partitions that have a folder here, whether or not the network knows them.
-    pub fn stores(&self) -> Result<Vec<String>> {
+    fn stores(&self) -> Result<Vec<String>> {
         let partition = |name: &OsString| Some(name.to_str()?.strip_suffix(STORE_SUFFIX)?.to_owned());
         Ok(names_in(&self.path)?.iter().filter_map(partition).collect())
     }
 
-    /// The same for a gateway, which keeps only what concerns these parties. A folder that was filled for other keys, or by
+    /// The partitions that have a folder here. It fails unless the network knows them all.
+    pub fn partitions(&self) -> Result<Vec<PartitionId>> {
+        let known = |name: &String| {
+            let lacking =
+                || format!("the disk has the partition {name}, which directory.json beside the genesis lacks");
+            self.network().partition_named(name).with_context(lacking)
+        };
+        self.stores()?.iter().map(known).collect()
+    }
+
+    /// A partition's folder at a gateway, which keeps only what concerns these parties. A folder that was filled for other keys, or by
     /// 0.1.0 with everybody's bookings, is emptied. Validators have all that it held, but only its handovers lead to them.
     pub fn mirror_store(
         &self,

@@ -190,5 +190,8 @@ fn claim(data: &DataDir, validates: bool) -> Result<Age> {
             "the data directory is empty: taking it for a lost disk, and abstaining until peers have vouched"
         );
     }
-    data.claim()
+    let age = data.claim()?;
+    // A backup has no other record of the additions that it has had.
+    data.partitions()?;
+    Ok(age)
 }
