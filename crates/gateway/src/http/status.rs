@@ -259,14 +259,22 @@ impl<'a> Picture<'a> {
 fn merge_rolls(network: &Network, reports: &Reports) -> Roll {
     let mut merged = Roll::new();
     let seats = reports.iter().flat_map(|(&id, report)| {
-        let begun: Vec<_> = report.sets.ledgers().iter().filter(|&&l| has_begun(network, (id, report), l)).collect();
-        report.reachable.iter().filter(move |((ledger, _), _)| begun.contains(&ledger))
+        let counts =
+            |set: &&Arc<ValidatorSet>| has_begun(network, (id, report), set.id.ledger) || needs_recovery(report, set);
+        let counted: Vec<_> = report.serving().filter(counts).map(|set| set.id.ledger).collect();
+        report.reachable.iter().filter(move |((ledger, _), _)| counted.contains(ledger))
     });
     for (&seat, &absence) in seats {
         let worst = merged.entry(seat).or_default();
         *worst = absence.max(*worst);
     }
     merged
+}
+
+/// Whether so many have lost their votes in a partition that no wait for the others could make it begin.
+fn needs_recovery(report: &Report, set: &ValidatorSet) -> bool {
+    let absence = |validator: &Validator| *report.reachable.get(&(set.id.ledger, validator.card.identity))?;
+    weight_if(set, |validator| absence(validator) != Some(Absence::LostDisk)) < quorum(set)
 }
 
 fn weight(set: &ValidatorSet) -> u64 {
