@@ -1,19 +1,20 @@
 //! A recovery's plan, as a file and in words. The file is a line that names it, and then borsh.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_consensus::Anchor;
 use chimera_consensus::witnesses::{Loss, is_quorum};
-use chimera_inventory::{Approved, Recovery, Repair};
+use chimera_inventory::{Approved, Audit, Recovery, Repair};
 use chimera_node::{Existing, PUBLIC, write_file};
 use chimera_ops::Lot;
 use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Sets, Signature, ValidatorSet, encode};
 
 use crate::commands::output::{pool_and_units, printable};
+use crate::tables::write_inventory;
 
 const HEADING: &[u8] = b"chimera recovery plan 2\n";
 
@@ -45,6 +46,8 @@ pub struct Plan {
     pub unheard: BTreeSet<Identity>,
     pub units_off_sale: u64,
     pub units_closed: u64,
+    /// Those units as inventory files, from which the operator puts them back on sale.
+    pub lists: [Vec<u8>; 2],
     /// The partitions whose rules are too old for a recovery to close units.
     pub unclosing: BTreeSet<PartitionId>,
     pub booked_twice: Vec<Lot>,
@@ -118,6 +121,15 @@ pub fn unit_count(lots: &[(PartitionId, Lot)]) -> u64 {
     lots.iter().map(|(_, lot)| lot.units.len() as u64).sum()
 }
 
+pub fn lists(network: &Network, ledger: LedgerId, audit: &Audit) -> Result<[Vec<u8>; 2]> {
+    let write = |lots| write_inventory(network, &network.ledger(ledger).name, lots);
+    Ok([write(&audit.off_sale)?, write(&audit.closed)?])
+}
+
+pub fn list_paths(plan: &Path) -> [PathBuf; 2] {
+    ["csv", "closed.csv"].map(|extension| plan.with_added_extension(extension))
+}
+
 pub fn names<'a>(sets: impl IntoIterator<Item = &'a Arc<ValidatorSet>>, is_one: impl Fn(&Identity) -> bool) -> String {
     let cards = sets.into_iter().flat_map(|set| &set.validators).map(|validator| &validator.card);
     let names: BTreeSet<_> = cards.filter(|card| is_one(&card.identity)).map(|card| printable(&card.name)).collect();
@@ -149,6 +161,22 @@ impl Plan {
     pub fn recovery(&self, partition: PartitionId) -> Recovery {
         let Part { anchor, repair, next_set, .. } = self.parts[&partition].clone();
         Recovery { ledger: self.ledger, parent: anchor.block, plan: self.digest(), repair, next_set }
+    }
+
+    /// Puts the lists beside the plan's file. Those that are there already must be the same.
+    pub fn write_lists(&self, plan: &Path) -> Result<()> {
+        for (path, list) in list_paths(plan).iter().zip(&self.lists) {
+            if !path.exists() {
+                write_file(path, list, PUBLIC, Existing::Refuse)?;
+            }
+            let found = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            ensure!(
+                found == *list,
+                "{} is not the list that the plan has. Move it away, and repeat this",
+                path.display()
+            );
+        }
+        Ok(())
     }
 
     pub fn print(&self, network: &Network) {

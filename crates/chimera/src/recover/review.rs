@@ -7,7 +7,7 @@ use chimera_inventory::{Repair, reconcile};
 use chimera_node::Replica;
 use chimera_types::LedgerId;
 
-use super::plan::{Part, Plan, doubtful, due_after, unit_count};
+use super::plan::{Part, Plan, doubtful, due_after, lists, unit_count};
 use super::runner::{Canvasser, Runner};
 
 const ADVICE: &str = "install the latest directory, or else make a new plan on another validator";
@@ -44,7 +44,10 @@ pub fn ensure_repairs_are_due(runner: &Runner, plan: &Plan) -> Result<()> {
     }
     let is_true = (unit_count(&audit.off_sale), unit_count(&audit.closed), &audit.unclosing, &audit.booked_twice)
         == (plan.units_off_sale, plan.units_closed, &plan.unclosing, &plan.booked_twice);
-    ensure!(is_true, "the plan misstates the units that go off sale or are booked twice; {ADVICE}");
+    ensure!(
+        is_true && lists(network, ledger, &audit)? == plan.lists,
+        "the plan misstates the units that go off sale or are booked twice; {ADVICE}"
+    );
     ensure!(audit.unamended == plan.unamended, "the plan misstates the differences that it leaves; {ADVICE}");
     Ok(())
 }

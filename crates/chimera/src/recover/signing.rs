@@ -31,6 +31,7 @@ pub fn approve(path: &Path, genesis: &Path, key: Option<&Path>) -> Result<()> {
     let (secret, plan) = (read_key(key)?, &file.plan);
     let known = Vec::from_iter(plan.parts.iter().filter(|(_, part)| part.operators.contains(&secret.identity())));
     ensure!(!known.is_empty(), "{} is not a key of the ledger's operator", key.display());
+    plan.write_lists(path)?;
     for (&partition, _) in known {
         let signature = network.scheme().sign(&secret, &plan.recovery(partition).digest(&network));
         file.approvals.insert(partition, (secret.identity(), signature));

@@ -6,14 +6,13 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::witnesses::{Loss, Testimony, is_quorum};
 use chimera_inventory::{Audit, Census, Repair, reconcile};
-use chimera_node::{Existing, PUBLIC, Replica, write_file};
+use chimera_node::{Existing, Replica};
 use chimera_types::{
     BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
 };
 
-use super::plan::{Part, Plan, PlanFile, doubtful, due_after, names, renewed, unit_count};
+use super::plan::{Part, Plan, PlanFile, doubtful, due_after, list_paths, lists, names, renewed, unit_count};
 use super::runner::{Canvasser, Runner};
-use crate::tables::write_inventory;
 
 /// Room in a block for the operator's signature.
 const APPROVAL_BYTES: usize = 256;
@@ -175,7 +174,7 @@ fn survey(runner: Runner, ledger: LedgerId, without: &[String]) -> Result<(Findi
 }
 
 pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result<()> {
-    let [list, closed] = ["csv", "closed.csv"].map(|extension| out.with_added_extension(extension));
+    let [list, closed] = list_paths(out);
     ensure!(
         !(out.exists() || list.exists() || closed.exists()),
         "{} or a list of its units exists already",
@@ -217,8 +216,6 @@ pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result
         false => audit(&network, findings, base)?,
     };
 
-    write_file(&list, &write_inventory(&network, name, &audit.off_sale)?, PUBLIC, Existing::Refuse)?;
-    write_file(&closed, &write_inventory(&network, name, &audit.closed)?, PUBLIC, Existing::Refuse)?;
     let plan = Plan {
         network: network.id(),
         nonce: Hash(chimera_node::random()?),
@@ -228,10 +225,12 @@ pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result
         unheard,
         units_off_sale: unit_count(&audit.off_sale),
         units_closed: unit_count(&audit.closed),
+        lists: lists(&network, ledger, &audit)?,
         unclosing: audit.unclosing,
         booked_twice: audit.booked_twice,
         unamended: audit.unamended,
     };
+    plan.write_lists(out)?;
     plan.print(&network);
     if plan.parts.values().any(|part| !part.is_stuck()) {
         println!(

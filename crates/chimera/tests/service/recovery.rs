@@ -1,5 +1,6 @@
 //! Backups, and the way back for a ledger that has lost too many disks.
 
+mod additions;
 mod mishaps;
 
 use std::collections::BTreeSet;
@@ -233,10 +234,11 @@ fn a_faulty_planner_gets_no_signature_for_repairs_that_are_not_due() {
     fn base(plan: &mut Plan) -> &mut Repair {
         &mut plan.parts.values_mut().next().unwrap().repair
     }
-    let forgeries: [fn(&mut Plan); 4] = [
+    let forgeries: [fn(&mut Plan); 5] = [
         // The operator is shown nothing of this one.
         |plan| base(plan).retire.push("home".into()),
         |plan| plan.units_off_sale = 0,
+        |plan| plan.lists[0].extend(b"hotel,suite,0-0,hotel\n"),
         // These two would sell the forgotten booking's unit again.
         |plan| base(plan).withdraw_all = false,
         |plan| {
@@ -250,9 +252,15 @@ fn a_faulty_planner_gets_no_signature_for_repairs_that_are_not_due() {
         forge(&mut file.plan);
         file.write(&site.path("forged.plan"), Existing::Replace).unwrap();
         site.approve("forged.plan", "hotel").ok();
+        std::fs::remove_file(site.path("forged.plan.csv")).unwrap();
         site.local("recover sign forged.plan --config a.validator.toml --out forged.a").fails_with("make a new plan");
     }
+    let list = site.read("recovery.plan.csv");
+    site.write("recovery.plan.csv", list.replace("home,0-99", "home,1-100"));
+    site.approve("recovery.plan", "hotel").fails_with("recovery.plan.csv is not the list that the plan has");
+    std::fs::remove_file(site.path("recovery.plan.csv")).unwrap();
     site.approve("recovery.plan", "hotel").ok();
+    assert_eq!(site.read("recovery.plan.csv"), list);
     site.local("recover sign recovery.plan --config a.validator.toml --out true.a").ok();
 }
 
