@@ -268,7 +268,7 @@ impl Batcher {
             let writes =
                 self.batches.get_mut(id).map(|batch| batch.writes.extract_if(.., |write| reason(write).is_some()));
             for mut write in writes.into_iter().flatten() {
-                write.put_off_at.get_or_insert(height);
+                write.put_off.get_or_insert((height, Reason::Busy));
                 write.wait_ms = write.wait_ms.saturating_sub(context.now_ms);
                 self.lacking.extend(reason(&write).map(|reason| (write, reason)));
             }
@@ -337,7 +337,7 @@ impl Batcher {
                 if let Some(reason) = receipts.put_off(entry, command)
                     && write.is_worth_resending(reason, context)
                 {
-                    write.put_off_at.get_or_insert(proof.height());
+                    write.put_off.get_or_insert((proof.height(), reason));
                     self.queued.push(write);
                     continue;
                 }

@@ -26,8 +26,8 @@ pub struct Write {
     pub sealed: Option<Instant>,
     /// Its place in that batch.
     pub position: usize,
-    /// The height of the block that first put it off. Anybody who has that batch can send it again.
-    pub put_off_at: Option<Height>,
+    /// The height of the block that first put it off, and why. Anybody who has that batch can send it again.
+    pub put_off: Option<(Height, Reason)>,
     pub pulling: Option<Box<Pulling>>,
     pub vetted: Option<Box<Vetted>>,
     /// Gone once the client has an answer. The write itself stays in flight until its fate is known.
@@ -93,8 +93,13 @@ impl Write {
     /// One that was put off is `pending` instead, since it may yet take effect.
     pub fn fail(self, error: OpError) -> Option<(Reply, Answer)> {
         let key = self.command.key.to_string();
-        let answer = match self.put_off_at {
-            Some(_) => Outcome { key: Some(key), ..Outcome::default() }.into(),
+        let answer = match self.put_off {
+            Some((_, reason)) => Outcome {
+                key: Some(key),
+                reason: Some(self.pulling.map_or(reason, |pulling| pulling.doubt)),
+                ..Outcome::default()
+            }
+            .into(),
             None => Answer::error(Some(&key), error),
         };
         Some((self.reply?, answer))
@@ -107,7 +112,7 @@ impl Write {
                 self.vetted.as_ref().map_or(Height::MAX, |vetted| u64::from(vetted.epoch) + 1)
             }
             // A move waits for the units that were freed before it first came up, and not for a stream of later ones.
-            _ => self.put_off_at.unwrap_or(Height::MAX),
+            _ => self.put_off.map_or(Height::MAX, |(height, _)| height),
         }
     }
 
@@ -128,5 +133,44 @@ impl Write {
     pub(super) fn is_worth_resending(&self, reason: Reason, context: &Context) -> bool {
         let may_pass = reason == Reason::Busy || (reason == Reason::Unsettled && context.replica.is_joint());
         may_pass && self.reply.is_some() && context.now_ms < self.wait_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_ops::Status;
+    use chimera_ops::wire::Key;
+
+    use super::*;
+    use crate::admission::Gate;
+    use crate::reply::{Class, Label, Mailbox};
+
+    #[test]
+    fn a_write_that_was_put_off_and_cannot_be_sent_again_says_why_it_is_pending() {
+        let answers = [None, Some((7, Reason::Unsettled))].map(|put_off| {
+            let (names, salt, operator, assurance, wait_ms, sealed, position, pulling, vetted) = Default::default();
+            let command = Command { key: Key::new("key").unwrap(), body: Body::MoveAll { page: 0, to: 0 } };
+            let label = Label { line: 0, class: Class::Operator, received: Instant::now() };
+            let reply = Some(Reply { mailbox: Mailbox::new(&Arc::default()), label });
+            let permit = Arc::new(Gate::with_room(1)).admit(1, 1).unwrap();
+            let write = Write {
+                command,
+                names,
+                salt,
+                operator,
+                assurance,
+                wait_ms,
+                sealed,
+                position,
+                put_off,
+                pulling,
+                vetted,
+                reply,
+                permit,
+            };
+            let Some((_, Answer::Ready(outcome))) = write.fail(crate::errors::solo()) else { panic!("no outcome") };
+            (outcome.status, outcome.reason)
+        });
+        assert_eq!(answers, [(Status::Error, None), (Status::Pending, Some(Reason::Unsettled))]);
     }
 }

@@ -130,7 +130,7 @@ impl<'a> Intake<'a> {
 
         let permit = gate?.admit(command.body.work(), bytes).ok_or_else(errors::overloaded)?;
         let (names, sealed, reply) = (PoolNames::of_compiled(op, &command.body), None, Some(reply));
-        let (position, put_off_at, pulling, vetted) = Default::default();
+        let (position, put_off, pulling, vetted) = Default::default();
         let write = Write {
             command,
             names,
@@ -140,7 +140,7 @@ impl<'a> Intake<'a> {
             wait_ms,
             sealed,
             position,
-            put_off_at,
+            put_off,
             pulling,
             vetted,
             reply,
