@@ -16,4 +16,4 @@ It can't be executed without the record, and execution can't wait for a peer. Th
 
 **Cost.** Three accesses to a thread-local flag for each read.
 
-**Test.** `a_clients_read_of_a_damaged_piece_fails_and_has_it_repaired` in `inventory/tests/inventory/cold.rs`.
+**Test.** `a_clients_read_of_a_damaged_piece_fails_and_has_it_repaired` in `inventory/tests/inventory/cold.rs`. The one after it shows what is still so, and is expected to fail.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use chimera_client::{Client, Config, Error, Verifier};
 use chimera_ops::*;
-use chimera_types::{ProofError, SetId, Sets};
+use chimera_types::{Checkpoint, Handover, Hash, Ledger, ProofError, SetId, Sets, Step, ValidatorSet};
 
 use crate::forge::*;
 use crate::gateway::{Gateway, TOKEN, error};
@@ -253,6 +253,24 @@ fn a_checkpoint_holds_for_partitions_that_are_learned_of_later() {
     assert!(restarted.check(&by_retired_keys, None).is_err());
     assert_eq!(restarted.check(&forge.certify(&late), None), Ok(()));
     assert_eq!([saved_again, restarted.checkpoint()], [saved.checkpoint(), saved.checkpoint()]);
+}
+
+/// A checkpoint doesn't say what had been approved, so this can't be told from an addition that was installed late.
+#[test]
+#[should_panic(expected = "retired keys have added a partition")]
+fn a_checkpoint_keeps_retired_keys_from_approving_an_addition() {
+    let (forge, first, directory) = Forge::grown("grown");
+    let retire = |ledger: &Ledger| {
+        let set = ValidatorSet { id: ledger.set.id.next(), ..(*ledger.set).clone() }.into();
+        let header = forge.header(first.base_chain(ledger.set.id.ledger), HANDOVER_HEIGHT);
+        let handover = Handover { set, header, ..(*forge.handovers()[0]).clone() }.into();
+        (ledger.name.clone(), vec![Step { handover, before: Hash::ZERO, milestone: Hash::ZERO }])
+    };
+    let checkpoint = Checkpoint { network: first.id(), partitions: first.ledgers().iter().map(retire).collect() };
+    let verifier = Verifier::new(first);
+    verifier.trust(&checkpoint).unwrap();
+    assert_eq!([0, 1].map(|base| verifier.sets(base).latest_ids()[0].epoch), [1, 1]);
+    assert!(verifier.extend(&directory).is_err(), "retired keys have added a partition");
 }
 
 #[tokio::test]

@@ -234,6 +234,20 @@ fn a_clients_read_of_a_damaged_piece_fails_and_has_it_repaired() {
     assert!(read(&frugal.app) == read(&chain.app));
 }
 
+/// Execution can't wait for a peer's copy, so the process ends, and its next start repairs the piece.
+#[test]
+#[should_panic(expected = "cannot read old records from the snapshot")]
+fn a_block_that_needs_a_damaged_piece_does_not_end_the_process() {
+    let mut world = busy_world();
+    let chain = world.main();
+    next_snapshot(chain);
+    let mut frugal = Frugal::new(chain);
+    frugal.follow(chain);
+    frugal.directory.tamper(&format!("{}.piece", frugal.cold[0]), |bytes| bytes.fill(0)).unwrap();
+    chain.commit(vec![chain.batch(&[amend("cancel", "late", "1-0")])]);
+    frugal.follow(chain);
+}
+
 #[test]
 fn neither_a_snapshot_nor_a_read_of_a_pool_goes_through_the_open_holds() {
     let mut world = World::new(1);

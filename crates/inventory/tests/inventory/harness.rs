@@ -120,6 +120,7 @@ pub struct Chain {
     pub snapshots: BTreeMap<Hash, Vec<Bytes>>,
     /// Those of the last block.
     pub concerns: Concerns,
+    pub footprint: Footprint,
     next_sets: BTreeMap<Hash, Vec<Arc<ValidatorSet>>>,
 }
 
@@ -136,6 +137,7 @@ impl Chain {
             settled: 0,
             snapshots: BTreeMap::new(),
             concerns: Concerns::default(),
+            footprint: Footprint::default(),
             next_sets: BTreeMap::new(),
         }
     }
@@ -185,8 +187,8 @@ impl Chain {
         self.time_ms += 1;
         let body = self.rules.body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
         let draft = Draft { partition: self.id, height, links, time_ms: self.time_ms, settled, body };
-        let Execution { results, next_sets, frozen, concerns, .. } = self.app.execute(&draft, &entries)?;
-        self.concerns = concerns;
+        let Execution { results, next_sets, frozen, concerns, footprint, .. } = self.app.execute(&draft, &entries)?;
+        (self.concerns, self.footprint) = (concerns, footprint);
         let header = Header { draft, results };
         let hash = header.hash();
         self.snapshots.extend(frozen.map(|frozen| (hash, pieces(frozen))));

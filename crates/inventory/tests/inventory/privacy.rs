@@ -383,3 +383,27 @@ fn a_gateway_whose_guide_left_out_its_operators_share_follows_on_until_it_can_st
         assert!(gateway.app.has_gap_to_fill());
     }
 }
+
+/// A gateway ignores a solo ledger at twice the quota at which its validators refuse all blocks.
+#[test]
+fn a_large_move_home_costs_a_gateway_under_twice_what_it_costs_a_validator() {
+    for (pools, units) in
+        [(1_000, "0-9".into()), (40, Vec::from_iter((0..500).map(|n| (60_000 + 2 * n).to_string())).join(","))]
+    {
+        let (mut world, pools) = (World::new(u64::MAX), Vec::from_iter((0..pools).map(|n| format!("{n:0>60}"))));
+        let stock = json!({"op": "stock", "key": "s", "ledger": "hotel", "pools": pools, "units": units});
+        world.send(with(stock, "partition", "hotel+rail"));
+        let (chain, mut gateway) = (world.main(), Gateway::new(&[operator(HOTEL)]));
+        gateway.follow(chain, tip(chain));
+        let home =
+            json!({"op": "move", "key": "m", "ledger": "hotel", "units": units, "from": "hotel+rail", "to": "hotel"});
+        let block = chain.solo(HOTEL, vec![chain.batch(&[with(home, "pools", pools.clone())])]);
+        let [free, ..] = chain.pool(HOTEL, &pools[0]);
+        assert!(free.is_empty() && !gateway.app.read_pool(View::Decided, HOTEL, &pools[0]).free.is_empty());
+        let extract = chain.app.extract(&block, &gateway.keys()).unwrap();
+        let applied = gateway.app.apply(&chain.blocks[&block].header, &extract).unwrap();
+        let own = extract.len() as u64 + applied.execution.footprint.other;
+        let theirs = chain.blocks[&block].size() as u64 + chain.footprint.other;
+        assert!(own < 2 * theirs, "{own} and {theirs}");
+    }
+}
