@@ -174,6 +174,9 @@ fn a_list_reopens_all_that_lies_between_as_many_closures_as_a_pool_may_have() {
     net.write("list.csv", format!("ledger,pool,units,partition{rows}\nhotel,hall,512-65535,hotel"));
     net.run("reopen --ledger hotel --list list.csv", &[]).ok();
     assert_eq!(net.free_rooms("hall", "hotel"), 257);
+    net.write("list.csv", "ledger,pool,units,partition\nhotel,hall,0-65535,hotel");
+    net.run("reopen --ledger hotel --list list.csv", &[]).ok();
+    assert_eq!(net.free_rooms("hall", "hotel"), 513);
 }
 
 #[test]

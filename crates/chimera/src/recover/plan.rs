@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_consensus::Anchor;
 use chimera_consensus::witnesses::{Loss, is_quorum};
-use chimera_inventory::{Approved, Audit, Recovery, Repair};
+use chimera_inventory::{Approved, Audit, Census, Recovery, Repair, reconcile};
 use chimera_node::{Existing, PUBLIC, write_file};
 use chimera_ops::Lot;
 use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Sets, Signature, ValidatorSet, encode};
@@ -112,9 +112,22 @@ pub fn due_after(set: &ValidatorSet, base_sets: &Sets) -> Result<Arc<ValidatorSe
     }
 }
 
-/// The partitions in which a lost block may have sold any unit.
-pub fn doubtful(parts: &BTreeMap<PartitionId, Part>) -> BTreeSet<PartitionId> {
-    parts.iter().filter(|(_, part)| part.loss.puts_units_in_doubt()).map(|(&partition, _)| partition).collect()
+/// Compares the sides. It takes all of them, since a missing one's units would seem to have vanished.
+pub fn compare(
+    network: &Network,
+    base: PartitionId,
+    parts: &BTreeMap<PartitionId, Part>,
+    sides: &BTreeMap<PartitionId, Census>,
+) -> Result<Audit> {
+    for (&partition, side) in sides {
+        ensure!(
+            side.peers().all(|peer| sides.contains_key(&peer)),
+            "{} has a channel to a partition that directory.json beside the genesis lacks. Install the latest directory",
+            network.partition_name(partition)
+        );
+    }
+    let doubtful = parts.iter().filter(|(_, part)| part.loss.puts_units_in_doubt()).map(|(&partition, _)| partition);
+    Ok(reconcile(network, sides, base, &doubtful.collect()))
 }
 
 pub fn unit_count(lots: &[(PartitionId, Lot)]) -> u64 {
@@ -249,10 +262,17 @@ impl Plan {
                 network.partition_name(partition)
             ));
         }
+        if self.parts.values().any(|part| part.repair.amends.recounts) {
+            doubts.push(
+                "The partitions differ in more pools than a block can list, so every unit of the ledger goes off sale. Stock \
+                 nothing until the status shows no unfinished moves, since only then does the base chain know which are booked."
+                    .into(),
+            );
+        }
         if self.unamended > 0 {
             doubts.push(format!(
-                "The partitions differ in {} more rules, closures, accounts or revocations than a block can list. Repeat \
-                 the latest of those under new keys before any marketplace books again.",
+                "The partitions differ in {} more pools, retirements, rules, closures, accounts or revocations than a \
+                 block can list. Repeat the latest of those under new keys before any marketplace books again.",
                 self.unamended
             ));
         }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use chimera_inventory::{Repair, reconcile};
+use chimera_inventory::Repair;
 use chimera_node::Replica;
 use chimera_types::LedgerId;
 
-use super::plan::{Part, Plan, doubtful, due_after, lists, unit_count};
+use super::plan::{Part, Plan, compare, due_after, lists, unit_count};
 use super::runner::{Canvasser, Runner};
 
 const ADVICE: &str = "install the latest directory, or else make a new plan on another validator";
@@ -36,7 +36,7 @@ pub fn ensure_repairs_are_due(runner: &Runner, plan: &Plan) -> Result<()> {
         };
         sides.insert(partition, runner.patiently(partition, census)?);
     }
-    let mut audit = reconcile(network, &sides, network.base_chain(ledger), &doubtful(&plan.parts));
+    let mut audit = compare(network, network.base_chain(ledger), &plan.parts, &sides)?;
     for (&partition, part) in &plan.parts {
         let (due, name) = (audit.repairs.remove(&partition).unwrap_or_default(), network.partition_name(partition));
         let is_due = essence(due, ledger) == essence(part.repair.clone(), ledger);

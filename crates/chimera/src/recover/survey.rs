@@ -5,13 +5,13 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::witnesses::{Loss, Testimony, is_quorum};
-use chimera_inventory::{Audit, Census, Repair, reconcile};
+use chimera_inventory::{Audit, Census, Repair};
 use chimera_node::{Existing, Replica};
 use chimera_types::{
     BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
 };
 
-use super::plan::{Part, Plan, PlanFile, doubtful, due_after, list_paths, lists, names, renewed, unit_count};
+use super::plan::{Part, Plan, PlanFile, compare, due_after, list_paths, lists, names, renewed, unit_count};
 use super::runner::{Canvasser, Runner};
 
 /// Room in a block for the operator's signature.
@@ -138,7 +138,7 @@ fn audit(network: &Network, findings: Findings, base: PartitionId) -> Result<(BT
         parts.insert(partition, part);
         sides.insert(partition, census);
     }
-    let mut audit = reconcile(network, &sides, base, &doubtful(&parts));
+    let mut audit = compare(network, base, &parts, &sides)?;
     for (&partition, part) in &mut parts {
         part.repair = audit.repairs.remove(&partition).unwrap_or_default();
         ensure!(

@@ -68,8 +68,18 @@ pub enum Item {
     FirstPolicy(String, Policy),
     /// Follows retirements; see [`crate::policy::fences`].
     Fence(u64),
-    /// A recovery has closed these units in that partition.
-    Withheld(Lot, PartitionId),
+    /// A recovery has closed these units.
+    Withheld(Lot, Spread),
+    /// Tells a base chain that counts its units anew of a pool, and of the units that a recovery has left here.
+    Kept(Lot),
+}
+
+/// Where the news of a recovery's closure goes.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Spread {
+    pub origin: PartitionId,
+    /// The shared partitions under older rules. A partner's validators there may be unable to decode the item.
+    pub older: Vec<PartitionId>,
 }
 
 impl Item {
@@ -89,6 +99,8 @@ impl Item {
             }
             Item::Claim(.., claim) => claim.is_valid(),
             Item::Quota(.., news) => news.is_valid(),
+            Item::Kept(lot) => POOL_NAME.allows(lot.pool.len()),
+            Item::Withheld(_, spread) if !spread.older.is_sorted_by(|a, b| a < b) => false,
             Item::Close(Lot { pool, units }, _) | Item::Withheld(Lot { pool, units }, _) => {
                 POOL_NAME.allows(pool.len()) && CLOSED_RANGES.allows(units.runs().len())
             }
@@ -103,7 +115,8 @@ impl Item {
     pub fn is_policy(&self) -> bool {
         match self {
             Item::Quota(.., news) => !news.is_for_base(),
-            Item::Units(_) | Item::Withdrawn(_) | Item::Withheld(..) | Item::Claim(..) | Item::FirstPolicy(..) => false,
+            Item::Units(_) | Item::Withdrawn(_) | Item::Claim(..) | Item::FirstPolicy(..) => false,
+            Item::Withheld(..) | Item::Kept(_) => false,
             _ => true,
         }
     }

@@ -137,7 +137,8 @@ impl Side {
         let rest = rest.chain([part(summary.tombstones.freeze())]);
         let rest = rest.chain(summary.rules.welcomes_in_steps().then(|| later(summary.newcomers.clone())));
         let rest = rest.chain(summary.rules.dates_batches().then(|| later(summary.replays.clone())));
-        parts.extend(rest.map(|part| (Section::Validators, part)));
+        let doubtful = summary.rules.recovery_closes_taken_units().then(|| later(summary.doubtful_units.clone()));
+        parts.extend(rest.chain(doubtful).map(|part| (Section::Validators, part)));
     }
 
     /// Fills a side that is still as the genesis made it.
@@ -179,6 +180,7 @@ impl Side {
         }
         self.summary.newcomers = reader.since(Rules::V3)?;
         self.summary.replays = reader.since(Rules::V3)?;
+        self.summary.doubtful_units = reader.since(Rules::V3)?;
         Ok(())
     }
 }

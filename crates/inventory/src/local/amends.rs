@@ -31,6 +31,11 @@ pub struct Amends {
     pub accounts: Vec<(String, Account, Option<Hash>)>,
     /// The orders to revoke in the transfers that are dropped.
     pub revocations: Vec<(Vec<PoolDigest>, Units, String)>,
+    /// See [`crate::channels::Spread::older`].
+    pub older: Vec<PartitionId>,
+    /// The sides' units differ in more pools than a block can list. So every side withdraws all, the base chain forgets
+    /// the units that are elsewhere, and the others tell it which they keep.
+    pub recounts: bool,
 }
 
 impl Amends {
@@ -49,7 +54,9 @@ impl Amends {
         let is_valid = |(policy, names): &(Policy, Vec<String>)| {
             CLOSED_RANGES.allows(policy.closed.runs().len()) && names.iter().all(|name| POOL_NAME.allows(name.len()))
         };
-        self.policies.iter().all(is_valid) && self.items().all(|item| item.is_valid())
+        self.older.is_sorted_by(|a, b| a < b)
+            && self.policies.iter().all(is_valid)
+            && self.items().all(|item| item.is_valid())
     }
 }
 
@@ -94,11 +101,12 @@ impl Side {
 
 impl BorshSerialize for Amends {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Amends { approved, newest_round, last_fence, policies, accounts, revocations } = self;
+        let Amends { approved, newest_round, last_fence, policies, accounts, revocations, older, recounts } = self;
         match self.is_short() {
             true => approved.serialize(writer),
             false => {
-                (FULL_FORM_TAG, approved, newest_round, last_fence, policies, accounts, revocations).serialize(writer)
+                (FULL_FORM_TAG, approved, newest_round, last_fence, policies, accounts, revocations, older, recounts)
+                    .serialize(writer)
             }
         }
     }
@@ -110,8 +118,8 @@ impl BorshDeserialize for Amends {
         if tag != [FULL_FORM_TAG] {
             return Ok(Amends { approved: Option::deserialize_reader(&mut tag.chain(reader))?, ..Amends::default() });
         }
-        let (approved, newest_round, last_fence, policies, accounts, revocations) =
+        let (approved, newest_round, last_fence, policies, accounts, revocations, older, recounts) =
             BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Amends { approved, newest_round, last_fence, policies, accounts, revocations })
+        Ok(Amends { approved, newest_round, last_fence, policies, accounts, revocations, older, recounts })
     }
 }

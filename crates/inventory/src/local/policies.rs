@@ -1,5 +1,6 @@
 //! An operator's closures and rules of sale.
 
+use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Lot, PoolRules, Reason, Units};
 
@@ -32,16 +33,22 @@ impl Local<'_> {
         closes: bool,
         report: &mut Report,
     ) -> Result<(), Reason> {
-        let (pools, policies) = (self.pools_on_sale(pools)?, &self.side.summary.v2.policies);
-        if pools.iter().any(|&pool| policies.get_or_default(pool).closed_after(units, closes).is_none()) {
-            return Err(Reason::TooComplex);
+        let (reopens_all, mut changes) = (!closes && *units == Units::every(), Vec::new());
+        for pool in self.pools_on_sale(pools)? {
+            // A lost block may have sold those, so the operator must name them.
+            let spared = self.side.summary.doubtful_units.get(&pool).filter(|_| reopens_all);
+            let units = spared.map_or_else(|| units.clone(), |spared| units.without(spared));
+            let after = self.side.summary.v2.policies.get_or_default(pool).closed_after(&units, closes);
+            if after.is_none() || !CLOSED_RANGES.allows(units.runs().len()) {
+                return Err(Reason::TooComplex);
+            }
+            changes.push((pool, units));
         }
-        for pool in pools {
-            self.announce(
-                pool,
-                Item::Close(Lot { pool: self.side.pools.name_text(pool), units: units.clone() }, closes),
-                report,
-            );
+        for (pool, units) in changes {
+            if !closes {
+                self.side.edit_doubts(pool, |doubtful| doubtful.without(&units));
+            }
+            self.announce(pool, Item::Close(Lot { pool: self.side.pools.name_text(pool), units }, closes), report);
         }
         Ok(())
     }

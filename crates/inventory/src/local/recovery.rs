@@ -11,8 +11,8 @@ use chimera_types::{
     Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Signature, ValidatorSet, encode,
 };
 
-use crate::channels::Item;
 use crate::channels::introduction::Introduction;
+use crate::channels::{Item, Spread};
 use crate::local::amends::Amends;
 use crate::pools::change::Change;
 use crate::pools::picking::RANGES_MAX;
@@ -44,7 +44,7 @@ pub struct Repair {
     pub strike: Vec<Lot>,
     /// A lost block may have sold any unit. So every other free one is withdrawn, and the taken ones are closed.
     pub withdraw_all: bool,
-    /// On the base chain: units that exist though it doesn't know them, and the other way round.
+    /// On the base chain: pools and units that exist though it doesn't know them, and the other way round.
     pub issue: Vec<Lot>,
     pub revoke: Vec<Lot>,
     pub retire: Vec<String>,
@@ -120,14 +120,10 @@ impl Side {
             let pool = self.pools.find(&PoolDigest::of(name));
             let free = pool.map(|pool| self.removable(pool).intersection(units)).unwrap_or_default();
             pool.into_iter().for_each(|pool| self.pools.change(pool, Change::Leave, &free));
-            self.close_taken(name, units.without(&free));
+            self.close_taken(name, units.without(&free), &repair.amends);
             withdrawn.extend(pool.zip(Some(free)));
         }
-        for Lot { pool, units } in repair.issue.iter().filter(|_| draft.partition == base) {
-            let Some(pool) = self.pool_for(pool) else { continue };
-            let known = self.pools.issued(pool).map(|issued| issued.intersection(units)).unwrap_or_default();
-            self.pools.change(pool, Change::Issue, &units.without(&known));
-        }
+        repair.issue.iter().for_each(|lot| self.learn_of(lot));
         for lot in &repair.revoke {
             self.receive(Item::Withdrawn(lot.clone()));
             withdrawn.extend(self.pools.find(&PoolDigest::of(&lot.pool)).map(|pool| (pool, lot.units.clone())));
@@ -138,7 +134,7 @@ impl Side {
             Arc::make_mut(&mut self.summary.v2.withheld).insert(pool);
         }
         if repair.withdraw_all {
-            self.withdraw_all((draft.partition != base).then_some(base), &mut withdrawn);
+            self.withdraw_all(&repair.amends, &mut withdrawn);
             if self.summary.rules.recovery_dates_cursors() {
                 let kept = book.mark(&self.summary.book).ok_or("the last joint block is unknown")?;
                 Arc::make_mut(&mut self.summary.rewinds).push(kept.records.end);
@@ -191,30 +187,34 @@ impl Side {
         }
     }
 
-    fn withdraw_all(&mut self, base: Option<PartitionId>, withdrawn: &mut Vec<(u32, Units)>) {
+    fn withdraw_all(&mut self, amends: &Amends, withdrawn: &mut Vec<(u32, Units)>) {
         for pool in Vec::from_iter(self.pools.numbers()) {
             let units = self.removable(pool);
             if self.pools.get(pool).is_retired() {
                 continue;
             }
             let name = self.pools.name_text(pool);
-            self.close_taken(&name, self.pools.present(pool).to_units().without(&units));
-            if !units.is_empty() {
-                self.pools.change(pool, Change::Leave, &units);
-                withdrawn.push((pool, units.clone()));
-                let item = Item::Withdrawn(Lot { pool: name, units });
-                match base {
-                    Some(base) => drop(self.send(base, &item)),
-                    None => self.receive(item),
-                }
+            let taken = self.pools.present(pool).to_units().without(&units);
+            self.close_taken(&name, taken.clone(), amends);
+            self.pools.change(pool, Change::Leave, &units);
+            let forgotten = self.pools.issued(pool).filter(|_| amends.recounts);
+            let units = forgotten.map_or(units, |issued| issued.to_units().without(&taken));
+            withdrawn.push((pool, units.clone()));
+            if self.partition == self.base {
+                self.receive(Item::Withdrawn(Lot { pool: name, units }));
+            } else if amends.recounts {
+                self.send(self.base, &Item::Kept(Lot { pool: name, units: taken }));
+            } else if !units.is_empty() {
+                self.send(self.base, &Item::Withdrawn(Lot { pool: name, units }));
             }
         }
     }
 
     /// Keeps units that can't leave from going on sale when their bookings end, here or wherever they are moved.
-    fn close_taken(&mut self, name: &str, units: Units) {
+    fn close_taken(&mut self, name: &str, units: Units, amends: &Amends) {
         if self.summary.rules.recovery_closes_taken_units() && !units.is_empty() {
-            self.withhold_everywhere(self.partition, &Lot { pool: name.into(), units: covering(units) });
+            let spread = Spread { origin: self.partition, older: amends.older.clone() };
+            self.withhold_everywhere(&Lot { pool: name.into(), units: covering(units) }, &spread);
         }
     }
 }

@@ -12,10 +12,11 @@ use chimera_types::{BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, Partitio
 use crate::channels::Item;
 use crate::inventory::Inventory;
 use crate::local::recovery::{Approved, Repair, covering};
+use crate::policy::policies::Policy;
 use crate::reads::census::{Census, Holding};
 use crate::reads::policy_audit::PolicyAudit;
 
-/// Amends fill a repair up to this. The rest of its block is for validator sets, and the proofs of channels that it opens.
+/// Lists and amends fill a repair up to this. The rest of its block is for validator sets, and the proofs of channels that it opens.
 const AMENDED_BYTES_MAX: usize = BLOCK_BYTES_MAX / 4 * 3;
 
 #[derive(Debug, Default)]
@@ -29,7 +30,7 @@ pub struct Audit {
     pub booked_twice: Vec<Lot>,
     /// The partitions whose rules are too old to close units. Their operator must do that.
     pub unclosing: BTreeSet<PartitionId>,
-    /// How many differences in policies, accounts and orders to revoke are left, since no block could list them.
+    /// How many differences in pools, policies, accounts and orders to revoke are left, since no block could list them.
     pub unamended: u64,
 }
 
@@ -59,24 +60,22 @@ pub fn reconcile(
     base: PartitionId,
     doubtful: &BTreeSet<PartitionId>,
 ) -> Audit {
-    let repair = |&partition| (partition, Repair { withdraw_all: doubtful.contains(&partition), ..Repair::default() });
-    let unclosing = sides
-        .iter()
-        .filter(|(_, side)| !side.rules.recovery_closes_taken_units())
-        .map(|(&partition, _)| partition)
-        .collect();
-    let mut audit = Audit { repairs: sides.keys().map(repair).collect(), unclosing, ..Audit::default() };
     let policies = PolicyAudit::new(sides, base);
-    let mut transits = audit.join_channels(sides, doubtful);
-    let names: BTreeSet<_> =
-        sides.values().flat_map(|side| side.pools.keys()).chain(transits.keys()).cloned().collect();
-    for name in names {
-        let holdings: Vec<_> = sides.iter().filter_map(|(&at, side)| Some((at, side.pools.get(&name)?))).collect();
-        let anywhere = || holdings.iter().fold(Units::default(), |all, (_, holding)| all.union(&holding.policy.closed));
-        let closed = policies.as_ref().map_or_else(anywhere, |policies| policies.policy(&name).closed);
-        audit.place_units((&name, closed), holdings, transits.remove(&name).unwrap_or_default(), base, doubtful);
+    let mut audit = compare_units(sides, base, doubtful, policies.as_ref());
+    let is_too_long = audit.longest_repair() > AMENDED_BYTES_MAX;
+    let recounts = is_too_long && audit.unclosing.is_empty();
+    if recounts {
+        audit = compare_units(sides, base, &sides.keys().copied().collect(), policies.as_ref());
+        audit.drop_lists();
+    } else if is_too_long {
+        audit.unamended += audit.repair(base).issue.extract_if(.., |lot| lot.units.is_empty()).count() as u64;
     }
     policies.iter().for_each(|policies| audit.amend(policies, base));
+    // A base chain's validators have consented to any rules that another of their partitions has.
+    let older = Vec::from_iter(audit.unclosing.iter().copied().filter(|&at| at != base));
+    for (_, Repair { amends, .. }) in audit.repairs.iter_mut().filter(|(at, _)| !audit.unclosing.contains(at)) {
+        (amends.older, amends.recounts) = (older.clone(), recounts);
+    }
     let last = network.additions().last().map(|addition| (addition.partition, addition.hash()));
     // A later approval awaits those of other ledgers.
     let is_forgotten = |last: &(PartitionId, Hash)| {
@@ -86,18 +85,66 @@ pub fn reconcile(
     audit
 }
 
+fn compare_units(
+    sides: &BTreeMap<PartitionId, Census>,
+    base: PartitionId,
+    doubtful: &BTreeSet<PartitionId>,
+    policies: Option<&PolicyAudit>,
+) -> Audit {
+    let repair = |&partition| (partition, Repair { withdraw_all: doubtful.contains(&partition), ..Repair::default() });
+    let unclosing = sides
+        .iter()
+        .filter(|(_, side)| !side.rules.recovery_closes_taken_units())
+        .map(|(&partition, _)| partition)
+        .collect();
+    let mut audit = Audit { repairs: sides.keys().map(repair).collect(), unclosing, ..Audit::default() };
+    let mut transits = audit.join_channels(sides, doubtful);
+    let names: BTreeSet<_> =
+        sides.values().flat_map(|side| side.pools.keys()).chain(transits.keys()).cloned().collect();
+    for name in names {
+        let holdings: Vec<_> = sides.iter().filter_map(|(&at, side)| Some((at, side.pools.get(&name)?))).collect();
+        let anywhere = || holdings.iter().fold(Units::default(), |all, (_, holding)| all.union(&holding.policy.closed));
+        let policy = policies.map(|policies| policies.policy(&name));
+        // Its retirement or its policy makes the pool there too.
+        let is_forgotten = holdings.iter().all(|(at, holding)| *at != base && !holding.retired);
+        if is_forgotten && policy.as_ref().is_none_or(|policy| *policy == Policy::default()) {
+            audit.repair(base).issue.push(Lot { pool: name.clone(), units: Units::default() });
+        }
+        let closed = policy.map_or_else(anywhere, |policy| policy.closed);
+        audit.place_units((&name, closed), holdings, transits.remove(&name).unwrap_or_default(), base, doubtful);
+    }
+    audit
+}
+
 impl Audit {
     fn repair(&mut self, partition: PartitionId) -> &mut Repair {
         self.repairs.entry(partition).or_default()
     }
 
-    fn amend(&mut self, policies: &PolicyAudit, base: PartitionId) {
+    fn longest_repair(&self) -> usize {
         // Signers must arrive at the same room, and their proofs may differ in size.
         let size = |repair: &Repair| encode(repair).len() - encode(&repair.open).len();
-        let room = AMENDED_BYTES_MAX.saturating_sub(self.repairs.values().map(size).max().unwrap_or(0));
+        self.repairs.values().map(size).max().unwrap_or(0)
+    }
+
+    /// A recount needs no list of units. Retirements may take half of the room.
+    fn drop_lists(&mut self) {
+        for repair in self.repairs.values_mut() {
+            (repair.strike, repair.issue, repair.revoke) = Default::default();
+            let mut bytes = 0;
+            let is_beyond = |name: &mut String| {
+                bytes += encode(name).len();
+                bytes > AMENDED_BYTES_MAX / 2
+            };
+            self.unamended += repair.retire.extract_if(.., is_beyond).count() as u64;
+        }
+    }
+
+    fn amend(&mut self, policies: &PolicyAudit, base: PartitionId) {
+        let room = AMENDED_BYTES_MAX.saturating_sub(self.longest_repair());
         let (all, left_out) = policies.amends(&self.repair(base).sent.iter().map(|&(to, _)| to).collect(), room);
         all.into_iter().for_each(|(partition, amends)| self.repair(partition).amends = amends);
-        self.unamended = left_out;
+        self.unamended += left_out;
     }
 
     fn renumber(&mut self, from: PartitionId, to: PartitionId, next: u64) {
@@ -182,6 +229,10 @@ impl Audit {
             let mut open: BTreeSet<_> = open.collect();
             if !transit.arriving.is_empty() {
                 open.extend(self.repairs.keys().filter(|&&at| holdings.iter().all(|&(known, _)| known != at)));
+            }
+            // Under older rules a longer list could bar the recovery.
+            if self.unclosing.is_empty() && holdings.iter().all(|&(known, _)| known != base) {
+                open.insert(base);
             }
             return open.into_iter().for_each(|partition| self.repair(partition).retire.push(name.into()));
         }

@@ -46,6 +46,11 @@ impl Census {
         self.channels.iter().map(|(&peer, channel)| (peer, channel.peer_sets.latest(self.set.id.ledger).id))
     }
 
+    /// The partitions to which its channels are open.
+    pub fn peers(&self) -> impl Iterator<Item = PartitionId> {
+        self.channels.iter().filter(|(_, channel)| channel.is_open).map(|(&peer, _)| peer)
+    }
+
     pub(super) fn open_channel(&self, peer: PartitionId) -> Option<&Channel> {
         self.channels.get(&peer).filter(|channel| channel.is_open)
     }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use chimera_ops::Units;
 use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Lot, Units};
 
 use crate::channels::Item;
 use crate::policy::authority::ACCOUNTS_MAX;
@@ -45,7 +45,8 @@ impl Side {
             Item::Policy(name, policy) | Item::FirstPolicy(name, policy) => self.replace_policy(&name, policy),
             Item::Operators(identities) => Arc::make_mut(&mut self.summary.authority).operators = identities,
             Item::Close(lot, closes) => self.close(&lot, closes),
-            Item::Withheld(lot, origin) => self.hear_of_withholding(origin, &lot),
+            Item::Withheld(lot, spread) => self.hear_of_withholding(&lot, &spread),
+            Item::Kept(lot) => self.learn_of(&lot),
             Item::PoolRules(pool, rules) => self.set_rules(&pool, rules),
             Item::Revoke(pools, units, reason) => self.order_revocation(&pools, units, reason),
             Item::Claim(digest, unit, claim) => {
@@ -60,6 +61,16 @@ impl Side {
 }
 
 impl Side {
+    /// Has a base chain know a pool that another partition has, and count these units as stocked.
+    pub fn learn_of(&mut self, Lot { pool, units }: &Lot) {
+        if self.partition == self.base
+            && let Some(pool) = self.pool_for(pool).filter(|&pool| !self.pools.get(pool).is_retired())
+        {
+            let known = self.pools.issued(pool).map(|issued| issued.intersection(units)).unwrap_or_default();
+            self.pools.change(pool, Change::Issue, &units.without(&known));
+        }
+    }
+
     /// A pool that this partition lacks has no bookings here.
     pub fn order_revocation(&mut self, pools: &[PoolDigest], units: Units, reason: String) {
         let pools = pools.iter().filter_map(|digest| self.pools.find(digest)).collect();

@@ -4,7 +4,7 @@ use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Lot, PoolRules, Units};
 use chimera_types::PartitionId;
 
-use crate::channels::Item;
+use crate::channels::{Item, Spread};
 use crate::policy::policies::Policy;
 use crate::policy::quotas::News;
 use crate::pools::work::RUNS_PER_WORK;
@@ -49,22 +49,44 @@ impl Side {
         self.edit_policy(name, |policy| policy.closed = policy.closed_after(units, true).unwrap_or_else(Units::every));
     }
 
-    /// Closes what a recovery has closed in `origin`, and tells the other partitions.
-    pub fn withhold_everywhere(&mut self, origin: PartitionId, lot: &Lot) {
+    /// Closes what a recovery has closed, and tells the other partitions.
+    pub fn withhold_everywhere(&mut self, lot: &Lot, spread: &Spread) {
         let pool = self.pools.find(&PoolDigest::of(&lot.pool));
-        for peer in self.peers().into_iter().filter(|&peer| peer != origin) {
+        // The base chain may have sent the origin a reopening before it heard of this.
+        let peers = self.peers().into_iter().filter(|&peer| peer != spread.origin || self.partition == self.base);
+        let (older, newer): (Vec<_>, Vec<_>) = peers.partition(|peer| spread.older.binary_search(peer).is_ok());
+        for peer in newer {
             pool.into_iter().for_each(|pool| self.introduce_pool(peer, pool));
-            self.send(peer, &Item::Withheld(lot.clone(), origin));
+            self.send(peer, &Item::Withheld(lot.clone(), spread.clone()));
         }
         self.withhold(&lot.pool, &lot.units);
+        if let Some(pool) = self.pools.find(&PoolDigest::of(&lot.pool)).filter(|_| self.partition == self.base) {
+            self.edit_doubts(pool, |units| units.union(&lot.units));
+            for peer in older {
+                let units = self.summary.v2.policies.get_or_default(pool).closed;
+                self.send(peer, &Item::Close(Lot { pool: lot.pool.clone(), units }, true));
+            }
+        }
     }
 
     /// Each side passes that on when it first hears it, so the news is ahead of the units however they are moved.
-    pub fn hear_of_withholding(&mut self, origin: PartitionId, lot: &Lot) {
-        if let Some(pool) = self.pool_for(&lot.pool).filter(|&pool| !self.pools.get(pool).is_retired())
-            && !lot.units.without(&self.summary.v2.policies.get_or_default(pool).closed).is_empty()
-        {
-            self.withhold_everywhere(origin, lot);
+    pub fn hear_of_withholding(&mut self, lot: &Lot, spread: &Spread) {
+        let Some(pool) = self.pool_for(&lot.pool).filter(|&pool| !self.pools.get(pool).is_retired()) else { return };
+        if lot.units.without(&self.summary.v2.policies.get_or_default(pool).closed).is_empty() {
+            self.edit_doubts(pool, |units| units.union(&lot.units));
+        } else {
+            self.withhold_everywhere(lot, spread);
+        }
+    }
+
+    /// Changes a base chain's record of the units that a recovery has closed.
+    pub fn edit_doubts(&mut self, pool: u32, edit: impl FnOnce(&Units) -> Units) {
+        if self.partition == self.base && self.summary.rules.recovery_closes_taken_units() {
+            let all = &mut self.summary.doubtful_units;
+            match edit(all.get(&pool).unwrap_or(&Units::default())) {
+                none if none.is_empty() => _ = all.remove_mut(&pool),
+                units => all.insert_mut(pool, units),
+            }
         }
     }
 

@@ -96,6 +96,7 @@ impl Side {
         if let Some(pool) = pool {
             self.pools.retire(pool);
             self.summary.v2.policies.set(pool, Default::default());
+            self.summary.doubtful_units.remove_mut(&pool);
             self.summary.v2.quotas.lift(pool);
             self.note_retirement();
         }

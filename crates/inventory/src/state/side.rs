@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::Units;
 use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Rules, Sets, ValidatorSet};
 
 use crate::channels::{Channel, Item, OpenTransfer};
@@ -96,6 +97,8 @@ pub struct SideSummary {
     /// What the solo blocks since the last joint one have found of the book's owners, so no snapshot has it.
     pub solo_owners: Option<Owners>,
     pub rewinds: Rewinds,
+    /// On a base chain, by pool, the units that a recovery has closed and no reopening has named since.
+    pub doubtful_units: Tree<u32, Units>,
     /// Of the operator's batches, and of accounts' pulls.
     pub replays: Replays,
     /// Only a mirror has any.
@@ -180,6 +183,7 @@ impl Side {
             tombstones: Tombstones::default(),
             solo_owners: None,
             rewinds: Rewinds::default(),
+            doubtful_units: Tree::default(),
             replays: Replays::default(),
             departures: Departures::default(),
             told_limits: Tree::default(),

@@ -21,7 +21,7 @@ fn audit(world: &mut World, doubtful: &[&str]) -> Audit {
     reconcile(&NETWORK, &sides, NETWORK.base_chain(HOTEL), &doubtful)
 }
 
-fn recover(world: &mut World, doubtful: &[&str]) -> Audit {
+pub fn recover(world: &mut World, doubtful: &[&str]) -> Audit {
     let audit = audit(world, doubtful);
     audit.repairs.iter().for_each(|(&at, own)| repair(&mut world.chains[usize::from(at)], own.clone()));
     world.carry();
@@ -29,7 +29,7 @@ fn recover(world: &mut World, doubtful: &[&str]) -> Audit {
 }
 
 /// The hotel's base chain is recovered from a backup that was made between the two stories.
-fn forgetting(before: impl Fn(&mut World), after: impl Fn(&mut World)) -> World {
+pub fn forgetting(before: impl Fn(&mut World), after: impl Fn(&mut World)) -> World {
     let [mut backup, mut world] = [(); 2].map(|()| capped_world());
     [&mut backup, &mut world].into_iter().for_each(before);
     world.chain("hotel").time_ms += 5_000;
@@ -43,11 +43,11 @@ fn cap(world: &mut World, pool: &str, most: Option<u32>) {
     set_rules(world, &[pool], most.map_or(json!({}), |most| json!({"max_per_account": most})));
 }
 
-fn on_rooms(op: &str, units: &[u16]) -> Value {
+pub fn on_rooms(op: &str, units: &[u16]) -> Value {
     json!({"op": op, "key": format!("{op}{units:?}"), "ledger": "hotel", "pools": ["room"], "units": units})
 }
 
-fn closed(world: &mut World, partition: &str) -> String {
+pub fn closed(world: &mut World, partition: &str) -> String {
     world.chain(partition).app.read_pool(View::Decided, HOTEL, "room").closed.into()
 }
 

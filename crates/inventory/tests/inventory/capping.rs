@@ -59,7 +59,7 @@ pub fn capped_world() -> World {
     world
 }
 
-fn restore_all(world: &mut World) {
+pub fn restore_all(world: &mut World) {
     for chain in &mut world.chains {
         let block = chain.commit(vec![]);
         let app: &mut Inventory = &mut chain.app;

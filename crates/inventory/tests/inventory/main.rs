@@ -26,6 +26,7 @@ mod properties;
 mod pruning;
 mod pulling;
 mod reading;
+mod reconciling;
 mod releasing;
 mod replacing;
 mod restoring;

@@ -79,7 +79,9 @@ fn no_moves_take_a_unit_ahead_of_the_news_that_a_recovery_has_closed_it() {
     let mut alone = trip("again", 1);
     alone["legs"].as_array_mut().unwrap().truncate(1);
     assert_eq!(world.order(alone.clone()).reason, Some(Reason::SoldOut));
-    world.order(serde_json::json!({"op": "reopen", "key": "reopen", "ledger": "hotel", "pools": ["room"]}));
+    world.order(
+        serde_json::json!({"op": "reopen", "key": "reopen", "ledger": "hotel", "pools": ["room"], "units": [0]}),
+    );
     assert_eq!(units(&world.order(with(alone, "key", "reopened"))), [[0]]);
 }
 

@@ -39,6 +39,9 @@ fn nothing_is_recovered_without_a_partition_that_the_ledger_has_had() {
     site.write("a.validator.toml", site.read("a.validator.toml").replace("data/a", "a.backup"));
 
     site.local(PLAN).fails_with("has the partition ferry+hotel, which directory.json beside the genesis lacks");
+    // So it is with a validator that has copied the other partitions from a peer.
+    std::fs::remove_dir_all(site.path("a.backup/ferry+hotel.store")).unwrap();
+    site.local(PLAN).fails_with("hotel has a channel to a partition that directory.json beside the genesis lacks");
 }
 
 #[test]

@@ -1,0 +1,115 @@
+//! What a recovery keeps off sale, and how the base chain learns of the pools and units that it has forgotten.
+
+use chimera_inventory::View;
+use chimera_ops::{BookingState, Lot, Reason};
+use chimera_types::{Rules, encode};
+use serde_json::{Value, json};
+
+use crate::amending::{closed, forgetting, on_rooms, recover};
+use crate::capping::{PARTITIONS, capped_world, restore_all};
+use crate::harness::*;
+
+fn room(key: &str) -> Value {
+    json!({"op": "book", "key": key, "legs": [{"ledger": "hotel", "pools": ["room"], "count": 1}]})
+}
+
+#[test]
+fn a_pool_that_the_base_chain_forgot_is_known_to_it_and_never_private() {
+    let after = |world: &mut World| {
+        world.stock("hotel", "suite", "0-9", "hotel+rail");
+    };
+    let mut world = forgetting(|_| (), after);
+    let close = |unit| with(on_rooms("close", &[unit]), "pools", vec!["suite"]);
+    assert_eq!(world.send(close(0)).reason, None);
+    world.stock("hotel", "suite", "0-9", "hotel");
+    world.send(json!({"op": "retire", "key": "retire", "ledger": "hotel", "pools": ["suite"]}));
+    assert!(world.main().app.read_pool(View::Decided, HOTEL, "suite").retired);
+}
+
+#[test]
+fn a_partition_under_rules_2_hears_of_closures_only_in_items_that_it_knows() {
+    let mut world = World::new(u64::MAX);
+    world.chain("air+hotel").rules = Rules::V2;
+    world.stock("hotel", "room", "0-9", "hotel+rail");
+    world.stock("hotel", "room", "10-19", "hotel");
+    world.stock("rail", "seat", "0-9", "hotel+rail");
+    PARTITIONS.iter().for_each(|name| _ = world.chain(name).commit(Vec::new()));
+    [trip("bundle", 1), room("single")].into_iter().for_each(|op| _ = world.send(op));
+    recover(&mut world, &PARTITIONS);
+
+    for (key, from) in [("bundle", "hotel+rail"), ("single", "hotel")] {
+        world.send(with(amend("cancel", "undo", key), "partition", from));
+        world.chain(from).commit(Vec::new());
+        assert_eq!(world.send(move_rooms(key, 1, from, "air+hotel")).reason, None);
+    }
+    assert_eq!(closed(&mut world, "air+hotel"), "0,10");
+    let has_new_item = |name| {
+        let blocks = Vec::from_iter(world.chain(name).blocks.values().map(encode)).concat();
+        ["0", "10"].map(|unit| {
+            let item = encode(&(16u8, Lot { pool: "room".into(), units: unit.parse().unwrap() }));
+            blocks.windows(item.len()).any(|bytes| bytes == item)
+        })
+    };
+    assert_eq!(["air+hotel", "air+hotel+rail"].map(has_new_item), [[false; 2], [true; 2]]);
+}
+
+#[test]
+fn units_that_differ_in_more_pools_than_a_block_can_list_all_go_off_sale_and_are_counted_anew() {
+    let [mut backup, mut world] = [(); 2].map(|()| capped_world());
+    [&mut backup, &mut world].into_iter().for_each(|world| _ = world.stock("hotel", "room", "40-41", "hotel"));
+    world.send(move_rooms("home", 20, "hotel+rail", "hotel"));
+    let mut out = with(move_rooms("out", 1, "hotel", "hotel+rail"), "units", vec![40]);
+    out.as_object_mut().unwrap().remove("count");
+    world.send(out);
+    world.stock("hotel", "room", "50-51", "hotel+rail");
+    assert_eq!(units(&world.send(trip("kept", 2)))[0], [40, 50]);
+    let page = |page: u32| Vec::from_iter((0..1_000).map(|pool| format!("{page:064}{pool:064}")));
+    for number in 0..17 {
+        let op =
+            json!({"op": "stock", "ledger": "hotel", "pools": page(number), "units": "0-0", "partition": "hotel+rail"});
+        assert_eq!(world.send(with(op, "key", number.to_string())).reason, None);
+    }
+    std::mem::swap(world.chain("hotel"), backup.chain("hotel"));
+
+    world.chain("air+hotel+rail").commit(Vec::new());
+    let audit = recover(&mut world, &["hotel"]);
+    assert!(audit.repairs.values().all(|repair| encode(repair).len() < 1_000));
+    assert_eq!(audit.off_sale.iter().map(|(_, lot)| lot.units.len()).sum::<usize>(), 17_000 + 42);
+    assert_eq!(world.main().state("kept"), BookingState::Booked);
+    assert_eq!(world.send(trip("none", 1)).reason, Some(Reason::SoldOut));
+    assert_eq!(world.send(with(on_rooms("close", &[0]), "pools", page(16))).reason, None);
+    let restock = |units| world.stock("hotel", "room", units, "hotel").reason;
+    let taken = Some(Reason::AlreadyStocked);
+    assert_eq!(["40-40", "50-50", "0-39,41-41,51-51"].map(restock), [taken, taken, None]);
+}
+
+#[test]
+fn a_pool_that_was_made_sold_and_retired_after_the_backup_is_not_stocked_again() {
+    let after = |world: &mut World| {
+        world.stock("hotel", "suite", "0-0", "hotel+rail");
+        let mut suite = trip("sold", 1);
+        suite["legs"][0]["pools"] = json!(["suite"]);
+        assert_eq!(world.send(suite).reason, None);
+        world.send(json!({"op": "retire", "key": "retire", "ledger": "hotel", "pools": ["suite"]}));
+    };
+    assert_eq!(forgetting(|_| (), after).stock("hotel", "suite", "0-0", "hotel").reason, Some(Reason::Retired));
+}
+
+#[test]
+fn only_a_reopening_that_names_them_opens_the_units_that_a_recovery_has_closed() {
+    let whole = |op: &str, key: &str| json!({"op": op, "key": key, "ledger": "hotel", "pools": ["room"]});
+    for was_closed in [false, true] {
+        let mut world = capped_world();
+        world.send(trip("held", 2));
+        was_closed.then(|| world.send(whole("close", "before")));
+        recover(&mut world, &["hotel+rail"]);
+        world.send(amend("cancel", "undo", "held"));
+        world.stock("hotel", "room", "2-3", "hotel+rail");
+        restore_all(&mut world);
+        [whole("close", "works"), whole("reopen", "done")].into_iter().for_each(|op| _ = world.send(op));
+        assert_eq!(closed(&mut world, "hotel+rail"), "0-1");
+        world.send(on_rooms("reopen", &[1]));
+        [whole("close", "more"), whole("reopen", "again")].into_iter().for_each(|op| _ = world.send(op));
+        assert_eq!(closed(&mut world, "hotel+rail"), "0");
+    }
+}
