@@ -326,7 +326,8 @@ fn a_disk_with_a_handover_that_a_recovery_forgot_ends_no_bundles() {
     site.without("r", "--version");
     site.await_log("r", "two validator sets");
     site.start("a");
-    site.await_ready("a");
+    // It may never be ready, since the returning disk can also show it a vote that its key cast on the other chain.
+    site.run("account", "book hotel:home").ok();
     assert_eq!(
         site.run("account", "book --timeout 10 hotel:room rail:seat").code,
         0,
