@@ -1,19 +1,49 @@
-# A starved network commits nothing (still open)
+# A starved network committed nothing
 
-**Found** by a model that tested release 0.2.0.
+**Found** by a model that tested release 0.2.0, with `one-core-stops-bookings`.
 
-**How it shows.** 24 validators and five gateways, with seven partitions, are pinned to one core. Most partitions then commit nothing for 45 s. They recover when the CPU returns.
+**How it showed.** 24 validators and five gateways, with seven partitions, were pinned to one core. Most partitions then committed nothing for 45 s. They recovered when the CPU returned.
 
-**Cause, as far as it is known.** Each partition's thread is always runnable and gets about 6 ms a second. In one profile, over a quarter of that went into the arithmetic of signatures and a third into the
-kernel. A thread is late for every turn, but never for long, so its own stalls raise the margin far less than its backlog would call for. Live leaders are replaced, and the
-timeout votes add to the load.
+**Cause.** Blocks were a small part of the work. Before the pinning, five bookings a second took three cores, mostly for what is done at a fixed rate, and lateness only brought more of that. Of 214,000
+messages in those 45 s, 3% were proposals and votes on them. 61,000 were probes and their answers, 50,000 roll calls, 41,000 timeout votes and their sums, and 28,000 statuses. The scheduler shares the core
+evenly, so while 200 threads were busy with those, a leader got 5 ms a second. Three things made it worse:
 
-**What was tried.** These are runs of `known-issues/scripts/one-core-stops-bookings`, on a machine whose load was over 100 from other work, so they are noisy.
+- Each collector showed the same timeout votes once a second, and a validator that followed them paid a pairing and a signature for each showing. That was 18% of all the time.
+- A collector forgot a timeout vote after 1.5 s, which was less than a turn.
+- A gateway repeated every waiting batch at a fixed rate, and a leader added a block in every turn, so queues grew until blocks arrived too old for a vote.
 
-| Program | Partitions of 7 that waited over 30 s | Times that one validator took a leader for silent |
+**Fix.** The failure detector has one factor, the *slowdown*, of up to 16. It follows the lateness of the replica's own turns and of its peers' answers, and one pause doesn't raise it. Heartbeats, probes, statuses,
+renewals, looks at the timeouts, repeated timeout votes and unasked roll calls are that many times rarer, and what they keep alive lasts as much longer. A slowed leader adds no block while one is overdue. Members allow a leader
+the silence that the margin in its heartbeats asks for, up to 8 s. A faulty one gains nothing by that, since it could already call itself dormant, and the deadline for progress is as it was.
+At any speed, a timeout vote is signed once, others' are verified once for each repeat, and a batch's repeats back off. No message or voting rule has changed.
+
+**What was tried.** These are runs of the script, on a machine with much other work.
+
+| Program | Partitions of 7 that waited over 30 s | Longest wait, s |
 |---|---|---|
-| With [the margin for common stalls](bug-slow-block-never-commits.md) | 7, 3, 6, 5, 7 | 14, 54, 61, 55, 6 |
-| That, and eight late turns in a row count as one stall | 7, 7 | 25, 24 |
+| Before | 7, 3, 6, 5, 7, 7 | the whole run |
+| Eight late turns in a row count as one stall (dropped) | 7, 7 | |
+| Slowed by own turns and the ambient delay alike, in units of 150 ms | 4 | the whole run |
+| The ambient delay counts threefold | 0 | 20 |
+| Units of 100 ms; roll calls and steps are slowed too, a successor gets longer, and a slowed leader doesn't take itself for deaf | 0, 0, 0 | 9, 10, 17 |
 
-The second was dropped. With it one partition changed its leader only once and still committed nothing, so patience alone is probably not enough. The next thing to try is to slow
-what is periodic, such as ticks, heartbeats and repeated timeout votes, along with the margin.
+One more run of the old program, on an idle machine, had waits of 20 to 25 s. The median is now about 2 s. The simulator's new fault `starve` gave these, with `--slowness 50 --rate 20 --seconds 40` and two seeds.
+
+| Program | Median, s | Terms | Unfinished |
+|---|---|---|---|
+| Before | 15.6, 11.3 | 10, 9 | 157, 97 |
+| Slowed by own turns alone | 23.1, 21.9 | 8, 9 | 0, 2 |
+| By peers' answers too | 2.2, 2.0 | 5, 4 | 0, 0 |
+| As it is now | 1.6, 1.4 | 4, 3 | 0, 0 |
+
+- **Patience alone fails,** and so do own turns alone: those who swamp a leader have little to do themselves.
+- **Adding the leader's margin to its promise** hid its stalls from its members, and slow blocks stopped committing. It is now only a floor under their margin.
+- **A leader took its own rarer heartbeats for late ones,** and handed off during imports over narrow links. An existing test caught that.
+
+**Cost.** After long starvation the slowdown takes about 50 s to fade, and a failure meanwhile is noticed later. Members on 0.2.0 take a slowed leader's pauses for stalls. A simulated host at six times the peak rate orders about 7%
+less. With a tenth of its speed at the peak rate it changed its leader once where it hadn't, and its longest gap was 6 to 7 s in place of 3 to 4. With a third of its speed, waits halved.
+
+**What is left.** The first seconds still cost a few leaders, since the slowdown only triples at each step. A block must reach its voters within 5 s, so there is still a speed at which little commits: on `small`
+that was a four-hundredth. Separate machines with a tenth of their speed at the peak rate commit, but with gaps of 9 s and six terms in 25 s, much as before.
+
+**Tests.** `validators_with_a_fiftieth_of_their_speed_settle_on_a_leader_and_commit_everything` in `wansim`, and two in `peers`.

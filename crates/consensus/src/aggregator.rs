@@ -11,14 +11,15 @@ use chimera_types::{
 use crate::durations::{
     PARTIAL_DELAY, SNAPSHOT_TALLY_LIFETIME, TALLY_LIFETIME, TALLY_SWEEP_INTERVAL, TIMEOUT_LIFETIME, TIMEOUT_REPEAT_MAX,
 };
+use crate::peers::FailureDetector;
 use crate::safety::certs::{Authenticated, Signed, Verified};
 
 /// How many statements one voter may be the first to bring.
 const OPENED_PER_VOTER_MAX: usize = 512;
 
-fn lifetime(kind: Kind) -> Duration {
+fn lifetime(kind: Kind, detector: &FailureDetector) -> Duration {
     match kind {
-        Kind::Timeout => TIMEOUT_LIFETIME,
+        Kind::Timeout => detector.slowed(TIMEOUT_LIFETIME),
         Kind::OneB | Kind::TwoA => TALLY_LIFETIME,
         Kind::Snapshot => SNAPSHOT_TALLY_LIFETIME,
     }
@@ -172,11 +173,18 @@ impl Aggregator {
     }
 
     /// The checked sum of timeout votes that are over a third of their ledger, unless as much was shown just now.
-    pub fn timeouts_to_show(&mut self, statement: &Statement, sets: &Sets, now: Duration) -> Option<Quorum> {
+    pub fn timeouts_to_show(
+        &mut self,
+        statement: &Statement,
+        sets: &Sets,
+        detector: &FailureDetector,
+        now: Duration,
+    ) -> Option<Quorum> {
         let tally = self.open.get_mut(statement)?;
         let is_quorum = !tally.committee.quorate(tally.shares.keys().copied()).is_empty();
-        let due =
-            tally.shown.is_none_or(|(at, was_quorum)| now >= at + TIMEOUT_REPEAT_MAX || (is_quorum && !was_quorum));
+        let due = tally.shown.is_none_or(|(at, was_quorum)| {
+            now >= at + detector.slowed(TIMEOUT_REPEAT_MAX) || (is_quorum && !was_quorum)
+        });
         if !due || tally.committee.vouched(tally.shares.keys().copied()).is_empty() {
             return None;
         }
@@ -201,13 +209,13 @@ impl Aggregator {
     }
 
     /// Forgets old shares, and votes on blocks below their ballot's `floor`.
-    pub fn sweep(&mut self, floor: impl Fn(&Ballot) -> Height, now: Duration) {
+    pub fn sweep(&mut self, floor: impl Fn(&Ballot) -> Height, detector: &FailureDetector, now: Duration) {
         if now < self.swept_at + TALLY_SWEEP_INTERVAL {
             return;
         }
         self.swept_at = now;
         self.open.retain(|statement, tally| {
-            tally.shares.retain(|_, (_, at)| now < *at + lifetime(statement.kind));
+            tally.shares.retain(|_, (_, at)| now < *at + lifetime(statement.kind, detector));
             let passed =
                 matches!(statement.kind, Kind::OneB | Kind::TwoA) && statement.height < floor(&statement.ballot);
             !passed && !tally.shares.is_empty()
@@ -311,7 +319,7 @@ mod tests {
             add(&mut aggregator, &statement(Kind::TwoA, height), 9, 9);
         }
         assert_eq!(aggregator.open.len(), OPENED_PER_VOTER_MAX);
-        aggregator.sweep(|_| Height::MAX, TALLY_SWEEP_INTERVAL);
+        aggregator.sweep(|_| Height::MAX, &FailureDetector::default(), TALLY_SWEEP_INTERVAL);
         add(&mut aggregator, &statement(Kind::OneB, 0), 0, 0);
         assert_eq!(aggregator.open.len(), 1);
     }

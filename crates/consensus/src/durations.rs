@@ -45,6 +45,10 @@ pub const MARGIN_MAX: Duration = ms(2_000);
 pub const OWN_STALL_MAX: Duration = ms(4_000);
 /// The same for the stalls that leaders have in common, while nothing is decided.
 pub const COMMON_STALL_MAX: Duration = ms(30_000);
+/// A starved replica does its periodic chores up to this many times less often.
+pub const SLOWDOWN_MAX: u32 = 16;
+/// A leader's heartbeats may be as late as its margin exceeds this.
+pub const BEATS_SLOWED_FROM: Duration = ms(500);
 /// The most that a leader can make its members' margin, and for how long after its heartbeat.
 pub const ANNOUNCED_MARGIN_MAX: Duration = ms(1_000);
 pub const ANNOUNCEMENT_LIFETIME: Duration = ms(2_000);

@@ -117,8 +117,9 @@ impl Followers {
         self.subscriptions.remove(peer);
     }
 
-    pub fn on_timer(&mut self, cx: &Context) {
-        self.subscriptions.retain(|_, subscription| cx.now.monotonic < subscription.until);
+    /// Renewals may have waited for this replica's thread, for up to the `grace`.
+    pub fn on_timer(&mut self, cx: &Context, grace: Duration) {
+        self.subscriptions.retain(|_, subscription| cx.now.monotonic < subscription.until + grace);
     }
 
     pub fn is_subscriber(&self, peer: &Identity) -> bool {

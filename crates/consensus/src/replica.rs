@@ -13,7 +13,7 @@ use crate::acceptor::Chains;
 use crate::aggregator::Aggregator;
 use crate::context::Context;
 use crate::credentials::Credentials;
-use crate::durations::IN_TOUCH_FOR;
+use crate::durations::{BUSY_STEP, IN_TOUCH_FOR};
 use crate::executor::{Executor, surroundings};
 use crate::extracts::Extracts;
 use crate::facts::facts;
@@ -230,7 +230,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.schedule.on_step(now.monotonic);
         }
         let look_at = |&ledger| self.pacemaker.next_look_at(&self.cx, &self.detector, ledger);
-        self.schedule.on_tick(now.monotonic, self.is_busy(), self.cx.served().iter().filter_map(look_at).min());
+        let busy_step = self.is_busy().then(|| self.slowed(BUSY_STEP));
+        self.schedule.on_tick(now.monotonic, busy_step, self.cx.served().iter().filter_map(look_at).min());
     }
 
     fn set_clock(&mut self, now: Now) {
@@ -353,6 +354,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Replaces [`Config::seeds`].
     pub fn set_seeds(&mut self, seeds: Vec<Identity>) {
         self.cx.config.seeds = seeds;
+    }
+
+    /// How often to do a chore that usually has this period. It is longer while this replica or its peers are starved.
+    pub fn slowed(&self, period: Duration) -> Duration {
+        self.detector.slowed(period)
     }
 
     /// The time of the last input.

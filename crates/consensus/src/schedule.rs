@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::durations::{BUSY_STEP, IDLE_STEP, RELAXED_STEP, SHARED_STANDBY_PROMISED};
+use crate::durations::{IDLE_STEP, RELAXED_STEP, SHARED_STANDBY_PROMISED};
 
 pub(crate) struct Schedule {
     next_step: Duration,
@@ -41,9 +41,9 @@ impl Schedule {
         self.next_step = now + IDLE_STEP;
     }
 
-    pub fn on_tick(&mut self, now: Duration, is_busy: bool, look_at: Option<Duration>) {
-        if is_busy {
-            self.next_step = self.next_step.min(now + BUSY_STEP);
+    pub fn on_tick(&mut self, now: Duration, busy_step: Option<Duration>, look_at: Option<Duration>) {
+        if let Some(step) = busy_step {
+            self.next_step = self.next_step.min(now + step);
         }
         (self.look_at, self.wants_tick) = (look_at, false);
     }
@@ -61,6 +61,7 @@ impl Schedule {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::durations::BUSY_STEP;
 
     #[test]
     fn flowing_blocks_put_off_a_routine_step_but_not_a_look_at_the_leader_or_a_step_that_is_due() {
@@ -68,13 +69,13 @@ mod tests {
         let mut schedule = Schedule::new(now);
         assert_eq!(schedule.deadline(now, true, false), now);
         schedule.on_step(now);
-        schedule.on_tick(now, true, None);
+        schedule.on_tick(now, Some(BUSY_STEP), None);
         assert_eq!([false, true].map(|flow| schedule.deadline(now, flow, true) - now), [BUSY_STEP, RELAXED_STEP]);
-        schedule.on_tick(now, true, Some(2 * now));
+        schedule.on_tick(now, Some(BUSY_STEP), Some(2 * now));
         let waits = [false, true].map(|held_back| schedule.deadline(now, true, held_back) - now);
         assert_eq!(waits, [RELAXED_STEP, SHARED_STANDBY_PROMISED]);
         let look_at = now + BUSY_STEP / 2;
-        schedule.on_tick(now, true, Some(look_at));
+        schedule.on_tick(now, Some(BUSY_STEP), Some(look_at));
         assert_eq!(schedule.deadline(now, true, true), look_at);
         assert!(schedule.is_step_due(look_at) && !schedule.is_step_due(now) && !schedule.wants_tick());
     }

@@ -64,6 +64,8 @@ pub enum Fault {
     Import,
     /// Every machine loses half of its cores for 10 s.
     HalfTheCores,
+    /// All work takes every thread `--slowness` times as long.
+    Starve,
     /// The leader is killed, and starts again 2 s later.
     RestartLeader,
     /// The same for the leader and others, just over a third of some ledger in all.
@@ -146,6 +148,7 @@ impl World {
                 self.schedule(self.now, Event::Cores(cores / 2));
                 self.schedule(self.now + 10 * SECOND, Event::Cores(cores));
             }
+            Fault::Starve => self.machines.iter_mut().for_each(|machine| machine.slowness = self.scenario.slowness),
             Fault::RestartLeader => self.kill_for(&[leader], 2 * SECOND),
             Fault::RestartThird => {
                 let others = validators.iter().copied().filter(|&process| process != leader);

@@ -65,6 +65,9 @@ pub struct Scenario {
     /// They hit the syncs of the logs instead.
     #[arg(long)]
     pub disks: bool,
+    /// For the fault `starve`.
+    #[arg(long, default_value_t = 100)]
+    pub slowness: u64,
     /// The least time between blocks. The default is the node's.
     #[arg(long)]
     pub block_interval_ms: Option<u64>,
@@ -99,6 +102,7 @@ impl Default for Scenario {
             stall_ms: 0,
             together: false,
             disks: false,
+            slowness: 100,
             block_interval_ms: None,
             replay_ms: 0,
             seconds: 6,

@@ -80,6 +80,18 @@ fn disks_that_hang_together_depose_nobody_and_starved_threads_few() {
     holds(starved, Fault::None, 4, 6_000, 6_000);
 }
 
+/// Heartbeats, probes and statuses at their usual rates would take a leader's thread several times over.
+#[test]
+fn validators_with_a_fiftieth_of_their_speed_settle_on_a_leader_and_commit_everything() {
+    holds(
+        Scenario { slowness: 50, rate: 20, seconds: 40, settle_seconds: 20, ..brief() },
+        Fault::Starve,
+        6,
+        20_000,
+        8_000,
+    );
+}
+
 /// Air has a quorum without them, so they rejoin it by a marker, and until then hotel can't vote in a joint ballot.
 #[test]
 fn bundles_resume_soon_after_two_of_four_shared_validators_restart() {

@@ -170,7 +170,8 @@ impl Gossip {
     pub fn on_timer(&mut self, around: &mut Surroundings, leads_solo: bool) -> bool {
         let Facts { cx, pacemaker, detector, .. } = around.facts;
         let (now, everyone) = (cx.now.monotonic, cx.members.everyone());
-        if now < self.status_at {
+        let interval = detector.slowed(PROBE_INTERVAL);
+        if now + PROBE_INTERVAL < self.status_at + interval {
             return false;
         }
         self.status_at = now + PROBE_INTERVAL;
@@ -180,19 +181,19 @@ impl Gossip {
         // Asking the next leaders keeps connections ready for them.
         let heir = everyone.leader(ballot.term.saturating_add(1 + (self.turn / 2 % HEIRS) as u32), 0);
         let mut peers = vec![if self.turn.is_multiple_of(2) { leader } else { heir }];
-        if leader != cx.me && !detector.heard_within(cx, &leader, 3 * PROBE_INTERVAL) {
+        if leader != cx.me && !detector.heard_within(cx, &leader, 3 * interval) {
             let turn = self.turn + usize::from(cx.me.0[0]);
             peers.push(everyone.member(turn));
             peers.extend(cx.config.seeds.iter().cycle().nth(turn % cx.config.seeds.len().max(1)));
         }
         // Leaders may all be a Byzantine partner's, and say that nothing has happened.
-        let quiet = cx.ledgers().iter().any(|&ledger| now > pacemaker.progressed_at(ledger) + 3 * PROBE_INTERVAL);
+        let quiet = cx.ledgers().iter().any(|&ledger| now > pacemaker.progressed_at(ledger) + 3 * interval);
         if quiet && self.turn.is_multiple_of(SECOND_OPINION_TURNS) {
             peers.push(second_opinion(cx, self.turn / SECOND_OPINION_TURNS));
         }
         // A solo leader tells its partners, who may have been cut off and know nothing.
         if leads_solo {
-            peers.extend(everyone.members().filter(|member| !detector.heard_within(cx, member, 2 * PROBE_INTERVAL)));
+            peers.extend(everyone.members().filter(|member| !detector.heard_within(cx, member, 2 * interval)));
         }
         self.send_status(around, peers, true);
         true

@@ -9,6 +9,7 @@ use super::queue::Queued;
 use super::tracked::{Role, Tracked};
 use super::{Mempool, RAISED_TIMEOUTS, Surroundings};
 use crate::context::Context;
+use crate::durations::QUEUED_ENTRY_LIFETIME;
 use crate::safety::tree::Node;
 use crate::{Message, Output};
 
@@ -28,8 +29,10 @@ impl Mempool {
         let Some(admission) = item.admission.filter(|admission| admission.owner.is_some() || is_joint) else { return };
         let arrears = admission.author.and_then(|author| self.arrears.remove(&author)).unwrap_or_default();
         let offered_at = *item.offered_at.get_or_insert(now.saturating_sub(arrears));
-        item.offer_at =
-            now + route.timeout / 2 + item.repeat_delay(cx) + ORDERING_TIME_PER_BYTE * self.tracked_bytes as u32;
+        // At a fixed rate, the repeats of a backlog would grow with it, and bury a leader that is merely slow.
+        let waited = now.saturating_sub(offered_at) * u32::from(route.heir.is_none());
+        let pause = (route.timeout / 2).max(waited.min(QUEUED_ENTRY_LIFETIME / 2));
+        item.offer_at = now + pause + item.repeat_delay(cx) + ORDERING_TIME_PER_BYTE * self.tracked_bytes as u32;
         let mut to: Vec<_> = [cx.members.leader(&route.ballot)].into_iter().chain(route.heir).collect();
         // The leader may stay although the heir has lost it too. Then the others are tried, until entries stop waiting.
         if route.heir.is_some() && cx.mine().is_empty() {

@@ -277,7 +277,7 @@ impl Planner {
             }
             let earliest = match member.asked_from {
                 Some(_) => Duration::ZERO,
-                None => detector.ago(cx, STANDBY_SILENCE + margin),
+                None => detector.ago(cx, detector.slowed(STANDBY_SILENCE) + margin),
             };
             let earliest = earliest.max(self.started_at.saturating_sub(PRESENT_AT_START + margin));
             let heard = heard_at.is_some_and(|at| at >= earliest && member.failed_at.is_none_or(|failed| at > failed));

@@ -7,7 +7,9 @@ use chimera_types::{Ballot, Identity, LedgerId};
 use super::timeouts::{self, Address, Exit, PROBED_TOGETHER, SKIPS_MAX, Timeouts};
 use super::{Pace, Pacemaker, SHORT_VIEW_DEADLINES, STRIKES_MAX, STRIKES_PER_FAILURE, Situation};
 use crate::context::Context;
-use crate::durations::{SETTLE_INTERVAL, SOLO_WORK_MAX, TENURE_MIN, VERDICT_QUESTION_LIFETIME, progress_deadline};
+use crate::durations::{
+    SETTLE_INTERVAL, SOLO_WORK_MAX, TENURE_MIN, TIMEOUT_REPEAT_MAX, VERDICT_QUESTION_LIFETIME, progress_deadline,
+};
 use crate::outbox::Outbox;
 use crate::peers::FailureDetector;
 use crate::{Note, TimeoutReason};
@@ -171,9 +173,9 @@ impl Pacemaker {
             let (view, exit) = (pace.view, Exit::first_from(pace.view));
             if situation.restarted
                 && !situation.shunned
-                && let Some(attempt) = pace.timeouts(exit).take_turn(1, detector.ambient_delay(), now)
+                && let Some(attempt) = pace.timeouts(exit).take_turn(1, detector, now)
             {
-                timeouts::cast(cx, outbox, &Address { ledger, view, aggregators }, exit, 1, attempt);
+                timeouts::cast(cx, outbox, &Address { ledger, view, aggregators }, &mut pace.signed, exit, 1, attempt);
             }
             return;
         }
@@ -281,10 +283,10 @@ impl Pacemaker {
                 return;
             }
         };
-        let Some(attempt) = pace.timeouts(exit).take_turn(steps, detector.ambient_delay(), cx.now.monotonic) else {
+        let Some(attempt) = pace.timeouts(exit).take_turn(steps, detector, cx.now.monotonic) else {
             return;
         };
-        timeouts::cast(cx, outbox, address, exit, steps, attempt);
+        timeouts::cast(cx, outbox, address, &mut pace.signed, exit, steps, attempt);
         if failure.is_some() {
             address.probe(cx, outbox, detector, exit, 1..=steps);
             // Most votes for a term have their certificate before the first repeat.
@@ -315,9 +317,19 @@ impl Pacemaker {
         cx.mine().iter().copied().filter(follows).collect()
     }
 
+    /// Whether a ledger has just seen proof of votes that it would follow the same way, and so needs none of these.
+    pub fn has_proof(&self, cx: &Context, ledger: LedgerId, ballot: &Ballot) -> bool {
+        cx.now.monotonic < self.paces[&ledger].proven_until[usize::from(ballot.is_joint())]
+    }
+
+    pub fn on_proof(&mut self, cx: &Context, detector: &FailureDetector, ledger: LedgerId, ballot: &Ballot) {
+        self.pace(ledger).proven_until[usize::from(ballot.is_joint())] =
+            cx.now.monotonic + detector.slowed(TIMEOUT_REPEAT_MAX);
+    }
+
     /// Casts one such vote. It isn't repeated, since the collector shows the others' again for as long as they are.
     pub fn follow(
-        &self,
+        &mut self,
         cx: &Context,
         outbox: &mut Outbox,
         ledger: LedgerId,
@@ -325,7 +337,8 @@ impl Pacemaker {
         collectors: &[Identity],
     ) {
         let (view, exit) = (self.view(ledger), if ballot.is_joint() { Exit::Term } else { Exit::Round });
-        timeouts::cast(cx, outbox, &Address { ledger, view, aggregators: collectors }, exit, 1, 0);
+        let address = Address { ledger, view, aggregators: collectors };
+        timeouts::cast(cx, outbox, &address, &mut self.pace(ledger).signed, exit, 1, 0);
     }
 }
 

@@ -20,7 +20,7 @@ use chimera_types::{Ballot, Block, Height, Identity, LedgerId, Quorum};
 use self::certificates::{TermQuorums, is_credible};
 pub(crate) use self::tenure::Fitness;
 use self::tenure::{Evictions, Service};
-use self::timeouts::{SKIPS_MAX, Timeouts};
+use self::timeouts::{SKIPS_MAX, Signed, Timeouts};
 use crate::context::Context;
 use crate::durations::{BACKOFF_DECAY, TENURE, TENURE_MIN, progress_deadline};
 use crate::peers::FailureDetector;
@@ -125,6 +125,9 @@ struct Pace {
     failed_at: Option<Duration>,
     for_term: Timeouts,
     for_round: Timeouts,
+    signed: Signed,
+    /// Until when others' votes for a round, and for a term, are known to stand. Every collector shows the same ones.
+    proven_until: [Duration; 2],
 }
 
 pub(crate) struct Pacemaker {

@@ -1,9 +1,10 @@
 //! Casts and repeats one ledger's timeout votes. They bind nobody, so they aren't logged.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use chimera_types::{Ballot, Hash, Identity, Kind, LedgerId, Statement, Vote};
+use chimera_types::{Ballot, Hash, Identity, Kind, LedgerId, Share, Statement, Vote};
 
 use super::View;
 use crate::Message;
@@ -82,13 +83,27 @@ impl Timeouts {
     }
 
     /// Returns the number of the attempt, if votes for this many steps should go out now.
-    pub fn take_turn(&mut self, steps: u32, delay: Duration, now: Duration) -> Option<usize> {
+    pub fn take_turn(&mut self, steps: u32, detector: &FailureDetector, now: Duration) -> Option<usize> {
         if now < self.next_at && steps <= self.steps {
             return None;
         }
         (self.steps, self.attempts) = (steps, self.attempts + 1);
-        self.next_at = now + (TIMEOUT_REPEAT_MIN * self.attempts.min(100) as u32 + delay).min(TIMEOUT_REPEAT_MAX);
+        let pause = detector.slowed(TIMEOUT_REPEAT_MIN) * self.attempts.min(100) as u32 + detector.ambient_delay();
+        self.next_at = now + pause.min(detector.slowed(TIMEOUT_REPEAT_MAX));
         Some(self.attempts - 1)
+    }
+}
+
+/// This validator's timeout votes in one view. Each goes out many times, and is signed once.
+#[derive(Default)]
+pub(super) struct Signed(BTreeMap<Ballot, Share>);
+
+impl Signed {
+    fn vote(&mut self, cx: &Context, ballot: Ballot) -> Vote {
+        let statement = Statement { kind: Kind::Timeout, ballot: ballot.clone(), height: 0, block: Hash::ZERO };
+        let network = &cx.config.network;
+        let sign = || cx.config.secret.share(network.scheme(), &statement.digest(network, cx.config.partition));
+        Vote { share: *self.0.entry(ballot).or_insert_with(sign), statement }
     }
 }
 
@@ -117,7 +132,15 @@ impl Address<'_> {
 ///
 /// The votes go to those who will lead and to the aggregators, and each repeat to a few more validators in turn. A
 /// collector that sees a third relays their sum, so the traffic stays linear in the number of validators.
-pub(super) fn cast(cx: &Context, outbox: &mut Outbox, address: &Address, exit: Exit, steps: u32, attempt: usize) {
+pub(super) fn cast(
+    cx: &Context,
+    outbox: &mut Outbox,
+    address: &Address,
+    signed: &mut Signed,
+    exit: Exit,
+    steps: u32,
+    attempt: usize,
+) {
     let &Address { ledger, view, aggregators } = address;
     let mut to: Vec<_> = (1..=steps + 1).map(|steps| exit.leader(cx, ledger, view, steps)).collect();
     to.extend(aggregators);
@@ -131,9 +154,6 @@ pub(super) fn cast(cx: &Context, outbox: &mut Outbox, address: &Address, exit: E
     // The highest goes first, so that its certificate is the first to form.
     for (term, round) in (1..=steps).rev().map(|steps| exit.after(view, steps)) {
         let ballot = Ballot { term, round, sets: vec![cx.sets().latest(ledger).id] };
-        let statement = Statement { kind: Kind::Timeout, ballot, height: 0, block: Hash::ZERO };
-        let network = &cx.config.network;
-        let share = cx.config.secret.share(network.scheme(), &statement.digest(network, cx.config.partition));
-        outbox.send(to.iter().copied(), Message::Vote(Vote { statement, share }, Vec::new()));
+        outbox.send(to.iter().copied(), Message::Vote(signed.vote(cx, ballot), Vec::new()));
     }
 }

@@ -3,8 +3,11 @@
 //!
 //! When validators are short of CPU or bandwidth a new leader doesn't help, and the change costs more of both. So the
 //! margin grows with the *ambient delay*, which is how late several peers answer, and with the stalls of recent leaders.
+//! All that is periodic is then *slowed*, so that the time goes to blocks.
 
 mod stalls;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -12,12 +15,13 @@ use std::time::Duration;
 
 use chimera_types::{Ballot, Identity, LedgerId, Position};
 
-use self::stalls::{CommonStalls, GROWTH_MAX, Longest, OwnStalls};
+use self::stalls::{CommonStalls, GROWTH_MAX, Longest, OwnStalls, Slowdown};
 use crate::Message;
 use crate::context::Context;
 use crate::durations::{
-    ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, DORMANT_HEARTBEAT, HEARTBEAT, MARGIN_MAX, MARGIN_MIN,
-    MISJUDGMENT_LIFETIME, SAMPLE_LIFETIME, SLOW_BY, SUSPICION_LIFETIME, TAKEOVER,
+    ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, BEATS_SLOWED_FROM, DORMANT_HEARTBEAT, HEARTBEAT, MARGIN_MAX,
+    MARGIN_MIN, MISJUDGMENT_LIFETIME, OWN_STALL_MAX, PROBE_INTERVAL, SAMPLE_LIFETIME, SLOW_BY, SUSPICION_LIFETIME,
+    TAKEOVER,
 };
 use crate::outbox::Outbox;
 
@@ -44,9 +48,13 @@ struct Peer {
     doubted_at: Duration,
     /// The `sent_us` of the last probe that it has answered.
     answered_us: u64,
+    /// When it was last sent one.
+    pinged_at: Duration,
     /// When its next heartbeat is due, and how long before that it should be sent.
     heartbeat_due: Option<Duration>,
     slack: Duration,
+    /// Its heartbeats may be this late, even if the margin is shorter.
+    least_margin: Duration,
     leads: bool,
     /// This replica was solo when the peer last began to lead.
     led_solo: bool,
@@ -71,15 +79,21 @@ pub(crate) struct FailureDetector {
     stall: Longest,
     /// Those of joint ballots, and those of solo rounds. Quick blocks of one kind say nothing about the other.
     common_stalls: [CommonStalls; 2],
-    /// None of this replica's ledgers is in a joint ballot.
+    /// One of this replica's ledgers is in a solo round. Another may be the dark one, and never leave round 0.
     is_solo: bool,
     own_stalls: OwnStalls,
+    slowdown: Slowdown,
     /// The last leader that came back after counting as silent, and when.
     misjudged: Option<(Identity, Duration)>,
     /// The margin that a leader has asked for, since it has large blocks on their way, and until when.
     announced: (Duration, Duration),
     /// The last time in which this replica was dormant, and whether that goes on.
     dormancy: (Range<Duration>, bool),
+}
+
+/// How late the next heartbeat may be, after one that gives this as the leader's margin.
+pub(crate) fn excused_silence(margin: Duration) -> Duration {
+    margin.min(STALLS_PER_MARGIN * OWN_STALL_MAX).saturating_sub(BEATS_SLOWED_FROM)
 }
 
 impl FailureDetector {
@@ -101,9 +115,10 @@ impl FailureDetector {
 
     /// A leader will send its next heartbeat after `interval`, and promises it within `promised`.
     pub fn on_heartbeat(&mut self, cx: &Context, from: Identity, interval: Duration, promised: Duration) {
+        let takeover = self.slowed(TAKEOVER[0]);
         let (peer, now) = (self.peers.entry(from).or_default(), cx.now.monotonic);
         peer.dormant = interval >= DORMANT_HEARTBEAT;
-        let is_new = peer.takeover.as_mut().is_some_and(|until| now < *until.get_or_insert(now + TAKEOVER[0]));
+        let is_new = peer.takeover.as_mut().is_some_and(|until| now < *until.get_or_insert(now + takeover));
         let promised = promised + TAKEOVER[1] * u32::from(is_new);
         if peer.leads
             && let Some(due) = peer.heartbeat_due.replace(now + promised)
@@ -111,6 +126,19 @@ impl FailureDetector {
             let slack = std::mem::replace(&mut peer.slack, promised - interval);
             self.note_stall(cx, from, (now + slack).saturating_sub(due));
         }
+    }
+
+    /// A leader has far more to do than its members, so it is the first to starve, and then beats less often. That excuses
+    /// only its silence, and not a lack of progress.
+    pub fn on_leaders_margin(&mut self, cx: &Context, leader: &Identity, margin: Duration) {
+        let for_successor = self.margin_of_successor();
+        let Some(peer) = self.peers.get_mut(leader) else { return };
+        let is_new = peer.takeover.flatten().is_some_and(|until| cx.now.monotonic < until);
+        peer.least_margin = excused_silence(margin).max(for_successor * u32::from(is_new));
+    }
+
+    fn margin_of_successor(&self) -> Duration {
+        self.slowed(TAKEOVER[1]) - TAKEOVER[1]
     }
 
     /// Whether a leader has said that it is dormant, and has kept its promise since.
@@ -183,6 +211,17 @@ impl FailureDetector {
     pub fn on_clock(&mut self, cx: &Context) {
         let stall = self.own_stalls.on_clock(cx.now.monotonic);
         self.common_stalls[usize::from(self.is_solo)].note(cx, cx.me, stall);
+        self.slowdown.on_turn(stall, cx.now.monotonic);
+    }
+
+    /// The time between two rounds of a chore that is usually done in each `period`. Chores at a fixed rate would take all
+    /// the time that a starved thread gets, and its peers' too.
+    pub fn slowed(&self, period: Duration) -> Duration {
+        period * self.slowdown.times()
+    }
+
+    pub fn is_slowed(&self) -> bool {
+        self.slowdown.times() > 1
     }
 
     pub fn on_vote_logged(&mut self, cx: &Context, position: Position) {
@@ -226,11 +265,12 @@ impl FailureDetector {
             let cold = self.peers.get(&leader).is_none_or(|peer| peer.heard_at.is_none());
             let first_due =
                 now + self.time_to_answer(cx, &leader) + if cold { cx.config.timing.timeout } else { HEARTBEAT };
+            let least_margin = self.margin_of_successor();
             let peer = self.peers.entry(leader).or_default();
             if !std::mem::replace(&mut peer.leads, true) || fresh.contains(&leader) {
                 (peer.dormant, peer.led_solo) = (false, self.is_solo);
                 (peer.heartbeat_due, peer.slack, peer.slow_answers) = (Some(first_due), Duration::ZERO, (0, now));
-                peer.takeover = follows_another.then_some(None);
+                (peer.takeover, peer.least_margin) = (follows_another.then_some(None), least_margin);
             }
         }
     }
@@ -253,14 +293,20 @@ impl FailureDetector {
 
     /// Asks peers for a sign of life.
     pub fn probe(&mut self, cx: &Context, outbox: &mut Outbox, peers: impl IntoIterator<Item = Identity>) {
-        let (peers, now): (Vec<_>, _) = (peers.into_iter().filter(|peer| *peer != cx.me).collect(), cx.now.monotonic);
-        for &id in &peers {
-            let due = now + self.time_to_answer(cx, &id);
+        let (mut pinged, now) = (Vec::new(), cx.now.monotonic);
+        // While everyone is slow, an unanswered probe is probably still in the peer's queue.
+        let queued_for = self.slowed(PROBE_INTERVAL / 2) - PROBE_INTERVAL / 2;
+        for id in peers.into_iter().filter(|peer| *peer != cx.me) {
+            let (due, lifetime) = (now + self.time_to_answer(cx, &id), self.slowed(SUSPICION_LIFETIME));
             let peer = self.peers.entry(id).or_default();
-            let unbroken = now < std::mem::replace(&mut peer.doubted_at, now) + SUSPICION_LIFETIME;
+            let unbroken = now < std::mem::replace(&mut peer.doubted_at, now) + lifetime;
             peer.answer_due = peer.answer_due.filter(|_| unbroken).or(Some(due));
+            if peer.answered_us >= peer.pinged_at.as_micros() as u64 || now >= peer.pinged_at + queued_for {
+                peer.pinged_at = now;
+                pinged.push(id);
+            }
         }
-        outbox.send(peers, Message::Ping { sent_us: now.as_micros() as u64 });
+        outbox.send(pinged, Message::Ping { sent_us: now.as_micros() as u64 });
         self.revise_ambient_delay(now);
     }
 
@@ -285,6 +331,7 @@ impl FailureDetector {
         self.samples.truncate(SAMPLES_MAX - 1);
         self.samples.push_front((from, now, lateness));
         self.revise_ambient_delay(now);
+        self.slowdown.on_answer(sent, DELAYS_PER_MARGIN * self.ambient_delay.min(lateness), now);
     }
 
     /// Whether a peer has answered a probe that was `sent` then or later, and is still connected.
@@ -293,7 +340,8 @@ impl FailureDetector {
     }
 
     fn revise_ambient_delay(&mut self, now: Duration) {
-        self.samples.retain(|&(_, at, _)| now < at + SAMPLE_LIFETIME);
+        let lifetime = SAMPLE_LIFETIME + self.slowed(PROBE_INTERVAL) - PROBE_INTERVAL;
+        self.samples.retain(|&(_, at, _)| now < at + lifetime);
         let mut delays: Vec<_> = self.samples.iter().map(|&(.., lateness)| lateness).collect();
         delays.sort_unstable();
         let median = if delays.len() < 2 { Duration::ZERO } else { delays[(delays.len() - 1) / 2] };
@@ -355,8 +403,9 @@ impl FailureDetector {
     /// When something that is expected of the peer begins to be overdue.
     pub fn overdue_at(&self, cx: &Context, peer: &Identity) -> Option<Duration> {
         let peer = self.peers.get(peer)?;
-        let remembered = cx.now.monotonic < peer.doubted_at + SUSPICION_LIFETIME;
-        let heartbeat_due = peer.heartbeat_due.filter(|_| remembered || peer.leads);
+        let remembered = cx.now.monotonic < peer.doubted_at + self.slowed(SUSPICION_LIFETIME);
+        let excused = |due| due + peer.least_margin.saturating_sub(self.margin(cx));
+        let heartbeat_due = peer.heartbeat_due.filter(|_| remembered || peer.leads).map(excused);
         peer.answer_due.filter(|_| remembered).into_iter().chain(heartbeat_due).min()
     }
 
@@ -380,223 +429,5 @@ impl FailureDetector {
 
     pub fn heard_within(&self, cx: &Context, peer: &Identity, time: Duration) -> bool {
         self.heard_at(peer).is_some_and(|at| cx.now.monotonic <= at + time)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::durations::{STALL_HALF_LIFE, STEADY_AFTER};
-    use crate::testing::{A, context, joint_ballot, peer, solo_ballot};
-
-    fn ms(count: u64) -> Duration {
-        Duration::from_millis(count)
-    }
-
-    /// A detector that has heard validators 1 to 7, and a heartbeat from 1.
-    fn watching() -> (Context, FailureDetector) {
-        let (cx, mut detector) = (context(0), FailureDetector::default());
-        (1..8).for_each(|index| detector.on_message(&cx, peer(index)));
-        detector.watch(&cx, &[peer(1)], &[]);
-        detector.on_heartbeat(&cx, peer(1), HEARTBEAT, HEARTBEAT);
-        (cx, detector)
-    }
-
-    fn answer_late(cx: &mut Context, detector: &mut FailureDetector, peers: std::ops::Range<u8>, lateness: Duration) {
-        let sent = cx.now.monotonic;
-        cx.now.monotonic += cx.round_trip_to(&peer(1)) + lateness;
-        peers.for_each(|index| detector.on_pong(cx, peer(index), sent.as_micros() as u64));
-    }
-
-    #[test]
-    fn only_heartbeats_keep_a_leader_from_suspicion() {
-        let (mut cx, mut detector) = watching();
-        cx.now.monotonic += HEARTBEAT + MARGIN_MIN;
-        detector.on_message(&cx, peer(1));
-        assert!(detector.is_suspected(&cx, &peer(1)) && !detector.is_suspected(&cx, &peer(2)));
-        detector.on_heartbeat(&cx, peer(1), HEARTBEAT, HEARTBEAT);
-        assert!(!detector.is_suspected(&cx, &peer(1)));
-    }
-
-    #[test]
-    fn a_probe_or_a_broken_connection_raises_suspicion_until_the_peer_is_heard_or_it_lapses() {
-        let (mut cx, mut detector) = watching();
-        detector.probe(&cx, &mut Outbox::default(), [peer(2), peer(3)]);
-        assert!(detector.on_broken(&cx, peer(4)) && !detector.on_broken(&cx, peer(4)));
-        let suspects =
-            |cx: &Context, detector: &FailureDetector| [2, 3, 4].map(|index| detector.is_suspected(cx, &peer(index)));
-        assert_eq!(suspects(&cx, &detector), [false, false, true]);
-        cx.now.monotonic += cx.round_trip_to(&peer(2)) + MARGIN_MIN;
-        detector.on_message(&cx, peer(3));
-        assert_eq!(suspects(&cx, &detector), [true, false, true]);
-        cx.now.monotonic += SUSPICION_LIFETIME;
-        assert_eq!(suspects(&cx, &detector), [false; 3]);
-    }
-
-    #[test]
-    fn the_margin_grows_when_many_answer_late_and_not_for_one() {
-        let (mut cx, mut detector) = watching();
-        answer_late(&mut cx, &mut detector, 2..4, ms(0));
-        answer_late(&mut cx, &mut detector, 4..5, ms(900));
-        assert_eq!(detector.margin(&cx), MARGIN_MIN);
-        answer_late(&mut cx, &mut detector, 2..4, ms(200));
-        assert_eq!(detector.margin(&cx), ms(600));
-    }
-
-    #[test]
-    fn a_leader_that_had_only_stalled_lengthens_the_margin_for_a_while() {
-        let (mut cx, mut detector) = watching();
-        cx.now.monotonic += HEARTBEAT + ms(400);
-        detector.watch(&cx, &[peer(2)], &[]);
-        detector.on_message(&cx, peer(1));
-        assert_eq!(detector.margin(&cx), 3 * MARGIN_MIN);
-        cx.now.monotonic += 2 * STALL_HALF_LIFE;
-        assert_eq!(detector.margin(&cx), MARGIN_MIN);
-    }
-
-    #[test]
-    fn two_leaders_that_come_back_from_long_silences_make_the_margin_cover_them() {
-        let (mut cx, mut detector) = watching();
-        for (leader, margin) in [(1, MARGIN_MIN), (2, MARGIN_MAX)] {
-            cx.now.monotonic += ms(1_700);
-            detector.watch(&cx, &[peer(leader + 1)], &[]);
-            detector.on_message(&cx, peer(leader));
-            assert_eq!(detector.margin(&cx), margin);
-        }
-    }
-
-    #[test]
-    fn long_stalls_count_once_over_a_third_of_its_own_ledger_has_had_them() {
-        let (mut cx, mut detector) = watching();
-        let margins = [1, 4, 5, 1, 2].map(|leader| {
-            detector.watch(&cx, &[peer(leader)], &[peer(leader)]);
-            cx.now.monotonic = detector.overdue_at(&cx, &peer(leader)).unwrap() + ms(30_000);
-            detector.on_message(&cx, peer(leader));
-            detector.on_heartbeat(&cx, peer(leader), HEARTBEAT, HEARTBEAT);
-            detector.margin(&cx)
-        });
-        assert_eq!(margins, [MARGIN_MIN, MARGIN_MIN, MARGIN_MIN, MARGIN_MIN, ms(60_000)]);
-    }
-
-    #[test]
-    fn a_replica_that_was_paused_does_not_take_that_for_a_stall_of_its_leader_too() {
-        let (mut cx, mut detector) = watching();
-        detector.expect_turn(&cx, cx.now.monotonic + ms(10));
-        cx.now.monotonic += ms(30_000);
-        detector.on_clock(&cx);
-        detector.on_message(&cx, peer(1));
-        detector.on_heartbeat(&cx, peer(1), HEARTBEAT, HEARTBEAT);
-        assert_eq!(detector.margin(&cx), 3 * MARGIN_MIN);
-    }
-
-    /// Validators 1 and 2 lead in turn, and each sends no heartbeat for so many periods, but a message after each.
-    fn after_two_leaders_without_heartbeats(periods: u32, period: Duration) -> (Context, FailureDetector) {
-        let (mut cx, mut detector) = watching();
-        for leader in [peer(1), peer(2)] {
-            detector.watch(&cx, &[leader], &[leader]);
-            cx.now.monotonic = detector.overdue_at(&cx, &leader).unwrap();
-            for _ in 0..periods {
-                cx.now.monotonic += period;
-                detector.on_message(&cx, leader);
-            }
-        }
-        (cx, detector)
-    }
-
-    #[test]
-    fn a_leader_that_sends_other_messages_has_not_stalled() {
-        let (cx, detector) = after_two_leaders_without_heartbeats(10, ms(1_000));
-        assert_eq!(detector.margin(&cx), MARGIN_MIN);
-    }
-
-    #[test]
-    fn the_margin_for_common_stalls_is_a_minute_at_most_and_longer_ones_are_outages() {
-        for (stall, margin) in [(ms(50_000), ms(60_000)), (ms(300_000), MARGIN_MIN)] {
-            let (cx, detector) = after_two_leaders_without_heartbeats(1, stall);
-            assert_eq!(detector.margin(&cx), margin);
-        }
-    }
-
-    #[test]
-    fn stalls_of_joint_leaders_neither_count_nor_end_in_a_solo_round() {
-        let (mut cx, mut detector) = after_two_leaders_without_heartbeats(1, ms(10_000));
-        detector.set_solo(true);
-        assert_eq!(detector.margin(&cx), MARGIN_MIN);
-        detector.set_solo(false);
-        for (ballot, ends) in [(solo_ballot(A, 1), false), (joint_ballot(1), true)] {
-            detector.on_pace_kept(&cx, &ballot, true);
-            cx.now.monotonic += STEADY_AFTER;
-            detector.on_pace_kept(&cx, &ballot, false);
-            assert_eq!(detector.margin(&cx) == MARGIN_MIN, ends);
-        }
-    }
-
-    #[test]
-    fn a_pause_of_everyone_is_no_stall_of_the_leader_although_a_short_delay_follows_it() {
-        let (mut cx, mut detector) = watching();
-        for delay in [ms(20_000), ms(60)] {
-            detector.expect_turn(&cx, cx.now.monotonic);
-            cx.now.monotonic += delay;
-            detector.on_clock(&cx);
-        }
-        detector.on_message(&cx, peer(1));
-        assert!(detector.margin(&cx) <= 3 * MARGIN_MIN);
-    }
-
-    #[test]
-    fn a_successor_that_has_begun_may_stall_for_a_moment_in_its_first_second() {
-        let (mut cx, mut detector) = watching();
-        detector.watch(&cx, &[peer(2)], &[peer(2)]);
-        for excuse in [TAKEOVER[1], Duration::ZERO] {
-            detector.on_heartbeat(&cx, peer(2), HEARTBEAT, HEARTBEAT);
-            assert_eq!(detector.overdue_at(&cx, &peer(2)), Some(cx.now.monotonic + HEARTBEAT + excuse));
-            cx.now.monotonic += TAKEOVER[0];
-        }
-    }
-
-    #[test]
-    fn each_of_its_own_stalls_triples_the_margin_until_that_covers_them() {
-        let (mut cx, mut detector) = watching();
-        for margin in [300, 900, 2_700, 3_000, 3_000] {
-            detector.expect_turn(&cx, cx.now.monotonic + ms(10));
-            cx.now.monotonic += ms(1_510);
-            detector.on_clock(&cx);
-            assert!((ms(margin * 3 / 5)..=ms(margin)).contains(&detector.margin(&cx)), "{margin}");
-        }
-        cx.now.monotonic += ms(90_000);
-        assert_eq!(detector.margin(&cx), MARGIN_MIN);
-    }
-
-    #[test]
-    fn the_margin_keeps_ahead_of_a_disk_that_hangs() {
-        let (mut cx, mut detector) = watching();
-        detector.on_vote_logged(&cx, 7);
-        for step in 1..=80 {
-            cx.now.monotonic += ms(25);
-            detector.watch_disk(&cx, |position| position < 7 || step > 40);
-        }
-        assert!((ms(1_800)..=ms(2_000)).contains(&detector.margin(&cx)));
-    }
-
-    #[test]
-    fn one_stall_makes_one_slow_answer_however_many_probes_it_delays() {
-        let (mut cx, mut detector) = watching();
-        let sent_us = cx.now.monotonic.as_micros() as u64;
-        cx.now.monotonic += ms(900);
-        (0..5).for_each(|probe| detector.on_pong(&cx, peer(1), sent_us + probe));
-        assert!(!detector.is_slow(&peer(1)));
-    }
-
-    #[test]
-    fn a_peer_is_slow_if_it_keeps_answering_later_than_the_others() {
-        for (others, slow) in [(ms(0), true), (ms(200), false)] {
-            let (mut cx, mut detector) = watching();
-            for _ in 0..4 {
-                answer_late(&mut cx, &mut detector, 2..5, others);
-                answer_late(&mut cx, &mut detector, 1..2, ms(200));
-                cx.now.monotonic += ms(300);
-            }
-            assert_eq!(detector.is_slow(&peer(1)), slow);
-        }
     }
 }

@@ -8,7 +8,9 @@ use chimera_types::{Identity, Position};
 
 use super::STALLS_PER_MARGIN;
 use crate::context::Context;
-use crate::durations::{COMMON_STALL_MAX, MARGIN_MAX, MARGIN_MIN, OWN_STALL_MAX, STALL_HALF_LIFE, STEADY_AFTER};
+use crate::durations::{
+    COMMON_STALL_MAX, MARGIN_MAX, MARGIN_MIN, OWN_STALL_MAX, SLOWDOWN_MAX, STALL_HALF_LIFE, STEADY_AFTER,
+};
 
 /// A long stall is rare even on a starved machine, so it is remembered for this many times its length, by half.
 const HALF_LIFE_PER_LENGTH: u32 = 10;
@@ -41,6 +43,15 @@ impl Longest {
         if length > self.get(now) {
             *self = Longest { length, at: now };
         }
+    }
+
+    /// Counts a stall up to the `limit`, and returns whether it is long enough to count at all.
+    fn grow(&mut self, length: Duration, limit: Duration, now: Duration) -> bool {
+        let counts = 2 * length > MARGIN_MIN;
+        if counts {
+            self.raise(length.min(GROWTH_MAX * self.get(now).max(MARGIN_MIN / 2)).min(limit), now);
+        }
+        counts
     }
 }
 
@@ -95,6 +106,33 @@ impl CommonStalls {
     }
 }
 
+/// How many times less often a replica does its chores: its recent delays, in units of the least margin. One pause isn't
+/// enough to raise it.
+#[derive(Default)]
+pub(super) struct Slowdown {
+    delay: Longest,
+    times: u32,
+}
+
+impl Slowdown {
+    pub fn on_turn(&mut self, delay: Duration, now: Duration) {
+        self.delay.grow(delay, SLOWDOWN_MAX * MARGIN_MIN, now);
+        self.times = (self.delay.get(now).as_millis() / MARGIN_MIN.as_millis()) as u32;
+    }
+
+    /// A thread with little work is seldom late itself, even while the few that everyone talks to are swamped. One stall
+    /// delays the answers to all the probes that were `sent` before its end.
+    pub fn on_answer(&mut self, sent: Duration, delay: Duration, now: Duration) {
+        if sent >= self.delay.at {
+            self.on_turn(delay, now);
+        }
+    }
+
+    pub fn times(&self) -> u32 {
+        self.times.max(1)
+    }
+}
+
 /// A replica that gets no core, or waits for its disk, can't tell a silent leader from its own deafness. And when it is
 /// starved the others probably are too, since they run the same blocks. No peer can forge this measure.
 #[derive(Default)]
@@ -134,9 +172,7 @@ impl OwnStalls {
     }
 
     fn note(&mut self, from: Duration, now: Duration) {
-        let (length, longest) = (now - from, self.longest.get(now));
-        if 2 * length > MARGIN_MIN {
-            self.longest.raise(length.min(GROWTH_MAX * longest.max(MARGIN_MIN / 2)).min(OWN_STALL_MAX), now);
+        if self.longest.grow(now - from, OWN_STALL_MAX, now) {
             self.last = (from, now);
         }
     }

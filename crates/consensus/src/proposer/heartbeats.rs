@@ -1,10 +1,14 @@
 //! What a leader tells its members directly: the route, how far the ballot has got, and whether it hands off.
 
+use std::time::Duration;
+
 use chimera_types::{Ballot, Height, Identity, Kind, Quorum};
 
 use super::Proposer;
+use crate::durations::HEARTBEAT;
 use crate::facts::Facts;
 use crate::outbox::Outbox;
+use crate::peers::excused_silence;
 use crate::steps::traffic::Traffic;
 use crate::{Heartbeat, Message, Route};
 
@@ -72,6 +76,9 @@ impl Proposer {
     pub fn send_heartbeats(&mut self, facts: Facts, outbox: &mut Outbox, heartbeats: Vec<Heartbeat>) {
         let inquired = std::mem::take(&mut self.inquired);
         let (cx, idle) = (facts.cx, self.on_heartbeats(facts.cx, |ballot| facts.chain.decided_in(ballot)));
+        let margin = Duration::from_millis(heartbeats.iter().map(|beat| beat.margin_ms).min().unwrap_or(0).into());
+        // After a fifth of that silence, members begin to ask after its successors.
+        self.respite = facts.detector.slowed(HEARTBEAT).min(HEARTBEAT + excused_silence(margin) / 5);
         for heartbeat in heartbeats {
             let members = self.leads.get_mut(&heartbeat.ballot).map(|lead| lead.audience(cx, &heartbeat));
             let to = members.into_iter().flatten().chain(facts.followers.subscribers(false));

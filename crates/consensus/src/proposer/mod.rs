@@ -134,7 +134,10 @@ impl Lead {
         work: bool,
         expiry: Option<Duration>,
     ) -> Option<Duration> {
-        let last = self.last.filter(|_| !self.window.is_full() && self.handing_off(cx, detector).is_none())?;
+        // More blocks would only wait in the queues of starved threads, until they are too old for a vote.
+        let is_queued = detector.is_slowed() && self.window.is_overdue(cx.now.monotonic);
+        let last =
+            self.last.filter(|_| !is_queued && !self.window.is_full() && self.handing_off(cx, detector).is_none())?;
         let paced =
             self.built_at + self.tempo.gap_after(last.bytes, &cx.config.timing, cx.busiest, detector.ambient_delay());
         let paced = self.awaited.map_or(paced, |(_, until)| paced.max(until));
@@ -235,6 +238,8 @@ pub(crate) struct Proposer {
     /// When heartbeats last went out, and whether they said that this leader was idle.
     beat_at: Duration,
     idle: bool,
+    /// How long the next may wait, by the margin that they gave.
+    respite: Duration,
     dormant: bool,
     /// A peer that isn't dormant has asked for news since the last heartbeat.
     inquired: bool,
@@ -314,7 +319,7 @@ impl Proposer {
             self.leads.insert(ballot, lead);
         }
         if self.leads.is_empty() {
-            (self.beat_at, self.lateness) = (Duration::ZERO, Duration::ZERO);
+            (self.beat_at, self.respite, self.lateness) = Default::default();
         }
     }
 
@@ -373,19 +378,19 @@ impl Proposer {
             true => IDLE_HEARTBEAT,
             false => HEARTBEAT,
         };
-        self.leads_any().then(|| self.beat_at + interval())
+        self.leads_any().then(|| self.beat_at + interval().max(self.respite))
     }
 
     /// Members must learn of a change before the next heartbeat is due.
     pub fn beat_at_once(&mut self) {
-        self.beat_at = Duration::ZERO;
+        (self.beat_at, self.respite) = Default::default();
     }
 
     /// Notes that heartbeats go out now, and returns whether they say that this leader is idle.
     pub fn on_heartbeats(&mut self, cx: &Context, decided: impl Fn(&Ballot) -> Height) -> bool {
         if !self.idle && !self.beat_at.is_zero() {
             let excused = self.leads.values().map(|lead| lead.busy_for).max().unwrap_or_default();
-            let late = cx.now.monotonic.saturating_sub(self.beat_at + HEARTBEAT + excused);
+            let late = cx.now.monotonic.saturating_sub(self.beat_at + HEARTBEAT.max(self.respite) + excused);
             self.lateness = (self.lateness * (BEATS_PER_AVERAGE - 1) + late.min(CROWDED_BY[1])) / BEATS_PER_AVERAGE;
         }
         (self.beat_at, self.idle) = (cx.now.monotonic, self.is_idle(cx, decided));
@@ -420,10 +425,10 @@ impl Proposer {
         let (lead, now) = (self.leads.get_mut(ballot)?, cx.now.monotonic);
         // On a single host no other leader has cores of its own.
         let lateness = self.lateness * u32::from(!cx.members.placement(ballot).on_one_host);
-        // After a stall of its own, the votes are probably waiting to be read.
+        // After a stall of its own, or while everyone is slow, the votes are probably in a queue.
         let deaf = lead.planner.is_deaf(lead.margin(cx, detector), now) && now < self.beat_at + HEARTBEAT * 3 / 2;
         let fitness = match () {
-            _ if self.leaving || deaf => Fitness::Unable,
+            _ if self.leaving || (deaf && !detector.is_slowed()) => Fitness::Unable,
             _ if self.idle => Fitness::Idle,
             _ if lateness >= CROWDED_BY[0] => Fitness::Crowded,
             _ => Fitness::Busy,

@@ -52,6 +52,11 @@ impl Window {
         self.bytes_in_flight() >= self.limit
     }
 
+    /// Whether the oldest block without a polka has been on its way for longer than one should take.
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        self.in_flight.front().is_some_and(|&(.., at)| now >= at + CONGESTED_BY)
+    }
+
     /// The size beyond which a block takes no further entry.
     pub fn block_bytes(&self) -> usize {
         self.limit / BLOCKS_PER_WINDOW

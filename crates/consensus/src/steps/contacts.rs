@@ -4,6 +4,7 @@ use chimera_types::{Disk, Identity, Signature};
 
 use super::gossiping::gossiping;
 use crate::Note;
+use crate::durations::{FOLLOWER_LEASE, RENEWAL_INTERVAL};
 use crate::facts::facts;
 use crate::gossip::{self, Gossip};
 
@@ -16,11 +17,14 @@ steps! {
 
 impl<D: Disk> Contacts<'_, D> {
     pub fn keep_in_touch(&mut self, is_busy: bool) {
-        self.followers.on_timer(self.cx);
+        let renewal = self.detector.slowed(RENEWAL_INTERVAL);
+        self.followers.on_timer(self.cx, renewal - RENEWAL_INTERVAL);
         let has_work = is_busy || self.reader.is_recent(self.cx);
         let dormant = !has_work && facts!(self).is_dormant(self.proposer.is_dormant());
         self.detector.set_dormant(self.cx, dormant || self.proposer.is_dormant());
-        if self.subscriptions.expire(self.cx.now.monotonic, dormant) {
+        // Its sources may not be slow, and a validator's lease has no time to spare.
+        let renewal = if self.cx.mine().is_empty() { renewal.min(FOLLOWER_LEASE / 2) } else { RENEWAL_INTERVAL };
+        if self.subscriptions.expire(self.cx.now.monotonic, renewal, dormant) {
             gossiping!(self).subscribe();
         }
         if dormant {

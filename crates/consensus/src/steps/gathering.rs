@@ -118,7 +118,8 @@ impl Gathering<'_> {
     pub fn show_timeouts(&mut self, statement: &Statement) {
         let cx = self.facts.cx;
         if self.facts.pacemaker.is_ahead(&statement.ballot)
-            && let Some(votes) = self.aggregator.timeouts_to_show(statement, cx.sets(), cx.now.monotonic)
+            && let Some(votes) =
+                self.aggregator.timeouts_to_show(statement, cx.sets(), self.facts.detector, cx.now.monotonic)
         {
             self.outbox.send(cx.members.everyone().members(), Message::Timeouts(votes));
         }
@@ -169,7 +170,7 @@ impl Gathering<'_> {
     pub fn sweep(&mut self) {
         let (chain, root) = (self.facts.chain, self.facts.chain.tree().root().height());
         let floor = |ballot: &_| chain.decided_in(ballot).saturating_sub(WINDOW).max(root);
-        self.aggregator.sweep(floor, self.facts.cx.now.monotonic);
+        self.aggregator.sweep(floor, self.facts.detector, self.facts.cx.now.monotonic);
     }
 }
 

@@ -151,9 +151,12 @@ impl<D: Disk> Learner<'_, D> {
             && self.quota.shuns(cx, &Ballot { sets: sets.latest_ids(), ..statement.ballot });
         let following = self.pacemaker.would_follow(cx, &statement.ballot, is_quorum);
         if !following.is_empty() && !shunned && !voters.vouched(votes.signers.iter()).is_empty() {
-            let digest = statement.digest(sets.network(), sets.partition());
-            self.penalties
-                .check(cx, from, || voters.signed(&votes.signers, &digest, &votes.signature).then_some(()))?;
+            if !following.iter().all(|&ledger| self.pacemaker.has_proof(cx, ledger, &statement.ballot)) {
+                let digest = statement.digest(sets.network(), sets.partition());
+                self.penalties
+                    .check(cx, from, || voters.signed(&votes.signers, &digest, &votes.signature).then_some(()))?;
+                following.iter().for_each(|&l| self.pacemaker.on_proof(cx, self.detector, l, &statement.ballot));
+            }
             for ledger in following {
                 self.pacemaker.follow(cx, self.outbox, ledger, &statement.ballot, &[from]);
             }

@@ -103,6 +103,7 @@ impl Traffic<'_> {
             self.detector.on_announced_margin(cx, announced);
         }
         self.detector.on_heartbeat(cx, from, interval, promised);
+        self.detector.on_leaders_margin(cx, &from, announced);
         self.detector.on_pace_kept(cx, ballot, heartbeat.idle);
         for ledger in ballot.ledgers() {
             self.pacemaker.on_heartbeat(cx, ledger, heartbeat.handoff);
@@ -151,7 +152,7 @@ impl Traffic<'_> {
             served.map(|&ledger| self.pacemaker.leader(cx, ledger)).collect()
         };
         let (watched, fresh) = (leaders(cx.ledgers()), leaders(ledgers));
-        self.detector.set_solo(cx.served().iter().all(|&ledger| self.pacemaker.view(ledger).1 > 0));
+        self.detector.set_solo(cx.served().iter().any(|&ledger| self.pacemaker.view(ledger).1 > 0));
         self.detector.watch(cx, &watched, &fresh);
         fresh
     }

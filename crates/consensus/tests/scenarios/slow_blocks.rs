@@ -62,12 +62,13 @@ fn pause_leader(cluster: &mut Cluster, least_ms: u64) -> u64 {
 
 #[test]
 fn a_ledger_whose_partner_is_dark_forgets_the_stalls_of_its_leaders() {
-    let mut cluster = disjoint();
-    (4..8).for_each(|index| cluster.kill(index));
-    cluster.submit(Command::Own(A, 0));
-    for _ in 0..6 {
-        cluster.run(5_000);
-        let waited_ms = pause_leader(&mut cluster, 12_000);
-        assert!(waited_ms <= 2_500, "{waited_ms}");
+    for mut cluster in [disjoint(), Cluster::new(0..4, 0..8)] {
+        (4..8).for_each(|index| cluster.kill(index));
+        cluster.submit(Command::Own(A, 0));
+        for _ in 0..6 {
+            cluster.run(5_000);
+            let waited_ms = pause_leader(&mut cluster, 12_000);
+            assert!(waited_ms <= 2_500, "{waited_ms}");
+        }
     }
 }

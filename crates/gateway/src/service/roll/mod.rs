@@ -8,6 +8,7 @@ mod inquiry;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use chimera_node::particulars::Particulars;
 use chimera_node::roll::{Call, Presence, RollCall};
@@ -286,9 +287,12 @@ impl Roster {
         let called = asked().skip(step).take(count).chain([leader]).collect();
         self.watch_turn += step;
         self.call(called, Vec::new(), context);
+        // When all are starved, all doubt, and each would call every other.
+        let slowed = |ms| context.replica.slowed(Duration::from_millis(ms)).as_millis() as u64;
+        let is_doubt_old = self.doubted_ms.is_some_and(|ms| now_ms >= ms + slowed(DOUBT_MIN_MS));
         if watches
-            && (doubts_clock || self.doubts_quorum(now_ms))
-            && self.round.as_ref().is_none_or(|round| now_ms >= round.begun_ms + DOUBTFUL_ROLL_GAP_MS)
+            && (doubts_clock || is_doubt_old)
+            && self.round.as_ref().is_none_or(|round| now_ms >= round.begun_ms + slowed(DOUBTFUL_ROLL_GAP_MS))
         {
             self.roll(context);
         }
