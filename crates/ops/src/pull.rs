@@ -28,7 +28,8 @@ pub struct Advice {
 /// A gateway pulls for no option that breaks a rule, so its word that no pull can help says nothing of that option's units.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Grounds {
-    /// A digest of the rules of the booking's pools. Under any others it may pull after all.
+    /// A digest of the rules of the booking's pools, and if it `is_capped`, of the room under each `max_units` that limits its
+    /// choice. Under any others it may pull after all.
     pub rules: chimera_types::Hash,
     /// There may be units, but only for choices that pass a cap.
     pub is_capped: bool,

@@ -27,7 +27,7 @@ impl PullTask {
         let limiting = app.limiting_caps(account, self.bundle(), &counted);
         if app.is_hopeless(account, self.bundle(), &counted) {
             // Only those were all counted in the last round.
-            counted.retain(|pool, _| limiting.contains_key(pool));
+            counted.retain(|pool, _| limiting.caps.contains_key(pool));
             self.pulling().forecast = None;
             self.advise(true, context);
             self.bundle().advice.iter_mut().for_each(|advice| advice.held = Some(held_elsewhere(&counted)));
@@ -42,8 +42,8 @@ impl PullTask {
             return None;
         }
         let within = (!limiting.is_empty()).then(|| plan(self.bundle(), (own, &limiting), pullable, attempt));
-        if within == Some(Err(Reason::SoldOut)) && self.bundle().has_alternatives() {
-            counted.retain(|pool, _| limiting.contains_key(pool));
+        if within == Some(Err(Reason::SoldOut)) && !app.headrooms(account, self.bundle(), &counted).is_empty() {
+            counted.retain(|pool, _| limiting.caps.contains_key(pool));
             self.bundle().advice.get_or_insert_default().held = Some(held_elsewhere(&counted));
             // If it has to wait, it counts again.
             (self.pulling().holdings, self.pulling().forecast) = (counted, Some(Holdings::new()));

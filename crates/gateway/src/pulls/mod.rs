@@ -64,7 +64,7 @@ impl Pulls {
         let Some(advice) = app.advice_for(bundle) else { return Some(write) };
         bundle.advice = Some(advice.into());
         let account = context.shared.authority.account.as_deref().unwrap_or_default();
-        if plan(bundle, (&app.own_supply(account, bundle), &Headrooms::new()), &[], 0).is_ok() {
+        if plan(bundle, (&app.own_supply(account, bundle), &Headrooms::default()), &[], 0).is_ok() {
             return Some(write);
         }
         self.begin(write, Reason::SoldOut, peers, context);

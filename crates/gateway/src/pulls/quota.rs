@@ -26,7 +26,7 @@ impl PullTask {
         }
         let headrooms = self.headrooms(context);
         match context.replica.app().capped_pools(account, self.bundle(), &headrooms) {
-            Some(capped) if !(capped.is_empty() && headrooms.is_empty()) => {
+            Some(capped) if !(capped.is_empty() && headrooms.caps.is_empty()) => {
                 self.ask_for_quota((capped, &headrooms), Step::BookWithQuota, peers, context)
             }
             _ => self.seek_units(peers, context),
@@ -42,7 +42,7 @@ impl PullTask {
         context: &Context,
     ) {
         // The pools that it passes over are counted again too.
-        for &(ledger, pool) in headrooms.keys() {
+        for &(ledger, pool) in headrooms.caps.keys() {
             let pools = capped.entry(ledger).or_default();
             if let Err(at) = pools.binary_search_by_key(&pool, |&(pool, _)| pool) {
                 pools.insert(at, (pool, 1));

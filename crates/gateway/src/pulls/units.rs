@@ -4,7 +4,7 @@
 //! that may be dropped or voided, those on their way, and all of a source whose present state the gateway hasn't seen.
 
 use chimera_inventory::{Headrooms, Sight, Supply, Transit, plan};
-use chimera_ops::{Ask, Grounds, Reason, Units};
+use chimera_ops::{Ask, Reason, Units};
 use chimera_types::{LedgerId, PartitionId};
 
 use super::task::{Peers, PullTask, Step};
@@ -90,8 +90,9 @@ impl PullTask {
         if verdict == Err(Reason::SoldOut) && silent.is_empty() {
             self.pulling().closed = self.round.closed.iter().map(|&(source, _)| source).collect();
             let is_capped =
-                !headrooms.is_empty() && plan(self.bundle(), (&own, &Headrooms::new()), &possible, 0) != verdict;
-            let grounds = Some(Grounds { rules: app.rules_digest(self.bundle()), is_capped });
+                !headrooms.is_empty() && plan(self.bundle(), (&own, &Headrooms::default()), &possible, 0) != verdict;
+            let account = context.shared.authority.account.as_deref().unwrap_or_default();
+            let grounds = Some(app.grounds(account, self.bundle(), is_capped));
             self.advise(false, context);
             return self.bundle().advice.iter_mut().for_each(|advice| advice.grounds = grounds);
         }

@@ -248,6 +248,79 @@ fn a_rule_that_a_later_leg_breaks_is_not_reported_as_an_earlier_leg_being_sold_o
 }
 
 #[test]
+fn a_later_legs_pool_that_is_not_on_sale_is_not_reported_as_an_earlier_leg_being_sold_out() {
+    let cluster = with_rooms_at_home("0-9", json!({"shared": true}));
+    cluster.commit(RAIL, &json!({"op": "retire", "key": "r", "ledger": "rail", "pools": ["seat"]}));
+    for pool in ["seat", "none"] {
+        let legs = json!([{"ledger": "hotel", "pools": ["room"], "count": 1}, {"ledger": "rail", "pools": [pool], "count": 1}]);
+        let refusal =
+            cluster.send(&json!({"op": "book", "key": pool, "legs": legs, "wait_ms": PATIENCE.as_millis() as u64}));
+        assert_eq!((refusal.reason, refusal.leg), (Some(Reason::UnknownPool), Some(1)));
+    }
+}
+
+/// A bundle with a seat, and with the same rooms for these nights.
+fn stay(key: &str, nights: &[&str], count: u8) -> Value {
+    let rooms = json!({"ledger": "hotel", "pools": nights, "count": count, "same_units": true});
+    let legs = [rooms, json!({"ledger": "rail", "pools": ["seat"], "count": 1})];
+    json!({"op": "book", "key": key, "legs": legs, "wait_ms": PATIENCE.as_millis() as u64})
+}
+
+fn limit_rooms(cluster: &Cluster, max_units: u32) {
+    let limit =
+        json!({"op": "limit_account", "key": "l", "ledger": "hotel", "account": "market", "max_units": max_units});
+    cluster.commit(HOTEL, &limit);
+}
+
+#[test]
+fn a_held_extension_at_a_cap_pulls_the_next_night_of_its_own_room() {
+    let nights = ["room", "next", "last"];
+    for (cap, max_units, reason) in
+        [(1, 9, Reason::MaxPerAccount), (9, 2, Reason::AccountLimit), (0, 2, Reason::AccountLimit)]
+    {
+        let cluster = with_rooms_at_home("7-7", json!({"shared": true}));
+        let stock = |key, pools: &[&str], units, partition| json!({"op": "stock", "key": key, "ledger": "hotel", "pools": pools, "units": units, "partition": partition});
+        cluster.commit(ACCOUNT, &bundle("old"));
+        cluster.commit(HOTEL, &stock("own", &["next"], "7-7", "hotel"));
+        cluster.commit(HOTEL, &stock("other", &nights, "3-3", SHARED));
+        let rules = json!({"shared": true, "max_per_account": (cap > 0).then_some(cap)});
+        cluster
+            .commit(HOTEL, &json!({"op": "set_rules", "key": "s", "ledger": "hotel", "pools": nights, "rules": rules}));
+        limit_rooms(&cluster, max_units);
+        let extend = |night| {
+            cluster.send(&with(stay(night, &["room", night], 1), json!({"replaces": "old", "hold_ms": 600_000})))
+        };
+        let refusal = extend("last");
+        assert_eq!((refusal.status, refusal.reason), (Status::Refused, Some(reason)));
+        let held = extend("next");
+        assert_eq!((held.status, held.reason), (Status::Committed, None));
+        assert_eq!(held.holds[1].units, [7]);
+    }
+}
+
+#[test]
+fn a_replacement_that_grows_past_the_accounts_limit_pulls_nothing() {
+    let cluster = with_rooms_at_home("0-1", json!({"shared": true}));
+    cluster.commit(
+        HOTEL,
+        &json!({"op": "stock", "key": "n", "ledger": "hotel", "pool": "next", "units": "5-5", "partition": "hotel"}),
+    );
+    let rules = json!({"shared": true});
+    cluster
+        .commit(HOTEL, &json!({"op": "set_rules", "key": "s", "ledger": "hotel", "pools": ["next"], "rules": rules}));
+    cluster.commit(ACCOUNT, &bundle("old"));
+    limit_rooms(&cluster, 1);
+    let held = |booking| with(booking, json!({"hold_ms": 600_000}));
+    for booking in [stay("more", &["room"], 2), held(stay("held", &["room"], 2)), held(stay("later", &["next"], 1))] {
+        let refusal = cluster.send(&with(booking, json!({"replaces": "old"})));
+        assert_eq!((refusal.status, refusal.reason), (Status::Refused, Some(Reason::AccountLimit)));
+        for (pool, unit) in [("room", 1), ("next", 5)] {
+            assert_eq!(at(&cluster.send(&with(read_rooms("hotel"), json!({"pool": pool}))), "/free"), json!([unit]));
+        }
+    }
+}
+
+#[test]
 fn a_cap_refuses_no_booking_for_how_many_options_it_has_or_for_the_order_of_its_legs() {
     let cluster = with_rooms_at_home("0-9", json!({"max_per_account": 2}));
     let seat_0 = json!({"ledger": "hotel", "pools": ["room"], "units": [0]});

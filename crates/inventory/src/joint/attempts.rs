@@ -3,8 +3,9 @@
 use chimera_ops::codec::Var;
 use chimera_ops::wire::Bundle;
 use chimera_ops::{Held, Reason};
+use chimera_types::LedgerId;
 
-use crate::joint::headroom::{Headroom, Headrooms, least_units, leg_beyond, units_by_pool};
+use crate::joint::headroom::{Headrooms, has_choice_under_caps, ledger_beyond, leg_beyond, units_by_pool};
 use crate::joint::options::{Offer, offers};
 use crate::joint::{Market, Permissions, Refusal};
 use crate::records::format::Answer;
@@ -19,15 +20,15 @@ impl Market<'_> {
         &mut self,
         permissions: &Permissions,
         (bundle, numbers): (&Bundle, &[u32]),
-        replaced @ (old, stands): Replaced,
+        replaced @ (_, stands): Replaced,
         answer: &mut Answer,
         attempt: impl Fn(&mut Self, &Headrooms<u32>, &mut Answer) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        let first = match attempt(self, &Headrooms::new(), answer) {
+        let first = match attempt(self, &Headrooms::default(), answer) {
             Err(first @ (_, Some(_))) if self.book.summary.rules.passes_over_capped_options() => first,
             result => return result,
         };
-        let may_pull = self.may_pull(bundle, numbers);
+        let may_pull = self.may_pull(permissions, bundle, numbers);
         match first.0 {
             Reason::SoldOut | Reason::UnitUnavailable if may_pull == Some(true) => {
                 return Err(self.refusal_with_any_units(permissions, (bundle, numbers), replaced).unwrap_or(first));
@@ -39,10 +40,7 @@ impl Market<'_> {
             Reason::AccountLimit if stands => {}
             _ => return Err(first),
         }
-        let mut headrooms = self.headrooms(permissions, (bundle, numbers), replaced);
-        if first.0 == Reason::AccountLimit {
-            keep_all_of(old, &answer.holds, &mut headrooms);
-        }
+        let headrooms = self.headrooms(permissions, (bundle, numbers), replaced);
         answer.holds.clear();
         answer.others.clear();
         answer.trailer.cancel_until.clear();
@@ -57,13 +55,12 @@ impl Market<'_> {
             }
             result => return result,
         };
-        // An option that is within its caps may have units elsewhere.
-        let has_hope = refusal.0 == Reason::MaxPerAccount
-            && bundle.has_alternatives()
+        // A choice that is within the caps may have units elsewhere. Its gateway counts, and then looks for those.
+        let has_hope = has_choice_under_caps(bundle)
             && may_pull != Some(false)
             && self.names_shared_pool(bundle, numbers)
-            && leg_beyond(bundle, numbers, &headrooms).is_none();
-        Err((refusal.0, refusal.1.filter(|_| !has_hope)))
+            && self.refusal_with_any_units(permissions, (bundle, numbers), replaced).is_none();
+        Err(if has_hope { (Reason::MaxPerAccount, None) } else { refusal })
     }
 
     pub fn names_shared_pool(&self, bundle: &Bundle, numbers: &[u32]) -> bool {
@@ -86,10 +83,14 @@ impl Market<'_> {
         bundle.advice.as_ref()?.grounds.filter(|grounds| grounds.is_capped)?;
         let headrooms = self.headrooms(permissions, (bundle, numbers), replaced);
         let spare = |Offer { choice, numbers }| {
-            let least = numbers.iter().filter_map(|&pool| Some(headrooms.get(&(choice.ledger, pool))?.others)).min()?;
+            let least = numbers.iter().filter_map(|&pool| headrooms.caps.get(&(choice.ledger, pool)).copied()).min()?;
             Some((least as i64 - choice.want.count() as i64, choice.leg))
         };
-        offers(bundle, numbers).filter_map(spare).min().map(|(_, leg)| (Reason::MaxPerAccount, Some(leg)))
+        let tightest = offers(bundle, numbers).filter_map(spare).min();
+        let by_cap = tightest.filter(|&(spare, _)| spare < 0 || headrooms.limits.is_empty());
+        let by_limit = headrooms.limits.keys().next().map(|&ledger| past_limit(bundle, ledger));
+        let certain = self.refusal_with_any_units(permissions, (bundle, numbers), replaced);
+        certain.or(by_cap.map(|(_, leg)| (Reason::MaxPerAccount, Some(leg)))).or(by_limit)
     }
 
     /// The cap that a booking would pass whatever it pulled.
@@ -99,24 +100,14 @@ impl Market<'_> {
         (bundle, numbers): (&Bundle, &[u32]),
         replaced: Replaced,
     ) -> Option<Refusal> {
-        for (slot, &ledger) in self.ledgers.iter().enumerate().filter(|_| bundle.replaces.is_none()) {
-            let total = || self.units_held(permissions.account, slot) + least_units(bundle, ledger);
-            if permissions.max_units[slot].is_some_and(|limit| total() > limit.into()) {
-                let first = bundle.choices.iter().find(|choice| choice.ledger == ledger);
-                return Some((Reason::AccountLimit, first.map(|choice| choice.leg)));
-            }
+        if let Some(ledger) = ledger_beyond(bundle, self.rooms(permissions), &units_by_pool(replaced.0)) {
+            return Some(past_limit(bundle, ledger));
         }
         let headrooms = self.headrooms(permissions, (bundle, numbers), replaced);
         leg_beyond(bundle, numbers, &headrooms).map(|leg| (Reason::MaxPerAccount, Some(leg)))
     }
 }
 
-/// Lets a held replacement add to its `old` units of a pool only as many as it `wants` more.
-fn keep_all_of(old: &[Held<Var>], wants: &[Held<Var>], headrooms: &mut Headrooms<u32>) {
-    let wants = units_by_pool(wants);
-    for (pool, kept) in units_by_pool(old) {
-        let others = wants.get(&pool).map_or(0, |units| units.len().saturating_sub(kept.len()));
-        let headroom = headrooms.entry(pool).or_insert(Headroom { kept, others });
-        headroom.others = headroom.others.min(others);
-    }
+fn past_limit(bundle: &Bundle, ledger: LedgerId) -> Refusal {
+    (Reason::AccountLimit, bundle.choices.iter().find(|choice| choice.ledger == ledger).map(|choice| choice.leg))
 }

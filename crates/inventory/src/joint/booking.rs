@@ -113,7 +113,9 @@ impl Market<'_> {
             Body::Book(bundle) => (Role::Booking, self.book(permissions, bundle, numbers, preempted, answer)),
             other => (self.amend(permissions, other, &mut answer.verdict), None),
         };
-        if let Some(reason) = answer.verdict.reason.filter(|_| self.is_put_off(body, numbers, &answer.verdict)) {
+        if let Some(reason) =
+            answer.verdict.reason.filter(|_| self.is_put_off(permissions, body, numbers, &answer.verdict))
+        {
             return Err(reason);
         }
         if rules.dates_outcomes() {
@@ -138,12 +140,12 @@ impl Market<'_> {
     }
 
     /// Whether a command that can't be carried out is to be sent again, in place of being refused.
-    fn is_put_off(&self, body: &Body, numbers: &[u32], verdict: &Verdict) -> bool {
+    fn is_put_off(&self, permissions: &Permissions, body: &Body, numbers: &[u32], verdict: &Verdict) -> bool {
         let (Body::Book(bundle), Some(reason)) = (body, verdict.reason.filter(|reason| reason.can_be_pulled_for()))
         else {
             return verdict.reason == Some(Reason::Busy);
         };
-        let may_pull = self.may_pull(bundle, numbers);
+        let may_pull = self.may_pull(permissions, bundle, numbers);
         if !self.book.summary.rules.proves_refusals() {
             return may_pull == Some(true);
         }

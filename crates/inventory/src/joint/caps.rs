@@ -7,6 +7,7 @@ use std::borrow::Cow;
 
 use chimera_ops::codec::Var;
 use chimera_ops::{Held, Reason};
+use chimera_types::LedgerId;
 
 use crate::joint::{Market, Permissions, Refusal};
 use crate::policy::recount::{REST_MS_PER_CHUNK, Recount};
@@ -90,6 +91,13 @@ impl Market<'_> {
             }
         }
         Ok(())
+    }
+
+    /// How far the account is below each ledger's `max_units`.
+    pub fn rooms(&self, permissions: &Permissions) -> impl Iterator<Item = (LedgerId, usize)> {
+        self.ledgers.iter().zip(permissions.max_units).enumerate().filter_map(|(slot, (&ledger, limit))| {
+            Some((ledger, u64::from(limit?).saturating_sub(self.units_held(permissions.account, slot)) as usize))
+        })
     }
 
     pub fn units_held(&self, account: Var, slot: usize) -> u64 {

@@ -1,38 +1,75 @@
-//! How many units of capped pools a booking may take.
+//! How many units a booking may take, under the caps of its pools and the limits of its account.
 
 use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
-use chimera_ops::wire::{Bundle, Choice};
+use chimera_ops::wire::{Bundle, Choice, Want};
 use chimera_ops::{Held, Units};
 use chimera_types::LedgerId;
 
-/// By ledger and pool. A pool that isn't here has no limit.
-pub type Headrooms<Pool> = BTreeMap<(LedgerId, Pool), Headroom>;
+/// For each ledger whose `max_units` limits a held replacement's choice, how many units it may add there.
+pub type Limits = BTreeMap<LedgerId, usize>;
 
-/// A booking may have any of the `kept` units of a pool, and so many `others`.
+/// A booking may have any of the `kept` units of a pool, and of the others as many as `caps` and `limits` say.
 #[derive(Clone)]
-pub struct Headroom {
-    pub(crate) kept: Units,
-    pub(crate) others: usize,
+pub struct Headrooms<Pool> {
+    pub caps: BTreeMap<(LedgerId, Pool), usize>,
+    pub(crate) limits: Limits,
+    pub(crate) kept: BTreeMap<(LedgerId, Pool), Units>,
 }
 
-impl Headroom {
-    /// For an account that `may_hold` so many units in this partition, and `holds` so many. Among those are the `old` units of
-    /// the booking to replace, which may stand on beside the new one. A replacement that doesn't grow is always within a cap.
-    pub(crate) fn new(may_hold: usize, holds: usize, old: Units, stands: bool) -> Headroom {
-        let others = may_hold.saturating_sub(holds);
-        if stands {
-            Headroom { kept: old, others }
-        } else {
-            Headroom { kept: Units::default(), others: others + old.len() }
+impl<Pool> Default for Headrooms<Pool> {
+    fn default() -> Self {
+        Headrooms { caps: BTreeMap::new(), limits: Limits::new(), kept: BTreeMap::new() }
+    }
+}
+
+impl<Pool: Ord> Headrooms<Pool> {
+    /// `caps` say how many more units the account may hold. It holds the `old` units of the booking to replace, which may
+    /// stand on beside the new one. A replacement that doesn't grow is always within a cap.
+    pub(crate) fn new(
+        mut caps: BTreeMap<(LedgerId, Pool), usize>,
+        limits: Limits,
+        mut old: BTreeMap<(LedgerId, Pool), Units>,
+        stands: bool,
+    ) -> Self {
+        if !stands {
+            caps.iter_mut().for_each(|(pool, room)| *room += old.get(pool).map_or(0, Units::len));
         }
+        old.retain(|pool, _| stands && (caps.contains_key(pool) || limits.contains_key(&pool.0)));
+        Headrooms { caps, limits, kept: old }
     }
 
-    /// Whether any `count` units are within it.
-    pub(crate) fn has_room_for(&self, count: usize) -> bool {
-        count <= self.others
+    pub fn is_empty(&self) -> bool {
+        self.caps.is_empty() && self.limits.is_empty()
     }
+}
+
+pub fn is_held_replacement(bundle: &Bundle) -> bool {
+    bundle.replaces.is_some() && bundle.hold_ms.0 > 0
+}
+
+/// Whether some of a booking's choices may be within a cap that others pass.
+pub fn has_choice_under_caps(bundle: &Bundle) -> bool {
+    let has_same_units = || bundle.choices.iter().any(|choice| matches!(choice.want, Want::Same(_)));
+    bundle.has_alternatives() || (is_held_replacement(bundle) && has_same_units())
+}
+
+/// `rooms` say how far the account is below each ledger's `max_units`.
+pub fn limits(bundle: &Bundle, rooms: impl Iterator<Item = (LedgerId, usize)>) -> Limits {
+    let most = |ledger| sizes(bundle, ledger).filter_map(Iterator::max).sum();
+    rooms.filter(|&(ledger, room)| is_held_replacement(bundle) && room < most(ledger)).collect()
+}
+
+/// The first of these ledgers whose `max_units` every choice passes, even if it has all the `old` units that it replaces.
+pub fn ledger_beyond(
+    bundle: &Bundle,
+    mut rooms: impl Iterator<Item = (LedgerId, usize)>,
+    old: &BTreeMap<(LedgerId, u32), Units>,
+) -> Option<LedgerId> {
+    let least = |ledger| sizes(bundle, ledger).filter_map(Iterator::min).sum::<usize>();
+    let replaced = |ledger| old.range((ledger, 0)..=(ledger, u32::MAX)).map(|(_, units)| units.len()).sum::<usize>();
+    rooms.find(|&(ledger, room)| least(ledger) > room + replaced(ledger)).map(|(ledger, _)| ledger)
 }
 
 pub fn units_by_pool<'a>(holds: impl IntoIterator<Item = &'a Held<Var>>) -> BTreeMap<(LedgerId, u32), Units> {
@@ -46,8 +83,9 @@ pub fn units_by_pool<'a>(holds: impl IntoIterator<Item = &'a Held<Var>>) -> BTre
 
 /// The first leg by which every choice passes some headroom, whatever units are free. `pools` are the bundle's.
 pub fn leg_beyond<Pool: Ord + Copy>(bundle: &Bundle, mut pools: &[Pool], headrooms: &Headrooms<Pool>) -> Option<u8> {
-    let mut left = BTreeMap::from_iter(headrooms.iter().map(|(&pool, own)| (pool, own.kept.len() + own.others)));
-    for options in bundle.legs().filter(|_| !headrooms.is_empty()) {
+    let kept = |pool| headrooms.kept.get(&pool).map_or(0, Units::len);
+    let mut left = BTreeMap::from_iter(headrooms.caps.iter().map(|(&pool, others)| (pool, kept(pool) + others)));
+    for options in bundle.legs().filter(|_| !headrooms.caps.is_empty()) {
         let (ledger, mut within) = (options[0].ledger, Vec::new());
         for choice in options {
             let (own, count) = (pools.split_off(..choice.pools.into())?, choice.want.count());
@@ -62,12 +100,8 @@ pub fn leg_beyond<Pool: Ord + Copy>(bundle: &Bundle, mut pools: &[Pool], headroo
     None
 }
 
-/// The fewest units that any choice takes on a ledger.
-pub fn least_units(bundle: &Bundle, ledger: LedgerId) -> u64 {
-    let units = |choice: &Choice| u64::from(choice.pools) * choice.want.count() as u64;
-    bundle
-        .legs()
-        .filter(|options| options[0].ledger == ledger)
-        .filter_map(|options| options.iter().map(units).min())
-        .sum()
+/// For each leg on a ledger, how many units each of its options takes.
+fn sizes(bundle: &Bundle, ledger: LedgerId) -> impl Iterator<Item = impl Iterator<Item = usize>> {
+    let units = |choice: &Choice| usize::from(choice.pools) * choice.want.count();
+    bundle.legs().filter(move |options| options[0].ledger == ledger).map(move |options| options.iter().map(units))
 }

@@ -22,11 +22,19 @@ pub struct Need<'a> {
 }
 
 /// Some needs may together have only so many units that aren't `kept`.
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Ration<'a> {
     pub needs: Legs,
     pub kept: &'a Units,
     pub others: u8,
+    /// Each of their last so many uses up one of the [`Rations::spare`] units.
+    pub optional: u8,
+}
+
+pub struct Rations<'a> {
+    /// Each with the number of pools that have it.
+    pub each: Vec<(Ration<'a>, usize)>,
+    pub spare: usize,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,14 +51,19 @@ struct Matching<'a> {
     open: Vec<(u16, Legs)>,
     /// The sets of needs that can share a unit, the earliest first, each with all its rivals.
     takers: Vec<(Legs, Legs)>,
-    rations: &'a [Ration<'a>],
+    rations: &'a [(Ration<'a>, usize)],
+    spare: usize,
     failed_from: BTreeMap<State, usize>,
     given: Vec<Vec<u16>>,
     steps: &'a mut u64,
 }
 
 /// The units of each need, if all can be served.
-pub fn serve(needs: &[Need], rations: &[Ration], steps: &mut u64) -> Result<Option<Vec<Units>>, OutOfBudget> {
+pub fn serve(
+    needs: &[Need],
+    Rations { each: rations, spare }: &Rations,
+    steps: &mut u64,
+) -> Result<Option<Vec<Units>>, OutOfBudget> {
     // A need with as many candidates as all need together can always be served from those.
     let most = if rations.is_empty() { needs.iter().map(|need| need.count).sum() } else { usize::MAX };
     let mut open = BTreeMap::<u16, Legs>::new();
@@ -74,9 +87,9 @@ pub fn serve(needs: &[Need], rations: &[Ration], steps: &mut u64) -> Result<Opti
     }
     takers.sort_by_key(|(set, _)| !set.reverse_bits());
     let counts = std::array::from_fn(|at| needs.get(at).map_or(0, |need| need.count as u8));
-    let state = State { counts, rations: rations.iter().map(|ration| ration.others).collect() };
+    let state = State { counts, rations: rations.iter().map(|(ration, _)| ration.others).collect() };
     let given = vec![Vec::new(); needs.len()];
-    let mut matching = Matching { open, takers, rations, failed_from: BTreeMap::new(), given, steps };
+    let mut matching = Matching { open, takers, rations, spare: *spare, failed_from: BTreeMap::new(), given, steps };
     Ok(matching.fill(0, state, slack)?.then(|| matching.given.into_iter().map(Units::from_iter).collect()))
 }
 
@@ -116,10 +129,11 @@ impl Matching<'_> {
     }
 
     fn after(&self, state: &State, unit: u16, takers: Legs) -> Option<State> {
-        let mut state = state.clone();
+        let (mut state, mut spare) = (state.clone(), self.spare);
         members(takers).for_each(|need| state.counts[need] -= 1);
-        for (left, Ration { needs, kept, .. }) in state.rations.iter_mut().zip(self.rations) {
+        for (left, (Ration { needs, kept, optional, .. }, pools)) in state.rations.iter_mut().zip(self.rations) {
             *left = left.checked_sub((needs & takers != 0 && kept.iter().all(|own| own != unit)).into())?;
+            spare = spare.checked_sub(pools * usize::from(optional.saturating_sub(*left)))?;
         }
         Some(state)
     }

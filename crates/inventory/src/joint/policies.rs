@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::Bundle;
-use chimera_ops::{Held, Reason, Units};
+use chimera_ops::{Grounds, Held, Reason, Units};
 use chimera_types::LedgerId;
 
-use crate::joint::headroom::Headrooms;
+use crate::joint::headroom::{Headrooms, limits};
 use crate::joint::options::{Offer, Refused, Shelves, named, offers};
-use crate::joint::{Market, search};
+use crate::joint::{Market, Permissions, search};
 use crate::policy::policies::{Policy, rules_digest};
 use crate::pools::change::{Change, UNKNOWN_POOL};
 use crate::pools::work::RUNS_PER_WORK;
@@ -28,12 +28,15 @@ impl Market<'_> {
         policies.find_map(|policy| policy.broken_rule(bundle, choice, self.book.summary.time_ms))
     }
 
-    /// What the booking's gateway says, if anything. Its word that no pull can help holds only under the rules that it saw.
-    pub fn may_pull(&self, bundle: &Bundle, numbers: &[u32]) -> Option<bool> {
+    /// What the booking's gateway says, if anything. Its word that no pull can help holds only under the rules and limits that it saw.
+    pub fn may_pull(&self, permissions: &Permissions, bundle: &Bundle, numbers: &[u32]) -> Option<bool> {
         let advice = bundle.advice.as_ref()?;
         let policies = offers(bundle, numbers)
             .flat_map(|offer| offer.numbers.iter().map(move |&pool| self.policy(offer.choice.ledger, pool)));
-        Some(advice.may_pull || advice.grounds.is_some_and(|grounds| grounds.rules != rules_digest(policies)))
+        let is_outdated = |Grounds { rules, is_capped }| {
+            rules != rules_digest(policies, &limits(bundle, self.rooms(permissions).filter(|_| is_capped)))
+        };
+        Some(advice.may_pull || advice.grounds.is_some_and(is_outdated))
     }
 
     /// The first leg that no units could serve, since each of its options breaks a rule or has a pool that isn't on sale.
@@ -89,8 +92,7 @@ impl Market<'_> {
             let is_new = |pool: &&u32| seen.insert((choice.ledger, **pool)) || !hides_once;
             numbers.iter().filter(is_new).for_each(|&pool| self.hide_barred_units(bundle, choice.ledger, pool));
         }
-        let has_free_choice = headrooms.values().all(|headroom| headroom.kept.is_empty());
-        let fitted = if has_free_choice { self.fit_snugly(bundle, &allowed) } else { None };
+        let fitted = self.fit_snugly(bundle, &allowed, headrooms);
         let chosen = match fitted.as_ref().unwrap_or(bundle) {
             fitted if headrooms.is_empty() => self.take_legs(fitted, &allowed, answer),
             fitted => search::search(self, fitted, &allowed, headrooms, answer),

@@ -7,7 +7,7 @@ use chimera_ops::wire::{Bundle, PoolDigest};
 use chimera_ops::{Author, Held, Holding, Reason, Units};
 use chimera_types::LedgerId;
 
-use crate::joint::headroom::{Headroom, Headrooms, units_by_pool};
+use crate::joint::headroom::{Headrooms, limits, units_by_pool};
 use crate::joint::options::offers;
 use crate::joint::{Market, Permissions, Refusal};
 use crate::policy::cessions::Cession;
@@ -103,8 +103,8 @@ impl Market<'_> {
         (bundle, numbers): (&Bundle, &[u32]),
         (old, stands): (&[Held<Var>], bool),
     ) -> Headrooms<u32> {
-        let (Author::Account(name), mut headrooms) = (permissions.author, Headrooms::new()) else {
-            return Headrooms::new();
+        let (Author::Account(name), mut caps) = (permissions.author, BTreeMap::new()) else {
+            return Headrooms::default();
         };
         let old = units_by_pool(old);
         for offer in offers(bundle, numbers) {
@@ -119,10 +119,10 @@ impl Market<'_> {
                 let elsewhere = holding(bundle, (ledger, side.pools.digest(pool))).beside(holds);
                 let by_count = if is_given_up(bundle) { 0 } else { cap.saturating_sub(elsewhere) };
                 let may_hold = (holds + quota as usize).max(by_count as usize);
-                headrooms.insert((ledger, pool), Headroom::new(may_hold, holds, old, stands));
+                caps.insert((ledger, pool), may_hold - holds);
             }
         }
-        headrooms
+        Headrooms::new(caps, limits(bundle, self.rooms(permissions)), old, stands)
     }
 }
 

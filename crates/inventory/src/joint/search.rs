@@ -10,9 +10,10 @@ use chimera_ops::codec::Var;
 use chimera_ops::limits::COMBINATIONS_MAX;
 use chimera_ops::wire::{Bundle, Choice, Want};
 use chimera_ops::{Held, Reason, Units};
+use chimera_types::LedgerId;
 
-use crate::joint::headroom::Headrooms;
-use crate::joint::matching::{self, LOOKUP_STEPS, Need, Ration};
+use crate::joint::headroom::{Headrooms, Limits};
+use crate::joint::matching::{self, LOOKUP_STEPS, Need, Ration, Rations};
 use crate::joint::options::{Offer, Refused, Shelves, named, offers, take_option, telling, want_of};
 use crate::joint::rivalry::{BUDGET_MAX, Legs, OutOfBudget, members, rivals, spend};
 use crate::pools::change::UNKNOWN_POOL;
@@ -23,10 +24,13 @@ const STEPS_PER_WORK: u64 = 64;
 
 /// One pool. Of the units that aren't `kept`, the bundle may have only so many `others`.
 struct Stock {
+    ledger: LedgerId,
     kept: Units,
     others: usize,
-    /// How many more units the chosen options could have, and the legs of those that name it.
-    left: usize,
+    /// How many units the bundle could have.
+    most: usize,
+    /// How many the chosen options have, and the legs of those that name it.
+    used: usize,
     users: Legs,
 }
 
@@ -49,6 +53,7 @@ struct Candidate<'a> {
 
 struct Search<'a> {
     stocks: Vec<Stock>,
+    limits: &'a Limits,
     /// For the first legs.
     chosen: Vec<&'a Candidate<'a>>,
     /// The kinds of options that can't be extended to all legs, sorted, each with those of them that are to blame.
@@ -68,12 +73,20 @@ pub fn search(
     let (stocks, legs) = survey(shelves, bundle, numbers, headrooms)?;
     let most = most_of_a_pool(bundle);
     let is_rationed = |option: &Candidate| {
+        let is_limited = headrooms.limits.get(&option.offer.choice.ledger).is_some_and(|&room| room > 0);
         matches!(option.offer.choice.want, Want::Same(_))
-            && option.demand.pools.iter().any(|&at| stocks[at].rations(most))
+            && (is_limited || option.demand.pools.iter().any(|&at| stocks[at].rations(most, &headrooms.limits)))
     };
     let is_bounded = combinations(bundle, numbers) <= COMBINATIONS_MAX && !legs.iter().flatten().any(is_rationed);
     let budget = if is_bounded { u64::MAX / 2 } else { BUDGET_MAX * STEPS_PER_WORK };
-    let mut search = Search { stocks, chosen: Vec::new(), dead_ends: BTreeMap::new(), deepest: 0, steps: budget };
+    let mut search = Search {
+        stocks,
+        limits: &headrooms.limits,
+        chosen: Vec::new(),
+        dead_ends: BTreeMap::new(),
+        deepest: 0,
+        steps: budget,
+    };
     let blamed = search.extend(&legs);
     // Taking the units only repeats matchings that have succeeded.
     search.steps += budget;
@@ -120,12 +133,12 @@ fn survey<'a>(
             for &pool in numbers {
                 pools.work += 2 + lookup_work(pools.fragments(pool));
                 own.push(*places.entry((ledger, pool)).or_insert_with(|| {
-                    let headroom = headrooms.get(&(ledger, pool));
-                    let (kept, others) =
-                        headroom.map_or((Units::default(), most), |own| (own.kept.clone(), own.others));
-                    let (free, others) = (pools.free(pool), others.min(most));
-                    let left = free.lowest(free.intersection(&kept).len() + others).len();
-                    stocks.push(Stock { kept, others, left, users: 0 });
+                    let free = pools.free(pool);
+                    let kept =
+                        headrooms.kept.get(&(ledger, pool)).map(|old| free.intersection(old)).unwrap_or_default();
+                    let others = headrooms.caps.get(&(ledger, pool)).map_or(most, |&room| room.min(most));
+                    let most = free.lowest(kept.len() + others).len();
+                    stocks.push(Stock { ledger, kept, others, most, used: 0, users: 0 });
                     stocks.len() - 1
                 }));
             }
@@ -140,10 +153,13 @@ fn survey<'a>(
             };
             let runs = own.iter().map(|&at| stocks[at].kept.runs().len()).sum::<usize>() * own.len();
             pools.work += ((runs + candidates.as_ref().map_or(0, Units::len)) / RUNS_PER_WORK) as u64;
-            let full = own.iter().map(|&at| &stocks[at]).filter(|stock| stock.others == 0);
+            let full = own
+                .iter()
+                .map(|&at| &stocks[at])
+                .filter(|stock| stock.others == 0 || headrooms.limits.get(&ledger) == Some(&0));
             let candidates = candidates.map(|all| full.fold(all, |all, stock| all.intersection(&stock.kept)));
             let count = choice.want.count();
-            if own.iter().any(|&at| stocks[at].left < count) || candidates.as_ref().is_some_and(|all| all.len() < count)
+            if own.iter().any(|&at| stocks[at].most < count) || candidates.as_ref().is_some_and(|all| all.len() < count)
             {
                 let is_capped = own.iter().any(|&at| stocks[at].kept.len() + stocks[at].others < count);
                 reason = telling(reason, if is_capped { Reason::MaxPerAccount } else { want_of(&choice.want) });
@@ -160,8 +176,14 @@ fn survey<'a>(
 
 impl Stock {
     /// Whether it matters which of so many units are kept ones, though some needn't be.
-    fn rations(&self, count: usize) -> bool {
-        !self.kept.is_empty() && (1..count).contains(&self.others)
+    fn rations(&self, count: usize, limits: &Limits) -> bool {
+        let is_tight = limits.get(&self.ledger).map_or(self.others < count, |&room| room > 0);
+        !self.kept.is_empty() && self.others > 0 && is_tight
+    }
+
+    /// How many units the chosen options add even if they have all the kept ones.
+    fn least_added(&self) -> usize {
+        self.used.saturating_sub(self.kept.len())
     }
 }
 
@@ -178,27 +200,27 @@ impl<'a> Search<'a> {
             return Ok(Some((0..leg).map(|at| Legs::from(blamed.contains(&self.chosen[at].kind)) << at).sum()));
         }
         let mut blamed = 0;
-        for option @ Candidate { demand: Demand { pools, count, candidates }, .. } in options {
+        for option @ Candidate { demand: Demand { pools, count, .. }, .. } in options {
             spend(&mut self.steps, 4 * pools.len() as u64)?;
             if let Some(users) = pools
                 .iter()
                 .map(|&at| &self.stocks[at])
-                .filter(|stock| stock.left < *count)
+                .filter(|stock| stock.most < stock.used + count)
                 .map(|stock| stock.users)
                 .min()
             {
                 blamed |= users;
                 continue;
             }
-            self.toggle(option, usize::wrapping_sub);
+            self.toggle(option, usize::wrapping_add);
             self.chosen.push(option);
-            let culprits = match candidates.is_some().then(|| self.matched_with(leg)) {
-                Some(group) if self.serve(group)?.is_none() => Some(group),
-                _ => self.extend(legs)?,
+            let culprits = match self.clash(leg)? {
+                None => self.extend(legs)?,
+                culprits => culprits,
             };
             let Some(culprits) = culprits else { return Ok(None) };
             self.chosen.pop();
-            self.toggle(option, usize::wrapping_add);
+            self.toggle(option, usize::wrapping_sub);
             if culprits >> leg & 1 == 0 {
                 blamed = culprits;
                 break;
@@ -209,11 +231,35 @@ impl<'a> Search<'a> {
         Ok(Some(blamed))
     }
 
+    /// The legs that can't all have their chosen options, now that this one has its own.
+    fn clash(&mut self, leg: usize) -> Result<Option<Legs>, OutOfBudget> {
+        let (limited, group) = (self.limited_with(leg), self.matched_with(leg));
+        let fits = self.spare(leg)?.is_some() && (group == 0 || self.serve(group)?.is_some());
+        Ok((!fits).then_some(limited | group))
+    }
+
+    /// The chosen legs on this one's ledger, if that has a limit.
+    fn limited_with(&self, leg: usize) -> Legs {
+        let ledger = self.chosen[leg].offer.choice.ledger;
+        let choices =
+            self.chosen.iter().map(|option| option.offer.choice).filter(|_| self.limits.contains_key(&ledger));
+        choices.map(|choice| Legs::from(choice.ledger == ledger) << choice.leg).sum()
+    }
+
+    /// How many units the limit of a leg's ledger leaves beyond those that must be added. Nothing if these pass it.
+    fn spare(&mut self, leg: usize) -> Result<Option<usize>, OutOfBudget> {
+        let ledger = self.chosen[leg].offer.choice.ledger;
+        let Some(room) = self.limits.get(&ledger) else { return Ok(Some(usize::MAX)) };
+        spend(&mut self.steps, self.stocks.len() as u64)?;
+        let own = self.stocks.iter().filter(|stock| stock.used > 0 && stock.ledger == ledger);
+        Ok(room.checked_sub(own.map(Stock::least_added).sum()))
+    }
+
     /// Counts an option's units as taken, or as free again.
     fn toggle(&mut self, option: &Candidate, combine: fn(usize, usize) -> usize) {
         for &at in &option.demand.pools {
-            let Stock { left, users, .. } = &mut self.stocks[at];
-            (*left, *users) = (combine(*left, option.demand.count), *users ^ 1 << option.offer.choice.leg);
+            let Stock { used, users, .. } = &mut self.stocks[at];
+            (*used, *users) = (combine(*used, option.demand.count), *users ^ 1 << option.offer.choice.leg);
         }
     }
 
@@ -223,9 +269,11 @@ impl<'a> Search<'a> {
         members(users).map(|at| Legs::from(self.chosen[at].demand.candidates.is_some()) << at).sum()
     }
 
-    /// Its rivals, theirs, and so on.
+    /// Itself and those under the same limit, their rivals, theirs, and so on. None is a plain count.
     fn matched_with(&self, leg: usize) -> Legs {
-        let (mut group, mut seen) = (1 << leg, 0);
+        let first =
+            members(self.limited_with(leg) | 1 << leg).filter(|&at| self.chosen[at].demand.candidates.is_some());
+        let (mut group, mut seen): (Legs, Legs) = (first.map(|at| 1 << at).sum(), 0);
         while let Some(next) = members(group & !seen).next() {
             (group, seen) = (group | self.rivals_of(next), seen | 1 << next);
         }
@@ -233,6 +281,7 @@ impl<'a> Search<'a> {
     }
 
     fn serve(&mut self, group: Legs) -> Result<Option<Vec<Units>>, OutOfBudget> {
+        let Some(spare) = self.spare(group.trailing_zeros() as usize)? else { return Ok(None) };
         let positions = |legs: Legs| members(group).enumerate().map(|(at, leg)| (legs >> leg & 1) << at).sum();
         let need = |leg: usize| {
             let Demand { count, candidates, .. } = &self.chosen[leg].demand;
@@ -242,15 +291,21 @@ impl<'a> Search<'a> {
         let ration = |at: usize| {
             let stock @ Stock { kept, others, users, .. } = &self.stocks[at];
             let count = members(users & group).map(|leg| self.chosen[leg].demand.count).sum();
-            stock.rations(count).then(|| Ration { needs: positions(*users), kept, others: *others as u8 })
+            let optional = if spare == usize::MAX { 0 } else { others.saturating_sub(stock.least_added()) as u8 };
+            stock.rations(count, self.limits).then(|| Ration {
+                needs: positions(*users),
+                kept,
+                others: *others as u8,
+                optional,
+            })
         };
         let pools = || members(group).flat_map(|leg| &self.chosen[leg].demand.pools).copied();
         let with_kept = BTreeSet::from_iter(pools().filter(|&at| !self.stocks[at].kept.is_empty()));
-        let (needs, mut rations) =
+        let (needs, rations) =
             (Vec::from_iter(members(group).map(need)), Vec::from_iter(with_kept.into_iter().filter_map(ration)));
-        rations.dedup();
+        let each = rations.chunk_by(Ration::eq).map(|same| (same[0], same.len())).collect();
         spend(&mut self.steps, 4 * pools().count() as u64)?;
-        matching::serve(&needs, &rations, &mut self.steps)
+        matching::serve(&needs, &Rations { each, spare }, &mut self.steps)
     }
 
     /// Takes the chosen options. Plain counts come last, since any units will do for them.
@@ -265,16 +320,28 @@ impl<'a> Search<'a> {
                 taken.map_err(|reason| (reason, offer.choice.leg))?;
             }
         }
+        // By stock, how many units the bundle has taken that aren't kept.
+        let mut added = vec![0; self.stocks.len()];
+        for holds in answer.holds.chunk_by(|one, other| one.leg == other.leg) {
+            for (held, &at) in holds.iter().zip(&self.chosen[usize::from(holds[0].leg)].demand.pools) {
+                added[at] += held.units.without(&self.stocks[at].kept).len();
+            }
+        }
         for Candidate { offer: Offer { choice, numbers }, demand, .. } in counts {
             let (&&Choice { leg, ledger, .. }, count) = (choice, demand.count);
+            let own = self.stocks.iter().zip(&added).filter(|(stock, _)| stock.ledger == ledger);
+            let due = own.map(|(stock, &added)| stock.least_added().max(added));
+            let mut spare = self.limits.get(&ledger).map_or(usize::MAX, |room| room - due.sum::<usize>());
             let pools = shelves.pools_mut(ledger);
             for (&pool, &at) in numbers.iter().zip(&demand.pools) {
-                let (Stock { kept, others, .. }, free) = (&self.stocks[at], pools.free(pool));
-                let earlier = answer.holds.iter().filter(|held| (held.ledger, held.pool.0) == (ledger, pool.into()));
-                let others = others.saturating_sub(earlier.map(|held| held.units.without(kept).len()).sum());
+                let (stock @ Stock { kept, others, .. }, free) = (&self.stocks[at], pools.free(pool));
+                let due = stock.least_added().max(added[at]);
+                let others = due.saturating_add(spare).min(*others).saturating_sub(added[at]);
                 let allowed =
                     free.lowest(count + kept.len()).without(kept).lowest(others).union(&free.intersection(kept));
                 let units = pools.take(pool, allowed.lowest(count), count).ok_or((Reason::SoldOut, leg))?;
+                added[at] += units.without(kept).len();
+                spare -= added[at].saturating_sub(due);
                 answer.holds.push(Held { leg, ledger, pool: Var(pool.into()), units });
             }
         }

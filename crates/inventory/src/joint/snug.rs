@@ -6,6 +6,7 @@
 use chimera_ops::wire::{Bundle, Want};
 use chimera_ops::{Neighbours, Units};
 
+use crate::joint::headroom::Headrooms;
 use crate::joint::options::offers;
 use crate::joint::{Market, rivalry};
 use crate::pools::Pools;
@@ -17,11 +18,15 @@ const COMPARED_MAX: usize = 256;
 
 impl Market<'_> {
     /// The bundle with listed units in place of `same_units`, where its gateway has named the neighbouring pools.
-    pub fn fit_snugly(&mut self, bundle: &Bundle, numbers: &[u32]) -> Option<Bundle> {
+    pub fn fit_snugly(&mut self, bundle: &Bundle, numbers: &[u32], headrooms: &Headrooms<u32>) -> Option<Bundle> {
         let advice = bundle.advice.as_ref().filter(|_| !rivalry::may_compete(bundle))?;
         let mut fitted = None;
         for Neighbours { choice: at, pools: around } in &advice.neighbours {
             let Some(offer) = offers(bundle, numbers).nth(usize::from(*at)) else { continue };
+            // It may have to keep the units that it replaces.
+            if offer.numbers.iter().any(|&pool| headrooms.kept.contains_key(&(offer.choice.ledger, pool))) {
+                continue;
+            }
             let side = &mut self.sides[self.slot(offer.choice.ledger)].state;
             let is_shared = |&pool: &u32| pool != UNKNOWN_POOL && side.is_shared(pool);
             if let (Want::Same(count), true) = (&offer.choice.want, offer.numbers.iter().all(is_shared))

@@ -45,7 +45,7 @@ pub fn take(
             answer.holds.clear();
             answer.others.clear();
             match rules.completes_searches() {
-                true => search::search(shelves, bundle, numbers, &Headrooms::new(), answer),
+                true => search::search(shelves, bundle, numbers, &Headrooms::default(), answer),
                 false => search_v2::search(shelves, bundle, numbers, leg, answer),
             }
         }

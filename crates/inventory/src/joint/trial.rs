@@ -59,13 +59,15 @@ pub fn choose(
             pools.change(number, Change::Arrive, units);
         }
     }
-    let headrooms = Headrooms::from_iter(pools_of(bundle).zip(&numbers).filter_map(|((ledger, pool), &number)| {
-        let PoolRef::Digest(digest) = pool else { return None };
-        Some(((ledger, number), headrooms.get(&(ledger, *digest))?.clone()))
-    }));
+    let mut numbered = Headrooms { limits: headrooms.limits.clone(), ..Headrooms::default() };
+    for ((ledger, pool), &number) in pools_of(bundle).zip(&numbers) {
+        let PoolRef::Digest(digest) = *pool else { continue };
+        numbered.caps.extend(headrooms.caps.get(&(ledger, digest)).map(|&room| ((ledger, number), room)));
+        numbered.kept.extend(headrooms.kept.get(&(ledger, digest)).map(|units| ((ledger, number), units.clone())));
+    }
     let taken = match headrooms.is_empty() {
         true => take(&mut pools, Rules::LATEST, bundle, &numbers, &mut answer),
-        false => search(&mut pools, bundle, &numbers, &headrooms, &mut answer),
+        false => search(&mut pools, bundle, &numbers, &numbered, &mut answer),
     };
     taken.map_err(|(reason, _)| reason)?;
     let chosen = answer.holds.chunk_by(|one, other| one.leg == other.leg).map(|holds| {

@@ -3,6 +3,7 @@
 //! A closed unit stays among the pool's free ones, so moves, cancellations and merges need not know of closures. Only
 //! bookings and reads look here, and they don't while no pool has a policy.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::io::{self, Read, Write};
@@ -10,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::wire::{Bundle, Choice};
 use chimera_ops::{PoolRules, Reason, Units};
-use chimera_types::Hash;
+use chimera_types::{Hash, LedgerId};
 use rpds::HashTrieMapSync;
 
 use crate::pools::unit_set::LISTED_RUNS_MAX;
@@ -76,8 +77,12 @@ impl Policy {
 }
 
 /// See [`chimera_ops::Grounds::rules`].
-pub fn rules_digest<'a>(policies: impl Iterator<Item = Option<&'a Policy>>) -> Hash {
-    Hash::of("chimera/3/rules", &Vec::from_iter(policies.map(|policy| policy.map(|own| own.rules).unwrap_or_default())))
+pub fn rules_digest<'a>(
+    policies: impl Iterator<Item = Option<&'a Policy>>,
+    limits: &BTreeMap<LedgerId, usize>,
+) -> Hash {
+    let rules = Vec::from_iter(policies.map(|policy| policy.map(|own| own.rules).unwrap_or_default()));
+    Hash::of("chimera/3/rules", &(rules, limits))
 }
 
 impl Policies {

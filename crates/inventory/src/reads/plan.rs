@@ -76,7 +76,9 @@ pub fn plan(
         };
         Vec::from_iter(chosen.iter().map(want))
     };
-    [false, true].into_iter().find_map(|is_listed| planner.serve(wants(is_listed).chunks(1))).ok_or(Reason::TooComplex)
+    // Which units it gets matters to a cap if it can keep some.
+    let mut ways = [false, true].into_iter().filter(|&is_listed| is_listed || headrooms.kept.is_empty());
+    ways.find_map(|is_listed| planner.serve(wants(is_listed).chunks(1))).ok_or(Reason::TooComplex)
 }
 
 /// What a booking could take if it had pulled everything.

@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::wire::{Bundle, Key, PoolDigest, PoolRef, Want};
-use chimera_ops::{Advice, Holding, Neighbours, Units};
-use chimera_types::{Hash, Height, LedgerId, PartitionId, Rules};
+use chimera_ops::{Advice, Grounds, Holding, Neighbours, Units};
+use chimera_types::{Height, LedgerId, PartitionId, Rules};
 
 use crate::inventory::Inventory;
-use crate::joint::headroom::{Headroom, Headrooms, least_units, leg_beyond, units_by_pool};
+use crate::joint::headroom::{Headrooms, is_held_replacement, ledger_beyond, leg_beyond, limits, units_by_pool};
 use crate::joint::trial;
 use crate::policy::departures::Transit;
 use crate::policy::policies::rules_digest;
@@ -59,9 +59,10 @@ impl Inventory {
         Some(Advice { may_pull: true, neighbours: neighbours.collect(), ..Advice::default() })
     }
 
-    /// See [`chimera_ops::Grounds::rules`].
-    pub fn rules_digest(&self, bundle: &Bundle) -> Hash {
-        rules_digest(self.find_pools(bundle).flatten().map(|(side, pool)| side.summary.v2.policies.get(pool)))
+    /// What this replica's word that no pull can help a booking rests on.
+    pub fn grounds(&self, account: &str, bundle: &Bundle, is_capped: bool) -> Grounds {
+        let policies = self.find_pools(bundle).flatten().map(|(side, pool)| side.summary.v2.policies.get(pool));
+        Grounds { rules: rules_digest(policies, &limits(bundle, self.rooms(account).filter(|_| is_capped))), is_capped }
     }
 
     /// The pools before and after these in order of name, if these are shared.
@@ -116,30 +117,31 @@ impl Inventory {
         units_by_pool(replaced.iter().chain(&partner).flat_map(Live::holds))
     }
 
-    /// The caps that limit a booking's choice among its options, as far as `holdings` tell.
+    /// The caps that limit a booking's choice, as far as `holdings` tell.
     pub fn headrooms(&self, account: &str, bundle: &Bundle, holdings: &Holdings) -> Headrooms<PoolDigest> {
-        let has_choice = !holdings.is_empty() && bundle.has_alternatives();
-        if has_choice { self.limiting_caps(account, bundle, holdings) } else { Headrooms::new() }
+        let has_choice = (bundle.has_alternatives() || is_held_replacement(bundle))
+            && self.committed_rules().passes_over_capped_options();
+        if has_choice { self.limiting_caps(account, bundle, holdings) } else { Headrooms::default() }
+    }
+
+    /// How far the account is below each ledger's `max_units`.
+    fn rooms(&self, account: &str) -> impl Iterator<Item = (LedgerId, usize)> {
+        self.sides.iter().filter_map(move |side| {
+            let own = self.read_account(side.state.ledger, account)?;
+            Some((side.state.ledger, u64::from(own.max_units?).saturating_sub(own.units) as usize))
+        })
     }
 
     /// Whether a block would refuse the booking whatever it pulled, as far as this replica and `holdings` tell.
     pub fn is_hopeless(&self, account: &str, bundle: &Bundle, holdings: &Holdings) -> bool {
-        let passes_limit = |ledger| {
-            let standing = self.read_account(ledger, account);
-            standing.is_some_and(|own| {
-                own.max_units.is_some_and(|limit| own.units + least_units(bundle, ledger) > limit.into())
-            })
-        };
-        let is_barred = match &bundle.replaces {
-            Some(key) => self.live_now(account, key).is_none(),
-            None => self.sides.iter().any(|side| passes_limit(side.state.ledger)),
-        };
+        let is_barred = bundle.replaces.as_ref().is_some_and(|key| self.live_now(account, key).is_none())
+            || ledger_beyond(bundle, self.rooms(account), &self.replaced_units(account, bundle)).is_some();
         let digest = |pool: &PoolRef| if let PoolRef::Digest(digest) = pool { Some(*digest) } else { None };
         let pools = Vec::from_iter(bundle.pools.iter().map_while(digest));
         is_barred || leg_beyond(bundle, &pools, &self.limiting_caps(account, bundle, holdings)).is_some()
     }
 
-    /// Those of the pools in `holdings` whose caps some choice of the booking would pass.
+    /// The account's limits, and the caps of the pools in `holdings`, that some choice of the booking would pass.
     pub fn limiting_caps(&self, account: &str, bundle: &Bundle, holdings: &Holdings) -> Headrooms<PoolDigest> {
         let mut wanted = BTreeMap::<_, BTreeMap<u8, usize>>::new();
         for (choice, references) in bundle.options() {
@@ -149,18 +151,18 @@ impl Inventory {
                 *most = choice.want.count().max(*most);
             }
         }
-        let mut replaced = self.replaced_units(account, bundle);
-        let headroom = |(&(ledger, digest), holding): (&(LedgerId, PoolDigest), &Holding)| {
+        let by_digest = |((ledger, pool), units)| Some(((ledger, self.side(ledger)?.state.pools.digest(pool)), units));
+        let old = BTreeMap::from_iter(self.replaced_units(account, bundle).into_iter().filter_map(by_digest));
+        let room = |(&(ledger, digest), holding): (&(LedgerId, PoolDigest), &Holding)| {
             let side = &self.side(ledger)?.state;
-            let pool = side.pools.find(&digest)?;
-            let may_hold = side.cap_of(pool)?.saturating_sub(holding.elsewhere);
-            let old = replaced.remove(&(ledger, pool)).unwrap_or_default();
-            let holds = old.len().max(holding.here as usize);
-            let headroom = Headroom::new(may_hold as usize, holds, old, bundle.hold_ms.0 > 0);
-            let most = wanted.get(&(ledger, digest))?.values().sum();
-            (!headroom.has_room_for(most)).then_some(((ledger, digest), headroom))
+            let may_hold = side.cap_of(side.pools.find(&digest)?)?.saturating_sub(holding.elsewhere);
+            let holds = old.get(&(ledger, digest)).map_or(0, Units::len).max(holding.here as usize);
+            Some(((ledger, digest), (may_hold as usize).saturating_sub(holds)))
         };
-        holdings.iter().filter_map(headroom).collect()
+        let (caps, limits) = (holdings.iter().filter_map(room).collect(), limits(bundle, self.rooms(account)));
+        let mut headrooms = Headrooms::new(caps, limits, old, bundle.hold_ms.0 > 0);
+        headrooms.caps.retain(|pool, room| wanted.get(pool).is_some_and(|legs| *room < legs.values().sum()));
+        headrooms
     }
 
     /// Adds to [`Inventory::own_supply`] what the recent blocks may yet give back.

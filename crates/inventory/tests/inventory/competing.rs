@@ -151,6 +151,21 @@ fn listed(set: u8) -> Vec<u16> {
     (0..UNITS).filter(|unit| set >> unit & 1 == 1).collect()
 }
 
+fn option((pools, wish): &Choice) -> Value {
+    let pools: Vec<_> = pools.iter().map(|&pool| POOLS[pool]).collect();
+    match *wish {
+        Wish::Count(count) => json!({"pools": pools, "count": count}),
+        Wish::Same(count) => json!({"pools": pools, "count": count, "same_units": true}),
+        Wish::Units(set) => json!({"pools": pools, "units": listed(set)}),
+    }
+}
+
+/// What may be left of any of these stocks once a leg is served.
+fn after(states: BTreeSet<Stock>, leg: impl AsRef<[Choice]>) -> BTreeSet<Stock> {
+    let ways: Vec<_> = leg.as_ref().iter().flat_map(ways).collect();
+    states.iter().flat_map(|&free| ways.iter().filter_map(move |&way| less(free, way))).collect()
+}
+
 fn any_choice() -> impl Strategy<Value = Choice> {
     let wish = prop_oneof![
         (1..3usize).prop_map(Wish::Count),
@@ -171,20 +186,8 @@ proptest! {
     ) {
         let units = stock.map(|set| Units::from_iter(listed(set)).to_string());
         let mut world = world_with(&std::array::from_fn::<_, 3, _>(|at| (POOLS[at], &units[at][..])), rules);
-        let option = |(pools, wish): &Choice| {
-            let pools: Vec<_> = pools.iter().map(|&pool| POOLS[pool]).collect();
-            match *wish {
-                Wish::Count(count) => json!({"pools": pools, "count": count}),
-                Wish::Same(count) => json!({"pools": pools, "count": count, "same_units": true}),
-                Wish::Units(set) => json!({"pools": pools, "units": listed(set)}),
-            }
-        };
         let outcome = world.send(booking("k", &legs.iter().map(|leg| leg.iter().map(option).collect()).collect::<Vec<_>>()));
 
-        let after = |states: BTreeSet<Stock>, leg: &Vec<Choice>| {
-            let ways: Vec<_> = leg.iter().flat_map(ways).collect();
-            states.iter().flat_map(|&free| ways.iter().filter_map(move |&way| less(free, way))).collect()
-        };
         let is_possible = !legs.iter().fold(BTreeSet::from([stock]), after).is_empty();
         prop_assert_ne!(outcome.reason, Some(Reason::TooComplex));
         prop_assert_eq!(outcome.status == Status::Committed, is_possible);
@@ -192,7 +195,7 @@ proptest! {
         let in_order = legs.iter().try_fold(stock, |free, leg| leg.iter().flat_map(ways).find_map(|way| less(free, way)));
         let mut states = BTreeSet::from([stock]);
         let mut first_option = |number: usize| {
-            let with = |option: &Choice| after(states.clone(), &vec![option.clone()]);
+            let with = |option: &Choice| after(states.clone(), [option.clone()]);
             let option = legs[number].iter().find(|own| !legs[number + 1..].iter().fold(with(own), after).is_empty()).unwrap();
             states = with(option);
             option
@@ -202,10 +205,81 @@ proptest! {
             let held = |pool| outcome.holds.iter().filter(move |hold| usize::from(hold.leg) == number && hold.pool == pool);
             let taken = POOLS.map(|pool| held(pool).flat_map(|hold| &hold.units).map(|unit| 1 << unit).sum());
             prop_assert!(leg.iter().flat_map(ways).any(|way| way == taken));
-prop_assert!(in_order.is_some() || ways(first_option(number)).contains(&taken));
+            prop_assert!(in_order.is_some() || ways(first_option(number)).contains(&taken));
             free = less(free, taken).expect("a unit is held twice, or was never there");
         }
         let left = POOLS.map(|pool| world.chain("hotel").pool(HOTEL, pool)[0].clone());
         prop_assert_eq!(left, free.map(|set| Units::from_iter(listed(set)).to_string()));
+    }
+
+    #[test]
+    fn a_held_replacement_is_refused_only_if_no_choice_is_within_its_caps(
+        stock in prop::array::uniform3(prop_oneof![1..16u8, Just(15)]),
+        old in prop::array::uniform3(1..16u8),
+        legs in prop::collection::vec(prop::collection::vec(any_choice(), 1..3), 1..4),
+        room in 0..5u32,
+        room_in_a in prop::option::of(0..3u32),
+    ) {
+        let stock: Stock = std::array::from_fn(|at| stock[at] | old[at]);
+        let units = stock.map(|set| Units::from_iter(listed(set)).to_string());
+        let mut world = world_with(&std::array::from_fn::<_, 3, _>(|at| (POOLS[at], &units[at][..])), Rules::V3);
+        if let Some(room) = room_in_a {
+            crate::pulling::set_rules(&mut world, &["a"], json!({"max_per_account": old[0].count_ones() + room}));
+        }
+        let own = Vec::from_iter((0..3).map(|at| json!([option(&(vec![at], Wish::Units(old[at])))])));
+        prop_assert_eq!(world.send(booking("old", &own)).reason, None);
+        limit(&mut world, old.iter().map(|set| set.count_ones()).sum::<u32>() + room);
+        let new = booking("new", &Vec::from_iter(legs.iter().map(|leg| leg.iter().map(option).collect())));
+        let outcome = world.send(held_in_place_of_old(new));
+
+        let is_within = |left: Stock| {
+            let added: [u32; 3] = std::array::from_fn(|at| (stock[at] & !left[at] & !old[at]).count_ones());
+            added.iter().sum::<u32>() <= room && room_in_a.is_none_or(|room| added[0] <= room)
+        };
+        let possible = legs.iter().fold(BTreeSet::from([stock]), after);
+        let taken = |pool| outcome.holds.iter().filter(move |hold| hold.pool == pool).flat_map(|hold| &hold.units);
+        let left = less(stock, POOLS.map(|pool| taken(pool).map(|unit| 1 << unit).sum())).unwrap();
+        match outcome.reason {
+            None => prop_assert!(possible.contains(&left) && is_within(left)),
+            Some(Reason::AccountLimit | Reason::MaxPerAccount) => prop_assert!(!possible.into_iter().any(is_within)),
+            Some(_) => prop_assert!(possible.is_empty()),
+        }
+    }
+}
+
+fn limit(world: &mut World, max_units: u32) {
+    world.send(
+        json!({"op": "limit_account", "key": "l", "ledger": "hotel", "account": ACCOUNT, "max_units": max_units}),
+    );
+}
+
+fn held_in_place_of_old(booking: Value) -> Value {
+    with(with(booking, "replaces", "old"), "hold_ms", 60_000)
+}
+
+#[test]
+fn one_ledgers_limit_has_no_say_in_a_held_replacements_units_on_another() {
+    for (field, want, seat) in [("units", json!([9]), 9), ("count", json!(1), 0)] {
+        let mut world = World::stocked();
+        limit(&mut world, 1);
+        let [room, seats] =
+            [("hotel", "room"), ("rail", "seat")].map(|(ledger, pool)| json!({"ledger": ledger, "pools": [pool]}));
+        let legs = [with(room.clone(), "units", vec![1]), with(seats.clone(), "units", vec![5])];
+        world.send(json!({"op": "book", "key": "old", "legs": legs}));
+        let new = json!({"op": "book", "key": "new", "legs": [with(room, "count", 1), with(seats, field, want)]});
+        assert_eq!(units(&world.send(held_in_place_of_old(new))), [[1], [seat]]);
+    }
+}
+
+#[test]
+fn the_largest_party_can_hold_a_longer_stay_whatever_room_its_limit_leaves() {
+    let nights = Vec::from_iter((0..31).map(|night| format!("n{night}")));
+    for changed in [0, 5, 15] {
+        let mut world = world_with(&Vec::from_iter(nights.iter().map(|night| (&night[..], "0-99"))), Rules::V3);
+        world.send(booking("old", &[json!([{"pools": nights[..30], "units": Vec::from_iter(50..66)}])]));
+        limit(&mut world, 31 * 16 + 30 * u32::from(changed));
+        let new = booking("new", &[json!([{"pools": nights, "count": 16, "same_units": true}])]);
+        let rooms = Vec::from_iter((0..changed).chain(50..66 - changed));
+        assert_eq!(units(&world.send(held_in_place_of_old(new))), vec![rooms; 31]);
     }
 }

@@ -296,10 +296,12 @@ fn a_gateways_word_that_no_pull_can_help_holds_only_under_the_rules_that_it_saw(
     let mut world = World::stocked();
     set_rules(&mut world, &["room"], json!({"shared": true, "min_pools": 2}));
     let (op, (key, mut bundle)) = (trip("a", 11), compile(&trip("a", 11)));
-    let before = world.main().app.rules_digest(&bundle);
+    let before = world.main().app.grounds(ACCOUNT, &bundle, false).rules;
     set_rules(&mut world, &["room"], json!({"shared": true}));
     let chain = world.main();
-    for (rules, status) in [(before, Status::Pending), (chain.app.rules_digest(&bundle), Status::Refused)] {
+    for (rules, status) in
+        [(before, Status::Pending), (chain.app.grounds(ACCOUNT, &bundle, false).rules, Status::Refused)]
+    {
         let (held, grounds) = (Some(Vec::new()), Some(Grounds { rules, is_capped: false }));
         bundle.advice = Some(Advice { held, grounds, ..Advice::default() }.into());
         let entry = batch(chain, &[Command { key: key.clone(), body: Body::Book(bundle.clone()) }]);
