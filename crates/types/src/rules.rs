@@ -302,6 +302,11 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Each suspension has its own room. Under `V2` it had what the last had left, unless the account had written in between.
+    pub fn suspensions_start_afresh(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// A hold on a retired pool can't be confirmed. It used to be possible.
     pub fn retiring_bars_confirmation(self) -> bool {
         self >= Rules::V2

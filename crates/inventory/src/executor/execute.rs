@@ -146,6 +146,7 @@ impl Inventory {
                 market.expire();
             }
             market.find_owners();
+            market.end_suspensions();
         }
         let mut footprint = Footprint::default();
         if parts.len() < self.sides.len() && rules.lets_holds_lapse() {

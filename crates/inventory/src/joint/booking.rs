@@ -169,6 +169,22 @@ impl Market<'_> {
         }
     }
 
+    /// At the start of a joint block: forgets what accounts have stored during suspensions that are over.
+    pub fn end_suspensions(&mut self) {
+        let summary = &mut self.book.summary;
+        if !summary.rules.suspensions_start_afresh() || summary.v2.usage.iter().all(|own| own.bytes_suspended == 0) {
+            return;
+        }
+        for (name, &number) in summary.accounts.iter() {
+            let mut standings = self.sides.iter().filter_map(|side| side.state.summary.authority.accounts.get(name));
+            if let Some(usage) = summary.v2.usage.get_mut(number as usize).filter(|own| own.bytes_suspended > 0)
+                && !standings.any(|account| account.suspended)
+            {
+                usage.bytes_suspended = 0;
+            }
+        }
+    }
+
     #[inline]
     fn names_withheld_pool(&self, bundle: &Bundle, numbers: &[u32]) -> bool {
         self.sides.iter().map(|side| &side.state).filter(|side| !side.summary.v2.withheld.is_empty()).any(|side| {

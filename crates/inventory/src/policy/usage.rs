@@ -14,7 +14,7 @@ pub struct Usage {
     /// Of the keys that are kept. Those that 0.1.0 stored don't count.
     bytes: u64,
     /// Added during the present suspension.
-    bytes_suspended: u64,
+    pub bytes_suspended: u64,
     /// The most units that its bookings have held at once.
     pub units_most: u64,
 }

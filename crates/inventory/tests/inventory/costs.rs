@@ -166,7 +166,7 @@ fn flood(chain: &mut Chain, op: impl Fn(&str) -> Value) -> usize {
 }
 
 fn suspend(world: &mut World, suspended: bool) {
-    let key = suspended.to_string();
+    let key = format!("{suspended} {}", world.main().time_ms);
     world.send(
         json!({"op": "suspend_account", "key": key, "ledger": "hotel", "account": ACCOUNT, "suspended": suspended}),
     );
@@ -192,6 +192,16 @@ fn a_suspended_account_stores_little_and_can_still_cancel() {
     assert_eq!(world.send(amend("cancel", "again", "a")).status, Status::Pending);
     suspend(&mut world, false);
     assert_eq!(world.send(trip("c", 1)).status, Status::Committed);
+}
+
+#[test]
+fn a_second_suspension_has_room_of_its_own() {
+    let mut world = cramped(64 << 20);
+    for _ in 0..2 {
+        suspend(&mut world, true);
+        assert!((400..800).contains(&flood(world.main(), |key| trip(key, 1))));
+        suspend(&mut world, false);
+    }
 }
 
 #[test]
