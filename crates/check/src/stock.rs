@@ -97,6 +97,10 @@ impl<'a> Origins<'a> {
         self.all_units(pool).map(|units| units.len())
     }
 
+    pub fn allows_other_clients(&self) -> bool {
+        self.scope != Scope::All
+    }
+
     pub fn has_rules(&self) -> bool {
         !self.inventory.ruled.is_empty()
     }

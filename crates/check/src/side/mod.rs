@@ -1,5 +1,6 @@
 //! Replays one ledger's items in one partition, in the order that the answers claim.
 
+mod limits;
 mod reads;
 mod retirement;
 mod search;
@@ -17,6 +18,7 @@ use crate::name::Name;
 use crate::order::Sighting;
 use crate::pool_state::{Arrival, PoolState, Window};
 use crate::report::{Promise, Report};
+use crate::rulebook::Orders;
 use crate::stock::{Origins, Pool};
 
 /// Why a pool's free units may come and go. `sharing` judges what all partitions have of it together.
@@ -63,8 +65,8 @@ pub struct Side<'a> {
     sharers: HashMap<(Name, u32), usize>,
     /// When the first unanswered move of every pool was sent.
     blurred_ms: f64,
-    /// When the ledger's first limit on an account was sent.
-    limited_ms: f64,
+    /// The ledger's limits, by account.
+    limits: HashMap<Option<Name>, Orders<'a>>,
     /// When the newest bundle so far was sent.
     bundled_ms: f64,
     /// The bookings that wanted each pool from which units were moved.
@@ -132,7 +134,7 @@ impl<'a> Side<'a> {
             holders: HashMap::default(),
             sharers: HashMap::default(),
             blurred_ms: f64::INFINITY,
-            limited_ms: f64::INFINITY,
+            limits: HashMap::default(),
             bundled_ms: f64::NEG_INFINITY,
             contenders: HashMap::default(),
             cursors: HashMap::default(),
@@ -152,7 +154,7 @@ impl<'a> Side<'a> {
                 self.expect_retirement(write);
             }
             if write.op.op == Kind::LimitAccount && write.op.ledger == self.ledger && write.may_count() {
-                self.limited_ms = self.limited_ms.min(write.sent_ms);
+                self.limits.entry(write.op.account).or_default().push(write);
             }
             if matches!(write.op.op, Kind::Close | Kind::SetRules)
                 && write.op.ledger == self.ledger
@@ -180,6 +182,7 @@ impl<'a> Side<'a> {
                 }
             }
         }
+        self.limits.values_mut().for_each(|orders| orders.sort_by_key(|order| order.place));
         let reads = history.reads.iter().filter(|read| read.chain == chain);
         self.cursors = search::cursors(reads.clone());
         self.events.extend(reads.map(|read| (Place::end_of(read.height), Event::Read(read))));

@@ -77,7 +77,7 @@ impl Side<'_> {
 
     fn check_choice(&mut self, number: usize, op: &Request, leg: &Leg, chosen: usize, holds: &[&Hold]) {
         for (position, option) in leg.options[..chosen].iter().enumerate() {
-            let was_free = self.is_surely_available(option, &[]);
+            let was_free = self.is_surely_available(option, &[]) && !self.may_bar_option(number, option, holds);
             self.infer(&option.pools, Promise::LowestUnits, !was_free, || {
                 format!("{:?} passed over option {position}, which was free", op.key)
             });
@@ -89,16 +89,16 @@ impl Side<'_> {
         for hold in holds {
             let pools = if option.same_units { &option.pools[..] } else { std::slice::from_ref(&hold.pool) };
             let taken: RoaringBitmap = holds.iter().filter(|h| h.pool == hold.pool).flat_map(|h| h.set()).collect();
-            // Under a limit, a held replacement may keep its original's units in place of lower ones.
-            let may_keep = self.limited_ms <= self.window.latest_ms;
-            let is_kept = |unit: &u32| may_keep && self.sharers.get(&(hold.pool, *unit)) == Some(&number);
-            let highest = taken.iter().rfind(|unit| !is_kept(unit)).unwrap_or_default();
-            let below = self.pool_states[&hold.pool].free.range(..highest);
+            let below = self.pool_states[&hold.pool].free.range(..taken.max().unwrap_or_default());
             let is_free_in_all = |unit: &u32| pools.iter().all(|pool| self.pool_states[pool].free.contains(*unit));
-            let lower = below.filter(|unit| !taken.contains(*unit)).find(is_free_in_all);
-            self.infer(pools, Promise::LowestUnits, lower.is_none(), || {
-                let lower = lower.unwrap_or_default();
-                format!("{:?} took unit {highest} of {} while unit {lower} was free", op.key, hold.pool)
+            let lower = below.filter(|unit| !taken.contains(*unit)).find(is_free_in_all).unwrap_or(u32::MAX);
+            let higher = taken.range(lower..).rfind(|&unit| {
+                let saved = pools.iter().filter(|&&pool| self.is_kept(number, pool, unit)).count();
+                !self.may_lack_room(number, saved as u64)
+            });
+            self.infer(pools, Promise::LowestUnits, higher.is_none(), || {
+                let higher = higher.unwrap_or_default();
+                format!("{:?} took unit {higher} of {} while unit {lower} was free", op.key, hold.pool)
             });
         }
     }

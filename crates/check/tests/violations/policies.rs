@@ -102,6 +102,64 @@ fn a_cap_binds() {
 }
 
 #[test]
+fn a_held_replacement_passes_over_what_is_free_only_if_its_own_limit_demands_that() {
+    let limit = |height, account: &str, max_units: Option<u32>| {
+        hotel_says("limit_account", height, json!({"account": account, "max_units": max_units}))
+    };
+    let change = |room| with(book("new", 4, &[room], &[0]), json!({"op": {"replaces": "old"}}));
+    let held = |room| with(change(room), json!({"op": {"hold_ms": 60_000}, "outcome": {"expires_ms": 1_060_000}}));
+    let mut second_option = held(1);
+    let options = [0, 1].map(|room| json!({"pools": ["room"], "units": [room]}));
+    second_option["op"]["legs"][0] = json!({"ledger": "hotel", "any_of": options});
+    let broken = |scope, between: &[Value], change: &Value| {
+        let before = [book("a", 1, &[0], &[0]), book("old", 2, &[1], &[1]), about("cancel", "a", 3, "released")];
+        judge_in(scope, &stocked(&by_tours(&[&before, between, std::slice::from_ref(change)].concat()))).broken()
+    };
+    let [tight, loose] = [1, 2].map(|max_units| [limit(2, "tours", Some(max_units))]);
+    for keeps in [held(1), second_option] {
+        assert_eq!(broken(Scope::All, &tight, &keeps), []);
+        assert_eq!(broken(Scope::All, &loose, &keeps), [Promise::LowestUnits]);
+        // The account may have units that the history doesn't show.
+        assert_eq!(broken(Scope::Stocked, &loose, &keeps), []);
+        let mut unanswered = pending(book("b", 0, &[0], &[0]));
+        (0..2).for_each(|leg| unanswered["op"]["legs"][leg]["pools"] = json!(["other"]));
+        assert_eq!(broken(Scope::All, &[loose[0].clone(), unanswered], &keeps), []);
+        for no_limit in [
+            &[][..],
+            &[limit(2, "rival", Some(1))],
+            &[with(tight[0].clone(), json!({"op": {"ledger": "rail", "max_units": 2}}))],
+            &[tight[0].clone(), limit(3, "tours", None)],
+        ] {
+            assert_eq!(broken(Scope::Stocked, no_limit, &keeps), [Promise::LowestUnits]);
+        }
+    }
+    for wrong in [held(2), change(1)] {
+        assert_eq!(broken(Scope::Stocked, &tight, &wrong), [Promise::LowestUnits]);
+    }
+}
+
+#[test]
+fn a_room_that_a_limit_makes_a_held_extension_keep_need_not_be_the_lowest_on_the_added_night() {
+    let stay = |key, height, leg: Value, nights: &[&str]| {
+        let mut line = book(key, height, &[1], &[0]);
+        line["op"]["legs"][0] = with(json!({"ledger": "hotel", "pools": nights}), leg);
+        let rooms = nights.iter().map(|night| json!({"leg": 0, "ledger": "hotel", "pool": night, "units": [1]}));
+        line["outcome"]["holds"] = rooms.chain([line["outcome"]["holds"][1].clone()]).collect();
+        line
+    };
+    let held = json!({"op": {"replaces": "old", "hold_ms": 60_000}, "outcome": {"expires_ms": 1_060_000}});
+    for (max_units, broken) in [(2, vec![]), (3, vec![Promise::LowestUnits])] {
+        let lines = [
+            stock("s3", "hotel", "next", "0-3", 2),
+            hotel_says("limit_account", 3, json!({"account": "tours", "max_units": max_units})),
+            stay("old", 1, json!({"units": [1]}), &["room"]),
+            with(stay("new", 2, json!({"count": 1, "same_units": true}), &["room", "next"]), held.clone()),
+        ];
+        assert_eq!(judge_in(Scope::All, &stocked(&by_tours(&lines))).broken(), broken);
+    }
+}
+
+#[test]
 fn a_key_that_was_rotated_out_signs_nothing() {
     let admit = hotel_says("admit_account", 2, json!({"account": "tours", "identities": ["new"]}));
     let rotate = hotel_says("rotate_operator", 2, json!({"identities": ["new"]}));
