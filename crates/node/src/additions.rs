@@ -24,7 +24,7 @@ pub(crate) struct Sighting {
     epoch: Epoch,
     /// The block that began the epoch. A recovery from an older one uses its number again.
     handover: Option<Hash>,
-    /// The last place in the directory for which the ledger had approved any addition.
+    /// The highest place in the directory for which the ledger may have approved any addition.
     approved: Option<PartitionId>,
 }
 
@@ -34,7 +34,7 @@ impl Sighting {
             ledger,
             epoch: replica.sets().latest(ledger).id.epoch,
             handover: replica.sets().last_handover(ledger).map(|handover| handover.header.hash()),
-            approved: replica.app().last_approval(ledger).map(|(partition, ..)| partition),
+            approved: replica.app().highest_approval(ledger),
         }
     }
 

@@ -58,6 +58,24 @@ fn it_does_so_even_if_the_approval_is_then_given_again() {
 }
 
 #[test]
+fn it_does_so_even_if_the_ledgers_had_gone_back_to_the_addition_before() {
+    let mut site = Site::up(&["a", "b", "c", "d"]);
+    site.local("keygen operator tram").ok();
+    site.run("account", "ledger add tram b=1 --cards tram.operator.card.json").ok();
+    approve_by_all(&site, "tram.proposal.json", &["hotel", "rail"], "");
+    let (config, keys) = (site.read("gateway.gateway.toml"), "[operator_keys]\ntram = 'tram.operator.key'");
+    site.write("gateway.gateway.toml", config.replace("[operator_keys]", keys));
+    install(&site, "tram.proposal.json").ok();
+    site.write("../tram.token", site.local("token add --file tokens.toml --operator tram").ok().out);
+    site.await_log(GATEWAY, "the network has grown");
+    approve_ferry(&site);
+    approve_by_all(&site, "ferry.proposal.json", &["tram"], "");
+    approve_by_all(&site, "tram.proposal.json", &["hotel", "rail"], " --replace");
+    replace_machine(&mut site);
+    assert_eq!(standing_in_ferry(&site), "Lost");
+}
+
+#[test]
 fn a_disk_that_had_caught_up_before_the_approval_has_never_voted_there() {
     let mut site = Site::up(&["a", "b", "c", "d"]);
     replace_machine(&mut site);

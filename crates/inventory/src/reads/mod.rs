@@ -139,6 +139,15 @@ impl Inventory {
         Some((partition, addition, sets.filter(is_current).unwrap_or_default()))
     }
 
+    /// A place in the directory beyond which a base chain has never approved anything. Under rules that keep no record of
+    /// the approvals that were given up, any may have been.
+    pub fn highest_approval(&self, ledger: LedgerId) -> Option<PartitionId> {
+        let summary = &self.side(ledger)?.decided().summary;
+        let given_up =
+            if summary.rules.forgets_abandoned_partners() { summary.given_up } else { Some(PartitionId::MAX) };
+        given_up.max(Some(summary.v2.approved?.0))
+    }
+
     /// Whether the ledger has decided a joint block here. Until then no booking can have been committed.
     pub fn has_traded(&self, ledger: LedgerId) -> bool {
         self.side(ledger).is_none_or(|side| self.book.height(&side.decided().summary.book) != Some(0))

@@ -81,6 +81,9 @@ impl Side {
             self.sending.remove(partition);
             self.add_channel(Added(alone, false));
         }
+        if self.summary.rules.forgets_abandoned_partners() {
+            self.summary.given_up = self.summary.given_up.max(given_up);
+        }
         self.summary.v2.approved = Some(place);
         Ok(())
     }

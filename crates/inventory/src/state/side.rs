@@ -99,6 +99,8 @@ pub struct SideSummary {
     pub rewinds: Rewinds,
     /// On a base chain, by pool, the units that a recovery has closed and no reopening has named since.
     pub doubtful_units: Tree<u32, Units>,
+    /// On a base chain, the highest place in the directory for which it has given up an approval.
+    pub given_up: Option<PartitionId>,
     /// Of the operator's batches, and of accounts' pulls.
     pub replays: Replays,
     /// Only a mirror has any.
@@ -184,6 +186,7 @@ impl Side {
             solo_owners: None,
             rewinds: Rewinds::default(),
             doubtful_units: Tree::default(),
+            given_up: None,
             replays: Replays::default(),
             departures: Departures::default(),
             told_limits: Tree::default(),
