@@ -3,6 +3,7 @@
 mod access;
 mod cluster;
 mod floods;
+mod hearsay;
 mod memory;
 mod operations;
 mod outages;

@@ -4,6 +4,7 @@
 //! *watches*: it calls its leader now and then, and calls the roll if the answers give it a doubt.
 
 mod attendant;
+mod hearsay;
 mod inquiry;
 mod verdict;
 
@@ -15,6 +16,7 @@ use chimera_node::roll::{Call, Presence, RollCall};
 use chimera_types::{Identity, LedgerId, SetId};
 
 use self::attendant::{Attendant, LEADERS_PER_LEDGER, WATCH_INTERVAL_MS, attendance, seats};
+use self::hearsay::Hearsay;
 use self::inquiry::Inquirer;
 use self::verdict::{Answer, Verdict};
 use crate::router::{Roll, Statements};
@@ -60,8 +62,7 @@ pub(super) struct Roster {
     watch_due_ms: u64,
     watch_turn: usize,
     doubted_ms: Option<u64>,
-    /// The leader's last answer said that it doesn't know this gateway.
-    was_unknown: bool,
+    hearsay: Hearsay,
     pub findings: Findings,
 }
 
@@ -135,7 +136,7 @@ impl Roster {
         if Some(from) != context.shared.identity() {
             context.shared.health.note_answer();
         }
-        if presence.caller_has_twin {
+        if presence.caller_has_twin && self.hearsay.on_word_of_twin(from, context) {
             context.shared.health.note_twin();
         }
         let doubt_ms = round_trip_ms / 2;
@@ -261,12 +262,9 @@ impl Roster {
         }
         let alone = attendance(context.replica.sets().latest(ledger), |validator| Some(*validator) == me);
         self.findings.needs_others = alone.spare_weight < 0;
-        let of_leader = self.heard.get(&leader).map(|answer| &answer.presence);
-        // A gateway that is turned away learns of no new leader, so it goes by the others while that one is silent.
-        let is_known_to_others = self.heard.values().map(|answer| answer.presence.knows_caller).max();
-        let is_unknown = of_leader.map(|presence| presence.knows_caller).or(is_known_to_others) == Some(false);
-        self.findings.is_unknown = std::mem::replace(&mut self.was_unknown, is_unknown) && is_unknown;
+        self.findings.is_unknown = self.hearsay.is_unknown(&self.heard, context);
 
+        let of_leader = self.heard.get(&leader).map(|answer| &answer.presence);
         let quorate = of_leader.and_then(|presence| presence.attendance).filter(|counted| counted.spare_weight >= 0);
         if let Some(counted) = quorate.filter(|_| watches) {
             (self.findings.attendance, self.findings.is_out_of_reach) = (Some((ledger, counted)), false);
@@ -280,6 +278,7 @@ impl Roster {
         let asked = || others.iter().cycle().skip(self.watch_turn % others.len().max(1)).copied();
         let has_answered = |peer: Identity| self.heard.contains_key(&peer);
         let (count, step) = match Some(leader) == me {
+            _ if self.hearsay.wants_second_opinions(now_ms) => (others.len(), 0),
             true if asked().next().is_none_or(has_answered) => (1, 0),
             false if has_answered(leader) => (0, 0),
             _ => (LEADERS_PER_LEDGER, LEADERS_PER_LEDGER),
