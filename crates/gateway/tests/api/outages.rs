@@ -148,6 +148,8 @@ fn a_read_with_the_certificate_of_an_operators_write_has_what_that_did_in_other_
     cluster.start_gateway("behind", |_| {});
     cluster.await_ready("behind");
     cluster.cut_off(&["behind"]);
+    let latest = with(read_rooms(SHARED), json!({"consistency": "latest", "wait_ms": 200}));
+    eventually("the cut holds", || cluster.post("behind", ACCOUNT, &latest).error.is_some());
     let revoke = json!({"op": "revoke", "key": "flood", "ledger": "hotel", "pools": ["room"], "reason": "flood"});
     let home = json!({"op": "move", "key": "home", "ledger": "hotel", "pools": ["room"], "units": [9], "from": SHARED, "to": "hotel"});
     let booking = json!({"op": "read_booking", "partition": SHARED, "booking": "trip"});
