@@ -1,14 +1,14 @@
 //! The blocks that a leader owes although no entry calls for them. The leader makes them, and voters wait for them, by
 //! the same rules. Voters only ask a little less, since their clocks and their counts of the quota differ from the leader's.
 
+use std::ops::Range;
+
 use chimera_types::{Application, Ballot, CLOCK_TOLERANCE_MS, Height, LedgerId};
 
 use crate::acceptor::Chains;
 use crate::facts::Facts;
 use crate::safety::settling::settleable;
 use crate::safety::tree::Node;
-
-const VERDICT_ATTEMPTS_MAX: usize = 2;
 
 /// Who asks what is owed.
 #[derive(Clone, Copy)]
@@ -35,38 +35,32 @@ impl Facts<'_> {
     /// Whether a solo ballot must record a verdict on top of `tip`. Until it does, the holds of the last joint blocks
     /// can't lapse, and the units that those blocks freed can't leave.
     pub fn owes_verdict(&self, ballot: &Ballot, tip: &Node, asker: Asker) -> bool {
-        let (ledger, draft) = (ballot.sets[0].ledger, tip.draft());
-        (!ballot.is_joint() && draft.links.len() == 1 && self.pacemaker.is_fruitful(ledger))
-            && self.affords_empty_blocks(ledger, asker)
-            && settleable(self.chain, draft, tip) > draft.settled
-            && !self.have_verdicts_failed(ledger, tip)
+        self.affords_empty_blocks(ballot.sets[0].ledger, asker) && self.open_verdict(ballot, tip).is_some()
     }
 
-    /// The height that a ledger's decided block has settled, if voters wait for its leader to settle more.
-    pub fn awaited_verdict_above(&self, ledger: LedgerId) -> Option<Height> {
-        let decided = self.chain.tree().get(&self.chain.decided(ledger).1)?;
-        self.owes_verdict(&self.ballot(ledger), decided, Asker::Voter).then_some(decided.draft().settled)
+    /// From the height that a ledger's decided block has settled to the one that its solo round could.
+    pub fn unrecorded_verdict(&self, ledger: LedgerId) -> Option<Range<Height>> {
+        self.open_verdict(&self.ballot(ledger), self.chain.tree().get(&self.chain.decided(ledger).1)?)
+    }
+
+    fn open_verdict(&self, ballot: &Ballot, tip: &Node) -> Option<Range<Height>> {
+        let (ledger, draft) = (ballot.sets[0].ledger, tip.draft());
+        let is_solo = !ballot.is_joint() && draft.links.len() == 1 && self.pacemaker.is_fruitful(ledger);
+        let open = is_solo.then(|| draft.settled..settleable(self.chain, draft, tip));
+        open.filter(|open| !open.is_empty() && !self.pacemaker.is_verdict_hopeless(self.cx, ledger, draft.settled))
     }
 
     /// A Byzantine partner can keep some validators from believing a verdict. So after a failed solo round the leader
-    /// gets a block decided first, and once verdicts have failed repeatedly it leaves them to the merge.
+    /// gets a block decided first, and once the verdict has failed under a correct leader it is left to the merge.
     pub fn is_wary_of_verdicts(&self, ballot: &Ballot, parent: &Node) -> bool {
-        let ledger = ballot.sets[0].ledger;
-        ballot.round > 1 && (!self.pacemaker.is_fruitful(ledger) || self.have_verdicts_failed(ledger, parent))
-    }
-
-    fn have_verdicts_failed(&self, ledger: LedgerId, parent: &Node) -> bool {
-        let (tree, settled) = (self.chain.tree(), parent.draft().settled);
-        let failed = |node: &&Node| {
-            let [link] = node.draft().links[..] else { return false };
-            let below = || tree.get(&link.parent).map(|below| below.draft().settled);
-            link.set.ledger == ledger && node.draft().settled > settled && below() == Some(settled)
-        };
-        tree.nodes().filter(failed).count() >= VERDICT_ATTEMPTS_MAX
+        let (ledger, pacemaker) = (ballot.sets[0].ledger, self.pacemaker);
+        ballot.round > 1
+            && (!pacemaker.is_fruitful(ledger)
+                || pacemaker.is_verdict_hopeless(self.cx, ledger, parent.draft().settled))
     }
 
     /// A restricted ledger keeps its quota for bringing items home, and those blocks do what has fallen due.
-    fn affords_empty_blocks(&self, ledger: LedgerId, asker: Asker) -> bool {
+    pub fn affords_empty_blocks(&self, ledger: LedgerId, asker: Asker) -> bool {
         match asker {
             Asker::Leader => !self.quota.is_restricted(ledger),
             Asker::Voter => !self.quota.may_be_restricted(ledger),

@@ -9,6 +9,7 @@ use crate::Standing;
 use crate::acceptor::Chains;
 use crate::context::Context;
 use crate::durations::DORMANT_AFTER;
+use crate::duties::Asker;
 use crate::executor::Executor;
 use crate::followers::Followers;
 use crate::mempool::{Mempool, Route};
@@ -184,7 +185,8 @@ impl Facts<'_> {
             stands_by: self.overlay.stands_by(cx, &ballot),
             undecided: self.has_undecided(app, mempool, ledger),
             omitted_since: mempool.watched_since(ledger, ballot.is_joint()),
-            awaited_verdict_above: self.awaited_verdict_above(ledger),
+            unrecorded_verdict: self.unrecorded_verdict(ledger),
+            affords_empty_blocks: self.affords_empty_blocks(ledger, Asker::Voter),
             refusing_since: self.offers.refusing_since(&ballot),
             restarted: (is_ready || cx.mine().iter().all(is_due)) && self.voter.is_spent(ledger, &ballot),
             lag: self.overlay.lag(cx, &ballot),

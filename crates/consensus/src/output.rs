@@ -157,6 +157,8 @@ pub enum TimeoutReason {
     EntryOmitted,
     #[error("the leader doesn't record which blocks are committed")]
     VerdictOmitted,
+    #[error("the leader keeps asking for needless snapshots")]
+    NeedlessSnapshots,
     #[error("the leader's blocks are too old, or on a dead fork")]
     BlocksRefused,
     #[error("a partner has no quorum present")]

@@ -112,7 +112,7 @@ impl Pacemaker {
             (pace.service.has_crowded_out && now >= pace.entered_at + TENURE_MIN, TimeoutReason::EntryOmitted),
             // The leader may have had to ask for it.
             (
-                pace.awaited_verdict.is_some_and(|(_, since)| expired(since + VERDICT_QUESTION_LIFETIME)),
+                pace.verdict.awaited_since().is_some_and(|since| expired(since + VERDICT_QUESTION_LIFETIME)),
                 TimeoutReason::VerdictOmitted,
             ),
             // Unless others have made a polka of them, only a new leader's blocks will do, however slow everyone is.
@@ -150,8 +150,7 @@ impl Pacemaker {
         }
         let slow = detector.is_slow(&self.leader(cx, ledger));
         let handoff = pace.handoff.map(|_| TimeoutReason::Handoff);
-        let overstays = pace.service.is_overlong();
-        handoff.or(slow.then_some(TimeoutReason::LeaderSlow)).or(overstays.then_some(TimeoutReason::TenureOver))
+        handoff.or(slow.then_some(TimeoutReason::LeaderSlow)).or(pace.service.objection())
     }
 
     /// Judges one of this validator's ledgers, and casts or repeats its timeout votes. (Rules 2 to 5.)
@@ -164,11 +163,12 @@ impl Pacemaker {
         situation: &Situation,
         aggregators: &[Identity],
     ) {
+        self.slights.review(cx, outbox, detector);
         let (now, pace) = (cx.now.monotonic, self.pace(ledger));
         pace.history.partly_rejoining = situation.partly_rejoining;
         if situation.rejoining {
             (pace.history.rejoining_at, pace.busy_since, pace.doubted_at) = (Some(now), None, None);
-            pace.awaited_verdict = None;
+            pace.verdict.update(situation.unrecorded_verdict.as_ref(), false, now);
             // The view can't go on, so it is changed while the last witnesses are awaited. The next leader may be one.
             let (view, exit) = (pace.view, Exit::first_from(pace.view));
             if situation.restarted
@@ -181,8 +181,7 @@ impl Pacemaker {
         }
         let busy = situation.undecided || pace.owes_block || pace.promised_at.is_some();
         pace.busy_since = pace.busy_since.or(Some(now)).filter(|_| busy);
-        let since = |height| pace.awaited_verdict.filter(|&(above, _)| above == height).unwrap_or((height, now));
-        pace.awaited_verdict = situation.awaited_verdict_above.map(since);
+        pace.verdict.update(situation.unrecorded_verdict.as_ref(), situation.affords_empty_blocks, now);
         pace.rested |= situation.stands_by;
         // A new leader takes a moment to hear from everyone.
         let has_heard_all = now >= pace.entered_at + detector.patience(cx) / 2;

@@ -11,16 +11,19 @@ mod tenure;
 #[cfg(test)]
 mod tests;
 mod timeouts;
+mod verdict_watch;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use chimera_types::{Ballot, Block, Height, Identity, LedgerId, Quorum};
 
 use self::certificates::{TermQuorums, is_credible};
 pub(crate) use self::tenure::Fitness;
-use self::tenure::{Evictions, Service};
+use self::tenure::{Evictions, Service, Slights};
 use self::timeouts::{SKIPS_MAX, Signed, Timeouts};
+use self::verdict_watch::VerdictWatch;
 use crate::context::Context;
 use crate::durations::{BACKOFF_DECAY, TENURE, TENURE_MIN, progress_deadline};
 use crate::peers::FailureDetector;
@@ -50,8 +53,9 @@ pub(crate) struct Situation {
     pub undecided: bool,
     /// Since when the leader has left out an entry that this validator vouches for.
     pub omitted_since: Option<Duration>,
-    /// The settled height, if the leader of a solo round should record a verdict above it.
-    pub awaited_verdict_above: Option<Height>,
+    /// From the settled height to the one that the leader of a solo round could record, and whether it owes a block for that.
+    pub unrecorded_verdict: Option<Range<Height>>,
+    pub affords_empty_blocks: bool,
     /// Since when this validator has refused the leader's blocks as too old, or as on a dead fork.
     pub refusing_since: Option<Duration>,
     /// This validator has come back on the strength of its log, or is about to, and may not vote again in the view.
@@ -111,8 +115,7 @@ struct Pace {
     promised_at: Option<Duration>,
     /// Since when there has been something to decide.
     busy_since: Option<Duration>,
-    /// Above which height a verdict is awaited, and since when. Blocks that leave it out don't restart that wait.
-    awaited_verdict: Option<(Height, Duration)>,
+    verdict: VerdictWatch,
     /// This validator has rested, and so sees no polkas, only the decisions that proposals bring now and then.
     rested: bool,
     service: Service,
@@ -134,12 +137,18 @@ pub(crate) struct Pacemaker {
     paces: BTreeMap<LedgerId, Pace>,
     term_quorums: TermQuorums,
     evictions: Evictions,
+    slights: Slights,
 }
 
 impl Pacemaker {
     pub fn new(cx: &Context) -> Pacemaker {
         let paces = cx.ledgers().iter().map(|&ledger| (ledger, Pace::default())).collect();
-        Pacemaker { paces, term_quorums: TermQuorums::default(), evictions: Evictions::default() }
+        Pacemaker {
+            paces,
+            term_quorums: TermQuorums::default(),
+            evictions: Evictions::default(),
+            slights: Slights::default(),
+        }
     }
 
     /// Keeps only the views, once the log has been replayed.
@@ -200,6 +209,11 @@ impl Pacemaker {
     /// Whether the view has decided a block of its own kind.
     pub fn is_fruitful(&self, ledger: LedgerId) -> bool {
         self.paces[&ledger].fruitful_at.is_some()
+    }
+
+    /// Whether the verdict above a `settled` height is left to the merge.
+    pub fn is_verdict_hopeless(&self, cx: &Context, ledger: LedgerId, settled: Height) -> bool {
+        self.paces[&ledger].verdict.is_hopeless(cx.sets().latest(ledger), settled)
     }
 
     pub fn failed_rounds(&self, ledger: LedgerId) -> u32 {
@@ -290,7 +304,12 @@ impl Pacemaker {
         }
         // A partner that returns completes both certificates at once, and the term's must not lose that race.
         let keeps_term_vote = is_solo && history.solo_spells == 1 && view.0 == old.view.0 && old.for_term.is_cast();
+        if old.handoff.is_some() && !is_solo && ledger == cx.ledgers()[0] {
+            self.slights
+                .note(self.passed_over(cx, ledger, view.0 - old.view.0).map(|(_, leader)| leader).collect(), view.0);
+        }
         let certificate = certificate.to_vec();
+        let verdict = std::mem::take(&mut self.pace(ledger).verdict).for_next_view(is_solo.then_some(leader));
         *self.pace(ledger) = Pace {
             view,
             certificate,
@@ -299,6 +318,7 @@ impl Pacemaker {
             owes_block: true,
             merging,
             keeps_term_vote,
+            verdict,
             ..Pace::default()
         };
         true
@@ -324,11 +344,17 @@ impl Pacemaker {
 
     /// The leader may pass over its successors only after a good tenure, or faulty ones could keep correct ones out.
     pub fn on_heartbeat(&mut self, cx: &Context, ledger: LedgerId, handoff: Option<u32>) {
-        let pace = self.pace(ledger);
-        let is_good = pace.fruitful_at.is_some() && !pace.service.has_crowded_out;
+        let pace = &self.paces[&ledger];
+        let is_good = pace.fruitful_at.is_some() && pace.service.is_blameless();
         let has_served = is_good && cx.now.monotonic >= pace.entered_at + TENURE_MIN * 9 / 10;
-        pace.handoff =
-            handoff.filter(|_| pace.view.1 == 0).map(|steps| if has_served { steps.clamp(1, SKIPS_MAX) } else { 1 });
+        let allowed =
+            |steps: u32| if has_served { self.fair_handoff(cx, ledger, steps.clamp(1, SKIPS_MAX)) } else { 1 };
+        self.pace(ledger).handoff = handoff.filter(|_| pace.view.1 == 0).map(allowed);
+    }
+
+    /// A ledger has decided a block that asks for a snapshot, although this replica's log is short.
+    pub fn on_needless_request(&mut self, ledger: LedgerId) {
+        self.pace(ledger).service.needless_requests += 1;
     }
 
     /// A ledger has decided a block that puts an entry off for the work of others, which its leader may have replayed.
@@ -343,7 +369,7 @@ impl Pacemaker {
     /// A ledger has decided a block. `starving` is whether its own business is overdue all the same. (Rule 8.)
     pub fn on_decided(&mut self, cx: &Context, ledger: LedgerId, block: &Block, committed: bool, starving: bool) {
         let (pace, now, draft) = (self.pace(ledger), cx.now.monotonic, &block.header.draft);
-        pace.service.on_decided(now);
+        pace.service.on_decided(cx, draft);
         let (history, solo) = (&mut pace.history, pace.view.1 > 0);
         history.progressed_at = now;
         if !if solo { draft.links.len() == 1 } else { committed } {

@@ -3,12 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chimera_types::{Identity, LedgerId};
+use chimera_types::{Draft, Height, Identity, LedgerId, REQUESTS_PER_SNAPSHOT};
 
 use super::Pacemaker;
 use super::timeouts::{Exit, SKIPS_MAX};
+use crate::TimeoutReason;
 use crate::context::Context;
 use crate::durations::{BAN_MAX, BAN_MIN, TENURE, TENURE_MIN};
+use crate::outbox::Outbox;
+use crate::peers::FailureDetector;
+
+/// After a slight, this many terms go without another.
+const TERMS_PER_SLIGHT: u32 = 2 * SKIPS_MAX;
 
 /// The leaders that were thrown out or left early: until when each gets no handoff, and how long that was. The best region may be
 /// wholly faulty, so the time doubles.
@@ -34,17 +40,65 @@ pub(super) struct Service {
     spell: Option<(Duration, Duration)>,
     /// See [`chimera_types::Concerns::crowds_out`].
     pub has_crowded_out: bool,
+    pub needless_requests: u64,
+    /// The height of the first block, and whether a joint one has left too many since then unsettled.
+    first: Option<Height>,
+    has_left_unsettled: bool,
 }
 
 impl Service {
-    pub fn on_decided(&mut self, now: Duration) {
+    pub fn on_decided(&mut self, cx: &Context, draft: &Draft) {
+        let now = cx.now.monotonic;
         let first = self.spell.filter(|&(_, last)| now < last + TENURE_MIN).map_or(now, |(first, _)| first);
         self.spell = Some((first, now));
+        // A correct leader leaves less than one window.
+        let unsettled = draft.height.saturating_sub(draft.settled.max(*self.first.get_or_insert(draft.height)));
+        self.has_left_unsettled |=
+            draft.links.len() > 1 && !draft.is_merge() && unsettled > 2 * cx.config.timing.window;
     }
 
-    /// A correct leader has handed off long before.
-    pub fn is_overlong(&self) -> bool {
-        self.spell.is_some_and(|(first, last)| last >= first + 2 * TENURE)
+    /// Why the leader should go although its view works. A correct one hands off long before twice its tenure, and may need
+    /// one snapshot for a reason that others can't see.
+    pub fn objection(&self) -> Option<TimeoutReason> {
+        [
+            (self.spell.is_some_and(|(first, last)| last >= first + 2 * TENURE), TimeoutReason::TenureOver),
+            (self.has_left_unsettled, TimeoutReason::VerdictOmitted),
+            (self.needless_requests > 2 * REQUESTS_PER_SNAPSHOT, TimeoutReason::NeedlessSnapshots),
+        ]
+        .into_iter()
+        .find_map(|(holds, reason)| holds.then_some(reason))
+    }
+
+    pub fn is_blameless(&self) -> bool {
+        !self.has_crowded_out && self.objection().is_none()
+    }
+}
+
+/// Whether handoffs have lately passed over a validator that was up and as well placed. A correct leader does so only for
+/// one that lags, and faulty ones could keep the lead among themselves that way.
+#[derive(Default)]
+pub(super) struct Slights {
+    /// Whom the handoff to this term has passed over, and when they were probed.
+    passed_over: Vec<Identity>,
+    term: u32,
+    probed_at: Option<Duration>,
+    /// The last such term, of which one has answered.
+    last: Option<u32>,
+}
+
+impl Slights {
+    pub fn note(&mut self, passed_over: Vec<Identity>, term: u32) {
+        *self = Slights { passed_over, term, probed_at: None, last: self.last };
+    }
+
+    pub fn review(&mut self, cx: &Context, outbox: &mut Outbox, detector: &mut FailureDetector) {
+        if self.probed_at.is_none() && !self.passed_over.is_empty() {
+            self.probed_at = Some(cx.now.monotonic);
+            detector.probe(cx, outbox, self.passed_over.iter().copied());
+        }
+        if self.passed_over.iter().any(|peer| *peer == cx.me || detector.heard_at(peer) >= self.probed_at) {
+            *self = Slights { last: Some(self.term), ..Slights::default() };
+        }
     }
 }
 
@@ -59,7 +113,33 @@ pub(crate) enum Fitness {
     Unable,
 }
 
+/// Lower is better placed. Without round trips all are alike.
+fn rank_of(cx: &Context, member: &Identity) -> Option<usize> {
+    cx.members.everyone().region_of(member).filter(|_| !cx.config.network.genesis().round_trips_ms.is_empty())
+}
+
 impl Pacemaker {
+    /// The successors whom a handoff of so many `steps` passes over for no reason that is known here, with their own steps.
+    pub(super) fn passed_over(
+        &self,
+        cx: &Context,
+        ledger: LedgerId,
+        steps: u32,
+    ) -> impl Iterator<Item = (u32, Identity)> {
+        let leader = move |steps| Exit::Term.leader(cx, ledger, self.view(ledger), steps);
+        let least = rank_of(cx, &leader(steps));
+        (1..steps.min(SKIPS_MAX)).map(move |steps| (steps, leader(steps))).filter(move |(_, next)| {
+            *next != leader(0) && rank_of(cx, next) <= least && !self.evictions.bans(next, cx.now.monotonic)
+        })
+    }
+
+    /// How many of a handoff's `steps` get this validator's vote.
+    pub(super) fn fair_handoff(&self, cx: &Context, ledger: LedgerId, steps: u32) -> u32 {
+        let is_too_soon =
+            self.slights.last.is_some_and(|last| self.view(ledger).0 < last.saturating_add(TERMS_PER_SLIGHT));
+        self.passed_over(cx, ledger, steps).find(|_| is_too_soon).map_or(steps, |(steps, _)| steps)
+    }
+
     /// The steps to the term that a joint leader should hand off to now, if any: that of the best placed successor who
     /// `is_fit`. A busy leader gives way after its tenure, so that nobody decides every rush.
     pub fn handoff(
@@ -81,8 +161,7 @@ impl Pacemaker {
         if pace.view.1 > 0 || age < tenure.min(TENURE_MIN) {
             return None;
         }
-        let placed = !cx.config.network.genesis().round_trips_ms.is_empty();
-        let rank = |member: &Identity| cx.members.everyone().region_of(member).filter(|_| placed);
+        let rank = |member: &Identity| rank_of(cx, member);
         let reach = if age >= TENURE_MIN { SKIPS_MAX } else { 1 };
         let successors = (1..=reach).map(|steps| (steps, Exit::Term.leader(cx, ledger, pace.view, steps)));
         let fit = successors.filter(|(_, next)| *next != cx.me && is_fit(next) && !self.evictions.bans(next, now));

@@ -35,7 +35,7 @@ impl Bench {
         let (mut detector, mut pacemaker) = (FailureDetector::default(), Pacemaker::new(&cx));
         pacemaker.restart(&cx);
         cx.members.everyone().members().for_each(|member| detector.on_message(&cx, member));
-        let situation = Situation { reluctance: 1, ..Situation::default() };
+        let situation = Situation { reluctance: 1, affords_empty_blocks: true, ..Situation::default() };
         let mut bench =
             Bench { cx, detector, pacemaker, situation, silent: Vec::new(), votes: Vec::new(), reasons: Vec::new() };
         bench.watch();
@@ -294,6 +294,41 @@ fn a_leader_that_has_crowded_an_account_out_cannot_choose_its_successor() {
 }
 
 #[test]
+fn leaders_cannot_keep_passing_over_validators_that_are_up() {
+    for (are_up, expected) in [(true, [3, 1, 1]), (false, [3, 3, 3])] {
+        let mut bench = Bench::new();
+        let steps = [(); 3].map(|()| {
+            bench.decide();
+            bench.run(TENURE.as_millis() as u64);
+            bench.pacemaker.on_heartbeat(&bench.cx, A, Some(3));
+            let steps = bench.pacemaker.pace(A).handoff.unwrap();
+            let passed_over = [bench.leader(1), bench.leader(2)];
+            bench.cx.me =
+                (0..4).map(|index| context(index).me).find(|me| (0..4).all(|n| bench.leader(n) != *me)).unwrap();
+            bench.silent = if are_up { Vec::new() } else { passed_over.into() };
+            bench.enter((bench.pacemaker.view(A).0 + steps, 0));
+            steps
+        });
+        assert_eq!(steps, expected);
+    }
+}
+
+#[test]
+fn a_verdict_is_given_up_only_once_it_has_failed_under_leaders_with_a_third_of_the_weight() {
+    let mut bench = Bench::new();
+    bench.situation.unrecorded_verdict = Some(5..9);
+    let leader = |round| bench.cx.members.leader_at(A, (0, round));
+    let mut rounds: Vec<_> = (1..).filter(|&round| leader(round) == leader(1)).take(3).collect();
+    rounds.extend((rounds[2]..).filter(|&round| leader(round) != leader(1)).take(2));
+    let hopeless = rounds.into_iter().map(|round| {
+        bench.enter((0, round));
+        bench.run(10);
+        [5, 6].map(|settled| bench.pacemaker.is_verdict_hopeless(&bench.cx, A, settled))
+    });
+    assert!(hopeless.eq([[false; 2], [false; 2], [false; 2], [false; 2], [true, false]]));
+}
+
+#[test]
 fn crowded_leaders_hand_off_ever_less_often() {
     let (mut bench, mut tenures) = (Bench::new(), Vec::new());
     for term in 1..=4 {
@@ -323,13 +358,15 @@ fn a_validator_blames_no_leader_while_it_rejoins_nor_for_some_seconds_after_its_
 
 #[test]
 fn blocks_without_the_awaited_verdict_do_not_save_a_solo_leader_but_each_verdict_does() {
-    for (verdicts_per_block, is_replaced) in [(0, true), (1, false)] {
+    // In the last case the leader records one block at a time of the many that it could.
+    for (verdicts_per_block, open, is_replaced) in [(0, 1, true), (1, 1, false), (1, 1_000, true)] {
         let mut bench = Bench::new();
         bench.enter((0, 1));
         let mut votes = Vec::new();
         for block in 0..20 {
             bench.decide();
-            bench.situation.awaited_verdict_above = Some(block * verdicts_per_block);
+            let settled = block * verdicts_per_block;
+            bench.situation.unrecorded_verdict = Some(settled..settled + open);
             votes.extend(bench.run(300));
         }
         assert_eq!(votes.contains(&(0, 2)), is_replaced);

@@ -188,8 +188,10 @@ fn is_padding(facts: Facts, ballot: &Ballot, height: Height) -> bool {
 }
 
 fn needs_snapshot(facts: Facts, ballot: &Ballot, tip: &Node) -> bool {
-    let is_missed = || facts.snapshots.is_missed() && last_to_settle(facts, ballot, tip).is_none();
-    ballot.is_joint() && (facts.quota.is_log_long() || is_missed()) && !facts.snapshots.is_pending(facts.cx)
+    let Facts { cx, quota, snapshots, .. } = facts;
+    let is_under_way =
+        || snapshots.is_being_written() || snapshots.is_pending(cx) || last_to_settle(facts, ballot, tip).is_some();
+    ballot.is_joint() && (quota.is_log_long() || snapshots.is_missed()) && !is_under_way()
 }
 
 /// The last block above the root that waits to be written as a snapshot, or else the child of the last merge. Whether

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Disk, Handover, Hash, Identity, Kind, LedgerId, Quorum};
+use chimera_types::{Disk, Entry, Handover, Hash, Identity, Kind, LedgerId, Quorum};
 
 use super::gathering::gathering;
 use super::gossiping::gossiping;
@@ -142,6 +142,9 @@ impl<D: Disk> Deciding<'_, D> {
         self.quota.on_decided(node);
         if node.concerns.crowds_out.is_some() {
             self.pacemaker.on_crowding_out(ledger);
+        }
+        if block.entries.contains(&Entry::SnapshotRequest) && !self.quota.is_log_long() {
+            self.pacemaker.on_needless_request(ledger);
         }
         if committed && !block.header.draft.is_merge() {
             self.detector.on_commit(cx);

@@ -156,6 +156,10 @@ impl Snapshots {
         self.is_missed
     }
 
+    pub fn is_being_written(&self) -> bool {
+        self.due.is_some() || self.writing.is_some()
+    }
+
     /// The job to run now. One runs at a time.
     pub fn next_job(&mut self) -> Option<SnapshotJob> {
         let job = self.due.take_if(|_| self.writing.is_none() && self.divergence.is_none())?;

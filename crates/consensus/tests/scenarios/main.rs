@@ -12,6 +12,7 @@ mod long_lists;
 mod long_solo;
 mod pacemaker;
 mod partner;
+mod powers;
 mod relays;
 mod retired;
 mod slow_blocks;

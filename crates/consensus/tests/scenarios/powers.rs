@@ -1,0 +1,117 @@
+//! Faulty leaders whose blocks are all valid. The tests lead in their place, and their own replicas only beat and count votes.
+
+use chimera_consensus::{Message, Note, TimeoutReason, WINDOW};
+use chimera_types::*;
+
+use crate::cluster::{A, Cluster, GATEWAY, secret};
+use crate::disjoint;
+use crate::fakes::{Command, Tape};
+
+fn ballot(cluster: &mut Cluster) -> Ballot {
+    let side = cluster.replica(GATEWAY).status().ledgers.remove(0);
+    if side.round == 0 {
+        cluster.joint_ballot()
+    } else {
+        Ballot { term: side.term, round: side.round, sets: vec![side.set] }
+    }
+}
+
+/// The leader shows everybody a block on `parent`.
+fn propose(cluster: &mut Cluster, parent: &Header, entries: &[Entry], alter: impl FnOnce(&mut Draft)) -> Header {
+    let (ballot, leader, now) = (ballot(cluster), secret(cluster.leader()).identity(), cluster.clock());
+    let mut draft = Draft {
+        height: parent.draft.height + 1,
+        links: ballot.sets.iter().map(|&set| Link { set, parent: parent.hash() }).collect(),
+        time_ms: now.wall_ms,
+        body: body_digest(&Vec::from_iter(entries.iter().map(Entry::hash))),
+        ..parent.draft.clone()
+    };
+    alter(&mut draft);
+    let header = Header { results: Tape::default().execute(&draft, entries).unwrap().results, draft };
+    let message = cluster.proposal(ballot, Block { header: header.clone(), entries: entries.into() });
+    for index in Vec::from_iter((0..8).filter(|index| !cluster.cut.contains(index))) {
+        cluster.replica(index).receive(leader, message.clone(), now);
+    }
+    header
+}
+
+/// The leader makes up to `most` blocks with these entries. Returns how many it made before it was replaced.
+fn lead(cluster: &mut Cluster, most: u64, entries: &[Entry], settles: bool) -> u64 {
+    let (first, mut tip) = (ballot(cluster), cluster.tip(A));
+    let mut next = |_: &u64| {
+        let is_leader = ballot(cluster) == first;
+        if is_leader {
+            let settled = tip.draft.settled.max(if settles { tip.draft.height.saturating_sub(20) } else { 0 });
+            tip = propose(cluster, &tip, entries, |draft| draft.settled = settled);
+            cluster.run(100);
+        }
+        is_leader
+    };
+    (0..most).take_while(&mut next).count() as u64
+}
+
+/// A is solo, and its leader has had a block decided that leaves the last joint blocks unsettled. Returns their top.
+fn solo_with_a_verdict_owed() -> (Cluster, Height) {
+    let mut cluster = disjoint();
+    lead(&mut cluster, 40, &[], false);
+    cluster.run(1_000);
+    let tip = cluster.tip(A);
+    cluster.cut.extend(4..8);
+    // The first round's leader would record the verdict in its first block.
+    cluster.losing = Some(|_, message| match message {
+        Message::Proposal(proposal) => {
+            proposal.ballot.round == 1 || (proposal.ballot.round == 2 && proposal.block.header.draft.settled > 30)
+        }
+        _ => matches!(message, Message::Blocks { .. }),
+    });
+    cluster.submit(Command::Own(A, 0));
+    while cluster.tip(A).draft.links.len() > 1 {
+        cluster.run(1);
+    }
+    assert!(ballot(&mut cluster).round == 2 && cluster.tip(A).draft.settled < 10);
+    (cluster, tip.draft.height)
+}
+
+#[test]
+fn a_leader_that_fails_its_verdicts_does_not_keep_the_next_from_recording_one() {
+    let (mut cluster, committed) = solo_with_a_verdict_owed();
+    let tip = cluster.tip(A);
+    let false_ms = cluster.clock().wall_ms + 3_600_000;
+    let doomed = |draft: &mut Draft| (draft.settled, draft.time_ms) = (committed, false_ms);
+    propose(&mut cluster, &tip, &[], doomed);
+    let fork = propose(&mut cluster, &tip, &[], |draft| draft.time_ms = false_ms);
+    propose(&mut cluster, &fork, &[], doomed);
+    cluster.run(10_000);
+    assert_eq!(cluster.tip(A).draft.settled, committed, "{:?}", cluster.notes);
+}
+
+#[test]
+fn a_joint_leader_that_records_no_verdict_is_replaced() {
+    assert_eq!(lead(&mut disjoint(), 4 * WINDOW, &[], true), 4 * WINDOW);
+    let mut cluster = disjoint();
+    assert!(lead(&mut cluster, 4 * WINDOW, &[], false) < 3 * WINDOW);
+    assert!(cluster.notes.iter().any(|(_, note)| *note == Note::TimedOut(TimeoutReason::VerdictOmitted)));
+    assert!(cluster.commits_within(2_000) && cluster.tip(A).draft.settled > 2 * WINDOW);
+}
+
+#[test]
+fn so_is_one_that_keeps_asking_for_needless_snapshots() {
+    let mut cluster = disjoint();
+    let made = lead(&mut cluster, 400, &[Entry::SnapshotRequest], true);
+    assert!((160..200).contains(&made), "{made}");
+    assert!(cluster.commits_within(2_000));
+}
+
+/// A known issue. It takes wrong clocks at a quorum of every ledger.
+#[test]
+#[should_panic(expected = "the hold lives on")]
+fn a_hold_ends_on_time_on_a_chain_whose_time_is_ahead() {
+    let mut cluster = disjoint();
+    cluster.clock_errors_ms.extend((0..8).map(|index| (index, 3_600_000)));
+    cluster.load(10, |_, _| {});
+    cluster.clock_errors_ms.clear();
+    let due_ms = cluster.tip(A).draft.time_ms + 1_000;
+    (0..8).for_each(|index| cluster.replica(index).app_mut().due_ms = Some(due_ms));
+    cluster.run(20_000);
+    assert!(cluster.tip(A).draft.time_ms >= due_ms, "the hold lives on");
+}
