@@ -38,6 +38,10 @@ pub enum Adversary {
     TimeBender,
     /// Ignores every entry, and as leader merges again and again, which makes those that wait stale.
     Merger,
+    /// Sends the leader old batches, and behind them the entries that are complained of; see `scheming`.
+    Hoarder,
+    /// Hoards too. As leader it makes its verdicts fail, replays costly batches, asks for snapshots and passes over its successors.
+    Schemer,
     /// Restarts on an old copy of its disks. That may be undetectable, so it counts against the fault bound.
     Amnesiac,
     /// With its fellows it is a ledger's quorum; see `sabotage`. It also holds its 2a votes back at times.
@@ -46,7 +50,7 @@ pub enum Adversary {
 
 impl Adversary {
     /// Those that need no accomplices, as often as each is drawn.
-    pub const ALL: [Adversary; 20] = {
+    pub const ALL: [Adversary; 22] = {
         use Adversary::*;
         [
             Twin,
@@ -68,6 +72,8 @@ impl Adversary {
             TimeBender,
             Merger,
             Merger,
+            Hoarder,
+            Schemer,
             Amnesiac,
         ]
     };
@@ -83,6 +89,7 @@ impl World {
                 self.processes[seat.process].clock_lie_ms = 0
             }
             (Some(Adversary::Flooder), Message::Proposal(proposal)) => self.flood(seat, proposal),
+            (Some(Adversary::Hoarder | Adversary::Schemer), _) => _ = self.hoard(seat, message),
             (Some(Adversary::Saboteur), _) => return self.overhear_as_saboteur(seat, from, message),
             (Some(Adversary::Replayer), _) if self.dice.percent(10) => {
                 let elsewhere = self.dice.any(self.processes[seat.process].hosts.keys().copied());
@@ -125,6 +132,8 @@ impl World {
                 self.exploit(seat, &proposal);
                 self.rival_merge(seat, &proposal)
             }
+            (Adversary::Schemer, Some(proposal)) => self.doom_a_verdict(seat, &proposal),
+            (Adversary::Schemer, None) => self.pass_the_lead(&message),
             (Adversary::Miser, _) => self.stint(&message),
             (Adversary::Liar, _) => self.lie(&message),
             (Adversary::Spoiler, _) => self.spoil(&message),

@@ -149,6 +149,16 @@ paths! {
     FalseTime,
     /// A leader proposed a merge in a healthy term.
     NeedlessMerge,
+    /// A validator sent the leader a waiting entry behind old ones.
+    EntryBuried,
+    /// A solo leader made a block with a verdict fail.
+    VerdictDoomed,
+    /// A leader ran a batch again that used up a block's budget, ahead of a new one of its account.
+    CostlyReplay,
+    /// A leader kept asking for snapshots, and recorded no verdict.
+    NeedlessRequests,
+    /// A leader proposed more batches than a block can pay for.
+    Overloaded,
     /// A leader ordered one account's backlog, and another's batch passed it.
     AccountFlood,
     /// That batch was in a block that was abandoned, and passed the backlog again.

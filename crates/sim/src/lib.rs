@@ -29,6 +29,7 @@ mod restoring;
 mod retired;
 mod rules;
 mod sabotage;
+mod scheming;
 mod script;
 mod suppliers;
 mod survey;

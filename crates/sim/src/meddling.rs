@@ -13,6 +13,7 @@ use crate::adversary::Adversary;
 use crate::ageing::BALLAST;
 use crate::cast::{ACCOUNTS, HOUSE, KEYS, ValidatorId};
 use crate::chains::Known;
+use crate::scheming::Hoards;
 use crate::wire::{EVERYONE, Harm, Traffic};
 use crate::world::{Input, MS, Micros, SECOND, Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -34,6 +35,7 @@ pub struct Meddling {
     merges: BTreeMap<(PartitionId, Ballot), Hash>,
     merge_at: Micros,
     flood: Option<Flood>,
+    pub hoards: Hoards,
 }
 
 /// What the gateways of two accounts hand to each correct leader, the victim's last.
@@ -108,11 +110,12 @@ impl World {
         }
     }
 
-    fn propose_needless_blocks(&mut self, seat: Seat) -> Option<()> {
+    /// The term that a process leads, and an empty block on its decided one.
+    pub fn next_joint_block(&self, seat: Seat) -> Option<(Ballot, Draft)> {
         let (process, replica) = (&self.processes[seat.process], self.replica(seat)?);
-        let (secret, time_ms, status) = (process.secret, process.now(self.now).wall_ms, replica.status());
+        let (time_ms, status) = (process.now(self.now).wall_ms, replica.status());
         let ballot = Ballot { term: status.ledgers[0].term, round: 0, sets: replica.sets().latest_ids() };
-        let leads = status.joint && ballot.sets.len() > 1 && status.ledgers[0].leader.identity == secret.identity();
+        let leads = status.joint && status.ledgers[0].leader.identity == process.secret.identity();
         let (_, tip) = Some(replica.decided(ballot.sets[0].ledger)).filter(|_| leads)?;
         let below = Some(replica.block(&tip)?.header.draft.clone()).filter(|below| below.sets() == ballot.sets)?;
         let child = Draft {
@@ -123,8 +126,25 @@ impl World {
             body: Rules::LATEST.body_digest(&[]),
             ..below
         };
+        Some((ballot, child))
+    }
+
+    /// The leader's own replica learns of the block as all others do.
+    pub fn propose_to_all(&mut self, seat: Seat, ballot: &Ballot, block: Block) {
+        let (secret, block) = (self.processes[seat.process].secret, Arc::new(block));
+        let (route, signature) =
+            (Route { aggregators: vec![secret.identity()], ..Route::default() }, Signature([0; 64]));
+        let mut proposal =
+            Proposal { ballot: ballot.clone(), block, route, more: false, signature, quorums: Vec::new() };
+        proposal.sign(&self.network, secret);
+        self.send_to_group(seat, EVERYONE, &Message::Proposal(Arc::new(proposal)));
+    }
+
+    fn propose_needless_blocks(&mut self, seat: Seat) -> Option<()> {
+        let (ballot, child) = self.next_joint_block(seat).filter(|(ballot, _)| ballot.sets.len() > 1)?;
+        let follows_merge = self.replica(seat)?.block(&child.links[0].parent)?.header.draft.is_merge();
         let mut headers = vec![self.rehearse(seat, child.clone(), &[])?];
-        if !below.is_merge() {
+        if !follows_merge {
             let solo = self.rehearse(seat, Draft { links: child.links[..1].to_vec(), ..child }, &[])?;
             let mut merge = headers.pop()?.draft;
             (merge.height, merge.links[0].parent) = (solo.draft.height + 1, solo.hash());
@@ -134,14 +154,9 @@ impl World {
             headers = vec![solo, merge?];
             self.coverage.reach(Path::NeedlessMerge);
         }
-        for header in headers {
-            let (block, aggregators) = (Arc::new(Block { header, entries: Vec::new() }), vec![secret.identity()]);
-            let (route, signature) = (Route { aggregators, ..Route::default() }, Signature([0; 64]));
-            let mut proposal =
-                Proposal { ballot: ballot.clone(), block, route, more: false, signature, quorums: Vec::new() };
-            proposal.sign(&self.network, secret);
-            self.send_to_group(seat, EVERYONE, &Message::Proposal(Arc::new(proposal)));
-        }
+        headers
+            .into_iter()
+            .for_each(|header| self.propose_to_all(seat, &ballot, Block { header, entries: Vec::new() }));
         Some(())
     }
 
@@ -152,11 +167,7 @@ impl World {
         let status = self.host(gateway).replica.status();
         let is_leader = |card: &Card| card.identity == status.ledgers[0].leader.identity;
         let leader = self.cast.cards.iter().position(is_leader).filter(|&id| status.joint && self.cast.is_correct(id));
-        let signers = [ACCOUNTS[1], HOUSE].map(|name| {
-            let author = Author::Account(name.into());
-            let secret = &KEYS.ring(&author)[self.valid_key(gateway, &author)?];
-            Some((secret.identity(), BatchSigner::new(self.network.clone(), partition, author, secret.clone())))
-        });
+        let signers = [ACCOUNTS[1], HOUSE].map(|name| self.signer_for(gateway, name));
         let (Some(process), [Some(mut flooder), Some(mut victim)]) = (leader, signers) else { return Ok(()) };
 
         let [costly, cheap] =
@@ -211,7 +222,13 @@ impl World {
         Some(())
     }
 
-    fn seal_at(&self, gateway: Seat, signer: &mut BatchSigner, commands: &[Command]) -> Entry {
+    pub fn signer_for(&mut self, gateway: Seat, account: &str) -> Option<(Identity, BatchSigner)> {
+        let author = Author::Account(account.into());
+        let secret = &KEYS.ring(&author)[self.valid_key(gateway, &author)?];
+        Some((secret.identity(), BatchSigner::new(self.network.clone(), gateway.partition, author, secret.clone())))
+    }
+
+    pub fn seal_at(&self, gateway: Seat, signer: &mut BatchSigner, commands: &[Command]) -> Entry {
         let app = self.gateway(gateway.partition);
         signer.date_ms = app.batch_date(None);
         signer.seal(app.era(), commands).0
@@ -263,7 +280,7 @@ impl World {
     }
 
     /// It tries so many options of pools that don't exist.
-    fn hopeless_booking(&self, partition: PartitionId, options: usize) -> Command {
+    pub fn hopeless_booking(&self, partition: PartitionId, options: usize) -> Command {
         let pools = (0..31).map(|number| format!("none{number}")).collect();
         let any_of = vec![LegOption { pools, count: Some(16), ..LegOption::default() }; options];
         let leg = |&ledger: &LedgerId| Leg {

@@ -63,6 +63,7 @@ impl World {
 
     /// P7: a flood holds nobody else up, and a hold ends in time although nothing else happens.
     fn withstand_meddlers(&mut self) -> Verdict {
+        self.withstand_schemers()?;
         let partition = self.any_partition();
         if self.dice.percent(15) {
             [false, true].into_iter().try_for_each(|is_cut_off| self.withstand_an_account(partition, is_cut_off))?;
@@ -213,6 +214,7 @@ impl World {
         }
         self.darken_all_but(ledger);
         self.run_for(10 * SECOND)?;
+        self.demand("P6: verdicts are recorded", |world| world.verdicts_are_recorded(ledger))?;
         let since_ms = self.processes[self.cast.cards.len()].now(self.now).wall_ms;
         self.run_for((LAPSE_WAIT_MS + CLOCK_TOLERANCE_MS) * MS)?;
         self.bring_home(ledger)?;

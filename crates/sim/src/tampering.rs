@@ -1,10 +1,11 @@
 //! Alters what no signature covers directly: the signature of a batch, and the quorums that travel with a proposal.
+//! Also makes blocks of more signatures than they may have.
 
 use std::sync::Arc;
 
 use chimera_consensus::{Message, Proposal};
-use chimera_ops::Batch;
-use chimera_types::{Block, Entry, Hash, Rules};
+use chimera_ops::{Batch, SIGNATURE_WORK};
+use chimera_types::{BLOCK_WORK_MAX, Block, Entry, Hash, Rules};
 
 use crate::Path;
 use crate::world::{Seat, World};
@@ -13,7 +14,8 @@ impl World {
     /// A proposal as a liar passes it on, or makes it if it `leads`.
     pub fn tamper(&mut self, seat: Seat, original: &Proposal, leads: bool) -> Option<Message> {
         let overwritten = leads.then(|| self.with_a_signature_overwritten(seat, original)).flatten();
-        let altered = overwritten.or_else(|| self.with_other_quorums(original))?;
+        let invalid = overwritten.or_else(|| leads.then(|| self.overloaded(seat, original)).flatten());
+        let altered = invalid.or_else(|| self.with_other_quorums(original))?;
         Some(Message::Proposal(Arc::new(altered)))
     }
 
@@ -40,6 +42,19 @@ impl World {
         let proposal = self.signed(seat, original, block);
         self.vote_blindly(seat, &proposal);
         Some(proposal)
+    }
+
+    /// Copies of one batch, whose signatures alone are more work than a block may have.
+    fn overloaded(&mut self, seat: Seat, original: &Proposal) -> Option<Proposal> {
+        let is_batch = |entry: &&Entry| matches!(entry, Entry::Application(bytes) if Batch::open(&self.network, seat.partition, bytes).is_some());
+        let batch = original.block.entries.iter().find(is_batch).filter(|_| self.dice.percent(10))?;
+        let (count, mut header) = ((BLOCK_WORK_MAX / SIGNATURE_WORK) as usize + 1, original.block.header.clone());
+        let entries = vec![batch.clone(); count];
+        header.draft.body = Rules::LATEST.body_digest(&vec![batch.hash(); count]);
+        let header = self.rehearse(seat, header.draft.clone(), &entries).unwrap_or(header);
+        self.chains.wrong_blocks.insert(header.hash());
+        self.coverage.reach(Path::Overloaded);
+        Some(self.signed(seat, original, Block { header, entries }))
     }
 
     fn with_other_quorums(&mut self, original: &Proposal) -> Option<Proposal> {

@@ -25,6 +25,7 @@ impl Theme {
             0 | 8 => Theme::Ambush,
             2 => Theme::Breach,
             4 => Theme::Gang(Adversary::Idler),
+            5 => Theme::Gang(Adversary::Schemer),
             6 => Theme::Sabotage { sets: false },
             10 => Theme::Age,
             12 => Theme::Gang(Adversary::Flooder),
