@@ -85,6 +85,16 @@ pub enum Ask {
     Units(Vec<Need>),
     /// For each of these pools, the right to book this many more units under its `max_per_account`.
     Quota(Vec<(PoolDigest, u8)>),
+    /// Of a base chain: how many units the account holds in partitions that have removed it. Nothing is sent.
+    Tally(Vec<CountQuery>),
+}
+
+/// Asks for what a partition has counted in a pool, once it had received more than `after` transfers from its base chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CountQuery {
+    pub pool: PoolDigest,
+    pub partition: PartitionId,
+    pub after: u64,
 }
 
 /// Any `count` units among the candidates, the earlier ones first.
@@ -116,6 +126,7 @@ impl Ask {
         match self {
             Ask::Units(needs) => (needs.len() > 1).then(|| Ask::Units(needs.split_off(needs.len() / 2))),
             Ask::Quota(pools) => (pools.len() > 1).then(|| Ask::Quota(pools.split_off(pools.len() / 2))),
+            Ask::Tally(all) => (all.len() > 1).then(|| Ask::Tally(all.split_off(all.len() / 2))),
         }
     }
 }
@@ -144,6 +155,7 @@ impl Pull {
         let is_in_bounds = match &self.ask {
             Ask::Units(needs) => self.to != partition && NEEDS.allows(needs.len()) && needs.iter().all(Need::is_valid),
             Ask::Quota(pools) => NEEDS.allows(pools.len()),
+            Ask::Tally(all) => NEEDS.allows(all.len()) && network.ledgers_of(partition).len() == 1,
         };
         network.ledgers_of(partition).contains(&self.ledger)
             && network.may_have(self.to, self.ledger)
@@ -160,6 +172,7 @@ impl Pull {
                 needs.iter().map(|need| need.pools.len() * each(need)).sum()
             }
             Ask::Quota(pools) => 2 * POOL * pools.len(),
+            Ask::Tally(all) => POOL * all.len(),
         }
     }
 }

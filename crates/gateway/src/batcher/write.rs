@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use chimera_inventory::{Holdings, Receipts};
-use chimera_ops::wire::{Body, Command};
-use chimera_ops::{Assurance, OpError, Outcome, PoolNames, Reason, Salt, Seniority};
+use chimera_ops::wire::{Body, Command, PoolDigest};
+use chimera_ops::{Assurance, CountQuery, Holding, OpError, Outcome, PoolNames, Reason, Salt, Seniority};
 use chimera_types::{Epoch, Height, LedgerId, Network, PartitionId};
 use tokio::sync::OwnedMutexGuard;
 
@@ -54,6 +54,8 @@ pub struct Pulling {
     pub holdings: Holdings,
     /// What it has counted before pulling any units. Nothing once the booking has been sent with counts.
     pub forecast: Option<Holdings>,
+    /// By capped pool: what some round has counted, and how to ask for the closed partitions' counts that go with it.
+    pub earlier: BTreeMap<(LedgerId, PoolDigest), (Holding, Vec<CountQuery>)>,
     /// Why its last round could neither serve nor refuse it.
     pub doubt: Reason,
     /// The partitions that this is due to.
@@ -73,6 +75,7 @@ impl Pulling {
             reads,
             holdings,
             forecast: Some(Holdings::new()),
+            earlier: BTreeMap::new(),
             doubt: Reason::Busy,
             passed_over,
             closed,

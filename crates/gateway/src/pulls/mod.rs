@@ -4,6 +4,7 @@
 //! the sources' [`Sender`]s pull, and is sent once the blocks that bring its units are executed. All that it goes by is
 //! availability and the account's own receipts. A booking that fits is only given [`chimera_ops::Advice`].
 
+mod closed;
 mod forecast;
 mod gains;
 mod quota;

@@ -54,11 +54,12 @@ impl PullTask {
         let own = Vec::from_iter(capped.keys().map(|&ledger| (self.home, ledger)));
         self.round.sources.extend(&own);
         sources.extend(own);
-        self.steps.push((self.home, last));
+        self.steps.extend([(self.home, last), (self.home, Step::AddClosed)]);
         let bases = sources.iter().filter(|&&(source, ledger)| source == context.network.base_chain(ledger));
         self.steps.extend(bases.map(|&(base, ledger)| (base, Step::FollowGrant(ledger))));
         let ask = |(source, ledger)| (source, Step::Ask(ledger, Ask::Quota(capped[&ledger].clone())));
         self.steps.extend(sources.iter().copied().map(ask));
+        self.ask_about_closed(capped.keys().copied(), context);
         self.steps.extend(sources.into_iter().map(|(source, ledger)| (source, Step::Watch(ledger))));
     }
 

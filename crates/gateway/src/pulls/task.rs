@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use chimera_inventory::{Headrooms, Holdings, PULL_LIFE_MS, Supply, Transit};
 use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
-use chimera_ops::{Ask, Pull, Reason, Seniority};
+use chimera_ops::{Ask, CountQuery, Pull, Reason, Seniority};
 use chimera_types::{Hash, Height, LedgerId, PartitionId};
 
 use super::gains::{Gains, Watch};
@@ -55,6 +55,9 @@ pub(super) struct Round {
     pub holdings: Holdings,
     /// What it has booked of those in each partition, since before any was asked.
     pub watches: BTreeMap<(PartitionId, (LedgerId, PoolDigest)), Watch>,
+    /// What the closed partitions have counted of those, and how a later round can ask for what they count from now on.
+    pub in_closed: BTreeMap<(LedgerId, PoolDigest), u32>,
+    pub tallies: BTreeMap<(LedgerId, PoolDigest), Vec<CountQuery>>,
     /// Some source's rules don't count those.
     pub is_uncounted: bool,
     /// Some pull has brought something, or may if it is tried again.
@@ -74,6 +77,9 @@ pub(super) enum Step {
     Hear(LedgerId, Ticket),
     /// Waits for the answer to a pull of quota for these pools.
     Count(LedgerId, Vec<PoolDigest>, Ticket),
+    DateCounts(LedgerId),
+    HearTally(LedgerId, Ticket),
+    AddClosed,
     Await(Transit),
     /// Waits until the arrival is decided.
     AwaitDecided(Transit),
@@ -192,6 +198,11 @@ impl PullTask {
                 Step::Ask(ledger, ask) if can_pull(senders, ledger, context) => self.ask(ledger, ask, senders, context),
                 Step::Hear(ledger, ticket) => ticket.get().into_iter().for_each(|own| self.hear(ledger, own, context)),
                 Step::Count(ledger, pools, ticket) => self.count(ledger, &pools, ticket.get(), context),
+                Step::DateCounts(ledger) => self.date_counts(ledger, context),
+                Step::HearTally(ledger, ticket) => {
+                    ticket.get().into_iter().for_each(|own| self.hear_tally(ledger, own))
+                }
+                Step::AddClosed => self.add_closed(),
                 Step::FollowGrant(ledger) if self.round.has_hope => {
                     self.steps.push((self.home, Step::Await(context.replica.app().sent_so_far(ledger, self.home))))
                 }
@@ -207,7 +218,11 @@ impl PullTask {
         let is_committed = |height| height <= app.height(None) || !context.replica.is_joint();
         match *step {
             Step::Pause(until) => now < until,
-            Step::Hear(ledger, ref ticket) | Step::Count(ledger, _, ref ticket) if ticket.get().is_none() => {
+            Step::Hear(ledger, ref ticket)
+            | Step::HearTally(ledger, ref ticket)
+            | Step::Count(ledger, _, ref ticket)
+                if ticket.get().is_none() =>
+            {
                 can_pull(senders, ledger, context)
             }
             _ if now >= self.until => false,
@@ -280,6 +295,7 @@ impl PullTask {
         let step = match ask {
             Ask::Units(_) => Step::Hear(ledger, ticket),
             Ask::Quota(pools) => Step::Count(ledger, pools.into_iter().map(|(pool, _)| pool).collect(), ticket),
+            Ask::Tally(_) => Step::HearTally(ledger, ticket),
         };
         // All sources are asked before any is waited for.
         let asks = self.steps.iter().rev().take_while(|(_, step)| matches!(step, Step::Ask(..))).count();

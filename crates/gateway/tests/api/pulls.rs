@@ -372,6 +372,33 @@ fn an_option_that_would_pass_a_cap_is_passed_over_for_one_whose_units_or_quota_a
 }
 
 #[test]
+fn units_in_a_partition_that_has_removed_the_account_count_against_its_cap_until_they_are_revoked() {
+    let cluster = with_rooms_at_home("0-9", json!({"shared": true, "max_per_account": 2}));
+    cluster.commit(
+        HOTEL,
+        &json!({"op": "stock", "key": "t", "ledger": "hotel", "pool": "tent", "units": "0-9", "partition": "hotel"}),
+    );
+    cluster.commit(ACCOUNT, &bundle("there"));
+    cluster.commit(ACCOUNT, &room_alone("here"));
+    let out = json!({"op": "admit_account", "key": "out", "ledger": "rail", "account": "market", "identities": []});
+    cluster.commit(RAIL, &out);
+    let book = |key: &str, pools: &[&str]| {
+        let options = Vec::from_iter(pools.iter().map(|pool| json!({"pools": [pool], "count": 1})));
+        let legs = [json!({"ledger": "hotel", "any_of": options})];
+        let outcome =
+            cluster.send(&json!({"op": "book", "key": key, "legs": legs, "wait_ms": PATIENCE.as_millis() as u64}));
+        outcome.reason.map_or_else(|| Ok(outcome.holds[0].pool.clone()), Err)
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(book("either", &["room", "tent"]), Ok("tent".into())));
+        assert_eq!(book("third", &["room"]), Err(Reason::MaxPerAccount));
+    });
+    let revoke = json!({"op": "revoke", "key": "v", "ledger": "hotel", "partition": SHARED, "account": "market", "booking": "there", "reason": "gone"});
+    cluster.commit(HOTEL, &revoke);
+    assert_eq!(book("second", &["room", "tent"]), Ok("room".into()));
+}
+
+#[test]
 fn clients_that_never_pass_a_cap_together_are_never_refused_as_they_change_partitions() {
     const CLIENTS: usize = 4;
     let cluster = with_rooms_at_home("0-19", json!({"max_per_account": CLIENTS}));

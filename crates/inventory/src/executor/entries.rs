@@ -147,8 +147,11 @@ impl Inventory {
 
     /// Whether the batch just decoded has something that the programs of these rules can't read.
     pub(crate) fn needs_newer_rules(&self, rules: Rules) -> bool {
-        let is_new =
-            |command: &Command| matches!(&command.body, Body::Book(bundle) if bundle.held_elsewhere().is_some());
+        let is_new = |command: &Command| match &command.body {
+            Body::Book(bundle) => bundle.held_elsewhere().is_some(),
+            Body::Pull(pull) => matches!(pull.ask, chimera_ops::Ask::Tally(_)),
+            _ => false,
+        };
         (!rules.proves_refusals() && self.commands.iter().any(is_new))
             || (self.commands.date_ms.is_some() && !rules.dates_batches())
     }

@@ -247,10 +247,8 @@ impl Inventory {
             Opened::Batch(batch) => return self.run_batch(run, &batch, link),
             Opened::Import(import) => {
                 side.import(&self.network, *import, checks);
-                let joint = run.place.trades.then_some(&self.book.state.summary);
-                let book = joint.or_else(|| self.book.mark(&side.summary.book).map(|mark| &mark.summary));
                 if !side.summary.v2.quotas.recalled.is_empty() {
-                    side.return_recalled(book.ok_or("the last joint block is unknown")?, *slot);
+                    self.answer_recalls(*slot, run.place.trades)?;
                 }
             }
             Opened::PeerHandover(carried) => drop(side.learn(&self.network, &carried.handover)),
@@ -277,6 +275,18 @@ impl Inventory {
             Opened::Reveal(reveal) => side.reveal(&reveal),
             Opened::Marker => {}
         }
+        Ok(())
+    }
+
+    fn answer_recalls(&mut self, slot: usize, is_joint: bool) -> Result<(), String> {
+        // A solo block knows nothing of the other sides, and a merge may void the bookings that it would count.
+        let is_removed =
+            |name: &&String| is_joint && self.sides.iter().any(|side| side.state.summary.authority.excludes(name));
+        let summary = &self.sides[slot].state.summary;
+        let removed = summary.v2.quotas.recalled.iter().map(|(name, _)| name).filter(is_removed).cloned().collect();
+        let joint = is_joint.then_some(&self.book.state.summary);
+        let book = joint.or_else(|| self.book.mark(&summary.book).map(|mark| &mark.summary));
+        self.sides[slot].state.return_recalled(book.ok_or("the last joint block is unknown")?, slot, &removed);
         Ok(())
     }
 

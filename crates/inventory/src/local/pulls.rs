@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Command, PoolDigest};
-use chimera_ops::{Ask, Author, Held, Need, Pull, Reason, Seniority, Units};
+use chimera_ops::{Ask, Author, CountQuery, Held, Need, Pull, Reason, Seniority, Units};
 use chimera_types::Hash;
 
 use crate::channels::Item;
@@ -67,6 +67,7 @@ impl Local<'_> {
         let most = match &pull.ask {
             Ask::Units(needs) => needs.iter().map(|need| need.pools.len() * usize::from(need.count)).sum(),
             Ask::Quota(pools) => pools.len(),
+            Ask::Tally(all) => all.len(),
         } as u64;
         summary.v2.pulls.age(now_ms);
         // Quota goes by way of the base chain.
@@ -91,6 +92,10 @@ impl Local<'_> {
                         .extend(pools.iter().filter_map(|(pool, _)| self.side.tally(account, pool, (book, slot))));
                 }
                 self.side.return_quota((account, pull.to), pools, (book, slot), self.awaited.start)?
+            }
+            Ask::Tally(all) => {
+                report.holds.extend(all.iter().filter_map(|tally| self.side.tally_elsewhere(account, tally)));
+                return Err(Reason::MaxPerAccount);
             }
         }
         self.side.summary.v2.pulls.note_served(key, puller, most);
@@ -126,10 +131,22 @@ impl Local<'_> {
 }
 
 impl Side {
-    /// How many units of a capped pool an account holds here, as that many from 0 on, which keeps a leaf small.
+    /// How many units of a capped pool an account holds here.
     fn tally(&mut self, account: &str, pool: &PoolDigest, (book, slot): (&BookSummary, usize)) -> Option<Held<Var>> {
         let pool = self.pools.find(pool)?;
-        let units = Units::every().lowest(self.held_by(book.accounts.get(account).copied(), pool, (book, slot)).len());
+        let count = self.held_by(book.accounts.get(account).copied(), pool, (book, slot)).len();
+        self.as_hold(pool, count)
+    }
+
+    fn tally_elsewhere(&self, account: &str, CountQuery { pool, partition, after }: &CountQuery) -> Option<Held<Var>> {
+        let pool = self.pools.find(pool)?;
+        let count = self.summary.v2.quotas.counts.get(&(pool, account.into(), *partition));
+        self.as_hold(pool, count.filter(|count| count.received > *after)?.units as usize)
+    }
+
+    /// A count is told as that many units from 0 on, which keeps a leaf small.
+    fn as_hold(&self, pool: u32, count: usize) -> Option<Held<Var>> {
+        let units = Units::every().lowest(count);
         (!units.is_empty()).then(|| Held { leg: 0, ledger: self.ledger, pool: Var(pool.into()), units })
     }
 

@@ -27,6 +27,10 @@ impl Authority {
         self.accounts.get(account).is_some_and(|account| account.identities.contains(signer))
     }
 
+    pub fn excludes(&self, account: &str) -> bool {
+        self.accounts.get(account).is_none_or(|account| account.identities.is_empty())
+    }
+
     pub fn drop_weak_keys(&mut self) {
         let lists = self.accounts.values_mut().map(|account| &mut account.identities).chain([&mut self.operators]);
         lists.for_each(|keys| keys.retain(|key| !key.is_weak()));
@@ -41,8 +45,6 @@ pub struct Admissions(pub(crate) Vec<[Arc<Authority>; 2]>);
 impl Admissions {
     /// Whether some ledger has no key of this account.
     pub fn exclude(&self, account: &str) -> bool {
-        let lacks =
-            |side: &Arc<Authority>| side.accounts.get(account).is_none_or(|account| account.identities.is_empty());
-        self.0.iter().any(|states| states.iter().all(lacks))
+        self.0.iter().any(|states| states.iter().all(|side| side.excludes(account)))
     }
 }

@@ -38,19 +38,28 @@ pub enum News {
     Grant(String, u32),
     /// In a long outage: every account is charged this much less, but for those that are listed with their own amounts.
     Yield(u32, Vec<(String, u32)>),
+    /// With the answer to a recall: what an account holds in a partition that has removed it.
+    Count(String, PartitionId, Count),
+}
+
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Count {
+    pub units: u32,
+    /// How many transfers the partition had then received from its base chain, which dates the count without a clock.
+    pub received: u64,
 }
 
 impl News {
     pub fn is_valid(&self) -> bool {
         match self {
-            News::Return(account, ..) | News::Grant(account, _) => KEY.allows(account.len()),
+            News::Return(account, ..) | News::Grant(account, _) | News::Count(account, ..) => KEY.allows(account.len()),
             News::Yield(_, listed) => listed.iter().all(|(account, _)| KEY.allows(account.len())),
             _ => true,
         }
     }
 
     pub fn is_for_base(&self) -> bool {
-        matches!(self, News::Report(..) | News::Return(..) | News::Yield(..))
+        matches!(self, News::Report(..) | News::Return(..) | News::Yield(..) | News::Count(..))
     }
 }
 
@@ -116,13 +125,16 @@ pub struct Quotas {
     /// The accounts and pools whose recalls an import has brought. It is empty between entries.
     #[borsh(skip)]
     pub recalled: Vec<(String, PoolDigest)>,
+    /// On the base chain: the latest [`News::Count`] by pool, account and partition. Snapshots have them from rules 3 on.
+    #[borsh(skip)]
+    pub counts: Tree<(u32, String, PartitionId), Count>,
     /// How many caps, shares and remainders there are.
     items: u64,
 }
 
 impl Quotas {
     pub fn bytes(&self) -> u64 {
-        self.items * ITEM_BYTES
+        (self.items + self.counts.size() as u64) * ITEM_BYTES
     }
 
     pub fn round(&self, pool: u32) -> Option<Round> {
@@ -141,6 +153,14 @@ impl Quotas {
     }
 
     pub fn lift(&mut self, pool: u32) {
+        let counted = self.counts.range((pool, String::new(), 0)..).take_while(|(key, _)| key.0 == pool);
+        for key in Vec::from_iter(counted.map(|(key, _)| key.clone())) {
+            self.counts.remove_mut(&key);
+        }
+        self.remove_cap(pool);
+    }
+
+    fn remove_cap(&mut self, pool: u32) {
         self.items -= self.caps.get(&pool).map_or(0, Cap::items);
         for alias in self.caps.get(&pool).into_iter().flat_map(Cap::aliases) {
             self.aliased.remove_mut(&(alias, pool));
@@ -151,7 +171,7 @@ impl Quotas {
     pub fn set(&mut self, pool: u32, cap: Cap) {
         // Within a round shares are only added, and a new round has none.
         if self.caps.get(&pool).is_none_or(|old| old.shares.size() != cap.shares.size()) {
-            self.lift(pool);
+            self.remove_cap(pool);
             cap.aliases().for_each(|alias| self.aliased.insert_mut((alias, pool), ()));
         }
         self.items = self.items + cap.items() - self.caps.get(&pool).map_or(0, Cap::items);

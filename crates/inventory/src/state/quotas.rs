@@ -8,7 +8,7 @@ use chimera_types::PartitionId;
 
 use crate::channels::Item;
 use crate::policy::owners::Owners;
-use crate::policy::quotas::{Cap, News, Round, Share, TRANSIT_MS};
+use crate::policy::quotas::{Cap, Count, News, Round, Share, TRANSIT_MS};
 use crate::pools::work::{RUNS_PER_WORK, lookup_work};
 use crate::state::book::BookSummary;
 use crate::state::side::Side;
@@ -163,6 +163,9 @@ impl Side {
                 cap.shares.insert_mut(account, share);
             }
             News::Yield(each, listed) if cap.is_open => self.take_back(&mut cap, each.into(), listed),
+            News::Count(account, from, count) => {
+                return self.summary.v2.quotas.counts.insert_mut((pool, account, from), count);
+            }
             _ => return,
         }
         self.summary.v2.quotas.set(pool, cap);
@@ -199,11 +202,23 @@ impl Side {
     }
 
     /// Finishes the answers to the recalls of an import, with the charges for units that their accounts don't hold.
-    pub fn return_recalled(&mut self, book: &BookSummary, slot: usize) {
+    /// Those that are `removed` can't ask here what they do hold, so the base chain is told.
+    pub fn return_recalled(&mut self, book: &BookSummary, slot: usize, removed: &BTreeSet<String>) {
         let unsettled = self.summary.unsettled_above(0).unwrap_or(self.block_start);
         for (account, pool) in std::mem::take(&mut self.summary.v2.quotas.recalled) {
             // If nothing can go yet, a later recall gets it.
             _ = self.return_quota((&account, self.base), &[(pool, 0)], (book, slot), unsettled);
+            if let Some(pool) = self.pools.find(&pool).filter(|_| removed.contains(&account)) {
+                self.tell_count(account, pool, (book, slot));
+            }
+        }
+    }
+
+    fn tell_count(&mut self, account: String, pool: u32, (book, slot): (&BookSummary, usize)) {
+        let units = self.held_by(book.accounts.get(&account).copied(), pool, (book, slot)).len() as u32;
+        let received = self.summary.channels.get(&self.base).map_or(0, |channel| channel.head.received);
+        if let Some(round) = self.summary.v2.quotas.round(pool).filter(|_| units > 0) {
+            self.tell(self.base, (pool, round), News::Count(account, self.partition, Count { units, received }));
         }
     }
 

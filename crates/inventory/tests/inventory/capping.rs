@@ -387,13 +387,44 @@ fn a_later_account_that_a_third_ledger_has_removed_can_use_all_of_its_cap_whiche
     }
 }
 
-/// A known bug: nobody counts an account's units in a partition that is closed to it.
+/// What the base chain says that the account holds in `air+hotel`, by a count that is later than so many transfers.
+fn tally(world: &mut World, after: u64) -> u32 {
+    let query = CountQuery { pool: PoolDigest::of("room"), partition: world.chain("air+hotel").id, after };
+    let chain = world.chain("hotel");
+    let ask = pull(&chain.time_ms.to_string(), "hotel", chain.time_ms, Ask::Tally(vec![query]));
+    let block = chain.commit(vec![batch(chain, &[ask])]);
+    let leaf = chain.app.receipts(&block).unwrap().receipt(0, 0).unwrap().leaf;
+    leaf.holds.iter().map(|held| held.units.len() as u32).sum()
+}
+
 #[test]
-#[should_panic = "it is put off for ever"]
 fn a_booking_is_refused_for_a_cap_that_is_used_up_where_the_account_has_been_removed() {
     let mut world = capped_world();
     set_rules(&mut world, &["room"], json!({"max_per_account": 2}));
     assert_eq!(book_capped(&mut world, rooms_by_air("a", 2)), None);
     world.send(json!({"op": "admit_account", "key": "out", "ledger": "air", "account": ACCOUNT, "identities": []}));
-    assert!(try_capped(&mut world, trip("b", 1), &["hotel", "hotel+rail"]).is_final(), "it is put off for ever");
+    let closed = world.chain("air+hotel").id;
+    let sent = |world: &mut World| world.chain("hotel").app.sent_so_far(HOTEL, closed).count;
+    let before = sent(&mut world);
+    // The next recall is due.
+    world.chain("hotel").time_ms += 10_000;
+    assert!(!try_capped(&mut world, trip("b", 1), &["hotel", "hotel+rail"]).is_final());
+    restore_all(&mut world);
+    let [elsewhere, outdated] = [before, sent(&mut world)].map(|after| tally(&mut world, after));
+    assert_eq!([elsewhere, outdated], [2, 0]);
+
+    let ((key, mut bundle), chain) = (compile(&trip("b", 1)), world.main());
+    let held = Some(vec![((HOTEL, PoolDigest::of("room")), Holding { here: 0, elsewhere })]);
+    bundle.advice = Some(Advice { held, ..Advice::default() }.into());
+    let outcome = chain.send_batch(batch(chain, &[Command { key, body: Body::Book(bundle) }]), &trip("b", 1));
+    assert_eq!((outcome.status, outcome.reason), (Status::Refused, Some(Reason::MaxPerAccount)));
+}
+
+#[test]
+fn older_rules_take_no_question_about_a_closed_partition() {
+    let mut world = World::stocked_under(Rules::V2);
+    let query = CountQuery { pool: PoolDigest::of("room"), partition: world.main().id, after: 0 };
+    let chain = world.chain("hotel");
+    let entry = batch(chain, &[pull("q", "hotel", chain.time_ms, Ask::Tally(vec![query]))]);
+    assert_eq!(chain.app.admit(&entry), Err(Rejection::Early));
 }

@@ -1,0 +1,74 @@
+//! Counts the account's units in the partitions that are closed to it, where its older bookings stand.
+//!
+//! Such a partition tells its count to the base chain whenever that recalls the account's quota. The account can't book there,
+//! so all that is counted after a round began was held then. A later round adds it to the counts of that one.
+
+use chimera_ops::{Ask, CountQuery, Holding};
+use chimera_types::LedgerId;
+
+use super::sender::Heard;
+use super::task::{PullTask, Step};
+use crate::view::Context;
+
+impl PullTask {
+    /// Lays out the steps between a round's watches and its pulls of quota.
+    pub(super) fn ask_about_closed(&mut self, ledgers: impl Iterator<Item = LedgerId>, context: &Context) {
+        let mut bases = Vec::from_iter(ledgers.map(|ledger| (context.network.base_chain(ledger), ledger)));
+        bases.retain(|&(base, ledger)| {
+            self.round.closed.iter().any(|&(_, own)| own == ledger)
+                && (base == self.home || self.round.followed.contains(&(base, ledger)))
+                && context.replica.app().committed_rules().proves_refusals()
+        });
+        for &(base, ledger) in &bases {
+            let earlier = self.write.pulling.iter().flat_map(|pulling| &pulling.earlier);
+            let asked = earlier.filter(|(pool, _)| pool.0 == ledger && self.round.holdings.contains_key(pool));
+            let tallies = asked.flat_map(|(_, (_, tallies))| tallies).copied();
+            let tallies =
+                Vec::from_iter(tallies.filter(|tally| self.round.closed.contains(&(tally.partition, ledger))));
+            self.steps.extend((!tallies.is_empty()).then_some((base, Step::Ask(ledger, Ask::Tally(tallies)))));
+        }
+        for (base, ledger) in bases {
+            self.pulling().reads.remove(&base);
+            self.steps.extend([(base, Step::DateCounts(ledger)), (base, Step::Confirm(ledger, 0))]);
+        }
+    }
+
+    /// At a base chain: notes which of its recalls may be older than the round.
+    pub(super) fn date_counts(&mut self, ledger: LedgerId, context: &mut Context) {
+        if !(self.is_up_to_date(ledger, context) && context.replica.app().committed_rules().proves_refusals()) {
+            return;
+        }
+        for &(partition, _) in self.round.closed.iter().filter(|(_, own)| *own == ledger) {
+            let after = context.replica.app().sent_so_far(ledger, partition).count;
+            for &(_, pool) in self.round.holdings.keys().filter(|(own, _)| *own == ledger) {
+                self.round.tallies.entry((ledger, pool)).or_default().push(CountQuery { pool, partition, after });
+            }
+        }
+    }
+
+    pub(super) fn hear_tally(&mut self, ledger: LedgerId, heard: &Heard) {
+        heard.held.iter().for_each(|&(pool, count)| *self.round.in_closed.entry((ledger, pool)).or_default() += count);
+    }
+
+    /// Once every partition has answered. A round that has found more than the earlier one takes its place.
+    pub(super) fn add_closed(&mut self) {
+        let Some(pulling) = &mut self.write.pulling else { return };
+        for (pool, holding) in &mut self.round.holdings {
+            let (now, earlier) = (*holding, pulling.earlier.get(pool));
+            let both = earlier.map(|(then, _)| Holding {
+                here: now.here.min(then.here),
+                elsewhere: now.elsewhere.min(then.elsewhere),
+            });
+            if let (Some(both), Some(closed)) = (both, self.round.in_closed.get(pool))
+                && both.here + both.elsewhere + closed > now.here + now.elsewhere
+            {
+                *holding = Holding { elsewhere: both.elsewhere + closed, ..both };
+            }
+            let dated = earlier.map_or(0, |(_, tallies)| tallies.len());
+            if let Some(tallies) = self.round.tallies.remove(pool).filter(|all| both != Some(now) || all.len() > dated)
+            {
+                pulling.earlier.insert(*pool, (now, tallies));
+            }
+        }
+    }
+}
