@@ -137,6 +137,8 @@ impl Side {
         let rest = rest.chain([part(summary.tombstones.freeze())]);
         let rest = rest.chain(summary.rules.welcomes_in_steps().then(|| later(summary.newcomers.clone())));
         let rest = rest.chain(summary.rules.dates_batches().then(|| later(summary.replays.clone())));
+        let rest =
+            rest.chain(summary.rules.recovery_compares_policies().then(|| later(summary.v2.orders.sent.clone())));
         let rest = rest.chain(summary.rules.proves_refusals().then(|| later(summary.v2.quotas.counts.clone())));
         let doubtful = summary.rules.recovery_closes_taken_units().then(|| later(summary.doubtful_units.clone()));
         let given_up = summary.rules.forgets_abandoned_partners().then(|| later(summary.given_up));
@@ -182,6 +184,7 @@ impl Side {
         }
         self.summary.newcomers = reader.since(Rules::V3)?;
         self.summary.replays = reader.since(Rules::V3)?;
+        self.summary.v2.orders.sent = reader.since(Rules::V3)?;
         self.summary.v2.quotas.counts = reader.since(Rules::V3)?;
         self.summary.doubtful_units = reader.since(Rules::V3)?;
         self.summary.given_up = reader.since(Rules::V3)?;

@@ -7,7 +7,7 @@ use chimera_ops::{Reason, Sent, Units};
 use crate::channels::Item;
 use crate::local::{Local, Report};
 use crate::policy::expiry::EXPIRY_POOLS_MAX;
-use crate::policy::orders::{Covered, Order};
+use crate::policy::orders::{Covered, Order, SentOrder};
 use crate::records::format::{Name, Ordinal};
 use crate::records::live::{Live, why_not_live};
 
@@ -27,6 +27,12 @@ impl Local<'_> {
             numbers.zip(pools).filter(|(pool, _)| !self.side.is_private(*pool)).map(|(_, digest)| *digest).collect();
         for to in self.side.peers().into_iter().filter(|_| !known.is_empty()) {
             self.deliver(to, Item::Revoke(known.clone(), units.clone(), reason.into()), report);
+        }
+        if self.side.summary.rules.recovery_compares_policies() && !report.business.sent.is_empty() {
+            let (transfers, all) = (report.business.sent.to_vec(), &self.side.pools);
+            let order = SentOrder { transfers, pools: known, units: units.clone(), reason: reason.into() };
+            let exists = |pool: &PoolDigest| all.find(pool).is_some();
+            self.side.summary.v2.orders.note_sent(order, |older| older.pools.iter().any(exists));
         }
         self.side.order_revocation(pools, units.clone(), reason.into());
         self.report_order(report);

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_ops::Units;
-use chimera_ops::wire::Key;
+use chimera_ops::wire::{Key, PoolDigest};
+use chimera_ops::{Sent, Units};
 use chimera_types::{Height, encode};
 
 use crate::records::format::Ordinal;
@@ -28,6 +28,15 @@ pub struct Order {
     pub reason: String,
 }
 
+/// An order that a base chain has sent on. A partition may acknowledge it, and yet lose it before a recovery.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct SentOrder {
+    pub transfers: Vec<Sent>,
+    pub pools: Vec<PoolDigest>,
+    pub units: Units,
+    pub reason: String,
+}
+
 /// One side's orders, numbered from 0, from the first that no settled block has carried out.
 #[derive(Clone, Default)]
 pub struct Orders {
@@ -38,6 +47,9 @@ pub struct Orders {
     bytes: u64,
     /// The block at this height had carried out this many. They go once it is settled.
     pub carried_out: (Height, u64),
+    /// On a base chain, until their pools are pruned. The first is the next to be checked for that. Snapshots have them from
+    /// rules 3 on.
+    pub sent: Tree<u64, SentOrder>,
 }
 
 /// How far the book has come with one side's orders.
@@ -68,6 +80,15 @@ impl Orders {
         let number = self.count();
         order.booking().into_iter().for_each(|booking| self.by_booking.insert_mut(booking, number));
         self.queue.insert_mut(number, order);
+    }
+
+    /// Also looks at two older ones, so that those which aren't `needed` go faster than new ones come.
+    pub fn note_sent(&mut self, order: SentOrder, needed: impl Fn(&SentOrder) -> bool) {
+        let next = self.sent.last().map_or(0, |(last, _)| last + 1);
+        let older = Vec::from_iter(self.sent.iter().take(2).map(|(&at, order)| (at, order.clone())));
+        older.iter().for_each(|(at, _)| _ = self.sent.remove_mut(at));
+        let kept = older.into_iter().map(|(_, order)| order).filter(needed).chain([order]);
+        (next..).zip(kept).for_each(|(at, order)| self.sent.insert_mut(at, order));
     }
 
     /// Whether an order beyond the first `done` names this booking.

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use chimera_ops::Units;
+use chimera_ops::{Sent, Units};
 use chimera_types::{Hash, LedgerId, Link, PartitionId, Rules, SetId, Sets, ValidatorSet};
 
 use crate::channels::introduction::Introduction;
 use crate::channels::{Channel, Item};
 use crate::inventory::Inventory;
 use crate::policy::authority::Authority;
+use crate::policy::orders::SentOrder;
 use crate::policy::policies::Policy;
 use crate::policy::quotas::Round;
 
@@ -27,6 +28,7 @@ pub struct Census {
     pub(super) last_fence: u64,
     pub(super) secret: Hash,
     channels: BTreeMap<PartitionId, Channel>,
+    sent_orders: Vec<SentOrder>,
     pub(super) pools: BTreeMap<String, Holding>,
 }
 
@@ -76,6 +78,18 @@ impl Census {
         })
     }
 
+    /// The orders to revoke that such a peer has acknowledged and no longer has, oldest first.
+    pub(super) fn lost_orders(&self, to: PartitionId, received: u64) -> impl Iterator<Item = Item> {
+        let is_lost = |sent: &&Sent| sent.to == to && received < sent.count && sent.count <= self.acknowledged(to);
+        let lost = self
+            .sent_orders
+            .iter()
+            .filter_map(|order| Some((order.transfers.iter().find(is_lost)?.count, order.clone())));
+        let mut lost = Vec::from_iter(lost);
+        lost.sort_by_key(|&(count, _)| count);
+        lost.into_iter().map(|(_, SentOrder { pools, units, reason, .. })| Item::Revoke(pools, units, reason))
+    }
+
     /// Nothing if it doesn't know the pool.
     pub(super) fn policy(&self, pool: &str) -> Option<&Policy> {
         self.pools.get(pool).map(|holding| &holding.policy)
@@ -110,6 +124,7 @@ impl Inventory {
                 introduction: Introduction::of(sets),
                 approved: side.summary.v2.approved,
                 channels: side.summary.channels.clone(),
+                sent_orders: side.summary.v2.orders.sent.values().cloned().collect(),
                 pools: side.pools.numbers().map(holding).collect(),
             }
         });

@@ -89,7 +89,8 @@ impl<'a> PolicyAudit<'a> {
         }
 
         for (&at, amends) in all.iter_mut().filter(|(at, _)| dropped.contains(at)) {
-            for item in own.undelivered(at, self.sides[&at].received(base)) {
+            let received = self.sides[&at].received(base);
+            for item in own.lost_orders(at, received).chain(own.undelivered(at, received)) {
                 if let Item::Revoke(pools, units, reason) = item
                     && fits(encode(&(&pools, &units, &reason)).len())
                 {

@@ -7,7 +7,7 @@ use chimera_ops::{BookingState, Reason, Status};
 use chimera_types::{Rules, encode};
 use serde_json::{Value, json};
 
-use crate::capping::{PARTITIONS, admit_rival, book_as_rival, book_capped, capped_world, pull_as_rival};
+use crate::capping::{PARTITIONS, admit_rival, book_as_rival, book_capped, capped_world, pull_as_rival, restore_all};
 use crate::harness::*;
 use crate::pulling::set_rules;
 use crate::rewinding::repair;
@@ -125,6 +125,21 @@ fn dropped_transfers_still_revoke_reopen_and_lift_but_reopen_nothing_that_the_re
     world.stock("hotel", "room", "5-6", "hotel+rail");
     assert_eq!(units(&world.send(trip("new", 2)))[0], [5, 6]);
     assert_eq!([closed(&mut world, "hotel+rail"), audit.closed[0].1.units.to_string()], ["0", "0"]);
+}
+
+#[test]
+fn a_revocation_that_a_partition_has_acknowledged_and_lost_is_carried_out_but_none_that_it_has_kept() {
+    let revoke = |world: &mut World, unit| _ = world.send(with(on_rooms("revoke", &[unit]), "reason", "flood"));
+    let [mut backup, mut world] = [(); 2].map(|()| capped_world());
+    for world in [&mut backup, &mut world] {
+        revoke(world, 0);
+        ["later", "flooded"].iter().for_each(|key| _ = world.send(trip(key, 1)));
+    }
+    (1..5).for_each(|unit| revoke(&mut world, unit));
+    restore_all(&mut world);
+    std::mem::swap(world.main(), backup.main());
+    recover(&mut world, &["hotel+rail"]);
+    assert_eq!(["later", "flooded"].map(|key| world.main().state(key)), [BookingState::Booked, BookingState::Revoked]);
 }
 
 #[test]
