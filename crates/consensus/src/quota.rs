@@ -155,7 +155,13 @@ impl Quota {
         self.owes(Payer::Solo(ledger), RESTRICTED_LEADER)
     }
 
-    /// Whether a correct leader's count may say so.
+    /// Whether it still orders the markers of validators that have lost their logs. Those have no other way back, so they
+    /// get half of the room that is left before voters object.
+    pub fn has_room_to_rejoin(&self, ledger: LedgerId) -> bool {
+        self.usage_of(Payer::Solo(ledger)) < self.eighths(RESTRICTED_LEADER + RESTRICTED_VOTER) / 2
+    }
+
+    /// Whether a correct leader's count may say that it is restricted.
     pub fn may_be_restricted(&self, ledger: LedgerId) -> bool {
         self.owes(Payer::Solo(ledger), WAITING_VOTER)
     }

@@ -46,9 +46,9 @@ fn a_block_that_fails_is_given_up_and_shows_the_state_wrong_only_if_every_ledger
 fn a_proposal_without_outcomes_is_blamed_on_its_sender_however_old_the_clock_makes_it() {
     let (mut modules, [Whole { block, .. }, _]) = behind(Kind::TwoA);
     let (routes, patience) = (facts!(modules).routes(), Duration::ZERO);
-    let Modules { mempool, cx, outbox, app, chain, .. } = &mut modules;
+    let Modules { mempool, cx, outbox, app, chain, quota, .. } = &mut modules;
     let around =
-        &mut crate::mempool::Surroundings { cx, outbox, app: &mut **app, tree: chain.tree(), routes, patience };
+        &mut crate::mempool::Surroundings { cx, outbox, app: &mut **app, tree: chain.tree(), quota, routes, patience };
     let entry = mempool.submit(around, Stub::batch(1, 0, 100, 0)).unwrap();
     (modules.app.withholder, modules.cx.mirrors) = (Some(Withholder(entry)), true);
     modules.cx.now.wall_ms = block.header.draft.time_ms + 4_500;

@@ -78,9 +78,10 @@ impl Mempool {
     /// Offers again what no block holds yet, drops what is stale, and complains of a leader that ignores this replica.
     pub fn on_timer(&mut self, around: &mut Surroundings) {
         let now = around.cx.now.monotonic;
-        let restricted: Vec<_> =
-            around.routes.iter().filter(|(_, route)| route.is_restricted).map(|(&l, _)| l).collect();
-        self.queue.sweep(now, &restricted);
+        self.queue.sweep(now);
+        if around.routes.values().any(|route| route.is_restricted) {
+            self.queue.remove_if(|queued| around.bars(&queued.entry, queued.admission));
+        }
         for (&ledger, route) in &around.routes {
             let decided = around.tree.get(&route.decided).map_or(0, Node::height);
             self.freshness.entry(ledger).or_default().update(decided, route.lacks, now);
@@ -88,11 +89,7 @@ impl Mempool {
         let mut due = Vec::new();
         for (&arrival, item) in &mut self.tracked {
             let (ledger, is_queued) = (item.ledger(around.cx), is_queued(self.served, arrival, item, around));
-            if item
-                .admission
-                .take_if(|a| !a.essential && a.owner.is_some_and(|owner| restricted.contains(&owner)))
-                .is_some()
-            {
+            if item.admission.take_if(|admission| around.bars(&item.entry, *admission)).is_some() {
                 (item.offered_at, item.included_in) = (None, None);
             }
             item.included_in.take_if(|block| !around.is_alive(ledger, block));

@@ -26,6 +26,7 @@ use self::tracked::{Freshness, Role, Tracked};
 use crate::Message;
 use crate::context::Context;
 use crate::outbox::Outbox;
+use crate::quota::Quota;
 use crate::safety::tree::{Node, Tree};
 
 /// What a leader queues for one submitter, and what a replica holds of its own. The work takes about two seconds.
@@ -112,6 +113,7 @@ pub(crate) struct Surroundings<'a> {
     pub outbox: &'a mut Outbox,
     pub app: &'a mut dyn Application,
     pub tree: &'a Tree,
+    pub quota: &'a Quota,
     pub routes: BTreeMap<LedgerId, Route>,
     /// How long to wait for anything before any ballot has failed.
     pub patience: Duration,
@@ -135,8 +137,15 @@ impl Surroundings<'_> {
     /// The same, for an entry that a leader should queue now.
     fn screen(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let admission = screen(self.cx, self.app, entry)?;
-        let is_restricted = admission.owner.is_some_and(|owner| self.routes[&owner].is_restricted);
-        if is_restricted && !admission.essential { Err(Rejection::Early) } else { Ok(admission) }
+        if self.bars(entry, admission) { Err(Rejection::Early) } else { Ok(admission) }
+    }
+
+    /// Whether an entry must wait for the merge, since its ledger is restricted.
+    fn bars(&self, entry: &Entry, admission: Admission) -> bool {
+        let rejoins =
+            |owner| matches!(entry, Entry::Marker { rejoin: true, .. }) && self.quota.has_room_to_rejoin(owner);
+        !admission.essential
+            && admission.owner.is_some_and(|owner| self.routes[&owner].is_restricted && !rejoins(owner))
     }
 
     /// A marker makes a ledger spend blocks, so only its own validators may send one.

@@ -218,14 +218,17 @@ impl Queue {
         Some(())
     }
 
-    /// Drops what is too old, and what these ledgers may no longer order.
-    pub fn sweep(&mut self, now: Duration, essential_only: &[LedgerId]) {
+    /// Drops what is too old.
+    pub fn sweep(&mut self, now: Duration) {
         self.throttle.sweep(now);
         let old = self.entries.values().take_while(|queued| now >= queued.born_at + QUEUED_ENTRY_LIFETIME);
-        let is_barred = |a: Admission| !a.essential && a.owner.is_some_and(|owner| essential_only.contains(&owner));
-        let barred =
-            self.entries.values().take_while(|_| !essential_only.is_empty()).filter(|q| is_barred(q.admission));
-        for hash in old.chain(barred).map(|queued| queued.hash).collect::<Vec<_>>() {
+        for hash in old.map(|queued| queued.hash).collect::<Vec<_>>() {
+            self.remove(&hash);
+        }
+    }
+
+    pub fn remove_if(&mut self, is_barred: impl Fn(&&Queued) -> bool) {
+        for hash in self.entries.values().filter(is_barred).map(|queued| queued.hash).collect::<Vec<_>>() {
             self.remove(&hash);
         }
     }
@@ -367,7 +370,7 @@ mod tests {
             queue.pick(&joint_ballot(0), false, Aim::new(usize::MAX, Duration::ZERO), Duration::ZERO).hashes,
             [4, 0, 1, 2].map(|index| hashes[index])
         );
-        queue.sweep(QUEUED_ENTRY_LIFETIME, &[]);
+        queue.sweep(QUEUED_ENTRY_LIFETIME);
         assert!(queue.is_empty() && queue.flows.is_empty() && queue.usage.is_empty());
     }
 

@@ -41,7 +41,8 @@ impl Bench {
         };
         let routes = [(A, route()), (B, route())].into();
         let Bench { mempool, cx, outbox, app, forest } = self;
-        step(mempool, &mut Surroundings { cx, outbox, app, tree: &forest.tree, routes, patience: TIMEOUT });
+        let quota = &Quota::new(chimera_types::QUOTA_BYTES, 2);
+        step(mempool, &mut Surroundings { cx, outbox, app, tree: &forest.tree, quota, routes, patience: TIMEOUT });
     }
 
     fn submit(&mut self, from: u8, entry: Entry) {

@@ -72,6 +72,8 @@ pub(crate) fn marker_to_offer(facts: Facts, mempool: &Mempool, ledger: LedgerId)
     let early = rejoin.standing(ledger) == Standing::Starting
         && facts.voter.votes(ledger).voted.is_none()
         && rejoin.is_early(now);
-    (!(padding || early || offered || stays_out(facts, ledger)) && facts.has_caught_up(ledger))
+    // An intact log is trusted as soon as a restricted ledger rests, so restarts leave the last room to lost ones.
+    let spares = rejoin.standing(ledger) == Standing::Starting && facts.is_restricted(ledger);
+    (!(padding || early || spares || offered || stays_out(facts, ledger)) && facts.has_caught_up(ledger))
         .then(|| rejoin.marker(ledger))
 }

@@ -17,8 +17,11 @@ steps! {
 impl<D: Disk> Submitting<'_, D> {
     fn with_mempool<T>(&mut self, step: impl FnOnce(&mut Mempool, &mut mempool::Surroundings) -> T) -> T {
         let (routes, patience) = (facts!(self).routes(), self.detector.patience(self.cx));
-        let Self { mempool, cx, outbox, chain, .. } = self;
-        step(mempool, &mut mempool::Surroundings { cx, outbox, app: self.app, tree: chain.tree(), routes, patience })
+        let Self { mempool, cx, outbox, chain, quota, .. } = self;
+        step(
+            mempool,
+            &mut mempool::Surroundings { cx, outbox, app: self.app, tree: chain.tree(), quota, routes, patience },
+        )
     }
 
     pub fn submit(&mut self, entry: Entry) -> Result<Hash, Refusal> {

@@ -112,3 +112,37 @@ fn nor_with_copies_of_those_that_damage_has_taken() {
     cluster.run(10_000);
     assert_eq!(cluster.replica(2).repairs(), Repairs::default());
 }
+
+/// B's chain has 1 MB, and validator 8 has a link of 200 KB a second. Returns the longest wait of a bundle while B goes
+/// through these sets.
+fn longest_wait_for_a_slow_newcomer(sets: &[std::ops::Range<usize>]) -> u64 {
+    let mut cluster = crate::disjoint();
+    for number in 0..20 {
+        cluster.submit(Command::Large(number, vec![0; 50_000]));
+        cluster.run(100);
+    }
+    cluster.narrow = Some((8, 200, cluster.now));
+    let mut longest_ms = 0;
+    for (members, epoch) in sets.iter().zip(1..) {
+        cluster.submit(Command::NextSet(crate::cluster::set(crate::cluster::B, epoch, members.clone())));
+        for _ in 0..20 {
+            cluster.run(1_000);
+            let began_ms = cluster.clock().wall_ms;
+            assert!(cluster.commits_within(60_000));
+            longest_ms = longest_ms.max(cluster.clock().wall_ms - began_ms);
+        }
+    }
+    longest_ms
+}
+
+#[test]
+fn all_validators_are_replaced_in_two_steps_with_no_wait_for_the_state() {
+    assert!(longest_wait_for_a_slow_newcomer(&[4..9, 8..9]) < 1_000);
+}
+
+/// A known limit: a newcomer may copy nothing until it is in a set.
+#[test]
+#[should_panic = "bundles wait for the copy"]
+fn all_validators_are_replaced_at_once_with_no_wait_for_the_state() {
+    assert!(longest_wait_for_a_slow_newcomer(&[8..9, 8..9]) < 1_000, "bundles wait for the copy");
+}

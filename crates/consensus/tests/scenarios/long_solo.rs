@@ -55,15 +55,34 @@ fn a_restricted_ledgers_leader_is_not_replaced_for_making_no_block_for_a_hold() 
     assert_eq!((cluster.leader(), cluster.tip(A)), before);
 }
 
-/// A known limit: rejoining takes a window of blocks, and the rest of the quota is kept for bringing items home.
-#[test]
-#[should_panic = "it doesn't vote"]
-fn a_wiped_validator_of_a_restricted_ledger_votes_before_the_merge() {
-    let mut cluster = with_a_restricted_ledger();
+fn wipe_and_rejoin(cluster: &mut Cluster) {
     cluster.disks[3] = MemoryDisk::default();
     cluster.start(3);
     cluster.run(20_000);
     assert!(!cluster.replica(3).is_lost(A), "it doesn't vote");
+}
+
+#[test]
+fn a_wiped_validator_of_a_restricted_ledger_votes_before_the_merge() {
+    let mut cluster = disjoint();
+    cluster.restart_with(Timing { quota_bytes: 12 << 20, ..Timing::default() });
+    cluster.cut.extend(4..8);
+    cluster.submit(Command::Own(A, 0));
+    for _ in 0..30 {
+        cluster.start(2);
+        cluster.run(8_000);
+    }
+    assert!(cluster.notes.contains(&(0, Note::Restricted(A))));
+    wipe_and_rejoin(&mut cluster);
+    merges_again(&mut cluster);
+}
+
+/// A known limit: rejoining takes a window of blocks, and the rest of the quota is kept for bringing items home.
+#[test]
+#[should_panic = "it doesn't vote"]
+fn so_do_any_number_of_them() {
+    let mut cluster = with_a_restricted_ledger();
+    (0..3).for_each(|_| wipe_and_rejoin(&mut cluster));
 }
 
 #[test]
