@@ -39,6 +39,7 @@ One more run of the old program, on an idle machine, had waits of 20 to 25 s. Th
 - **Patience alone fails,** and so do own turns alone: those who swamp a leader have little to do themselves.
 - **Adding the leader's margin to its promise** hid its stalls from its members, and slow blocks stopped committing. It is now only a floor under their margin.
 - **A leader took its own rarer heartbeats for late ones,** and handed off during imports over narrow links. An existing test caught that.
+- **Fewer blocks slowed a rejoin,** which needs 64 heights. With every turn 500 ms late it took 37 s. A slowed leader now sends more empty blocks with each vote, and it takes 12 s.
 
 **Cost.** After long starvation the slowdown takes about 50 s to fade, and a failure meanwhile is noticed later. Members on 0.2.0 take a slowed leader's pauses for stalls. A simulated host at six times the peak rate orders about 7%
 less. With a tenth of its speed at the peak rate it changed its leader once where it hadn't, and its longest gap was 6 to 7 s in place of 3 to 4. With a third of its speed, waits halved.
@@ -46,4 +47,8 @@ less. With a tenth of its speed at the peak rate it changed its leader once wher
 **What is left.** The first seconds still cost a few leaders, since the slowdown only triples at each step. A block must reach its voters within 5 s, so there is still a speed at which little commits: on `small`
 that was a four-hundredth. Separate machines with a tenth of their speed at the peak rate commit, but with gaps of 9 s and six terms in 25 s, much as before.
 
-**Tests.** `validators_with_a_fiftieth_of_their_speed_settle_on_a_leader_and_commit_everything` in `wansim`, and two in `peers`.
+`chimera faults --wan --loss 1 --wide` still misses its 30 s when it is short of CPU: with seeds 801001 and 801002 at a load of 190 to 380, and with 801001 on four shared cores, as the old program does. No promise but that was broken.
+In the run that was read, blocks came every few seconds with about 70 operations each, and a backlog grew. A profile on two cores was flat. So that is probably a load beyond the capacity, which gateways admit because their
+permits count work and not waiting time. No fix was tried for it.
+
+**Tests.** `validators_with_a_fiftieth_of_their_speed_settle_on_a_leader_and_commit_everything` in `wansim`, `a_restarted_validator_soon_votes_again_although_every_turn_is_late`, and two in `peers`.

@@ -220,6 +220,10 @@ impl FailureDetector {
         period * self.slowdown.times()
     }
 
+    pub fn slowdown(&self) -> u32 {
+        self.slowdown.times()
+    }
+
     pub fn is_slowed(&self) -> bool {
         self.slowdown.times() > 1
     }

@@ -20,7 +20,7 @@ steps! {
     changes everything;
 }
 
-const FILLERS_MAX: usize = 3;
+const FILLERS_MAX: u32 = 3;
 
 impl<D: Disk> Leading<'_, D> {
     pub fn lead(&mut self) {
@@ -34,7 +34,8 @@ impl<D: Disk> Leading<'_, D> {
                 None => {}
             }
             if self.proposal_due(ballot).is_some_and(|due| due <= self.cx.now.monotonic) {
-                for _ in 0..FILLERS_MAX {
+                // A slowed leader has fewer rounds of votes, and a rejoining validator needs as many heights as ever.
+                for _ in 0..FILLERS_MAX * self.detector.slowdown() {
                     if self.proposer.get(ballot).is_some_and(|lead| lead.needs_filler(facts!(self), ballot)) {
                         self.extend(ballot, Content::Nothing);
                     }

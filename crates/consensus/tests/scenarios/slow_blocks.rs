@@ -72,3 +72,21 @@ fn a_ledger_whose_partner_is_dark_forgets_the_stalls_of_its_leaders() {
         }
     }
 }
+
+#[test]
+fn a_restarted_validator_soon_votes_again_although_every_turn_is_late() {
+    let mut cluster = Cluster::base_chain(0..4);
+    let turn = |cluster: &mut Cluster| {
+        cluster.now += std::time::Duration::from_millis(500);
+        cluster.run(1);
+    };
+    (0..20).for_each(|_| turn(&mut cluster));
+    let restarted = (cluster.leader() + 1) % 4;
+    cluster.disks[restarted] = Default::default();
+    cluster.start(restarted);
+    let turns = (0..400).position(|_| {
+        turn(&mut cluster);
+        !cluster.replica(restarted).is_lost(A)
+    });
+    assert!(turns.is_some_and(|turns| turns <= 30), "{turns:?}");
+}
