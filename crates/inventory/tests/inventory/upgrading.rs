@@ -121,3 +121,16 @@ fn validators_refuse_a_consent_to_rules_that_they_do_not_know() {
     assert!(chain.try_extend(&[HOTEL], vec![signer.seal(0, [&command]).0]).is_err());
     assert_eq!(Rules::for_new_block(unknown), None);
 }
+
+#[test]
+fn an_operators_dated_batch_is_admitted_once_its_own_ledger_has_decided_a_block_of_rules_3() {
+    let mut worlds = [(); 2].map(|()| World::stocked_under(Rules::V2));
+    let [ahead, behind] = worlds.each_mut().map(World::main);
+    (ahead.rules, behind.rules) = (Rules::V3, Rules::V3);
+    ahead.commit(Vec::new());
+    let (dated, first) = (ahead.batch(&[move_rooms("home", 1, "hotel+rail", "hotel")]), behind.joint(Vec::new()));
+    assert_eq!(behind.app.admit(&dated).err(), Some(chimera_types::Rejection::Early));
+    behind.decide(&[HOTEL], first);
+    assert_eq!(behind.app.admit(&dated).err(), None);
+    behind.solo(HOTEL, vec![dated]);
+}
