@@ -206,6 +206,14 @@ impl World {
         if rest(self).is_empty() {
             self.coverage.reach(Path::AccountFlood);
         }
+        // The next victim has the same gateway, and would wait behind what that still offers.
+        let deadline = self.now + 20 * SECOND;
+        while self.now < deadline
+            && !rest(self).is_empty()
+            && self.host(gateway).replica.status().oldest_pending.is_some()
+        {
+            self.run_for(SECOND / 2)?;
+        }
         Ok(())
     }
 
