@@ -6,8 +6,10 @@
 
 **Cause.** The client took the handovers from the first gateway that answered, and one that is behind answers with none.
 
-**Fix.** It asks all of them side by side. A gateway's failure counts only if the certificate's sets are still unknown.
+**Fix.** It asks them in turn until it has the certificate's sets. A gateway's failure counts only if the certificate's sets are still unknown.
 
-**Cost.** A gateway that hangs delays each file by 10 s, wherever it is in the list.
+**What failed.** The first fix asked all side by side. Another model found that a hung gateway anywhere in the list then delayed each file by 10 s.
 
-**Test.** `a_certificates_sets_are_fetched_past_a_gateway_that_is_behind` in `crates/client/tests/client/catching_up.rs`.
+**Cost.** None while the first gateway is healthy. Whether a set has retired since is still one gateway's word.
+
+**Test.** `a_certificates_sets_are_fetched_past_a_gateway_that_is_behind` and the next in `crates/client/tests/client/catching_up.rs`.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use chimera_ops::{Outcome, SetHistory, VerifyError};
 use chimera_types::{Handover, PartitionId, ProofError, Quorum, SetId, Sets, Step};
-use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 
 use crate::{Client, Error};
@@ -40,7 +39,7 @@ impl Client {
 
     /// Gives the verifier the sets that an outcome's certificate names, however old or new they are.
     ///
-    /// It asks every gateway, since one that is behind can't tell that it lacks any.
+    /// It asks the gateways in turn until it has them, since one that is behind can't tell that it lacks any.
     pub async fn fetch_sets_for(&self, outcome: &Outcome) -> Result<(), Error> {
         let proof = outcome.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
         let proof = proof.ok_or(VerifyError::Missing)?;
@@ -54,12 +53,17 @@ impl Client {
             }
             self.follow(Some(gateway), partition).await
         };
-        let results = join_all((0..self.http.gateway_count()).map(learn_from)).await;
-        let mut named = proof.quorums.iter().flat_map(|quorum| &quorum.statement.ballot.sets);
-        let is_known = |&id| self.config.verifier.sets(partition).has_reached(id);
-        if !(results.iter().any(Result::is_ok) && named.all(is_known)) {
-            results.into_iter().collect::<Result<(), Error>>()?;
+        let mut failure = Ok(());
+        for gateway in 0..self.http.gateway_count() {
+            let result = learn_from(gateway).await;
+            let mut named = proof.quorums.iter().flat_map(|quorum| &quorum.statement.ballot.sets);
+            if result.is_ok() && named.all(|&id| self.config.verifier.sets(partition).has_reached(id)) {
+                failure = result;
+                break;
+            }
+            failure = failure.and(result);
         }
+        failure?;
         self.recall_for(partition, &proof.quorums).await
     }
 

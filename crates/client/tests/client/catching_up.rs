@@ -70,6 +70,15 @@ async fn a_certificates_sets_are_fetched_past_a_gateway_that_is_behind() {
 }
 
 #[tokio::test]
+async fn no_further_gateway_is_asked_once_a_certificates_sets_are_known() {
+    let outcome = FORGE.certify(&Record::bundle("order-81").at(500));
+    let (healthy, spare) = (Gateway::start(|_| None).await, Gateway::start(|_| None).await);
+    *healthy.sets.lock().unwrap() = history(FORGE.handovers());
+    Client::new(config(&[&healthy.url, &spare.url])).unwrap().fetch_sets_for(&outcome).await.unwrap();
+    assert_eq!(spare.fetches.lock().unwrap().0, 0);
+}
+
+#[tokio::test]
 async fn concurrent_calls_share_a_slow_fetch_of_handovers() {
     let outcome = FORGE.certify(&Record::bundle("order-81").at(500));
     let gateway = Gateway::start(move |_| Some(outcome.clone())).await;
