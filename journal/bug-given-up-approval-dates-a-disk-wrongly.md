@@ -11,6 +11,6 @@ Refusing to go back would strand a ledger that had followed a rival proposal.
 
 **Cost.** One more value in a snapshot. A disk that is replaced under rules 2, on a network that has grown, counts as lost in the additions of that epoch.
 
-**What is left.** A ledger that went back under rules 2 has no record of it after its consent. Any change of its set ends that.
+**What was left.** A ledger that went back under rules 2 had no record of it after its consent. [A list of approvals](bug-place-dates-a-disk-wrongly.md) has replaced the highest place.
 
 **Test.** `it_does_so_even_if_the_ledgers_had_gone_back_to_the_addition_before` in `chimera/tests/service/late_directory.rs`.

@@ -9,6 +9,6 @@
 **Fix.** The disk now notes what the base chain itself says: for which place in the directory it has last approved anything. That decides within the epoch that the addition names, since only a recovery makes a
 chain forget, and that ends the epoch. The disk also notes the block that began the epoch, because a recovery from older backups uses an epoch's number again. That part was found by reading, and has no test.
 
-**Cost.** A disk that began while a rival proposal for the same place stood approved counts as lost in the new partition, unless the ledger's set has changed since. The rival may itself have replaced this addition.
+**Cost.** A disk that began while a rival proposal for the same place stood approved counts as lost in the new partition, unless the ledger's set has changed since. The rival may itself have replaced this addition. [A later fix](bug-place-dates-a-disk-wrongly.md) ended that cost.
 
 **Test.** `it_does_so_even_if_the_approval_is_then_given_again` in `chimera/tests/service/late_directory.rs`.

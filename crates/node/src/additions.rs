@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use borsh::BorshSerialize;
 use chimera_ops::Proposal;
-use chimera_types::{Addition, Epoch, Hash, LedgerId, Network, PartitionId, SetId, ValidatorSet};
+use chimera_types::{Addition, Epoch, Hash, LedgerId, Network, SetId, ValidatorSet};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +24,8 @@ pub(crate) struct Sighting {
     epoch: Epoch,
     /// The block that began the epoch. A recovery from an older one uses its number again.
     handover: Option<Hash>,
-    /// The highest place in the directory for which the ledger may have approved any addition.
-    approved: Option<PartitionId>,
+    /// The additions that the ledger had approved in that epoch, if they are all known.
+    approved: Option<Vec<Hash>>,
 }
 
 impl Sighting {
@@ -34,7 +34,7 @@ impl Sighting {
             ledger,
             epoch: replica.sets().latest(ledger).id.epoch,
             handover: replica.sets().last_handover(ledger).map(|handover| handover.header.hash()),
-            approved: replica.app().highest_approval(ledger),
+            approved: replica.app().approvals_in(replica.sets().latest(ledger).id),
         }
     }
 
@@ -44,9 +44,10 @@ impl Sighting {
         let is_of_this_chain = (approvals.flat_map(|approval| &approval.handovers))
             .filter(|handover| handover.set.id == SetId { ledger, epoch: self.epoch })
             .all(|handover| Some(handover.header.hash()) == self.handover);
+        let was_unapproved = self.approved.as_ref().is_some_and(|approved| !approved.contains(&addition.hash()));
         // A ledger approves an addition first in the epoch that this names.
         let is_earlier =
-            |set: &Arc<ValidatorSet>| (self.epoch, self.approved) < (set.id.epoch, Some(addition.partition));
+            |set: &Arc<ValidatorSet>| self.epoch < set.id.epoch || (self.epoch == set.id.epoch && was_unapproved);
         is_of_this_chain && addition.sets.get(usize::from(ledger)).is_some_and(is_earlier)
     }
 }

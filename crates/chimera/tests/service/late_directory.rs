@@ -57,22 +57,55 @@ fn it_does_so_even_if_the_approval_is_then_given_again() {
     assert_eq!(standing_in_ferry(&site), "Lost");
 }
 
+/// Every ledger approves the ferry, and the first two then go back to the addition before it.
+fn approve_ferry_and_go_back(site: &Site) {
+    site.local("keygen operator tram").ok();
+    site.run("account", "ledger add tram b=1 --cards tram.operator.card.json").ok();
+    approve_by_all(site, "tram.proposal.json", &["hotel", "rail"], "");
+    let (config, keys) = (site.read("gateway.gateway.toml"), "[operator_keys]\ntram = 'tram.operator.key'");
+    site.write("gateway.gateway.toml", config.replace("[operator_keys]", keys));
+    install(site, "tram.proposal.json").ok();
+    site.write("../tram.token", site.local("token add --file tokens.toml --operator tram").ok().out);
+    site.await_log(GATEWAY, "the network has grown");
+    approve_ferry(site);
+    approve_by_all(site, "ferry.proposal.json", &["tram"], "");
+    approve_by_all(site, "tram.proposal.json", &["hotel", "rail"], " --replace");
+}
+
 #[test]
 fn it_does_so_even_if_the_ledgers_had_gone_back_to_the_addition_before() {
     let mut site = Site::up(&["a", "b", "c", "d"]);
-    site.local("keygen operator tram").ok();
-    site.run("account", "ledger add tram b=1 --cards tram.operator.card.json").ok();
-    approve_by_all(&site, "tram.proposal.json", &["hotel", "rail"], "");
-    let (config, keys) = (site.read("gateway.gateway.toml"), "[operator_keys]\ntram = 'tram.operator.key'");
-    site.write("gateway.gateway.toml", config.replace("[operator_keys]", keys));
-    install(&site, "tram.proposal.json").ok();
-    site.write("../tram.token", site.local("token add --file tokens.toml --operator tram").ok().out);
-    site.await_log(GATEWAY, "the network has grown");
-    approve_ferry(&site);
-    approve_by_all(&site, "ferry.proposal.json", &["tram"], "");
-    approve_by_all(&site, "tram.proposal.json", &["hotel", "rail"], " --replace");
+    approve_ferry_and_go_back(&site);
     replace_machine(&mut site);
     assert_eq!(standing_in_ferry(&site), "Lost");
+}
+
+#[test]
+fn it_does_so_even_if_they_went_back_under_rules_2_and_have_consented_since() {
+    let mut site = Site::generate(&["a", "b", "c", "d"]);
+    let mut genesis: serde_json::Value = serde_json::from_str(&site.read("genesis.json")).unwrap();
+    genesis["format"] = 2.into();
+    site.write("genesis.json", genesis.to_string());
+    site.first_start();
+    approve_ferry_and_go_back(&site);
+    for ledger in ["hotel", "rail"] {
+        site.run(ledger, &format!("operator upgrade --ledger {ledger}")).ok();
+    }
+    replace_machine(&mut site);
+    assert_eq!(standing_in_ferry(&site), "Lost");
+}
+
+#[test]
+fn a_rival_proposal_that_was_approved_before_the_disk_began_does_not_count_against_it() {
+    let mut site = Site::up(&["a", "b", "c", "d"]);
+    for name in ["tram", "ferry"] {
+        site.local(&format!("keygen operator {name}")).ok();
+        site.run("account", &format!("ledger add {name} a=1 --cards {name}.operator.card.json")).ok();
+    }
+    approve_by_all(&site, "tram.proposal.json", &["hotel"], "");
+    replace_machine(&mut site);
+    approve_by_all(&site, "ferry.proposal.json", &["hotel", "rail"], " --replace");
+    assert_ne!(standing_in_ferry(&site), "Lost");
 }
 
 #[test]

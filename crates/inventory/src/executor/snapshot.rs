@@ -141,8 +141,8 @@ impl Side {
             rest.chain(summary.rules.recovery_compares_policies().then(|| later(summary.v2.orders.sent.clone())));
         let rest = rest.chain(summary.rules.proves_refusals().then(|| later(summary.v2.quotas.counts.clone())));
         let doubtful = summary.rules.recovery_closes_taken_units().then(|| later(summary.doubtful_units.clone()));
-        let given_up = summary.rules.forgets_abandoned_partners().then(|| later(summary.given_up));
-        parts.extend(rest.chain(doubtful).chain(given_up).map(|part| (Section::Validators, part)));
+        let approvals = summary.rules.forgets_abandoned_partners().then(|| later(summary.approvals.clone()));
+        parts.extend(rest.chain(doubtful).chain(approvals).map(|part| (Section::Validators, part)));
     }
 
     /// Fills a side that is still as the genesis made it.
@@ -187,7 +187,7 @@ impl Side {
         self.summary.v2.orders.sent = reader.since(Rules::V3)?;
         self.summary.v2.quotas.counts = reader.since(Rules::V3)?;
         self.summary.doubtful_units = reader.since(Rules::V3)?;
-        self.summary.given_up = reader.since(Rules::V3)?;
+        self.summary.approvals = reader.since(Rules::V3)?;
         Ok(())
     }
 }

@@ -139,13 +139,11 @@ impl Inventory {
         Some((partition, addition, sets.filter(is_current).unwrap_or_default()))
     }
 
-    /// A place in the directory beyond which a base chain has never approved anything. Under rules that keep no record of
-    /// the approvals that were given up, any may have been.
-    pub fn highest_approval(&self, ledger: LedgerId) -> Option<PartitionId> {
+    /// The additions that a base chain has approved in an epoch, or `None` if it may have approved any.
+    pub fn approvals_in(&self, SetId { ledger, epoch }: SetId) -> Option<Vec<Hash>> {
         let summary = &self.side(ledger)?.decided().summary;
-        let given_up =
-            if summary.rules.forgets_abandoned_partners() { summary.given_up } else { Some(PartitionId::MAX) };
-        given_up.max(Some(summary.v2.approved?.0))
+        let has_listed_all = summary.rules.forgets_abandoned_partners() || summary.v2.approved.is_none();
+        summary.approvals.in_epoch(epoch).filter(|_| has_listed_all)
     }
 
     /// Whether the ledger has decided a joint block here. Until then no booking can have been committed.

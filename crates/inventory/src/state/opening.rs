@@ -82,7 +82,7 @@ impl Side {
             self.add_channel(Added(alone, false));
         }
         if self.summary.rules.forgets_abandoned_partners() {
-            self.summary.given_up = self.summary.given_up.max(given_up);
+            self.summary.approvals.add(self.summary.set.id.epoch, *addition);
         }
         self.summary.v2.approved = Some(place);
         Ok(())

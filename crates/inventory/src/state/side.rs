@@ -10,6 +10,7 @@ use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Rule
 
 use crate::channels::{Channel, Item, OpenTransfer};
 use crate::config::Config;
+use crate::policy::approvals::Approvals;
 use crate::policy::authority::{Account, Authority};
 use crate::policy::claims::Pulls;
 use crate::policy::departures::Departures;
@@ -99,8 +100,7 @@ pub struct SideSummary {
     pub rewinds: Rewinds,
     /// On a base chain, by pool, the units that a recovery has closed and no reopening has named since.
     pub doubtful_units: Tree<u32, Units>,
-    /// On a base chain, the highest place in the directory for which it has given up an approval.
-    pub given_up: Option<PartitionId>,
+    pub approvals: Approvals,
     /// Of the operator's batches, and of accounts' pulls.
     pub replays: Replays,
     /// Only a mirror has any.
@@ -186,7 +186,7 @@ impl Side {
             solo_owners: None,
             rewinds: Rewinds::default(),
             doubtful_units: Tree::default(),
-            given_up: None,
+            approvals: Approvals::default(),
             replays: Replays::default(),
             departures: Departures::default(),
             told_limits: Tree::default(),

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use chimera_types::Rules;
 
+use crate::policy::approvals::Approvals;
 use crate::state::book::Book;
 use crate::state::side::Side;
 
@@ -30,6 +31,10 @@ impl Side {
         if rules.prunes_pools() && !old.prunes_pools() && self.pools.mark().count > 0 && self.partition != self.base {
             // No fence has followed those retirements, so they wait for the next.
             self.summary.v2.fences.note(0, None);
+        }
+        if rules.forgets_abandoned_partners() && !old.forgets_abandoned_partners() && self.summary.v2.approved.is_some()
+        {
+            self.summary.approvals = Approvals::unlisted(self.summary.set.id.epoch);
         }
         Ok(())
     }
