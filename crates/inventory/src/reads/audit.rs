@@ -61,16 +61,22 @@ pub fn reconcile(
     doubtful: &BTreeSet<PartitionId>,
 ) -> Audit {
     let policies = PolicyAudit::new(sides, base);
-    let mut audit = compare_units(sides, base, doubtful, policies.as_ref());
-    let is_too_long = audit.longest_repair() > AMENDED_BYTES_MAX;
-    let recounts = is_too_long && audit.unclosing.is_empty();
-    if recounts {
-        audit = compare_units(sides, base, &sides.keys().copied().collect(), policies.as_ref());
-        audit.drop_lists();
-    } else if is_too_long {
-        audit.unamended += audit.repair(base).issue.extract_if(.., |lot| lot.units.is_empty()).count() as u64;
-    }
-    policies.iter().for_each(|policies| audit.amend(policies, base));
+    let draft = |names_all| {
+        let mut audit = compare_units(sides, base, doubtful, policies.as_ref(), names_all);
+        let is_too_long = audit.longest_repair() > AMENDED_BYTES_MAX;
+        let recounts = is_too_long && audit.unclosing.is_empty();
+        if recounts {
+            audit = compare_units(sides, base, &sides.keys().copied().collect(), policies.as_ref(), names_all);
+            audit.drop_lists();
+        } else if is_too_long {
+            audit.unamended += audit.repair(base).issue.extract_if(.., |lot| lot.units.is_empty()).count() as u64;
+        }
+        policies.iter().for_each(|policies| audit.amend(policies, base));
+        (audit, recounts)
+    };
+    // A policy tells the base chain of a pool that it has forgotten, but only if it fits.
+    let (mut audit, recounts) =
+        Some(draft(false)).filter(|(audit, _)| audit.unamended == 0).unwrap_or_else(|| draft(true));
     // A base chain's validators have consented to any rules that another of their partitions has.
     let older = Vec::from_iter(audit.unclosing.iter().copied().filter(|&at| at != base));
     for (_, Repair { amends, .. }) in audit.repairs.iter_mut().filter(|(at, _)| !audit.unclosing.contains(at)) {
@@ -90,6 +96,7 @@ fn compare_units(
     base: PartitionId,
     doubtful: &BTreeSet<PartitionId>,
     policies: Option<&PolicyAudit>,
+    names_all: bool,
 ) -> Audit {
     let repair = |&partition| (partition, Repair { withdraw_all: doubtful.contains(&partition), ..Repair::default() });
     let unclosing = sides
@@ -107,7 +114,7 @@ fn compare_units(
         let policy = policies.map(|policies| policies.policy(&name));
         // Its retirement or its policy makes the pool there too.
         let is_forgotten = holdings.iter().all(|(at, holding)| *at != base && !holding.retired);
-        if is_forgotten && policy.as_ref().is_none_or(|policy| *policy == Policy::default()) {
+        if is_forgotten && (names_all || policy.as_ref().is_none_or(|policy| *policy == Policy::default())) {
             audit.repair(base).issue.push(Lot { pool: name.clone(), units: Units::default() });
         }
         let closed = policy.map_or_else(anywhere, |policy| policy.closed);

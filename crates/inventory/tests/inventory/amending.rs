@@ -173,6 +173,9 @@ fn more_differences_than_a_block_can_list_do_not_bar_a_recovery() {
     let audit = recover(&mut world, &["hotel"]);
     let listed = audit.repairs[&NETWORK.base_chain(HOTEL)].amends.policies[0].1.len() as u64;
     assert!(audit.unamended > 0 && listed + audit.unamended == 13_000);
+    // The base chain knows even the pools whose rules didn't fit.
+    let last = format!("{:064}{:064}", 12, 999);
+    assert_eq!(world.send(with(on_rooms("close", &[0]), "pools", vec![last])).reason, None);
 }
 
 #[test]
