@@ -310,7 +310,7 @@ impl Batcher {
             return;
         }
         let mut stale: Vec<_> =
-            self.batches.extract_if(.., |_, batch| batch.era < era).map(|(_, batch)| batch).collect();
+            self.batches.extract_if(.., |_, batch| batch.era != era).map(|(_, batch)| batch).collect();
         stale.sort_by_key(|batch| batch.number);
         let mut writes = Writes::new();
         for mut batch in stale {

@@ -109,8 +109,12 @@ impl Inventory {
             let rewinds = self.sides[part.slot].start().summary.rewinds.len();
             let side = &mut self.sides[part.slot].state;
             // Older batches may give pools by numbers that lost blocks had made. A shared partition's merge bars those.
+            // Two recoveries from one backup can have the very same block, so the next begins an era by its time.
+            let era = &mut self.book.state.summary.era;
             if side.summary.rewinds.len() > rewinds {
-                self.book.state.summary.era = draft.height;
+                *era = draft.height;
+            } else if !can_be_voided && *era > 0 && *era + 1 == draft.height {
+                *era = draft.time_ms;
             }
             (side.summary.book, side.summary.outage) = (block, Outage::default());
             if can_be_voided {

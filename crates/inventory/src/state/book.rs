@@ -77,7 +77,8 @@ pub struct BookSummary {
     /// The side and the hold to go on from, while lapsed holds are left to end. No snapshot is taken meanwhile.
     #[borsh(skip)]
     pub next_lapsed: Option<(usize, Ordinal)>,
-    /// The height of the last merge that took effect.
+    /// The height of the last merge that took effect. On a base chain, the height of a recovery that may have lost blocks,
+    /// and then the time of the block after it.
     pub era: Height,
     pub time_ms: u64,
     /// Accounts are numbered as they first appear.

@@ -70,7 +70,7 @@ impl Inventory {
         let is_solo = place.parts.len() < self.sides.len();
         let standings = match place.trades {
             // A merge may void blocks that told of changes, so the first block after it has every standing.
-            true => self.standings(draft.height <= self.book.state.summary.era + 1),
+            true => self.standings(draft.height.abs_diff(self.book.state.summary.era) <= 1),
             false if is_solo && rules.tells_standings_when_solo() => changed_alone(first),
             false => Vec::new(),
         };

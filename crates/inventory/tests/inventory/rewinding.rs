@@ -98,3 +98,17 @@ fn a_batch_from_before_a_recovery_takes_nothing_of_the_pool_that_has_its_number_
     assert_eq!(units(&world.order(book("penthouse"))), [[0]]);
     assert_eq!(admission, Err(Rejection::Stale));
 }
+
+#[test]
+fn a_batch_from_after_one_recovery_takes_nothing_after_another_from_the_same_backup() {
+    let [mut lost, mut world] = [("single", 1_000), ("penthouse", 2_000)].map(|(pool, later_ms)| {
+        let mut world = World::stocked();
+        world.chain("hotel").time_ms += later_ms;
+        recover(world.chain("hotel"));
+        world.stock("hotel", pool, "0-9", "hotel");
+        world
+    });
+    let book = |pool| serde_json::json!({"op": "book", "key": pool, "legs": [{"ledger": "hotel", "pools": [pool], "count": 1}]});
+    world.chain("hotel").commit(vec![lost.chain("hotel").batch(&[book("single")])]);
+    assert_eq!(units(&world.order(book("penthouse"))), [[0]]);
+}

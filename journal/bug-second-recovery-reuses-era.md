@@ -1,0 +1,15 @@
+# Two recoveries from one backup began the same era
+
+**Found by** a tester (a model), with `second-recovery-reuses-era`.
+
+**How it showed.** A booking of `Single` was pending at a paused gateway during a second recovery from the same backup. It later committed, and held a unit of `Penthouse`.
+
+**Cause.** A base chain's new era was the height of the recovery's block. That block was the same both times, so batches of the first recovered chain were valid on the second, where their numbers meant other pools.
+
+**Fix.** The block after the recovery begins another era, which is named by its time. A batch of the short era in between has only numbers that the backup had.
+
+**What is left.** A shared partition's era is the height of its merge. By the code, two recoveries of all its ledgers from the same backups can reuse that. The manual asks for a new backup after each recovery.
+
+**Cost.** Gateways sign their waiting writes once more, and each batch of a recovered base chain is up to five bytes longer.
+
+**Test.** `a_batch_from_after_one_recovery_takes_nothing_after_another_from_the_same_backup` in `inventory/tests/inventory/rewinding.rs`.
