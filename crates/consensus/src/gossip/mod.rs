@@ -142,7 +142,11 @@ impl Gossip {
                     self.send_status(around, [from], false);
                 }
             }
-            Message::Follow { .. } | Message::Ask { .. } | Message::Submit(_) | Message::Fetch { .. } => {
+            Message::Follow { .. }
+            | Message::Ask { .. }
+            | Message::Submit(_)
+            | Message::Complain(_)
+            | Message::Fetch { .. } => {
                 around.outbox.send([from], Message::Unknown);
             }
             Message::Proposal(_) | Message::Quorum(_) | Message::Vote(..) => self.send_status(around, [from], false),

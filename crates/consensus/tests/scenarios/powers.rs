@@ -102,6 +102,21 @@ fn so_is_one_that_keeps_asking_for_needless_snapshots() {
     assert!(cluster.commits_within(2_000));
 }
 
+#[test]
+fn a_complaint_gets_through_to_validators_that_have_forgotten_the_gateway() {
+    let mut cluster = disjoint();
+    // The leader ignores its entries, and most validators hear nothing else from a gateway.
+    cluster.losing =
+        Some(|from, message| from == GATEWAY && !matches!(message, Message::Complain(_) | Message::Introduce { .. }));
+    for number in 0..2 {
+        let (before, now) = (cluster.replica(0).decided(A), cluster.clock());
+        (0..8).for_each(|index| cluster.replica(index).peer_down(secret(GATEWAY).identity(), now));
+        cluster.submit(Command::Bundle(number));
+        cluster.run(3_000);
+        assert!(cluster.replica(0).decided(A) > before, "complaint {number} is ignored");
+    }
+}
+
 /// A known issue. It takes wrong clocks at a quorum of every ledger.
 #[test]
 #[should_panic(expected = "the hold lives on")]
