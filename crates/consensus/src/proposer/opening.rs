@@ -45,6 +45,11 @@ pub(super) fn choose(tree: &Tree, ballot: &Ballot, tips: &[Tip], locks: &[(Ledge
         tree.get(&best.map_or(tip.decided.1, |best| best.block))
     };
     let parents: Vec<_> = tips.iter().map(parent_of).collect::<Option<_>>()?;
+    // A leader that is still catching up may know less of one chain than another has settled. That merge would be invalid.
+    let settled = parents.iter().map(|parent| parent.draft().settled).max()?;
+    if parents.iter().any(|parent| parent.height() < settled) {
+        return None;
+    }
     let parent = parents[0];
     let undecided = |ledger| !parent.decided_through.contains_key(&ledger) && !parent.committed;
     let same_sets = ballot.sets.iter().all(|set| parent.draft().sets().contains(set));
@@ -79,4 +84,28 @@ fn unproven_lock(tree: &Tree, ballot: &Ballot, tip: &Tip, reported: impl Iterato
     let fraction = ballot.term.wrapping_add(ballot.round).wrapping_mul(0x9E37_79B9);
     let turn = (u64::from(fraction) * (highest.len() as u64 + 1)) >> u32::BITS;
     highest.get(turn as usize).map(|lock| **lock).or(own)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::testing::{A, B, Forest, joint_ballot};
+
+    #[test]
+    fn no_merge_is_built_on_less_of_a_chain_than_another_has_settled() {
+        let mut forest = Forest::new();
+        let first = forest.joint(forest.root(), 0);
+        let second = forest.joint(first, 0);
+        let solo = forest.solo(B, second, 0);
+        let mut settling = forest.node(solo).block.clone();
+        Arc::make_mut(&mut settling).header.draft.settled = 2;
+        let solo = settling.header.hash();
+        forest.tree.insert(Node::new(solo, settling, 0));
+        let tip =
+            |ledger, block| Tip { ledger, decided: (forest.node(block).height(), block), polka: None, lock: None };
+        let opens = |own| choose(&forest.tree, &joint_ballot(1), &[tip(A, own), tip(B, solo)], &[]).is_some();
+        assert_eq!([first, second].map(opens), [false, true]);
+    }
 }
