@@ -84,11 +84,12 @@ fn it_does_so_even_if_the_ledgers_had_gone_back_to_the_addition_before() {
 fn it_does_so_even_if_they_went_back_under_rules_2_and_have_consented_since() {
     let mut site = Site::generate(&["a", "b", "c", "d"]);
     let mut genesis: serde_json::Value = serde_json::from_str(&site.read("genesis.json")).unwrap();
-    genesis["format"] = 2.into();
+    // A network of this format waits for the consent to rules 3.
+    genesis["format"] = 1.into();
     site.write("genesis.json", genesis.to_string());
     site.first_start();
     approve_ferry_and_go_back(&site);
-    for ledger in ["hotel", "rail"] {
+    for ledger in ["hotel", "rail", "tram"] {
         site.run(ledger, &format!("operator upgrade --ledger {ledger}")).ok();
     }
     replace_machine(&mut site);
