@@ -154,6 +154,9 @@ impl Side {
         channel.acknowledge(import.head.received);
         let known = channel.head.received.saturating_sub(import.first) as usize;
         channel.head.received += import.transfers.len().saturating_sub(known) as u64;
+        if from_base && rules.recovery_compares_policies() {
+            self.summary.heard.note(import.proof.header.draft.time_ms, channel.head.received >= import.head.sent);
+        }
         if !channel.is_open {
             self.welcome(import.source());
         }

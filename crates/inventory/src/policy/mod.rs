@@ -9,6 +9,7 @@ pub mod claims;
 pub mod departures;
 pub mod expiry;
 pub mod fences;
+pub mod heard;
 pub mod orders;
 pub mod outage;
 pub mod owners;

@@ -11,6 +11,7 @@ use crate::channels::introduction::Introduction;
 use crate::channels::{Channel, Item};
 use crate::inventory::Inventory;
 use crate::policy::authority::Authority;
+use crate::policy::heard::Heard;
 use crate::policy::orders::SentOrder;
 use crate::policy::policies::Policy;
 use crate::policy::quotas::Round;
@@ -21,6 +22,7 @@ pub struct Census {
     /// Those of its next block.
     pub(super) rules: Rules,
     pub(super) time_ms: u64,
+    pub(super) heard: Heard,
     pub(super) introduction: Introduction,
     pub(super) approved: Option<(PartitionId, Hash)>,
     pub(super) authority: Arc<Authority>,
@@ -117,6 +119,7 @@ impl Inventory {
                 set: side.summary.set.clone(),
                 rules,
                 time_ms,
+                heard: side.summary.heard,
                 authority: side.summary.authority.clone(),
                 newest_round: side.summary.v2.quotas.newest_round,
                 last_fence: side.summary.v2.fences.last(),

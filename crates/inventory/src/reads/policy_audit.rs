@@ -11,6 +11,7 @@ use chimera_types::{Hash, PartitionId, encode};
 
 use crate::channels::Item;
 use crate::local::amends::Amends;
+use crate::policy::heard::Heard;
 use crate::policy::policies::Policy;
 use crate::reads::census::Census;
 
@@ -40,7 +41,9 @@ impl<'a> PolicyAudit<'a> {
                 }
             }
         }
-        ahead.sort_by_key(|side| Reverse((side.newest_round, side.time_ms)));
+        let heard = Vec::from_iter(ahead.iter().map(|side| side.heard));
+        let later_than = |side: &Census| heard.iter().filter(|&&other| side.heard.is_surely_before(other)).count();
+        ahead.sort_by_key(|side| (later_than(side), Reverse((side.newest_round, side.time_ms))));
         Some(PolicyAudit { sides, base, ahead, withheld })
     }
 
@@ -48,9 +51,11 @@ impl<'a> PolicyAudit<'a> {
     pub fn policy(&self, name: &str) -> Policy {
         let own = &self.sides[&self.base];
         let remembered = own.policy(name).cloned().unwrap_or_default();
-        let mut later = self.ahead.iter().filter_map(|side| side.policy(name));
+        let knowing = || self.ahead.iter().filter_map(|side| Some((side.heard, side.policy(name)?)));
+        let is_outdated = |own: Heard| knowing().any(|(other, _)| own.is_surely_before(other));
+        let mut later = knowing().filter(|&(heard, _)| !is_outdated(heard)).map(|(_, policy)| policy);
         let policy = later.next().unwrap_or(&remembered);
-        // Which side is the latest isn't certain, and nor is what the base chain has forgotten hearing. So those units stay closed.
+        // Which of these is the latest isn't certain, and nor is what the base chain has forgotten hearing. So those units stay closed.
         let withheld = self.withheld.get(name).cloned().unwrap_or_default();
         let mut closed = later.fold(withheld, |all, other| all.union(&other.closed));
         for (&at, side) in self.sides {

@@ -16,6 +16,7 @@ use crate::policy::claims::Pulls;
 use crate::policy::departures::Departures;
 use crate::policy::expiry::Lapses;
 use crate::policy::fences::Fences;
+use crate::policy::heard::Heard;
 use crate::policy::orders::Orders;
 use crate::policy::outage::Outage;
 use crate::policy::owners::Owners;
@@ -98,6 +99,7 @@ pub struct SideSummary {
     /// What the solo blocks since the last joint one have found of the book's owners, so no snapshot has it.
     pub solo_owners: Option<Owners>,
     pub rewinds: Rewinds,
+    pub heard: Heard,
     /// On a base chain, by pool, the units that a recovery has closed and no reopening has named since.
     pub doubtful_units: Tree<u32, Units>,
     pub approvals: Approvals,
@@ -185,6 +187,7 @@ impl Side {
             tombstones: Tombstones::default(),
             solo_owners: None,
             rewinds: Rewinds::default(),
+            heard: Heard::default(),
             doubtful_units: Tree::default(),
             approvals: Approvals::default(),
             replays: Replays::default(),

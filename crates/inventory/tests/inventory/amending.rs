@@ -93,6 +93,20 @@ fn the_base_chain_learns_of_the_closures_and_reopenings_that_it_forgot() {
 }
 
 #[test]
+fn of_two_partitions_that_are_ahead_the_one_that_has_heard_more_counts() {
+    let after = |world: &mut World| {
+        world.send(on_rooms("close", &[50, 51]));
+        world.order(on_rooms("reopen", &[50]));
+        let reopening = world.imports(HOTEL, "hotel", "hotel+rail");
+        world.main().commit(reopening);
+        restore_all(world);
+    };
+    let mut world = forgetting(|_| {}, after);
+    world.stock("hotel", "room", "50-59", "hotel");
+    assert_eq!(closed(&mut world, "hotel"), "51");
+}
+
+#[test]
 fn a_suspension_stands_and_an_account_that_the_base_chain_forgot_gets_its_whole_cap() {
     let after = |world: &mut World| {
         admit_rival(world, &["hotel", "rail"]);
