@@ -25,7 +25,7 @@ At any speed, a timeout vote is signed once, others' are verified once for each 
 | Eight late turns in a row count as one stall (dropped) | 7, 7 | |
 | Slowed by own turns and the ambient delay alike, in units of 150 ms | 4 | the whole run |
 | The ambient delay counts threefold | 0 | 20 |
-| Units of 100 ms; roll calls and steps are slowed too, a successor gets longer, and a slowed leader doesn't take itself for deaf | 0, 0, 0 | 9, 10, 17 |
+| Units of 100 ms; roll calls and steps are slowed too, a successor gets longer, and a slowed leader doesn't take itself for deaf | 0, 0, 0, 0 | 9, 10, 17, 14 |
 
 One more run of the old program, on an idle machine, had waits of 20 to 25 s. The median is now about 2 s. The simulator's new fault `starve` gave these, with `--slowness 50 --rate 20 --seconds 40` and two seeds.
 
@@ -47,7 +47,7 @@ less. With a tenth of its speed at the peak rate it changed its leader once wher
 **What is left.** The first seconds still cost a few leaders, since the slowdown only triples at each step. A block must reach its voters within 5 s, so there is still a speed at which little commits: on `small`
 that was a four-hundredth. Separate machines with a tenth of their speed at the peak rate commit, but with gaps of 9 s and six terms in 25 s, much as before.
 
-`chimera faults --wan --loss 1 --wide` still misses its 30 s when it is short of CPU: with seeds 801001 and 801002 at a load of 190 to 380, and with 801001 on four shared cores, as the old program does. No promise but that was broken.
+`chimera faults --wan --loss 1 --wide` still misses its 30 s when it is short of CPU: with seeds 801001 and 801002 at a load of 190 to 380, and with 801001 on four shared cores, as the old program does. No promise but that was broken, and 801001 passed at a load of about 100.
 In the run that was read, blocks came every few seconds with about 70 operations each, and a backlog grew. A profile on two cores was flat. So that is probably a load beyond the capacity, which gateways admit because their
 permits count work and not waiting time. No fix was tried for it.
 
