@@ -8,8 +8,9 @@
 
 **Fix.** The block after the recovery begins another era, which is named by its time. A batch of the short era in between has only numbers that the backup had.
 
-**What is left.** A shared partition's era is the height of its merge. By the code, two recoveries of all its ledgers from the same backups can reuse that. The manual asks for a new backup after each recovery.
+**Shared partitions.** The tester then showed the same with `recovered-partition-reuses-era`: a lost merge had the height of the one after the recoveries. Gateways compare that era with heights, so it keeps its name.
+A recovered partition notes when each era began, and a batch with an earlier date has no effect. A batch that was signed under rules 2 has no date, and isn't covered.
 
 **Cost.** Gateways sign their waiting writes once more, and each batch of a recovered base chain is up to five bytes longer.
 
-**Test.** `a_batch_from_after_one_recovery_takes_nothing_after_another_from_the_same_backup` in `inventory/tests/inventory/rewinding.rs`.
+**Tests.** `a_batch_from_after_one_recovery_takes_nothing_after_another_from_the_same_backup` and `a_batch_from_after_a_lost_merge_takes_nothing_after_another_at_the_same_height` in `inventory/tests/inventory/rewinding.rs`.

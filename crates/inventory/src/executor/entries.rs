@@ -111,6 +111,9 @@ impl Inventory {
         match head.author {
             _ if batch.owner.is_some() => {}
             Author::Account(_) if head.era.0 < self.era() => return Err(Rejection::Stale),
+            Author::Account(_) if self.book.decided().summary.predates_era(batch.date_ms) => {
+                return Err(Rejection::Stale);
+            }
             Author::Account(_) if head.era.0 != self.book.state.summary.era => return Err(Rejection::Early),
             _ => {}
         }

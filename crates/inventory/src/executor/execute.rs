@@ -307,7 +307,8 @@ impl Inventory {
         self.scratch.meter.begin_batch(&batch.head.author, run.is_new, work);
         let height = run.draft.height;
         if let (Author::Account(name), None) = (&batch.head.author, batch.owner) {
-            if batch.head.era.0 == self.book.state.summary.era && self.has_numbered_pools() {
+            let book = &self.book.state.summary;
+            if batch.head.era.0 == book.era && !book.predates_era(batch.date_ms) && self.has_numbered_pools() {
                 let permissions = self.permissions(&batch.head.author, name, run.lacks_overlap);
                 let ledgers = self.network.ledgers_of(self.partition);
                 let mut market = Market { book: &mut self.book.state, sides: &mut self.sides, ledgers, height };

@@ -81,6 +81,9 @@ impl Inventory {
         if shared != parent {
             let merge = self.sides[0].height(&parent).filter(|&height| height == draft.settled);
             self.book.state.summary.era = merge.ok_or("the child of a merge must settle it")?;
+            if rules.dates_batches() && self.sides.iter().any(|side| !side.state.summary.rewinds.is_empty()) {
+                self.book.state.summary.v3.era_since_ms = draft.time_ms;
+            }
             let height = self.book.height(&shared).unwrap_or_default();
             self.sides.iter_mut().for_each(|side| side.state.merge(height));
         }

@@ -48,6 +48,8 @@ pub struct BookV3 {
     pub replays: Replays,
     /// The time of the last block that pruned records.
     pub pruned_at_ms: u64,
+    /// When the era began, in a shared partition that may ever have lost blocks.
+    pub era_since_ms: u64,
 }
 
 /// The small part of the book, which every block copies. Its encoding is that of snapshot format 1.
@@ -90,6 +92,11 @@ pub struct BookSummary {
 }
 
 impl BookSummary {
+    /// Whether a batch of this date can't be of the present era. A lost merge may have had the same height.
+    pub fn predates_era(&self, date_ms: Option<u64>) -> bool {
+        date_ms.is_some_and(|date_ms| date_ms < self.v3.era_since_ms)
+    }
+
     /// Whether an account's batch of this date must be signed anew. A key keeps a write from acting twice only until it is
     /// pruned, and whoever has the batch can keep it for longer. An operator's pruned keys name only retired pools, and a
     /// pull has its own time.

@@ -112,3 +112,25 @@ fn a_batch_from_after_one_recovery_takes_nothing_after_another_from_the_same_bac
     world.chain("hotel").commit(vec![lost.chain("hotel").batch(&[book("single")])]);
     assert_eq!(units(&world.order(book("penthouse"))), [[0]]);
 }
+
+#[test]
+fn a_batch_from_after_a_lost_merge_takes_nothing_after_another_at_the_same_height() {
+    let [mut lost, mut world] = [("single", false), ("penthouse", true)].map(|(pool, is_recovered)| {
+        let mut world = World::stocked();
+        world.main().time_ms += 1_000 * u64::from(is_recovered);
+        repair(world.main(), Repair { withdraw_all: is_recovered, ..Repair::default() });
+        world.stock("hotel", pool, "0-9", "hotel+rail");
+        world
+    });
+    assert_eq!(lost.main().app.era(), world.main().app.era());
+    let book = |pool| {
+        let mut bundle = trip(pool, 1);
+        bundle["legs"][0]["pools"] = serde_json::json!([pool]);
+        bundle
+    };
+    let pending = lost.main().batch(&[book("single")]);
+    let admission = world.main().app.admit(&pending);
+    world.main().commit(vec![pending]);
+    assert_eq!(units(&world.order(book("penthouse"))), [[0], [0]]);
+    assert_eq!(admission, Err(Rejection::Stale));
+}
