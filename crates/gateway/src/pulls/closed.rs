@@ -4,18 +4,25 @@
 //! so all that is counted after a round began was held then. A later round adds it to the counts of that one.
 
 use chimera_ops::{Ask, CountQuery, Holding};
-use chimera_types::LedgerId;
+use chimera_types::{LedgerId, PartitionId};
 
 use super::sender::Heard;
-use super::task::{PullTask, Step};
+use super::task::{PullTask, Round, Step};
 use crate::view::Context;
+
+impl Round {
+    /// A first round has only suspects. It dates their counts too, or the recall that its pull causes would be wasted.
+    fn may_be_closed(&self, ledger: LedgerId) -> Vec<PartitionId> {
+        self.closed.iter().chain(&self.suspects).filter(|(_, own)| *own == ledger).map(|&(source, _)| source).collect()
+    }
+}
 
 impl PullTask {
     /// Lays out the steps between a round's watches and its pulls of quota.
     pub(super) fn ask_about_closed(&mut self, ledgers: impl Iterator<Item = LedgerId>, context: &Context) {
         let mut bases = Vec::from_iter(ledgers.map(|ledger| (context.network.base_chain(ledger), ledger)));
         bases.retain(|&(base, ledger)| {
-            self.round.closed.iter().any(|&(_, own)| own == ledger)
+            !self.round.may_be_closed(ledger).is_empty()
                 && (base == self.home || self.round.followed.contains(&(base, ledger)))
                 && context.replica.app().committed_rules().proves_refusals()
         });
@@ -38,7 +45,7 @@ impl PullTask {
         if !(self.is_up_to_date(ledger, context) && context.replica.app().committed_rules().proves_refusals()) {
             return;
         }
-        for &(partition, _) in self.round.closed.iter().filter(|(_, own)| *own == ledger) {
+        for partition in self.round.may_be_closed(ledger) {
             let after = context.replica.app().sent_so_far(ledger, partition).count;
             for &(_, pool) in self.round.holdings.keys().filter(|(own, _)| *own == ledger) {
                 self.round.tallies.entry((ledger, pool)).or_default().push(CountQuery { pool, partition, after });
@@ -53,6 +60,10 @@ impl PullTask {
     /// Once every partition has answered. A round that has found more than the earlier one takes its place.
     pub(super) fn add_closed(&mut self) {
         let Some(pulling) = &mut self.write.pulling else { return };
+        // A suspect that has answered is in the round's own counts.
+        for (&(ledger, _), tallies) in &mut self.round.tallies {
+            tallies.retain(|tally| !self.round.heard.contains(&(tally.partition, ledger)));
+        }
         for (pool, holding) in &mut self.round.holdings {
             let (now, earlier) = (*holding, pulling.earlier.get(pool));
             let both = earlier.map(|(then, _)| Holding {

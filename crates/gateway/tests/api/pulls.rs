@@ -399,6 +399,20 @@ fn units_in_a_partition_that_has_removed_the_account_count_against_its_cap_until
 }
 
 #[test]
+fn one_attempt_counts_the_units_in_a_partition_that_has_removed_the_account_without_a_second_recall() {
+    let cluster = with_rooms_at_home("0-9", json!({"shared": true, "max_per_account": 1}));
+    cluster.commit(ACCOUNT, &bundle("there"));
+    let out = json!({"op": "admit_account", "key": "out", "ledger": "rail", "account": "market", "identities": []});
+    cluster.commit(RAIL, &out);
+    eventually("an attempt is refused", || {
+        // Recalls are 10 s apart, so one is due as each attempt begins, and no other before it ends.
+        std::thread::sleep(std::time::Duration::from_secs(10));
+        let outcome = cluster.send(&with(room_alone("here"), json!({"wait_ms": 8_000})));
+        (outcome.status, outcome.reason) == (Status::Refused, Some(Reason::MaxPerAccount))
+    });
+}
+
+#[test]
 fn clients_that_never_pass_a_cap_together_are_never_refused_as_they_change_partitions() {
     const CLIENTS: usize = 4;
     let cluster = with_rooms_at_home("0-19", json!({"max_per_account": CLIENTS}));
