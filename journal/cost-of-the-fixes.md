@@ -12,3 +12,17 @@
 | 442739f | 500, 828 | 10% | 194 |
 
 The median CPU time differs by 0.2%. The host was too noisy to compare the waits closely. The new code had more timeouts in each pair, as it had in the quietest pair of a day earlier, and the cause isn't known.
+
+The same runs were made again after the fixes of starvation, replays and faulty leaders. Every history passed again.
+
+| Commit | p50 and p99, in ms | Missed | CPU stolen by the host | Timeouts |
+|---|---|---|---|---|
+| 9b82b72 | 1,318, 5,059 | 18 | 4% | 33 |
+| ea629d2 | 1,072, 3,813 | 8 | 21% | 29 |
+| 9b82b72 | 315, 462 | 0 | 4% | 209 |
+| ea629d2 | 354, 539 | 0 | 2% | 107 |
+| 9b82b72 | 302, 461 | 0 | 1% | 325 |
+| ea629d2 | 1,029, 2,517 | 0 | 24% | 236 |
+
+The new code now has fewer timeouts in each pair. Only one of its runs had a quiet host. That one used 2 to 3% more CPU than the two quiet runs of 9b82b72, and its p50 and p99 were about 15 and 17% longer.
+The quiet run of 442739f above was as slow, so the fixes probably do cost that much. Which of them does isn't known.
