@@ -4,6 +4,7 @@
 //! *watches*: it calls its leader now and then, and calls the roll if the answers give it a doubt.
 
 mod attendant;
+mod doubts;
 mod hearsay;
 mod inquiry;
 mod verdict;
@@ -16,6 +17,7 @@ use chimera_node::roll::{Call, Presence, RollCall};
 use chimera_types::{Identity, LedgerId, SetId};
 
 use self::attendant::{Attendant, LEADERS_PER_LEDGER, WATCH_INTERVAL_MS, attendance, seats};
+use self::doubts::{DOUBTFUL_ROLL_GAP_MS, Doubts};
 use self::hearsay::Hearsay;
 use self::inquiry::Inquirer;
 use self::verdict::{Answer, Verdict};
@@ -32,10 +34,6 @@ const SILENCE_WAIT_MS: u64 = 1_000;
 const REACH_WAIT_MS: u64 = 1_500;
 /// How long from its start a roll call's result is used.
 const ROLL_LIFE_MS: u64 = 3_000;
-
-/// A doubt about the quorum must outlast a change of leader, which is no time for everyone to dial everyone.
-const DOUBT_MIN_MS: u64 = 3 * WATCH_INTERVAL_MS;
-const DOUBTFUL_ROLL_GAP_MS: u64 = 10_000;
 
 #[derive(Default)]
 struct Round {
@@ -61,7 +59,7 @@ pub(super) struct Roster {
     poll_due_ms: u64,
     watch_due_ms: u64,
     watch_turn: usize,
-    doubted_ms: Option<u64>,
+    doubts: Doubts,
     hearsay: Hearsay,
     pub findings: Findings,
 }
@@ -237,16 +235,12 @@ impl Roster {
             self.findings.attendance =
                 Some((ledger, attendance(set, |validator| roll[&(ledger, *validator)].is_none())));
             let answered = attendance(set, |validator| round.answers.contains_key(validator));
-            self.findings.is_out_of_reach = answered.spare_weight < 0 && self.doubts_quorum(context.now_ms);
+            self.findings.is_out_of_reach = answered.spare_weight < 0 && self.doubts.doubts_quorum(context.now_ms);
             if let Some(lead_ms) = Verdict::new(set, &round.answers, leaders).lead_ms {
                 let is_wrong = lead_ms.unsigned_abs() > CLOCK_ERROR_MAX_MS;
                 self.findings.clock_error_ms = is_wrong.then_some(lead_ms.saturating_neg());
             }
         }
-    }
-
-    fn doubts_quorum(&self, now_ms: u64) -> bool {
-        self.doubted_ms.is_some_and(|ms| now_ms >= ms + DOUBT_MIN_MS)
     }
 
     /// Judges the answers to the last turn's calls, and makes the next.
@@ -269,9 +263,9 @@ impl Roster {
         if let Some(counted) = quorate.filter(|_| watches) {
             (self.findings.attendance, self.findings.is_out_of_reach) = (Some((ledger, counted)), false);
         }
-        self.doubted_ms = quorate.is_none().then(|| self.doubted_ms.unwrap_or(now_ms));
+        self.doubts.quorum_ms = quorate.is_none().then(|| self.doubts.quorum_ms.unwrap_or(now_ms));
         let mut others = self.heard.iter().filter(|(peer, _)| Some(**peer) != me);
-        let doubts_clock = others.any(|(_, answer)| answer.differs_from(0) != self.findings.clock_error_ms.is_some());
+        self.doubts.clock = others.any(|(_, answer)| answer.differs_from(0) != self.findings.clock_error_ms.is_some());
 
         // A leader needs another's clock, and a silent one mustn't make this process think that it is cut off.
         let others: Vec<_> = members(context).filter(|member| ![me, Some(leader)].contains(&Some(*member))).collect();
@@ -286,13 +280,12 @@ impl Roster {
         let called = asked().skip(step).take(count).chain([leader]).collect();
         self.watch_turn += step;
         self.call(called, Vec::new(), context);
-        // When all are starved, all doubt, and each would call every other.
-        let slowed = |ms| context.replica.slowed(Duration::from_millis(ms)).as_millis() as u64;
-        let is_doubt_old = self.doubted_ms.is_some_and(|ms| now_ms >= ms + slowed(DOUBT_MIN_MS));
-        if watches
-            && (doubts_clock || is_doubt_old)
-            && self.round.as_ref().is_none_or(|round| now_ms >= round.begun_ms + slowed(DOUBTFUL_ROLL_GAP_MS))
-        {
+        // When all are starved, all doubt, and each validator would call every other again and again.
+        // Nobody calls a gateway, and its readiness rests on its last roll call.
+        let gap = Duration::from_millis(DOUBTFUL_ROLL_GAP_MS);
+        let gap = if context.shared.authority.is_gateway() { gap } else { context.replica.slowed(gap) };
+        let last_roll_ms = self.round.as_ref().map(|round| round.begun_ms);
+        if watches && self.doubts.is_roll_due(now_ms, last_roll_ms, gap.as_millis() as u64) {
             self.roll(context);
         }
     }
