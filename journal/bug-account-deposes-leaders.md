@@ -14,3 +14,12 @@ Nobody else's batches change places, and no block's outcome or validity depends 
 **What it cost.** One more execution for each such account and term. An operator's batches have no dates, so an operator can still do it, as an account can under rules 2.
 
 **Tests.** `an_account_that_sends_too_much_has_no_correct_leader_replaced` in the scenarios of `consensus`, and the end of `a_leader_that_crowds_out_new_bookings_with_replays_shows_it` in `inventory`.
+
+## The script still fails
+
+On 2027-01-08 `known-issues/scripts/account-deposes-leaders` failed in all five runs on three commits, on a machine that was overloaded: two to four leaders went in 65 s. The crowding rule is off under rules 3, so this is a second cause.
+A trace shows the rival's gateway complaining of a batch whose admitted work is a whole block's. The leader then makes small blocks for a second without it, and validators uphold the complaint. The next leader orders it at once.
+
+**What failed.** The first guess was that the leader was busy with the rival's other batches, which excuse it only by the work that their sizes paid for. Counting the metered work too gave 8 and 9 replaced leaders, and was taken back.
+
+**What to try.** See whether the leader has dropped the batch for its sender's share of time, or its throttle holds it back. The scenario that covered this on consensus went with the reordering, and needs a successor.
