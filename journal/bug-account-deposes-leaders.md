@@ -22,4 +22,4 @@ A trace shows the rival's gateway complaining of a batch whose admitted work is 
 
 **What failed.** The first guess was that the leader was busy with the rival's other batches, which excuse it only by the work that their sizes paid for. Counting the metered work too gave 8 and 9 replaced leaders, and was taken back.
 
-**What to try.** See whether the leader has dropped the batch for its sender's share of time, or its throttle holds it back. The scenario that covered this on consensus went with the reordering, and needs a successor.
+**What to try.** The throttle explains only 0.67 s of a gap of two, so see whether the leader drops every copy for its senders' share of time. The scenario that covered this on consensus went with the reordering, and needs a successor.
