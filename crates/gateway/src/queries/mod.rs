@@ -1,6 +1,7 @@
 //! The queries that wait on one partition: first for a read barrier, then for its state.
 
 mod contact;
+mod deadline;
 mod delivery;
 mod queue;
 mod read;
@@ -12,6 +13,7 @@ use chimera_ops::{Assurance, OpError};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use self::contact::Contact;
+use self::deadline::Deadline;
 pub use self::delivery::Delivery;
 use self::queue::Queue;
 pub use self::queue::TURN;
@@ -56,7 +58,7 @@ pub struct Query<T> {
 }
 
 struct Waiting<T> {
-    deadline_ms: u64,
+    deadline: Deadline,
     query: Query<T>,
 }
 
@@ -105,13 +107,13 @@ impl<T> Default for Queries<T> {
 
 impl<T: Task> Queries<T> {
     pub fn enqueue(&mut self, query: Query<T>, context: &mut Context) {
-        let mut waiting = Waiting { deadline_ms: context.now_ms + query.wait_ms, query };
+        let mut waiting = Waiting { deadline: Deadline::at(context.now_ms + query.wait_ms), query };
         if waiting.query.task.as_read().is_some_and(|read| read.follows()) {
-            self.contact.watch_until(waiting.deadline_ms);
+            self.contact.watch_until(waiting.deadline.ms);
         }
         match waiting.query.task.as_read() {
             Some(read) if read.needs_barrier() || !read.is_ready(context.view()) => {
-                self.expire_by(waiting.deadline_ms);
+                self.expire_by(waiting.deadline.ms);
                 let quorums = match read.confirmer(context.view()) {
                     Some(ledger) => Quorums::Of(ledger),
                     None if read.takes_any_ledger() => Quorums::Any,
@@ -221,8 +223,8 @@ impl<T: Task> Queries<T> {
         queue(self).spend(start.elapsed());
     }
 
-    fn run(&mut self, Waiting { deadline_ms, mut query }: Waiting<T>, context: &mut Context) {
-        let patient = context.now_ms < deadline_ms;
+    fn run(&mut self, Waiting { deadline, mut query }: Waiting<T>, context: &mut Context) {
+        let patient = context.now_ms < deadline.ms;
         if let Some(read) = query.task.as_read().filter(|read| !patient && read.follows()) {
             read.lacks_contact = self.contact.is_lost(read.mover(context.view()), context);
         }
@@ -232,17 +234,17 @@ impl<T: Task> Queries<T> {
                 context.answer(query.reply, task.give_up(context.network, errors::behind()))
             }
             Step::Wait(task) => {
-                let deadline_ms = task.wait_max_ms().map_or(deadline_ms, |ms| deadline_ms.min(context.now_ms + ms));
+                let deadline = task.wait_max_ms().map_or(deadline, |ms| deadline.no_later_than(context.now_ms + ms));
                 query.task = task;
                 self.awaits_partners |= query.task.as_read().is_some_and(|read| read.awaits_partners);
                 if query.task.as_read().is_some_and(|read| read.awaits_changes()) {
                     query.permit.shrink_to(FOLLOWER_WORK);
                 }
-                self.expire_by(deadline_ms);
-                self.blocked.push(Waiting { deadline_ms, query });
+                self.expire_by(deadline.ms);
+                self.blocked.push(Waiting { deadline, query });
             }
             Step::Forward(partition, task) => {
-                (query.task, query.wait_ms) = (task, deadline_ms.saturating_sub(context.now_ms));
+                (query.task, query.wait_ms) = (task, deadline.left_ms(context.now_ms));
                 self.forwarded.push((partition, query));
             }
         }
@@ -255,8 +257,8 @@ impl<T: Task> Queries<T> {
     /// Fails the reads whose barrier is late, and gives the other late queries a last try.
     fn expire(&mut self, context: &mut Context) {
         let now_ms = context.now_ms;
-        let late = |Waiting { deadline_ms, query }: &mut Waiting<T>| {
-            *deadline_ms <= now_ms || (query.task.as_read().is_some() && query.reply.mailbox.is_closed())
+        let late = |Waiting { deadline, query }: &mut Waiting<T>| {
+            deadline.ms <= now_ms || (query.task.as_read().is_some() && query.reply.mailbox.is_closed())
         };
         self.runnable.extend(self.blocked.extract_if(.., late));
         for groups in self.barriers.values_mut() {
@@ -266,6 +268,6 @@ impl<T: Task> Queries<T> {
             groups.retain(|(_, group)| !group.is_empty());
         }
         let left = self.barriers.values().flatten().flat_map(|(_, group)| group).chain(&self.blocked);
-        self.next_expiry_ms = left.map(|waiting| waiting.deadline_ms.max(now_ms + EXPIRY_INTERVAL_MS)).min();
+        self.next_expiry_ms = left.map(|waiting| waiting.deadline.ms.max(now_ms + EXPIRY_INTERVAL_MS)).min();
     }
 }
