@@ -248,10 +248,10 @@ fn check(steps: &[Step], mut past: Past, rules: Rules, doubts: fn(Loss) -> bool)
                     for (partition, _) in &audit.off_sale {
                         world.stock("hotel", "room", "0-0", NETWORK.partition_name(*partition));
                     }
-                    for _ in &audit.closed {
+                    for (_, lot) in &audit.closed {
                         order(
                             &mut world,
-                            json!({"op": "reopen", "key": "reopen", "ledger": "hotel", "pools": ["room"]}),
+                            json!({"op": "reopen", "key": "reopen", "ledger": "hotel", "pools": [lot.pool], "units": lot.units}),
                         );
                     }
                     if !sells(&mut world, &past, None, "after") {
