@@ -1,6 +1,6 @@
 # A search lost its wait for verdicts
 
-**Found** on 2027-01-08 by a model that checked records of requests under faults, once in nine runs. The record wasn't kept, so the cause was read, and fits the timing.
+**Found** on 2027-01-08 by a model that checked records of requests under faults, once in nine runs. It showed again, after 0.32 s, in one of two runs with wrong clocks. The cause was read, and fits both times.
 
 **How it showed.** A `latest` search with a `wait_ms` of 1,000 showed units as `pending` after 0.43 s.
 
