@@ -1,0 +1,94 @@
+//! What the recovery of a ledger by its operator asks of a replica.
+
+use chimera_types::{Application, Disk, Entry, Header, Identity, LedgerId, SetId, Vote};
+
+use super::Replica;
+use crate::executor::surroundings;
+use crate::facts::facts;
+use crate::steps::deciding::deciding;
+use crate::steps::gossiping::gossiping;
+use crate::steps::rejoining::rejoining;
+use crate::witnesses::Stride;
+use crate::{Anchor, Message, Output, salvage};
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    pub fn send_roll_call(&mut self, to: impl IntoIterator<Item = Identity>, bytes: bytes::Bytes) {
+        self.outbox.send(to, Message::RollCall(bytes));
+    }
+
+    /// Asks every validator for its highest quorums. Their blocks are then fetched as usual.
+    pub fn canvass(&mut self) {
+        deciding!(self).prove_locks();
+        let everyone = self.cx.members.everyone().clone();
+        gossiping!(self).send_status(everyone.members(), true);
+    }
+
+    /// The block of the ledger's highest polka, or why nothing can be built on it.
+    pub fn anchor(&self, ledger: LedgerId) -> Result<Anchor, String> {
+        salvage::anchor(facts!(self), ledger)
+    }
+
+    /// Keeps this run of the replica from rejoining, so that it adds no block to a chain that still has a quorum.
+    pub fn stay_out(&mut self) {
+        self.rejoin.stays_out = true;
+    }
+
+    /// Votes no more in the ledger's present epoch, across restarts too, once the log is synced.
+    pub fn halt(&mut self, ledger: LedgerId) {
+        rejoining!(self).halt(ledger);
+    }
+
+    /// Counts its log as lost from now on, so that it is no witness of a ledger whose blocks it may never have been sent.
+    pub fn give_up_standing(&mut self, ledger: LedgerId) {
+        rejoining!(self).give_up_standing(ledger);
+    }
+
+    /// Binds this validator for good to the recovery that it has signed, if a quorum has too and it still fits. It then
+    /// sends `answer` in a roll call, once the log is synced.
+    pub fn pledge(
+        &mut self,
+        (header, decision): (&Header, &chimera_types::Quorum),
+        to: Identity,
+        answer: bytes::Bytes,
+    ) {
+        if rejoining!(self).pledge(header, decision) {
+            self.outbox.emit(Output::Send { to: vec![to], message: Message::RollCall(answer), durable: true });
+        }
+    }
+
+    /// Whether this replica could go on after the block of `header` has ended the epoch of `set`.
+    pub fn fit(&self, set: SetId, header: &Header) -> salvage::Fit {
+        salvage::fit(facts!(self), set, header)
+    }
+
+    /// A partner's blocks that the ledger's chain up to the anchor lacks, unless this replica lacks some too.
+    pub fn beyond_anchor(&self, ledger: LedgerId, anchor: &Anchor, partner: LedgerId) -> Option<Vec<Stride>> {
+        salvage::beyond(facts!(self), (ledger, anchor.block), partner)
+    }
+
+    /// Whether that chain has settled a block that the partner has dropped, so that the two can never merge.
+    pub fn bars_merge(&self, ledger: LedgerId, anchor: &Anchor, partner: LedgerId) -> bool {
+        salvage::bars_merge(facts!(self), (ledger, anchor.block), partner)
+    }
+
+    /// Executes and logs the block of `entry` on top of the anchor, if that is this replica's too. Every signer gets the same.
+    ///
+    /// An anchor that is itself a handover takes no such block, and its own header is returned.
+    pub fn build_recovery(&mut self, ledger: LedgerId, anchor: &Anchor, entry: Entry) -> Result<Header, String> {
+        let me = self.cx.me;
+        deciding!(self).on_quorums(me, &anchor.quorums);
+        if anchor.next_set.is_some() {
+            return Ok(salvage::confirm(facts!(self), ledger, anchor)?.block.header.clone());
+        }
+        let built = salvage::build(facts!(self), &mut *self.app, ledger, anchor, entry)?;
+        Ok(self.executor.adopt_own(&mut surroundings!(self), built).header.clone())
+    }
+
+    /// Signs the decision of a block from [`Replica::build_recovery`]. The vote may leave only once the log is synced.
+    ///
+    /// From then on the log counts as intact: it refuses the old epoch, and no later one has begun. But a handover that
+    /// was proposed before the loss may have been decided then, so a log that was lost stays so.
+    pub fn sign_recovery(&mut self, anchor: &Anchor, header: &Header, abandon: bool) -> Result<Vote, String> {
+        rejoining!(self).sign_recovery(anchor, header, abandon)
+    }
+}
