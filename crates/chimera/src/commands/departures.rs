@@ -23,7 +23,8 @@ pub async fn withdrawn_from(
 ) -> Result<(UnitsByPool, Option<Error>)> {
     let existing =
         &pools - &catalog::unlisted(connection, &connection.network.ledger(id).name, pools.clone(), false).await?;
-    Ok(match Departures::new(connection, id, None).read(&existing, Kind::Withdrawal).await {
+    // A base chain that has just been recovered may have yet to hear of the others.
+    Ok(match Departures::new(connection, id, None).read(&pools, Kind::Withdrawal).await {
         Ok(withdrawn) => (withdrawn, None),
         Err(error) if error.is::<Unauthorized>() => return Err(error),
         Err(error) => (existing.into_iter().map(|pool| (pool.into(), Units::every())).collect(), Some(error)),

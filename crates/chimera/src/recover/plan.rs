@@ -262,10 +262,9 @@ impl Plan {
                 network.partition_name(partition)
             ));
         }
-        if self.parts.values().any(|part| part.repair.amends.recounts) {
+        if self.parts.values().any(|part| part.repair.amends.retelling.is_some()) {
             doubts.push(
-                "The partitions differ in more pools than a block can list, so every unit of the ledger goes off sale. Stock \
-                 nothing until the status shows no unfinished moves, since only then does the base chain know which are booked."
+                "The partitions differ in more pools than a block can list, so every unit of the ledger goes off sale."
                     .into(),
             );
         }

@@ -72,6 +72,10 @@ pub enum Item {
     Withheld(Lot, Spread),
     /// Tells a base chain that counts its units anew of a pool, and of the units that a recovery has left here.
     Kept(Lot),
+    /// A pool's exact policy, in a [retelling](crate::policy::mending::Retelling).
+    Restated(String, Policy),
+    /// Follows all that the sender had to tell because of the recovery with this plan.
+    EndOfNews(Hash),
 }
 
 /// Where the news of a recovery's closure goes.
@@ -91,10 +95,10 @@ impl Item {
             }
             Item::Account(name, account) => name.len() <= KEY_BYTES_MAX && account.identities.len() <= IDENTITIES_MAX,
             Item::Operators(identities) => identities.len() <= IDENTITIES_MAX,
-            Item::Rules(_) | Item::Fence(_) => true,
+            Item::Rules(_) | Item::Fence(_) | Item::EndOfNews(_) => true,
             Item::Open(introduction) => introduction.is_valid(),
             Item::Sealed(sealed) => sealed.is_valid(),
-            Item::Policy(pool, policy) | Item::FirstPolicy(pool, policy) => {
+            Item::Policy(pool, policy) | Item::FirstPolicy(pool, policy) | Item::Restated(pool, policy) => {
                 POOL_NAME.allows(pool.len()) && CLOSED_RANGES.allows(policy.closed.runs().len())
             }
             Item::Claim(.., claim) => claim.is_valid(),

@@ -138,6 +138,7 @@ impl Side {
         let rest = rest.chain(summary.rules.welcomes_in_steps().then(|| later(summary.newcomers.clone())));
         let rest = rest.chain(summary.rules.dates_batches().then(|| later(summary.replays.clone())));
         let rest = rest.chain(summary.rules.recovery_compares_policies().then(|| later(summary.heard)));
+        let rest = rest.chain(summary.rules.recovery_compares_policies().then(|| later(summary.mending.clone())));
         let rest =
             rest.chain(summary.rules.recovery_compares_policies().then(|| later(summary.v2.orders.sent.clone())));
         let rest = rest.chain(summary.rules.proves_refusals().then(|| later(summary.v2.quotas.counts.clone())));
@@ -186,6 +187,7 @@ impl Side {
         self.summary.newcomers = reader.since(Rules::V3)?;
         self.summary.replays = reader.since(Rules::V3)?;
         self.summary.heard = reader.since(Rules::V3)?;
+        self.summary.mending = reader.since(Rules::V3)?;
         self.summary.v2.orders.sent = reader.since(Rules::V3)?;
         self.summary.v2.quotas.counts = reader.since(Rules::V3)?;
         self.summary.doubtful_units = reader.since(Rules::V3)?;

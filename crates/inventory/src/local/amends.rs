@@ -9,6 +9,7 @@ use chimera_types::{Hash, PartitionId};
 
 use crate::channels::Item;
 use crate::policy::authority::{ACCOUNTS_MAX, Account};
+use crate::policy::mending::Retelling;
 use crate::policy::policies::Policy;
 use crate::policy::quotas::Round;
 use crate::policy::sealed::id_of;
@@ -33,9 +34,9 @@ pub struct Amends {
     pub revocations: Vec<(Vec<PoolDigest>, Units, String)>,
     /// See [`crate::channels::Spread::older`].
     pub older: Vec<PartitionId>,
-    /// The sides' units differ in more pools than a block can list. So every side withdraws all, the base chain forgets
-    /// the units that are elsewhere, and the others tell it which they keep.
-    pub recounts: bool,
+    /// The partitions whose [news of the recovery](crate::policy::mending) the side awaits.
+    pub awaited: Vec<PartitionId>,
+    pub retelling: Option<Retelling>,
 }
 
 impl Amends {
@@ -77,6 +78,9 @@ impl Side {
             for name in names {
                 self.set_rules(name, policy.rules);
                 self.edit_policy(name, |own| own.closed = policy.closed.clone());
+                if let Some(pool) = self.pools.find(&PoolDigest::of(name)) {
+                    self.edit_doubts(pool, |units| units.intersection(&policy.closed));
+                }
                 // A base chain goes on to tell of every policy, but that leaves out the pools that have none.
                 for peer in self.peers().into_iter().filter(|_| is_base && *policy == Policy::default()) {
                     self.send(peer, &Item::PoolRules(name.clone(), policy.rules));
@@ -101,13 +105,23 @@ impl Side {
 
 impl BorshSerialize for Amends {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Amends { approved, newest_round, last_fence, policies, accounts, revocations, older, recounts } = self;
+        let Amends { approved, newest_round, last_fence, policies, accounts, revocations, older, awaited, retelling } =
+            self;
         match self.is_short() {
             true => approved.serialize(writer),
-            false => {
-                (FULL_FORM_TAG, approved, newest_round, last_fence, policies, accounts, revocations, older, recounts)
-                    .serialize(writer)
-            }
+            false => (
+                FULL_FORM_TAG,
+                approved,
+                newest_round,
+                last_fence,
+                policies,
+                accounts,
+                revocations,
+                older,
+                awaited,
+                retelling,
+            )
+                .serialize(writer),
         }
     }
 }
@@ -118,8 +132,8 @@ impl BorshDeserialize for Amends {
         if tag != [FULL_FORM_TAG] {
             return Ok(Amends { approved: Option::deserialize_reader(&mut tag.chain(reader))?, ..Amends::default() });
         }
-        let (approved, newest_round, last_fence, policies, accounts, revocations, older, recounts) =
+        let (approved, newest_round, last_fence, policies, accounts, revocations, older, awaited, retelling) =
             BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Amends { approved, newest_round, last_fence, policies, accounts, revocations, older, recounts })
+        Ok(Amends { approved, newest_round, last_fence, policies, accounts, revocations, older, awaited, retelling })
     }
 }

@@ -164,10 +164,11 @@ impl Side {
             if rules.refuses_weak_keys() {
                 item.drop_weak_keys();
             }
-            if let Item::Fence(fence) = item {
-                self.on_fence(source, fence);
-            } else if from_base || !(item.is_policy() && rules.distrusts_retired_sets()) {
-                self.receive(item);
+            match item {
+                Item::Fence(fence) => self.on_fence(source, fence),
+                Item::EndOfNews(plan) => self.on_end_of_news(source, plan),
+                item if from_base || self.heeds(source, &item) => self.receive(item),
+                _ => {}
             }
         }
     }

@@ -51,7 +51,7 @@ impl Local<'_> {
         if let Some(first) = repeated(&self.side.keys, &found, &subject.operation) {
             return Ok(first);
         }
-        if self.side.unreached_by(body).is_some() {
+        if self.side.unreached_by(body).is_some() || self.side.awaits_news_for(body) {
             return Err(Reason::Busy);
         }
         if matches!(body, Body::SetValidators { .. }) && self.has_outrun_check() {

@@ -14,6 +14,7 @@ use chimera_types::{
 use crate::channels::introduction::Introduction;
 use crate::channels::{Item, Spread};
 use crate::local::amends::Amends;
+use crate::policy::mending::{Mending, Retelling};
 use crate::pools::change::Change;
 use crate::pools::picking::RANGES_MAX;
 use crate::records::format::{Answer, Head, Name, Role};
@@ -115,6 +116,10 @@ impl Side {
         repair.open.iter().for_each(|introduction| self.reopen(introduction));
         self.renumber_channels(repair);
         self.amend(&repair.amends)?;
+        // Before it closes any unit, so that the base chain can tell those from the operator's closures.
+        if let Some(Retelling { informant }) = repair.amends.retelling.filter(|_| draft.partition != base) {
+            self.retell(&[base], informant == Some(draft.partition));
+        }
         let mut withdrawn = Vec::new();
         for Lot { pool: name, units } in &repair.strike {
             let pool = self.pools.find(&PoolDigest::of(name));
@@ -149,7 +154,23 @@ impl Side {
             self.restart_caps();
             self.tell_policy(&self.peers());
         }
+        if self.summary.rules.recovery_closes_taken_units() {
+            self.begin_mending(recovery.plan, &repair.amends);
+        }
         Ok(())
+    }
+
+    fn begin_mending(&mut self, plan: Hash, amends: &Amends) {
+        let peers = Vec::from_iter(self.summary.peers().filter(|peer| amends.awaited.contains(peer)));
+        let awaited = (!peers.is_empty()).then(|| peers.clone());
+        let mut mending = Mending { plan: Some(plan), awaited, ..Mending::default() };
+        match self.partition == self.base {
+            true => {
+                (mending.listeners, mending.retelling) = (peers, amends.retelling.filter(|_| mending.is_under_way()))
+            }
+            false => peers.into_iter().for_each(|peer| _ = self.send(peer, &Item::EndOfNews(plan))),
+        }
+        self.summary.mending = mending;
     }
 
     fn renumber_channels(&mut self, repair: &Repair) {
@@ -197,12 +218,12 @@ impl Side {
             let taken = self.pools.present(pool).to_units().without(&units);
             self.close_taken(&name, taken.clone(), amends);
             self.pools.change(pool, Change::Leave, &units);
-            let forgotten = self.pools.issued(pool).filter(|_| amends.recounts);
+            let forgotten = self.pools.issued(pool).filter(|_| amends.retelling.is_some());
             let units = forgotten.map_or(units, |issued| issued.to_units().without(&taken));
             withdrawn.push((pool, units.clone()));
             if self.partition == self.base {
                 self.receive(Item::Withdrawn(Lot { pool: name, units }));
-            } else if amends.recounts {
+            } else if amends.retelling.is_some() {
                 self.send(self.base, &Item::Kept(Lot { pool: name, units: taken }));
             } else if !units.is_empty() {
                 self.send(self.base, &Item::Withdrawn(Lot { pool: name, units }));

@@ -10,6 +10,7 @@ pub mod departures;
 pub mod expiry;
 pub mod fences;
 pub mod heard;
+pub mod mending;
 pub mod orders;
 pub mod outage;
 pub mod owners;

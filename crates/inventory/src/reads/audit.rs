@@ -12,6 +12,7 @@ use chimera_types::{BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, Partitio
 use crate::channels::Item;
 use crate::inventory::Inventory;
 use crate::local::recovery::{Approved, Repair, covering};
+use crate::policy::mending::Retelling;
 use crate::policy::policies::Policy;
 use crate::reads::census::{Census, Holding};
 use crate::reads::policy_audit::PolicyAudit;
@@ -61,26 +62,36 @@ pub fn reconcile(
     doubtful: &BTreeSet<PartitionId>,
 ) -> Audit {
     let policies = PolicyAudit::new(sides, base);
-    let draft = |names_all| {
+    let listing = |names_all| {
         let mut audit = compare_units(sides, base, doubtful, policies.as_ref(), names_all);
-        let is_too_long = audit.longest_repair() > AMENDED_BYTES_MAX;
-        let recounts = is_too_long && audit.unclosing.is_empty();
-        if recounts {
-            audit = compare_units(sides, base, &sides.keys().copied().collect(), policies.as_ref(), names_all);
-            audit.drop_lists();
-        } else if is_too_long {
+        if audit.longest_list() > AMENDED_BYTES_MAX {
             audit.unamended += audit.repair(base).issue.extract_if(.., |lot| lot.units.is_empty()).count() as u64;
         }
-        policies.iter().for_each(|policies| audit.amend(policies, base));
-        (audit, recounts)
+        policies.iter().for_each(|policies| audit.amend(policies, base, true));
+        audit
     };
-    // A policy tells the base chain of a pool that it has forgotten, but only if it fits.
-    let (mut audit, recounts) =
-        Some(draft(false)).filter(|(audit, _)| audit.unamended == 0).unwrap_or_else(|| draft(true));
+    let (mut audit, mut retelling) = (listing(false), None);
+    let is_retelling = sides.get(&base).is_some_and(|side| side.mending.retelling.is_some());
+    if is_retelling || audit.unamended > 0 || audit.longest_list() > AMENDED_BYTES_MAX {
+        if let Some(policies) = policies.as_ref().filter(|_| audit.unclosing.is_empty()) {
+            audit = compare_units(sides, base, &sides.keys().copied().collect(), Some(policies), false);
+            for repair in audit.repairs.values_mut() {
+                (repair.strike, repair.issue, repair.revoke, repair.retire) = Default::default();
+            }
+            audit.amend(policies, base, false);
+            retelling = Some(Retelling { informant: policies.informant() });
+        } else {
+            // A policy tells the base chain of a pool that it has forgotten, but only if it fits.
+            audit = listing(true);
+        }
+    }
     // A base chain's validators have consented to any rules that another of their partitions has.
-    let older = Vec::from_iter(audit.unclosing.iter().copied().filter(|&at| at != base));
-    for (_, Repair { amends, .. }) in audit.repairs.iter_mut().filter(|(at, _)| !audit.unclosing.contains(at)) {
-        (amends.older, amends.recounts) = (older.clone(), recounts);
+    let shared = sides.keys().copied().filter(|&at| at != base);
+    let (older, newer): (Vec<_>, Vec<_>) = shared.partition(|at| audit.unclosing.contains(at));
+    let leader = Vec::from_iter(Some(base).filter(|base| !audit.unclosing.contains(base)));
+    for (&at, Repair { amends, .. }) in audit.repairs.iter_mut().filter(|(at, _)| !audit.unclosing.contains(at)) {
+        let awaited = if at == base { newer.clone() } else { leader.clone() };
+        (amends.older, amends.awaited, amends.retelling) = (older.clone(), awaited, retelling);
     }
     let last = network.additions().last().map(|addition| (addition.partition, addition.hash()));
     // A later approval awaits those of other ledgers.
@@ -128,28 +139,16 @@ impl Audit {
         self.repairs.entry(partition).or_default()
     }
 
-    fn longest_repair(&self) -> usize {
+    fn longest_list(&self) -> usize {
         // Signers must arrive at the same room, and their proofs may differ in size.
-        let size = |repair: &Repair| encode(repair).len() - encode(&repair.open).len();
+        let size = |repair: &Repair| encode(repair).len() - encode(&(&repair.open, &repair.amends)).len();
         self.repairs.values().map(size).max().unwrap_or(0)
     }
 
-    /// A recount needs no list of units. Retirements may take half of the room.
-    fn drop_lists(&mut self) {
-        for repair in self.repairs.values_mut() {
-            (repair.strike, repair.issue, repair.revoke) = Default::default();
-            let mut bytes = 0;
-            let is_beyond = |name: &mut String| {
-                bytes += encode(name).len();
-                bytes > AMENDED_BYTES_MAX / 2
-            };
-            self.unamended += repair.retire.extract_if(.., is_beyond).count() as u64;
-        }
-    }
-
-    fn amend(&mut self, policies: &PolicyAudit, base: PartitionId) {
-        let room = AMENDED_BYTES_MAX.saturating_sub(self.longest_repair());
-        let (all, left_out) = policies.amends(&self.repair(base).sent.iter().map(|&(to, _)| to).collect(), room);
+    fn amend(&mut self, policies: &PolicyAudit, base: PartitionId, lists_pools: bool) {
+        let room = AMENDED_BYTES_MAX.saturating_sub(self.longest_list());
+        let (all, left_out) =
+            policies.amends(&self.repair(base).sent.iter().map(|&(to, _)| to).collect(), room, lists_pools);
         all.into_iter().for_each(|(partition, amends)| self.repair(partition).amends = amends);
         self.unamended += left_out;
     }
@@ -161,7 +160,8 @@ impl Audit {
         }
     }
 
-    /// Makes both ends of each channel open and agree. What can't be delivered, or may have been sold on arrival, is dropped.
+    /// Makes both ends of each channel open and agree. What can't be delivered, may have been sold on arrival, or would open
+    /// units that the recovery closes, is dropped.
     fn join_channels(
         &mut self,
         sides: &BTreeMap<PartitionId, Census>,
@@ -179,7 +179,9 @@ impl Audit {
                 };
                 let sent = channel.head.sent;
                 let is_whole = (channel.acknowledged()..=sent).contains(&received);
-                let is_kept = is_whole && (received == sent || !doubtful.contains(&to));
+                let reopens = |item| matches!(item, Item::Close(_, false) | Item::Restated(..));
+                let would_reopen = !doubtful.is_empty() && side.undelivered(to, received).any(reopens);
+                let is_kept = is_whole && (received == sent || !(doubtful.contains(&to) || would_reopen));
                 if !is_kept {
                     self.renumber(from, to, sent.max(received));
                 }
@@ -232,13 +234,18 @@ impl Audit {
         doubtful: &BTreeSet<PartitionId>,
     ) {
         if holdings.iter().any(|(_, holding)| holding.retired) {
+            // With nothing lost, a side that lacks the retirement is about to get it, or has pruned the pool.
+            if doubtful.is_empty() {
+                return;
+            }
             let open = holdings.iter().filter(|(_, holding)| !holding.retired).map(|&(partition, _)| partition);
             let mut open: BTreeSet<_> = open.collect();
             if !transit.arriving.is_empty() {
                 open.extend(self.repairs.keys().filter(|&&at| holdings.iter().all(|&(known, _)| known != at)));
             }
             // Under older rules a longer list could bar the recovery.
-            if self.unclosing.is_empty() && holdings.iter().all(|&(known, _)| known != base) {
+            let may_have_forgotten = doubtful.contains(&base) && holdings.iter().all(|&(known, _)| known != base);
+            if self.unclosing.is_empty() && may_have_forgotten {
                 open.insert(base);
             }
             return open.into_iter().for_each(|partition| self.repair(partition).retire.push(name.into()));

@@ -12,6 +12,7 @@ use crate::channels::{Channel, Item};
 use crate::inventory::Inventory;
 use crate::policy::authority::Authority;
 use crate::policy::heard::Heard;
+use crate::policy::mending::Mending;
 use crate::policy::orders::SentOrder;
 use crate::policy::policies::Policy;
 use crate::policy::quotas::Round;
@@ -23,6 +24,7 @@ pub struct Census {
     pub(super) rules: Rules,
     pub(super) time_ms: u64,
     pub(super) heard: Heard,
+    pub(super) mending: Mending,
     pub(super) introduction: Introduction,
     pub(super) approved: Option<(PartitionId, Hash)>,
     pub(super) authority: Arc<Authority>,
@@ -120,6 +122,7 @@ impl Inventory {
                 rules,
                 time_ms,
                 heard: side.summary.heard,
+                mending: side.summary.mending.clone(),
                 authority: side.summary.authority.clone(),
                 newest_round: side.summary.v2.quotas.newest_round,
                 last_fence: side.summary.v2.fences.last(),

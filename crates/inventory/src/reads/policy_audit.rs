@@ -31,7 +31,8 @@ impl<'a> PolicyAudit<'a> {
         let (mut ahead, mut withheld) = (Vec::new(), BTreeMap::<_, Units>::new());
         for (&at, side) in sides {
             // A new partition is told the accounts last.
-            if side.received(base) > own.sent(at) && !side.authority.accounts.is_empty() {
+            let is_ahead = side.received(base) > own.sent(at) && !side.authority.accounts.is_empty();
+            if is_ahead || own.mending.retelling.is_some_and(|retelling| retelling.informant == Some(at)) {
                 ahead.push(side);
             }
             for item in side.undelivered(base, own.received(at)) {
@@ -47,6 +48,11 @@ impl<'a> PolicyAudit<'a> {
         Some(PolicyAudit { sides, base, ahead, withheld })
     }
 
+    /// The partition that has heard the most, if the base chain has forgotten any of that.
+    pub fn informant(&self) -> Option<PartitionId> {
+        self.ahead.first().map(|side| side.introduction.peer())
+    }
+
     /// What a pool is to have on every side.
     pub fn policy(&self, name: &str) -> Policy {
         let own = &self.sides[&self.base];
@@ -55,11 +61,15 @@ impl<'a> PolicyAudit<'a> {
         let is_outdated = |own: Heard| knowing().any(|(other, _)| own.is_surely_before(other));
         let mut later = knowing().filter(|&(heard, _)| !is_outdated(heard)).map(|(_, policy)| policy);
         let policy = later.next().unwrap_or(&remembered);
-        // Which of these is the latest isn't certain, and nor is what the base chain has forgotten hearing. So those units stay closed.
+        // Which of these is the latest isn't certain, so all of their closures stay.
         let withheld = self.withheld.get(name).cloned().unwrap_or_default();
         let mut closed = later.fold(withheld, |all, other| all.union(&other.closed));
         for (&at, side) in self.sides {
-            if let Some(other) = side.policy(name).filter(|_| side.acknowledged(self.base) > own.received(at)) {
+            // An earlier recovery may have closed units there, of which the base chain has forgotten hearing.
+            let has_told_all =
+                side.mending.plan.is_none() || (side.mending.plan == own.mending.plan && own.mending.is_over());
+            let may_know_more = !has_told_all && side.acknowledged(self.base) > own.received(at);
+            if let Some(other) = side.policy(name).filter(|_| may_know_more) {
                 closed = closed.union(&other.closed.without(&remembered.closed));
             }
         }
@@ -68,7 +78,12 @@ impl<'a> PolicyAudit<'a> {
 
     /// Each side's amends, in about `room` bytes, and how many pools and orders didn't fit. `dropped` are the partitions to
     /// which the base chain won't deliver what it has sent.
-    pub fn amends(&self, dropped: &BTreeSet<PartitionId>, mut room: usize) -> (BTreeMap<PartitionId, Amends>, u64) {
+    pub fn amends(
+        &self,
+        dropped: &BTreeSet<PartitionId>,
+        mut room: usize,
+        lists_pools: bool,
+    ) -> (BTreeMap<PartitionId, Amends>, u64) {
         let able = self.sides.iter().filter(|(_, side)| side.rules.recovery_compares_policies());
         let (mut all, mut left_out) = (BTreeMap::from_iter(able.map(|(&at, _)| (at, Amends::default()))), 0);
         let mut fits = |bytes: usize| {
@@ -105,7 +120,7 @@ impl<'a> PolicyAudit<'a> {
         }
 
         let mut groups = BTreeMap::<Vec<u8>, (Policy, BTreeMap<PartitionId, Vec<String>>)>::new();
-        for (name, policy, places) in self.differences(dropped) {
+        for (name, policy, places) in self.differences(dropped).take_while(|_| lists_pools) {
             let key = encode(&policy);
             if fits(encode(name).len() + if groups.contains_key(&key) { 0 } else { key.len() + size_of::<u32>() }) {
                 let (_, names) = groups.entry(key).or_insert((policy, BTreeMap::new()));

@@ -33,7 +33,7 @@ impl Side {
                 }
             }
             Item::Retire(name) => self.retire(&name),
-            Item::Fence(_) => {}
+            Item::Fence(_) | Item::EndOfNews(_) => {}
             Item::Account(name, account) => {
                 let accounts = &mut Arc::make_mut(&mut self.summary.authority).accounts;
                 if accounts.len() < ACCOUNTS_MAX || accounts.contains_key(&name) {
@@ -47,6 +47,7 @@ impl Side {
             Item::Close(lot, closes) => self.close(&lot, closes),
             Item::Withheld(lot, spread) => self.hear_of_withholding(&lot, &spread),
             Item::Kept(lot) => self.learn_of(&lot),
+            Item::Restated(name, policy) => self.restate(&name, policy),
             Item::PoolRules(pool, rules) => self.set_rules(&pool, rules),
             Item::Revoke(pools, units, reason) => self.order_revocation(&pools, units, reason),
             Item::Claim(digest, unit, claim) => {

@@ -6,6 +6,7 @@ pub mod fences;
 pub mod holds;
 pub mod inferring;
 pub mod items;
+pub mod mending;
 pub mod mirrored;
 pub mod opening;
 pub mod owners;

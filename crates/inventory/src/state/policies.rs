@@ -45,7 +45,7 @@ impl Side {
     }
 
     /// Closes units without fail: where the closures would be too scattered, it closes the whole pool.
-    fn withhold(&mut self, name: &str, units: &Units) {
+    pub fn withhold(&mut self, name: &str, units: &Units) {
         self.edit_policy(name, |policy| policy.closed = policy.closed_after(units, true).unwrap_or_else(Units::every));
     }
 

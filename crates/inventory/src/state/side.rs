@@ -17,6 +17,7 @@ use crate::policy::departures::Departures;
 use crate::policy::expiry::Lapses;
 use crate::policy::fences::Fences;
 use crate::policy::heard::Heard;
+use crate::policy::mending::Mending;
 use crate::policy::orders::Orders;
 use crate::policy::outage::Outage;
 use crate::policy::owners::Owners;
@@ -100,6 +101,7 @@ pub struct SideSummary {
     pub solo_owners: Option<Owners>,
     pub rewinds: Rewinds,
     pub heard: Heard,
+    pub mending: Mending,
     /// On a base chain, by pool, the units that a recovery has closed and no reopening has named since.
     pub doubtful_units: Tree<u32, Units>,
     pub approvals: Approvals,
@@ -188,6 +190,7 @@ impl Side {
             solo_owners: None,
             rewinds: Rewinds::default(),
             heard: Heard::default(),
+            mending: Mending::default(),
             doubtful_units: Tree::default(),
             approvals: Approvals::default(),
             replays: Replays::default(),

@@ -12,7 +12,7 @@ use crate::harness::*;
 use crate::pulling::set_rules;
 use crate::rewinding::repair;
 
-fn audit(world: &mut World, doubtful: &[&str]) -> Audit {
+pub fn audit(world: &mut World, doubtful: &[&str]) -> Audit {
     let doubtful = BTreeSet::from_iter(doubtful.iter().map(|name| world.chain(name).id));
     let sides = BTreeMap::from(PARTITIONS.map(|name| {
         let chain = world.chain(name);
@@ -21,9 +21,15 @@ fn audit(world: &mut World, doubtful: &[&str]) -> Audit {
     reconcile(&NETWORK, &sides, NETWORK.base_chain(HOTEL), &doubtful)
 }
 
-pub fn recover(world: &mut World, doubtful: &[&str]) -> Audit {
+/// No partition hears from another yet.
+pub fn repair_all(world: &mut World, doubtful: &[&str]) -> Audit {
     let audit = audit(world, doubtful);
     audit.repairs.iter().for_each(|(&at, own)| repair(&mut world.chains[usize::from(at)], own.clone()));
+    audit
+}
+
+pub fn recover(world: &mut World, doubtful: &[&str]) -> Audit {
+    let audit = repair_all(world, doubtful);
     world.carry();
     audit
 }
@@ -175,7 +181,12 @@ fn a_pool_that_is_retired_after_a_recovery_sells_none_of_the_units_that_were_on_
 
 #[test]
 fn more_differences_than_a_block_can_list_do_not_bar_a_recovery() {
+    [false, true].into_iter().for_each(recover_many_rules);
+}
+
+fn recover_many_rules(has_older_chain: bool) {
     let mut world = World::new(u64::MAX);
+    world.chain("air+hotel").rules = if has_older_chain { Rules::V2 } else { Rules::V3 };
     for page in 0..13 {
         let pools = Vec::from_iter((0..1_000).map(|pool| format!("{page:064}{pool:064}")));
         let op =
@@ -185,10 +196,13 @@ fn more_differences_than_a_block_can_list_do_not_bar_a_recovery() {
     std::mem::swap(world.chain("hotel"), World::new(u64::MAX).chain("hotel"));
     world.chain("hotel").commit(Vec::new());
     let audit = recover(&mut world, &["hotel"]);
-    let listed = audit.repairs[&NETWORK.base_chain(HOTEL)].amends.policies[0].1.len() as u64;
-    assert!(audit.unamended > 0 && listed + audit.unamended == 13_000);
-    // The base chain knows even the pools whose rules didn't fit.
     let last = format!("{:064}{:064}", 12, 999);
+    if has_older_chain {
+        let listed = audit.repairs[&NETWORK.base_chain(HOTEL)].amends.policies[0].1.len() as u64;
+        return assert!(listed < 13_000 && listed + audit.unamended >= 13_000);
+    }
+    assert!(audit.unamended == 0 && world.chain("hotel").app.read_pool(View::Decided, HOTEL, &last).rules.shared);
+    // The base chain knows even the pools whose rules didn't fit.
     assert_eq!(world.send(with(on_rooms("close", &[0]), "pools", vec![last])).reason, None);
 }
 

@@ -18,6 +18,7 @@ mod holds;
 mod introducing;
 mod keys;
 mod lapsing;
+mod mending;
 mod merging;
 mod moving;
 mod opening;

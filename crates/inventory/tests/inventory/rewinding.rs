@@ -20,7 +20,8 @@ fn recover(chain: &mut Chain) {
 pub fn repair(chain: &mut Chain, repair: Repair) {
     let set = chain.sets.latest(HOTEL);
     let next_set = ValidatorSet { id: set.id.next(), ..ValidatorSet::clone(set) }.into();
-    let recovery = Recovery { ledger: HOTEL, parent: chain.tips[&HOTEL], plan: Hash::ZERO, repair, next_set };
+    let plan = Hash::of("plan", &set.id);
+    let recovery = Recovery { ledger: HOTEL, parent: chain.tips[&HOTEL], plan, repair, next_set };
     let signature = NETWORK.scheme().sign(secret(110 + HOTEL), &recovery.digest(&NETWORK));
     chain.solo(HOTEL, vec![Approved { recovery, operator: secret(110 + HOTEL).identity(), signature }.entry()]);
     (0..2).for_each(|_| _ = chain.commit(Vec::new()));

@@ -1,0 +1,160 @@
+//! The time after a recovery, in which a ledger's partitions tell each other what they have kept and closed.
+
+use chimera_inventory::View;
+use chimera_ops::Reason;
+use chimera_types::Application;
+use serde_json::{Value, json};
+
+use crate::amending::{audit, closed, forgetting, on_rooms, recover, repair_all};
+use crate::capping::{PARTITIONS, book_capped, capped_world};
+use crate::harness::*;
+use crate::pulling::set_rules;
+
+fn deliver(world: &mut World, from: &str, to: &str) {
+    world.imports(HOTEL, from, to).into_iter().for_each(|entry| _ = world.chain(to).commit(vec![entry]));
+}
+
+fn on_pools(op: &str, key: &str, pools: impl Into<Value>) -> Value {
+    json!({"op": op, "key": key, "ledger": "hotel", "pools": pools.into()})
+}
+
+fn stock_at_home(pool: &str) -> Value {
+    with(with(on_pools("stock", "again", vec![pool]), "units", "0-0"), "partition", "hotel")
+}
+
+fn page(page: u32) -> Vec<String> {
+    Vec::from_iter((0..1_000).map(|pool| format!("{page:064}{pool:064}")))
+}
+
+/// No block can list the names of so many pages.
+const PAGES: u32 = 13;
+
+fn stock_a_season(world: &mut World) {
+    for number in 0..PAGES {
+        let op = with(on_pools("stock", &number.to_string(), page(number)), "units", "0-0");
+        assert_eq!(world.send(with(op, "partition", "hotel+rail")).reason, None);
+    }
+}
+
+/// These partitions go back to a backup that was made between the two stories.
+fn rolled_back(lost: &[&str], before: impl Fn(&mut World), after: impl Fn(&mut World)) -> World {
+    let [mut backup, mut world] = [(); 2].map(|()| capped_world());
+    for world in [&mut backup, &mut world] {
+        before(world);
+        PARTITIONS.iter().for_each(|name| _ = world.chain(name).commit(Vec::new()));
+    }
+    after(&mut world);
+    lost.iter().for_each(|name| std::mem::swap(world.chain(name), backup.chain(name)));
+    world
+}
+
+#[test]
+fn a_base_chain_that_counts_anew_stocks_no_unit_that_is_booked_elsewhere() {
+    for second in [None, Some(&[][..]), Some(&["hotel"])] {
+        let after = |world: &mut World| {
+            assert_eq!(units(&world.send(trip("kept", 1)))[0], [0]);
+            stock_a_season(world);
+        };
+        let mut world = rolled_back(&["hotel"], |_| (), after);
+        repair_all(&mut world, &["hotel"]);
+        second.into_iter().for_each(|doubtful| _ = repair_all(&mut world, doubtful));
+        deliver(&mut world, "air+hotel", "hotel");
+        let base = world.chain("hotel");
+        let block = base.commit(Vec::new());
+        base.app.restore(&base.blocks[&block].header, &mut base.snapshots[&block].iter().cloned()).unwrap();
+        assert_eq!(world.order(stock_at_home("room")).reason, Some(Reason::Busy));
+        world.carry();
+        assert_eq!(world.order(stock_at_home("room")).reason, Some(Reason::AlreadyStocked));
+    }
+}
+
+#[test]
+fn every_partition_gets_the_retirements_rules_and_closures_that_no_block_can_list() {
+    let before = |world: &mut World| {
+        world.stock("hotel", "suite", "0-9", "air+hotel");
+        world.stock("hotel", "suite", "10-19", "hotel+rail");
+        world.send(on_rooms("close", &[1]));
+    };
+    let after = |world: &mut World| {
+        world.send(trip("kept", 1));
+        stock_a_season(world);
+        (0..PAGES).for_each(|number| _ = world.send(on_pools("retire", &format!("r{number}"), page(number))));
+        world.send(on_pools("retire", "suite", vec!["suite"]));
+        [on_rooms("reopen", &[1]), on_rooms("close", &[2])].into_iter().for_each(|op| _ = world.send(op));
+        set_rules(world, &["room"], json!({"max_per_account": 2}));
+    };
+    for is_repeated in [false, true] {
+        let mut world = rolled_back(&["hotel", "air+hotel"], before, after);
+        is_repeated.then(|| repair_all(&mut world, &["hotel", "air+hotel"]));
+        assert_eq!(recover(&mut world, &["hotel", "air+hotel"]).unamended, 0);
+        assert_eq!(world.order(stock_at_home(&page(PAGES - 1)[999])).reason, Some(Reason::Retired));
+        assert!(world.chain("air+hotel").app.read_pool(View::Decided, HOTEL, "suite").retired);
+        world.stock("hotel", "room", "1-2", "air+hotel");
+        world.stock("hotel", "room", "3-9", "hotel+rail");
+        assert_eq!(["a", "b"].map(|key| book_capped(&mut world, trip(key, 1))), [None, Some(Reason::MaxPerAccount)]);
+        world.send(amend("cancel", "undo", "kept"));
+        assert_eq!(["air+hotel", "hotel+rail"].map(|name| closed(&mut world, name)), ["2", "0"]);
+    }
+}
+
+#[test]
+fn a_pool_that_is_reopened_right_after_a_recovery_sells_nothing_that_this_has_closed() {
+    let mut world = rolled_back(&[], |world| _ = world.send(trip("held", 1)), |_| ());
+    repair_all(&mut world, &["hotel+rail"]);
+    world.order(amend("cancel", "undo", "held"));
+    world.order(on_pools("reopen", "all", vec!["room"]));
+    deliver(&mut world, "hotel", "hotel+rail");
+    assert_eq!(world.order(trip("again", 1)).reason, Some(Reason::SoldOut));
+}
+
+#[test]
+fn a_reopening_that_was_on_its_way_opens_nothing_that_a_recovery_has_closed() {
+    let before = |world: &mut World| {
+        world.send(trip("held", 1));
+        world.stock("hotel", "room", "50-50", "air+hotel");
+        world.send(on_rooms("close", &[50]));
+    };
+    let mut world = rolled_back(&[], before, |world| _ = world.order(on_pools("reopen", "all", vec!["room"])));
+    repair_all(&mut world, &["hotel+rail"]);
+    world.order(amend("cancel", "undo", "held"));
+    world.main().commit(Vec::new());
+    assert_eq!(world.order(move_rooms("m", 1, "hotel+rail", "air+hotel")).reason, None);
+    ["hotel+rail", "hotel"].into_iter().for_each(|from| deliver(&mut world, from, "air+hotel"));
+    assert_eq!(closed(&mut world, "air+hotel"), "0");
+}
+
+#[test]
+fn late_news_of_a_recoverys_closure_undoes_no_reopening() {
+    let mut world = rolled_back(&[], |world| _ = world.send(trip("held", 1)), |_| ());
+    repair_all(&mut world, &["hotel+rail"]);
+    world.order(amend("cancel", "undo", "held"));
+    ["hotel+rail", "air+hotel", "air+hotel+rail"].into_iter().for_each(|from| deliver(&mut world, from, "hotel"));
+    assert_eq!(world.order(on_rooms("reopen", &[0])).reason, None);
+    world.carry();
+    assert_eq!(units(&world.send(trip("again", 1))), [[0], [0]]);
+}
+
+#[test]
+fn a_kept_reopening_stands_although_the_base_chain_forgot_hearing_from_a_partition_that_lacks_it() {
+    let after = |world: &mut World| {
+        world.send(move_rooms("home", 1, "air+hotel", "hotel"));
+        world.send(on_rooms("close", &[0]));
+        world.order(on_rooms("reopen", &[0]));
+        deliver(world, "hotel", "hotel+rail");
+    };
+    for was_recovered in [false, true] {
+        let before = |world: &mut World| {
+            PARTITIONS.iter().for_each(|name| _ = world.chain(name).commit(Vec::new()));
+            was_recovered.then(|| recover(world, &["air+hotel"]));
+            world.stock("hotel", "room", "50-50", "air+hotel");
+        };
+        assert_eq!(closed(&mut forgetting(before, after), "hotel+rail"), "");
+    }
+}
+
+#[test]
+fn retirements_take_nothing_off_sale_in_a_recovery_that_loses_nothing() {
+    let mut world = rolled_back(&[], |_| (), stock_a_season);
+    (0..PAGES).for_each(|number| _ = world.order(on_pools("retire", &format!("r{number}"), page(number))));
+    assert_eq!(audit(&mut world, &[]).off_sale, []);
+}
