@@ -1,6 +1,6 @@
 //! One operation at a time, and the checks that every answer goes through.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -78,13 +78,17 @@ impl Client {
         let (mut json, gateways) = (Bytes::from(encode(&request)), self.http.gateway_count());
         let preferred = self.preferred(request.op.is_read());
         let (mut retry, first) = (Retry::new(started), preferred.load(Relaxed));
-        let mut gateway = first;
+        let (mut gateway, mut unheard) = (first, BTreeSet::new());
         loop {
             let (answer, mut retry_after) =
                 self.combiner.post(Lane::of(gateway, &request), json.clone(), attempt_time_max(&request)).await;
             let result = match answer {
                 Ok(outcome) => self.accept_or_catch_up(gateway, &request, retry.started, outcome).await,
                 Err(error) => Err(error),
+            };
+            match result {
+                Ok(_) => unheard.remove(&gateway),
+                Err(_) => unheard.insert(gateway),
             };
             // New connections would only add to an overloaded gateway's work.
             if !has_served(&result) && error_code(&result) != Some(ErrorCode::Overloaded) {
@@ -97,7 +101,7 @@ impl Client {
                 pause = retry.restart(self.config.patience, Instant::now());
             }
             let Some(mut pause) = pause else {
-                let next = if has_served(&result) { gateway } else { (gateway + 1) % gateways };
+                let next = if has_served(&result) { gateway } else { successor(gateway, gateways, &unheard) };
                 // A call that began later knows better.
                 let _ = preferred.compare_exchange(first, next, Relaxed, Relaxed);
                 return retry.conclude(&request, result);
@@ -231,6 +235,12 @@ fn has_served(result: &Result<Outcome, Error>) -> bool {
     let is_own_failing = |code: ErrorCode| code.is_transient() || code == ErrorCode::Unauthorized;
     result.as_ref().is_ok_and(|outcome| outcome.status != Status::Pending)
         && !error_code(result).is_some_and(is_own_failing)
+}
+
+/// The next gateway that a call hasn't found dead. One that answered in vain may well serve other calls.
+fn successor(gateway: usize, gateways: usize, unheard: &BTreeSet<usize>) -> usize {
+    let after = |step| (gateway + step) % gateways;
+    (1..=gateways).map(after).find(|next| !unheard.contains(next)).unwrap_or(after(1))
 }
 
 fn error_code(result: &Result<Outcome, Error>) -> Option<ErrorCode> {

@@ -87,6 +87,21 @@ async fn after_a_call_without_a_final_answer_the_next_starts_at_another_gateway(
 }
 
 #[tokio::test]
+async fn a_call_that_no_gateway_can_serve_draws_no_other_to_a_hung_one() {
+    let hung = Gateway::start(|_| None).await;
+    let healthy = Gateway::start(|request| match request.op.key() {
+        Some("barred") => Some(error(ErrorCode::Unauthorized)),
+        _ => honest(request),
+    })
+    .await;
+    let client = Client::new(config(&[&hung.url, &healthy.url])).unwrap();
+    let brief = |key| Request { wait_ms: Some(0), ..Record::bundle(key).op.into() };
+    assert!(client.send(brief("barred")).await.is_err());
+    assert_eq!(client.send(brief("order-81")).await.unwrap().status, Status::Committed);
+    assert_eq!(hung.received(), [brief("barred")]);
+}
+
+#[tokio::test]
 async fn a_read_at_a_validator_draws_no_write_there() {
     let serving = |reads: bool, otherwise| {
         Gateway::start(
