@@ -60,7 +60,9 @@ impl Lane {
                 start,
                 floods: self.route == Route::Flood,
                 sources: self.sources,
-                stream: Client::new(session.routes.config(self.region, &self.route)?)?.stream(),
+                stream: Client::new(session.routes.config(self.region, &self.route)?)?
+                    .stream()
+                    .always_from_first_gateway(),
                 recorder: session.recorder(self.region),
                 groups: BTreeMap::new(),
                 findings: Findings::default(),

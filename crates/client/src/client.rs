@@ -1,20 +1,21 @@
 //! One operation at a time, and the checks that every answer goes through.
 
-use std::collections::{BTreeSet, HashMap};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chimera_ops::{ErrorCode, Expected, Feed, Operation, Outcome, Request, Status, VerifyError};
+use chimera_ops::{Expected, Operation, Outcome, Request, Status, VerifyError};
 use chimera_types::{Network, PartitionId, ProofError};
 use futures_util::StreamExt;
 use serde::de::DeserializeOwned;
 
 use crate::combiner::Combiner;
+use crate::feed::FeedStart;
 use crate::http::Http;
 use crate::lane::Lane;
 use crate::retry::{Retry, attempt_time_max};
+use crate::turn::{Turns, calls_for_reconnecting};
 use crate::{Config, Error, IN_FLIGHT_MAX, Stream, Verifier, lock};
 
 const GET_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -31,14 +32,13 @@ pub struct Client {
     pub(crate) http: Http,
     pub(crate) combiner: Combiner,
     catch_ups: Arc<CatchUps>,
-    /// The gateway at which the next write starts, and the next read. A validator may serve only the second.
-    preferred: Arc<[AtomicUsize; 2]>,
+    pub(crate) turns: Arc<Turns>,
 }
 
 impl Client {
     pub fn new(config: Config) -> Result<Client, Error> {
-        let (http, catch_ups, preferred) = (Http::new(&config)?, Arc::default(), Arc::default());
-        Ok(Client { combiner: Combiner::new(http.clone()), http, config: Arc::new(config), catch_ups, preferred })
+        let (http, catch_ups, turns) = (Http::new(&config)?, Arc::default(), Arc::default());
+        Ok(Client { combiner: Combiner::new(http.clone()), http, config: Arc::new(config), catch_ups, turns })
     }
 
     /// The same client with another bearer token, such as an operator's.
@@ -60,15 +60,13 @@ impl Client {
     /// A `committed` or `refused` outcome has been verified. `pending` means that a write may still take effect.
     /// Concurrent calls share requests to the gateway, and the check of each block's signature.
     pub async fn send(&self, request: impl Into<Request>) -> Result<Outcome, Error> {
-        let (mut request, started) = (request.into(), Instant::now());
-        // `now` moves on, so each new attempt would skip the changes that came before it.
-        if let Operation::Feed(feed @ Feed { follow: true, .. }) = &request.op
-            && feed.cursor.as_deref() == Some(Feed::NOW)
-        {
-            let op = Operation::Feed(Feed { follow: false, ..feed.clone() });
-            let page = self.insist(Request { op, ..request.clone() }, started).await?;
-            let Some(cursor) = page.next else { return Ok(page) };
-            request.op = Operation::Feed(Feed { cursor: Some(cursor), ..feed.clone() });
+        let (request, started) = (request.into(), Instant::now());
+        let mut start = FeedStart::of(&request);
+        while let Some(stand_in) = start.stand_in(&request) {
+            let page = self.insist(stand_in, started).await?;
+            if !start.learn(&page) {
+                return Ok(page);
+            }
         }
         self.insist(request, started).await
     }
@@ -76,9 +74,8 @@ impl Client {
     async fn insist(&self, mut request: Request, started: Instant) -> Result<Outcome, Error> {
         let mut attached = self.config.read_tokens.attach(&mut request);
         let (mut json, gateways) = (Bytes::from(encode(&request)), self.http.gateway_count());
-        let preferred = self.preferred(request.op.is_read());
-        let (mut retry, first) = (Retry::new(started), preferred.load(Relaxed));
-        let (mut gateway, mut unheard) = (first, BTreeSet::new());
+        let (mut retry, mut tour) = (Retry::new(started), self.turns.begin(request.op.is_read()));
+        let mut gateway = tour.first;
         loop {
             let (answer, mut retry_after) =
                 self.combiner.post(Lane::of(gateway, &request), json.clone(), attempt_time_max(&request)).await;
@@ -86,12 +83,8 @@ impl Client {
                 Ok(outcome) => self.accept_or_catch_up(gateway, &request, retry.started, outcome).await,
                 Err(error) => Err(error),
             };
-            match result {
-                Ok(_) => unheard.remove(&gateway),
-                Err(_) => unheard.insert(gateway),
-            };
-            // New connections would only add to an overloaded gateway's work.
-            if !has_served(&result) && error_code(&result) != Some(ErrorCode::Overloaded) {
+            tour.note(gateway, &result);
+            if calls_for_reconnecting(&result) {
                 self.http.reconnect(gateway);
             }
             let mut pause = retry.after(&result, self.config.patience, Instant::now());
@@ -101,9 +94,7 @@ impl Client {
                 pause = retry.restart(self.config.patience, Instant::now());
             }
             let Some(mut pause) = pause else {
-                let next = if has_served(&result) { gateway } else { successor(gateway, gateways, &unheard) };
-                // A call that began later knows better.
-                let _ = preferred.compare_exchange(first, next, Relaxed, Relaxed);
+                self.turns.end(&tour, gateway, gateways, &result);
                 return retry.conclude(&request, result);
             };
             // `Retry-After` speaks for one gateway, so it matters once all have been asked.
@@ -113,10 +104,6 @@ impl Client {
             tokio::time::sleep(pause).await;
             gateway = (gateway + 1) % gateways;
         }
-    }
-
-    fn preferred(&self, for_reads: bool) -> &AtomicUsize {
-        &self.preferred[usize::from(for_reads)]
     }
 
     /// Opens a stream, whose operations each carry a `T` of the caller's.
@@ -141,7 +128,7 @@ impl Client {
 
     /// Fetches a route such as `/v1/status` from the first gateway that answers. Nothing certifies the answer.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        let (first, gateways) = (self.preferred(true).load(Relaxed), self.http.gateway_count());
+        let (first, gateways) = (self.turns.begin(true).first, self.http.gateway_count());
         let mut result = self.get_from(first, path).await;
         for step in 1..gateways {
             if result.is_err() {
@@ -228,23 +215,6 @@ impl Client {
         }
         Ok(())
     }
-}
-
-/// Whether the gateway that gave a call's last answer is one at which to start the next.
-fn has_served(result: &Result<Outcome, Error>) -> bool {
-    let is_own_failing = |code: ErrorCode| code.is_transient() || code == ErrorCode::Unauthorized;
-    result.as_ref().is_ok_and(|outcome| outcome.status != Status::Pending)
-        && !error_code(result).is_some_and(is_own_failing)
-}
-
-/// The next gateway that a call hasn't found dead. One that answered in vain may well serve other calls.
-fn successor(gateway: usize, gateways: usize, unheard: &BTreeSet<usize>) -> usize {
-    let after = |step| (gateway + step) % gateways;
-    (1..=gateways).map(after).find(|next| !unheard.contains(next)).unwrap_or(after(1))
-}
-
-fn error_code(result: &Result<Outcome, Error>) -> Option<ErrorCode> {
-    Some(result.as_ref().ok()?.error.as_ref()?.code)
 }
 
 /// Whether newer handovers or a newer directory might change this verdict.

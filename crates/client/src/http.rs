@@ -131,6 +131,10 @@ impl Http {
         }
     }
 
+    pub fn has_reconnected_since(&self, gateway: usize, then: Instant) -> bool {
+        lock(&self.connections[gateway]).renewed_at > Some(then)
+    }
+
     pub fn unreachable(&self, gateway: usize, cause: impl std::fmt::Display) -> Error {
         Error::Unreachable { url: self.urls[gateway].clone(), cause: cause.to_string() }
     }

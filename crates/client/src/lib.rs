@@ -7,6 +7,7 @@
 
 mod client;
 mod combiner;
+mod feed;
 mod http;
 mod lane;
 mod link;
@@ -14,6 +15,7 @@ mod retry;
 mod sets;
 mod stream;
 mod tokens;
+mod turn;
 mod verifier;
 
 use std::sync::Arc;

@@ -3,7 +3,7 @@
 //! A proxy that buffers requests never passes an endless one on. Behind such a proxy the lines go through the combiner.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use chimera_ops::Outcome;
@@ -26,7 +26,7 @@ const PAIRINGS_AT_ONCE_MAX: usize = 4;
 const PROBE_DELAY: Duration = Duration::from_millis(200);
 
 /// Tells a connection from the earlier ones to the same gateway.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LinkId {
     pub gateway: usize,
     pub serial: u64,
@@ -54,7 +54,8 @@ type Chunks = mpsc::UnboundedReceiver<Chunk>;
 
 /// Closes when dropped.
 pub(crate) struct Link {
-    pub id: LinkId,
+    id: LinkId,
+    pub opened: Instant,
     /// Holds only operations in flight, which the stream bounds.
     outgoing: mpsc::UnboundedSender<Chunk>,
     unsent: BytesMut,
@@ -73,6 +74,7 @@ impl Link {
         });
         Link {
             id,
+            opened: Instant::now(),
             outgoing,
             unsent: BytesMut::new(),
             unsent_wait: Duration::ZERO,

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use chimera_client::{Client, Config, Error, Verifier};
+use chimera_client::{Client, Config, Error, Stream, Verifier};
 use chimera_ops::*;
 use chimera_types::{Checkpoint, Handover, Hash, Ledger, ProofError, SetId, Sets, Step, ValidatorSet};
 
@@ -32,19 +32,29 @@ pub fn honest(request: &Request) -> Option<Outcome> {
     })
 }
 
-pub async fn send(config: &Config, streamed: bool, request: Request) -> Result<Outcome, Error> {
-    let (client, mut result) = (Client::new(config.clone())?, None);
-    match streamed {
-        true => {
-            let mut stream = client.stream();
-            stream.submit(request, ()).unwrap();
-            while let Some(attempt) = stream.next().await {
-                result = Some(attempt.conclusion());
+/// Sends one operation after another, singly or on one stream.
+pub struct Sender(Client, Option<Stream<()>>);
+
+impl Sender {
+    pub fn new(config: &Config, streamed: bool) -> Result<Sender, Error> {
+        let client = Client::new(config.clone())?;
+        Ok(Sender(client.clone(), streamed.then(|| client.stream())))
+    }
+
+    pub async fn send(&mut self, request: Request) -> Result<Outcome, Error> {
+        let Some(stream) = &mut self.1 else { return self.0.send(request).await };
+        stream.submit(request, ()).unwrap();
+        loop {
+            let attempt = stream.next().await.unwrap();
+            if attempt.last {
+                return attempt.conclusion();
             }
         }
-        false => result = Some(client.send(request).await),
     }
-    result.unwrap()
+}
+
+pub async fn send(config: &Config, streamed: bool, request: Request) -> Result<Outcome, Error> {
+    Sender::new(config, streamed)?.send(request).await
 }
 
 #[tokio::test]
@@ -79,11 +89,14 @@ async fn an_error_that_names_another_key_is_not_believed() {
 async fn after_a_call_without_a_final_answer_the_next_starts_at_another_gateway() {
     let (cut_off, healthy) = (Gateway::start(|_| Some(Outcome::default())).await, Gateway::start(honest).await);
     let urls = [&Gateway::broken().await, &cut_off.url, &healthy.url].map(String::clone).into();
-    let (client, mut statuses) = (Client::new(Config { gateways: urls, ..once("") }).unwrap(), Vec::new());
-    for _ in 0..4 {
-        statuses.push(client.send(booking()).await.ok().map(|outcome| outcome.status));
+    let config = Config { gateways: urls, ..once("") };
+    for streamed in BOTH_WAYS {
+        let (mut client, mut statuses) = (Sender::new(&config, streamed).unwrap(), Vec::new());
+        for _ in 0..4 {
+            statuses.push(client.send(booking()).await.ok().map(|outcome| outcome.status));
+        }
+        assert_eq!(statuses, [None, Some(Status::Pending), Some(Status::Committed), Some(Status::Committed)]);
     }
-    assert_eq!(statuses, [None, Some(Status::Pending), Some(Status::Committed), Some(Status::Committed)]);
 }
 
 #[tokio::test]

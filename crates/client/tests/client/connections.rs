@@ -7,7 +7,7 @@ use chimera_client::Client;
 use chimera_ops::{ErrorCode, Feed, Operation, Outcome, Request, Status};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::behaviour::{booking, config, honest, once};
+use crate::behaviour::{BOTH_WAYS, Sender, booking, config, honest, once, send};
 use crate::gateway::{Gateway, error};
 
 /// Gives the first connection to one gateway and all others to the next, as a balancer does whose probe then fails.
@@ -33,9 +33,11 @@ fn follow(cursor: Option<&str>) -> Request {
 async fn a_kept_connection_ties_no_client_to_a_failing_gateway() {
     for failure in [Outcome::default(), error(ErrorCode::Behind), error(ErrorCode::PartitionUnavailable)] {
         let (cut_off, healthy) = (Gateway::start(move |_| Some(failure.clone())).await, Gateway::start(honest).await);
-        let client = Client::new(once(&balancer(&cut_off, &healthy).await)).unwrap();
-        assert_ne!(client.send(booking()).await.unwrap().status, Status::Committed);
-        assert_eq!(client.send(booking()).await.unwrap().status, Status::Committed);
+        for streamed in BOTH_WAYS {
+            let mut client = Sender::new(&once(&balancer(&cut_off, &healthy).await), streamed).unwrap();
+            assert_ne!(client.send(booking()).await.unwrap().status, Status::Committed);
+            assert_eq!(client.send(booking()).await.unwrap().status, Status::Committed);
+        }
     }
 }
 
@@ -85,7 +87,9 @@ async fn a_feed_that_is_followed_from_now_keeps_its_place_over_attempts() {
             _ => honest(request).map(|page| Outcome { next: Some("7.0.0.0".into()), ..page }),
         })
     };
-    let (failing, healthy) = (feed(error(ErrorCode::Behind)).await, feed(honest(&follow(None)).unwrap()).await);
-    Client::new(config(&[&failing.url, &healthy.url])).unwrap().send(follow(Some(Feed::NOW))).await.unwrap();
-    assert_eq!(healthy.received(), [follow(Some("7.0.0.0"))]);
+    for streamed in BOTH_WAYS {
+        let (failing, healthy) = (feed(error(ErrorCode::Behind)).await, feed(honest(&follow(None)).unwrap()).await);
+        send(&config(&[&failing.url, &healthy.url]), streamed, follow(Some(Feed::NOW))).await.unwrap();
+        assert_eq!(healthy.received(), [follow(Some("7.0.0.0"))]);
+    }
 }
