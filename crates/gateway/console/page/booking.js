@@ -23,6 +23,9 @@ const fieldsOf = (row) => ({
   count: find(".count", HTMLInputElement, row),
 });
 
+/** @type {(order: Order) => string} */
+const partitionOf = ({ legs }) => [...new Set(legs.map(({ ledger }) => ledger))].sort().join("+");
+
 export class Booking {
   #api;
   #status;
@@ -66,20 +69,12 @@ export class Booking {
   async refresh(status) {
     this.#status = status;
     for (const row of this.#legs.children) offer(fieldsOf(row).ledger, this.#ledgers);
-    const [order, partition] = [this.#undecided, this.#partitionOf(this.#undecided)];
-    if (!order || order.cancelKey || !partition || this.#fields.disabled) return;
+    const order = this.#undecided;
+    if (!order || order.cancelKey || this.#fields.disabled) return;
     // Only a booking that has been ordered is sent again unasked, to get its certificate.
-    const { state = "unknown" } = (await this.#api.booking(partition, order.key)) ?? {};
+    const { state = "unknown" } = (await this.#api.booking(partitionOf(order), order.key)) ?? {};
     if (state !== "unknown" && state !== "pending" && order === this.#undecided && !this.#fields.disabled)
       await this.#book();
-  }
-
-  /** @param {Order | undefined} order */
-  #partitionOf(order) {
-    const ledgers = new Set(order?.legs.map(({ ledger }) => ledger));
-    const fits = (/** @type {Status["partitions"][number]} */ { sides }) =>
-      sides.length === ledgers.size && sides.every(({ ledger }) => ledgers.has(ledger));
-    return this.#status.partitions.find(fits)?.name;
   }
 
   /**
@@ -146,10 +141,11 @@ export class Booking {
     }));
     const [earlier, start] = [this.#undecided, performance.now()];
     const order = earlier ?? { key: this.#key.value, legs };
-    // Once it is sent, the form would stay locked for the whole outage.
-    const partition = this.#partitionOf(order);
-    if (!earlier && this.#status.partitions.some(({ name, mode }) => name === partition && mode === "solo"))
-      return showNotBooked({ status: "error", error: { code: "partition_unavailable" } });
+    // Once it is sent, the form would stay locked for as long as the partition is out of reach.
+    const partition = this.#status.partitions.find(({ name }) => name === partitionOf(order));
+    if (!earlier && !partition) return showNotBooked("This gateway follows no partition of exactly these ledgers.");
+    if (!earlier && partition?.mode === "solo")
+      return showNotBooked(explainError({ status: "error", error: { code: "partition_unavailable" } }));
     this.#await(order);
     this.#fields.disabled = true;
     show("#outcome", muted("Booking…"));
@@ -163,7 +159,7 @@ export class Booking {
         this.#await(undefined);
         this.#booked(outcome.partition ?? "");
       } else if (canNeverAct(outcome, !earlier)) {
-        showNotBooked(outcome);
+        showNotBooked(explainError(outcome));
         this.#await(undefined);
       } else {
         showPending(`${outcome.error ? explainError(outcome) : "There was no answer in time."} ${REPEAT}`);
@@ -175,8 +171,9 @@ export class Booking {
 
   /** Cancels the undecided booking's key, whether the booking has arrived or not. */
   async #cancel() {
-    const [order, partition] = [this.#undecided, this.#partitionOf(this.#undecided)];
-    if (!order || !partition) return this.#book();
+    const order = this.#undecided;
+    if (!order) return;
+    const partition = partitionOf(order);
     if (!confirm(`Cancel whatever booking has the key ${order.key} in ${partition}?`)) return;
     const { key, legs, cancelKey = freshKey() } = order;
     this.#await({ key, legs, cancelKey });
@@ -233,6 +230,5 @@ export class Booking {
 /** @type {(why: string) => void} */
 const showPending = (why) => show("#outcome", badge("warn", "pending"), element("p", "", why));
 
-/** @type {(outcome: Outcome) => void} */
-const showNotBooked = (outcome) =>
-  show("#outcome", badge("bad", "not booked"), element("p", "problem", explainError(outcome)));
+/** @type {(why: string) => void} */
+const showNotBooked = (why) => show("#outcome", badge("bad", "not booked"), element("p", "problem", why));

@@ -8,7 +8,7 @@ import { badge, find, show } from "./dom.js";
 import { Inventory } from "./inventory.js";
 import { showNetwork } from "./network.js";
 import { Tools } from "./tools.js";
-import { showTraffic } from "./traffic.js";
+import { showNoTraffic, showTraffic } from "./traffic.js";
 import { NO_ANSWER } from "./words.js";
 
 const REFRESH_EVERY_MS = 2_000;
@@ -71,7 +71,7 @@ async function watch(api, parts) {
   for (;;) {
     const pause = new Promise((resolve) => setTimeout(resolve, REFRESH_EVERY_MS));
     try {
-      const [status] = await Promise.all([api.status(), api.metrics().then(showTraffic)]);
+      const [status] = await Promise.all([api.status(), api.metrics().then(showTraffic, showNoTraffic)]);
       showNetwork(status);
       show("#connection", connection(status));
       panels.classList.remove("stale");

@@ -32,6 +32,10 @@ export function showTraffic(metrics) {
   );
 }
 
+/** A proxy should keep the metrics from the public, and the other panels don't need them. */
+export const showNoTraffic = () =>
+  show("#traffic", muted("This node's traffic isn't shown, since its metrics are out of reach."));
+
 /** @type {(metrics: string, time: number) => Reading} */
 export function parse(metrics, time) {
   /** @type {Reading} */

@@ -270,6 +270,42 @@ pageTest("a booking whose cancel is in doubt can only be given up again", async 
   assert.ok(await page.getByRole("button", { name: "Book", exact: true }).isEnabled());
 });
 
+/**
+ * Has the status look like that of a gateway which doesn't follow the trips' partition.
+ * @param {Page} page
+ */
+async function unfollow(page) {
+  await shows(page.locator("#partitions"), /(?<!\+)hotel\+rail/);
+  const headers = { Authorization: `Bearer ${net.token}` };
+  const status = await (await fetch(`${net.url}/v1/status`, { headers })).json();
+  const partitions = status.partitions.filter((/** @type {{name: string}} */ { name }) => name !== "hotel+rail");
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, partitions } }));
+  await page.locator("#partitions", { hasNotText: /(?<!\+)hotel\+rail/ }).waitFor();
+}
+
+pageTest("a booking for a partition that the gateway doesn't follow leaves the form open", async (page) => {
+  await unfollow(page);
+  await fillTrip(page, "nowhere");
+  await submit(page);
+  await shows(page.locator("#outcome"), /^(not booked|refused)/);
+  assert.match(await page.locator("#outcome").innerText(), /follows no partition/);
+  assert.ok(await page.getByLabel("Booking key").isEnabled());
+});
+
+pageTest("giving up never books, even if the status lacks the partition", async (page) => {
+  await (await bookInDoubt(page, "zone/twin", false))();
+  await unfollow(page);
+  await page.getByRole("button", { name: "Give up" }).click();
+  await shows(page.locator("#outcome"), /^(cancelled|committed|refused)/);
+  assert.match(await page.locator("#outcome").innerText(), /^cancelled/);
+});
+
+pageTest("a proxy that withholds the metrics costs only the traffic's panel", async (page) => {
+  await page.route("**/metrics", (route) => route.fulfill({ status: 403 }));
+  await shows(page.locator("body"), /no answer from this node|traffic isn't shown/);
+  assert.equal(await page.locator("#connection").innerText(), "gateway ready");
+});
+
 /** @type {(...args: string[]) => Promise<unknown>} */
 const operate = (...args) => chimera(...args, "--dir", net.dir, "--ledger", "hotel");
 
