@@ -47,6 +47,7 @@ spec:
             - { name: config, mountPath: /etc/chimera, readOnly: true }
             - { name: secrets, mountPath: /run/chimera/secrets, readOnly: true }
             - { name: data, mountPath: /var/lib/chimera }
+            - { name: votes, mountPath: /var/lib/chimera/data.votes }
       volumes:
         - name: config
           configMap: { name: chimera-validator }
@@ -55,6 +56,8 @@ spec:
           secret: { secretName: chimera-validator, defaultMode: 288 }
         - name: data
           persistentVolumeClaim: { claimName: chimera-validator }
+        - name: votes
+          persistentVolumeClaim: { claimName: chimera-validator-votes }
 ---
 # Its address is the one on the validator's card.
 apiVersion: v1

@@ -232,4 +232,16 @@ fn the_kubernetes_configs_make_a_network_that_certifies() {
     }
     site.await_ready(GATEWAY);
     assert_eq!(site.run("account", "book --json hotel:room").exits(3).json()["reason"], "unknown_pool");
+
+    // A volume that is restored from a snapshot must not take the last votes back with it.
+    assert!(site.path("validator-pod/var/lib/chimera/data.votes/hotel").exists());
+    for pod in ["validator", "validator-shell"] {
+        let manifest = deployed(&format!("kubernetes/{pod}.yaml"));
+        let volume_of = |folder: &str| {
+            let mounts = manifest.lines().filter_map(|line| line.split_once(", mountPath: "));
+            let mounts = mounts.map(|(volume, rest)| (rest.split([' ', ',']).next().unwrap(), volume));
+            mounts.filter(|(path, _)| Path::new(folder).starts_with(path)).max().unwrap().1
+        };
+        assert_ne!(volume_of("/var/lib/chimera/data.votes"), volume_of("/var/lib/chimera/data"), "{pod}");
+    }
 }
