@@ -58,7 +58,7 @@ impl Certificate {
     pub fn place(&self, network: &Network) -> Result<Place, &'static str> {
         let draft = &self.proof.as_ref().ok_or("is a certificate without its proof: send the token")?.header.draft;
         let place = Place { partition: draft.partition, ledger: self.scope(), height: draft.height };
-        if place.fits(network) { Ok(place) } else { Err("is not a certificate of this network") }
+        if place.may_fit(network) { Ok(place) } else { Err("is not a certificate of this network") }
     }
 }
 

@@ -11,7 +11,7 @@ use unicode_normalization::{UnicodeNormalization, is_nfc};
 use crate::limits::*;
 use crate::scan::{operation, scan};
 use crate::validate::within;
-use crate::{Certificate, ErrorCode, OpError, Operation, Places, Token};
+use crate::{Certificate, ErrorCode, OpError, Operation, Place, Places, Token};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -141,7 +141,7 @@ impl Request {
         for (index, after) in self.after.iter().enumerate() {
             let invalid = |problem| OpError::invalid(format_args!("after[{index}]"), problem);
             match after {
-                After::Token(token) => places.extend(token.places(network).map_err(invalid)?),
+                After::Token(token) => places.extend(token.places_that(Place::may_fit, network).map_err(invalid)?),
                 After::Certificate(certificate) => places.push(certificate.place(network).map_err(invalid)?),
             }
         }

@@ -41,15 +41,23 @@ impl Token {
         self
     }
 
+    /// Fails unless this network has all of its partitions.
     pub fn places(&self, network: &Network) -> Result<Places, &'static str> {
+        self.places_that(Place::fits, network)
+    }
+
+    pub(crate) fn places_that(
+        &self,
+        fit: fn(&Place, &Network) -> bool,
+        network: &Network,
+    ) -> Result<Places, &'static str> {
         let places = self.parse(network).ok_or("is not a token of this network")?;
-        places.map(|place| place.filter(|place| place.fits(network)).ok_or("is a damaged token")).collect()
+        places.map(|place| place.filter(|place| fit(place, network)).ok_or("is a damaged token")).collect()
     }
 
     /// Its places, with those in partitions that must have been added since.
     pub fn claimed_places(&self, network: &Network) -> impl Iterator<Item = Place> {
-        let is_possible = |place: &Place| place.partition >= network.partitions().end || place.fits(network);
-        self.parse(network).into_iter().flatten().flatten().filter(is_possible)
+        self.parse(network).into_iter().flatten().flatten().filter(|place| place.may_fit(network))
     }
 
     pub(crate) fn is_ahead_of(&self, network: &Network) -> bool {
@@ -73,6 +81,11 @@ impl Place {
         let (ledger, height) = rest.split_once(['-'])?;
         let ledger = if ledger == "all" { None } else { Some(ledger.parse().ok()?) };
         Some(Place { partition: partition.parse().ok()?, ledger, height: height.parse().ok()? })
+    }
+
+    /// It fits, or is in a partition that was added after those that are known here.
+    pub(crate) fn may_fit(&self, network: &Network) -> bool {
+        self.partition >= network.partitions().end || self.fits(network)
     }
 
     pub(crate) fn fits(&self, network: &Network) -> bool {
