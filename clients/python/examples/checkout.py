@@ -156,7 +156,8 @@ class Checkout:
 
     async def reconcile(self) -> None:
         while True:
-            feed: Feed = {"op": "feed", "partition": PARTITION, "consistency": "local", "limit": 1_024}
+            # With `follow`, a gateway that is cut off says so in place of giving empty pages.
+            feed: Feed = {"op": "feed", "partition": PARTITION, "consistency": "local", "follow": True, "limit": 1_024}
             if row := self.database.execute("SELECT cursor FROM feeds WHERE partition = ?", [PARTITION]).fetchone():
                 feed["cursor"] = row[0]
             page = await self.send(feed)

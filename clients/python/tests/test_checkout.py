@@ -44,18 +44,28 @@ def test_a_write_that_was_dropped_after_it_was_listed_is_not_sent_again() -> Non
     assert client.sent == [{"key": "b"}]
 
 
+async def reconcile_twice(shop: Any, client: Scripted) -> None:
+    reconciling = asyncio.create_task(shop.reconcile())
+    while len(client.sent) < 2:
+        await asyncio.sleep(0.01)
+    reconciling.cancel()
+
+
 def test_a_pruned_cursor_is_given_up_for_what_is_left() -> None:
     pruned = {"status": "error", "error": {"code": "cursor_pruned"}}
     left = {"status": "ok", "changes": [{"booking": "order/1", "state": "booked", "holds": []}], "next": "new"}
     client = Scripted(lambda op: pruned if op.get("cursor") == "old" else left)
     shop = checkout(client)
     shop.database.execute("INSERT INTO feeds VALUES ('hotel+rail', 'old')")
-
-    async def story() -> None:
-        reconciling = asyncio.create_task(shop.reconcile())
-        while len(client.sent) < 2:
-            await asyncio.sleep(0.01)
-        reconciling.cancel()
-
-    asyncio.run(story())
+    asyncio.run(reconcile_twice(shop, client))
     assert shop.database.execute("SELECT key, state FROM orders").fetchall() == [("order/1", "booked")]
+
+
+def test_a_gateway_that_is_cut_off_hides_no_change() -> None:
+    # Such a gateway turns only a followed feed away, after which a client asks the next.
+    stale = {"status": "ok", "changes": [], "next": "old"}
+    fresh = {"status": "ok", "changes": [{"booking": "order/1", "state": "revoked", "holds": []}], "next": "new"}
+    client = Scripted(lambda op: fresh if op.get("follow") else stale)
+    shop = checkout(client)
+    asyncio.run(reconcile_twice(shop, client))
+    assert shop.database.execute("SELECT key, state FROM orders").fetchall() == [("order/1", "revoked")]
