@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chimera_ops::{Expected, Operation, Outcome, Request, Status, VerifyError};
+use chimera_ops::{ErrorCode, Expected, OpError, Operation, Outcome, Request, Status, VerifyError};
 use chimera_types::{Network, PartitionId, ProofError};
 use futures_util::StreamExt;
 use serde::de::DeserializeOwned;
@@ -199,6 +199,12 @@ impl Client {
                 *outcome = Outcome { key, partition, status, error, reason, passed_over, ..Outcome::default() };
                 if outcome.key.as_deref().is_some_and(|key| Some(key) != request.op.key()) {
                     return Err(VerifyError::Operation);
+                }
+                if let Some(error) =
+                    outcome.error.as_mut().filter(|error| request.op.is_beyond_node(error, verifier.network()))
+                {
+                    *error =
+                        OpError::new(ErrorCode::PartitionUnavailable, "the gateway lacks an addition to the network");
                 }
                 let is_explained = (status == Status::Error) == outcome.error.is_some();
                 return if is_explained { Ok(()) } else { Err(VerifyError::Outcome("its status and error disagree")) };

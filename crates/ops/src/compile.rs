@@ -7,7 +7,7 @@ use crate::codec::{List, Var};
 use crate::limits::LEGS_MAX;
 use crate::validate::{parse_ranges, units_or_every};
 use crate::wire::{Body, Bundle, Choice, Command, Key, PoolDigest, PoolRef, Want, short_digest};
-use crate::{Book, OpError, Operation, Revoke, nfc};
+use crate::{Book, ErrorCode, OpError, Operation, Revoke, nfc};
 
 byte_string!(
     /// Hides one booking's traveler from the ledgers. The certificate carries it, so that its holder can check the
@@ -29,8 +29,13 @@ impl TravelerKey {
     }
 }
 
+// Clients tell by these words that a node, of any release, may lack an addition.
+const NO_LEDGER: &str = "there is no ledger";
+const NO_PARTITION: &str = "there is no partition";
+const NO_SUCH_BUNDLES: &str = "the network has no partition of exactly these ledgers";
+
 pub fn ledger_named(network: &Network, field: &str, name: &str) -> Result<LedgerId, OpError> {
-    network.ledger_named(name).ok_or_else(|| OpError::invalid(field, format_args!("there is no ledger {name:.64}")))
+    network.ledger_named(name).ok_or_else(|| OpError::invalid(field, format_args!("{NO_LEDGER} {name:.64}")))
 }
 
 /// Looks up a partition, which must have `ledger` if one is given.
@@ -40,8 +45,7 @@ pub(crate) fn partition_named(
     name: &str,
     ledger: Option<&str>,
 ) -> Result<PartitionId, OpError> {
-    let unknown =
-        || OpError::invalid(field, format_args!("there is no partition {name:.300}; its ledgers go in order"));
+    let unknown = || OpError::invalid(field, format_args!("{NO_PARTITION} {name:.300}; its ledgers go in order"));
     let partition = network.partition_named(name).ok_or_else(unknown)?;
     match ledger {
         Some(ledger) if !network.ledgers_of(partition).contains(&ledger_named(network, "ledger", ledger)?) => {
@@ -60,7 +64,7 @@ impl Operation {
                 let mut ledgers = leg_ledgers(book, network)?;
                 ledgers.sort_unstable();
                 ledgers.dedup();
-                let none = || OpError::invalid("legs", "the network has no partition of exactly these ledgers");
+                let none = || OpError::invalid("legs", NO_SUCH_BUNDLES);
                 network.partition_of(&ledgers).ok_or_else(none)
             }
             Operation::Cancel(op) | Operation::Confirm(op) => named(&op.partition, None),
@@ -75,6 +79,17 @@ impl Operation {
             Operation::Feed(op) => named(&op.partition, op.ledger.as_deref()),
             _ => Ok(network.base_chain(ledger_named(network, "ledger", self.operator().unwrap_or_default())?)),
         }
+    }
+
+    /// Whether a node's error only shows that it lacks a ledger or partition which `network` has.
+    pub fn is_beyond_node(&self, error: &OpError, network: &Network) -> bool {
+        let misses_a_name = |error: &OpError| {
+            error.code == ErrorCode::Invalid
+                && [NO_LEDGER, NO_PARTITION, NO_SUCH_BUNDLES].iter().any(|words| error.message.contains(words))
+        };
+        misses_a_name(error)
+            && self.partition(network).is_ok()
+            && !self.compile(network, None).is_err_and(|own| misses_a_name(&own))
     }
 
     /// The wire form of a write, with every pool as a digest. A booking that names a traveler needs its `salt`.

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use chimera_client::Client;
+use chimera_client::{Client, Config};
 use chimera_ops::{ErrorCode, Feed, Operation, Outcome, Request, Status};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::behaviour::{BOTH_WAYS, Sender, booking, config, honest, once, send};
-use crate::gateway::{Gateway, error};
+use crate::forge::{Forge, Record};
+use crate::gateway::{Gateway, TOKEN, error};
 
 /// Gives the first connection to one gateway and all others to the next, as a balancer does whose probe then fails.
 async fn balancer(first: &Gateway, later: &Gateway) -> String {
@@ -91,5 +92,20 @@ async fn a_feed_that_is_followed_from_now_keeps_its_place_over_attempts() {
         let (failing, healthy) = (feed(error(ErrorCode::Behind)).await, feed(honest(&follow(None)).unwrap()).await);
         send(&config(&[&failing.url, &healthy.url]), streamed, follow(Some(Feed::NOW))).await.unwrap();
         assert_eq!(healthy.received(), [follow(Some("7.0.0.0"))]);
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_that_lacks_an_addition_is_passed_over_but_a_wrong_name_is_final() {
+    let (forge, first, _) = Forge::grown("grown");
+    let lacking =
+        Gateway::start(move |request| Some(Outcome::error(None, request.op.partition(&first).unwrap_err()))).await;
+    let (network, booked) = (forge.network.clone(), forge.certify(&Record::bundle("order-81")));
+    let installed = Gateway::start(move |_| Some(booked.clone())).await;
+    let config = Config::new(network, vec![lacking.url, installed.url], TOKEN.into());
+    let misspelt = Request::parse(br#"{"op":"cancel","key":"k","partition":"hotel+rale","booking":"b"}"#).unwrap();
+    for streamed in BOTH_WAYS {
+        assert_eq!(send(&config, streamed, booking()).await.unwrap().status, Status::Committed);
+        assert_eq!(send(&config, streamed, misspelt.clone()).await.unwrap().error.unwrap().code, ErrorCode::Invalid);
     }
 }
