@@ -11,9 +11,8 @@ checked and reported, and the replica repairs it as it does after the scrub. The
 
 A `Result` from each access would have run through all of execution, which can't use it. Release builds abort on a panic, so catching that was no option.
 
-**Still so.** A block that needs such a record before a read or the scrub has found the damage, such as one that cancels that booking, ends the process. So does a gateway's own look-up for a write.
-It can't be executed without the record, and execution can't wait for a peer. The start that follows repairs the piece, and no answer is wrong.
+A block or a write that needs such a record was [mended later](bug-block-needs-damaged-record.md).
 
 **Cost.** Three accesses to a thread-local flag for each read.
 
-**Test.** `a_clients_read_of_a_damaged_piece_fails_and_has_it_repaired` in `inventory/tests/inventory/cold.rs`. The one after it shows what is still so, and is expected to fail.
+**Test.** `a_clients_read_of_a_damaged_piece_fails_and_has_it_repaired` in `inventory/tests/inventory/cold.rs`.

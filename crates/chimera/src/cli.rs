@@ -143,7 +143,7 @@ impl Cli {
 
     fn dispatch(self) -> Result<ExitCode> {
         raise_file_limit();
-        end_quietly_at_closed_pipe();
+        end_at_any_panic();
         localnet::die_with_supervisor()?;
         match self.command {
             Command::Demo => block_on(demo::run()),
@@ -194,14 +194,19 @@ fn block_on(command: impl Future<Output = Result<impl Termination>>) -> Result<E
     runtime.block_on(command).map(Termination::report)
 }
 
+/// Otherwise the process would go on without the thread or task that has panicked.
+///
 /// `println!` panics when its reader has left, as `head` does. SIGPIPE's default is no cure: sockets raise it too.
-fn end_quietly_at_closed_pipe() {
+fn end_at_any_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
         Some(text) if text.starts_with("failed printing to stdout: Broken pipe") => {
             std::process::exit(EXIT_CLOSED_PIPE)
         }
-        _ => report(panic),
+        _ => {
+            report(panic);
+            std::process::abort()
+        }
     }));
 }
 

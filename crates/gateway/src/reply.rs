@@ -111,6 +111,7 @@ pub struct Mailbox {
     posted: Held,
     unsent_bytes: AtomicUsize,
     closed: AtomicBool,
+    broken: AtomicBool,
 }
 
 /// The duty to answer one request, once.
@@ -176,8 +177,8 @@ impl From<Outcome> for Answer {
 
 impl Mailbox {
     pub fn new(holder: &Arc<Holder>) -> Arc<Mailbox> {
-        let (letters, arrived, unsent_bytes, closed) = Default::default();
-        Arc::new(Mailbox { letters, arrived, posted: holder.hold(0), unsent_bytes, closed })
+        let (letters, arrived, unsent_bytes, closed, broken) = Default::default();
+        Arc::new(Mailbox { letters, arrived, posted: holder.hold(0), unsent_bytes, closed, broken })
     }
 
     /// Waits until there may be letters.
@@ -208,13 +209,29 @@ impl Mailbox {
         self.closed.load(Relaxed)
     }
 
+    /// Whether some request will never be answered, so that its connection must end as it would in a crash.
+    pub fn is_broken(&self) -> bool {
+        self.broken.load(Relaxed)
+    }
+
     pub fn is_congested(&self) -> bool {
         self.is_closed() || self.posted.bytes() + self.unsent_bytes.load(Relaxed) > BACKLOG_BYTES_MAX
     }
 }
 
+/// A partition that [is cut short](chimera_inventory::ColdStorage::guard) drops the requests that it had in hand.
+impl Drop for Reply {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.mailbox.broken.store(true, Relaxed);
+            self.mailbox.arrived.notify_one();
+        }
+    }
+}
+
 impl Outbox {
-    pub fn post(&mut self, Reply { mailbox, label }: Reply, answer: Answer) {
+    pub fn post(&mut self, reply: Reply, answer: Answer) {
+        let Reply { ref mailbox, label } = reply;
         if mailbox.is_closed() {
             return;
         }
@@ -225,11 +242,33 @@ impl Outbox {
         let first = letters.len() == 1;
         drop(letters);
         if first {
-            self.to_wake.push(mailbox);
+            self.to_wake.push(mailbox.clone());
         }
     }
 
     pub fn flush(&mut self) {
         self.to_wake.drain(..).for_each(|mailbox| mailbox.arrived.notify_one());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_client_does_not_wait_for_a_request_that_was_cut_short() {
+        let mailbox = Mailbox::new(&Arc::default());
+        let label = Label { line: 0, class: Class::Read, received: Instant::now() };
+        let reply = || Reply { mailbox: mailbox.clone(), label };
+        drop(reply());
+        assert!(!mailbox.is_broken());
+        let cut_short = || {
+            let _in_hand = reply();
+            std::panic::resume_unwind(Box::new(()))
+        };
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(cut_short)).unwrap_or(());
+        assert!(mailbox.arrival().now_or_never().is_some() && mailbox.is_broken());
     }
 }

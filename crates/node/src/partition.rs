@@ -164,7 +164,10 @@ impl<H: Hook> Partition<H> {
     /// Runs until the node ends, this validator turns out to have no business here, or the replica must be opened again.
     pub fn run(mut self) -> Result<()> {
         self.hook.share(ArcMutexGuard::mutex(&self.replica));
-        let outcome = self.repeat_turns();
+        let outcome = ColdStorage::guard(|| self.repeat_turns()).unwrap_or_else(|problem| {
+            tracing::error!("{problem}; reading the state from the disk again, which repairs it. Check the disk");
+            Ok(())
+        });
         drop(self.hook);
         let replica = ArcMutexGuard::into_arc(self.replica);
         self.storage.finish();

@@ -4,13 +4,16 @@ mod common;
 
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use chimera_consensus::{Record, Repairs};
-use chimera_inventory::{Config, Inventory};
+use chimera_inventory::{ColdStorage, Config, Inventory};
+use chimera_node::Replica;
 use chimera_store::{Durability, Store, place_of};
 use chimera_types::{Disk, Height};
 use common::*;
 use prometheus_client::registry::Registry;
+use serde_json::json;
 
 const FOUR: [u8; 4] = [0, 1, 2, 3];
 
@@ -97,7 +100,7 @@ fn the_scrub_finds_a_bad_block_under_a_running_validator() {
 #[test]
 fn a_validator_whose_memory_went_wrong_before_the_first_snapshot_reads_its_log_again() {
     let cluster = busy_cluster();
-    let forget = |replica: &mut chimera_node::Replica| {
+    let forget = |replica: &mut Replica| {
         let (seed, [snapshot_work, side_bytes_max, quota_bytes]) = ([0; 16], [u64::MAX; 3]);
         let config = Config { seed, keep_receipts: true, snapshot_work, side_bytes_max, quota_bytes, cold: None };
         *replica.app_mut() = Inventory::new(replica.app().network().clone(), BOTH, config);
@@ -106,4 +109,56 @@ fn a_validator_whose_memory_went_wrong_before_the_first_snapshot_reads_its_log_a
     cluster.book(GATEWAY, "g");
     cluster.wait_booked(0, "g");
     cluster.wait_ready(0, BOTH);
+}
+
+/// Validator 0 has the record of the booking `a` only on its disk.
+fn cluster_with_a_cold_record() -> Cluster {
+    let mut cluster = Cluster::new(&FOUR, &FOUR);
+    cluster.start_first(0);
+    let keep_nothing_hot = |replica: &mut Replica| {
+        let cold = Some(ColdStorage { piece_store: Arc::new(replica.disk_mut().pieces()), hot_chunks: 0 });
+        let config = Config { cold, ..replica.app().config.clone() };
+        *replica.app_mut() = Inventory::new(replica.app().network().clone(), BOTH, config);
+    };
+    cluster.ask(0, BOTH, keep_nothing_hot).unwrap();
+    FOUR[1..].iter().for_each(|&number| cluster.start_first(number));
+    for number in FOUR {
+        cluster.ask(number, BOTH, |replica| replica.app_mut().config.snapshot_work = 400_000).unwrap();
+    }
+    cluster.start(GATEWAY);
+    ["hotel", "rail"].into_iter().for_each(|ledger| cluster.stock(ledger, "p"));
+    cluster.book(GATEWAY, "a");
+    let is_cold =
+        |replica: &mut Replica| is_booked(replica, "a") && replica.app_mut().book.state.records.take_reads() > 0;
+    let mut keys = 0..;
+    eventually("a cold record", || {
+        let cancel =
+            |key: u32| json!({"op": "cancel", "key": key.to_string(), "booking": "none", "partition": "hotel+rail"});
+        cluster.submit(GATEWAY, keys.by_ref().take(4_000).map(cancel));
+        cluster.wait(GATEWAY, BOTH, |replica| replica.status().oldest_pending.is_none());
+        cluster.ask(0, BOTH, is_cold).unwrap()
+    });
+    cluster
+}
+
+#[test]
+fn a_validator_that_cannot_do_without_a_damaged_record_repairs_it_and_goes_on() {
+    let mut cluster = cluster_with_a_cold_record();
+    let folder = cluster.config(0).data_dir.join("hotel+rail.store");
+    // In one turn, so that no repair comes between.
+    let damage_and_look_up = move |replica: &mut Replica| {
+        let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        for path in paths.filter(|path| path.extension().is_some_and(|extension| extension == "piece")) {
+            std::fs::write(path, [0; 64]).unwrap();
+        }
+        // The group of records that was read last is still in memory.
+        ["a", "2000"].map(|key| is_booked(replica, key))
+    };
+    assert_eq!(cluster.ask(0, BOTH, damage_and_look_up), None);
+    cluster.wait_booked(0, "a");
+    cluster.wait_ready(0, BOTH);
+    // Every quorum now has its vote.
+    cluster.stop(1);
+    cluster.book(GATEWAY, "b");
+    cluster.stop(0);
 }

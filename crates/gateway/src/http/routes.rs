@@ -104,6 +104,10 @@ async fn operate(State(api): State<Arc<Api>>, caller: Caller, body: Body) -> Res
     });
     loop {
         session.mailbox.arrival().await;
+        if session.mailbox.is_broken() {
+            let failure = futures_util::stream::iter([Err::<Vec<u8>, _>("the request was given up")]);
+            return (StatusCode::INTERNAL_SERVER_ERROR, Body::from_stream(failure)).into_response();
+        }
         let mut json = Vec::new();
         if let Some(status) = session.answer(&mut session.mailbox.take().into_iter(), &mut json, usize::MAX) {
             return respond(status, json);

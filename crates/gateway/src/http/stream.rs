@@ -83,6 +83,9 @@ impl Stream {
                     self.pause().await;
                 }
                 () = mailbox.arrival(), if self.unrendered.len() == 0 => {
+                    if mailbox.is_broken() {
+                        return false;
+                    }
                     self.unrendered = mailbox.take().into_iter();
                     self.render_slice();
                 }

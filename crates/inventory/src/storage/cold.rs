@@ -1,10 +1,11 @@
 //! Reading back the chunks that were dropped from memory because a snapshot on disk has them.
 //!
-//! Every read is checked. One that fails panics, which stops the node: execution has no other correct way to go on. A
-//! client's question has one, and is asked within [`ColdStorage::attempt`].
+//! Every read is checked. Execution has no correct way to go on from one that fails, so it is left by unwinding to
+//! [`ColdStorage::guard`]. A client's question has one, and is asked within [`ColdStorage::attempt`].
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -24,9 +25,21 @@ pub struct ColdStorage {
 thread_local! {
     /// Within an attempt: whether a read has failed.
     static HAS_FAILED: Cell<Option<bool>> = const { Cell::new(None) };
+    static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
 }
 
+struct Unreadable(String);
+
 impl ColdStorage {
+    /// Cuts `work` short if it needs records that the disk doesn't give, and says why. It is then as if its process had
+    /// crashed there: the state that it was changing must be dropped, and read from the disk again.
+    pub fn guard<T>(work: impl FnOnce() -> T) -> Result<T, String> {
+        let outer = IS_GUARDED.replace(true);
+        let result = catch_unwind(AssertUnwindSafe(work));
+        IS_GUARDED.set(outer);
+        result.map_err(|cause| cause.downcast::<Unreadable>().unwrap_or_else(|panic| resume_unwind(panic)).0)
+    }
+
     /// Runs a read that changes nothing, and gives `None` if it needed records that the disk didn't give. Those seem pruned
     /// to it, and their piece is reported for repair.
     pub fn attempt<T>(read: impl FnOnce() -> T) -> Option<T> {
@@ -151,10 +164,14 @@ impl ColdReader {
             Ok(()) => "it is damaged".into(),
             Err(error) => error.to_string(),
         };
-        let (may_fail, piece) = (HAS_FAILED.get().is_some(), address.pieces[0]);
-        assert!(may_fail, "cannot read old records from the snapshot, at piece {piece}: {problem}. Check the disk");
-        HAS_FAILED.set(Some(true));
         address.pieces.iter().for_each(|piece| store.suspect(piece));
+        if HAS_FAILED.get().is_none() {
+            let piece = address.pieces[0];
+            let problem = format!("cannot read old records from the snapshot, at piece {piece}: {problem}");
+            assert!(IS_GUARDED.get(), "{problem}. Check the disk");
+            resume_unwind(Box::new(Unreadable(problem)));
+        }
+        HAS_FAILED.set(Some(true));
         None
     }
 }

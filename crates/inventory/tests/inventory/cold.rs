@@ -234,18 +234,22 @@ fn a_clients_read_of_a_damaged_piece_fails_and_has_it_repaired() {
     assert!(read(&frugal.app) == read(&chain.app));
 }
 
-/// Execution can't wait for a peer's copy, so the process ends, and its next start repairs the piece.
 #[test]
-#[should_panic(expected = "cannot read old records from the snapshot")]
 fn a_block_that_needs_a_damaged_piece_does_not_end_the_process() {
     let mut world = busy_world();
     let chain = world.main();
-    next_snapshot(chain);
+    let root = next_snapshot(chain);
     let mut frugal = Frugal::new(chain);
     frugal.follow(chain);
-    frugal.directory.tamper(&format!("{}.piece", frugal.cold[0]), |bytes| bytes.fill(0)).unwrap();
+    let damaged = frugal.cold[0];
+    frugal.directory.tamper(&format!("{damaged}.piece"), |bytes| bytes.fill(0)).unwrap();
     chain.commit(vec![chain.batch(&[amend("cancel", "late", "1-0")])]);
-    frugal.follow(chain);
+    assert!(ColdStorage::guard(|| frugal.follow(chain)).unwrap_err().starts_with("cannot read old records"));
+    assert_eq!(frugal.store.take_damage().pieces, [damaged]);
+
+    frugal.restore(chain, root, true);
+    ColdStorage::guard(|| frugal.follow(chain)).unwrap();
+    assert!(catch_unwind(|| ColdStorage::guard(|| panic!("a bug"))).is_err());
 }
 
 #[test]
