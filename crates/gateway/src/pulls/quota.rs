@@ -71,16 +71,9 @@ impl PullTask {
         self.round.has_hope |= pools.iter().any(|pool| app.has_unsettled_releases(ledger, pool));
         for &(pool, count) in &heard.held {
             let count = self.round.watches.get(&(here, (ledger, pool))).map_or(0, |watch| watch.held_throughout(count));
+            let count = app.surely_held((ledger, pool), heard.height, count, context.wall_ms);
             let holding = self.round.holdings.entry((ledger, pool)).or_default();
-            if here == self.home {
-                holding.here = count;
-                continue;
-            }
-            // Until the block is committed, a merge may void some of the bookings that it has counted.
-            let is_committed = heard.height <= app.height(None);
-            let pending =
-                if is_committed { 0 } else { app.read_pool_by_digest(context.wall_ms, ledger, &pool).pending.len() };
-            holding.elsewhere += count.saturating_sub(pending as u32);
+            if here == self.home { holding.here = count } else { holding.elsewhere += count }
         }
         self.hear(ledger, heard, context);
     }

@@ -258,6 +258,18 @@ impl Inventory {
         Some(capped)
     }
 
+    /// How many of the units that a ledger's decided block at `height` has counted are sure to have been held. A merge may
+    /// void some of their bookings, and once one has, nothing says which.
+    pub fn surely_held(&self, (ledger, pool): (LedgerId, PoolDigest), height: Height, count: u32, now_ms: u64) -> u32 {
+        if self.sides.len() > 1 && height <= self.era() {
+            0
+        } else if height <= self.height(None) {
+            count
+        } else {
+            count.saturating_sub(self.read_pool_by_digest(now_ms, ledger, &pool).pending.len() as u32)
+        }
+    }
+
     /// Whether the next block may find that units of this pool were released by one that isn't settled.
     pub fn has_unsettled_releases(&self, ledger: LedgerId, pool: &PoolDigest) -> bool {
         let found = self.side(ledger).and_then(|side| Some((&side.state, side.state.pools.find(pool)?)));

@@ -428,3 +428,22 @@ fn older_rules_take_no_question_about_a_closed_partition() {
     let entry = batch(chain, &[pull("q", "hotel", chain.time_ms, Ask::Tally(vec![query]))]);
     assert_eq!(chain.app.admit(&entry), Err(Rejection::Early));
 }
+
+#[test]
+fn a_count_never_includes_a_bundle_that_a_merge_voids() {
+    let mut world = capped_world();
+    set_rules(&mut world, &["room"], json!({"max_per_account": 8}));
+    let (chain, room) = (world.main(), (HOTEL, PoolDigest::of("room")));
+    split(chain, HOTEL, &[trip("voided", 1)]);
+    let solo = chain.solo(HOTEL, vec![]);
+    let sure = |chain: &Chain, block| chain.app.surely_held(room, chain.height(&block), 1, chain.time_ms);
+    assert_eq!(sure(chain, solo), 0);
+    chain.commit(vec![]);
+    let child = chain.joint(vec![]);
+    for ledger in [HOTEL, RAIL] {
+        chain.decide(&[ledger], child);
+        assert_eq!(sure(chain, solo), 0);
+    }
+    let later = chain.commit(vec![chain.batch(&[trip("stands", 1)])]);
+    assert_eq!((chain.state("voided"), sure(chain, later)), (BookingState::Unknown, 1));
+}
