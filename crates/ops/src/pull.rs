@@ -26,14 +26,17 @@ pub struct Advice {
 }
 
 /// A gateway pulls for no option that breaks a rule, so its word that no pull can help says nothing of that option's units.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Grounds {
-    /// A digest of the rules of the booking's pools, and if it `is_capped`, of the room under each `max_units` that limits its
+    /// A digest of the rules of the booking's pools, and if it has `caps`, of the room under each `max_units` that limits its
     /// choice. Under any others it may pull after all.
     pub rules: chimera_types::Hash,
-    /// There may be units, but only for choices that pass a cap.
-    pub is_capped: bool,
+    /// There may be units, but only for choices that pass a limit or one of these. With more room it may pull after all.
+    pub caps: Option<CapRooms>,
 }
+
+/// How many more units of some capped pools a booking may have, in ascending order.
+pub type CapRooms = Vec<((LedgerId, PoolDigest), u32)>;
 
 /// For some capped pools, in ascending order.
 pub type HeldElsewhere = Vec<((LedgerId, PoolDigest), Holding)>;

@@ -92,9 +92,9 @@ impl PullTask {
             let is_capped =
                 !headrooms.is_empty() && plan(self.bundle(), (&own, &Headrooms::default()), &possible, 0) != verdict;
             let account = context.shared.authority.account.as_deref().unwrap_or_default();
-            let grounds = Some(app.grounds(account, self.bundle(), is_capped));
+            let grounds = Some(app.grounds(account, self.bundle(), is_capped.then_some(&headrooms)));
             self.advise(false, context);
-            return self.bundle().advice.iter_mut().for_each(|advice| advice.grounds = grounds);
+            return self.bundle().advice.iter_mut().for_each(|advice| advice.grounds = grounds.clone());
         }
         let unsettled = std::mem::take(&mut self.round.unsettled);
         let unheard = silent.iter().map(|&(source, _)| source).chain(moving.iter().map(|(_, transit)| transit.to));

@@ -29,6 +29,9 @@ impl Market<'_> {
             result => return result,
         };
         let may_pull = self.may_pull(permissions, bundle, numbers);
+        if may_pull == Some(false) && self.has_gained_room(permissions, (bundle, numbers), replaced) {
+            return Err((Reason::MaxPerAccount, None));
+        }
         match first.0 {
             Reason::SoldOut | Reason::UnitUnavailable if may_pull == Some(true) => {
                 return Err(self.refusal_with_any_units(permissions, (bundle, numbers), replaced).unwrap_or(first));
@@ -70,6 +73,21 @@ impl Market<'_> {
         })
     }
 
+    /// Whether a cap that kept its gateway from pulling leaves more room than that thought, as it does after a cancel.
+    fn has_gained_room(
+        &mut self,
+        permissions: &Permissions,
+        (bundle, numbers): (&Bundle, &[u32]),
+        replaced: Replaced,
+    ) -> bool {
+        let Some(assumed) = bundle.assumed_rooms() else { return false };
+        let caps = self.headrooms(permissions, (bundle, numbers), replaced).caps;
+        caps.into_iter().any(|((ledger, pool), room)| {
+            let found = assumed.binary_search_by_key(&(ledger, self.pools(ledger).digest(pool)), |&(pool, _)| pool);
+            found.is_ok_and(|at| room > assumed[at].1 as usize)
+        })
+    }
+
     /// What a booking lacks here may be free elsewhere, if a rule or a cap has kept its gateway from pulling.
     fn why_nothing_was_pulled(
         &mut self,
@@ -80,7 +98,7 @@ impl Market<'_> {
         if let Some((reason, leg)) = self.barred_leg(bundle, numbers) {
             return Some((reason, Some(leg)));
         }
-        bundle.advice.as_ref()?.grounds.filter(|grounds| grounds.is_capped)?;
+        bundle.assumed_rooms()?;
         let headrooms = self.headrooms(permissions, (bundle, numbers), replaced);
         let spare = |Offer { choice, numbers }| {
             let least = numbers.iter().filter_map(|&pool| headrooms.caps.get(&(choice.ledger, pool)).copied()).min()?;

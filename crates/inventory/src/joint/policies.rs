@@ -33,10 +33,10 @@ impl Market<'_> {
         let advice = bundle.advice.as_ref()?;
         let policies = offers(bundle, numbers)
             .flat_map(|offer| offer.numbers.iter().map(move |&pool| self.policy(offer.choice.ledger, pool)));
-        let is_outdated = |Grounds { rules, is_capped }| {
-            rules != rules_digest(policies, &limits(bundle, self.rooms(permissions).filter(|_| is_capped)))
+        let is_outdated = |Grounds { rules, caps }: &Grounds| {
+            *rules != rules_digest(policies, &limits(bundle, self.rooms(permissions).filter(|_| caps.is_some())))
         };
-        Some(advice.may_pull || advice.grounds.is_some_and(is_outdated))
+        Some(advice.may_pull || advice.grounds.as_ref().is_some_and(is_outdated))
     }
 
     /// The first leg that no units could serve, since each of its options breaks a rule or has a pool that isn't on sale.

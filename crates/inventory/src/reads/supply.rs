@@ -60,9 +60,10 @@ impl Inventory {
     }
 
     /// What this replica's word that no pull can help a booking rests on.
-    pub fn grounds(&self, account: &str, bundle: &Bundle, is_capped: bool) -> Grounds {
+    pub fn grounds(&self, account: &str, bundle: &Bundle, limiting: Option<&Headrooms<PoolDigest>>) -> Grounds {
         let policies = self.find_pools(bundle).flatten().map(|(side, pool)| side.summary.v2.policies.get(pool));
-        Grounds { rules: rules_digest(policies, &limits(bundle, self.rooms(account).filter(|_| is_capped))), is_capped }
+        let caps = limiting.map(|own| own.caps.iter().map(|(&pool, &room)| (pool, room as u32)).collect());
+        Grounds { rules: rules_digest(policies, &limits(bundle, self.rooms(account).filter(|_| caps.is_some()))), caps }
     }
 
     /// The pools before and after these in order of name, if these are shared.

@@ -296,15 +296,35 @@ fn a_gateways_word_that_no_pull_can_help_holds_only_under_the_rules_that_it_saw(
     let mut world = World::stocked();
     set_rules(&mut world, &["room"], json!({"shared": true, "min_pools": 2}));
     let (op, (key, mut bundle)) = (trip("a", 11), compile(&trip("a", 11)));
-    let before = world.main().app.grounds(ACCOUNT, &bundle, false).rules;
+    let before = world.main().app.grounds(ACCOUNT, &bundle, None).rules;
     set_rules(&mut world, &["room"], json!({"shared": true}));
     let chain = world.main();
     for (rules, status) in
-        [(before, Status::Pending), (chain.app.grounds(ACCOUNT, &bundle, false).rules, Status::Refused)]
+        [(before, Status::Pending), (chain.app.grounds(ACCOUNT, &bundle, None).rules, Status::Refused)]
     {
-        let (held, grounds) = (Some(Vec::new()), Some(Grounds { rules, is_capped: false }));
+        let (held, grounds) = (Some(Vec::new()), Some(Grounds { rules, caps: None }));
         bundle.advice = Some(Advice { held, grounds, ..Advice::default() }.into());
         let entry = batch(chain, &[Command { key: key.clone(), body: Body::Book(bundle.clone()) }]);
         assert_eq!(chain.send_batch(entry, &op).status, status);
+    }
+}
+
+#[test]
+fn its_word_that_a_cap_is_in_the_way_holds_only_while_the_account_has_no_more_room() {
+    for (cancels, status) in [(false, Status::Refused), (true, Status::Pending)] {
+        let mut world = World::stocked();
+        world.stock("hotel", "room", "50-59", "hotel");
+        set_rules(&mut world, &["room"], json!({"shared": true, "max_per_account": 1}));
+        assert_eq!(crate::capping::book_capped(&mut world, trip("first", 1)), None);
+        let mut op = trip("a", 1);
+        op["legs"][0] = json!({"ledger": "hotel", "pools": ["room"], "units": [50]});
+        let ((key, mut bundle), app) = (compile(&op), &world.main().app);
+        let holdings = [((HOTEL, PoolDigest::of("room")), Holding { here: 1, elsewhere: 0 })].into();
+        let grounds = app.grounds(ACCOUNT, &bundle, Some(&app.limiting_caps(ACCOUNT, &bundle, &holdings)));
+        bundle.advice = Some(Advice { held: Some(Vec::new()), grounds: Some(grounds), ..Advice::default() }.into());
+        cancels.then(|| world.send(amend("cancel", "c", "first")));
+        let chain = world.main();
+        let outcome = chain.send_batch(batch(chain, &[Command { key, body: Body::Book(bundle) }]), &op);
+        assert_eq!((outcome.status, outcome.reason), (status, Some(Reason::MaxPerAccount)));
     }
 }

@@ -244,7 +244,7 @@ impl BorshSerialize for Bundle {
         let Bundle { traveler, terms, hold_ms, replaces, choices, pools, advice } = self;
         let parts = traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS);
         let held = self.held_elsewhere();
-        let grounds = held.and(advice.as_ref()).and_then(|advice| advice.grounds);
+        let grounds = held.and(advice.as_ref()).and_then(|advice| advice.grounds.as_ref());
         let parts = parts | grounds.map_or(0, |_| HAS_GROUNDS);
         (parts | advice.as_ref().map_or(0, |_| HAS_ADVICE) | held.map_or(0, |_| HAS_HELD)).serialize(writer)?;
         traveler.iter().try_for_each(|traveler| traveler.serialize(writer))?;
@@ -304,6 +304,11 @@ impl Bundle {
         Ok(())
     }
 
+    /// See [`crate::Grounds::caps`].
+    pub fn assumed_rooms(&self) -> Option<&crate::CapRooms> {
+        self.advice.as_ref()?.grounds.as_ref()?.caps.as_ref()
+    }
+
     pub fn held_elsewhere(&self) -> Option<&HeldElsewhere> {
         self.advice.as_ref()?.held.as_ref()
     }
@@ -351,6 +356,7 @@ impl Bundle {
         }
         (self.hold_ms.0 == 0 || HOLD.allows(self.hold_ms.0 as usize))
             && self.advice.as_ref().is_none_or(|advice| advice.neighbours.len() <= self.choices.len())
+            && self.assumed_rooms().is_none_or(|rooms| rooms.len() <= self.pools.len())
             && self.held_elsewhere().is_none_or(|held| held.len() <= self.pools.len())
             && (pools, named + 1) == (self.pools.len(), 1 << ledgers.len())
     }
