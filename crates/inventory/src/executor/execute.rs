@@ -168,6 +168,9 @@ impl Inventory {
             parts.iter().for_each(|part| self.sides[part.slot].state.summary.replays.age(draft.time_ms));
             trades.then(|| self.book.state.summary.v3.replays.age(draft.time_ms));
         }
+        if rules.keeps_room_for_operators() {
+            parts.iter().for_each(|part| self.sides[part.slot].state.summary.v2.pulls.age(draft.time_ms));
+        }
         for Track { state: side, .. } in &mut self.sides {
             side.pools.lookups.are_doubtful = side.summary.is_unsettled_at(side.summary.frozen_at);
             side.pools.lookups.skips_inferred = self.scratch.meter.guess.skips_inferred;

@@ -163,6 +163,22 @@ fn pulls_end_before_the_side_is_full() {
     assert_operator_is_in_charge(&mut world);
 }
 
+#[test]
+fn pulls_go_on_once_those_that_took_their_room_are_old() {
+    let mut world = stocked_with_room(SIDE_BYTES_MAX, 1_000);
+    set_rules(&mut world, &["room"], json!({"shared": true}));
+    let is_served = |world: &mut World, key| {
+        let chain = world.main();
+        let (entry, before) = (pull_room(chain, key), chain.pool(HOTEL, "room"));
+        chain.app.admit(&entry).into_iter().for_each(|_| _ = chain.commit(vec![entry.clone()]));
+        world.carry();
+        world.main().pool(HOTEL, "room") != before
+    };
+    assert!(!(0..400).all(|key| is_served(&mut world, key)));
+    world.main().time_ms += 120_000;
+    assert!(is_served(&mut world, 400));
+}
+
 /// While rail is dark: carries what hotel's base chain and its solo chain have for each other, and makes the blocks that are due.
 fn carry_alone(world: &mut World) {
     loop {
