@@ -213,6 +213,12 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Whether a sound state can give a valid block other results. That was so only under `V2`, for want of
+    /// [`Rules::counts_only_releases`] and [`Rules::revokes_past_pruned_pools`].
+    pub fn leaves_results_open(self) -> bool {
+        self == Rules::V2
+    }
+
     /// Whether an order to revoke passes over pools that were pruned since. Under `V2` that depended on whether the
     /// replica still had their units in memory.
     pub fn revokes_past_pruned_pools(self) -> bool {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
     Admission, Application, Applied, Concerns, Draft, Entry, Execution, Footprint, Frozen, Hash, Header, Height,
-    Identity, LedgerId, Party, Piece, PieceSource, REQUESTS_PER_SNAPSHOT, Rejection, Results, Secret, Served,
+    Identity, LedgerId, Party, Piece, PieceSource, REQUESTS_PER_SNAPSHOT, Rejection, Results, Rules, Secret, Served,
     ValidatorSet, Views, encode,
 };
 
@@ -52,6 +52,9 @@ pub enum Flaw {
 #[derive(Clone, Copy)]
 pub struct Tape {
     pub flaw: Option<Flaw>,
+    pub rules: Rules,
+    /// The block that gets other results from this replica, whatever it was restored from.
+    pub differs_at: Option<Height>,
     pub snapshot_every: Height,
     /// When a hold expires.
     pub due_ms: Option<u64>,
@@ -74,6 +77,8 @@ impl Default for Tape {
     fn default() -> Tape {
         Tape {
             flaw: None,
+            rules: Rules::LATEST,
+            differs_at: None,
             snapshot_every: 200,
             due_ms: None,
             admits_all: false,
@@ -130,7 +135,7 @@ impl Application for Tape {
             is_recovery: has(|command| matches!(command, Command::Recovery(_))),
             prunes: has(|command| matches!(command, Command::Pruning)),
         };
-        let outcome_count = (self.flaw == Some(Flaw::InResults)).into();
+        let outcome_count = (self.flaw == Some(Flaw::InResults) || self.differs_at == Some(draft.height)).into();
         let results = Results { outcomes: draft.body, outcome_count, channels: Hash::ZERO, handovers };
         if self.extract_bytes.is_some() && has(|command| matches!(command, Command::Own(..))) {
             self.long_blocks.rotate_right(1);
@@ -157,6 +162,9 @@ impl Application for Tape {
     fn prune(&mut self, _: &Hash) {}
     fn due_ms(&self) -> Option<u64> {
         self.due_ms
+    }
+    fn agreed_rules(&self, _: &Draft) -> u32 {
+        self.rules.number()
     }
     fn solo_due_ms(&self, _: LedgerId) -> Option<u64> {
         self.due_ms

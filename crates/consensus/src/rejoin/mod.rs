@@ -141,6 +141,12 @@ impl Rejoin {
         Entry::Marker { ledger, nonce: self.nonce, rejoin: true }
     }
 
+    /// A new marker that only makes the chain grow.
+    pub fn filler(&self, cx: &Context, ledger: LedgerId) -> Entry {
+        let nonce = Hash::of("chimera/3/filler", &(self.nonce, cx.now.monotonic.as_nanos()));
+        Entry::Marker { ledger, nonce, rejoin: true }
+    }
+
     pub fn note_offered(&mut self, ledger: LedgerId, marker: Hash) {
         self.markers.insert(ledger, marker);
     }
@@ -190,6 +196,11 @@ impl Rejoin {
     pub fn is_needed(&self, set: &ValidatorSet, me: Identity) -> bool {
         self.standing(set.id.ledger) == Standing::Starting
             && self.weight(set, me, |standing| standing.is_none_or(|s| s == Standing::Ready)) < quorum_of(set)
+    }
+
+    /// Whether a quorum of the others has said that it votes.
+    pub fn can_do_without(&self, set: &ValidatorSet, me: Identity) -> bool {
+        self.weight(set, me, |standing| standing == Some(Standing::Ready)) >= quorum_of(set)
     }
 
     /// Whether the witnesses have had their say, and the ledger needs `me` or has stood still since `progressed_at`.

@@ -7,7 +7,7 @@ use super::submitting::submitting;
 use super::voting::{sign, voting};
 use crate::facts::facts;
 use crate::rejoin::{self, Step};
-use crate::{Anchor, Fit, Note, Output, salvage};
+use crate::{Anchor, Fit, Message, Note, Output, salvage};
 
 steps! {
     Rejoining<D>, built by rejoining!;
@@ -18,9 +18,12 @@ steps! {
 
 impl<D: Disk> Rejoining<'_, D> {
     pub fn advance_start(&mut self) {
+        if self.storage.snapshots().has_diverged() {
+            return self.hasten_snapshot();
+        }
         let is_waiting = |&ledger: &LedgerId| !rejoin::has_started(facts!(self), self.reader, ledger);
         let waiting: Vec<_> = self.cx.ledgers().iter().copied().filter(is_waiting).collect();
-        if waiting.is_empty() || self.storage.snapshots().has_diverged() {
+        if waiting.is_empty() {
             return;
         }
         let (query, mut unheard) = (self.rejoin.is_query_due(self.cx.now.monotonic), Vec::new());
@@ -50,6 +53,23 @@ impl<D: Disk> Rejoining<'_, D> {
             }
         }
         gossiping!(self).send_status(unheard, true);
+    }
+
+    /// A quiet chain would never make the snapshot that a wrong state waits for. Each marker brings a window of blocks,
+    /// which count toward one. It goes as a complaint, since this replica can neither follow the leader nor see it ordered.
+    fn hasten_snapshot(&mut self) {
+        if let Some(&ledger) = self.cx.mine().first()
+            && self.storage.snapshots().awaits_new_one()
+            && !self.rejoin.stays_out
+            && self.rejoin.is_query_due(self.cx.now.monotonic)
+        {
+            let members = Vec::from_iter(self.cx.sets().latest(ledger).validators.iter().map(|own| own.card.identity));
+            gossiping!(self).send_status(members.clone(), true);
+            // Solo blocks bring no snapshot, and use up a quota.
+            if self.pacemaker.is_joint() && self.rejoin.can_do_without(self.cx.sets().latest(ledger), self.cx.me) {
+                self.outbox.send(members, Message::Complain(self.rejoin.filler(self.cx, ledger)));
+            }
+        }
     }
 
     fn resume(&mut self, ledger: LedgerId, trusted: bool) {

@@ -1,6 +1,6 @@
 //! Replays the log at a start, and what lay beyond a hole in it once that is filled.
 
-use chimera_types::{Disk, Position, Quorum};
+use chimera_types::{Disk, Position, Quorum, Rules};
 
 use super::deciding::deciding;
 use super::storing::storing;
@@ -74,15 +74,17 @@ impl<D: Disk> Replaying<'_, D> {
         match self.storage.read_back(self.chain.tree(), position, refused)? {
             Some(Replayed::Block(hash, block)) => {
                 let (height, whole) = (block.header.draft.height, Whole::check(self.cx, block, None));
+                let rules = whole.as_ref().and_then(|whole| Rules::of(&whole.block.header.draft, &whole.entry_hashes));
                 // A leader whose state had diverged has logged blocks that nobody voted for.
                 if whole.is_none_or(|whole| self.executor.execute(&mut surroundings!(self), whole, true).is_err()) {
                     self.storage.give_up_on(&hash);
-                    refused.insert(hash, height);
+                    refused.insert(hash, (height, rules));
                 }
                 deciding!(self).apply_waiting();
             }
             Some(Replayed::Quorum(quorum)) => self.learn_logged(quorum),
             Some(Replayed::Payer(block, payer)) => surroundings!(self).change_payer(block, payer),
+            Some(Replayed::Irreproducible(height)) => storing!(self).diverge(height, height),
             None => {}
         }
         Ok(())

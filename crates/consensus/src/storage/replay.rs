@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chimera_types::{Block, Disk, Hash, Height, Kind, Position, Quorum};
+use chimera_types::{Block, Disk, Hash, Height, Kind, Position, Quorum, Rules};
 
 use super::Storage;
 use crate::acceptor::Chains;
@@ -14,8 +14,8 @@ use crate::sync::{Archive, Certified};
 use crate::wal::Survey;
 use crate::{OpenError, Payer, Record};
 
-/// The logged blocks that this program finds invalid, and their descendants, with the height of the first.
-pub(crate) type Refused = BTreeMap<Hash, Height>;
+/// The logged blocks that this program finds invalid, and their descendants, with the height and the rules of the first.
+pub(crate) type Refused = BTreeMap<Hash, (Height, Option<Rules>)>;
 
 /// A record that can be acted on now.
 pub(crate) enum Replayed {
@@ -23,6 +23,8 @@ pub(crate) enum Replayed {
     Block(Hash, Arc<Block>),
     Quorum(Quorum),
     Payer(Hash, Payer),
+    /// A quorum has executed the block at this height on more than a snapshot holds, and this replica can't.
+    Irreproducible(Height),
 }
 
 impl<D: Disk> Storage<D> {
@@ -86,10 +88,13 @@ impl<D: Disk> Storage<D> {
                 is_due.then_some(Replayed::Block(hash, block))
             }
             Record::Quorum(quorum) if !self.stranded.attach(&quorum.statement.block, position) => {
-                if let Some(&height) = refused.get(&quorum.statement.block) {
-                    return Err(OpenError::Mismatch { height });
+                match refused.get(&quorum.statement.block) {
+                    Some(&(height, Some(rules))) if rules.leaves_results_open() => {
+                        Some(Replayed::Irreproducible(height))
+                    }
+                    Some(&(height, _)) => return Err(OpenError::Mismatch { height }),
+                    None => Some(Replayed::Quorum(quorum)),
                 }
-                Some(Replayed::Quorum(quorum))
             }
             Record::Payer(block, payer) if !self.stranded.attach(&block, position) => {
                 Some(Replayed::Payer(block, payer))

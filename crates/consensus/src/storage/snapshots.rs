@@ -72,8 +72,7 @@ impl<D: Disk> Storage<D> {
         if is_news {
             self.snapshots.diverge(least);
             outbox.note(Note::Diverged(height));
-            let newest = self.snapshots.newest_quorum().map_or(0, |quorum| quorum.statement.height);
-            if !self.snapshots.ends_divergence(newest) {
+            if self.snapshots.awaits_new_one() {
                 outbox.note(Note::DivergedWithoutSnapshot(height));
             }
         }

@@ -247,6 +247,11 @@ impl Snapshots {
         self.divergence.as_ref().is_some_and(|divergence| height >= divergence.least)
     }
 
+    /// Whether the state is wrong, and no snapshot is known that would replace it.
+    pub fn awaits_new_one(&self) -> bool {
+        self.has_diverged() && !self.ends_divergence(self.newest_quorum().map_or(0, |quorum| quorum.statement.height))
+    }
+
     pub fn needs_offer(&self, now: Duration) -> bool {
         self.download.is_none() && self.divergence.as_ref().is_some_and(|divergence| now >= divergence.ask_at)
     }

@@ -174,6 +174,8 @@ impl Inventory {
         for Track { state: side, .. } in &mut self.sides {
             side.pools.lookups.are_doubtful = side.summary.is_unsettled_at(side.summary.frozen_at);
             side.pools.lookups.skips_inferred = self.scratch.meter.guess.skips_inferred;
+            side.pools.lookups.pruned_seem_booked = self.scratch.meter.guess.pruned_seem_booked;
+            side.pools.lookups.met_pruned = false;
         }
         let (work, bytes, concerns) = (0, bytes as u64, Concerns::default());
         Ok(Run {

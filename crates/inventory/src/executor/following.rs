@@ -7,6 +7,8 @@
 //! - Which block has the next snapshot. Any may that the work without the doubtful part leaves open.
 //! - Which operations are put off. A restored replica infers most of the effects from the records. If the results still
 //!   differ, it tries ever more work for the rest. Each try is a sound execution that only puts off other operations.
+//!
+//! How far orders to revoke get also depends on whether the leader still had their pruned pools in memory. Both are tried.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -59,15 +61,15 @@ impl Inventory {
         entries: (&[Entry], &[Hash]),
         checks: Checks,
     ) -> Result<Execution, Failure> {
-        let mut search = None;
+        let (mut search, mut of_pruned) = (None, [false, true].map(Guess::of_pruned).into_iter());
         let result = loop {
             let result = self.execute_block(&header.draft, entries, checks, Some(&header.results));
             let meter = &self.scratch.meter;
             let Err(Failure::Differs(results)) = &result else { break result };
-            if meter.doubtful_work() == 0 || !self.lacks_effects(header) {
-                break result;
-            }
-            let Some(guess) = search.get_or_insert_with(Search::new).after(meter, results.outcomes) else {
+            let is_doubtful = meter.doubtful_work() > 0 && self.lacks_effects(header);
+            let of_work = is_doubtful.then(|| search.get_or_insert_with(Search::new).after(meter, results.outcomes));
+            let met_pruned = self.sides.iter().any(|side| side.state.pools.lookups.met_pruned);
+            let Some(guess) = of_work.flatten().or_else(|| of_pruned.next().filter(|_| met_pruned)) else {
                 break result;
             };
             self.scratch.meter.guess = guess;

@@ -64,11 +64,13 @@ impl Market<'_> {
             }
         };
         *spent += 1 + pools.len() * units.runs().len().div_ceil(16);
-        let own = self.pools(ledger);
+        let is_open = !self.book.summary.rules.revokes_past_pruned_pools();
+        let own = self.pools_mut(ledger);
+        own.lookups.met_pruned |= is_open && pools.iter().any(|&pool| own.is_pruned(pool));
         let is_booked = |&pool: &u32| own.free(pool).intersection(units) != own.present(pool).intersection(units);
         // A pruned pool's units stay in memory for a while, except after a restore.
-        let is_gone = |&pool: &u32| own.is_pruned(pool) && self.book.summary.rules.revokes_past_pruned_pools();
-        pools.iter().find(|pool| !is_gone(pool) && is_booked(pool))?;
+        let if_pruned = if is_open { own.lookups.pruned_seem_booked } else { Some(false) };
+        pools.iter().find(|pool| if_pruned.filter(|_| own.is_pruned(**pool)).unwrap_or_else(|| is_booked(pool)))?;
         let covers = |holds: &[Held<Var>]| {
             let on_pools = |held: &&Held<Var>| held.ledger == ledger && pools.contains(&(held.pool.0 as u32));
             holds.iter().filter(on_pools).any(|held| !units.intersection(&held.units).is_empty())

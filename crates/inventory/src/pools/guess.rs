@@ -16,6 +16,9 @@ pub struct Lookups {
     /// Whether the block being executed has some unsettled ones that are no later than its last snapshot.
     pub are_doubtful: bool,
     pub skips_inferred: bool,
+    /// Whether an order to revoke has looked at a pruned pool in the block being executed.
+    pub met_pruned: bool,
+    pub pruned_seem_booked: Option<bool>,
 }
 
 impl Lookups {
@@ -34,6 +37,8 @@ impl Lookups {
 pub struct Guess {
     /// As 0.2.0 counts after a restore.
     pub skips_inferred: bool,
+    /// What orders to revoke find in pruned pools, in place of what this replica still has in memory.
+    pub pruned_seem_booked: Option<bool>,
     /// The rate for each author's doubtful lookups, in the order of their first batches. One that is absent is 0.
     rates: Vec<u64>,
     /// The operations at which just enough is added to put them off. No rate may fit an author whose pools differ.
@@ -43,6 +48,10 @@ pub struct Guess {
 impl Guess {
     pub fn without_inferred() -> Guess {
         Guess { skips_inferred: true, ..Guess::default() }
+    }
+
+    pub fn of_pruned(seem_booked: bool) -> Guess {
+        Guess { pruned_seem_booked: Some(seem_booked), ..Guess::default() }
     }
 
     pub fn work(&self, author: usize, lookups: u64) -> u64 {

@@ -2,7 +2,7 @@
 
 use chimera_inventory::{RETENTION_MS, View};
 use chimera_ops::*;
-use chimera_types::{Application, Entry};
+use chimera_types::{Application, Entry, Hash, Header, Rules};
 use serde_json::{Value, json};
 
 use crate::cold::Frugal;
@@ -31,7 +31,12 @@ fn stay(key: &str, pools: &[&str]) -> Value {
 
 /// Also returns the batch that stocked the first thousand.
 fn stocked() -> (World, Entry) {
+    stocked_under(Rules::LATEST)
+}
+
+fn stocked_under(rules: Rules) -> (World, Entry) {
     let mut world = World::new(1);
+    world.set_rules(rules);
     let first = world.chain("hotel").batch(&[stock(0)]);
     world.chain("hotel").commit(vec![first.clone()]);
     (1..9).for_each(|number| _ = world.send(stock(number)));
@@ -175,9 +180,9 @@ fn a_search_finds_the_names_that_have_a_text_unless_they_are_retired() {
     assert_eq!(found, Vec::from_iter((10..20).map(|tens| format!("h{tens}0/day-4"))));
 }
 
-#[test]
-fn an_order_to_revoke_goes_on_alike_whether_or_not_its_pruned_pool_is_still_in_memory() {
-    let (mut world, _) = stocked();
+/// Also returns a snapshot from before those orders.
+fn with_orders_that_outlive_their_pool(rules: Rules) -> (World, Hash) {
+    let (mut world, _) = stocked_under(rules);
     world.send(stay("a", &["h1/day-0"]));
     order_retirement(&mut world);
     retire(&mut world, "rail", "seat");
@@ -199,8 +204,29 @@ fn an_order_to_revoke_goes_on_alike_whether_or_not_its_pruned_pool_is_still_in_m
         step(world.main());
         assert!(world.main().app.revocations(HOTEL).1 < 40 || !has(&mut world, "hotel+rail", "h1/day-0"));
     }
+    (world, root)
+}
+
+#[test]
+fn an_order_to_revoke_goes_on_alike_whether_or_not_its_pruned_pool_is_still_in_memory() {
+    let (mut world, root) = with_orders_that_outlive_their_pool(Rules::LATEST);
     let chain = world.main();
-    step(chain);
+    chain.time_ms += 60;
+    chain.commit(vec![]);
     // This replica never moves its root, and so releases no memory.
     follow(&mut inventory(chain.id, 2, 1), chain, root);
+}
+
+#[test]
+fn under_rules_2_a_replica_goes_by_the_header_on_whether_it_is() {
+    let (mut world, root) = with_orders_that_outlive_their_pool(Rules::V2);
+    let chain = world.main();
+    let mut keeper = inventory(chain.id, 2, 1);
+    follow(&mut keeper, chain, root);
+    let block = chain.joint(vec![]);
+    let released = chain.blocks[&block].header.clone();
+    let kept = Header { results: keeper.execute(&released.draft, &[]).unwrap().results, ..released.clone() };
+    assert_ne!(kept, released);
+    assert_eq!(keeper.follow(&released, &[], &[]).unwrap().results, released.results);
+    assert_eq!(chain.app.follow(&kept, &[], &[]).unwrap().results, kept.results);
 }
