@@ -15,7 +15,7 @@ when its units' owners become known. The base chain now adds what stands under a
 | Serve them up to 50,000 blocks again | The ledger is restricted there, so any account could bring that about. Nothing is left to pull by then. |
 | One `Return` for each account and pool | It is accounts times pools items. |
 
-**What is left.** Such a partition counts no account's units. A booking that passes its cap only with the units there is `pending`, and not refused, until the merge.
+Such a partition [learned to count later](bug-solo-partition-counts-nothing.md).
 
 **Cost.** After such an outage, each account's first booking of a capped pool in that partition pulls quota.
 

@@ -14,7 +14,7 @@ The account can't book there, so all those units were held at the moment of the 
 | Use the last count, whatever its age | A hold that has expired since, or a revocation, would lead to a false and final refusal. |
 | Recall for every such booking | An account could make blocks without limit in a partition that has removed it. |
 
-**What is left.** A solo block tells no count, since a merge may void what it sees. So while that partner is dark such a booking is still `pending`.
+Solo blocks [learned to count later](bug-solo-partition-counts-nothing.md).
 
 **Cost.** The answer waits for the next recall, which took 11 s in the script. An account to which any of the ledger's partitions is closed makes one more read of the base chain in each round of quota, and from the second round on one more pull. A count takes 192 bytes.
 

@@ -88,7 +88,7 @@ pub enum Ask {
     Units(Vec<Need>),
     /// For each of these pools, the right to book this many more units under its `max_per_account`.
     Quota(Vec<(PoolDigest, u8)>),
-    /// Of a base chain: how many units the account holds in partitions that have removed it. Nothing is sent.
+    /// Of a base chain: how many units the account holds in partitions where it can't pull. Nothing is sent.
     Tally(Vec<CountQuery>),
 }
 
@@ -98,6 +98,8 @@ pub struct CountQuery {
     pub pool: PoolDigest,
     pub partition: PartitionId,
     pub after: u64,
+    /// A count that may include bookings above this height is left out.
+    pub through: chimera_types::Height,
 }
 
 /// Any `count` units among the candidates, the earlier ones first.

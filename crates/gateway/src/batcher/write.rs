@@ -56,6 +56,8 @@ pub struct Pulling {
     pub forecast: Option<Holdings>,
     /// By capped pool: what some round has counted, and how to ask for the closed partitions' counts that go with it.
     pub earlier: BTreeMap<(LedgerId, PoolDigest), (Holding, Vec<CountQuery>)>,
+    /// The sources that were solo and took no pulls as its last round of quota began, each with its committed height.
+    pub solo: BTreeMap<(PartitionId, LedgerId), Height>,
     /// Why its last round could neither serve nor refuse it.
     pub doubt: Reason,
     /// The partitions that this is due to.
@@ -76,6 +78,7 @@ impl Pulling {
             holdings,
             forecast: Some(Holdings::new()),
             earlier: BTreeMap::new(),
+            solo: BTreeMap::new(),
             doubt: Reason::Busy,
             passed_over,
             closed,

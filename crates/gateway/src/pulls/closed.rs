@@ -2,27 +2,41 @@
 //!
 //! Such a partition tells its count to the base chain whenever that recalls the account's quota. The account can't book there,
 //! so all that is counted after a round began was held then. A later round adds it to the counts of that one.
+//!
+//! A partition that takes no more pulls in a long outage is counted likewise, as far as it was committed when the round began.
+
+use std::collections::BTreeMap;
 
 use chimera_ops::{Ask, CountQuery, Holding};
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{Height, LedgerId, PartitionId};
 
 use super::sender::Heard;
-use super::task::{PullTask, Round, Step};
+use super::task::{PullTask, Step};
 use crate::view::Context;
 
-impl Round {
-    /// A first round has only suspects. It dates their counts too, or the recall that its pull causes would be wasted.
-    fn may_be_closed(&self, ledger: LedgerId) -> Vec<PartitionId> {
-        self.closed.iter().chain(&self.suspects).filter(|(_, own)| *own == ledger).map(|&(source, _)| source).collect()
-    }
-}
-
 impl PullTask {
+    /// A first round has only suspects. It dates their counts too, or the recall that its pull causes would be wasted.
+    /// Each comes with the height up to which its bookings are older than the round.
+    fn may_be_closed(&self, ledger: LedgerId) -> BTreeMap<PartitionId, Height> {
+        let solo = self.write.pulling.iter().flat_map(|pulling| &pulling.solo);
+        let closed = self.round.closed.iter().chain(&self.round.suspects).map(|source| (source, &Height::MAX));
+        solo.chain(closed)
+            .filter(|(source, _)| source.1 == ledger)
+            .map(|(source, &through)| (source.0, through))
+            .collect()
+    }
+
+    pub(super) fn note_if_solo(&mut self, ledger: LedgerId, can_pull: bool, context: &Context) {
+        let (solo, source) = (&mut self.pulling().solo, (context.partition, ledger));
+        solo.remove(&source);
+        solo.extend((!can_pull && !context.replica.is_joint()).then(|| (source, context.replica.app().height(None))));
+    }
+
     /// Lays out the steps between a round's watches and its pulls of quota.
     pub(super) fn ask_about_closed(&mut self, ledgers: impl Iterator<Item = LedgerId>, context: &Context) {
         let mut bases = Vec::from_iter(ledgers.map(|ledger| (context.network.base_chain(ledger), ledger)));
         bases.retain(|&(base, ledger)| {
-            !self.round.may_be_closed(ledger).is_empty()
+            !self.may_be_closed(ledger).is_empty()
                 && (base == self.home || self.round.followed.contains(&(base, ledger)))
                 && context.replica.app().committed_rules().proves_refusals()
         });
@@ -30,8 +44,10 @@ impl PullTask {
             let earlier = self.write.pulling.iter().flat_map(|pulling| &pulling.earlier);
             let asked = earlier.filter(|(pool, _)| pool.0 == ledger && self.round.holdings.contains_key(pool));
             let tallies = asked.flat_map(|(_, (_, tallies))| tallies).copied();
-            let tallies =
-                Vec::from_iter(tallies.filter(|tally| self.round.closed.contains(&(tally.partition, ledger))));
+            let is_older = |tally: &CountQuery| {
+                tally.through < Height::MAX || self.round.closed.contains(&(tally.partition, ledger))
+            };
+            let tallies = Vec::from_iter(tallies.filter(is_older));
             self.steps.extend((!tallies.is_empty()).then_some((base, Step::Ask(ledger, Ask::Tally(tallies)))));
         }
         for (base, ledger) in bases {
@@ -45,10 +61,15 @@ impl PullTask {
         if !(self.is_up_to_date(ledger, context) && context.replica.app().committed_rules().proves_refusals()) {
             return;
         }
-        for partition in self.round.may_be_closed(ledger) {
+        for (partition, through) in self.may_be_closed(ledger) {
             let after = context.replica.app().sent_so_far(ledger, partition).count;
             for &(_, pool) in self.round.holdings.keys().filter(|(own, _)| *own == ledger) {
-                self.round.tallies.entry((ledger, pool)).or_default().push(CountQuery { pool, partition, after });
+                self.round.tallies.entry((ledger, pool)).or_default().push(CountQuery {
+                    pool,
+                    partition,
+                    after,
+                    through,
+                });
             }
         }
     }

@@ -190,6 +190,7 @@ impl PullTask {
                 Step::SeekQuota => self.seek_quota(peers, context),
                 Step::Look(ledger) => self.look(ledger, can_pull(senders, ledger, context), context),
                 Step::Watch(ledger) => {
+                    self.note_if_solo(ledger, can_pull(senders, ledger, context), context);
                     let pools = self.round.holdings.keys().filter(|(own, _)| *own == ledger);
                     self.round.watches.extend(pools.map(|&pool| ((context.partition, pool), gains.watch(pool))))
                 }

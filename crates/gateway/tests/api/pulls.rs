@@ -399,6 +399,17 @@ fn units_in_a_partition_that_has_removed_the_account_count_against_its_cap_until
 }
 
 #[test]
+fn units_in_a_partition_that_has_removed_the_account_count_while_that_partner_is_dark() {
+    let mut cluster = with_rooms_at_home("0-9", json!({"shared": true, "max_per_account": 1}));
+    cluster.commit(ACCOUNT, &bundle("there"));
+    let out = json!({"op": "admit_account", "key": "out", "ledger": "rail", "account": "market", "identities": []});
+    cluster.commit(RAIL, &out);
+    cluster.stop("r");
+    let outcome = cluster.send(&with(room_alone("here"), json!({"wait_ms": PATIENCE.as_millis() as u64})));
+    assert_eq!((outcome.status, outcome.reason), (Status::Refused, Some(Reason::MaxPerAccount)));
+}
+
+#[test]
 fn one_attempt_counts_the_units_in_a_partition_that_has_removed_the_account_without_a_second_recall() {
     let cluster = with_rooms_at_home("0-9", json!({"shared": true, "max_per_account": 1}));
     cluster.commit(ACCOUNT, &bundle("there"));

@@ -284,14 +284,16 @@ impl Inventory {
     }
 
     fn answer_recalls(&mut self, slot: usize, is_joint: bool) -> Result<(), String> {
-        // A solo block knows nothing of the other sides, and a merge may void the bookings that it would count.
-        let is_removed =
-            |name: &&String| is_joint && self.sides.iter().any(|side| side.state.summary.authority.excludes(name));
+        // A solo block knows nothing of the other sides.
+        let may_be_shut_out =
+            |name: &&String| !is_joint || self.sides.iter().any(|side| side.state.summary.authority.excludes(name));
         let summary = &self.sides[slot].state.summary;
-        let removed = summary.v2.quotas.recalled.iter().map(|(name, _)| name).filter(is_removed).cloned().collect();
+        let recalled = summary.v2.quotas.recalled.iter().map(|(name, _)| name);
+        let counted = recalled.filter(may_be_shut_out).cloned().collect();
         let joint = is_joint.then_some(&self.book.state.summary);
         let book = joint.or_else(|| self.book.mark(&summary.book).map(|mark| &mark.summary));
-        self.sides[slot].state.return_recalled(book.ok_or("the last joint block is unknown")?, slot, &removed);
+        let book = book.ok_or("the last joint block is unknown")?;
+        self.sides[slot].state.return_recalled((book, slot), &counted, is_joint);
         Ok(())
     }
 

@@ -138,10 +138,11 @@ impl Side {
         self.as_hold(pool, count)
     }
 
-    fn tally_elsewhere(&self, account: &str, CountQuery { pool, partition, after }: &CountQuery) -> Option<Held<Var>> {
+    fn tally_elsewhere(&self, account: &str, query: &CountQuery) -> Option<Held<Var>> {
+        let CountQuery { pool, partition, after, through } = query;
         let pool = self.pools.find(pool)?;
         let count = self.summary.v2.quotas.counts.get(&(pool, account.into(), *partition));
-        self.as_hold(pool, count.filter(|count| count.received > *after)?.units as usize)
+        self.as_hold(pool, count.filter(|count| count.received > *after && count.through <= *through)?.units as usize)
     }
 
     /// A count is told as that many units from 0 on, which keeps a leaf small.

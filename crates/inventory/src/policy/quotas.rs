@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::limits::KEY;
 use chimera_ops::wire::PoolDigest;
-use chimera_types::PartitionId;
+use chimera_types::{Height, PartitionId};
 
 use crate::storage::Tree;
 
@@ -38,7 +38,7 @@ pub enum News {
     Grant(String, u32),
     /// In a long outage: every account is charged this much less, but for those that are listed with their own amounts.
     Yield(u32, Vec<(String, u32)>),
-    /// With the answer to a recall: what an account holds in a partition that has removed it.
+    /// With the answer to a recall: what an account holds in a partition that has removed it, or is solo.
     Count(String, PartitionId, Count),
 }
 
@@ -47,6 +47,8 @@ pub struct Count {
     pub units: u32,
     /// How many transfers the partition had then received from its base chain, which dates the count without a clock.
     pub received: u64,
+    /// They were all booked at this height or below.
+    pub through: Height,
 }
 
 impl News {

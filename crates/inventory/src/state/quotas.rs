@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Reason, Units};
-use chimera_types::PartitionId;
+use chimera_types::{Height, PartitionId};
 
 use crate::channels::Item;
+use crate::policy::expiry::STEP_MS;
 use crate::policy::owners::Owners;
 use crate::policy::quotas::{Cap, Count, News, Round, Share, TRANSIT_MS};
 use crate::pools::work::{RUNS_PER_WORK, lookup_work};
@@ -202,24 +203,40 @@ impl Side {
     }
 
     /// Finishes the answers to the recalls of an import, with the charges for units that their accounts don't hold.
-    /// Those that are `removed` can't ask here what they do hold, so the base chain is told.
-    pub fn return_recalled(&mut self, book: &BookSummary, slot: usize, removed: &BTreeSet<String>) {
+    /// Those that are `counted` may be unable to ask here what they do hold, so the base chain is told.
+    pub fn return_recalled(&mut self, (book, slot): (&BookSummary, usize), counted: &BTreeSet<String>, is_joint: bool) {
         let unsettled = self.summary.unsettled_above(0).unwrap_or(self.block_start);
         for (account, pool) in std::mem::take(&mut self.summary.v2.quotas.recalled) {
             // If nothing can go yet, a later recall gets it.
             _ = self.return_quota((&account, self.base), &[(pool, 0)], (book, slot), unsettled);
-            if let Some(pool) = self.pools.find(&pool).filter(|_| removed.contains(&account)) {
-                self.tell_count(account, pool, (book, slot));
+            if let Some(pool) = self.pools.find(&pool).filter(|_| counted.contains(&account)) {
+                self.tell_count(account, pool, (book, slot), is_joint);
             }
         }
     }
 
-    fn tell_count(&mut self, account: String, pool: u32, (book, slot): (&BookSummary, usize)) {
-        let units = self.held_by(book.accounts.get(&account).copied(), pool, (book, slot)).len() as u32;
+    fn tell_count(&mut self, account: String, pool: u32, (book, slot): (&BookSummary, usize), is_joint: bool) {
+        let held = self.held_by(book.accounts.get(&account).copied(), pool, (book, slot));
+        let (units, through) = match is_joint {
+            true => (held.len() as u32, Height::MAX),
+            false => (self.beyond_doubt(pool, &held, book).len() as u32, self.summary.settled),
+        };
         let received = self.summary.channels.get(&self.base).map_or(0, |channel| channel.head.received);
         if let Some(round) = self.summary.v2.quotas.round(pool).filter(|_| units > 0) {
-            self.tell(self.base, (pool, round), News::Count(account, self.partition, Count { units, received }));
+            let count = Count { units, received, through };
+            self.tell(self.base, (pool, round), News::Count(account, self.partition, count));
         }
+    }
+
+    /// Those of a pool's `booked` units that no merge can void, and whose holds aren't overdue.
+    fn beyond_doubt(&self, pool: u32, booked: &Units, book: &BookSummary) -> Units {
+        // A replica that was restored there doesn't know what the blocks up to a snapshot took.
+        if booked.is_empty() || self.summary.is_unsettled_at(self.summary.frozen_at) {
+            return Units::default();
+        }
+        let taken = self.summary.unsettled_above(0).map(|start| self.pools.taken_since(pool, start));
+        let overdue = book.deadlines.overdue(self.ledger, pool, self.pools.time_ms.next_multiple_of(STEP_MS));
+        booked.without(&taken.unwrap_or_default()).without(&overdue)
     }
 
     /// Gives up what this partition is charged for an account and doesn't use, and some of its quota, for the sake of

@@ -389,7 +389,11 @@ fn a_later_account_that_a_third_ledger_has_removed_can_use_all_of_its_cap_whiche
 
 /// What the base chain says that the account holds in `air+hotel`, by a count that is later than so many transfers.
 fn tally(world: &mut World, after: u64) -> u32 {
-    let query = CountQuery { pool: PoolDigest::of("room"), partition: world.chain("air+hotel").id, after };
+    let partition = world.chain("air+hotel").id;
+    ask_base(world, CountQuery { pool: PoolDigest::of("room"), partition, after, through: u64::MAX })
+}
+
+fn ask_base(world: &mut World, query: CountQuery) -> u32 {
     let chain = world.chain("hotel");
     let ask = pull(&chain.time_ms.to_string(), "hotel", chain.time_ms, Ask::Tally(vec![query]));
     let block = chain.commit(vec![batch(chain, &[ask])]);
@@ -423,7 +427,7 @@ fn a_booking_is_refused_for_a_cap_that_is_used_up_where_the_account_has_been_rem
 #[test]
 fn older_rules_take_no_question_about_a_closed_partition() {
     let mut world = World::stocked_under(Rules::V2);
-    let query = CountQuery { pool: PoolDigest::of("room"), partition: world.main().id, after: 0 };
+    let query = CountQuery { pool: PoolDigest::of("room"), partition: world.main().id, after: 0, through: 0 };
     let chain = world.chain("hotel");
     let entry = batch(chain, &[pull("q", "hotel", chain.time_ms, Ask::Tally(vec![query]))]);
     assert_eq!(chain.app.admit(&entry), Err(Rejection::Early));
@@ -446,4 +450,28 @@ fn a_count_never_includes_a_bundle_that_a_merge_voids() {
     }
     let later = chain.commit(vec![chain.batch(&[trip("stands", 1)])]);
     assert_eq!((chain.state("voided"), sure(chain, later)), (BookingState::Unknown, 1));
+}
+
+#[test]
+fn a_solo_partition_counts_only_the_units_that_no_merge_can_void() {
+    // A snapshot of a block in doubt leaves nothing certain.
+    for (snapshot_work, certain) in [(u64::MAX, 2), (1, 0)] {
+        let mut world = capped_world();
+        set_rules(&mut world, &["room"], json!({"max_per_account": 40}));
+        world.send(trip("stands", 2));
+        world.send(with(trip("overdue", 1), "hold_ms", 5_000));
+        let chain = world.main();
+        let root = chain.commit(vec![]);
+        (chain.settled, chain.app.config.snapshot_work) = (chain.height(&root), snapshot_work);
+        split(chain, HOTEL, &[trip("in doubt", 4)]);
+        chain.time_ms += 6_000;
+        let (partition, settled) = (chain.id, chain.settled);
+        crate::room::recall_from_solo_partition(&mut world);
+        let query = |through| CountQuery { pool: PoolDigest::of("room"), partition, after: 0, through };
+        assert_eq!([settled, settled - 1].map(|through| ask_base(&mut world, query(through))), [certain, 0]);
+        let chain = world.main();
+        for &root in chain.snapshots.keys().filter(|root| chain.height(root) >= settled) {
+            crate::restoring::follow(&mut inventory(chain.id, 2, snapshot_work), chain, root);
+        }
+    }
 }

@@ -193,6 +193,15 @@ fn carry_alone(world: &mut World) {
     }
 }
 
+/// The account asks the base chain for quota, once the next recall is due.
+pub fn recall_from_solo_partition(world: &mut World) {
+    let base = world.chain("hotel");
+    base.time_ms += 10_000;
+    let ask = pull(&base.time_ms.to_string(), "hotel", base.time_ms, Ask::Quota(vec![(PoolDigest::of("room"), 1)]));
+    base.commit(vec![batch(base, &[ask])]);
+    carry_alone(world);
+}
+
 fn free_at_home(world: &mut World, pool: &str) -> String {
     world.chain("hotel").pool(HOTEL, pool)[0].clone()
 }
