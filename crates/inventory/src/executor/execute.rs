@@ -147,6 +147,7 @@ impl Inventory {
             }
             market.find_owners();
             market.end_suspensions();
+            self.sides.iter_mut().for_each(|side| side.state.end_quiet());
         }
         let mut footprint = Footprint::default();
         if parts.len() < self.sides.len() && rules.lets_holds_lapse() {
@@ -204,6 +205,9 @@ impl Inventory {
         if side.summary.outage.is_long(self.config.quota_bytes)
             && let Some(book) = self.book.mark(&side.summary.book)
         {
+            side.summary
+                .outage
+                .note_age(run.draft.time_ms.saturating_sub(book.summary.time_ms), self.config.quota_bytes);
             let before = side.extent();
             side.summary.solo_work +=
                 side.send_shared_units_home(has_settled, (&book.summary, run.place.parts[0].slot));

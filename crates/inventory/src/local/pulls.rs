@@ -141,7 +141,7 @@ impl Side {
     fn tally_elsewhere(&self, account: &str, query: &CountQuery) -> Option<Held<Var>> {
         let CountQuery { pool, partition, after, through } = query;
         let pool = self.pools.find(pool)?;
-        let count = self.summary.v2.quotas.counts.get(&(pool, account.into(), *partition));
+        let count = self.summary.v2.quotas.counts.latest.get(&(pool, account.into(), *partition));
         self.as_hold(pool, count.filter(|count| count.received > *after && count.through <= *through)?.units as usize)
     }
 

@@ -5,6 +5,9 @@ use crate::storage::Tree;
 /// About what a replica holds for a block and its quorums, besides their contents.
 const BLOCK_BYTES: u64 = 5 << 10;
 
+/// Quiet lasts for this share of the outage so far, so even a year has only about a hundred spells of it.
+const QUIET_DIVISOR: u64 = 10;
+
 /// The next joint block forgets it, so no snapshot has it.
 #[derive(Clone, Default)]
 pub struct Outage {
@@ -19,11 +22,18 @@ pub struct Outage {
     pub runs_sent: u64,
     /// When another block should come, to send more.
     pub due_ms: Option<u64>,
+    /// For how long a recall or a grant is to be the last.
+    pub quiet_ms: Option<u64>,
 }
 
 impl Outage {
     pub fn count_block(&mut self, bytes: u64) {
         self.bytes += BLOCK_BYTES + bytes;
+    }
+
+    /// Accounts cause recalls, and each takes a block. From seven sixteenths of the quota on those must be rare.
+    pub fn note_age(&mut self, age_ms: u64, quota_bytes: u64) {
+        self.quiet_ms = (self.bytes >= quota_bytes / 16 * 7).then_some(age_ms / QUIET_DIVISOR);
     }
 
     pub fn note_change(&mut self, pool: u32) {

@@ -40,6 +40,8 @@ pub enum News {
     Yield(u32, Vec<(String, u32)>),
     /// With the answer to a recall: what an account holds in a partition that has removed it, or is solo.
     Count(String, PartitionId, Count),
+    /// That partition can afford no more solo blocks for recalls and grants, of any pool, for so many milliseconds.
+    Quiet(PartitionId, u64),
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -49,6 +51,14 @@ pub struct Count {
     pub received: u64,
     /// They were all booked at this height or below.
     pub through: Height,
+}
+
+/// What a base chain keeps of the answers to its recalls.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Counts {
+    /// By pool, account and partition.
+    pub latest: Tree<(u32, String, PartitionId), Count>,
+    pub quiet_until_ms: Tree<PartitionId, u64>,
 }
 
 impl News {
@@ -61,7 +71,7 @@ impl News {
     }
 
     pub fn is_for_base(&self) -> bool {
-        matches!(self, News::Report(..) | News::Return(..) | News::Yield(..) | News::Count(..))
+        matches!(self, News::Report(..) | News::Return(..) | News::Yield(..) | News::Count(..) | News::Quiet(..))
     }
 }
 
@@ -127,16 +137,16 @@ pub struct Quotas {
     /// The accounts and pools whose recalls an import has brought. It is empty between entries.
     #[borsh(skip)]
     pub recalled: Vec<(String, PoolDigest)>,
-    /// On the base chain: the latest [`News::Count`] by pool, account and partition. Snapshots have them from rules 3 on.
+    /// Snapshots have them from rules 3 on.
     #[borsh(skip)]
-    pub counts: Tree<(u32, String, PartitionId), Count>,
+    pub counts: Counts,
     /// How many caps, shares and remainders there are.
     items: u64,
 }
 
 impl Quotas {
     pub fn bytes(&self) -> u64 {
-        (self.items + self.counts.size() as u64) * ITEM_BYTES
+        (self.items + self.counts.latest.size() as u64) * ITEM_BYTES
     }
 
     pub fn round(&self, pool: u32) -> Option<Round> {
@@ -155,9 +165,9 @@ impl Quotas {
     }
 
     pub fn lift(&mut self, pool: u32) {
-        let counted = self.counts.range((pool, String::new(), 0)..).take_while(|(key, _)| key.0 == pool);
+        let counted = self.counts.latest.range((pool, String::new(), 0)..).take_while(|(key, _)| key.0 == pool);
         for key in Vec::from_iter(counted.map(|(key, _)| key.clone())) {
-            self.counts.remove_mut(&key);
+            self.counts.latest.remove_mut(&key);
         }
         self.remove_cap(pool);
     }

@@ -113,7 +113,14 @@ impl Side {
         let is_here = self.partition == self.base || !news.is_for_base();
         let Some(mut cap) = known.filter(|cap| cap.round == round && is_here).cloned() else { return };
         let (mut told, recalls) = (Vec::new(), self.summary.rules.proves_refusals());
+        if let (News::Grant(..), Some(quiet_ms)) = (&news, self.summary.outage.quiet_ms) {
+            told.push((self.base, News::Quiet(self.partition, quiet_ms)));
+        }
         match news {
+            News::Quiet(from, quiet_ms) => {
+                let until_ms = self.pools.time_ms.saturating_add(quiet_ms);
+                return self.summary.v2.quotas.counts.quiet_until_ms.insert_mut(from, until_ms);
+            }
             News::Grant(account, 0) if cap.is_open && recalls => {
                 let account = self.unmask(account);
                 let returned = self.give_back(&account, &mut cap);
@@ -150,7 +157,7 @@ impl Side {
                     self.merge_alias(&account, &mut cap);
                 }
                 let remainder = cap.remainder(&account).saturating_add(units.into());
-                let can_grant = to == self.partition || self.summary.serves_pulls_to(to);
+                let can_grant = to == self.partition || self.may_grant_to(to);
                 let granted = if can_grant { remainder.clamp(0, u32::MAX.into()) } else { 0 };
                 cap.remainders.insert_mut(account.clone(), remainder - granted);
                 if granted > 0 {
@@ -165,7 +172,7 @@ impl Side {
             }
             News::Yield(each, listed) if cap.is_open => self.take_back(&mut cap, each.into(), listed),
             News::Count(account, from, count) => {
-                return self.summary.v2.quotas.counts.insert_mut((pool, account, from), count);
+                return self.summary.v2.quotas.counts.latest.insert_mut((pool, account, from), count);
             }
             _ => return,
         }

@@ -33,7 +33,7 @@ impl Side {
         let (round, name) = (cap.round, if is_sealed { alias } else { account.into() });
         self.summary.v2.quotas.set(pool, cap);
         for peer in peers.into_iter().filter(|_| is_due) {
-            if self.summary.serves_pulls_to(peer) {
+            if self.may_grant_to(peer) {
                 if let Some(own) =
                     self.summary.authority.accounts.get(account).filter(|_| is_sealed && told.insert(peer))
                 {
@@ -41,6 +41,20 @@ impl Side {
                 }
                 self.tell(peer, (pool, round), News::Grant(name.clone(), 0));
             }
+        }
+    }
+
+    pub(super) fn may_grant_to(&self, peer: PartitionId) -> bool {
+        let until_ms = self.summary.v2.quotas.counts.quiet_until_ms.get(&peer);
+        self.summary.serves_pulls_to(peer) && until_ms.is_none_or(|&until_ms| until_ms <= self.pools.time_ms)
+    }
+
+    /// In a joint block: takes back the wish for quiet of the outage before it. The news of any pool will do for that.
+    pub fn end_quiet(&mut self) {
+        if self.summary.outage.quiet_ms.take().is_some()
+            && let Some((&pool, cap)) = self.summary.v2.quotas.caps.last()
+        {
+            self.tell(self.base, (pool, cap.round), News::Quiet(self.partition, 0));
         }
     }
 

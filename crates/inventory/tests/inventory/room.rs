@@ -327,3 +327,21 @@ fn in_a_long_outage_every_account_can_use_all_of_its_cap_and_no_more_without_a_p
         assert_eq!(statuses, [Status::Committed, if left < 8 { Status::Pending } else { Status::Refused }], "{name}");
     }
 }
+
+#[test]
+fn no_account_can_use_up_the_quota_with_recalls() {
+    let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 10);
+    set_rules(&mut world, &["room"], json!({"max_per_account": 8}));
+    world.chains.iter_mut().for_each(|chain| chain.time_ms += 36_000_000);
+    let start = world.main().blocks.len();
+    (0..100).for_each(|_| recall_from_solo_partition(&mut world));
+    let chain = world.main();
+    let (made, id) = ((chain.blocks.len() - start) as u64, chain.id);
+    assert!(made * (5 << 10) < chain.app.config.quota_bytes / 2, "{made} blocks");
+
+    (0..2).for_each(|_| _ = chain.commit(vec![]));
+    world.carry();
+    let before = world.chain("hotel").app.sent_so_far(HOTEL, id).count;
+    recall_from_solo_partition(&mut world);
+    assert!(world.chain("hotel").app.sent_so_far(HOTEL, id).count > before, "the merge hasn't ended the quiet");
+}
