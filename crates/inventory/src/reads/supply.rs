@@ -262,7 +262,8 @@ impl Inventory {
     /// How many of the units that a ledger's decided block at `height` has counted are sure to have been held. A merge may
     /// void some of their bookings, and once one has, nothing says which.
     pub fn surely_held(&self, (ledger, pool): (LedgerId, PoolDigest), height: Height, count: u32, now_ms: u64) -> u32 {
-        if self.sides.len() > 1 && height <= self.era() {
+        let last_joint = self.side(ledger).and_then(|side| self.book.mark(&side.decided().summary.book));
+        if self.sides.len() > 1 && last_joint.is_none_or(|book| height <= book.summary.era) {
             0
         } else if height <= self.height(None) {
             count
