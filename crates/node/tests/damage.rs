@@ -122,23 +122,24 @@ fn cluster_with_a_cold_record() -> Cluster {
     };
     cluster.ask(0, BOTH, keep_nothing_hot).unwrap();
     FOUR[1..].iter().for_each(|&number| cluster.start_first(number));
-    for number in FOUR {
-        cluster.ask(number, BOTH, |replica| replica.app_mut().config.snapshot_work = 400_000).unwrap();
-    }
     cluster.start(GATEWAY);
     ["hotel", "rail"].into_iter().for_each(|ledger| cluster.stock(ledger, "p"));
     cluster.book(GATEWAY, "a");
-    let is_cold =
-        |replica: &mut Replica| is_booked(replica, "a") && replica.app_mut().book.state.records.take_reads() > 0;
-    let mut keys = 0..;
-    eventually("a cold record", || {
-        let cancel =
-            |key: u32| json!({"op": "cancel", "key": key.to_string(), "booking": "none", "partition": "hotel+rail"});
+    let mut keys = 0..2_000_000;
+    while !cluster.ask(0, BOTH, looks_up_on_disk).unwrap() {
+        assert!(!keys.is_empty(), "no record has left the memory");
+        let cancel = |key: u32| json!({"op": "cancel", "key": key.to_string(), "booking": format!("none {key}"), "partition": "hotel+rail"});
         cluster.submit(GATEWAY, keys.by_ref().take(4_000).map(cancel));
         cluster.wait(GATEWAY, BOTH, |replica| replica.status().oldest_pending.is_none());
-        cluster.ask(0, BOTH, is_cold).unwrap()
-    });
+    }
     cluster
+}
+
+/// It takes two records, since the group that was read last is still in memory.
+fn looks_up_on_disk(replica: &mut Replica) -> bool {
+    replica.app_mut().book.state.records.take_reads();
+    ["a", "2000"].map(|key| is_booked(replica, key)) == [true, false]
+        && replica.app_mut().book.state.records.take_reads() > 1
 }
 
 #[test]
@@ -151,8 +152,7 @@ fn a_validator_that_cannot_do_without_a_damaged_record_repairs_it_and_goes_on() 
         for path in paths.filter(|path| path.extension().is_some_and(|extension| extension == "piece")) {
             std::fs::write(path, [0; 64]).unwrap();
         }
-        // The group of records that was read last is still in memory.
-        ["a", "2000"].map(|key| is_booked(replica, key))
+        looks_up_on_disk(replica)
     };
     assert_eq!(cluster.ask(0, BOTH, damage_and_look_up), None);
     cluster.wait_booked(0, "a");
