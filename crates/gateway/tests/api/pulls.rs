@@ -299,6 +299,27 @@ fn a_held_extension_at_a_cap_pulls_the_next_night_of_its_own_room() {
 }
 
 #[test]
+fn a_change_of_a_booking_that_cannot_be_replaced_pulls_nothing() {
+    let cluster = with_rooms_at_home("0-0", json!({"shared": true}));
+    let pools = ["fixed", "changing"];
+    cluster.commit(
+        HOTEL,
+        &json!({"op": "stock", "key": "o", "ledger": "hotel", "pools": pools, "units": "0-9", "partition": SHARED}),
+    );
+    let rules = json!({"cancel_until_ms": 1_000_000_000_000u64});
+    cluster
+        .commit(HOTEL, &json!({"op": "set_rules", "key": "s", "ledger": "hotel", "pools": ["fixed"], "rules": rules}));
+    pools.into_iter().for_each(|pool| _ = cluster.commit(ACCOUNT, &stay(pool, &[pool], 1)));
+    let change =
+        |old, pool| with(stay(&format!("{old} to {pool}"), &[pool], 1), json!({"replaces": old, "hold_ms": 600_000}));
+    cluster.commit(ACCOUNT, &change("changing", "changing"));
+    for (old, reason) in pools.into_iter().zip([Reason::CancelUntilMs, Reason::ReplacementOpen]) {
+        assert_eq!(cluster.send(&change(old, "room")).reason, Some(reason));
+        assert_eq!(at(&cluster.send(&read_rooms("hotel")), "/free"), json!([0]));
+    }
+}
+
+#[test]
 fn a_replacement_that_grows_past_the_accounts_limit_pulls_nothing() {
     let cluster = with_rooms_at_home("0-1", json!({"shared": true}));
     cluster.commit(

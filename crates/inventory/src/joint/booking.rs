@@ -17,9 +17,6 @@ use crate::records::scratch::Scratch;
 use crate::state::book::Book;
 use crate::storage::Probe;
 
-/// Each leaves a record under the old booking's key, and looking a key up reads all of its records.
-const HELD_REPLACEMENTS_MAX: usize = 32;
-
 impl Market<'_> {
     /// Executes a batch whose pool numbers exist.
     pub fn run(
@@ -245,8 +242,10 @@ impl Market<'_> {
         for booking in partner.iter().chain([&old]) {
             self.await_orders(permissions.author, booking).map_err(|reason| (reason, None))?;
         }
+        if let Some(reason) = old.why_not_replaceable(partner.as_ref(), stands) {
+            return Err((reason, None));
+        }
         match partner {
-            Some(partner) if stands || old.replaces(&partner) => return Err((Reason::ReplacementOpen, None)),
             Some(replacement) => {
                 let both = only_in([old.holds(), replacement.holds()], []);
                 let added = only_in([replacement.holds()], [old.holds()]);
@@ -255,7 +254,6 @@ impl Market<'_> {
                 self.take_instead((&both, &counted), permissions, bundle, numbers, answer)?;
                 self.set_state(&replacement, BookingState::Replaced, None);
             }
-            None if stands && old.links >= HELD_REPLACEMENTS_MAX => return Err((Reason::TooComplex, None)),
             None if stands => {
                 return self.take_beside(&old, permissions, bundle, numbers, answer).map(|()| Some(Box::new(old)));
             }

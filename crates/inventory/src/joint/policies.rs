@@ -120,13 +120,9 @@ impl Market<'_> {
         Ok(())
     }
 
-    /// Refuses to release any of these `legs` of a booking after the deadline that it was made under. A hold has none.
     pub fn check_cancel_deadline(&self, booking: &Live, legs: u8) -> Result<(), (Reason, Option<u8>)> {
-        let is_late = |(leg, until_ms): &&(u8, Var)| {
-            (legs & !booking.released) >> leg & 1 == 1 && until_ms.0 <= self.book.summary.time_ms
-        };
-        let late = booking.answer.trailer.cancel_until.iter().find(is_late).filter(|_| booking.hold_until.0 == 0);
-        late.map_or(Ok(()), |&(leg, _)| Err((Reason::CancelUntilMs, Some(leg))))
+        let late = booking.late_leg(legs, self.book.summary.time_ms);
+        late.map_or(Ok(()), |leg| Err((Reason::CancelUntilMs, Some(leg))))
     }
 }
 

@@ -135,7 +135,14 @@ impl Inventory {
 
     /// Whether a block would refuse the booking whatever it pulled, as far as this replica and `holdings` tell.
     pub fn is_hopeless(&self, account: &str, bundle: &Bundle, holdings: &Holdings) -> bool {
-        let is_barred = bundle.replaces.as_ref().is_some_and(|key| self.live_now(account, key).is_none())
+        let is_fixed = |old: Live| {
+            let partner = old.partner(&self.book.state.records, Ordinal::MAX);
+            old.late_leg(u8::MAX, self.book.state.summary.time_ms).is_some()
+                || old.why_not_replaceable(partner.as_ref(), is_held_replacement(bundle)).is_some()
+        };
+        let suspends = |ledger| self.read_account(ledger, account).is_some_and(|own| own.suspended);
+        let is_barred = bundle.replaces.as_ref().is_some_and(|key| self.live_now(account, key).is_none_or(is_fixed))
+            || self.sides.iter().any(|side| suspends(side.state.ledger))
             || ledger_beyond(bundle, self.rooms(account), &self.replaced_units(account, bundle)).is_some();
         let digest = |pool: &PoolRef| if let PoolRef::Digest(digest) = pool { Some(*digest) } else { None };
         let pools = Vec::from_iter(bundle.pools.iter().map_while(digest));

@@ -37,7 +37,24 @@ pub struct Live {
 /// The state of a key that holds nothing, and the ordinal of its answer if it has one.
 pub type NotLive = (BookingState, Option<Ordinal>);
 
+/// Each leaves a record under the old booking's key, and looking a key up reads all of its records.
+const HELD_REPLACEMENTS_MAX: usize = 32;
+
 impl Live {
+    /// The first of these `legs` that can't be released any more, by the deadline that it was made under. A hold has none.
+    pub fn late_leg(&self, legs: u8, time_ms: u64) -> Option<u8> {
+        let is_late = |(leg, until_ms): &&(u8, Var)| (legs & !self.released) >> leg & 1 == 1 && until_ms.0 <= time_ms;
+        self.answer.trailer.cancel_until.iter().find(is_late).filter(|_| self.hold_until.0 == 0).map(|&(leg, _)| leg)
+    }
+
+    /// Why its other replacements allow none now. It `stands` on beside one that is held.
+    pub fn why_not_replaceable(&self, partner: Option<&Live>, stands: bool) -> Option<Reason> {
+        match partner {
+            Some(partner) => (stands || self.replaces(partner)).then_some(Reason::ReplacementOpen),
+            None => (stands && self.links >= HELD_REPLACEMENTS_MAX).then_some(Reason::TooComplex),
+        }
+    }
+
     /// Looks a booking up in the records before `end`.
     pub fn find(records: &Records, name: Name, end: Ordinal) -> Result<Live, NotLive> {
         let found = records.find(&name, end);
