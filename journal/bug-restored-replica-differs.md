@@ -51,7 +51,7 @@ work takes the block beyond its budget and another author is put off, and one wh
 | **The first rates, and cuts from each outcome that they give** | All 3,600 passed, and 2,661 blocks needed it | 4, 145, 675 |
 
 Cuts can express any count: the first operation on which a try differs from the header is one that the header puts off, and stepping that batch's cut
-back reaches it. But the tries are bounded at 8,192, since a false block must be refused in the end. A validator still stops with 74 beyond that, and in two
+back reaches it. But the tries are bounded at 8,192, since a false block must be refused in the end. A validator [needs its peers](bug-rules-2-log-exits-74.md) beyond that, and in two
 cases that are no matter of what is put off. One is a strict move that only pulls or arrivals took past a million runs, and so to `too_complex`.
 The other is an order to revoke that has waited until its pools were pruned, which takes a week. On that one, replicas of 0.2.0 differ among themselves.
 

@@ -345,3 +345,17 @@ fn no_account_can_use_up_the_quota_with_recalls() {
     recall_from_solo_partition(&mut world);
     assert!(world.chain("hotel").app.sent_so_far(HOTEL, id).count > before, "the merge hasn't ended the quiet");
 }
+
+/// A known issue: each count takes a solo block.
+#[test]
+#[should_panic(expected = "no recall reaches it")]
+fn a_solo_partition_counts_however_long_the_outage_is() {
+    let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 10);
+    set_rules(&mut world, &["room"], json!({"max_per_account": 8}));
+    world.chains.iter_mut().for_each(|chain| chain.time_ms += 36_000_000);
+    for _ in 0..100 {
+        let before = world.main().blocks.len();
+        recall_from_solo_partition(&mut world);
+        assert!(world.main().blocks.len() > before, "no recall reaches it");
+    }
+}
