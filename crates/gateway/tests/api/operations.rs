@@ -40,6 +40,17 @@ fn a_bundle_is_certified_repeated_read_and_cancelled() {
     }
 }
 
+/// Partitions share no order, so none can know the keys of another. See journal/bug-keys-count-in-one-partition.md.
+#[test]
+#[should_panic(expected = "the booking still stands")]
+fn a_cancel_that_names_another_partition_ends_the_booking() {
+    let cluster = Cluster::start();
+    cluster.stock("0-9");
+    cluster.commit(ACCOUNT, &bundle("trip"));
+    cluster.commit(ACCOUNT, &with(amend("cancel", "undo", "trip"), json!({"partition": "hotel"})));
+    assert_eq!(state(&cluster, "gateway", "trip"), "cancelled", "the booking still stands");
+}
+
 #[test]
 fn a_read_never_answers_from_before_its_token() {
     let cluster = Cluster::start();
