@@ -13,6 +13,8 @@ pub struct FeedCursor {
     pub moves: Bookmark,
     /// For each of the partition's ledgers, how many recoveries that may have lost blocks the reader has come past.
     pub rewinds: [u8; LEDGERS_PER_PARTITION_MAX],
+    /// A digest of those recoveries.
+    pub lineage: u64,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -28,7 +30,7 @@ impl FeedCursor {
     pub const NOW: FeedCursor = FeedCursor::both(Bookmark { next: Bookmark::END, gaps_end: 0 });
 
     const fn both(place: Bookmark) -> FeedCursor {
-        FeedCursor { changes: place, moves: place, rewinds: [0; _] }
+        FeedCursor { changes: place, moves: place, rewinds: [0; _], lineage: 0 }
     }
 }
 
@@ -48,19 +50,30 @@ impl Feed {
             Some(text) => text,
         };
         let (mut numbers, invalid) =
-            ([0; 5], || OpError::invalid("cursor", "must be `now` or an earlier page's `next`"));
+            ([0; 6], || OpError::invalid("cursor", "must be `now` or an earlier page's `next`"));
         for (at, part) in text.split('.').enumerate() {
             *numbers.get_mut(at).ok_or_else(invalid)? = part.parse().map_err(|_| invalid())?;
         }
         let bookmark = |at: usize| Bookmark { next: numbers[at], gaps_end: numbers[at + 2] };
-        Ok(FeedCursor { changes: bookmark(0), moves: bookmark(1), rewinds: numbers[4].to_le_bytes() })
+        Ok(FeedCursor {
+            changes: bookmark(0),
+            moves: bookmark(1),
+            rewinds: numbers[4].to_le_bytes(),
+            lineage: numbers[5],
+        })
     }
 }
 
-/// Up to five numbers with dots between them. Those at the end that are 0 are left out.
+/// Up to six numbers with dots between them. Those at the end that are 0 are left out.
 impl fmt::Display for FeedCursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let rest = [self.moves.next, self.changes.gaps_end, self.moves.gaps_end, u64::from_le_bytes(self.rewinds)];
+        let rest = [
+            self.moves.next,
+            self.changes.gaps_end,
+            self.moves.gaps_end,
+            u64::from_le_bytes(self.rewinds),
+            self.lineage,
+        ];
         let shown = rest.iter().rposition(|&number| number != 0).map_or(0, |last| last + 1);
         write!(f, "{}", self.changes.next)?;
         rest[..shown].iter().try_for_each(|number| write!(f, ".{number}"))

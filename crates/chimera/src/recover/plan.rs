@@ -46,8 +46,9 @@ pub struct Plan {
     pub unheard: BTreeSet<Identity>,
     pub units_off_sale: u64,
     pub units_closed: u64,
-    /// Those units as inventory files, from which the operator puts them back on sale.
-    pub lists: [Vec<u8>; 2],
+    /// Those units as inventory files, from which the operator puts them back on sale. The third has the taken units
+    /// that were closed already.
+    pub lists: [Vec<u8>; 3],
     /// The partitions whose rules are too old for a recovery to close units.
     pub unclosing: BTreeSet<PartitionId>,
     pub booked_twice: Vec<Lot>,
@@ -134,13 +135,13 @@ pub fn unit_count(lots: &[(PartitionId, Lot)]) -> u64 {
     lots.iter().map(|(_, lot)| lot.units.len() as u64).sum()
 }
 
-pub fn lists(network: &Network, ledger: LedgerId, audit: &Audit) -> Result<[Vec<u8>; 2]> {
+pub fn lists(network: &Network, ledger: LedgerId, audit: &Audit) -> Result<[Vec<u8>; 3]> {
     let write = |lots| write_inventory(network, &network.ledger(ledger).name, lots);
-    Ok([write(&audit.off_sale)?, write(&audit.closed)?])
+    Ok([write(&audit.off_sale)?, write(&audit.closed)?, write(&audit.closed_twice)?])
 }
 
-pub fn list_paths(plan: &Path) -> [PathBuf; 2] {
-    ["csv", "closed.csv"].map(|extension| plan.with_added_extension(extension))
+pub fn list_paths(plan: &Path) -> [PathBuf; 3] {
+    ["csv", "closed.csv", "closed-twice.csv"].map(|extension| plan.with_added_extension(extension))
 }
 
 pub fn names<'a>(sets: impl IntoIterator<Item = &'a Arc<ValidatorSet>>, is_one: impl Fn(&Identity) -> bool) -> String {

@@ -174,9 +174,9 @@ fn survey(runner: Runner, ledger: LedgerId, without: &[String]) -> Result<(Findi
 }
 
 pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result<()> {
-    let [list, closed] = list_paths(out);
+    let [list, closed, closed_twice] = list_paths(out);
     ensure!(
-        !(out.exists() || list.exists() || closed.exists()),
+        !(out.exists() || list.exists() || closed.exists() || closed_twice.exists()),
         "{} or a list of its units exists already",
         out.display()
     );
@@ -239,10 +239,12 @@ pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result
     }
     PlanFile { plan, approvals: BTreeMap::new() }.write(out, Existing::Refuse)?;
     println!(
-        "\nWrote {}. {} lists the units that it would withdraw, and {} those that it would close. Nothing is changed yet.",
+        "\nWrote {}. {} lists the units that it would withdraw, {} those that it would close, and {} any of \
+         those that are closed already. Nothing is changed yet.",
         out.display(),
         list.display(),
-        closed.display()
+        closed.display(),
+        closed_twice.display()
     );
     Ok(())
 }

@@ -440,6 +440,9 @@ impl Read {
                 if let Some(last) = page.moves.last().filter(|last| last.height > source.height) {
                     outcome = Source { ledger, height: last.height, ..source }.outcome(view.network);
                 }
+                if page.is_cursor_ahead {
+                    return Outcome::error(None, errors::behind());
+                }
                 if page.is_cursor_pruned || page.is_cursor_dropped {
                     let message = match page.is_cursor_dropped {
                         true => {

@@ -51,8 +51,8 @@ pub struct Public {
 pub enum Sequel {
     Nothing,
     Snapshot,
-    /// It is a recovery that may have lost blocks, and the book's records ended here.
-    Rewind(u64),
+    /// It is a recovery that may have lost blocks.
+    Rewind(crate::policy::rewinds::Cut),
     /// It is a solo block that changes some account's cap or suspension.
     Standings,
 }

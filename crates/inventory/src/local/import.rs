@@ -18,6 +18,8 @@ pub const PEER_HANDOVER_TAG: u8 = 3;
 pub const IMPORT_ITEMS_MAX: u32 = 8_192;
 pub const IMPORT_TRANSFER_BYTES_MAX: usize = 1 << 20;
 const ITEM_WORK: u64 = 12;
+/// One import sorts out no more, so that a faulty ledger can't make it slow.
+const TWIN_RUNS_MAX: usize = 1 << 15;
 
 /// Which of a block's batches and imports have their signatures verified. That is most of the cost of a small block.
 #[derive(Clone, Copy, PartialEq)]
@@ -160,9 +162,15 @@ impl Side {
         if !channel.is_open {
             self.welcome(import.source());
         }
+        let mut twins = 0;
         for mut item in import.transfers.into_iter().skip(known).flatten() {
             if rules.refuses_weak_keys() {
                 item.drop_weak_keys();
+            }
+            if let Item::Units(lot) = &mut item
+                && twins < TWIN_RUNS_MAX
+            {
+                twins += self.drop_twins(lot);
             }
             match item {
                 Item::Fence(fence) => self.on_fence(source, fence),

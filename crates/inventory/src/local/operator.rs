@@ -134,8 +134,11 @@ impl Local<'_> {
         }
     }
 
-    pub fn deliver(&mut self, to: PartitionId, item: Item, report: &mut Report) {
+    pub fn deliver(&mut self, to: PartitionId, mut item: Item, report: &mut Report) {
         if to == self.partition {
+            if let Item::Units(lot) = &mut item {
+                self.side.drop_twins(lot);
+            }
             return self.side.receive(item);
         }
         let count = match item {

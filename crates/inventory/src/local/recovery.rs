@@ -15,6 +15,7 @@ use crate::channels::introduction::Introduction;
 use crate::channels::{Item, Spread};
 use crate::local::amends::Amends;
 use crate::policy::mending::{Mending, Retelling};
+use crate::policy::rewinds::Cut;
 use crate::pools::change::Change;
 use crate::pools::picking::RANGES_MAX;
 use crate::records::format::{Answer, Head, Name, Role};
@@ -142,7 +143,7 @@ impl Side {
             self.withdraw_all(&repair.amends, &mut withdrawn);
             if self.summary.rules.recovery_dates_cursors() {
                 let kept = book.mark(&self.summary.book).ok_or("the last joint block is unknown")?;
-                Arc::make_mut(&mut self.summary.rewinds).push(kept.records.end);
+                Arc::make_mut(&mut self.summary.rewinds).push(Cut { end: kept.records.end, plan: recovery.plan });
             }
         }
         if self.summary.rules.recovery_records_withdrawals() {

@@ -4,9 +4,19 @@ use std::sync::Arc;
 
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::Hash;
 
-/// The end of the records at each of one side's recoveries that may have lost blocks, oldest first.
-pub type Rewinds = Arc<Vec<u64>>;
+/// A recovery that may have lost blocks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cut {
+    /// That of the records.
+    pub end: u64,
+    /// It tells two recoveries from one backup apart.
+    pub plan: Hash,
+}
+
+/// Those of one side, oldest first.
+pub type Rewinds = Arc<Vec<Cut>>;
 
 /// Those of every side. It comes last in its value, and takes no bytes if there are none, as under older rules.
 #[derive(Default)]

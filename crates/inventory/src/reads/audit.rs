@@ -27,6 +27,8 @@ pub struct Audit {
     pub off_sale: Vec<(PartitionId, Lot)>,
     /// The units that will be closed, since they are taken and can't be withdrawn, each with a partition that has it.
     pub closed: Vec<(PartitionId, Lot)>,
+    /// The same for those that are closed already. Reopening their whole pool won't open them either.
+    pub closed_twice: Vec<(PartitionId, Lot)>,
     /// Units that two partitions have booked.
     pub booked_twice: Vec<Lot>,
     /// The partitions whose rules are too old to close units. Their operator must do that.
@@ -203,10 +205,10 @@ impl Audit {
         transits
     }
 
-    /// Lists what the sides will close, apart from what the operator had closed.
+    /// Lists what the sides will close, and apart from that what is `closed` already.
     fn list_closures(
         &mut self,
-        (name, mut listed): (&str, Units),
+        (name, closed): (&str, Units),
         holdings: &[(PartitionId, &Holding)],
         twice: &Units,
         base: PartitionId,
@@ -216,11 +218,14 @@ impl Audit {
         let mut due = Vec::from_iter(taken.map(|&(at, holding)| (at, covering(holding.bound.clone()))));
         due.push((base, covering(twice.clone())));
         let runs: usize = due.iter().map(|(_, units)| units.runs().len()).sum();
-        if runs > 0 && runs + listed.runs().len() > CLOSED_RANGES.most {
+        if runs > 0 && runs + closed.runs().len() > CLOSED_RANGES.most {
             due.push((base, Units::every()));
         }
+        let mut listed = Units::default();
         for (partition, units) in due {
-            self.closed.extend(lot(name, units.without(&listed)).map(|lot| (partition, lot)));
+            let units = units.without(&listed);
+            self.closed.extend(lot(name, units.without(&closed)).map(|lot| (partition, lot)));
+            self.closed_twice.extend(lot(name, units.intersection(&closed)).map(|lot| (partition, lot)));
             add(&mut listed, &units);
         }
     }
@@ -233,6 +238,13 @@ impl Audit {
         base: PartitionId,
         doubtful: &BTreeSet<PartitionId>,
     ) {
+        // A copy that can't be removed stands, and any other goes.
+        let (mut kept, mut twice) = (Units::default(), Units::default());
+        for units in holdings.iter().map(|(_, holding)| &holding.bound).chain(&transit.arriving) {
+            add(&mut twice, &kept.intersection(units));
+            add(&mut kept, units);
+        }
+        self.booked_twice.extend(lot(name, twice.clone()));
         if holdings.iter().any(|(_, holding)| holding.retired) {
             // With nothing lost, a side that lacks the retirement is about to get it, or has pruned the pool.
             if doubtful.is_empty() {
@@ -252,12 +264,6 @@ impl Audit {
         }
         let issued =
             holdings.iter().find(|(at, _)| *at == base).map(|(_, holding)| holding.issued.clone()).unwrap_or_default();
-        // A copy that can't be removed stands, and any other goes.
-        let (mut kept, mut twice) = (Units::default(), Units::default());
-        for units in holdings.iter().map(|(_, holding)| &holding.bound).chain(&transit.arriving) {
-            add(&mut twice, &kept.intersection(units));
-            add(&mut kept, units);
-        }
         self.list_closures((name, closed), &holdings, &twice, base, doubtful);
         let all_bound = kept.clone();
         let mut listed = Units::default();
@@ -281,7 +287,6 @@ impl Audit {
                 false => repair.strike.extend(lot(name, closing.clone())),
             }
         }
-        self.booked_twice.extend(lot(name, twice));
         let vanished = issued.without(&kept).without(&transit.withdrawn);
         self.off_sale.extend(lot(name, vanished.without(&transit.forgotten).without(&listed)).map(|lot| (base, lot)));
         self.repair(base).revoke.extend(lot(name, vanished));

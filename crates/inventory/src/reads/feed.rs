@@ -7,6 +7,7 @@ use chimera_ops::{BookingState, Bookmark, Change, FeedCursor, Movement};
 use chimera_types::LedgerId;
 
 use crate::inventory::Inventory;
+use crate::policy::rewinds::Cut;
 use crate::reads::{PAGE_SCAN_MAX, View};
 use crate::records::Records;
 use crate::records::format::{Head, Ordinal, Pruned, Role, first_state};
@@ -36,6 +37,8 @@ pub struct FeedPage {
     pub is_cursor_pruned: bool,
     /// The cursor may have passed records that a recovery has dropped, and so would skip their successors. The page is empty.
     pub is_cursor_dropped: bool,
+    /// The cursor has come past more recoveries than this replica. The page is empty.
+    pub is_cursor_ahead: bool,
 }
 
 impl FeedPage {
@@ -46,6 +49,13 @@ impl FeedPage {
             self.is_cursor_pruned |= bookmark.gaps_end < pruned.end;
         }
     }
+}
+
+/// A digest of the first `count` recoveries.
+fn lineage(cuts: &[Cut], count: u8) -> u64 {
+    cuts.iter()
+        .take(count.into())
+        .fold(0, |all, cut| all ^ u64::from_le_bytes(std::array::from_fn(|at| cut.plan.0[at])))
 }
 
 /// Advances a bookmark toward `end`, for as long as `take` has room for another record. Returns whether some are left.
@@ -92,18 +102,24 @@ impl Inventory {
         let book = &self.book.state;
         page.face(start.changes, book.summary.v2.pruned);
         side.into_iter().for_each(|side| page.face(start.moves, side.state.summary.v2.pruned));
+        let (mut known, mut passed) = (0, 0);
         for (seen, track) in page.next.rewinds.iter_mut().zip(&self.sides) {
             let ends = &track.decided().summary.rewinds;
             let is_own = matches!(audience, Audience::Ledger(own) if own == track.state.ledger);
             // Only the operator may know where its own records ended.
-            let is_beyond = |&end: &Ordinal| {
+            let is_beyond = |&Cut { end, .. }: &Cut| {
                 (end + 1..Bookmark::END).contains(&start.changes.next)
                     || (is_own && (1..Bookmark::END).contains(&start.moves.next))
             };
             page.is_cursor_dropped |= ends.iter().skip(usize::from(*seen)).any(is_beyond);
-            *seen = u8::try_from(ends.len()).unwrap_or(u8::MAX).max(*seen);
+            page.is_cursor_ahead |= ends.len() < usize::from(*seen);
+            passed ^= lineage(ends, *seen);
+            *seen = u8::try_from(ends.len()).unwrap_or(u8::MAX);
+            known ^= lineage(ends, *seen);
         }
-        if page.is_cursor_pruned || page.is_cursor_dropped {
+        page.is_cursor_dropped |= passed != start.lineage && !page.is_cursor_ahead;
+        page.next.lineage = known;
+        if page.is_cursor_pruned || page.is_cursor_dropped || page.is_cursor_ahead {
             return page;
         }
         let records = (&book.records, committed.records.end, book.summary.v2.pruned);

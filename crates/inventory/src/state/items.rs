@@ -19,7 +19,8 @@ impl Side {
             Item::Units(lot) => {
                 let Some(pool) = self.pool_for(&lot.pool) else { return };
                 let pools = &mut self.pools;
-                // Only a ledger beyond its bound sends units that are here. Sorting them out could cost a pass over each pool.
+                // Twins are gone, so only a ledger beyond its bound sends units that are here. Sorting all those out could
+                // cost a pass over each pool.
                 if !(self.summary.rules.meters_work() && pools.present(pool).intersects(&lot.units)) {
                     let new = lot.units.without(&pools.present(pool).intersection(&lot.units));
                     pools.change(pool, Change::Arrive, &new);
@@ -62,6 +63,17 @@ impl Side {
 }
 
 impl Side {
+    /// Takes the units that are here already out of an arriving lot, and returns how many runs those were. Two partitions
+    /// have a unit that a recovery found booked twice.
+    pub fn drop_twins(&self, Lot { pool, units }: &mut Lot) -> usize {
+        let pool = self.pools.find(&PoolDigest::of(pool)).filter(|_| self.summary.rules.recovery_closes_taken_units());
+        let twins = pool.map(|pool| self.pools.present(pool).intersection(units)).unwrap_or_default();
+        if !twins.is_empty() {
+            *units = units.without(&twins);
+        }
+        twins.runs().len()
+    }
+
     /// Has a base chain know a pool that another partition has, and count these units as stocked.
     pub fn learn_of(&mut self, Lot { pool, units }: &Lot) {
         if self.partition == self.base

@@ -37,7 +37,7 @@ fn stock_a_season(world: &mut World) {
 }
 
 /// These partitions go back to a backup that was made between the two stories.
-fn rolled_back(lost: &[&str], before: impl Fn(&mut World), after: impl Fn(&mut World)) -> World {
+pub fn rolled_back(lost: &[&str], before: impl Fn(&mut World), after: impl Fn(&mut World)) -> World {
     let [mut backup, mut world] = [(); 2].map(|()| capped_world());
     for world in [&mut backup, &mut world] {
         before(world);

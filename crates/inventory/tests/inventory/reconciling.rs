@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use crate::amending::{closed, forgetting, on_rooms, recover};
 use crate::capping::{PARTITIONS, capped_world, restore_all};
 use crate::harness::*;
+use crate::mending::rolled_back;
 
 fn room(key: &str) -> Value {
     json!({"op": "book", "key": key, "legs": [{"ledger": "hotel", "pools": ["room"], "count": 1}]})
@@ -102,7 +103,10 @@ fn only_a_reopening_that_names_them_opens_the_units_that_a_recovery_has_closed()
         let mut world = capped_world();
         world.send(trip("held", 2));
         was_closed.then(|| world.send(whole("close", "before")));
-        recover(&mut world, &["hotel+rail"]);
+        let audit = recover(&mut world, &["hotel+rail"]);
+        let lists = [audit.closed, audit.closed_twice]
+            .map(|list| String::from_iter(list.iter().map(|(_, lot)| lot.units.to_string())));
+        assert_eq!(lists, if was_closed { ["", "0-1"] } else { ["0-1", ""] });
         world.send(amend("cancel", "undo", "held"));
         world.stock("hotel", "room", "2-3", "hotel+rail");
         restore_all(&mut world);
@@ -112,4 +116,37 @@ fn only_a_reopening_that_names_them_opens_the_units_that_a_recovery_has_closed()
         [whole("close", "more"), whole("reopen", "again")].into_iter().for_each(|op| _ = world.send(op));
         assert_eq!(closed(&mut world, "hotel+rail"), "0");
     }
+}
+
+/// The base chain has forgotten that its booking of room 50 was cancelled, and that `hotel+rail` has sold the room since.
+fn booked_twice() -> World {
+    let before = |world: &mut World| {
+        world.stock("hotel", "room", "50-59", "hotel");
+        world.send(room("first"));
+    };
+    rolled_back(&["hotel"], before, |world| {
+        world.send(with(amend("cancel", "undo", "first"), "partition", "hotel"));
+        world.send(move_rooms("out", 1, "hotel", "hotel+rail"));
+        ["a", "b", "c"].into_iter().for_each(|key| assert_eq!(world.send(trip(key, 7)).reason, None));
+    })
+}
+
+#[test]
+fn units_that_travel_with_the_twin_of_a_booked_one_arrive() {
+    let mut world = booked_twice();
+    recover(&mut world, &["hotel"]);
+    world.stock("hotel", "room", "51-59", "hotel");
+    world.send(with(amend("cancel", "undo", "first"), "partition", "hotel"));
+    assert_eq!(world.send(move_rooms("all", 10, "hotel", "hotel+rail")).reason, None);
+    assert_eq!(world.main().pool(HOTEL, "room"), ["51-59", "0-19,50", ""]);
+}
+
+#[test]
+fn a_unit_that_is_booked_twice_is_named_although_its_pool_is_retired() {
+    let mut world = booked_twice();
+    world.order(json!({"op": "retire", "key": "retire", "ledger": "hotel", "pools": ["room"]}));
+    assert_eq!(
+        recover(&mut world, &["hotel"]).booked_twice,
+        [Lot { pool: "room".into(), units: "50".parse().unwrap() }]
+    );
 }

@@ -14,13 +14,16 @@ fn book(world: &mut World, keys: &[&str]) -> FeedCursor {
 
 /// Any block of the hotel may be lost.
 fn recover(chain: &mut Chain) {
-    repair(chain, Repair { withdraw_all: true, ..Repair::default() });
+    repair_by(Hash::of("plan", &chain.time_ms), chain, Repair { withdraw_all: true, ..Repair::default() });
 }
 
 pub fn repair(chain: &mut Chain, repair: Repair) {
+    repair_by(Hash::of("plan", &chain.sets.latest(HOTEL).id), chain, repair);
+}
+
+fn repair_by(plan: Hash, chain: &mut Chain, repair: Repair) {
     let set = chain.sets.latest(HOTEL);
     let next_set = ValidatorSet { id: set.id.next(), ..ValidatorSet::clone(set) }.into();
-    let plan = Hash::of("plan", &set.id);
     let recovery = Recovery { ledger: HOTEL, parent: chain.tips[&HOTEL], plan, repair, next_set };
     let signature = NETWORK.scheme().sign(secret(110 + HOTEL), &recovery.digest(&NETWORK));
     chain.solo(HOTEL, vec![Approved { recovery, operator: secret(110 + HOTEL).identity(), signature }.entry()]);
@@ -49,6 +52,19 @@ fn a_cursor_that_has_passed_lost_changes_is_refused_and_any_other_goes_on() {
         };
         assert_eq!([beyond, kept, later, FeedCursor::NOW].map(read), [None, Some(2), Some(1), Some(0)]);
     }
+}
+
+#[test]
+fn a_cursor_from_after_a_recovery_that_was_itself_lost_skips_nothing() {
+    let [(mut world, _), (_, rival), (_, ahead)] = [0, 1, 2].map(|number: u64| {
+        let mut world = World::stocked();
+        world.main().time_ms += 1_000 * number;
+        (0..number.max(1)).for_each(|_| recover(world.main()));
+        let cursor = book(&mut world, &["new"]);
+        (world, cursor)
+    });
+    let [rival, ahead] = [rival, ahead].map(|cursor| world.main().app.feed(Audience::Account(ACCOUNT), cursor, 100));
+    assert!(rival.is_cursor_dropped && ahead.is_cursor_ahead);
 }
 
 #[test]
