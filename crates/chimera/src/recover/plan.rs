@@ -75,6 +75,7 @@ impl PlanFile {
         let is_sound = |part: &Part| {
             part.set.id.ledger == plan.ledger
                 && (part.loss == Loss::Nothing) == (Loss::of(&part.set, &part.witnesses, &[]) == Loss::Nothing)
+                && (part.anchor.missing.is_none() || part.loss == Loss::AnyBlock)
                 && part.anchor.ballot.sets == [part.set.id]
                 && part.anchor.next_set.as_ref().is_none_or(|next| *next == part.next_set && plan.is_preliminary)
                 && (!plan.is_preliminary || part.repair == Repair::default())
@@ -207,6 +208,11 @@ impl Plan {
                 "\n{name} keeps every block up to height {height}, of {time}. Those up to {} were decided.",
                 anchor.decided
             );
+            if let Some(height) = anchor.missing {
+                println!(
+                    "  It gives up decided blocks as far as height {height}, which no validator that answered has."
+                );
+            }
             println!("  Epoch {} ends, which takes a quorum of {}.", set.id.epoch, names([set], |_| true));
             if *next_set != renewed(set) {
                 println!("  The next has the validators of the unfinished change: {}.", names([next_set], |_| true));
