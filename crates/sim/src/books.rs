@@ -13,6 +13,9 @@ use crate::workload::{POOLS, RULED, pool_named, stock_of};
 use crate::world::World;
 use crate::{Path, Verdict, ensure};
 
+/// How many chunks of records a block looks through for one ledger's revocations of pools.
+const CHUNKS_PER_BLOCK: usize = 2;
+
 /// A ledger, a position in [`POOLS`], and a number.
 pub type Unit = (LedgerId, usize, u16);
 
@@ -47,7 +50,7 @@ struct Revocation {
     partition: PartitionId,
     height: Height,
     booking: String,
-    /// It may let this many more blocks pass: one for each revocation of a pool that its ledger has ordered before it.
+    /// It may let this many more blocks pass, which its ledger's earlier revocations of pools may take.
     ahead: usize,
 }
 
@@ -63,7 +66,7 @@ pub struct Books {
     history: BTreeMap<(PartitionId, Height), BTreeMap<String, Live>>,
     latest: BTreeMap<PartitionId, Height>,
     orders: Vec<Revocation>,
-    /// Where records span chunks, so that a pool's revocation can take two blocks. Later orders queue behind it.
+    /// Where a chunk of records was filled as the run grew old.
     pub old_partition: Option<PartitionId>,
     /// For each unit of a hold that has lapsed, the last solo block that may have freed it.
     lapsed: BTreeMap<(PartitionId, Unit), Height>,
@@ -79,6 +82,11 @@ impl Books {
     /// The height of the partition's last committed block.
     pub fn latest(&self, partition: PartitionId) -> Height {
         self.latest.get(&partition).copied().unwrap_or_default()
+    }
+
+    /// Age closes the open chunk of every partition, however few records it has.
+    pub fn whole_chunks(&self, partition: PartitionId) -> usize {
+        self.old_partition.map_or(0, |old| 1 + usize::from(old == partition))
     }
 
     /// Another account's booking is as good as none.
@@ -414,7 +422,7 @@ impl World {
             }
             Operation::Revoke(revoke) => {
                 let Draft { partition, height, .. } = *draft;
-                let ahead = if self.books.old_partition == Some(partition) { self.open_sweeps(ledger) } else { 0 };
+                let ahead = self.open_sweeps(ledger) * self.books.whole_chunks(partition) / CHUNKS_PER_BLOCK;
                 self.books.orders.extend(revoke.booking.map(|booking| Revocation {
                     partition,
                     height,

@@ -63,7 +63,7 @@ impl World {
                 for change in page.changes.into_iter().filter(|change| change.height == height) {
                     match change.reason.as_deref() {
                         Some(REASON) => known.swept.insert(change.booking),
-                        Some(_) if self.books.old_partition == Some(seat.partition) => {
+                        Some(_) if self.books.whole_chunks(seat.partition) > 0 => {
                             known.revoked_singly.insert(change.booking)
                         }
                         _ => false,
