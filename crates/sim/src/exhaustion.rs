@@ -16,6 +16,9 @@ use crate::{Path, Verdict, ensure};
 /// Beyond what the run has needed so far.
 const QUOTA_BYTES: u64 = 1 << 20;
 const BYTES_PER_EARLIER_BLOCK: u64 = 16 << 10;
+/// What a block may be charged beyond its size, and each entry whose proof must be checked.
+const BLOCK_CHARGE: u64 = 8 << 10;
+const PROOF_CHARGE: u64 = 10 << 10;
 /// Solo quorums are charged too, even in rounds that have no block.
 const QUORUMS_BYTES_MAX: u64 = QUOTA_BYTES / 2;
 /// What `docs/guarantees.md` promises, in quotas, for a partition of this many ledgers.
@@ -70,7 +73,7 @@ impl World {
                     *partition == seat.partition && links.iter().all(|link| link.set.ledger == side.set.ledger)
                 };
                 let blocks = BTreeMap::from_iter(known.chain(&self.plot.forks)).into_values().filter(is_solo);
-                let due: u64 = blocks.map(|block| BYTES_PER_EARLIER_BLOCK + block.size() as u64).sum();
+                let due: u64 = blocks.map(|block| self.charge_due_for(block)).sum();
                 ensure!(
                     side.solo_bytes <= due + QUORUMS_BYTES_MAX,
                     "P6: {seat:?} charges {} bytes for blocks of {due}",
@@ -80,6 +83,14 @@ impl World {
             }
         }
         Ok(most)
+    }
+
+    fn charge_due_for(&self, block: &Block) -> u64 {
+        let has_proof = |entry: &&Entry| match entry {
+            Entry::Application(bytes) => bytes.first() != Some(&chimera_ops::BATCH_TAG),
+            _ => matches!(entry, Entry::Handover(_)),
+        };
+        BLOCK_CHARGE + block.size() as u64 + PROOF_CHARGE * block.entries.iter().filter(has_proof).count() as u64
     }
 
     /// The quota stays as it is.
