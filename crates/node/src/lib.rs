@@ -15,6 +15,7 @@ mod duties;
 mod files;
 mod frames;
 mod handle;
+mod hearsay;
 mod hook;
 mod label;
 mod last_votes;
@@ -46,6 +47,7 @@ pub use files::{
     sync_path, write_file, write_key,
 };
 pub use handle::{Handle, REQUESTS_QUEUED_MAX, Refused};
+pub use hearsay::{Hearsay, Heeded};
 pub use hook::{Hook, Replica, SharedReplica};
 pub use node::{Node, Role, initialize, is_initialized};
 pub use old_handovers::Handovers;

@@ -5,7 +5,6 @@
 
 mod attendant;
 mod doubts;
-mod hearsay;
 mod inquiry;
 mod verdict;
 
@@ -14,11 +13,11 @@ use std::time::Duration;
 
 use chimera_node::particulars::Particulars;
 use chimera_node::roll::{Call, Presence, RollCall};
+use chimera_node::{Hearsay, Heeded};
 use chimera_types::{Identity, LedgerId, SetId};
 
 use self::attendant::{Attendant, LEADERS_PER_LEDGER, WATCH_INTERVAL_MS, attendance, seats};
 use self::doubts::{DOUBTFUL_ROLL_GAP_MS, Doubts};
-use self::hearsay::Hearsay;
 use self::inquiry::Inquirer;
 use self::verdict::{Answer, Verdict};
 use crate::router::{Roll, Statements};
@@ -71,6 +70,12 @@ fn members<'a>(context: &'a Context) -> impl Iterator<Item = Identity> + 'a {
 
 fn leaders(context: &Context) -> impl Iterator<Item = (LedgerId, Identity)> + use<> {
     context.replica.status().ledgers.into_iter().map(|side| (side.set.ledger, side.leader.identity))
+}
+
+fn heeded<'a>(context: &'a Context) -> Heeded<'a> {
+    let signers = &context.shared.authority.signers;
+    let signs_for = |ledger| signers.get(&None).or(signers.get(&Some(ledger))).is_some();
+    Heeded::of(context.replica.sets(), context.shared.identity(), signs_for)
 }
 
 /// A ledger is watched on its base chain, by its own validators and by gateways.
@@ -134,7 +139,7 @@ impl Roster {
         if Some(from) != context.shared.identity() {
             context.shared.health.note_answer();
         }
-        if presence.caller_has_twin && self.hearsay.on_word_of_twin(from, context) {
+        if presence.caller_has_twin && self.hearsay.on_word_of_twin(from, context.now_ms, &heeded(context)) {
             context.shared.health.note_twin();
         }
         let doubt_ms = round_trip_ms / 2;
@@ -256,7 +261,8 @@ impl Roster {
         }
         let alone = attendance(context.replica.sets().latest(ledger), |validator| Some(*validator) == me);
         self.findings.needs_others = alone.spare_weight < 0;
-        self.findings.is_unknown = self.hearsay.is_unknown(&self.heard, context);
+        let strangers = self.heard.iter().filter(|(_, answer)| !answer.presence.knows_caller).map(|(from, _)| *from);
+        self.findings.is_unknown = self.hearsay.is_unknown(strangers, &heeded(context));
 
         let of_leader = self.heard.get(&leader).map(|answer| &answer.presence);
         let quorate = of_leader.and_then(|presence| presence.attendance).filter(|counted| counted.spare_weight >= 0);
