@@ -70,6 +70,8 @@ pub struct Timing {
     pub quota_bytes: u64,
     /// The most bytes that a snapshot's lists take in one message or record. It must be the same too.
     pub list_bytes: usize,
+    /// What all other validators together may queue at a leader.
+    pub room_bytes: u64,
     /// All of the partition's validators in the genesis share one host, and so its cores and its disk.
     pub on_one_host: bool,
 }
@@ -111,6 +113,7 @@ impl Default for Timing {
             window: WINDOW,
             quota_bytes: chimera_types::QUOTA_BYTES,
             list_bytes: 7 << 20,
+            room_bytes: 128 << 20,
             on_one_host: false,
         }
     }

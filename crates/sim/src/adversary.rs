@@ -82,7 +82,13 @@ impl Adversary {
 impl World {
     /// Lets an adversary act on a message that it gets. Returns whether the replica gets it too.
     pub fn overhear(&mut self, seat: Seat, from: &Identity, message: &Message) -> bool {
-        match (self.processes[seat.process].adversary, message) {
+        let adversary = self.processes[seat.process].adversary;
+        if matches!((adversary, message), (Some(Adversary::Liar | Adversary::Saboteur), Message::Status(_)))
+            && self.dice.percent(20)
+        {
+            self.spread_a_rumour(seat, from);
+        }
+        match (adversary, message) {
             (Some(Adversary::Censor | Adversary::Merger), Message::Submit(_) | Message::Complain(_)) => return false,
             (Some(Adversary::Equivocator), Message::Proposal(proposal)) => self.vote_blindly(seat, proposal),
             (Some(Adversary::TimeBender), Message::Proposal(_)) if self.dice.percent(10) => {

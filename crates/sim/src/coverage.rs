@@ -92,6 +92,8 @@ paths! {
     RetiredPast,
     /// It did so for a gateway, with an extract that fits the false header.
     RetiredExtract,
+    /// It signed false state for a true block, and a validator without a disk was offered only that.
+    RetiredState,
     /// A leader overwrote the signature of a batch that a later one vouched for.
     SignatureOverwritten,
     /// A gateway's feed was found the same as a validator's.
@@ -100,6 +102,10 @@ paths! {
     ForgedExtractCaught,
     /// It caught one at leaving out its part or its outcomes.
     OmissionCaught,
+    /// A leader sent a gateway an extract with more records than a block can append.
+    InflatedExtract,
+    /// A validator told a process that its key is shared and not admitted.
+    FalseReport,
     /// A gateway restored its share of a validator's snapshot.
     ShareRestored,
     /// It emptied its disk, since a key was accepted again.
@@ -153,6 +159,10 @@ paths! {
     EntryBuried,
     /// A solo leader made a block with a verdict fail.
     VerdictDoomed,
+    /// One recorded the verdicts of many blocks one by one.
+    VerdictDripped,
+    /// Validators filled their room in a leader's queue, and a correct one's entry was still ordered.
+    QueueFilled,
     /// A leader ran a batch again that used up a block's budget, ahead of a new one of its account.
     CostlyReplay,
     /// A leader kept asking for snapshots, and recorded no verdict.
@@ -163,6 +173,8 @@ paths! {
     AccountFlood,
     /// That batch was in a block that was abandoned, and passed the backlog again.
     FloodOnFork,
+    /// A flood began while the last was still being ordered.
+    FloodsOverlap,
     /// A wholly Byzantine ledger certified large blocks without end.
     Exhaustion,
     /// A faulty leader proposed such blocks.

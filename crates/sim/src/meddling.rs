@@ -13,8 +13,9 @@ use crate::adversary::Adversary;
 use crate::ageing::BALLAST;
 use crate::cast::{ACCOUNTS, HOUSE, KEYS, ValidatorId};
 use crate::chains::Known;
+use crate::dripping::Dripper;
 use crate::scheming::Hoards;
-use crate::wire::{EVERYONE, Harm, Traffic};
+use crate::wire::{EVERYONE, Group, Harm, Traffic};
 use crate::world::{Input, MS, Micros, SECOND, Seat, World};
 use crate::{Path, Verdict, ensure};
 
@@ -24,6 +25,8 @@ const FLOOD_BATCHES: usize = 16;
 const FLOOD_COMMANDS: usize = 4;
 /// One block may be on its way when the victim's batch comes.
 const FLOOD_BATCHES_AHEAD_MAX: usize = 2;
+/// More than a block of three ledgers can append.
+const FEIGNED_RECORDS: u64 = 450_000;
 
 #[derive(Default)]
 pub struct Meddling {
@@ -35,7 +38,12 @@ pub struct Meddling {
     merges: BTreeMap<(PartitionId, Ballot), Hash>,
     merge_at: Micros,
     flood: Option<Flood>,
+    /// What the victim's gateway has offered of earlier floods.
+    offered: Vec<Entry>,
     pub hoards: Hoards,
+    pub dripper: Option<Dripper>,
+    /// The block whose extract has too many records.
+    pub inflated: Option<Hash>,
 }
 
 /// What the gateways of two accounts hand to each correct leader, the victim's last.
@@ -99,6 +107,26 @@ impl World {
         self.cast.adversaries.keys().copied().filter(|&id| leaders.contains(&self.cast.cards[id].identity)).collect()
     }
 
+    /// The adversaries that have one process, with each of their ledgers.
+    pub fn faulty_members(&self) -> Vec<(ValidatorId, LedgerId)> {
+        let single = self.cast.adversaries.iter().filter(|(_, kind)| **kind != Adversary::Twin);
+        let pairs = single.flat_map(|(&id, _)| self.cast.ledgers().map(move |ledger| (id, ledger)));
+        pairs.filter(|&(id, ledger)| self.chains.latest_weights(ledger)[id] > 0).collect()
+    }
+
+    /// A faulty leader shows a gateway a block whose short extract would have it append very many records.
+    pub fn withstand_an_inflated_extract(&mut self) -> Verdict {
+        let faulty = self.seats().filter(|seat| self.processes[seat.process].adversary.is_some());
+        let leaders = Vec::from_iter(faulty.filter_map(|seat| Some((seat, self.next_joint_block(seat)?))));
+        let Some((seat, (ballot, draft))) = self.dice.any(leaders) else { return Ok(()) };
+        let gateway = self.gateway_seat(seat.partition);
+        let Some(block) = self.forge_an_extract(gateway, draft, FEIGNED_RECORDS) else { return Ok(()) };
+        self.meddling.inflated = Some(block.header.hash());
+        self.propose_to(seat, 1 << gateway.process, &ballot, block);
+        self.coverage.reach(Path::InflatedExtract);
+        self.run_for(SECOND)
+    }
+
     /// Mergers that lead a healthy term merge over a solo block of their own making, again and again.
     pub fn merge_needlessly(&mut self) {
         let is_merger = |seat: &Seat| self.processes[seat.process].adversary == Some(Adversary::Merger);
@@ -131,13 +159,17 @@ impl World {
 
     /// The leader's own replica learns of the block as all others do.
     pub fn propose_to_all(&mut self, seat: Seat, ballot: &Ballot, block: Block) {
+        self.propose_to(seat, EVERYONE, ballot, block);
+    }
+
+    fn propose_to(&mut self, seat: Seat, to: Group, ballot: &Ballot, block: Block) {
         let (secret, block) = (self.processes[seat.process].secret, Arc::new(block));
         let (route, signature) =
             (Route { aggregators: vec![secret.identity()], ..Route::default() }, Signature([0; 64]));
         let mut proposal =
             Proposal { ballot: ballot.clone(), block, route, more: false, signature, quorums: Vec::new() };
         proposal.sign(&self.network, secret);
-        self.send_to_group(seat, EVERYONE, &Message::Proposal(Arc::new(proposal)));
+        self.send_to_group(seat, to, &Message::Proposal(Arc::new(proposal)));
     }
 
     fn propose_needless_blocks(&mut self, seat: Seat) -> Option<()> {
@@ -160,9 +192,21 @@ impl World {
         Some(())
     }
 
+    /// Each flood may meet the rest of the one before, and the third comes right behind it.
+    pub fn withstand_floods(&mut self, partition: PartitionId) -> Verdict {
+        for (is_cut_off, pause) in [(false, 2 * SECOND), (true, 0), (self.dice.percent(50), 2 * SECOND)] {
+            self.withstand_an_account(partition, is_cut_off)?;
+            self.run_for(pause)?;
+        }
+        if !self.meddling.offered.is_empty() && self.uncommitted(&self.meddling.offered).is_empty() {
+            self.coverage.reach(Path::AccountFlood);
+        }
+        Ok(())
+    }
+
     /// One account hands a correct leader many blocks' worth at once. Another's batch, sent just after, must pass them on the
     /// decided chain. If the leader `is_cut_off`, its blocks are abandoned, and the next is handed the same.
-    pub fn withstand_an_account(&mut self, partition: PartitionId, is_cut_off: bool) -> Verdict {
+    fn withstand_an_account(&mut self, partition: PartitionId, is_cut_off: bool) -> Verdict {
         let gateway = self.gateway_seat(partition);
         let status = self.host(gateway).replica.status();
         let is_leader = |card: &Card| card.identity == status.ledgers[0].leader.identity;
@@ -170,6 +214,7 @@ impl World {
         let signers = [ACCOUNTS[1], HOUSE].map(|name| self.signer_for(gateway, name));
         let (Some(process), [Some(mut flooder), Some(mut victim)]) = (leader, signers) else { return Ok(()) };
 
+        let backlog = self.uncommitted(&self.meddling.offered);
         let [costly, cheap] =
             [32, 1].map(|options| vec![self.hopeless_booking(partition, options); options.min(FLOOD_COMMANDS)]);
         let flood = Vec::from_iter((0..FLOOD_BATCHES).map(|_| self.seal_at(gateway, &mut flooder.1, &costly)));
@@ -196,25 +241,16 @@ impl World {
             victims.push(self.seal_at(gateway, &mut victim.1, &cheap));
         }
         self.meddling.flood = None;
-        self.judge_flood(&flood, &victims)?;
+        self.judge_flood(&flood, &victims, &backlog)?;
         // Few leaders order all of the flood. A gateway offers the rest to whoever leads now.
-        let rest = |world: &World| {
-            Vec::from_iter(flood.chunks(1).filter(|batch| world.committed_with(batch).is_none()).flatten().cloned())
-        };
-        self.offer(gateway, &rest(self))?;
-        self.run_for(2 * SECOND)?;
-        if rest(self).is_empty() {
-            self.coverage.reach(Path::AccountFlood);
-        }
-        // The next victim has the same gateway, and would wait behind what that still offers.
-        let deadline = self.now + 20 * SECOND;
-        while self.now < deadline
-            && !rest(self).is_empty()
-            && self.host(gateway).replica.status().oldest_pending.is_some()
-        {
-            self.run_for(SECOND / 2)?;
-        }
+        let rest = self.uncommitted(&flood);
+        self.offer(gateway, &rest)?;
+        self.meddling.offered.extend(rest);
         Ok(())
+    }
+
+    fn uncommitted(&self, batches: &[Entry]) -> Vec<Entry> {
+        batches.chunks(1).filter(|batch| self.committed_with(batch).is_none()).flatten().cloned().collect()
     }
 
     pub fn flood_a_new_leader(&mut self, seat: Seat) -> Option<()> {
@@ -261,13 +297,21 @@ impl World {
         blocks.min_by_key(|block| block.header.draft.height)
     }
 
-    /// The batch has passed the flood in the block that committed it, and in any abandoned one up to there.
-    fn judge_flood(&mut self, flood: &[Entry], victims: &[Entry]) -> Verdict {
+    /// The batch has passed the flood in the block that committed it, and in any abandoned one up to there. A sender's
+    /// entries keep their order, so the flood gets a turn for each batch of the gateway's `backlog` that goes first.
+    fn judge_flood(&mut self, flood: &[Entry], victims: &[Entry], backlog: &[Entry]) -> Verdict {
         let height = self.committed_with(victims).ok_or("P7: a batch never passed a flood")?.header.draft.height;
         let tries = Vec::from_iter(self.blocks_with(victims).filter(|known| known.block.header.draft.height <= height));
         for known in &tries {
             let ahead = count_held(flood, self.ancestors(&known.block));
-            ensure!(ahead <= FLOOD_BATCHES_AHEAD_MAX, "P7: a batch waited for {ahead} of another account's");
+            let own = count_held(backlog, self.ancestors(&known.block));
+            ensure!(
+                ahead <= FLOOD_BATCHES_AHEAD_MAX + own,
+                "P7: a batch waited for {ahead} of another account's, and {own} of its own gateway's"
+            );
+        }
+        if !backlog.is_empty() {
+            self.coverage.reach(Path::FloodsOverlap);
         }
         if self.blocks_with(victims).any(|known| known.deciders.is_empty()) {
             self.coverage.reach(Path::FloodOnFork);

@@ -16,6 +16,7 @@ use crate::cast::{Cast, KEYS, ValidatorId};
 use crate::decay::Contents;
 use crate::dice::Dice;
 use crate::reads::{Read, TokenRead};
+use crate::rumours::Rumours;
 use crate::world::{MS, Micros, Seat, World};
 use crate::{Path, Verdict, ensure};
 
@@ -75,6 +76,7 @@ pub struct Host {
     pub scrub_at: Micros,
     /// It drops records from memory, and reads them back from its pieces.
     pub reads_cold: bool,
+    pub rumours: Rumours,
     pub reads: Vec<Read>,
     pub token_reads: Vec<TokenRead>,
     /// What each ledger had decided when the replica restarted, until it is ready for clients again.
@@ -226,6 +228,7 @@ impl World {
             timer_at: None,
             scrub_at: 0,
             reads_cold,
+            rumours: Rumours::default(),
             reads: Vec::new(),
             token_reads: Vec::new(),
             backlog,

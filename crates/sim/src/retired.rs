@@ -25,6 +25,16 @@ impl World {
         let ballot =
             Ballot { term: 0, round: u32::from(self.network.ledgers_of(partition).len() > 1), sets: vec![set.id] };
         let statement = Statement { kind: Kind::TwoA, ballot, height, block: header.hash() };
+        self.sign_without(set, partition, statement, absent)
+    }
+
+    pub fn sign_without(
+        &self,
+        set: &Arc<ValidatorSet>,
+        partition: PartitionId,
+        statement: Statement,
+        absent: &Identity,
+    ) -> Option<Quorum> {
         let (committee, digest) =
             (Committee::new(Scheme::Simulated, vec![set.clone()]), statement.digest(&self.network, partition));
         let keys = KEYS.validators.iter().filter(|secret| secret.identity() != *absent);
@@ -92,7 +102,7 @@ impl World {
         let later = Draft { time_ms: draft.time_ms + 1, ..draft.clone() };
         let forged = [draft, later].into_iter().find_map(|draft| {
             let block = match is_gateway {
-                true => self.forge_an_extract(seat, draft)?,
+                true => self.forge_an_extract(seat, draft, 0)?,
                 false => Block { header: self.rehearse(seat, draft, &[])?, entries: Vec::new() },
             };
             (!self.chains.blocks.contains_key(&block.header.hash())).then_some(block)
@@ -105,8 +115,9 @@ impl World {
         self.coverage.reach(if is_gateway { Path::RetiredExtract } else { Path::RetiredPast });
     }
 
-    /// An empty block as a gateway would be sent it. The forger has kept every block, and executes those below it again.
-    fn forge_an_extract(&self, seat: Seat, draft: Draft) -> Option<Block> {
+    /// An empty block as a gateway would be sent it, with so many `feigned` records. The forger has kept every block, and
+    /// executes those below it again.
+    pub fn forge_an_extract(&self, seat: Seat, draft: Draft, feigned: u64) -> Option<Block> {
         let (mut below, mut frontier) = (BTreeMap::new(), draft.links.clone());
         while let Some(Link { parent, .. }) = frontier.pop() {
             if parent != self.network.origin(seat.partition) {
@@ -117,6 +128,7 @@ impl World {
         }
         let mut forger = Inventory::new(self.network.clone(), seat.partition, self.inventory_config([0; 16], None));
         below.values().try_for_each(|block| forger.execute(&block.header.draft, &block.entries).map(drop)).ok()?;
+        forger.feign_records(feigned);
         let header = Header { results: forger.execute(&draft, &[]).ok()?.results, draft };
         let keys: Vec<_> = self.keys_of(seat.process, seat.partition).iter().map(|(_, key)| key.identity()).collect();
         Some(Block { entries: vec![Entry::Extract(forger.extract(&header.hash(), &keys)?)], header })

@@ -131,7 +131,7 @@ impl World {
         Ok(())
     }
 
-    fn propose_with(&mut self, seat: Seat, ballot: &Ballot, draft: Draft, entries: Vec<Entry>) -> Option<Hash> {
+    pub fn propose_with(&mut self, seat: Seat, ballot: &Ballot, draft: Draft, entries: Vec<Entry>) -> Option<Hash> {
         let body = body_digest(&Vec::from_iter(entries.iter().map(Entry::hash)));
         let header = self.rehearse(seat, Draft { body, ..draft }, &entries)?;
         let hash = header.hash();

@@ -9,8 +9,9 @@ use chimera_types::{Application, CLOCK_TOLERANCE_MS, Height, LedgerId, Partition
 
 use crate::books::units_of;
 use crate::clients::Order;
+use crate::stuffing::SMALL_ROOM_BYTES;
 use crate::theme::Theme;
-use crate::wire::{Traffic, group};
+use crate::wire::{Group, Traffic, group};
 use crate::workload::{POOLS, pool_named};
 use crate::world::{MS, Micros, SECOND, Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -52,6 +53,7 @@ impl World {
             if self.dice.percent(40) {
                 self.withstand_decay()?;
             }
+            self.withstand_tricks()?;
         }
         if self.read_cold.load(Relaxed) {
             self.coverage.reach(Path::ColdRead);
@@ -66,7 +68,7 @@ impl World {
         self.withstand_schemers()?;
         let partition = self.any_partition();
         if self.dice.percent(15) {
-            [false, true].into_iter().try_for_each(|is_cut_off| self.withstand_an_account(partition, is_cut_off))?;
+            self.withstand_floods(partition)?;
         }
         if !self.faulty_leaders().is_empty() {
             for partition in self.network.partitions() {
@@ -80,6 +82,23 @@ impl World {
                 let is_overdue = |&partition: &_| world.gateway(partition).due_ms().is_some_and(|ms| ms <= due_ms);
                 world.network.partitions().find(is_overdue).map_or(Ok(()), |at| Err(format!("one lives on in {at}")))
             })?;
+        }
+        Ok(())
+    }
+
+    /// These need so much to come together that chance would hardly ever bring them.
+    fn withstand_tricks(&mut self) -> Verdict {
+        if self.timing.room_bytes == SMALL_ROOM_BYTES {
+            self.withstand_a_full_queue()?;
+        }
+        if self.dice.percent(50) {
+            self.withstand_an_inflated_extract()?;
+        }
+        if self.cast.rogue.is_none() {
+            self.withstand_a_drip()?;
+        }
+        if self.cast.rogue.is_none() && self.dice.percent(60) {
+            self.withstand_false_state()?;
         }
         Ok(())
     }
@@ -227,12 +246,14 @@ impl World {
         self.dice.any(self.cast.ledgers().filter(|&ledger| self.cast.is_sound(ledger))).unwrap_or(0)
     }
 
-    fn darken_all_but(&mut self, ledger: LedgerId) {
+    pub fn darken_all_but(&mut self, ledger: LedgerId) {
+        self.isolate(self.needless_for(ledger), Traffic::All, Micros::MAX);
+    }
+
+    pub fn needless_for(&self, ledger: LedgerId) -> Group {
         let needed =
             |id| self.chains.has_served(id, ledger) || self.live_weights(ledger).any(|weights| weights[id] > 0);
-        let dark =
-            group((0..self.processes.len()).filter(|&id| self.processes[id].validator.is_some_and(|id| !needed(id))));
-        self.isolate(dark, Traffic::All, Micros::MAX);
+        group((0..self.processes.len()).filter(|&id| self.processes[id].validator.is_some_and(|id| !needed(id))))
     }
 
     fn bring_home(&mut self, ledger: LedgerId) -> Verdict {
@@ -295,7 +316,7 @@ impl World {
     }
 
     /// Every operation gets its answer, every replica catches up and votes again, and every unit is accounted for.
-    fn calm_down(&mut self) -> Verdict {
+    pub fn calm_down(&mut self) -> Verdict {
         let rogue = self.cast.rogue;
         let sound: Vec<_> = self.network.partitions().filter(|&partition| self.is_sound(partition)).collect();
         let promised = |order: &Order| {

@@ -109,6 +109,10 @@ impl World {
                 host.held.push_back((host.replica.disk_mut().ticket(), to, message));
             }
             Output::Executed { hash, block } => {
+                ensure!(
+                    self.meddling.inflated != Some(hash),
+                    "P7: {seat:?} has appended more records than a block can"
+                );
                 self.record_block(seat, hash, &block);
                 self.note_swept(seat, hash);
             }
@@ -145,7 +149,8 @@ impl World {
             Output::Noted(Note::BadExtract(validator, problem)) => self.judge_bad_extract(&validator, &problem)?,
             Output::Noted(note) => self.take_note(seat, note)?,
             Output::Changed => self.notice_membership(seat)?,
-            Output::Dropped(_) | Output::ReadsFresh | Output::RollCall { .. } => {}
+            Output::RollCall { from, .. } => self.hear_a_rumour(seat, from)?,
+            Output::Dropped(_) | Output::ReadsFresh => {}
         }
         Ok(())
     }
@@ -205,8 +210,10 @@ impl World {
     }
 
     fn emit(&mut self, seat: Seat, to: &[Identity], message: Message) -> Verdict {
+        let Some(message) = self.muffle(seat, message) else { return Ok(()) };
         match (self.processes[seat.process].adversary, &message) {
             (Some(adversary), _) => {
+                let message = self.false_state_for(seat, to, &message).unwrap_or(message);
                 self.misbehave(adversary, seat, to, message);
                 return Ok(());
             }
@@ -221,6 +228,7 @@ impl World {
                 self.chains.check_relayed(&quorum.statement)?;
             }
             (None, Message::Fetch { .. }) if !to.is_empty() => self.forge_a_past(seat, to),
+            (None, Message::FetchPiece(piece)) => self.check_wanted_piece(seat, *piece)?,
             (None, _) => {}
         }
         self.check_disclosure(seat, to, &message)?;

@@ -22,6 +22,8 @@ use crate::pulling::Pulls;
 use crate::restarts::Restarts;
 use crate::rules::Rules;
 use crate::sabotage::Plot;
+use crate::stuffing::SMALL_ROOM_BYTES;
+use crate::succession::FalseState;
 use crate::suppliers::Sweep;
 use crate::theme::Theme;
 use crate::wire::Wire;
@@ -82,6 +84,7 @@ pub struct World {
     pub plot: Plot,
     pub meddling: Meddling,
     pub exhaustion: Option<Exhaustion>,
+    pub false_state: Option<FalseState>,
     pub clients: Clients,
     pub chains: Chains,
     pub books: Books,
@@ -110,6 +113,7 @@ impl World {
                 block_interval: Duration::from_millis(dice.pick(&[2, 10, 25])),
                 window: dice.pick(&[4, 4, 6, 6, 8, 16]),
                 list_bytes: if has_small_limits { 512 } else { Timing::default().list_bytes },
+                room_bytes: if dice.percent(30) { SMALL_ROOM_BYTES } else { Timing::default().room_bytes },
                 ..Timing::default()
             },
             snapshot_work: dice.pick(&[1_500, 5_000, 20_000, if theme == Theme::Age { 5_000 } else { u64::MAX }]),
@@ -123,6 +127,7 @@ impl World {
             plot: Plot::draw(&mut dice, theme),
             meddling: Meddling::default(),
             exhaustion: None,
+            false_state: None,
             clients: Clients::default(),
             chains: Chains::new(&cast),
             books: Books::default(),

@@ -273,7 +273,7 @@ impl Mempool {
                 born_at,
             });
         }
-        self.queue.make_room(&around.cx.members.everyone().committee);
+        self.queue.make_room(&around.cx.members.everyone().committee, around.cx.config.timing.room_bytes);
     }
 
     /// Whether a validator that won't lead soon should take a submitter's entry all the same.

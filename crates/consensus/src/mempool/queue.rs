@@ -208,8 +208,9 @@ impl Queue {
 
     /// Brings what validators have sent within their room. One gives up the newest entries of its longest lane, since it may
     /// only have passed on an account's flood.
-    pub fn make_room(&mut self, committee: &Committee) -> Option<()> {
-        while let Some(validator) = self.room.evictee(committee, |one| self.usage_of(&Submitter::Validator(one))) {
+    pub fn make_room(&mut self, committee: &Committee, bytes: u64) -> Option<()> {
+        while let Some(validator) = self.room.evictee(committee, bytes, |one| self.usage_of(&Submitter::Validator(one)))
+        {
             let own = (validator, None)..=(validator, Some(LedgerId::MAX));
             let lanes = self.flows.values().flat_map(|flow| flow.lanes.range(own.clone()));
             let (_, longest) = lanes.max_by_key(|(_, lane)| lane.usage.room())?;

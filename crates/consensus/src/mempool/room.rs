@@ -10,7 +10,6 @@ use chimera_types::{Committee, Identity, Member};
 
 use super::{QUEUED_MAX, Usage};
 
-const ROOM_BYTES: u64 = 2 * QUEUED_MAX.bytes as u64;
 /// What keeping an entry takes besides its bytes.
 const ENTRY_BYTES: usize = QUEUED_MAX.bytes / QUEUED_MAX.count;
 
@@ -28,13 +27,13 @@ pub(super) struct Room {
 }
 
 impl Room {
-    /// Who must give an entry up, if there are too many. Nobody does while it `holds` no more than its weight's part.
-    pub fn evictee(&self, committee: &Committee, holds: impl Fn(Identity) -> Usage) -> Option<Identity> {
-        if self.usage.room() <= ROOM_BYTES {
+    /// Who must give an entry up, if they take more `bytes`. Nobody does while it `holds` no more than its weight's part.
+    pub fn evictee(&self, committee: &Committee, bytes: u64, holds: impl Fn(Identity) -> Usage) -> Option<Identity> {
+        if self.usage.room() <= bytes {
             return None;
         }
         let part_of = |member: &Member| -> u64 {
-            let per_ledger = ROOM_BYTES / committee.sets().len() as u64;
+            let per_ledger = bytes / committee.sets().len() as u64;
             let weights = member.weights.iter().zip(committee.totals());
             weights.map(|(&weight, total)| per_ledger * u64::from(weight) / total).sum()
         };

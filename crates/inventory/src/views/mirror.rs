@@ -75,6 +75,12 @@ impl Inventory {
             .any(|mirror| mirror.gaps.iter().any(|author| self.is_entitled(&mirror.keys_of(author), author)))
     }
 
+    /// For tests, which play a faulty leader. The next extract says that its block has appended this many more records.
+    pub fn feign_records(&mut self, count: Ordinal) {
+        let book = &mut self.book.state;
+        book.mirror_records(&[], book.records.len() + count);
+    }
+
     pub(crate) fn apply_extract(&mut self, header: &Header, bytes: &[u8]) -> Result<Applied, String> {
         let extract = borsh::from_slice(bytes).or(Err(MALFORMED))?;
         let result = self.mirror_block(header, extract);
