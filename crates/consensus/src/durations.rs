@@ -224,8 +224,10 @@ pub const FEED_PATIENCE: Duration = ms(150);
 pub const IN_TOUCH_FOR: Duration = ms(5_000);
 /// How long a peer has to answer a fetch.
 pub const FETCH_TIMEOUT: Duration = ms(750);
-/// What the size of an answer can add to that, and to the waits for headers and lost blocks, on a narrow link.
+/// What the size of an answer can add to that, and to the waits for headers and lost blocks, while none of it arrives.
 pub const TRANSFER_MAX: Duration = ms(24_000);
+/// How long a wait that was prolonged for an arriving answer outlasts that. It covers the gap between two messages.
+pub const ARRIVAL_GAP: Duration = ms(500);
 /// The least and the most time for which a replica stays with one source, however well that answers.
 pub const SOURCE_TURN: [Duration; 2] = [ms(1_500), ms(10_000)];
 /// The pause after an answer that didn't help.

@@ -3,6 +3,7 @@
 
 mod recovery;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -196,6 +197,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.set_clock(now);
         self.schedule.want_tick();
         contacts!(self).on_broken(peer);
+    }
+
+    /// Names the peers of whose next message only a part has come. A driver should do so several times a second.
+    pub fn set_arriving(&mut self, peers: BTreeSet<Identity>) {
+        self.detector.set_arriving(peers);
     }
 
     /// Whether the inputs since the last tick call for another. If not, the deadline that it left still holds, and a
@@ -477,7 +483,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether a ledger has decided more than this replica has executed, and some validator of it is in touch.
     pub fn lags(&self, ledger: LedgerId) -> bool {
-        let is_heard = |peer: &Validator| self.detector.heard_within(&self.cx, &peer.card.identity, IN_TOUCH_FOR);
+        let is_heard = |Validator { card, .. }: &Validator| {
+            self.detector.heard_within(&self.cx, &card.identity, IN_TOUCH_FOR)
+                || self.detector.is_arriving(&card.identity)
+        };
         !facts!(self).has_caught_up(ledger) && self.sets().latest(ledger).validators.iter().any(is_heard)
     }
 

@@ -5,6 +5,7 @@ mod archive;
 mod claims;
 mod fetcher;
 mod inquiry;
+mod leeway;
 mod manifest;
 mod outlines;
 mod parked;

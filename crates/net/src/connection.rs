@@ -44,6 +44,10 @@ pub(crate) struct Connection {
     /// When the connection breaks unless it has moved on.
     pub deadline: Option<Time>,
     pub last_used: Time,
+    /// When bytes last came on the stream.
+    heard_at: Time,
+    /// The stream's last bytes have ended no record. The decoder sees none until their TLS record is whole.
+    is_mid_record: bool,
     /// Whether the socket may have more to read. Readiness is reported only when it changes.
     pub readable: bool,
     pub hung_up: bool,
@@ -89,6 +93,8 @@ impl Connection {
             greeting: None,
             deadline: Some(now + HANDSHAKE_TIME_MAX),
             last_used: now,
+            heard_at: now,
+            is_mid_record: false,
             readable: false,
             hung_up: false,
             is_far: false,
@@ -152,12 +158,17 @@ impl Connection {
         self.decoder.expected()
     }
 
+    /// Whether a frame has begun to arrive, and its sender hasn't fallen silent.
+    pub fn is_mid_frame(&self, now: Time) -> bool {
+        (self.is_mid_record || self.link.is_mid_frame()) && now < self.heard_at.max(self.link.heard_at()) + SILENCE_MAX
+    }
+
     pub fn has_unsent(&self) -> bool {
         self.session.wants_write() || !self.unfinished.is_empty()
     }
 
     /// Reads from the socket once. Records that precede an error are still added.
-    pub fn read(&mut self, buffer: &mut [u8], records: &mut Vec<Stamped>) -> io::Result<()> {
+    pub fn read(&mut self, buffer: &mut [u8], records: &mut Vec<Stamped>, now: Time) -> io::Result<()> {
         let count = match self.socket.read(buffer) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => count,
@@ -177,6 +188,9 @@ impl Connection {
                 self.decoder.feed(plain, records)?;
                 reader.consume(count);
             }
+        }
+        if count > 0 {
+            (self.heard_at, self.is_mid_record) = (now, records.is_empty() || self.expected().is_some());
         }
         Ok(())
     }

@@ -156,6 +156,17 @@ fn oversized_frames_end_the_connection() {
 }
 
 #[test]
+fn a_frame_counts_as_arriving_from_its_first_bytes_to_its_last() {
+    let mut host = Host::new(2);
+    let (mut raw, bytes) = (connect(&mut host, 1), frame(&[7; 1_000]));
+    raw.write_all(&bytes[..500]).unwrap();
+    run_until([&mut host], |[host]| host.endpoint.arriving() == [secret(1).identity()].into());
+    raw.write_all(&bytes[500..]).unwrap();
+    run_until([&mut host], |[host]| !host.events.is_empty());
+    assert!(host.endpoint.arriving().is_empty());
+}
+
+#[test]
 fn an_unknown_peers_large_frame_arrives_only_once_it_is_known() {
     let (mut unknown_peer, mut host) = (Host::new(1), Host::new(2));
     unknown_peer.know(&host);

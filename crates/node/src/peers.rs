@@ -1,15 +1,18 @@
-//! Tells the transport who is known, and where to find them.
+//! Tells the transport who is known, and where to find them, and the replica whose messages are arriving.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use chimera_net::Endpoint;
 use chimera_types::{Identity, LedgerId, SetId, Sets, ValidatorSet};
 use parking_lot::Mutex;
 
 use crate::{Replica, Seed};
+
+const ARRIVALS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The newest set of each ledger that any of the process's partitions has verified. A partition that slept through a
 /// change of all its validators finds the new ones here.
@@ -35,6 +38,7 @@ impl NewestSets {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Peers {
     seeds: Vec<Seed>,
     sets: Vec<SetId>,
@@ -42,15 +46,20 @@ pub(crate) struct Peers {
     version: u64,
     addresses: BTreeMap<Identity, Vec<String>>,
     followers: Vec<Identity>,
+    arrivals_due: Duration,
 }
 
 impl Peers {
     pub fn new(seeds: Vec<Seed>) -> Peers {
-        Peers { seeds, sets: Vec::new(), version: 0, addresses: BTreeMap::new(), followers: Vec::new() }
+        Peers { seeds, ..Peers::default() }
     }
 
-    /// Follows the validator sets, and returns whether they have changed.
+    /// Follows the arrivals and the validator sets, and returns whether those sets have changed.
     pub fn update(&mut self, replica: &mut Replica, newest: &NewestSets, endpoint: &mut Endpoint) -> bool {
+        if replica.now().monotonic >= self.arrivals_due {
+            self.arrivals_due = replica.now().monotonic + ARRIVALS_INTERVAL;
+            replica.set_arriving(endpoint.arriving());
+        }
         let (sets, version) = (replica.sets(), newest.version.load(Relaxed));
         let changed = !sets.ledgers().iter().map(|&ledger| sets.latest(ledger).id).eq(self.sets.iter().copied());
         if !changed && version == self.version {

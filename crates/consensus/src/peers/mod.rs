@@ -9,7 +9,7 @@ mod stalls;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -71,6 +71,7 @@ struct Peer {
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     peers: BTreeMap<Identity, Peer>,
+    arriving: BTreeSet<Identity>,
     /// For a few peers: when each last answered a probe, and how much later than the round trip.
     samples: VecDeque<(Identity, Duration, Duration)>,
     /// Their lower median, which one slow or lying peer doesn't move.
@@ -341,6 +342,15 @@ impl FailureDetector {
     /// Whether a peer has answered a probe that was `sent` then or later, and is still connected.
     pub fn has_answered_probe(&self, peer: &Identity, sent: Duration) -> bool {
         self.peers.get(peer).is_some_and(|peer| !peer.broken && peer.answered_us >= sent.as_micros() as u64)
+    }
+
+    pub fn set_arriving(&mut self, peers: BTreeSet<Identity>) {
+        self.arriving = peers;
+    }
+
+    /// Whether a part of the peer's next message has come. That is no sign of life, since it can be drawn out at will.
+    pub fn is_arriving(&self, peer: &Identity) -> bool {
+        self.arriving.contains(peer)
     }
 
     fn revise_ambient_delay(&mut self, now: Duration) {

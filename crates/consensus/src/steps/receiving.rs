@@ -153,7 +153,7 @@ impl<D: Disk> Receiving<'_, D> {
         }
         storing!(self).with_storage(|storage, around| storage.take_lost_blocks(around, from, &blocks, &quorums));
         let is_awaited = self.fetcher.was_asked(&from);
-        if self.fetcher.take_answer(&from, self.cx.now.monotonic) || is_awaited {
+        if self.fetcher.take_answer(&from, blocks.is_empty(), self.cx.now.monotonic) || is_awaited {
             let arrival = self.executor.on_blocks(&surroundings!(self), from, blocks, quorums, settled_to);
             deciding!(self).on_quorums(from, &arrival.decisions);
             self.execute_wanted();

@@ -200,6 +200,9 @@ impl<D: Disk> Storage<D> {
     /// Ends a download that has stalled, is of no more use, or is whole. Returns it in the last case, to be installed.
     pub fn end_download(&mut self, around: &mut Surroundings) -> Option<Certified> {
         let now = around.cx.now.monotonic;
+        if self.wanted_pieces.prolong(now, |peer| around.detector.is_arriving(peer)) {
+            self.snapshots.note_progress(now);
+        }
         let late = self.wanted_pieces.expire(now, |peer, at| around.detector.has_answered_probe(peer, at));
         late.into_iter().for_each(|peer| around.fetcher.pass_over(peer));
         let manifest = &self.snapshots.downloading()?.manifest;

@@ -51,6 +51,7 @@ impl<D: Disk> Storage<D> {
     /// Asks for lost blocks, and reports when nothing is missing any more.
     pub fn advance_repair(&mut self, around: &mut Surroundings) {
         let now = around.cx.now.monotonic;
+        self.archive.prolong_repair(around.detector, now);
         if self.archive.is_repair_due(now) {
             // Otherwise one that never answers would be the last worth asking, and so the only one.
             self.archive.take_unanswered().into_iter().for_each(|peer| around.fetcher.pass_over(peer));

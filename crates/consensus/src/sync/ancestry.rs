@@ -90,6 +90,7 @@ impl Ancestry {
         self.traces.retain(|_, trace| trace.handover.is_some_and(is_ahead));
         for (&ledger, trace) in &mut self.traces {
             trace.next.take_if(|&mut (_, height)| height <= root || trace.blocks.len() >= TRACED_MAX);
+            trace.asked.iter_mut().for_each(|(_, until)| trace.inquiry.prolong(detector, now, until));
             let due = trace.wanted && trace.asked.is_none_or(|(_, until)| now >= until);
             if let Some((block, height)) = trace.next.filter(|_| due) {
                 let helper = trace.helper.take().filter(|_| now < trace.turn_ends_at);

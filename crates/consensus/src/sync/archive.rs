@@ -176,6 +176,10 @@ impl Archive {
         self.lost.contains_key(block)
     }
 
+    pub fn prolong_repair(&mut self, detector: &FailureDetector, now: Duration) {
+        self.inquiry.prolong(detector, now, &mut self.ask_at);
+    }
+
     pub fn is_repair_due(&self, now: Duration) -> bool {
         !self.lost.is_empty() && now >= self.ask_at
     }

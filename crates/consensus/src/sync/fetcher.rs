@@ -52,6 +52,8 @@ pub(crate) struct Fetcher {
     highest_fed: Option<(Height, Duration)>,
     /// An answer didn't help, so what is missing may fork below the blocks that were executed.
     from_root: bool,
+    /// It lacks a block that correct validators have decided, so some peer is sure to have an answer.
+    is_behind: bool,
     /// The feeders that have been asked since nothing was last missing.
     tried: Vec<Identity>,
     turn: u64,
@@ -139,7 +141,11 @@ impl Fetcher {
     }
 
     /// Whether a peer that sends blocks has been asked, now or earlier. Each question counts once.
-    pub fn take_answer(&mut self, peer: &Identity, now: Duration) -> bool {
+    pub fn take_answer(&mut self, peer: &Identity, is_empty: bool, now: Duration) -> bool {
+        // That peer is behind too, and its promptness says nothing of the link.
+        if is_empty && self.is_behind {
+            return self.take_question(peer);
+        }
         let before = self.next_at;
         let was_owed = self.inquiry.on_answer(peer, now, self.next_at.as_mut());
         if self.next_at > before {
@@ -158,6 +164,7 @@ impl Fetcher {
         let transferred_at = cx.now.monotonic + self.slice_transfer;
         (self.asked, self.is_sliced, self.silence_counts_from) = (Some(peer), true, Some(transferred_at));
         self.next_at = Some(transferred_at + answer_timeout(cx, detector));
+        self.inquiry.go_on_with(peer, cx.now.monotonic);
     }
 
     pub fn awaits_slice(&self, peer: &Identity) -> bool {
@@ -171,6 +178,7 @@ impl Fetcher {
         if let Some(peer) = self.asked.filter(|peer| silence_counts && detector.is_silent(cx, peer)) {
             self.give_up_on(&peer);
         }
+        self.next_at.iter_mut().for_each(|next_at| self.inquiry.prolong(detector, now, next_at));
         let awaits_feed = self.awaits_feed(cx, detector, wanted);
         now >= *self.next_at.get_or_insert(now + FETCH_GRACE + detector.ambient_delay()) && !awaits_feed
     }
@@ -213,6 +221,9 @@ impl Fetcher {
         }
         self.turn += 1;
         let is_wanted = |block: &Hash| wanted.iter().any(|(_, hash)| hash == block);
+        let lacks = |(_, decision): (_, &Option<Hash>)| decision.as_ref().is_some_and(is_wanted);
+        let mut sides = cx.ledgers().iter().zip(decisions);
+        self.is_behind = sides.clone().all(lacks) || sides.any(|side| cx.mine().contains(side.0) && lacks(side));
         if let Some(block) = self.target.filter(|target| self.helper.is_some() && is_wanted(target)) {
             return Aim { block, by_anchors: false };
         }
@@ -235,7 +246,8 @@ impl Fetcher {
         question: Question,
         is_absent: impl Fn(&Identity) -> bool,
     ) {
-        let unanswered = self.asked.is_some_and(|peer| !detector.heard_within(cx, &peer, FETCH_TIMEOUT));
+        let is_heard = |peer| detector.heard_within(cx, &peer, FETCH_TIMEOUT) || detector.is_arriving(&peer);
+        let unanswered = !self.asked.is_none_or(is_heard);
         // A validator that is retired or behind leaves out the parts for keys that were admitted later, and the follower
         // must then start afresh. So whoever answers first mustn't be the one that it starts from each time.
         let draws = cx.mirrors && question.root == 0;
@@ -249,6 +261,12 @@ impl Fetcher {
         let peer =
             self.helper.or(hint).or(feeder).or(speaker).unwrap_or_else(|| self.sources.next(cx, detector, is_absent));
         self.tried.extend(feeder.filter(|&feeder| feeder == peer));
+        if self.inquiry.is_answering(detector, &peer) {
+            detector.probe(cx, outbox, detector.overdue_at(cx, &peer).is_none().then_some(peer));
+            self.next_at = Some(cx.now.monotonic + FETCH_RETRY_DELAY);
+            self.helper = None;
+            return self.pass_over(peer);
+        }
         let executed = question.executed.filter(|_| !self.from_root && question.missing.is_some());
         // Many ask a feeder at once, so it is spared all that is decided. If the fork lies lower, the next peer is asked for that.
         let recent = question.executed.unwrap_or(question.decided).max(question.root);

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use chimera_types::{Hash, Identity};
 
-use crate::durations::{PIECE_REFUSAL_PAUSE, PIECE_TIMEOUT, TRANSFER_MAX};
+use super::leeway::Leeway;
+use crate::durations::{ARRIVAL_GAP, PIECE_REFUSAL_PAUSE, PIECE_TIMEOUT, TRANSFER_MAX};
 
 const IN_FLIGHT_MAX: usize = 8;
 
@@ -31,6 +32,7 @@ pub(crate) struct WantedPieces {
     /// How much longer than usual a piece may take, and how many fewer are asked for at once.
     transfer: Duration,
     withheld: usize,
+    leeway: Leeway,
     /// The last piece took longer than usual.
     was_slow: bool,
     /// Pieces take turns, so that those which nobody has can't hold up the rest.
@@ -102,6 +104,9 @@ impl WantedPieces {
 
     /// Returns whether the piece was wanted.
     pub fn receive(&mut self, hash: &Hash, from: &Identity, now: Duration) -> bool {
+        if let Some(question) = self.asked.get(hash).filter(|own| own.peer == *from) {
+            self.leeway.on_answer(now - question.at);
+        }
         let questions = [self.asked.remove(hash), self.overdue.remove(hash)].into_iter().flatten();
         let times = questions.filter(|own| own.peer == *from).map(|own| (own.at, own.at));
         if let Some((last, first)) = times.reduce(|(last, _), (_, first)| (last, first)) {
@@ -114,7 +119,7 @@ impl WantedPieces {
         self.first.remove(hash);
         let was_wanted = self.missing.remove(hash);
         if was_wanted && self.missing.is_empty() {
-            (self.transfer, self.withheld, self.overdue) = Default::default();
+            (self.transfer, self.withheld, self.leeway, self.overdue) = Default::default();
         }
         was_wanted
     }
@@ -129,7 +134,23 @@ impl WantedPieces {
         {
             self.asked.entry(hash).or_insert(question);
         }
-        self.asked.values_mut().filter(|own| !own.is_refused).for_each(|own| own.until = own.at + wait);
+        for own in self.asked.values_mut().filter(|own| !own.is_refused) {
+            own.until = (own.at + wait).max(own.until.min(now + ARRIVAL_GAP));
+        }
+    }
+
+    /// Keeps the questions open whose answers arrive, and returns whether there are any.
+    pub fn prolong(&mut self, now: Duration, is_arriving: impl Fn(&Identity) -> bool) -> bool {
+        let (mut is_any, mut given_up) = (false, Duration::ZERO);
+        for own in self.asked.values_mut().filter(|own| !own.is_refused && is_arriving(&own.peer)) {
+            if self.leeway.covers(now - own.at) {
+                (own.until, is_any) = (own.until.max(now + ARRIVAL_GAP), true);
+            } else if now >= own.until {
+                given_up = given_up.max(now - own.at);
+            }
+        }
+        self.leeway.on_repeat(given_up);
+        is_any
     }
 
     /// A peer lacks a piece. It answers in order, so that is the one which it was asked for first.
@@ -139,6 +160,7 @@ impl WantedPieces {
             (question.until, question.is_refused) = (now + PIECE_REFUSAL_PAUSE, true);
             // Otherwise those who withhold a rare piece could make the search for it ever slower.
             (self.transfer, self.withheld) = (self.transfer / 2, self.withheld.saturating_sub(1));
+            self.leeway = Leeway::default();
         }
     }
 

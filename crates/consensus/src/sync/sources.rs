@@ -55,7 +55,7 @@ impl Sources {
         if peers.is_empty() {
             // Not only this ledger's, or those that it shares with another would keep the rest from ever being asked.
             self.unhelpful.clear();
-            peers.extend(all.keys());
+            peers.extend(all.keys().filter(|peer| **peer != cx.me || all.len() == 1));
         }
         // A follower that starts afresh needs other sources than last time.
         let first = if cx.mirrors { cx.config.nonce.0[0] } else { cx.me.0[0] };

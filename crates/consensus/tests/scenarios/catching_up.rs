@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_consensus::{Message, Record, Repairs};
+use chimera_consensus::{Message, Record, Repairs, Timing};
 use chimera_types::{Block, Height};
 
 use crate::cluster::{A, Cluster, GATEWAY};
-use crate::fakes::{Command, Records};
+use crate::fakes::{Command, MemoryDisk, Records};
+use crate::shared_link::SharedLink;
 
 const MISSED_BYTES: usize = 24 << 20;
 
@@ -111,6 +112,60 @@ fn nor_with_copies_of_those_that_damage_has_taken() {
     assert_eq!(cluster.replica(2).repairs().blocks, 1);
     cluster.run(10_000);
     assert_eq!(cluster.replica(2).repairs(), Repairs::default());
+}
+
+/// Starts validator 2 behind the link, and returns whether it reaches the height within so many seconds.
+fn catches_up(cluster: &mut Cluster, link: SharedLink, goal: Height, seconds: usize) -> bool {
+    cluster.shared_link = Some(link);
+    cluster.start(2);
+    (0..seconds).any(|_| {
+        cluster.run(1_000);
+        cluster.replica(2).decided(A).0 >= goal
+    })
+}
+
+/// Answers as one does that is behind itself.
+fn know_nothing(message: &mut Message, _: Duration) -> Duration {
+    if matches!(message, Message::Blocks { .. }) {
+        *message = Message::Blocks { blocks: Vec::new(), quorums: Vec::new(), settled_to: 0 };
+    }
+    Duration::ZERO
+}
+
+#[test]
+fn blocks_are_fetched_over_a_link_on_which_one_answer_takes_over_a_minute() {
+    for (validators, has_stale_source) in [(4, false), (10, true)] {
+        let mut cluster = Cluster::base_chain(0..validators);
+        cluster.kill(2);
+        let goal = order_large_blocks(&mut cluster);
+        cluster.tampering = has_stale_source.then_some((3, know_nothing));
+        let seconds = 2 * MISSED_BYTES / 30_000;
+        assert!(catches_up(&mut cluster, SharedLink::new(2, 240), goal, seconds), "{validators} {has_stale_source}");
+    }
+}
+
+#[test]
+fn so_are_the_pieces_of_a_snapshot() {
+    let mut cluster = crate::disjoint();
+    (cluster.tape.snapshot_every, cluster.tape.piece_bytes) = (50, 2 << 20);
+    cluster.restart_with(Timing::default());
+    cluster.kill(2);
+    cluster.load(1_500, |_, _| {});
+    cluster.disks[2] = MemoryDisk::default();
+    // A snapshot has 20 pieces.
+    let (goal, seconds) = (cluster.replica(GATEWAY).decided(A).0, 40 * cluster.tape.piece_bytes / 30_000);
+    assert!(catches_up(&mut cluster, SharedLink::new(2, 240), goal, seconds) && cluster.restored.contains(&2));
+}
+
+#[test]
+fn sources_whose_bytes_only_trickle_are_soon_left() {
+    for slow in [[0, 1], [3, 4], [5, 6], [0, 5], [1, 4], [3, 6]] {
+        let mut cluster = Cluster::base_chain(0..7);
+        cluster.kill(2);
+        let (goal, mut link) = (order_large_blocks(&mut cluster), SharedLink::new(2, 50_000));
+        link.slow = slow.into();
+        assert!(catches_up(&mut cluster, link, goal, 20), "{slow:?}");
+    }
 }
 
 /// B's chain has 1 MB, and validator 8 has a link of 200 KB a second. Returns the longest wait of a bundle while B goes

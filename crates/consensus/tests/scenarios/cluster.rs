@@ -9,6 +9,7 @@ use chimera_types::testing::signed_by;
 use chimera_types::*;
 
 use crate::fakes::{self, ACCOUNT, Command, MemoryDisk, Tape};
+use crate::shared_link::SharedLink;
 
 pub const DELAY: Duration = Duration::from_millis(20);
 pub const A: LedgerId = 0;
@@ -39,6 +40,7 @@ pub struct Cluster {
     /// The link into this one carries so many bytes a millisecond, and is busy until then.
     pub narrow: Option<(usize, u32, Duration)>,
     pub narrow_bytes: usize,
+    pub shared_link: Option<SharedLink>,
     /// How far wall clocks are ahead.
     pub clock_errors_ms: BTreeMap<usize, i64>,
     pub notes: Vec<(usize, Note)>,
@@ -132,6 +134,7 @@ impl Cluster {
             tampering: None,
             narrow: None,
             narrow_bytes: 0,
+            shared_link: None,
             clock_errors_ms: BTreeMap::new(),
             notes: Vec::new(),
             restored: Vec::new(),
@@ -215,6 +218,11 @@ impl Cluster {
         if let Some(((_, tamper), message)) = self.tampering.filter(|(who, _)| *who == from).zip(message.as_mut()) {
             at += tamper(message, self.now);
         }
+        if let Some(link) = self.shared_link.as_mut().filter(|link| link.to == to && from != to)
+            && let Some(message) = message.take()
+        {
+            return link.push(from, message);
+        }
         if let Some((_, rate, busy_until)) = self.narrow.as_mut().filter(|(who, ..)| *who == to && from != to) {
             let bytes = borsh::object_length(&message).unwrap();
             at = at.max(*busy_until) + Duration::from_millis(bytes as u64) / *rate;
@@ -260,6 +268,7 @@ impl Cluster {
     pub fn run(&mut self, ms: u64) {
         for _ in 0..ms {
             self.now += Duration::from_millis(1);
+            self.advance_shared_link();
             let mut woken = BTreeSet::from([GATEWAY]);
             while let Some((_, from, to, message)) = self.wire.pop_front_if(|(at, ..)| *at <= self.now) {
                 if self.is_busy(to) {
@@ -290,6 +299,14 @@ impl Cluster {
                 }
             }
         }
+    }
+
+    fn advance_shared_link(&mut self) {
+        let Some(link) = &mut self.shared_link else { return };
+        let (to, whole) = (link.to, link.advance());
+        let arriving = link.senders().map(|from| self.secrets[from].identity()).collect();
+        self.replica(to).set_arriving(arriving);
+        whole.into_iter().for_each(|(from, message)| self.deliver_at(self.now, from, to, Some(message)));
     }
 
     fn is_busy(&self, index: usize) -> bool {

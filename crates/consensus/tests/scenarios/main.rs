@@ -16,6 +16,7 @@ mod partner;
 mod powers;
 mod relays;
 mod retired;
+mod shared_link;
 mod slow_blocks;
 mod snapshots;
 mod standbys;

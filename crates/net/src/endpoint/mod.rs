@@ -184,6 +184,12 @@ impl Endpoint {
         connection.is_some_and(|connection| connection.has_unsent() || connection.link.is_backlogged())
     }
 
+    /// The peers from whom a frame is on its way in.
+    pub fn arriving(&self) -> BTreeSet<Identity> {
+        let now = poller::now();
+        self.connections.values().filter(|one| one.is_mid_frame(now)).filter_map(|one| one.peer).collect()
+    }
+
     /// Makes a peer unknown again.
     pub fn forget(&mut self, identity: &Identity) {
         if let Some(peer) = self.peers.get_mut(identity) {

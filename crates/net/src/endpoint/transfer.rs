@@ -78,7 +78,7 @@ impl Endpoint {
     fn read_once(&mut self, token: Token, now: Time) -> io::Result<bool> {
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(false) };
         self.records.clear();
-        let outcome = connection.read(&mut self.read_buffer, &mut self.records);
+        let outcome = connection.read(&mut self.read_buffer, &mut self.records, now);
         connection.last_used = now;
         let opened = connection.open(&self.tls, &self.greeting)?;
         if connection.has_unsent() {

@@ -92,6 +92,7 @@ pub struct Link {
     owes_pong: bool,
     next_packet: u64,
     last_sent: Time,
+    heard_at: Time,
     /// What this side's socket can hold. Without one, nothing is sent in datagrams.
     buffer_bytes: Option<u32>,
     owes_jumbo_probe: bool,
@@ -128,6 +129,16 @@ impl Link {
     /// Whether no frame is under way in either direction.
     pub fn is_idle(&self) -> bool {
         self.sender.is_idle() && self.receiver.is_idle() && self.uncut.is_none() && self.records.is_empty()
+    }
+
+    /// Whether only some parts of a frame have come.
+    pub fn is_mid_frame(&self) -> bool {
+        !self.receiver.is_idle()
+    }
+
+    /// When the last packet came.
+    pub fn heard_at(&self) -> Time {
+        self.heard_at
     }
 
     /// Whether the last transmission left something for lack of window.
@@ -185,6 +196,7 @@ impl Link {
         if !self.arrivals.admit(number, arrived) {
             return Ok(());
         }
+        self.heard_at = arrived;
         while !chunks.is_empty() {
             match Chunk::deserialize(&mut chunks).map_err(|_| MALFORMED)? {
                 Chunk::Padding => {

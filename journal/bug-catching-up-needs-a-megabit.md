@@ -1,0 +1,22 @@
+# Catching up never ended on a link of under 1 Mbit/s
+
+**Found** by a model that tested gateways, with `narrow-link-gateway-never-catches-up`. [An earlier fix](bug-narrow-link-refetches-blocks.md) had only moved the limit.
+
+**How it showed.** A new gateway stood at one height for minutes while its link stayed full.
+
+**Cause.** A replica saw only whole messages, so it couldn't tell a peer that withholds an answer from one whose answer takes long. Its wait therefore had a limit, of 25 s. Where 2 MiB take longer,
+each question added a copy before the last had come. Peers were also asked again while they were still sending, and their old answers were taken for new ones. Once all had been passed over, a validator asked itself.
+
+**Fix.** The transport says from whom a frame is arriving. While the awaited answer does, the wait has no limit, and grows each time that another peer is tried (`sync/leeway.rs`).
+That holds for blocks, slices, headers, repairs and pieces. A peer that is still answering isn't asked for blocks again. No message has changed.
+
+**What failed.**
+
+- Any prompt answer ends the long wait, or slow peers could raise it without end while a block is sought that nobody has. Beside a stale source, that put nine copies of each answer on the link: height 25 of 98 after 42 minutes.
+  So an empty answer doesn't count while the replica lacks a block that correct validators have decided.
+- Smaller answers weren't built. One block or piece can have 2 MiB, and 0.2.0 can't read a new kind of question.
+
+**Cost.** Finding the link's speed still takes 5 to 12 MB of copies, once. Faulty peers that send their answers a byte at a time, and are asked in a row, cost about 1, 5, 20 and 65 s,
+and each further one twice the last. Those that send nothing cost what they did. A link must still carry more than the chain's own traffic.
+
+**Tests.** `blocks_are_fetched_over_a_link_on_which_one_answer_takes_over_a_minute` and the next two in the scenarios of `consensus`, and `a_frame_counts_as_arriving_from_its_first_bytes_to_its_last` in `net`.
