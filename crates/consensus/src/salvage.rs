@@ -35,6 +35,8 @@ pub struct Anchor {
     pub missing: Option<Height>,
     /// The block is an undecided handover to this set. Nothing can be built on it, so it is itself what is signed.
     pub next_set: Option<Arc<ValidatorSet>>,
+    /// The number of the rules that a base chain has forgotten consenting to, or 0. Only the plan can tell.
+    pub consent: u32,
     /// The ballot in whose name the handover is signed.
     pub ballot: Ballot,
     /// The highest polka and decision, for a signer that hasn't seen them.
@@ -141,7 +143,7 @@ pub(crate) fn anchor(facts: Facts, ledger: LedgerId) -> Result<Anchor, String> {
     let round = if cx.ledgers().len() > 1 { round.max(1) } else { 0 };
     let (ballot, time_ms) = (Ballot { term, round, sets: vec![set] }, node.draft().time_ms);
     let quorums = chain.highest_quorums(ledger).chain(chain.last_executed_decision(ledger)).cloned().collect();
-    Ok(Anchor { height, block, time_ms, decided: decided.0, missing, next_set, ballot, quorums })
+    Ok(Anchor { height, block, time_ms, decided: decided.0, missing, next_set, consent: 0, ballot, quorums })
 }
 
 /// The block of the plan's anchor, if that is this replica's too.
@@ -169,7 +171,8 @@ pub(crate) fn build(
     let (links, entry_hashes) = (Vec::from_iter(parent.child_link(ledger)), vec![entry.hash()]);
     let (partition, height, settled) = (facts.cx.config.partition, parent.height() + 1, parent.draft().settled);
     let mut draft = Draft { partition, height, links, time_ms: parent.draft().time_ms, settled, body: Hash::ZERO };
-    let rules = Rules::for_new_block(app.agreed_rules(&draft)).ok_or("this program lacks the chain's rules")?;
+    let rules = Rules::for_new_block(app.agreed_rules(&draft).max(planned.consent))
+        .ok_or("this program lacks the chain's rules")?;
     draft.body = rules.body_digest(&entry_hashes);
     let entries = vec![entry];
     let execution = app.execute(&draft, &entries)?;

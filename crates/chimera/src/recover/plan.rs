@@ -72,17 +72,19 @@ impl PlanFile {
         ensure!(plan.network == network.id(), "{} is for another network", path.display());
         let own = network.partitions().filter(|&partition| network.ledgers_of(partition).contains(&plan.ledger));
         let (own, named): (BTreeSet<_>, BTreeSet<_>) = (own.collect(), plan.parts.keys().copied().collect());
-        let is_sound = |part: &Part| {
+        let is_sound = |(&partition, part): (&PartitionId, &Part)| {
             part.set.id.ledger == plan.ledger
                 && (part.loss == Loss::Nothing) == (Loss::of(&part.set, &part.witnesses, &[]) == Loss::Nothing)
                 && (part.anchor.missing.is_none() || part.loss == Loss::AnyBlock)
+                && part.anchor.consent == part.repair.amends.consent
+                && (part.anchor.consent == 0 || partition == network.base_chain(plan.ledger))
                 && part.anchor.ballot.sets == [part.set.id]
                 && part.anchor.next_set.as_ref().is_none_or(|next| *next == part.next_set && plan.is_preliminary)
                 && (!plan.is_preliminary || part.repair == Repair::default())
         };
         let covers = if plan.is_preliminary { !named.is_empty() && named.is_subset(&own) } else { named == own };
         ensure!(
-            covers && !own.is_empty() && plan.parts.values().all(is_sound),
+            covers && !own.is_empty() && plan.parts.iter().all(is_sound),
             "{} doesn't cover its ledger's partitions",
             path.display()
         );
@@ -119,9 +121,9 @@ pub fn compare(
     network: &Network,
     base: PartitionId,
     parts: &BTreeMap<PartitionId, Part>,
-    sides: &BTreeMap<PartitionId, Census>,
+    sides: &mut BTreeMap<PartitionId, Census>,
 ) -> Result<Audit> {
-    for (&partition, side) in sides {
+    for (&partition, side) in &*sides {
         ensure!(
             side.peers().all(|peer| sides.contains_key(&peer)),
             "{} has a channel to a partition that directory.json beside the genesis lacks. Install the latest directory",
@@ -212,6 +214,9 @@ impl Plan {
                 println!(
                     "  It gives up decided blocks as far as height {height}, which no validator that answered has."
                 );
+            }
+            if anchor.consent > 0 {
+                println!("  It takes up rules {}, to which another partition has kept its consent.", anchor.consent);
             }
             println!("  Epoch {} ends, which takes a quorum of {}.", set.id.epoch, names([set], |_| true));
             if *next_set != renewed(set) {

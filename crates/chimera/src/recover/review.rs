@@ -36,7 +36,7 @@ pub fn ensure_repairs_are_due(runner: &Runner, plan: &Plan) -> Result<()> {
         };
         sides.insert(partition, runner.patiently(partition, census)?);
     }
-    let mut audit = compare(network, network.base_chain(ledger), &plan.parts, &sides)?;
+    let mut audit = compare(network, network.base_chain(ledger), &plan.parts, &mut sides)?;
     for (&partition, part) in &plan.parts {
         let (due, name) = (audit.repairs.remove(&partition).unwrap_or_default(), network.partition_name(partition));
         let is_due = essence(due, ledger) == essence(part.repair.clone(), ledger);

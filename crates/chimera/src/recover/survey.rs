@@ -160,9 +160,10 @@ fn audit(network: &Network, findings: Findings, base: PartitionId) -> Result<(BT
         parts.insert(partition, part);
         sides.insert(partition, census);
     }
-    let mut audit = compare(network, base, &parts, &sides)?;
+    let mut audit = compare(network, base, &parts, &mut sides)?;
     for (&partition, part) in &mut parts {
         part.repair = audit.repairs.remove(&partition).unwrap_or_default();
+        part.anchor.consent = part.repair.amends.consent;
         ensure!(
             encode(&(&part.repair, &part.next_set)).len() + APPROVAL_BYTES <= BLOCK_BYTES_MAX,
             "{} differs from the other partitions in more pools than one block can list",

@@ -22,6 +22,8 @@ const FULL_FORM_TAG: u8 = 2;
 pub struct Amends {
     /// On a base chain that has forgotten approving it, the network's last addition. The next must follow that.
     pub approved: Option<(PartitionId, Hash)>,
+    /// On a base chain that has forgotten consenting to them, the number of the rules that its recovery is made under.
+    pub consent: u32,
     /// On a base chain, the newest round of any cap in any partition.
     pub newest_round: Round,
     /// The same for [fences](crate::policy::fences).
@@ -71,6 +73,7 @@ impl Side {
         if is_base {
             let own = &mut self.summary.v2;
             own.approved = amends.approved.or(own.approved);
+            own.consent = own.consent.max(amends.consent);
             own.quotas.newest_round = own.quotas.newest_round.max(amends.newest_round);
             own.fences.skip_to(amends.last_fence);
         }
@@ -105,13 +108,24 @@ impl Side {
 
 impl BorshSerialize for Amends {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Amends { approved, newest_round, last_fence, policies, accounts, revocations, older, awaited, retelling } =
-            self;
+        let Amends {
+            approved,
+            consent,
+            newest_round,
+            last_fence,
+            policies,
+            accounts,
+            revocations,
+            older,
+            awaited,
+            retelling,
+        } = self;
         match self.is_short() {
             true => approved.serialize(writer),
             false => (
                 FULL_FORM_TAG,
                 approved,
+                consent,
                 newest_round,
                 last_fence,
                 policies,
@@ -132,8 +146,19 @@ impl BorshDeserialize for Amends {
         if tag != [FULL_FORM_TAG] {
             return Ok(Amends { approved: Option::deserialize_reader(&mut tag.chain(reader))?, ..Amends::default() });
         }
-        let (approved, newest_round, last_fence, policies, accounts, revocations, older, awaited, retelling) =
+        let (approved, consent, newest_round, last_fence, policies, accounts, revocations, older, awaited, retelling) =
             BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Amends { approved, newest_round, last_fence, policies, accounts, revocations, older, awaited, retelling })
+        Ok(Amends {
+            approved,
+            consent,
+            newest_round,
+            last_fence,
+            policies,
+            accounts,
+            revocations,
+            older,
+            awaited,
+            retelling,
+        })
     }
 }

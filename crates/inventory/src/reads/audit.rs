@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::{Lot, Units};
-use chimera_types::{BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, encode};
+use chimera_types::{BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, Rules, encode};
 
 use crate::channels::Item;
 use crate::inventory::Inventory;
@@ -59,11 +59,12 @@ fn lot(pool: &str, units: Units) -> Option<Lot> {
 /// `doubtful` are the partitions in which a lost block may have sold any unit, even one that is booked here.
 pub fn reconcile(
     network: &Network,
-    sides: &BTreeMap<PartitionId, Census>,
+    sides: &mut BTreeMap<PartitionId, Census>,
     base: PartitionId,
     doubtful: &BTreeSet<PartitionId>,
 ) -> Audit {
-    let policies = PolicyAudit::new(sides, base);
+    let consent = recall_consent(sides, base);
+    let (sides, policies) = (&*sides, PolicyAudit::new(sides, base));
     let listing = |names_all| {
         let mut audit = compare_units(sides, base, doubtful, policies.as_ref(), names_all);
         if audit.longest_list() > AMENDED_BYTES_MAX {
@@ -101,7 +102,15 @@ pub fn reconcile(
         sides.get(&base).is_some_and(|side| side.approved.is_none_or(|own| own != *last && own.0 <= last.0))
     };
     audit.repair(base).amends.approved = last.filter(is_forgotten);
+    audit.repair(base).amends.consent = consent.map_or(0, Rules::number);
     audit
+}
+
+/// Gives the base chain the rules that it has forgotten consenting to, if there are any, so that it is recovered under those.
+fn recall_consent(sides: &mut BTreeMap<PartitionId, Census>, base: PartitionId) -> Option<Rules> {
+    let newest = Rules::numbered(sides.values().map(|side| side.consent).max()?)?;
+    sides.get_mut(&base).filter(|own| own.rules < newest)?.rules = newest;
+    Some(newest)
 }
 
 fn compare_units(

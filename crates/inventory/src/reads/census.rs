@@ -22,6 +22,7 @@ pub struct Census {
     pub set: Arc<ValidatorSet>,
     /// Those of its next block.
     pub(super) rules: Rules,
+    pub(super) consent: u32,
     pub(super) time_ms: u64,
     pub(super) heard: Heard,
     pub(super) mending: Mending,
@@ -120,6 +121,7 @@ impl Inventory {
             Census {
                 set: side.summary.set.clone(),
                 rules,
+                consent: side.summary.v2.consent,
                 time_ms,
                 heard: side.summary.heard,
                 mending: side.summary.mending.clone(),

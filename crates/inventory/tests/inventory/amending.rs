@@ -14,11 +14,11 @@ use crate::rewinding::repair;
 
 pub fn audit(world: &mut World, doubtful: &[&str]) -> Audit {
     let doubtful = BTreeSet::from_iter(doubtful.iter().map(|name| world.chain(name).id));
-    let sides = BTreeMap::from(PARTITIONS.map(|name| {
+    let mut sides = BTreeMap::from(PARTITIONS.map(|name| {
         let chain = world.chain(name);
         (chain.id, chain.app.census(HOTEL, chain.tips[&HOTEL], &chain.sets).unwrap())
     }));
-    reconcile(&NETWORK, &sides, NETWORK.base_chain(HOTEL), &doubtful)
+    reconcile(&NETWORK, &mut sides, NETWORK.base_chain(HOTEL), &doubtful)
 }
 
 /// No partition hears from another yet.

@@ -158,3 +158,14 @@ fn retirements_take_nothing_off_sale_in_a_recovery_that_loses_nothing() {
     (0..PAGES).for_each(|number| _ = world.order(on_pools("retire", &format!("r{number}"), page(number))));
     assert_eq!(audit(&mut world, &[]).off_sale, []);
 }
+
+#[test]
+#[should_panic(expected = "revocations are left to the operator")]
+fn a_recovery_carries_out_more_revocations_than_a_block_can_list() {
+    let mut world = rolled_back(&[], |_| (), |_| ());
+    world.send(with(with(on_pools("stock", "page", page(0)), "units", "0-0"), "partition", "hotel+rail"));
+    for number in 0..100 {
+        assert_eq!(world.order(with(on_pools("revoke", &number.to_string(), page(0)), "reason", "flood")).reason, None);
+    }
+    assert_eq!(audit(&mut world, &["hotel+rail"]).unamended, 0, "revocations are left to the operator");
+}

@@ -5,7 +5,7 @@ use chimera_ops::{BookingState, Lot, Reason};
 use chimera_types::{Rules, encode};
 use serde_json::{Value, json};
 
-use crate::amending::{closed, forgetting, on_rooms, recover};
+use crate::amending::{audit, closed, forgetting, on_rooms, recover};
 use crate::capping::{PARTITIONS, capped_world, restore_all};
 use crate::harness::*;
 use crate::mending::rolled_back;
@@ -149,4 +149,32 @@ fn a_unit_that_is_booked_twice_is_named_although_its_pool_is_retired() {
         recover(&mut world, &["hotel"]).booked_twice,
         [Lot { pool: "room".into(), units: "50".parse().unwrap() }]
     );
+}
+
+/// A booking's cancellation and its room's next sale may be lost. Returns the reason why the room isn't sold again.
+fn resale_after_a_backup_under_rules_2(has_consented_since: bool) -> Option<Reason> {
+    let [mut backup, mut world] = [(); 2].map(|()| {
+        let mut world = World::stocked_under(Rules::V2);
+        world.stock("hotel", "room", "50-50", "hotel");
+        world.send(room("first"));
+        world
+    });
+    has_consented_since.then(|| world.send(json!({"op": "upgrade", "key": "upgrade", "ledger": "hotel", "rules": 3})));
+    std::mem::swap(world.chain("hotel"), backup.chain("hotel"));
+    let consent = audit(&mut world, &["hotel"]).repairs[&NETWORK.base_chain(HOTEL)].amends.consent;
+    world.chain("hotel").rules = Rules::for_new_block(consent).unwrap();
+    recover(&mut world, &["hotel"]);
+    world.send(with(amend("cancel", "undo", "first"), "partition", "hotel"));
+    world.send(room("again")).reason
+}
+
+#[test]
+fn a_base_chain_is_recovered_under_the_rules_that_it_forgot_consenting_to() {
+    assert_eq!(resale_after_a_backup_under_rules_2(true), Some(Reason::SoldOut));
+}
+
+#[test]
+#[should_panic(expected = "the room is sold again")]
+fn a_recovery_under_rules_2_closes_the_taken_units() {
+    assert_eq!(resale_after_a_backup_under_rules_2(false), Some(Reason::SoldOut), "the room is sold again");
 }

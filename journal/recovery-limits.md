@@ -1,0 +1,35 @@
+# The limits of a recovery that stay
+
+A model went through the manual's limits on 2027-01-08. These are arguments, and none of the rejected designs was built.
+
+## No protocol can lift these
+
+| Limit | Why |
+|---|---|
+| With too few witnesses, bookings and the operator's changes are lost, and their certificates still verify. | No disk has the blocks, and a certificate is checked offline. |
+| A witness that lies, or has an old copy of its disk, can hide a block. | The others then see exactly what they would if that block had never been decided. |
+| A quorum of keys must survive. | Verifiers follow the sets by their quorums. If the operator's key could stand in, its theft alone would fork the ledger. |
+| A block that only a gateway saw is lost. | An extract leaves out other parties' entries, so nobody can execute the block. |
+| No partition goes back beyond a change of validators that another has seen. | The second handover for that epoch is just what leaked keys of the old set would sign. A partner that accepted one would accept the other. |
+| Newcomers or leavers can't check the repairs amid a change. | They aren't sent the blocks of a set that lacks them. |
+| A read with a lost write's token gets `behind`. | It can't include that write, and an answer without it would break the promise on reads. |
+
+A token names only a height, so it passes once the recovered chain is as long. That is part of the first row.
+The planner's word on a partner's witnesses changes only the plan's text, since those keep no unit on sale.
+
+## Chains on rules 2
+
+Each flaw there needs an effect that 0.2.0 doesn't compute, and a partner or a gateway on 0.2.0 must reproduce the recovery's block.
+
+| Design | Why not |
+|---|---|
+| Make every recovery's block under rules 3. | It stops all bundles with a partner that hasn't upgraded, which was [a bug](bug-recovery-stops-old-partner.md), and takes away that partner's choice. It is done [where a consent survives](bug-recovery-forgets-consent.md). |
+| Put the operator's `close` into the recovery's block. | Rules 2 take that only on a base chain. It would mend that one flaw there, and none in shared partitions. |
+| Withhold every pool that has a taken unit. | Rules 2 never lift that. |
+
+`a_recovery_under_rules_2_closes_the_taken_units` in `inventory/tests/inventory/reconciling.rs` is expected to fail.
+
+## Lists that don't fit
+
+Over 1.5 MiB of differing accounts and revocations are counted, and left to the operator. That takes about 4,000 accounts with all their keys, or revocations of about 100,000 pools, counted once for each partition that lacks them. It had no attempt.
+`a_recovery_carries_out_more_revocations_than_a_block_can_list` in `inventory/tests/inventory/mending.rs` is expected to fail.
