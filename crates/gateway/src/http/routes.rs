@@ -1,6 +1,6 @@
 //! The routes. The OpenAPI document is generated from them.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -236,8 +236,24 @@ async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, Statu
 
 /// This document.
 #[utoipa::path(get, path = "/openapi.json", responses((status = 200, description = "The document", body = Object)))]
-async fn openapi() -> Json<serde_json::Value> {
-    let mut document = serde_json::json!(documented().into_openapi());
-    chimera_ops::constrain(&mut document["components"]["schemas"]);
-    Json(document)
+async fn openapi() -> impl IntoResponse {
+    // Anybody may ask, and making it holds a worker up for milliseconds.
+    static TEXT: LazyLock<String> = LazyLock::new(|| {
+        let mut document = serde_json::json!(documented().into_openapi());
+        chimera_ops::constrain(&mut document["components"]["schemas"]);
+        document.to_string()
+    });
+    ([(header::CONTENT_TYPE, "application/json")], TEXT.as_str())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_document_is_made_only_once() {
+        let fetch = async || openapi().await.into_response().into_body().collect().await.unwrap().to_bytes();
+        let (first, second) = (fetch().await, fetch().await);
+        assert_eq!(first.as_ptr(), second.as_ptr());
+    }
 }
