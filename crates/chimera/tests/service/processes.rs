@@ -1,6 +1,6 @@
 //! A process whose log, files or disk fail it, and one that is told to stop.
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Stdio;
 
@@ -118,7 +118,9 @@ fn sigterm_answers_what_was_accepted_and_turns_the_rest_away() {
     writeln!(stream, "{}", bundle("unread")).unwrap();
     site.signal("a", Signal::CONT);
     assert_eq!(answer(single).unwrap().0, 200);
-    let lines = BufReader::new(stream).lines().filter_map(|line| serde_json::from_str::<Value>(&line.unwrap()).ok());
+    let response = std::io::read_to_string(stream).unwrap();
+    assert!(!response.ends_with("\r\n0\r\n\r\n"), "a response that lacks answers looks complete");
+    let lines = response.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
     let outcomes: Vec<_> = lines.filter(Value::is_object).map(|line| json!([line["key"], line["status"]])).collect();
     assert_eq!(outcomes, [json!(["line", "committed"])]);
     assert!(site.await_exit(GATEWAY).success());

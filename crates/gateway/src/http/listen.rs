@@ -158,10 +158,10 @@ impl Listener {
             () = seat.asked_to_leave() => {}
         }
         connection.as_mut().graceful_shutdown();
-        connection.await?;
+        let ended = connection.await;
         // Closing a socket that has unread input resets it, and the client would lose the answers that it hasn't read.
         let _ = timeout(LINGER_MAX, tokio::io::copy(&mut returned.await?, &mut tokio::io::sink())).await;
-        Ok(())
+        ended
     }
 }
 

@@ -8,7 +8,7 @@ use axum::body::{Body, BodyDataStream};
 use bytes::Bytes;
 use chimera_ops::limits::OPERATION_BYTES_MAX;
 use futures_util::{FutureExt, StreamExt};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::api::Api;
@@ -31,6 +31,8 @@ const SLICE_BYTES_MAX: usize = 32 << 10;
 const ANSWER_BYTES: usize = 160;
 /// A client that takes no answer for this long loses its stream.
 const STALL_MAX: Duration = Duration::from_secs(60);
+/// The last line needs no ending of its own.
+const LAST_ENDING: Bytes = Bytes::from_static(b"\n");
 
 struct Stream {
     session: Session,
@@ -41,6 +43,19 @@ struct Stream {
     unsent: VecDeque<Vec<u8>>,
     unsent_bytes: usize,
     held: Held,
+    unwritten: watch::Sender<()>,
+}
+
+/// Tells its stream when the connection has let go of it.
+struct Slice {
+    bytes: Vec<u8>,
+    _unwritten: watch::Receiver<()>,
+}
+
+impl AsRef<[u8]> for Slice {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 /// Starts serving `input`, and returns the body of the response.
@@ -55,6 +70,7 @@ pub fn open(api: Arc<Api>, caller: Caller, input: Body, share_proofs: bool) -> B
         unrendered: Default::default(),
         unsent: VecDeque::new(),
         unsent_bytes: 0,
+        unwritten: watch::Sender::new(()),
     };
     let served = tokio::spawn(stream.run(shared, input.into_data_stream(), output));
     // A response that lacks answers must not look complete.
@@ -67,7 +83,8 @@ pub fn open(api: Arc<Api>, caller: Caller, input: Body, share_proofs: bool) -> B
 impl Stream {
     /// Returns whether every line was answered.
     async fn run(mut self, shared: Arc<Shared>, mut input: BodyDataStream, output: mpsc::Sender<Bytes>) -> bool {
-        let (mailbox, mut ended, mut taken_at) = (self.session.mailbox.clone(), false, Instant::now());
+        let (mailbox, mut taken_at) = (self.session.mailbox.clone(), Instant::now());
+        let (mut ended, mut is_cut_short) = (false, false);
         let mut watchdog = tokio::time::interval(STALL_MAX / 4);
         watchdog.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut drain = std::pin::pin!(shared.drain.begun());
@@ -92,12 +109,14 @@ impl Stream {
                 () = std::future::ready(()), if self.unrendered.len() > 0 => self.render_slice(),
                 () = std::future::ready(()), if has_room && !self.unparsed.is_empty() => {}
                 // A line that has only begun is left unanswered, like those that follow it.
-                () = &mut drain, if !ended => ended = true,
+                () = &mut drain, if !ended && self.unparsed.is_empty() => match input.next().now_or_never() {
+                    Some(None) => (self.unparsed, ended) = (LAST_ENDING, true),
+                    _ => (is_cut_short, ended) = (true, true),
+                },
                 chunk = input.next(), if has_room && !ended && self.unparsed.is_empty() => match chunk {
                     Some(Ok(chunk)) => self.unparsed = chunk,
                     Some(Err(_)) => return false,
-                    // The last line needs no ending.
-                    None => (self.unparsed, ended) = (Bytes::from_static(b"\n"), true),
+                    None => (self.unparsed, ended) = (LAST_ENDING, true),
                 },
                 () = output.closed() => return false,
                 _ = watchdog.tick() => if !idle && taken_at.elapsed() > STALL_MAX { return false },
@@ -112,7 +131,11 @@ impl Stream {
             mailbox.set_unsent(self.unsent_bytes);
             self.held.set(self.unsent_bytes + self.unparsed.len() + self.lines.held_bytes());
         }
-        true
+        if is_cut_short {
+            // The connection drops whatever it hasn't written when the response breaks.
+            let _ = tokio::time::timeout(STALL_MAX, self.unwritten.closed()).await;
+        }
+        !is_cut_short
     }
 
     /// Lets this connection write, and others run, before more is parsed or rendered.
@@ -152,6 +175,6 @@ impl Stream {
     fn take_slice(&mut self) -> Bytes {
         let slice = self.unsent.pop_front().unwrap_or_default();
         self.unsent_bytes -= slice.len();
-        self.held.attach(slice.into())
+        self.held.attach(Bytes::from_owner(Slice { bytes: slice, _unwritten: self.unwritten.subscribe() }))
     }
 }
