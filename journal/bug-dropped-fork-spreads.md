@@ -16,4 +16,4 @@ ledger that has signed two sets, and holding the proof back would leave that led
 
 **Cost.** None.
 
-**Tests.** The two that begin with `such_a_disk` in `consensus/tests/scenarios/disks.rs`. `a_disk_with_a_handover_that_a_recovery_forgot_ends_no_bundles` in `chimera/tests/service/recovery/mishaps.rs` is expected to fail.
+**Tests.** The two that begin with `such_a_disk` in `consensus/tests/scenarios/disks.rs`. `a_disk_with_a_handover_that_a_recovery_forgot_ends_no_bundles` in `chimera/tests/service/recovery/mishaps.rs` was expected to fail until [a later fix](bug-forgotten-handover-ends-bundles.md).

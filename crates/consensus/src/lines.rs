@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use chimera_types::{Hash, Identity, LedgerId, SetId, Sets};
+use chimera_types::{Hash, Identity, LedgerId, SetId, Sets, Statement};
 
 use crate::witnesses::is_quorum;
 use crate::{Message, disclosure};
@@ -60,8 +60,13 @@ impl Lines {
         self.0.contains_key(&(validator, ledger))
     }
 
-    fn differs(&self, validator: Identity, ledger: LedgerId) -> bool {
+    pub fn differs(&self, validator: Identity, ledger: LedgerId) -> bool {
         self.0.get(&(validator, ledger)) == Some(&Doubt::Differs)
+    }
+
+    /// Whether a statement that it shows may be of another chain, although the signatures are real here too.
+    pub fn is_foreign(&self, validator: Identity, statement: &Statement) -> bool {
+        statement.ballot.ledgers().all(|ledger| self.differs(validator, ledger))
     }
 
     /// Whether it shares no ledger's chain with this replica.

@@ -2,8 +2,8 @@
 //!
 //! A quorum's signers are places in the union of its ballot's sets, so replicas that took different sets can't read each
 //! other's joint quorums. Statuses show that two lines of handovers differ, and the peers compare them downward until
-//! one holds a *rival*: a second handover by the same old set. From then on no joint ballot gets a vote, and each joint
-//! quorum travels with the sets that make it readable.
+//! one holds a *rival*: a second handover by the same old set. From then on each joint quorum travels with the sets that make
+//! it readable, and no joint ballot gets a vote while a validator of another ledger is on the other line.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -199,6 +199,24 @@ impl Membership {
         !self.rivals.is_empty()
     }
 
+    /// The present validators who have taken the other set of a partner with rivals. That partner's own are owed nothing.
+    pub fn misled(&self) -> impl Iterator<Item = Identity> {
+        self.rivals.keys().flat_map(move |&disputed| {
+            let others = self.sets.ledgers().iter().filter(move |&&ledger| ledger != disputed);
+            let validators = others.flat_map(|&ledger| &self.sets.latest(ledger).validators);
+            validators.map(|v| v.card.identity).filter(move |&validator| self.lines.differs(validator, disputed))
+        })
+    }
+
+    /// Whether joint blocks would leave some validator unable to commit or prune.
+    pub fn is_split(&self) -> bool {
+        self.misled().next().is_some()
+    }
+
+    pub fn undisputed(&self) -> impl Iterator<Item = LedgerId> {
+        self.sets.ledgers().iter().copied().filter(|&ledger| !self.is_disputed(ledger))
+    }
+
     pub fn is_disputed(&self, ledger: LedgerId) -> bool {
         self.rivals.contains_key(&ledger)
     }
@@ -214,7 +232,13 @@ impl Membership {
     pub fn compare_lines(&self, peer: Identity, sides: &[SideStatus], outbox: &mut Outbox) {
         for side in sides.iter().filter(|_| self.sets.ledgers().len() > 1) {
             match self.rivals.get(&side.set.ledger) {
-                Some(_) if side.disputed => continue,
+                Some(rival) if side.disputed => {
+                    // The status of a later set doesn't tell which of the two the peer has taken.
+                    if !(self.sets.has_reached(side.set) || self.lines.differs(peer, side.set.ledger)) {
+                        outbox.send([peer], Message::FetchLine(rival.set.id));
+                    }
+                    continue;
+                }
                 Some(rival) => {
                     let both = self.sets.handover(rival.set.id).into_iter().chain([rival.clone()]);
                     outbox.send([peer], Message::Handovers(both.collect()));

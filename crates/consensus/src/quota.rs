@@ -147,7 +147,7 @@ impl Quota {
 
     /// Whether a ballot is joint although a ledger has signed rival sets, or has made this replica hold too much.
     pub fn shuns(&self, cx: &Context, ballot: &Ballot) -> bool {
-        ballot.sets.len() > 1 && (cx.members.has_rivals() || self.is_overdrawn())
+        ballot.sets.len() > 1 && (cx.members.is_split() || self.is_overdrawn())
     }
 
     /// Whether a ledger orders only essential entries while it is solo.

@@ -96,7 +96,7 @@ impl Report {
             Output::Noted(Note::RivalSets(ledger)) => {
                 error!(
                     ledger = name(*ledger),
-                    "a ledger signed two validator sets under one number: no more bundles here"
+                    "a ledger signed two validator sets under one number: no bundles here while its partners' validators differ on them"
                 );
             }
             Output::Noted(Note::Restricted(ledger)) => {

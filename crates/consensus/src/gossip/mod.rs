@@ -195,6 +195,8 @@ impl Gossip {
         if quiet && self.turn.is_multiple_of(SECOND_OPINION_TURNS) {
             peers.push(second_opinion(cx, self.turn / SECOND_OPINION_TURNS));
         }
+        // Either side may have restarted, and forgotten the split or left it.
+        peers.extend(cx.members.misled().nth(self.turn % cx.members.misled().count().max(1)));
         // A solo leader tells its partners, who may have been cut off and know nothing.
         if leads_solo {
             peers.extend(everyone.members().filter(|member| !detector.heard_within(cx, member, 2 * interval)));

@@ -50,11 +50,9 @@ impl TermQuorums {
         }
     }
 
-    /// The highest term that every ledger has voted for, with the proof. A ledger that has signed rival sets is left
-    /// out: some replicas may have entered a term on its word, and the others could never verify that.
-    pub fn certificate(&self, cx: &Context) -> Option<(u32, Vec<Quorum>)> {
-        let ledgers = cx.ledgers().iter().filter(|&&ledger| !cx.members.is_disputed(ledger));
-        let quorums: Vec<_> = ledgers.map(|&ledger| self.get(cx, ledger).cloned()).collect::<Option<_>>()?;
+    /// The highest term that each of these ledgers has voted for, with the proof.
+    pub fn certificate(&self, cx: &Context, ledgers: &[LedgerId]) -> Option<(u32, Vec<Quorum>)> {
+        let quorums: Vec<_> = ledgers.iter().map(|&ledger| self.get(cx, ledger).cloned()).collect::<Option<_>>()?;
         Some((quorums.iter().map(|quorum| quorum.statement.ballot.term).min()?, quorums))
     }
 }

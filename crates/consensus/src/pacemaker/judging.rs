@@ -145,7 +145,7 @@ impl Pacemaker {
             let spells = pace.history.solo_spells.saturating_sub(1).min(SOLO_DOUBLINGS_MAX);
             let least = timeout * (1 << spells) * situation.reluctance;
             let served = !pace.owes_block && (situation.omitted_since.is_none() || age >= least + SOLO_WORK_MAX);
-            return ((pace.keeps_term_vote || (served && age >= least)) && !cx.members.has_rivals())
+            return ((pace.keeps_term_vote || (served && age >= least)) && !cx.members.is_split())
                 .then_some(TimeoutReason::SoloWorkDone);
         }
         let slow = detector.is_slow(&self.leader(cx, ledger));

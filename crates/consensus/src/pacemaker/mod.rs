@@ -255,8 +255,8 @@ impl Pacemaker {
     }
 
     /// The highest term that the ledgers' quorums certify, and those quorums. (Rule 7.)
-    pub fn certified_term(&self, cx: &Context) -> Option<(u32, Vec<Quorum>)> {
-        self.term_quorums.certificate(cx)
+    pub fn certified_term(&self, cx: &Context, ledgers: &[LedgerId]) -> Option<(u32, Vec<Quorum>)> {
+        self.term_quorums.certificate(cx, ledgers)
     }
 
     /// Moves a ledger to a view that `certificate` shows it to have entered. Returns whether that is later. (Rule 8.)

@@ -227,10 +227,10 @@ fn a_third_of_the_own_ledger_is_joined_and_only_a_quorum_of_a_partner_is_seconde
 fn a_term_needs_a_quorum_of_every_ledger_and_a_later_one_will_do() {
     let Bench { cx, mut pacemaker, .. } = Bench::new();
     pacemaker.on_term_quorum(&cx, timeout_quorum(B, (u32::MAX, 0)));
-    assert_eq!(pacemaker.certified_term(&cx), None);
+    assert_eq!(pacemaker.certified_term(&cx, cx.ledgers()), None);
     pacemaker.on_term_quorum(&cx, timeout_quorum(A, (2, 0)));
     pacemaker.on_term_quorum(&cx, timeout_quorum(A, (1, 0)));
-    assert_eq!(pacemaker.certified_term(&cx).map(|(term, quorums)| (term, quorums.len())), Some((2, 2)));
+    assert_eq!(pacemaker.certified_term(&cx, cx.ledgers()).map(|(term, quorums)| (term, quorums.len())), Some((2, 2)));
 }
 
 #[test]

@@ -29,6 +29,11 @@ impl<'a> Claim<'a> {
         from: Identity,
     ) -> Option<&'a Statement> {
         match self {
+            Claim::Vote(Vote { statement, .. }) | Claim::Quorum(Quorum { statement, .. })
+                if cx.members.lines().is_foreign(from, statement) =>
+            {
+                None
+            }
             Claim::Vote(vote) if !unlogged(cx, voter, &vote.statement).is_empty() => penalties.check(cx, from, || {
                 let is_real = vote.signed_by(&cx.config.secret.vote_key(), &cx.config.network, cx.config.partition);
                 is_real.then_some(&vote.statement)

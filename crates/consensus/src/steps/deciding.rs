@@ -21,7 +21,7 @@ use crate::quota::Payer;
 use crate::rejoin;
 use crate::safety::certs::Verified;
 use crate::safety::chain::Consequence;
-use crate::{Message, Note, Output, Record};
+use crate::{Message, Note, Output, Record, SideStatus};
 
 steps! {
     Deciding<D>, built by deciding!;
@@ -174,8 +174,27 @@ impl<D: Disk> Deciding<'_, D> {
     }
 
     pub fn enter_certified_term(&mut self) {
-        if let Some((term, certificate)) = self.pacemaker.certified_term(self.cx) {
-            let ledgers: Vec<_> = certificate.iter().map(|quorum| quorum.statement.ballot.sets[0].ledger).collect();
+        self.enter_term_of(self.cx.ledgers().into());
+        if self.cx.members.is_split() || (self.cx.members.has_rivals() && self.storage.is_replaying()) {
+            self.enter_term_of(self.cx.members.undisputed().collect());
+        }
+    }
+
+    /// Joins a validator that is in a later term. It may have entered that on the word of a rival set, or without the
+    /// word of a ledger that has rivals, and neither can be verified here.
+    pub fn follow_past_rivals(&mut self, from: Identity, sides: &[SideStatus]) {
+        let members = &self.cx.members;
+        let is_ahead = |ledger| {
+            members.sets().latest(ledger).weight_of(&from) > 0
+                && sides.iter().any(|side| side.set.ledger == ledger && side.term > self.pacemaker.view(ledger).0)
+        };
+        if members.has_rivals() && members.undisputed().any(is_ahead) {
+            self.enter_term_of(members.undisputed().collect());
+        }
+    }
+
+    fn enter_term_of(&mut self, ledgers: Vec<LedgerId>) {
+        if let Some((term, certificate)) = self.pacemaker.certified_term(self.cx, &ledgers) {
             self.enter_view((term, 0), &ledgers, &certificate, Payer::Joint);
         }
     }

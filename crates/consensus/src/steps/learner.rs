@@ -29,6 +29,9 @@ impl<D: Disk> Learner<'_, D> {
         if !cx.members.unwrap_enclosed(&mut quorum) {
             return Err(Unused::UnknownSets);
         }
+        if cx.members.lines().is_foreign(from, &quorum.statement) {
+            return Err(Unused::Ignored);
+        }
         let ledgers = cx.sets().weigh(&quorum).map_err(|error| match error {
             ProofError::UnknownSet(_) => Unused::UnknownSets,
             _ => Unused::Ignored,
@@ -168,7 +171,21 @@ impl<D: Disk> Learner<'_, D> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rejoin::Claim;
     use crate::testing::{A, B, Modules, one_b, peer, quorum};
+
+    #[test]
+    fn a_validator_on_another_line_shows_nothing_of_that_ledger() {
+        let (mut modules, []) = Modules::with_blocks(0);
+        let ballot = modules.cx.members.ballot_at(A, (0, 1));
+        modules.cx.members.note_line(peer(1), ballot.sets[0], Hash([1; 32]));
+        let decision = quorum(Statement { kind: Kind::TwoA, ballot, ..one_b(5, Hash::ZERO) }, 0..4);
+        for (from, counts) in [(peer(1), false), (peer(2), true)] {
+            assert_eq!(learner!(modules).verify(from, decision.clone()).is_ok(), counts);
+            let proven = Claim::Quorum(&decision).prove(&modules.cx, &modules.voter, &mut modules.penalties, from);
+            assert_eq!(proven.is_some(), counts);
+        }
+    }
 
     #[test]
     fn only_a_real_polka_of_every_ledger_is_taken_and_it_waits_for_its_block() {

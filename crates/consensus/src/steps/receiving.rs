@@ -108,6 +108,7 @@ impl<D: Disk> Receiving<'_, D> {
             }
         }
         gossip::news(facts!(self), status).into_iter().for_each(|quorum| deciding!(self).on_quorum(from, quorum));
+        deciding!(self).follow_past_rivals(from, &status.sides);
         if status.reply {
             self.proposer.on_inquiry();
         }

@@ -80,7 +80,7 @@ impl<D: Disk> Views<'_, D> {
 
     /// Tells everyone that a ledger has signed two sets under one number.
     ///
-    /// That ends the bundles, for the sake of validators who have taken the rival. Once every ledger has built on this
+    /// That stops the bundles, for the sake of validators who have taken the rival. Once every ledger has built on this
     /// replica's handover, the present ones can speak for themselves, and anybody else may just have retired keys.
     fn expose(&mut self, from: Identity, rival: &Arc<Handover>) {
         let own = self.cx.sets().handover(rival.set.id);

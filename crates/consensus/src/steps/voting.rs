@@ -26,7 +26,7 @@ impl<D: Disk> Voting<'_, D> {
         };
         let mine: Vec<_> = ballot.sets.iter().filter(member).map(|id| id.ledger).collect();
         require(mine.iter().all(|&ledger| self.rejoin.is_ready(ledger)), VoteRefusal::Rejoining)?;
-        let shunned = if cx.members.has_rivals() { VoteRefusal::RivalSets } else { VoteRefusal::Overdrawn };
+        let shunned = if cx.members.is_split() { VoteRefusal::RivalSets } else { VoteRefusal::Overdrawn };
         require(!self.quota.shuns(cx, ballot), shunned).map(|()| mine)
     }
 
@@ -119,6 +119,10 @@ impl<D: Disk> Voting<'_, D> {
 
     /// Sends a 2a on a real polka whose block is in the tree, and logs the polka. Returns whether the rules allowed it.
     pub fn lock_on(&mut self, polka: &Statement, record: Record) -> bool {
+        // Anybody can make up the consent of a foreign set.
+        if matches!(&record, Record::Quorum(quorum) if !quorum.enclosed.is_empty()) {
+            return false;
+        }
         let mine = self.voting_for(&polka.ballot).unwrap_or_default();
         let vote = (!self.storage.is_replaying()).then(|| self.voter.two_a(self.chain, polka, &mine));
         let Some(vote) = vote.flatten() else { return false };
@@ -206,7 +210,17 @@ pub(crate) fn sign(cx: &Context, statement: Statement) -> Vote {
 mod tests {
     use super::*;
     use crate::outbox::Outbox;
-    use crate::testing::{A, Modules, one_b};
+    use crate::testing::{A, B, Modules, one_b, quorum, set};
+
+    #[test]
+    fn no_lock_is_taken_on_a_foreign_set() {
+        let (mut modules, [block]) = Modules::with_blocks(0);
+        modules.rejoin.finish(A, false);
+        let own = quorum(one_b(1, block), 0..8);
+        let foreign = Quorum { enclosed: vec![set(B, 0, 4..7)], ..own.clone() };
+        let locks = [foreign, own].map(|polka| voting!(modules).lock_on(&one_b(1, block), Record::Quorum(polka)));
+        assert_eq!(locks, [false, true]);
+    }
 
     #[test]
     fn a_vote_waits_until_its_validator_has_rejoined_and_then_for_its_record_in_the_log() {

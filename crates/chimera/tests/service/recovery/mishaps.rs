@@ -302,16 +302,16 @@ fn newcomers_are_no_witnesses_after_a_handover_that_lost_blocks_may_have_replace
     assert!(site.read("second.csv").contains("hotel,home,0-99,hotel"));
 }
 
-#[test]
-#[should_panic(expected = "the partition's bundles have ended")]
-fn a_disk_with_a_handover_that_a_recovery_forgot_ends_no_bundles() {
-    let mut site = started(&[("a", 9, 0), ("saved", 1, 0), ("r", 0, 1)]);
+/// `saved`, with this weight in the rail, has returned with a handover that the hotel's recovery forgot.
+fn site_with_forgotten_handover(weight_in_rail: u32) -> Site {
+    let mut site = started(&[("a", 9, 0), ("saved", 1, weight_in_rail), ("r", 0, 1 + 8 * weight_in_rail)]);
     site.back_up("a");
     site.stop("r");
     site.run("hotel", "validators set --ledger hotel saved=2 --force").ok();
     eventually("the shared partition's handover", || {
         let status: serde_json::Value = serde_json::from_str(&site.get("saved", "/v1/status")?.1).ok()?;
-        (status["partitions"][1]["sides"][0]["epoch"] == 1).then_some(())
+        let shared = status["partitions"].as_array()?.iter().find(|partition| partition["name"] == "hotel+rail")?;
+        (shared["sides"][0]["epoch"] == 1).then_some(())
     });
     site.stop("saved");
     site.lose(&[GATEWAY, "a"]);
@@ -326,13 +326,27 @@ fn a_disk_with_a_handover_that_a_recovery_forgot_ends_no_bundles() {
     site.without("r", "--version");
     site.await_log("r", "two validator sets");
     site.start("a");
-    // It may never be ready, since the returning disk can also show it a vote that its key cast on the other chain.
+    site.await_ready("a");
     site.run("account", "book hotel:home").ok();
+    site
+}
+
+#[test]
+fn a_disk_with_a_handover_that_a_recovery_forgot_ends_no_bundles() {
+    let site = site_with_forgotten_handover(0);
     assert_eq!(
         site.run("account", "book --timeout 10 hotel:room rail:seat").code,
         0,
         "the partition's bundles have ended"
     );
+}
+
+#[test]
+fn such_a_disk_of_both_ledgers_stops_bundles_only_until_it_is_emptied() {
+    let mut site = site_with_forgotten_handover(1);
+    site.await_unready("saved", "dropped");
+    site.lose(&["saved"]);
+    site.book("after");
 }
 
 #[test]
