@@ -54,6 +54,14 @@ impl Approve {
         };
         Approve { key, ledger: network.ledger(ledger).name.clone(), approval }
     }
+
+    /// How a ledger returns to an installed partition whose approval it had given up, whatever its validators are now.
+    /// The operation carries the ledger's own set too, so its certificate is no approval.
+    pub fn resuming(network: &Network, addition: &Addition, ledger: LedgerId, key: String) -> Approve {
+        let mut op = Approve::of(network, addition, ledger, key, true);
+        op.approval.partners = addition.ledgers.iter().map(|&one| addition.sets[usize::from(one)].clone()).collect();
+        op
+    }
 }
 
 impl Proposal {

@@ -110,6 +110,12 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Whether an approval that carries the ledger's own set gives a base chain its channel to an installed partition.
+    /// Under `V2` only the present set could approve, so a channel that was given up was lost with that set.
+    pub fn resumes_additions(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// Whether a closed channel loses its partners' sets when the ledger gives up that proposal for one that it has no part
     /// in. Under `V2` it kept them, so they may be another proposal's.
     pub fn forgets_abandoned_partners(self) -> bool {

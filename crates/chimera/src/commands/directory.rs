@@ -137,7 +137,11 @@ pub async fn run(command: Command) -> Result<ExitCode> {
                 describe(&grown);
             }
             if !dry_run {
-                if let Some(outcome) = approve(&connection, &mut proposal, &ledger, key, replace).await? {
+                let refused = match replace && has_moved_on(&connection, &proposal.addition, &ledger).await? {
+                    true => resume(&connection, &proposal.addition, &ledger, key).await?,
+                    false => approve(&connection, &mut proposal, &ledger, key, replace).await?,
+                };
+                if let Some(outcome) = refused {
                     return refusal(&outcome, json);
                 }
                 files::replace(&file, &files::json_text(&proposal)?, PUBLIC)?;
@@ -314,10 +318,27 @@ async fn ensure_keys_are_live(connection: &Connection, addition: &Addition) -> R
 
 /// An approval that was given up still verifies. If the others install that addition, the ledger has to approve it again.
 fn network_before(network: &Arc<Network>, addition: &Arc<Addition>) -> Arc<Network> {
-    match network.additions().last() == Some(addition) {
+    match network.additions().contains(addition) {
         true => network.as_of(addition.partition - 1),
         false => network.clone(),
     }
+}
+
+/// Whether the ledger shares an installed partition, and has since had other validators or a later addition.
+async fn has_moved_on(connection: &Connection, addition: &Arc<Addition>, name: &str) -> Result<bool> {
+    let (installed, ledger) = (connection.network.additions(), connection.ledger(name)?.0);
+    if !(installed.contains(addition) && addition.ledgers.contains(&ledger) && addition.newcomer.is_none()) {
+        return Ok(false);
+    }
+    let sets = connection.operator(name).sets(connection.network.base_chain(ledger)).await?;
+    Ok(installed.last() != Some(addition) || sets.has_retired(addition.sets[usize::from(ledger)].id))
+}
+
+/// Has a ledger return to an installed partition, or returns the outcome that refuses it.
+async fn resume(connection: &Connection, addition: &Addition, name: &str, key: String) -> Result<Option<Outcome>> {
+    let op = Approve::resuming(&connection.network, addition, connection.ledger(name)?.0, key);
+    let outcome = connection.send(Operation::Approve(op)).await?;
+    Ok(Some(outcome).filter(|outcome| outcome.status != chimera_ops::Status::Committed))
 }
 
 /// Adds a ledger's approval to the proposal, or returns the outcome that isn't one.
@@ -345,7 +366,9 @@ fn refusal(outcome: &Outcome, json: bool) -> Result<ExitCode> {
     let code = show(outcome, json)?;
     match outcome.reason.filter(|_| !json) {
         Some(Reason::ValidatorsChanged) => {
-            println!("The proposal names other validators than the ledger has now. Make it anew.")
+            println!(
+                "The proposal names other validators than the ledger has now. Make it anew, or if it is installed, give --replace under rules 3."
+            )
         }
         Some(Reason::RivalAddition) => println!(
             "The ledger has approved another proposal. Install that if every ledger has, and otherwise agree with the \

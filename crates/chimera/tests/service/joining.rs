@@ -142,12 +142,24 @@ fn a_ledger_can_return_to_an_addition_that_was_installed_after_it_had_given_it_u
 }
 
 #[test]
-#[should_panic(expected = "the approval is refused")]
 fn it_can_do_so_after_a_change_of_its_validators_too() {
     let site = site_with_abandoned_partition();
     site.run("hotel", "validators set --ledger hotel a=2 --force").ok();
     let ran = site.run("hotel", "directory approve ferry+hotel.proposal.json --ledger hotel --replace");
     assert_eq!(ran.code, 0, "the approval is refused");
+    site.write("more.csv", "ledger,pool,units,partition\nhotel,suite,0-9,ferry+hotel");
+    site.await_command("stock import more.csv", 0, "1 row");
+}
+
+#[test]
+fn it_can_do_so_after_a_later_addition_too() {
+    let site = site_with_abandoned_partition();
+    site.run("ferry", "partition add ferry+rail --out later.json").ok();
+    approve_by_all(&site, "later.json", &["ferry", "hotel", "rail"], " --replace");
+    install(&site, "later.json").ok();
+    site.run("hotel", "directory approve ferry+hotel.proposal.json --ledger hotel --replace").ok();
+    site.write("more.csv", "ledger,pool,units,partition\nhotel,suite,0-9,ferry+hotel");
+    site.await_command("stock import more.csv", 0, "1 row");
 }
 
 #[test]

@@ -4,10 +4,12 @@
 //! never approve. Once the new partition has acknowledged the greeting, the ledger's validators are running it. The base
 //! chain then [welcomes](crate::state::welcome) it.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::wire::Body;
 use chimera_ops::{Approval, Reason};
-use chimera_types::{Hash, PartitionId, Sets};
+use chimera_types::{Hash, PartitionId, Sets, ValidatorSet};
 
 use crate::channels::introduction::Introduction;
 use crate::channels::{Channel, Item};
@@ -48,6 +50,9 @@ impl Side {
         let Approval { addition, previous, partition, set, partners, replace } = approval;
         let SideSummary { set: own, channels, v2, .. } = &self.summary;
         let (place, last) = ((*partition, *addition), v2.approved);
+        if self.summary.rules.resumes_additions() && partners.iter().any(|set| set.id.ledger == self.ledger) {
+            return self.resume(place, partners);
+        }
         if *set != own.hash() {
             return Err(Reason::ValidatorsChanged);
         }
@@ -61,21 +66,7 @@ impl Side {
             return Err(Reason::RivalAddition);
         }
         if !partners.is_empty() {
-            let mut first: Vec<_> = partners.iter().chain([own]).cloned().collect();
-            first.sort_by_key(|set| set.id);
-            let introduction = Introduction { peer: *partition, first, last: Vec::new() };
-            if channels.len() >= CHANNELS_MAX {
-                return Err(Reason::TooComplex);
-            }
-            // A key without its proof of possession could cancel this ledger's own keys in a sum.
-            let cards = partners.iter().flat_map(|set| &set.validators).map(|validator| &validator.card);
-            let mut foreign = cards.filter(|card| own.validators.iter().all(|known| known.card != **card));
-            if !(introduction.is_valid() && foreign.all(|card| card.check(self.network.scheme()).is_ok())) {
-                return Err(Reason::InvalidValidators);
-            }
-            self.sending.remove(partition);
-            self.add_channel(Added(introduction, false));
-            self.greet(*partition);
+            self.begin_channel(*partition, partners.iter().chain([own]).cloned().collect())?;
         } else if self.summary.rules.forgets_abandoned_partners() && channels.contains_key(partition) {
             let alone = Introduction { peer: *partition, first: vec![own.clone()], last: Vec::new() };
             self.sending.remove(partition);
@@ -85,6 +76,48 @@ impl Side {
             self.summary.approvals.add(self.summary.set.id.epoch, *addition);
         }
         self.summary.v2.approved = Some(place);
+        Ok(())
+    }
+
+    /// Returns to a partition that was installed after the ledger had given up its approval. That approves nothing, so
+    /// the ledger's set in `first` may be an old one. The channel opens only once it has led to the present one.
+    fn resume(
+        &mut self,
+        place @ (partition, _): (PartitionId, Hash),
+        first: &[Arc<ValidatorSet>],
+    ) -> Result<(), Reason> {
+        let last = self.summary.v2.approved.filter(|&(at, _)| at >= partition && partition > self.partition);
+        let (at, _) = last.ok_or(Reason::RivalAddition)?;
+        let fits = |Channel { peer_sets: sets, .. }: &Channel| {
+            sets.ledgers().iter().map(|&ledger| sets.first(ledger)).eq(first)
+        };
+        if self.summary.reaches(partition) {
+            return Ok(());
+        } else if !self.summary.channels.get(&partition).is_some_and(fits) {
+            self.begin_channel(partition, first.into())?;
+        }
+        if at == partition {
+            self.summary.v2.approved = Some(place);
+        }
+        Ok(())
+    }
+
+    /// Greets a partition that starts with these sets, over a new closed channel.
+    fn begin_channel(&mut self, peer: PartitionId, mut first: Vec<Arc<ValidatorSet>>) -> Result<(), Reason> {
+        if self.summary.channels.len() >= CHANNELS_MAX {
+            return Err(Reason::TooComplex);
+        }
+        first.sort_by_key(|set| set.id);
+        let introduction = Introduction { peer, first, last: Vec::new() };
+        // A key without its proof of possession could cancel this ledger's own keys in a sum.
+        let cards = introduction.first.iter().flat_map(|set| &set.validators).map(|validator| &validator.card);
+        let mut foreign = cards.filter(|card| self.summary.set.validators.iter().all(|known| known.card != **card));
+        if !(introduction.is_valid() && foreign.all(|card| card.check(self.network.scheme()).is_ok())) {
+            return Err(Reason::InvalidValidators);
+        }
+        self.sending.remove(&peer);
+        self.add_channel(Added(introduction, false));
+        self.greet(peer);
         Ok(())
     }
 

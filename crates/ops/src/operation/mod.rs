@@ -326,7 +326,8 @@ bodies! {
         /// The hash of this ledger's present validator set.
         #[cfg_attr(feature = "openapi", schema(value_type = String))]
         pub set: Hash,
-        /// The sets of the ledgers that this one will share the partition with, if any.
+        /// The sets of the ledgers that this one will share the partition with, if any. With its own among them, the
+        /// ledger only returns to a partition that it had given up.
         #[cfg_attr(feature = "openapi", schema(value_type = Vec<Object>))]
         pub partners: Vec<Arc<ValidatorSet>>,
         /// Gives up the ledger's last approval, which was for an addition that others have not approved.
