@@ -34,8 +34,7 @@ The same holds for a client, and for a gateway or a member of the leaked set tha
 **Still on trust.** The set that left is believed until the new one has begun, which is before `status --retired` agrees. A recovery takes the one copy that it has, on its quorum alone. And in a shared partition a gateway
 takes the word of any one ledger's latest set, or a partner could keep every gateway out. So false state there takes a partner beyond its bound as well as the other ledgers' retired keys.
 
-**Not tried.** Retired keys of every ledger can approve a false addition, even for a verifier with a checkpoint. A true one may be installed long after its approval, so a checkpoint would have to name each base chain's
-open approval, which a client never learns. `a_checkpoint_keeps_retired_keys_from_approving_an_addition` in the client's tests is expected to fail.
+That retired keys could approve a false addition was [fixed later](bug-retired-keys-approve-addition.md).
 
 **Tests.** In `consensus/tests/scenarios/retired.rs`: `retired_keys_cannot_give_a_newcomer_false_state_for_a_true_block`, the one after it, and `a_newcomer_that_has_not_heard_of_its_handover_takes_no_snapshot`.
 `retired_keys_cannot_mislead_a_newcomer_that_hears_from_them_first` is expected to fail.

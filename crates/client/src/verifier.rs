@@ -7,7 +7,9 @@ use std::time::Instant;
 use chimera_ops::{
     Certificate, Directory, Expected, Operation, Outcome, ProvenBlock, SetHistory, VerifyError, retired_sets,
 };
-use chimera_types::{Checkpoint, Handover, Hash, Network, PartitionId, Proof, ProofError, Quorum, SetId, Sets, Step};
+use chimera_types::{
+    Checkpoint, Handover, Hash, Horizon, Network, PartitionId, Proof, ProofError, Quorum, SetId, Sets, Step,
+};
 use smallvec::SmallVec;
 
 use crate::lock;
@@ -83,13 +85,15 @@ pub struct Verifier {
     partitions: boxcar::Vec<Partition>,
     /// Held while the network grows. It has checkpoints' steps for the partitions that aren't known yet, by name.
     awaited: Mutex<BTreeMap<String, Vec<Step>>>,
+    /// Only checkpoints move it. A handover doesn't tell what the old set had approved.
+    horizon: Mutex<Horizon>,
     remembered: Mutex<Remembered>,
 }
 
 impl Verifier {
     pub fn new(network: Arc<Network>) -> Verifier {
-        let (networks, partitions, awaited, remembered) = Default::default();
-        let verifier = Verifier { networks, partitions, awaited, remembered };
+        let (networks, partitions, awaited, horizon, remembered) = Default::default();
+        let verifier = Verifier { networks, partitions, awaited, horizon, remembered };
         verifier.publish(network, &mut BTreeMap::new());
         verifier
     }
@@ -115,6 +119,8 @@ impl Verifier {
         let mut awaited = lock(&self.awaited);
         let grown = directory.extend(self.network()).map_err(VerifyError::Directory)?;
         if grown.partitions() != self.network().partitions() {
+            let known = self.network().additions().len();
+            directory.check_within(&lock(&self.horizon), &grown, known).map_err(VerifyError::Directory)?;
             self.publish(grown, &mut awaited);
         }
         Ok(())
@@ -168,8 +174,9 @@ impl Verifier {
     ///
     /// Those of an added partition apply from the moment that its addition is learned.
     pub fn trust(&self, checkpoint: &Checkpoint) -> Result<(), String> {
-        checkpoint.check(self.network())?;
         let mut awaited = lock(&self.awaited);
+        checkpoint.check(self.network())?;
+        lock(&self.horizon).advance(&checkpoint.directory);
         for (name, steps) in &checkpoint.partitions {
             match self.network().partition_named(name) {
                 Some(partition) => self.change_sets(partition, |sets, _| sets.skip_to(steps)),
@@ -188,7 +195,7 @@ impl Verifier {
         let mut partitions = lock(&self.awaited).clone();
         let steps = |id| (self.network().partition_name(id).into(), self.sets(id).tail(1));
         partitions.extend(self.network().partitions().map(steps));
-        Checkpoint { network: self.network().id(), partitions }
+        Checkpoint { network: self.network().id(), partitions, directory: lock(&self.horizon).clone() }
     }
 
     /// Keeps old steps that a known one has proven, until as many others as are kept of new ones have followed.

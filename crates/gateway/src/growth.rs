@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use chimera_node::{Handle, Role, directory_path, extend_network};
+use chimera_node::{Handle, Role, directory_path, extend_network, read_checkpoint_for};
 
 use crate::config::{GatewayConfig, ValidatorConfig};
 use crate::router::Router;
@@ -36,12 +36,17 @@ fn grow(router: &Router, node: &Handle<()>, config: &Path) -> Result<()> {
     if network.partitions() == known.partitions() {
         return Ok(());
     }
+    let vetted = |config: chimera_node::Config| {
+        let checkpoint = config.checkpoint.as_ref().map(|path| read_checkpoint_for(path, &network, node.genesis()));
+        checkpoint.transpose().map(|_| config)
+    };
     let (config, role) = if authority.is_gateway() {
         let config = GatewayConfig::read(config)?;
+        let vetted = vetted(config.node.clone())?;
         authority.add_operators(&config, &network, known.ledgers().len())?;
-        (config.node, Role::Follower { accounts: authority.keys_to_follow(&network) })
+        (vetted, Role::Follower { accounts: authority.keys_to_follow(&network) })
     } else {
-        (ValidatorConfig::read(config)?.node, Role::Validator)
+        (vetted(ValidatorConfig::read(config)?.node)?, Role::Validator)
     };
     router.grow(network.clone());
     node.grow(network.clone(), &config, role)?;

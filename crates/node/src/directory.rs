@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use chimera_ops::Directory;
-use chimera_types::Network;
+use chimera_types::{Checkpoint, Network};
 
-use crate::read_genesis;
+use crate::{read_checkpoint, read_genesis};
 
 pub fn directory_path(genesis: &Path) -> PathBuf {
     genesis.with_file_name("directory.json")
@@ -27,6 +27,13 @@ pub fn extend_network(network: &Arc<Network>, genesis: &Path) -> Result<Arc<Netw
     let path = directory_path(genesis);
     let extended = read_directory(&path)?.extend(network);
     extended.map_err(|problem| anyhow!("the directory {} is not this network's: {problem}", path.display()))
+}
+
+/// Reads a checkpoint, and holds against it the `network` that the directory beside `genesis` has made.
+pub fn read_checkpoint_for(path: &Path, network: &Network, genesis: &Path) -> Result<Checkpoint> {
+    let (checkpoint, path) = (read_checkpoint(path, network)?, directory_path(genesis));
+    let checked = read_directory(&path)?.check_within(&checkpoint.directory, network, 0);
+    checked.map(|()| checkpoint).map_err(|problem| anyhow!("cannot use the directory {}: {problem}", path.display()))
 }
 
 /// Reads a genesis and its directory.

@@ -41,7 +41,7 @@ pub use chimera_consensus::{Now, Output};
 pub use chimera_net::VERSION;
 pub use chimera_store::create_durably;
 pub use config::{Config, Seed};
-pub use directory::{directory_path, extend_network, read_directory, read_network};
+pub use directory::{directory_path, extend_network, read_checkpoint_for, read_directory, read_network};
 pub use files::{
     Existing, PRIVATE, PUBLIC, check_private, random, read_checkpoint, read_genesis, read_key, read_toml, sync_name,
     sync_path, write_file, write_key,

@@ -16,7 +16,7 @@ use crate::handle::Shared;
 use crate::label::Age;
 use crate::launcher::Launcher;
 use crate::metrics::Metrics;
-use crate::{Config, Handle, Hook, Replica, last_votes, read_checkpoint, read_key, read_network};
+use crate::{Config, Handle, Hook, Replica, last_votes, read_checkpoint_for, read_key, read_network};
 
 pub enum Role {
     Validator,
@@ -98,7 +98,11 @@ impl<R: Send + 'static> Node<R> {
         let secret = read_key(&config.key)?;
         let (identity, validates, mut config) = (secret.identity(), matches!(role, Role::Validator), config.clone());
         let (duties, card) = (Duties::new(network.clone(), &config, role, &identity)?, first_card(&network, &identity));
-        let checkpoint = config.checkpoint.as_deref().map(|path| read_checkpoint(path, &network)).transpose()?;
+        let checkpoint = config
+            .checkpoint
+            .as_deref()
+            .map(|path| read_checkpoint_for(path, &network, &config.genesis))
+            .transpose()?;
         config.region = config.region.or(card.map(|card| card.region.clone()));
 
         let transport = Transport::new(Settings {

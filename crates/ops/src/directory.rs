@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chimera_types::{Addition, Handover, LedgerId, Network, Sets};
+use chimera_types::{Addition, Approver, Handover, Horizon, LedgerId, Network, Sets};
 use serde::{Deserialize, Serialize};
 
 use crate::{Approval, Approve, Operation, Outcome, Status, verify};
@@ -64,6 +64,16 @@ impl Approve {
     }
 }
 
+impl Approved {
+    /// For a verified approval: whether that set signed it, or one that it has handed over to.
+    fn is_since(&self, &Approver { epoch, set, .. }: &Approver) -> bool {
+        let proofs = self.outcome.certificate.iter().flat_map(|certificate| &certificate.proof);
+        let mut signers = proofs.flat_map(|proof| &proof.quorums).flat_map(|quorum| &quorum.statement.ballot.sets);
+        let mut namesakes = self.handovers.iter().filter(|handover| handover.set.id.epoch == epoch);
+        signers.all(|signer| signer.epoch >= epoch) && namesakes.all(|handover| handover.set.hash() == set)
+    }
+}
+
 impl Proposal {
     pub fn new(addition: Addition) -> Proposal {
         Proposal { addition: Arc::new(addition), approvals: BTreeMap::new() }
@@ -99,6 +109,27 @@ impl Proposal {
 }
 
 impl Directory {
+    /// Fails unless each addition is known to a checkpoint, or approved by sets that had not retired by then.
+    /// `grown` is what [`Directory::extend`] has made of them, and the first `skipped` of its additions aren't judged.
+    pub fn check_within(&self, horizon: &Horizon, grown: &Network, skipped: usize) -> Result<(), String> {
+        horizon.check(grown)?;
+        let later = grown.additions().get(skipped.max(horizon.additions.len())..).unwrap_or_default();
+        for Proposal { addition, approvals } in self.additions.iter().map(Arc::as_ref) {
+            let is_retired = |(name, approver): &(&String, &Approver)| {
+                approver.approved != Some(addition.hash())
+                    && approvals.get(*name).is_some_and(|approved| !approved.is_since(approver))
+            };
+            if let Some((ledger, _)) = horizon.ledgers.iter().find(is_retired).filter(|_| later.contains(addition)) {
+                let name = grown.partition_name(addition.partition);
+                return Err(format!(
+                    "{name} is approved by validators of {ledger} that had retired before the checkpoint, which doesn't \
+                     know of it. If the addition is true, take a new checkpoint"
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// The network with the additions that it lacks, each of which is verified. Those that it has must be the same here.
     pub fn extend(&self, network: &Arc<Network>) -> Result<Arc<Network>, String> {
         self.additions.iter().try_fold(network.clone(), |network, proposal| {

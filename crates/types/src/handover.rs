@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Hash, Header, Network, PartitionId, Quorum, SetId, ValidatorSet};
+use crate::{Epoch, Hash, Header, Quorum, SetId, ValidatorSet};
 
 /// Each step also names the line at the last multiple of this, so that an old one is reached without all between.
 const MILESTONE_EPOCHS: Epoch = 128;
@@ -57,28 +57,6 @@ impl Step {
         let milestone = previous - previous % MILESTONE_EPOCHS;
         let (epoch, line) = if milestone >= epoch { (milestone, self.milestone) } else { (previous, self.before) };
         (SetId { epoch, ..self.id() }, line)
-    }
-}
-
-/// Steps to start from in place of the genesis's sets. Nothing proves them, so their source must be trusted.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Checkpoint {
-    pub network: Hash,
-    pub partitions: BTreeMap<String, Vec<Step>>,
-}
-
-impl Checkpoint {
-    /// Fails if it is another network's, or has a set that no partition can have.
-    pub fn check(&self, network: &Network) -> Result<(), String> {
-        if self.network != network.id() {
-            return Err(format!("the checkpoint is of another network, {}", self.network));
-        }
-        self.partitions.values().flatten().try_for_each(|step| step.handover.set.check_shape())
-    }
-
-    pub fn steps(&self, network: &Network, partition: PartitionId) -> &[Step] {
-        self.partitions.get(network.partition_name(partition)).map_or(&[], Vec::as_slice)
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod application;
 mod block;
+mod checkpoint;
 mod committee;
 mod disk;
 mod evidence;
@@ -27,6 +28,7 @@ mod workers;
 
 pub use application::*;
 pub use block::*;
+pub use checkpoint::*;
 pub use committee::*;
 pub use disk::*;
 pub use evidence::*;

@@ -154,7 +154,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
                 false => directory::gather(&files)?,
             };
             let genesis = target.genesis()?;
-            let network = directory::install(&genesis, offered)?;
+            let network = directory::install(&genesis, offered, target.checkpoint.as_deref())?;
             let names: Vec<_> =
                 network.additions().iter().map(|added| network.partition_name(added.partition)).collect();
             let path = chimera_node::directory_path(&genesis);

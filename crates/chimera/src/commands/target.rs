@@ -40,7 +40,7 @@ pub struct Target {
     genesis: Option<PathBuf>,
     /// Validator sets to take on trust, from `chimera validators checkpoint`, in place of verifying all since the genesis
     #[arg(long, env = "CHIMERA_CHECKPOINT", value_name = "FILE")]
-    checkpoint: Option<PathBuf>,
+    pub checkpoint: Option<PathBuf>,
     /// The bearer token. Other users can see a command line, so prefer the variable or --token-file
     #[arg(long, env = "CHIMERA_TOKEN", hide_env_values = true)]
     token: Option<String>,
@@ -82,7 +82,8 @@ impl Target {
     /// Gives a verifier the checkpoint, if there is one.
     pub fn prime(&self, verifier: &Verifier) -> Result<()> {
         let Some(path) = &self.checkpoint else { return Ok(()) };
-        verifier.trust(&chimera_node::read_checkpoint(path, verifier.network())?).map_err(anyhow::Error::msg)
+        let checkpoint = chimera_node::read_checkpoint_for(path, verifier.network(), &self.genesis()?)?;
+        verifier.trust(&checkpoint).map_err(anyhow::Error::msg)
     }
 
     /// A URL, genesis or token that is given beside `--dir` takes the place of the localnet's.
@@ -110,13 +111,13 @@ impl Target {
         let mut config = Config::new(self.network()?, urls, token);
         config.ca_pem = self.ca.as_deref().map(files::read_text).transpose()?.map(String::into_bytes);
         config.patience = Duration::from_secs(self.timeout);
+        self.prime(&config.verifier)?;
         if self.dir.is_none() || self.genesis.is_some() {
             learn_of_additions(&config, patience).await?;
         }
         let known = KnownSets::load(&config.verifier, self.dir.as_deref());
         // What rests on a checkpoint is not saved, or commands that aren't given it would trust it too.
         let known = known.filter(|_| self.checkpoint.is_none()).map(Arc::new);
-        self.prime(&config.verifier)?;
         let connection = Connection::new(config, operator_tokens, manifest.filter(|_| self.url.is_empty()))?;
         Ok(Connection { _known: known, ..connection })
     }

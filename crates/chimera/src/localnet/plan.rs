@@ -264,7 +264,7 @@ impl Site {
         let newcomer = grown.ledgers().get(self.network.ledgers().len()).map(|ledger| ledger.name.clone());
         // Processes read their configs again when they find the addition, so those come first.
         newcomer.iter().try_for_each(|ledger| self.name_in_configs(ledger))?;
-        self.network = directory::install(&self.layout.genesis(), offered)?;
+        self.network = directory::install(&self.layout.genesis(), offered, None)?;
         files::remove(&self.layout.proposal())?;
         let Some(ledger) = newcomer else { return Ok(None) };
         let token = tokens::add(&self.layout.tokens(), Some(&ledger))?;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
-use chimera_node::{directory_path, read_directory, read_genesis};
+use chimera_node::{directory_path, read_checkpoint, read_directory, read_genesis};
 use chimera_ops::{Directory, Proposal};
 use chimera_types::Network;
 use serde_json::{Map, Value};
@@ -31,11 +31,17 @@ pub fn gather(paths: &[PathBuf]) -> Result<Directory> {
 }
 
 /// Verifies the additions that the directory beside `genesis` lacks, and appends them.
-pub fn install(genesis: &Path, offered: Directory) -> Result<Arc<Network>> {
+pub fn install(genesis: &Path, offered: Directory, checkpoint: Option<&Path>) -> Result<Arc<Network>> {
     let (path, _turn) = (directory_path(genesis), files::lock(genesis.with_file_name(".").as_path())?);
     let mut directory = read_directory(&path)?;
     let known = chimera_node::extend_network(&read_genesis(genesis)?, genesis)?;
-    let grown = offered.extend(&known).map_err(|problem| anyhow!("nothing was installed: {problem}"))?;
+    let refusal = |problem| anyhow!("nothing was installed: {problem}");
+    let grown = offered.extend(&known).map_err(refusal)?;
+    if let Some(path) = checkpoint {
+        offered
+            .check_within(&read_checkpoint(path, &known)?.directory, &grown, known.additions().len())
+            .map_err(refusal)?;
+    }
     let is_new = |proposal: &Arc<Proposal>| !known.partitions().contains(&proposal.addition.partition);
     directory.additions.extend(offered.additions.into_iter().filter(is_new));
     if grown.partitions() != known.partitions() {

@@ -4,6 +4,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod deploy;
+mod false_additions;
 mod first_start;
 mod handovers;
 mod health;

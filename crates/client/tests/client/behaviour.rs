@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use chimera_client::{Client, Config, Error, Stream, Verifier};
 use chimera_ops::*;
-use chimera_types::{Checkpoint, Handover, Hash, Ledger, ProofError, SetId, Sets, Step, ValidatorSet};
+use chimera_types::{
+    Approver, Checkpoint, Handover, Hash, Horizon, Ledger, ProofError, SetId, Sets, Step, ValidatorSet,
+};
 
 use crate::forge::*;
 use crate::gateway::{Gateway, TOKEN, error};
@@ -283,9 +285,7 @@ fn a_checkpoint_holds_for_partitions_that_are_learned_of_later() {
     assert_eq!([saved_again, restarted.checkpoint()], [saved.checkpoint(), saved.checkpoint()]);
 }
 
-/// A checkpoint doesn't say what had been approved, so this can't be told from an addition that was installed late.
 #[test]
-#[should_panic(expected = "retired keys have added a partition")]
 fn a_checkpoint_keeps_retired_keys_from_approving_an_addition() {
     let (forge, first, directory) = Forge::grown("grown");
     let retire = |ledger: &Ledger| {
@@ -294,11 +294,27 @@ fn a_checkpoint_keeps_retired_keys_from_approving_an_addition() {
         let handover = Handover { set, header, ..(*forge.handovers()[0]).clone() }.into();
         (ledger.name.clone(), vec![Step { handover, before: Hash::ZERO, milestone: Hash::ZERO }])
     };
-    let checkpoint = Checkpoint { network: first.id(), partitions: first.ledgers().iter().map(retire).collect() };
-    let verifier = Verifier::new(first);
-    verifier.trust(&checkpoint).unwrap();
+    let trusting = |additions: &[Hash], approved| {
+        let approver = |ledger: &Ledger| {
+            (ledger.name.clone(), Approver { epoch: 1, set: retire(ledger).1[0].handover.set.hash(), approved })
+        };
+        let directory =
+            Horizon { additions: additions.into(), ledgers: first.ledgers().iter().map(approver).collect() };
+        let (partitions, verifier) = (first.ledgers().iter().map(retire).collect(), Verifier::new(first.clone()));
+        verifier.trust(&Checkpoint { network: first.id(), partitions, directory }).unwrap();
+        verifier
+    };
+    let verifier = trusting(&[], None);
     assert_eq!([0, 1].map(|base| verifier.sets(base).latest_ids()[0].epoch), [1, 1]);
     assert!(verifier.extend(&directory).is_err(), "retired keys have added a partition");
+    let restarted = Verifier::new(first.clone());
+    restarted.trust(&verifier.checkpoint()).unwrap();
+    assert!(restarted.extend(&directory).is_err());
+
+    for (named, is_taken) in [(directory.additions[0].addition.hash(), true), (Hash::ZERO, false)] {
+        assert_eq!(trusting(&[named], None).extend(&directory).is_ok(), is_taken, "installed");
+        assert_eq!(trusting(&[], Some(named)).extend(&directory).is_ok(), is_taken, "approved");
+    }
 }
 
 #[tokio::test]

@@ -24,7 +24,10 @@ async fn client_from(forge: &Forge, checkpoint: &[Step], all: &[Step]) -> (Clien
     *gateway.steps.lock().unwrap() = all.to_vec();
     let config = Config::new(forge.network.clone(), vec![gateway.url.clone()], TOKEN.into());
     let partitions = [("hotel+rail".into(), checkpoint.to_vec())].into();
-    config.verifier.trust(&Checkpoint { network: forge.network.id(), partitions }).unwrap();
+    config
+        .verifier
+        .trust(&Checkpoint { network: forge.network.id(), partitions, directory: Default::default() })
+        .unwrap();
     (Client::new(config).unwrap(), gateway)
 }
 

@@ -7,14 +7,16 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use chimera_node::Handovers;
 use chimera_ops::{Directory, ErrorCode, OpError, Outcome, SetHistory};
-use chimera_types::{Checkpoint, PartitionId, SetId, Step};
+use chimera_types::{Approver, Checkpoint, Horizon, Network, PartitionId, SetId, Step};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use utoipa::IntoParams;
 
 use super::api::Api;
 use super::caller::{Caller, Failure};
+use super::status::gather;
 use crate::errors;
+use crate::status::{LedgerStatus, Status};
 
 /// An answer takes no further handover of a partition beyond these, as they are encoded for the disk.
 const HISTORY_BYTES_FULL: usize = 16 << 20;
@@ -138,13 +140,27 @@ pub async fn get_step(
     (status = 503, description = "`partition_unavailable` or `behind`", body = Outcome),
 ))]
 pub async fn get_checkpoint(State(api): State<Arc<Api>>, _: Caller) -> Result<Json<Checkpoint>, Failure> {
-    let network = api.router.shared().network();
-    let mut checkpoint = Checkpoint { network: network.id(), partitions: Default::default() };
+    // The status leaves out the approvals of what is installed, so the network must be no older.
+    let (status, network) = (gather(&api.router, true).await, api.router.shared().network());
+    let directory = horizon(&network, &status);
+    let mut checkpoint = Checkpoint { network: network.id(), partitions: Default::default(), directory };
     for partition in api.router.running() {
         let steps = read(&api, partition, |handovers| Ok(handovers.checkpoint())).await?;
         checkpoint.partitions.insert(network.partition_name(partition).into(), steps);
     }
     Ok(Json(checkpoint))
+}
+
+fn horizon(network: &Network, status: &Status) -> Horizon {
+    let approver = |ledger: &LedgerStatus| {
+        let last = ledger.testimony.as_ref()?.approved.as_ref();
+        let approver =
+            Approver { epoch: ledger.epoch, set: ledger.set.hash(), approved: last.map(|last| last.addition) };
+        // A later one hides those between.
+        last.is_none_or(|last| last.partition == network.partitions().end).then(|| (ledger.name.clone(), approver))
+    };
+    let additions = network.additions().iter().map(|addition| addition.hash()).collect();
+    Horizon { additions, ledgers: status.ledgers.iter().filter_map(approver).collect() }
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -117,7 +117,15 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
         Command::Checkpoint(target) => {
-            print_json(&target.connect().await?.client.get::<Checkpoint>("/v1/checkpoint").await?)?;
+            let connection = target.connect().await?;
+            let checkpoint: Checkpoint = connection.client.get("/v1/checkpoint").await?;
+            let names = connection.network.ledgers().iter().map(|ledger| &ledger.name);
+            for name in names.filter(|name| !checkpoint.directory.ledgers.contains_key(*name)) {
+                eprintln!(
+                    "warning: the node can't tell what {name} has approved, so its retired keys still count for additions"
+                );
+            }
+            print_json(&checkpoint)?;
             Ok(ExitCode::SUCCESS)
         }
     }
