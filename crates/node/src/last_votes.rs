@@ -14,7 +14,7 @@ use chimera_consensus::Now;
 use chimera_types::{Kind, Network, PartitionId, Secret, Vote, encode};
 
 use crate::Replica;
-use crate::files::{PRIVATE, Stored};
+use crate::files::{self, Existing, PRIVATE, Stored};
 
 /// A 1b and a 2a.
 type Votes = [Option<Vote>; 2];
@@ -28,8 +28,12 @@ pub(crate) struct LastVotes {
     awaits_return: bool,
 }
 
+pub(crate) fn folder_of(data_dir: &Path) -> Result<PathBuf> {
+    Ok(std::path::absolute(data_dir)?.with_added_extension("votes"))
+}
+
 fn path_of(data_dir: &Path, network: &Network, partition: PartitionId) -> Result<PathBuf> {
-    Ok(std::path::absolute(data_dir)?.with_added_extension("votes").join(network.partition_name(partition)))
+    Ok(folder_of(data_dir)?.join(network.partition_name(partition)))
 }
 
 /// Their signatures haven't been checked.
@@ -49,6 +53,20 @@ pub(crate) fn find(data_dir: &Path, network: &Network, secret: &Secret) -> Resul
     Ok(None)
 }
 
+pub(crate) fn exist(data_dir: &Path, network: &Network) -> Result<bool> {
+    network.partitions().try_fold(false, |found, id| Ok(found || read(&path_of(data_dir, network, id)?)?.count() > 0))
+}
+
+pub(crate) fn forget(data_dir: &Path, network: &Network) -> Result<()> {
+    let empty = |id| files::write_file(&path_of(data_dir, network, id)?, b"", PRIVATE, Existing::Replace);
+    network.partitions().try_for_each(empty)
+}
+
+/// A validator that may not write the folder carries on without it.
+pub(crate) fn is_refusal(cause: &io::Error) -> bool {
+    matches!(cause.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
+}
+
 impl LastVotes {
     /// Shows the votes to a replica that has just been opened.
     pub fn open(data_dir: &Path, replica: &mut Replica, now: Now) -> Result<LastVotes> {
@@ -60,7 +78,7 @@ impl LastVotes {
             File::options().write(true).create(true).truncate(false).mode(PRIVATE).open(&path)
         };
         let file = match open() {
-            Err(cause) if matches!(cause.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem) => {
+            Err(cause) if is_refusal(&cause) => {
                 warn(&path, &cause);
                 None
             }

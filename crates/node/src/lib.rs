@@ -14,6 +14,7 @@ mod directory;
 mod duties;
 mod files;
 mod frames;
+mod going_back;
 mod handle;
 mod hearsay;
 mod hook;

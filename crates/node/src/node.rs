@@ -16,7 +16,7 @@ use crate::handle::Shared;
 use crate::label::Age;
 use crate::launcher::Launcher;
 use crate::metrics::Metrics;
-use crate::{Config, Handle, Hook, Replica, last_votes, read_checkpoint_for, read_key, read_network};
+use crate::{Config, Handle, Hook, Replica, going_back, last_votes, read_checkpoint_for, read_key, read_network};
 
 pub enum Role {
     Validator,
@@ -208,5 +208,8 @@ fn claim(data: &DataDir, validates: bool) -> Result<Age> {
     let age = data.claim()?;
     // A backup has no other record of the additions that it has had.
     data.partitions()?;
+    if validates && age == Age::Older {
+        going_back::note_upgrade(data)?;
+    }
     Ok(age)
 }

@@ -155,3 +155,65 @@ fn hosts_that_are_set_up_again_with_copies_of_their_passes_count_as_old_disks() 
     eventually("the witness to show their votes", || (caught() >= 2).then_some(()));
     assert_eq!(ready(&site), [false; 3]);
 }
+
+/// Starts `a` on a copy of `folder`, with the label of an older release.
+fn upgrade_from(site: &mut Site, folder: &str) {
+    std::fs::remove_dir_all(site.path("data/a")).unwrap();
+    copy(site, folder, "data/a");
+    let label = site.read("data/a/node.toml").replace("format = 2", "format = 1");
+    site.write("data/a/node.toml", label.split("check =").next().unwrap());
+    site.write("a.log", "");
+    site.start("a");
+}
+
+fn book_and_stop(site: &mut Site, count: usize) {
+    std::fs::remove_dir_all(site.path("data/gateway")).unwrap();
+    site.start(GATEWAY);
+    (0..count).for_each(|_| drop(site.run("account", "book hotel:home").ok()));
+    [GATEWAY, "a"].iter().for_each(|name| site.kill(name));
+}
+
+/// `a` was copied to `before`, upgraded, and has voted since. Nothing runs.
+fn site_after_an_upgrade() -> Site {
+    let mut site = Site::up(&["a"]);
+    [GATEWAY, "a"].iter().for_each(|name| site.kill(name));
+    std::fs::remove_dir_all(site.path("data/a.votes")).unwrap();
+    copy(&site, "data/a", "before");
+    upgrade_from(&mut site, "before");
+    book_and_stop(&mut site, 1);
+    // Each start takes every partition to a later view.
+    for _ in 0..3 {
+        site.start("a");
+        site.await_ready("a");
+        book_and_stop(&mut site, 1);
+    }
+    site
+}
+
+#[test]
+fn a_network_that_has_gone_back_to_an_older_release_can_be_upgraded_again() {
+    let mut site = site_after_an_upgrade();
+    let replace = |site: &Site, from: &str, to: &str| {
+        std::fs::remove_dir_all(site.path(to)).ok();
+        std::fs::rename(site.path(from), site.path(to)).unwrap();
+    };
+    // An older release neither reads nor writes the last votes.
+    replace(&site, "data/a.votes", "votes");
+    replace(&site, "before", "data/a");
+    site.start("a");
+    book_and_stop(&mut site, 1);
+    replace(&site, "votes", "data/a.votes");
+
+    copy(&site, "data/a", "after");
+    upgrade_from(&mut site, "after");
+    site.start(GATEWAY);
+    site.book("again");
+    assert!(!site.read("a.log").contains("the disk is older than a vote"));
+}
+
+#[test]
+fn a_mere_copy_from_before_an_upgrade_is_an_old_disk() {
+    let mut site = site_after_an_upgrade();
+    upgrade_from(&mut site, "before");
+    site.await_log("a", "the disk is older than a vote");
+}
