@@ -155,7 +155,10 @@ fn a_disk_that_replaced_another_under_0_2_0_before_the_approval_has_never_voted_
 #[test]
 fn an_addition_that_is_installed_while_a_gateway_starts_is_taken_on() {
     let mut site = Site::up(&["a"]);
-    approve_ferry(&site);
+    site.local("keygen operator ferry").ok();
+    let cards = "--cards ferry.operator.card.json --cards ../keys/marketplace.account.card.json";
+    site.run("account", &format!("ledger add ferry a=1 {cards}")).ok();
+    approve_by_all(&site, "ferry.proposal.json", &["hotel", "rail"], "");
     site.kill(GATEWAY);
     // The gateway reads this key after the directory, and a pipe makes it wait there.
     let (name, config) = ("marketplace.account.key", "gateway.gateway.toml");
@@ -169,4 +172,9 @@ fn an_addition_that_is_installed_while_a_gateway_starts_is_taken_on() {
     drop(pipe);
     site.await_log(GATEWAY, "the network has grown");
     assert!(site.get(GATEWAY, "/v1/directory").unwrap().1.contains("ferry"));
+    site.run("account", "pool cabin --ledger ferry").ok();
+    // Only the ferry's own chain can certify this.
+    let refused = site.run("account", "book --json ferry:cabin").json();
+    assert_eq!([&refused["status"], &refused["partition"]], ["refused", "ferry"]);
+    assert!(refused["certificate"].is_object());
 }
