@@ -10,4 +10,4 @@
 
 **Cost.** One more call to those newcomers.
 
-**Tests.** `a_change_of_validators_does_not_count_on_one_with_dropped_blocks` in `chimera/tests/service/recovery/mishaps.rs`, and `a_newcomer_that_names_no_rules_counts_only_under_those_of_0_2_0` in `gateway/src/succession.rs`.
+**Tests.** `a_change_of_validators_does_not_count_on_one_with_dropped_blocks` in `chimera/tests/service/recovery/mishaps.rs`, and `a_newcomer_that_names_no_rules_counts_only_under_those_of_0_2_0` in `gateway/tests/api/validators.rs`.

@@ -110,27 +110,3 @@ pub fn shortfall(set: &ValidatorSet, prospects: &Prospects) -> Option<String> {
     let quorum = chimera_types::trust::quorum(total);
     (running < quorum).then(|| format!("weight {running} of {total} can vote, and it needs {quorum}{reasons}"))
 }
-
-#[cfg(test)]
-mod tests {
-    use chimera_node::particulars::Particulars;
-    use chimera_node::roll::{Presence, Seat};
-    use chimera_types::SetId;
-
-    use super::*;
-
-    #[test]
-    fn a_newcomer_that_names_no_rules_counts_only_under_those_of_0_2_0() {
-        let counts = |newest: Option<u32>, rules| {
-            let sides = vec![Seat { set: SetId { ledger: 0, epoch: 0 }, votes: false, lost: false }];
-            let particulars =
-                Vec::from_iter(newest.map(|newest_rules| Particulars { newest_rules, ..Particulars::default() }));
-            flaw(&Response { presence: Presence { sides, ..Presence::default() }, particulars, lead_ms: 0 }, 0, rules)
-                .is_none()
-        };
-        assert_eq!(
-            [counts(None, 2), counts(None, 3), counts(Some(3), 3), counts(Some(3), 4)],
-            [true, false, true, false]
-        );
-    }
-}
