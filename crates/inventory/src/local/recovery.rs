@@ -117,6 +117,11 @@ impl Side {
         repair.open.iter().for_each(|introduction| self.reopen(introduction));
         self.renumber_channels(repair);
         self.amend(&repair.amends)?;
+        if repair.amends.retelling.is_some_and(|new| new.informant.is_some())
+            && self.summary.mending.retelling.is_none()
+        {
+            self.summary.mending.earlier_doubts = std::mem::take(&mut self.summary.doubtful_units);
+        }
         // Before it closes any unit, so that the base chain can tell those from the operator's closures.
         if let Some(Retelling { informant }) = repair.amends.retelling.filter(|_| draft.partition != base) {
             self.retell(&[base], informant == Some(draft.partition));
@@ -164,7 +169,8 @@ impl Side {
     fn begin_mending(&mut self, plan: Hash, amends: &Amends) {
         let peers = Vec::from_iter(self.summary.peers().filter(|peer| amends.awaited.contains(peer)));
         let awaited = (!peers.is_empty()).then(|| peers.clone());
-        let mut mending = Mending { plan: Some(plan), awaited, ..Mending::default() };
+        let earlier_doubts = std::mem::take(&mut self.summary.mending.earlier_doubts);
+        let mut mending = Mending { plan: Some(plan), awaited, earlier_doubts, ..Mending::default() };
         match self.partition == self.base {
             true => {
                 (mending.listeners, mending.retelling) = (peers, amends.retelling.filter(|_| mending.is_under_way()))

@@ -4,7 +4,10 @@
 //! its operator's changes of pools off meanwhile. Then it tells the others that they have heard everything.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::Units;
 use chimera_types::{Hash, PartitionId};
+
+use crate::storage::Tree;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Mending {
@@ -16,6 +19,8 @@ pub struct Mending {
     pub listeners: Vec<PartitionId>,
     /// On a base chain, until nothing is awaited.
     pub retelling: Option<Retelling>,
+    /// Meanwhile, its record of what earlier recoveries have closed. The informant may know that those were reopened.
+    pub earlier_doubts: Tree<u32, Units>,
 }
 
 /// The sides differ in more than a block can list. So each withdraws all of its free units, the base chain forgets the

@@ -46,7 +46,7 @@ impl Side {
         }
     }
 
-    /// What a base chain knows that a recovery has closed stays so.
+    /// What a base chain knows that this recovery has closed stays so.
     pub fn restate(&mut self, name: &str, policy: Policy) {
         let pool = self.pools.find(&PoolDigest::of(name));
         if pool.is_some() || policy != Policy::default() {
@@ -63,6 +63,10 @@ impl Side {
         }
         let peers = self.peers();
         if self.summary.mending.retelling.take().is_some() {
+            for (&pool, units) in std::mem::take(&mut self.summary.mending.earlier_doubts).iter() {
+                let closed = units.intersection(&self.summary.v2.policies.get_or_default(pool).closed);
+                self.edit_doubts(pool, |units| units.union(&closed));
+            }
             self.retell(&peers, true);
             let fence = Item::Fence(self.summary.v2.fences.next());
             peers.iter().for_each(|&peer| _ = self.send(peer, &fence));

@@ -169,3 +169,21 @@ fn a_recovery_carries_out_more_revocations_than_a_block_can_list() {
     }
     assert_eq!(audit(&mut world, &["hotel+rail"]).unamended, 0, "revocations are left to the operator");
 }
+
+#[test]
+fn a_recount_keeps_both_what_was_reopened_after_an_earlier_recovery_and_what_was_not() {
+    let before = |world: &mut World| {
+        PARTITIONS.iter().for_each(|name| _ = world.chain(name).commit(Vec::new()));
+        world.send(trip("held", 2));
+        recover(world, &["hotel+rail"]);
+        world.send(amend("cancel", "undo", "held"));
+    };
+    let mut world = rolled_back(&["hotel"], before, |world| {
+        world.send(on_rooms("reopen", &[0]));
+        stock_a_season(world);
+    });
+    recover(&mut world, &["hotel"]);
+    world.stock("hotel", "room", "0-1", "hotel+rail");
+    world.send(on_pools("reopen", "all", vec!["room"]));
+    assert_eq!(closed(&mut world, "hotel+rail"), "1");
+}
