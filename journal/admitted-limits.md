@@ -24,4 +24,4 @@ Most went with a fix, and have a `bug-` file here. Those that are still bugs are
 | Validators see their partitions' bookings, and a gateway sees the volume. | They check every block, and availability is what gateways answer. |
 | The image and the manifests have never run in a container engine. | None was at hand. Their commands and configs run as plain processes in a test. |
 
-Ten of the eleven disagreements were gone or explained in place. One was left in words: the page on years of running said that a client can "always" start from the genesis, and below that when it can't.
+Ten of the eleven disagreements were gone or explained in place. The last is now mended too: the page on years of running said that a client can "always" start from the genesis, and below that when it can't.
