@@ -1,4 +1,4 @@
-//! When an account's `max_units` explains why a held replacement passed over something that was free.
+//! When an account's `max_units` explains why a booking passed over something that was free.
 
 use super::Side;
 use crate::json::{Chain, Hold, Kind, Wanted};
@@ -20,12 +20,16 @@ impl Side<'_> {
     /// Whether the limit may have left no room for this option in place of a leg's `holds`.
     pub(super) fn may_bar_option(&mut self, booking: usize, option: &Wanted, holds: &[&Hold]) -> bool {
         let most = option.pools.iter().map(|&pool| demand(option, pool)).fold(0, u64::saturating_add);
-        self.may_lack_room(booking, most.saturating_sub(holds.iter().map(|hold| self.added_by(booking, hold)).sum()))
+        self.may_pass_limit(booking, most.saturating_sub(holds.iter().map(|hold| self.added_by(booking, hold)).sum()))
     }
 
     /// Whether this is a held replacement that may have passed its account's limit with so many `more` units.
     pub(super) fn may_lack_room(&mut self, booking: usize, more: u64) -> bool {
-        if more == 0 || self.fates[booking].original.is_none() {
+        self.fates[booking].original.is_some() && self.may_pass_limit(booking, more)
+    }
+
+    fn may_pass_limit(&mut self, booking: usize, more: u64) -> bool {
+        if more == 0 {
             return false;
         }
         let write = &self.writes[booking];
@@ -47,7 +51,7 @@ impl Side<'_> {
         };
         let is_open = self.origins.allows_other_clients() || self.writes.iter().any(may_hold_more);
         if is_open {
-            self.replay.report.cannot_judge("whether a limit made a held replacement keep its units");
+            self.replay.report.cannot_judge("whether a limit made a booking pass over what was free");
         }
         is_open
     }

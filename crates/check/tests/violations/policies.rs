@@ -139,6 +139,17 @@ fn a_held_replacement_passes_over_what_is_free_only_if_its_own_limit_demands_tha
 }
 
 #[test]
+fn a_booking_passes_over_a_larger_option_only_if_its_limit_demands_that() {
+    let mut smaller = book("a", 4, &[0], &[0]);
+    let options = [2, 1].map(|count| json!({"pools": ["room"], "count": count}));
+    smaller["op"]["legs"][0] = json!({"ledger": "hotel", "any_of": options});
+    for (max_units, broken) in [(1, &[][..]), (2, &[Promise::LowestUnits])] {
+        let limit = hotel_says("limit_account", 2, json!({"account": "tours", "max_units": max_units}));
+        assert_eq!(judge_in(Scope::All, &stocked(&by_tours(&[limit, smaller.clone()]))).broken(), broken);
+    }
+}
+
+#[test]
 fn a_room_that_a_limit_makes_a_held_extension_keep_need_not_be_the_lowest_on_the_added_night() {
     let stay = |key, height, leg: Value, nights: &[&str]| {
         let mut line = book(key, height, &[1], &[0]);

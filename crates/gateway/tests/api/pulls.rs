@@ -1,5 +1,7 @@
 //! Units and quotas follow demand, between the hotel's base chain and its partition with rail.
 
+use std::os::unix::fs::PermissionsExt;
+
 use chimera_ops::{Outcome, Reason, Status};
 use serde_json::{Value, json};
 
@@ -320,6 +322,27 @@ fn a_change_of_a_booking_that_cannot_be_replaced_pulls_nothing() {
 }
 
 #[test]
+fn an_option_past_the_accounts_limit_is_passed_over_wherever_the_units_lie() {
+    let cluster = with_rooms_at_home("0-9", json!({"shared": true}));
+    cluster.commit(
+        HOTEL,
+        &json!({"op": "stock", "key": "d", "ledger": "hotel", "pool": "double", "units": "0-9", "partition": SHARED}),
+    );
+    limit_rooms(&cluster, 2);
+    let (small, large) = (json!({"pools": ["room"], "count": 1}), json!({"pools": ["double"], "count": 3}));
+    let book = |key, options: [&Value; 2], replaces: Option<&str>| {
+        let mut booking = with(bundle(key), json!({"replaces": replaces, "wait_ms": PATIENCE.as_millis() as u64}));
+        booking["legs"][1] = json!({"ledger": "hotel", "any_of": options});
+        let outcome = cluster.send(&booking);
+        outcome.reason.map_or_else(|| Ok(outcome.holds[1].pool.clone()), |reason| Err((outcome.status, reason)))
+    };
+    assert_eq!(book("a", [&small, &large], None), Ok("room".into()));
+    assert_eq!(book("b", [&large, &small], None), Ok("room".into()));
+    assert_eq!(book("c", [&large, &small], Some("b")), Ok("room".into()));
+    assert_eq!(book("d", [&small, &large], None), Err((Status::Refused, Reason::AccountLimit)));
+}
+
+#[test]
 fn a_replacement_that_grows_past_the_accounts_limit_pulls_nothing() {
     let cluster = with_rooms_at_home("0-1", json!({"shared": true}));
     cluster.commit(
@@ -426,8 +449,17 @@ fn units_in_a_partition_that_has_removed_the_account_count_while_that_partner_is
     let out = json!({"op": "admit_account", "key": "out", "ledger": "rail", "account": "market", "identities": []});
     cluster.commit(RAIL, &out);
     cluster.stop("r");
-    let outcome = cluster.send(&with(room_alone("here"), json!({"wait_ms": PATIENCE.as_millis() as u64})));
-    assert_eq!((outcome.status, outcome.reason), (Status::Refused, Some(Reason::MaxPerAccount)));
+    // The first still follows the partition as an operator, and so gets its pulls through.
+    cluster.start_gateway("second", |config| {
+        config.operator_keys.clear();
+        config.api.tokens.set_extension("second");
+        std::fs::write(&config.api.tokens, format!("account = ['{ACCOUNT}']")).unwrap();
+        std::fs::set_permissions(&config.api.tokens, PermissionsExt::from_mode(0o600)).unwrap();
+    });
+    eventually("the booking is refused", || {
+        let outcome = cluster.post("second", ACCOUNT, &with(room_alone("here"), json!({"wait_ms": 30_000})));
+        (outcome.status, outcome.reason) == (Status::Refused, Some(Reason::MaxPerAccount))
+    });
 }
 
 #[test]

@@ -39,8 +39,7 @@ impl Market<'_> {
             Reason::SoldOut | Reason::UnitUnavailable if may_pull == Some(false) => {
                 return Err(self.why_nothing_was_pulled(permissions, (bundle, numbers), replaced).unwrap_or(first));
             }
-            Reason::MaxPerAccount if stands || bundle.has_alternatives() => {}
-            Reason::AccountLimit if stands => {}
+            Reason::MaxPerAccount | Reason::AccountLimit if stands || bundle.has_alternatives() => {}
             _ => return Err(first),
         }
         let headrooms = self.headrooms(permissions, (bundle, numbers), replaced);

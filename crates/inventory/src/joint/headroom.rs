@@ -7,7 +7,7 @@ use chimera_ops::wire::{Bundle, Choice, Want};
 use chimera_ops::{Held, Units};
 use chimera_types::LedgerId;
 
-/// For each ledger whose `max_units` limits a held replacement's choice, how many units it may add there.
+/// For each ledger whose `max_units` limits a booking's choice, how many units it may add there.
 pub type Limits = BTreeMap<LedgerId, usize>;
 
 /// A booking may have any of the `kept` units of a pool, and of the others as many as `caps` and `limits` say.
@@ -29,12 +29,15 @@ impl<Pool: Ord> Headrooms<Pool> {
     /// stand on beside the new one. A replacement that doesn't grow is always within a cap.
     pub(crate) fn new(
         mut caps: BTreeMap<(LedgerId, Pool), usize>,
-        limits: Limits,
+        mut limits: Limits,
         mut old: BTreeMap<(LedgerId, Pool), Units>,
         stands: bool,
     ) -> Self {
         if !stands {
             caps.iter_mut().for_each(|(pool, room)| *room += old.get(pool).map_or(0, Units::len));
+            for (&(ledger, _), units) in &old {
+                limits.entry(ledger).and_modify(|room| *room += units.len());
+            }
         }
         old.retain(|pool, _| stands && (caps.contains_key(pool) || limits.contains_key(&pool.0)));
         Headrooms { caps, limits, kept: old }
@@ -58,7 +61,8 @@ pub fn has_choice_under_caps(bundle: &Bundle) -> bool {
 /// `rooms` say how far the account is below each ledger's `max_units`.
 pub fn limits(bundle: &Bundle, rooms: impl Iterator<Item = (LedgerId, usize)>) -> Limits {
     let most = |ledger| sizes(bundle, ledger).filter_map(Iterator::max).sum();
-    rooms.filter(|&(ledger, room)| is_held_replacement(bundle) && room < most(ledger)).collect()
+    let has_choice = is_held_replacement(bundle) || bundle.has_alternatives();
+    rooms.filter(|&(ledger, room)| has_choice && room < most(ledger)).collect()
 }
 
 /// The first of these ledgers whose `max_units` every choice passes, even if it has all the `old` units that it replaces.

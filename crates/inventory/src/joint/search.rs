@@ -75,6 +75,7 @@ pub fn search(
     let is_rationed = |option: &Candidate| {
         let is_limited = headrooms.limits.get(&option.offer.choice.ledger).is_some_and(|&room| room > 0);
         matches!(option.offer.choice.want, Want::Same(_))
+            && !headrooms.kept.is_empty()
             && (is_limited || option.demand.pools.iter().any(|&at| stocks[at].rations(most, &headrooms.limits)))
     };
     let is_bounded = combinations(bundle, numbers) <= COMBINATIONS_MAX && !legs.iter().flatten().any(is_rationed);
