@@ -96,8 +96,12 @@ impl PullTask {
             {
                 *holding = Holding { elsewhere: both.elsewhere + closed, ..both };
             }
-            let dated = earlier.map_or(0, |(_, tallies)| tallies.len());
-            if let Some(tallies) = self.round.tallies.remove(pool).filter(|all| both != Some(now) || all.len() > dated)
+            let asks_more = |new: &CountQuery| {
+                let mut dated = earlier.into_iter().flat_map(|(_, tallies)| tallies);
+                !dated.any(|old| old.partition == new.partition && old.through >= new.through)
+            };
+            if let Some(tallies) =
+                self.round.tallies.remove(pool).filter(|all| both != Some(now) || all.iter().any(asks_more))
             {
                 pulling.earlier.insert(*pool, (now, tallies));
             }
