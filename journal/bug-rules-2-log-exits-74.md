@@ -21,6 +21,6 @@
 **What is left.** If a third of a ledger's weight fails on the same block, the others can't certify a snapshot, and the partition needs [a recovery](../docs/recovery.md). If all fail, what the block was executed on is on no disk.
 Restarting one validator at a time avoids both. A solo partition makes no snapshot, so there the validator waits for the merge.
 
-**Cost.** By arithmetic, a quiet chain needs up to 313 markers for its snapshot, so about three minutes, and longer beyond two million pools. The partition's log is replayed once more first.
+**Cost.** A quiet chain needs up to 313 markers for its snapshot, and more beyond two million pools. A real validator that was patched to fail on one block was back after 159 s, among three idle peers on 0.2.0. The partition's log is replayed once more first.
 
 **Tests.** `consensus/tests/scenarios/old_rules.rs`, whose last test is expected to fail, and `under_rules_2_a_replica_goes_by_the_header_on_whether_it_is` in `inventory/tests/inventory/tombstones.rs`.

@@ -7,7 +7,7 @@
 **Cause.** A solo block answered a recall without a count, since a merge may void some of what it sees.
 
 **Fix.** Under rules 3 it counts the units that no unsettled block has taken and whose holds aren't overdue. The count names the settled height. A gateway believes it only if it had seen that height committed when its round began,
-so all those units were held at that moment, however stale the gateway is.
+so all those units were held at that moment, however stale the gateway is. At first a booking kept the height of its first round, and so never believed a count if that was too low. It now takes a higher one.
 
 **What is left.** The booking still waits for the merge in two cases. One is a snapshot on a block that is in doubt: a replica restored there doesn't know what that block took, so no replica may count. The other is
 [a partition that has asked for quiet](bug-recalls-use-up-solo-quota.md), from about 37,000 solo blocks on.
