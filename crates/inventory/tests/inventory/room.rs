@@ -359,3 +359,20 @@ fn a_solo_partition_counts_however_long_the_outage_is() {
         assert!(world.main().blocks.len() > before, "no recall reaches it");
     }
 }
+
+/// A known issue. No gateway pulls for a partition that is solo, but an account can sign such pulls itself.
+#[test]
+#[should_panic(expected = "the ledger is restricted")]
+fn no_account_can_use_up_the_quota_by_pulling_units_into_a_solo_partition() {
+    let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 10);
+    world.stock("hotel", "room", "100-299", "hotel");
+    set_rules(&mut world, &["room"], json!({"shared": true}));
+    let start = world.main().blocks.len();
+    for key in 0..100 {
+        let base = world.chain("hotel");
+        base.commit(vec![batch(base, &[pull(&key.to_string(), "hotel+rail", base.time_ms, any_rooms(1))])]);
+        carry_alone(&mut world);
+    }
+    let made = (world.main().blocks.len() - start) as u64;
+    assert!(made * (5 << 10) < world.main().app.config.quota_bytes / 2, "the ledger is restricted");
+}
