@@ -121,6 +121,17 @@ impl Facts<'_> {
         }
     }
 
+    /// Whether this validator has just left a ledger that is on its line, and the next set has yet to decide a block. Only
+    /// the set that left can give that one its handover and its past, whatever a partner says.
+    pub fn is_handing_over(&self) -> bool {
+        let (cx, sets) = (self.cx, self.cx.sets());
+        let last = cx.ledgers().iter().filter_map(|&ledger| Some((ledger, sets.last_handover(ledger)?)));
+        last.filter(|(ledger, _)| !self.has_dropped_blocks(*ledger)).any(|(ledger, handover)| {
+            self.chain.decided(ledger).0 <= handover.header.draft.height
+                && sets.get(handover.set.id.previous()).is_some_and(|left| left.weight_of(&cx.me) > 0)
+        })
+    }
+
     /// Whether an executed block is beside or beyond the handover that has ended its epoch on a ledger.
     pub fn is_dropped(&self, ledger: LedgerId, block: Hash) -> bool {
         let (sets, draft) = (self.cx.sets(), self.chain.tree().get(&block).map(|node| node.draft()));

@@ -301,7 +301,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn outputs(&mut self) -> Vec<Output> {
         self.chain.release();
         let outputs = egress!(self).filter(self.outbox.take());
-        if !self.cx.members.is_deserted() {
+        if !self.cx.members.is_deserted() || facts!(self).is_handing_over() {
             return outputs;
         }
         let harmless = |output| match output {

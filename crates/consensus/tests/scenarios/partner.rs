@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chimera_consensus::{Message, Now, Output, Standing};
+use chimera_consensus::{Message, Now, Output, SideStatus, Standing, Status};
 use chimera_types::testing::signed_by;
 use chimera_types::*;
 
@@ -132,6 +132,30 @@ fn a_partner_cannot_keep_a_validator_from_snapshots_by_naming_it_in_a_false_hand
     cluster.run(10_000);
     assert_eq!(cluster.restored, [1]);
     assert_eq!(cluster.replica(1).decided(A), cluster.replica(0).decided(A));
+}
+
+#[test]
+fn a_partner_cannot_keep_a_ledgers_last_validators_from_handing_over_by_naming_them_on_a_line_that_it_leaves() {
+    let mut cluster = Cluster::new([0], 4..8);
+    cluster.load(300, |_, _| {});
+    (4..8).for_each(|partner| cluster.kill(partner));
+    let (handover, now) = (dead_end(cluster.replica(GATEWAY).sets(), 1, &set(B, 1, [0, 5, 6, 7])), cluster.clock());
+    cluster.replica(0).receive(secret(4).identity(), Message::Handovers(vec![handover]), now);
+    let sets = cluster.replica(0).sets().clone();
+    let side = |set: SetId| {
+        let line = if set.ledger == A { sets.line(set).unwrap() } else { Hash::of("another line", &()) };
+        SideStatus { set, line, disputed: false, term: 0, round: 0, standing: Standing::Ready, lock: None }
+    };
+    let sides = sets.latest_ids().into_iter().map(side).collect();
+    let status = Message::Status(Status { reply: false, sides, quorums: Vec::new(), your_vote: None }.into());
+    (5..8).for_each(|partner| cluster.replica(0).receive(secret(partner).identity(), status.clone(), now));
+
+    cluster.submit(Command::NextSet(set(A, 1, [1])));
+    cluster.run(10_000);
+    assert_eq!(cluster.replica(0).sets().latest(A).id.epoch, 1);
+    cluster.submit(Command::Own(A, 0));
+    cluster.run(20_000);
+    assert_eq!(cluster.tip(A).draft.sets(), [SetId { ledger: A, epoch: 1 }]);
 }
 
 #[test]
