@@ -141,6 +141,10 @@ impl Gossip {
                 {
                     self.send_status(around, [from], false);
                 }
+                // An idle follower whose leader has gone dark sends the others nothing else.
+                if status.reply {
+                    around.outbox.send([from], Message::Unknown);
+                }
             }
             Message::Follow { .. }
             | Message::Ask { .. }

@@ -3,7 +3,7 @@
 use chimera_consensus::{Message, Note, TimeoutReason, WINDOW};
 use chimera_types::*;
 
-use crate::cluster::{A, Cluster, GATEWAY, secret};
+use crate::cluster::{A, B, Cluster, GATEWAY, secret};
 use crate::disjoint;
 use crate::fakes::{Command, Tape};
 
@@ -115,6 +115,25 @@ fn a_complaint_gets_through_to_validators_that_have_forgotten_the_gateway() {
         cluster.run(3_000);
         assert!(cluster.replica(0).decided(A) > before, "complaint {number} is ignored");
     }
+}
+
+#[test]
+fn an_idle_gateway_follows_a_ledger_into_an_outage_although_its_validators_have_forgotten_it() {
+    let mut cluster = disjoint();
+    cluster.load(3_000, |_, _| {});
+    let (ledger, own, dark) = if cluster.leader() < 4 { (B, 4..8, 0..4) } else { (A, 0..4, 4..8) };
+    cluster.replica(GATEWAY).begin_read();
+    cluster.run(1_000);
+    cluster.cut.extend(dark.chain([GATEWAY]));
+    cluster.replica(own.start).submit(Command::Own(ledger, 0).entry()).unwrap();
+    cluster.run(10_000);
+    let now = cluster.clock();
+    own.clone().for_each(|index| cluster.replica(index).peer_down(secret(GATEWAY).identity(), now));
+    // As if all whom it follows were the partner's.
+    cluster.losing = Some(|from, message| from == GATEWAY && matches!(message, Message::Follow { .. }));
+    cluster.cut.remove(&GATEWAY);
+    cluster.run(10_000);
+    assert_eq!(cluster.replica(GATEWAY).decided(ledger), cluster.replica(own.start).decided(ledger));
 }
 
 /// A known issue. It takes wrong clocks at a quorum of every ledger.
