@@ -217,7 +217,8 @@ impl World {
         let backlog = self.uncommitted(&self.meddling.offered);
         let [costly, cheap] =
             [32, 1].map(|options| vec![self.hopeless_booking(partition, options); options.min(FLOOD_COMMANDS)]);
-        let flood = Vec::from_iter((0..FLOOD_BATCHES).map(|_| self.seal_at(gateway, &mut flooder.1, &costly)));
+        let flood =
+            Vec::from_iter((0..FLOOD_BATCHES + backlog.len()).map(|_| self.seal_at(gateway, &mut flooder.1, &costly)));
         let mut victims = vec![self.seal_at(gateway, &mut victim.1, &cheap)];
         let batches = flood.iter().map(|batch| (flooder.0, batch.clone())).chain([(victim.0, victims[0].clone())]);
         self.meddling.flood = Some(Flood { partition, batches: batches.collect(), served: BTreeSet::new() });
@@ -298,17 +299,22 @@ impl World {
     }
 
     /// The batch has passed the flood in the block that committed it, and in any abandoned one up to there. A sender's
-    /// entries keep their order, so the flood gets a turn for each batch of the gateway's `backlog` that goes first.
+    /// entries keep their order, so each batch of the gateway's `backlog` that goes first is held to the same limit in its place.
     fn judge_flood(&mut self, flood: &[Entry], victims: &[Entry], backlog: &[Entry]) -> Verdict {
         let height = self.committed_with(victims).ok_or("P7: a batch never passed a flood")?.header.draft.height;
         let tries = Vec::from_iter(self.blocks_with(victims).filter(|known| known.block.header.draft.height <= height));
         for known in &tries {
-            let ahead = count_held(flood, self.ancestors(&known.block));
-            let own = count_held(backlog, self.ancestors(&known.block));
-            ensure!(
-                ahead <= FLOOD_BATCHES_AHEAD_MAX + own,
-                "P7: a batch waited for {ahead} of another account's, and {own} of its own gateway's"
-            );
+            let (mut below, mut passed) = (Vec::from_iter(self.ancestors(&known.block)), BTreeSet::new());
+            below.sort_by_key(|block| block.header.draft.height);
+            for block in below {
+                if block.entries.iter().any(|entry| backlog.contains(entry)) {
+                    passed.clear();
+                } else {
+                    passed.extend(block.entries.iter().filter(|entry| flood.contains(entry)).map(Entry::hash));
+                }
+                let ahead = passed.len();
+                ensure!(ahead <= FLOOD_BATCHES_AHEAD_MAX, "P7: a batch waited for {ahead} of another account's");
+            }
         }
         if !backlog.is_empty() {
             self.coverage.reach(Path::FloodsOverlap);
@@ -344,10 +350,4 @@ impl World {
         let book = Book { key: format!("{BALLAST}-flood-{}", self.now), legs, ..Book::default() };
         Operation::Book(book).compile(&self.network, None).expect("it is within the limits")
     }
-}
-
-/// How many of the batches are in any of the blocks.
-fn count_held<'a>(batches: &[Entry], blocks: impl Iterator<Item = &'a Block>) -> usize {
-    let entries: Vec<_> = blocks.flat_map(|block| &block.entries).collect();
-    batches.iter().filter(|batch| entries.contains(batch)).count()
 }
