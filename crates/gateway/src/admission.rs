@@ -1,14 +1,17 @@
 //! Bounds what is in flight. The HTTP side asks here before it hands an operation to a partition, so a refusal costs the
 //! partition's thread nothing.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 /// About 40,000 ordinary bookings.
 pub const WORK_IN_FLIGHT_MAX: u64 = 500_000;
-/// What is admitted however slow the partition is: about 3,000 bookings, which rides out a change of leader.
+/// What is admitted until writes wait long: about 3,000 bookings, which rides out a change of leader.
 pub const WORK_IN_FLIGHT_MIN: u64 = 36_000;
+/// What is admitted however slow the partition is: about 50 bookings, which show when it is quicker again.
+pub const WORK_IN_FLIGHT_STALLED: u64 = 600;
 /// An account's operation is bulky beyond this work, which is that of 32 options of a week's stay, and a journey.
 pub const BULKY_WORK_MIN: u64 = 256;
 /// Bulky operations have this much room of their own, and use no other. The largest goes alone, and so can delay the
@@ -19,6 +22,8 @@ pub const FOLLOWER_WORK: u64 = 50;
 pub const BYTES_IN_FLIGHT_MAX: u64 = 32 << 20;
 /// Under overload, admission keeps operations from waiting much longer than this.
 const WAIT_TARGET_MS: u64 = 750;
+/// A wait that no change of leader explains.
+const LONG_WAIT_MS: u64 = 4_000;
 const PACE_WINDOW_MS: u64 = 500;
 /// How long admission stays tight after it last had to be.
 const CALM_AFTER_MS: u64 = 2_000;
@@ -123,6 +128,11 @@ pub struct Throttle {
     finished: u64,
     work_per_s: u64,
     tight_until_ms: u64,
+    /// When each window of the last long wait ended, and what it finished.
+    windows: VecDeque<(u64, u64)>,
+    /// Until then, the gate holds no more than those did.
+    backlogged_until_ms: u64,
+    is_tight: bool,
 }
 
 impl Throttle {
@@ -133,13 +143,30 @@ impl Throttle {
     pub fn adjust(&mut self, gate: &Gate, oldest_wait_ms: u64, now_ms: u64) {
         let elapsed_ms = now_ms.saturating_sub(self.window_start_ms);
         if elapsed_ms >= PACE_WINDOW_MS {
+            self.windows.retain(|(end_ms, _)| now_ms < end_ms + LONG_WAIT_MS);
+            self.windows.push_back((now_ms, self.finished));
             self.work_per_s = std::mem::take(&mut self.finished) * 1_000 / elapsed_ms;
             self.window_start_ms = now_ms;
         }
         if gate.refused.swap(false, Relaxed) || oldest_wait_ms > WAIT_TARGET_MS {
             self.tight_until_ms = now_ms + CALM_AFTER_MS;
         }
+        // The usual room would bring the long waits back, so it returns only once they are short.
+        if oldest_wait_ms > if now_ms < self.backlogged_until_ms { WAIT_TARGET_MS } else { LONG_WAIT_MS } {
+            self.backlogged_until_ms = now_ms + CALM_AFTER_MS;
+        }
         let paced = (self.work_per_s * WAIT_TARGET_MS / 1_000).clamp(WORK_IN_FLIGHT_MIN, WORK_IN_FLIGHT_MAX);
-        gate.work_max.store(if now_ms < self.tight_until_ms { paced } else { WORK_IN_FLIGHT_MAX }, Relaxed);
+        let work_max = if now_ms < self.backlogged_until_ms { paced.min(self.lately_finished()) } else { paced };
+        self.is_tight = now_ms < self.tight_until_ms;
+        gate.work_max.store(if self.is_tight { work_max } else { WORK_IN_FLIGHT_MAX }, Relaxed);
+    }
+
+    fn lately_finished(&self) -> u64 {
+        (self.finished + self.windows.iter().map(|(_, work)| work).sum::<u64>()).max(WORK_IN_FLIGHT_STALLED)
+    }
+
+    /// Whether the gate is narrowed, and so must be adjusted even while nothing is in flight.
+    pub fn is_tight(&self) -> bool {
+        self.is_tight
     }
 }

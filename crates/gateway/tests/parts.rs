@@ -1,5 +1,6 @@
 //! The parts that need no node.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use chimera_gateway::admission::{BYTES_IN_FLIGHT_MAX, Gate, Throttle, WORK_IN_FLIGHT_MAX, WORK_IN_FLIGHT_MIN};
@@ -44,4 +45,35 @@ fn a_throttle_follows_the_pace_of_an_overloaded_partition_and_lets_go() {
     throttle.adjust(&gate, 100, 3_000);
     throttle.adjust(&gate, 100, 5_000);
     assert_eq!(room(&gate), WORK_IN_FLIGHT_MAX);
+}
+
+/// Offers bookings for two minutes to a partition that finishes so many in each 50 ms. Returns how many were refused, and
+/// the longest wait.
+fn serve(offered: u64, capacity_at: impl Fn(u64) -> usize) -> (u64, u64) {
+    let (gate, mut throttle, mut queue) = (Arc::<Gate>::default(), Throttle::default(), VecDeque::new());
+    let (mut refused, mut longest_ms) = (0, 0);
+    for now_ms in (0..120_000).step_by(50) {
+        for _ in 0..offered {
+            gate.admit(12, 0).map_or_else(|| refused += 1, |permit| queue.push_back((now_ms, permit)));
+        }
+        queue.drain(..capacity_at(now_ms).min(queue.len())).for_each(|(_, permit)| throttle.finish(permit.work()));
+        let oldest_wait_ms = queue.front().map_or(0, |(since_ms, _)| now_ms - since_ms);
+        throttle.adjust(&gate, oldest_wait_ms, now_ms);
+        longest_ms = longest_ms.max(oldest_wait_ms);
+    }
+    (refused, longest_ms)
+}
+
+#[test]
+fn what_a_slow_partition_cannot_finish_is_turned_away() {
+    let (refused, longest_ms) = serve(6, |_| 2);
+    assert!(longest_ms < 13_000, "{longest_ms} ms");
+    assert!(refused <= 4 * 2_400, "the partition is kept busy");
+}
+
+#[test]
+fn a_change_of_leader_turns_nothing_away_and_an_outage_only_while_it_lasts() {
+    let with_gap = |ms: u64| serve(25, |now_ms| if (10_000..10_000 + ms).contains(&now_ms) { 0 } else { 1_000 }).0;
+    assert_eq!(with_gap(3_900), 0);
+    assert!((12_000..13_200).contains(&with_gap(30_000)));
 }

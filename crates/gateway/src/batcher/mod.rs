@@ -141,9 +141,13 @@ impl Batcher {
                 self.seal(context);
             }
         }
-        if !self.batches.is_empty() && context.now_ms >= self.next_review_ms {
+        if self.needs_review() && context.now_ms >= self.next_review_ms {
             self.review(context);
         }
+    }
+
+    fn needs_review(&self) -> bool {
+        !self.batches.is_empty() || self.throttle.is_tight()
     }
 
     /// Whether it will have a turn as soon as the next batch may leave.
@@ -153,7 +157,7 @@ impl Batcher {
 
     pub fn deadline_ms(&self) -> Option<u64> {
         let seal = self.awaits_seal().then_some(self.next_seal_ms);
-        seal.into_iter().chain((!self.batches.is_empty()).then_some(self.next_review_ms)).min()
+        seal.into_iter().chain(self.needs_review().then_some(self.next_review_ms)).min()
     }
 
     pub fn take_unanswered(&mut self) -> impl Iterator<Item = Unanswered> {

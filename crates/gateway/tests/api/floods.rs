@@ -1,5 +1,6 @@
-//! Reads that cost far more than their size suggests.
+//! More than a partition can serve.
 
+use chimera_gateway::status::Status;
 use serde_json::json;
 
 use crate::cluster::*;
@@ -24,4 +25,24 @@ fn searches_beyond_what_a_partition_can_serve_are_turned_away_while_bookings_go_
         let answers = flood.join().unwrap();
         assert!(answers.contains("overloaded") && answers.contains("\"ok\"") && answers.lines().count() == 40_000);
     });
+}
+
+#[test]
+fn writes_are_turned_away_while_a_backlog_has_waited_long() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-999");
+    let burst = |cluster: &Cluster, name: &str, wait_ms: u64| {
+        let book = |number| format!("{}\n", with(bundle(&format!("{name}-{number}")), json!({"wait_ms": wait_ms})));
+        cluster.call("gateway", ACCOUNT, "/v1/stream", Some(&String::from_iter((0..300).map(book)))).into_body()
+    };
+    let stopped = ["s0", "s1"];
+    stopped.iter().for_each(|name| cluster.stop(name));
+    assert_eq!(burst(&cluster, "early", 4_500).matches("pending").count(), 300);
+    assert_eq!(at(&cluster.send(&with(bundle("late"), json!({"wait_ms": 100}))), "/error/code"), "overloaded");
+
+    stopped.iter().for_each(|name| cluster.start_validator(name));
+    let in_flight = || cluster.get::<Status>("gateway", "/v1/status").partitions[2].in_flight;
+    eventually("the backlog is gone", || in_flight() == 0);
+    eventually("a burst is admitted", || burst(&cluster, "early", 10_000).matches("committed").count() == 300);
+    assert_eq!(at(&cluster.send(&read_rooms(SHARED)), "/booked"), json!(Vec::from_iter(0..300)));
 }
