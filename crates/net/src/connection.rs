@@ -48,6 +48,7 @@ pub(crate) struct Connection {
     heard_at: Time,
     /// The stream's last bytes have ended no record. The decoder sees none until their TLS record is whole.
     is_mid_record: bool,
+    silence_max: Time,
     /// Whether the socket may have more to read. Readiness is reported only when it changes.
     pub readable: bool,
     pub hung_up: bool,
@@ -77,8 +78,7 @@ impl Connection {
         sockopt::set_socket_keepalive(&socket, true)?;
         sockopt::set_tcp_keepidle(&socket, KEEPALIVE_GAP)?;
         sockopt::set_tcp_keepintvl(&socket, SILENCE_MAX / 5)?;
-        #[cfg(target_os = "linux")]
-        sockopt::set_tcp_user_timeout(&socket, SILENCE_MAX.as_millis() as u32)?;
+        limit_silence(&socket, SILENCE_MAX)?;
         // `write` gives the session one batch at a time, and only when it is empty.
         session.set_buffer_limit(None);
         Ok(Connection {
@@ -95,6 +95,7 @@ impl Connection {
             last_used: now,
             heard_at: now,
             is_mid_record: false,
+            silence_max: SILENCE_MAX,
             readable: false,
             hung_up: false,
             is_far: false,
@@ -160,7 +161,8 @@ impl Connection {
 
     /// Whether a frame has begun to arrive, and its sender hasn't fallen silent.
     pub fn is_mid_frame(&self, now: Time) -> bool {
-        (self.is_mid_record || self.link.is_mid_frame()) && now < self.heard_at.max(self.link.heard_at()) + SILENCE_MAX
+        (self.is_mid_record || self.link.is_mid_frame())
+            && now < self.heard_at.max(self.link.heard_at()) + self.silence_max
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -198,6 +200,9 @@ impl Connection {
     /// Writes what the session holds, and then the link's records and bulk frames. Returns whether it stopped for the sake of
     /// other sockets, with more to write.
     pub fn write(&mut self, outbox: &mut Outbox, stamp: Time, batch: &mut Vec<u8>) -> io::Result<bool> {
+        if std::mem::replace(&mut self.silence_max, self.link.silence_max()) != self.silence_max {
+            limit_silence(&self.socket, self.silence_max)?;
+        }
         for _ in 0..BYTES_PER_TURN_MAX / WRITE_BYTES {
             if !self.drain()? {
                 return Ok(false);
@@ -245,4 +250,11 @@ impl Connection {
             result => result.map(|()| true),
         }
     }
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn limit_silence(socket: &TcpStream, limit: Time) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    sockopt::set_tcp_user_timeout(socket, limit.as_millis() as u32)?;
+    Ok(())
 }

@@ -28,6 +28,7 @@ use self::route::{Route, Step};
 use self::sender::{COPY_GAP_MIN, Cargo, Flight, Sender};
 pub use self::shards::build_tables;
 use self::shards::{Cut, PART_BYTES_MAX};
+use crate::SILENCE_MAX;
 
 /// A reading of a monotonic clock.
 pub type Time = Duration;
@@ -42,6 +43,8 @@ const NEAR_ACK_PERIOD: Duration = Duration::from_millis(25);
 const FAR_ACK_PERIOD: Duration = Duration::from_millis(100);
 /// Allows for a peer whose thread is busy.
 const ANSWER_TIME: Duration = Duration::from_millis(15);
+/// Twice this is a round trip that no distance explains.
+const ROUND_TRIP_PER_SILENCE: Duration = Duration::from_millis(160);
 const PACKETS_PER_TURN_MAX: usize = 512;
 
 /// Something that no correct peer does. The connection must end.
@@ -134,6 +137,12 @@ impl Link {
     /// Whether only some parts of a frame have come.
     pub fn is_mid_frame(&self) -> bool {
         !self.receiver.is_idle()
+    }
+
+    /// How long the stream's data may go unacknowledged. Behind a long queue two losses in a row outlast [`SILENCE_MAX`], and
+    /// a break would lose a frame that took minutes.
+    pub fn silence_max(&self) -> Duration {
+        SILENCE_MAX * (self.congestion.round_trip().div_duration_f32(ROUND_TRIP_PER_SILENCE) as u32).max(1)
     }
 
     /// When the last packet came.
