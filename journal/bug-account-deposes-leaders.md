@@ -15,11 +15,4 @@ Nobody else's batches change places, and no block's outcome or validity depends 
 
 **Tests.** `an_account_that_sends_too_much_has_no_correct_leader_replaced` in the scenarios of `consensus`, and the end of `a_leader_that_crowds_out_new_bookings_with_replays_shows_it` in `inventory`.
 
-## The script still fails
-
-On 2027-01-08 `known-issues/scripts/account-deposes-leaders` failed in all five runs on three commits, on a machine that was overloaded: two to four leaders went in 65 s, and the other marketplace waited 0.73 s at most. The crowding rule is off under rules 3, so this is a second cause.
-A trace shows the rival's gateway complaining of a batch whose admitted work is a whole block's. The leader then makes small blocks for a second without it, and validators uphold the complaint. The next leader orders it at once.
-
-**What failed.** The first guess was that the leader was busy with the rival's other batches, which excuse it only by the work that their sizes paid for. Counting the metered work too gave 8 and 9 replaced leaders, and was taken back.
-
-**What to try.** The throttle explains only 0.67 s of a gap of two, so see whether the leader drops every copy for its senders' share of time. The scenario that covered this on consensus went with the reordering, and needs a successor.
+The script went on failing, for [another cause](bug-full-batch-never-fits.md).

@@ -345,7 +345,7 @@ impl Executor {
     }
 
     fn adopt(&mut self, around: &mut Surroundings<impl Disk>, hash: Hash, built: Built) {
-        let Built { block, entry_hashes, execution } = built;
+        let Built { block, entry_hashes, mut execution } = built;
         let position = around.storage.log_block(&hash, &block);
         let (draft, window) = (&block.header.draft, around.cx.config.timing.window);
         for link in &draft.links {
@@ -359,6 +359,7 @@ impl Executor {
                 side.pad_to = side.pad_to.max(draft.height + window);
             }
         }
+        around.mempool.reprice(around.app, &block.entries, &mut execution.work);
         around.mempool.on_block(around.cx, hash, &entry_hashes, &execution.work);
         let links = draft.links.iter().map(|link| Link { parent: hash, ..*link }).collect();
         let next_rules = around.app.agreed_rules(&Draft { links, ..draft.clone() });

@@ -71,6 +71,8 @@ pub struct Tape {
     pub slowness_ms: u64,
     /// How long the blocks have taken, since a driver last took this.
     pub spent_ms: u64,
+    /// The most work that an execution shows for one entry, whatever its admission has estimated.
+    pub shown_work_max: u64,
 }
 
 impl Default for Tape {
@@ -88,6 +90,7 @@ impl Default for Tape {
             piece_bytes: 1,
             slowness_ms: 0,
             spent_ms: 0,
+            shown_work_max: u64::MAX,
         }
     }
 }
@@ -141,6 +144,7 @@ impl Application for Tape {
             self.long_blocks.rotate_right(1);
             self.long_blocks[0] = Header { draft: draft.clone(), results: results.clone() }.hash();
         }
+        let shown_work_max = self.shown_work_max;
         Ok(Execution {
             results,
             frozen: (due && next_set.is_none()).then(|| Box::new(*self) as Box<dyn Frozen>),
@@ -150,7 +154,7 @@ impl Application for Tape {
                 .iter()
                 .filter_map(|entry| self.admit(entry).ok())
                 .filter_map(|Admission { author, work, may_be_replay, .. }| {
-                    Some(Served { author: author?, work, may_be_replay })
+                    Some(Served { author: author?, work: work.min(shown_work_max), may_be_replay })
                 })
                 .collect(),
             concerns,

@@ -12,7 +12,7 @@ mod tests;
 mod throttle;
 mod tracked;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chimera_types::{
@@ -22,6 +22,7 @@ use chimera_types::{
 
 pub(crate) use self::queue::{Aim, Picked};
 use self::queue::{BLOCK_WORK_AIM, Queue, Queued};
+use self::throttle::price_of;
 use self::tracked::{Freshness, Role, Tracked};
 use crate::Message;
 use crate::context::Context;
@@ -249,7 +250,7 @@ impl Mempool {
         }
         let hash = entry.hash();
         if self.queue.contains(&hash) {
-            self.queue.push_again(&hash, from, submitter);
+            self.queue.push_again(&hash, from, submitter, around.cx.now.monotonic);
         } else if self.get_mut(&hash).is_none_or(|item| item.included_in.is_none())
             && let Some(admission) = self.screen_for_peer(around, &entry)
         {
@@ -373,6 +374,21 @@ impl Mempool {
     /// A polka has formed, which shows a leader how well validators keep up.
     pub fn on_polka(&mut self, cx: &Context, block: &Hash) {
         self.queue.throttle.on_polka(block, cx.now.monotonic);
+    }
+
+    /// Raises a block's work to what the leader's throttle has charged for it, where a complaint is judged by that.
+    pub fn reprice(&self, app: &mut dyn Application, entries: &[Entry], work: &mut [Served]) {
+        let waiting = self.tracked.values().filter(|item| item.may_be_throttled() && item.included_in.is_none());
+        let authors = BTreeSet::from_iter(waiting.filter_map(Tracked::author));
+        let theirs = Vec::from_iter(work.iter_mut().filter(|served| authors.contains(&served.author)));
+        let price = |entry: &Entry| {
+            let Admission { author, work, .. } = app.admit(entry).ok()?;
+            authors.contains(&author?).then(|| price_of(work, entry.size()))
+        };
+        let prices = Vec::from_iter(entries.iter().filter_map(price).take(theirs.len()));
+        if prices.len() == theirs.len() {
+            theirs.into_iter().zip(prices).for_each(|(served, price)| served.work = served.work.max(price));
+        }
     }
 
     /// A block has been executed, with this much work for each author.

@@ -12,7 +12,7 @@ use chimera_types::{
 };
 
 use super::room::Room;
-use super::throttle::Throttle;
+use super::throttle::{COSTLY_FROM, Throttle, price_of};
 use super::{Submitter, Usage, cost_of};
 
 use crate::durations::QUEUED_ENTRY_LIFETIME;
@@ -45,16 +45,15 @@ pub(super) enum Flow {
     /// What a party's followers send, whoever signed it. Otherwise replaying a rival's batches would use up its turns.
     Direct(Party),
     /// What validators send for this author: complaints that they pass on, and their own entries.
-    Relayed(Party),
-    /// The same, if they may be replays. Validators excuse no wait of a new entry for those.
-    Replayed(Party),
+    /// Validators excuse no wait of a new entry for replays, nor of a light one for costly ones, so those go apart.
+    Relayed { author: Party, may_be_replay: bool, is_costly: bool },
     /// What they send without an author, by its ledger.
     Unsigned(Option<LedgerId>),
 }
 
 impl Flow {
     pub fn account(self) -> Option<Party> {
-        let (Flow::Direct(party) | Flow::Relayed(party) | Flow::Replayed(party)) = self else { return None };
+        let (Flow::Direct(party) | Flow::Relayed { author: party, .. }) = self else { return None };
         matches!(party, Party::Account(_)).then_some(party)
     }
 }
@@ -79,8 +78,10 @@ impl Queued {
     fn place(&self) -> (Flow, LaneId) {
         let flow = match (self.submitter, self.admission.author) {
             (Some(Submitter::Party(party)), _) => Flow::Direct(party),
-            (_, Some(author)) if self.admission.may_be_replay => Flow::Replayed(author),
-            (_, Some(author)) => Flow::Relayed(author),
+            (_, Some(author)) => {
+                let is_costly = price_of(self.admission.work, self.bytes) >= COSTLY_FROM;
+                Flow::Relayed { author, may_be_replay: self.admission.may_be_replay, is_costly }
+            }
             (_, None) => Flow::Unsigned(self.admission.owner),
         };
         (flow, (self.sender, self.admission.owner))
@@ -174,9 +175,9 @@ impl Queue {
     }
 
     /// Gives an entry that is waiting already a place in this submitter's lane too.
-    pub fn push_again(&mut self, hash: &Hash, sender: Identity, submitter: Submitter) {
+    pub fn push_again(&mut self, hash: &Hash, sender: Identity, submitter: Submitter, born_at: Duration) {
         if let Some(arrival) = self.find(hash) {
-            self.push(Queued { sender, submitter: Some(submitter), ..self.entries[&arrival].clone() });
+            self.push(Queued { sender, submitter: Some(submitter), born_at, ..self.entries[&arrival].clone() });
         }
     }
 
@@ -219,12 +220,12 @@ impl Queue {
         Some(())
     }
 
-    /// Drops what is too old.
+    /// Drops the places that are too old. Those who sent the entry later still count on theirs.
     pub fn sweep(&mut self, now: Duration) {
         self.throttle.sweep(now);
-        let old = self.entries.values().take_while(|queued| now >= queued.born_at + QUEUED_ENTRY_LIFETIME);
-        for hash in old.map(|queued| queued.hash).collect::<Vec<_>>() {
-            self.remove(&hash);
+        let old = self.entries.iter().take_while(|(_, queued)| now >= queued.born_at + QUEUED_ENTRY_LIFETIME);
+        for arrival in old.map(|(&arrival, _)| arrival).collect::<Vec<_>>() {
+            self.remove_place(arrival);
         }
     }
 
@@ -269,14 +270,15 @@ impl Queue {
                 turns.extend(turn_of(self, id));
                 continue;
             };
-            (bytes, work) = (bytes + next.bytes, work + next.admission.work);
-            if bytes > BLOCK_BYTES_MAX || work > BLOCK_WORK_MAX {
-                break;
-            }
             let flow = self.flows.get_mut(&id).expect("a flow stays while it has entries");
             let lane = flow.lanes.get_mut(&next.place().1).expect("and so does a lane");
             // One that had nothing for the last ballots has saved up no turns.
             (self.clock, flow.clock) = (self.clock.max(served), flow.clock.max(lane.served + next.cost()));
+            (bytes, work) = (bytes + next.bytes, work + next.admission.work);
+            if bytes > BLOCK_BYTES_MAX || work > BLOCK_WORK_MAX {
+                // The clocks are at its turn now, so no newcomer gets ahead of it.
+                break;
+            }
             (flow.served, lane.served) = (self.clock, flow.clock);
             self.throttle.charge(id, next.admission.work, next.bytes, now);
             picked.has_own_business |= next.admission.owner.is_some() && !next.carried;
@@ -365,7 +367,7 @@ mod tests {
     fn a_sender_keeps_its_order_and_a_complaint_passes_it() {
         let mut queue = Queue::default();
         let hashes = [40_000, 100, 40_000, 40_000, 300].map(|work| push(&mut queue, [1, 0], work));
-        queue.push_again(&hashes[4], Identity([9; 32]), Submitter::Validator(Identity([9; 32])));
+        queue.push_again(&hashes[4], Identity([9; 32]), Submitter::Validator(Identity([9; 32])), Duration::ZERO);
         assert!(!queue.has_work_for(&solo_ballot(A, 1), false, Duration::ZERO));
         assert_eq!(
             queue.pick(&joint_ballot(0), false, Aim::new(usize::MAX, Duration::ZERO), Duration::ZERO).hashes,

@@ -238,3 +238,21 @@ fn a_ledgers_validators_share_their_turns_however_many_they_are() {
     let own = bench.drain()[..100].iter().filter(|entry| matches!(entry, Entry::Marker { ledger: A, .. })).count();
     assert_eq!(own, 50);
 }
+
+#[test]
+fn a_complaint_outlives_the_copy_that_its_gateway_sent_long_before() {
+    let (mut bench, entry) = (Bench::new(true), Stub::batch(1, 0, 100, 0));
+    bench.submit(GATEWAY, entry.clone());
+    bench.wait(crate::durations::QUEUED_ENTRY_LIFETIME - TIMEOUT / 5);
+    bench.relay(bench.peers()[0], entry.clone());
+    bench.wait(TIMEOUT / 5);
+    assert_eq!(bench.drain(), [entry]);
+}
+
+#[test]
+fn the_throttle_holds_no_complaint_back_for_a_timeout() {
+    let mut bench = Bench::new(true);
+    bench.submit(GATEWAY, Stub::batch(2, 0, 100, 0));
+    (0..3).for_each(|number| bench.relay(bench.peers()[0], Stub::batch(1, 0, BLOCK_WORK_MAX, number)));
+    assert_eq!(bench.drain().len(), 4);
+}

@@ -22,6 +22,15 @@ const GROWTH_MS: u64 = 2_000;
 /// On a real network this many bytes delay a block as much as a unit of work.
 const BYTES_PER_WORK: u64 = 8;
 
+/// An entry of this price holds its flow up for 50 ms at the floor.
+pub(super) const COSTLY_FROM: u64 = RATE_MIN / 20;
+/// A complaint may be next in a relayed flow, so no entry holds that up for over 400 ms.
+const RELAYED_PRICE_MAX: u64 = RATE_MIN * 2 / 5;
+
+pub(super) fn price_of(work: u64, bytes: usize) -> u64 {
+    work.max(bytes as u64 / BYTES_PER_WORK)
+}
+
 #[derive(Default)]
 pub(super) struct Throttle {
     active: BTreeMap<Party, Duration>,
@@ -50,10 +59,11 @@ impl Throttle {
         let Some(account) = flow.account() else { return };
         self.active.insert(account, now);
         if self.active.len() > 1 {
-            let cost = work.max(bytes as u64 / BYTES_PER_WORK);
+            let price = price_of(work, bytes);
+            let price = if matches!(flow, Flow::Relayed { .. }) { price.min(RELAYED_PRICE_MAX) } else { price };
             let paid_at = self.paid_at.entry(flow).or_default();
             *paid_at = now.saturating_sub(THROTTLE_SAVINGS).max(*paid_at)
-                + Duration::from_secs(cost) / (RATE_MIN + self.extra) as u32;
+                + Duration::from_secs(price) / (RATE_MIN + self.extra) as u32;
         }
     }
 

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use chimera_types::{Admission, Entry, Hash, Height, LedgerId, Party, Served};
 
-use super::Submitter;
 use super::queue::BLOCK_WORK_AIM;
+use super::throttle::{COSTLY_FROM, price_of};
+use super::{Submitter, cost_of};
 use crate::context::Context;
 use crate::durations::{CARRY_DELAY, CARRY_SPREAD, CARRY_SPREAD_MAX};
 
@@ -95,6 +96,13 @@ impl Tracked {
         is_owed && now >= self.screened_at + cx.config.timing.timeout / 2
     }
 
+    /// Whether a correct leader may queue it behind its account's costly entries. That leader may put the work a
+    /// little higher, since it goes by another state.
+    pub fn may_be_throttled(&self) -> bool {
+        let is_costly = |admission: Admission| price_of(admission.work, self.bytes) >= COSTLY_FROM / 2;
+        !self.is_own() && matches!(self.author(), Some(Party::Account(_))) && self.admission.is_some_and(is_costly)
+    }
+
     /// Since when the leader could have ordered it. A large carried entry travels there first, and then back in a block.
     pub fn owed_since(&self) -> Option<Duration> {
         let bytes = if self.role == Role::Carried { self.bytes } else { 0 };
@@ -104,11 +112,14 @@ impl Tracked {
     /// Counts a block's work for its author, who could otherwise depose every leader by complaining of more than any can
     /// order. A censor can serve an author with replays, so those are no excuse for leaving a new entry out.
     pub fn excuse(&mut self, block: &[Served], now: Duration) {
-        let Some(Admission { author, may_be_replay, .. }) = self.admission else { return };
+        let Some(Admission { author, work, may_be_replay, .. }) = self.admission else { return };
         let counts = |served: &&Served| Some(served.author) == author && (may_be_replay || !served.may_be_replay);
         self.work_served += block.iter().filter(counts).map(|served| served.work).sum::<u64>();
         if self.work_served >= SHARE_WORK && self.work_ahead >= SHARE_WORK && self.offered_at.is_some() {
-            self.work_ahead = self.work_ahead.saturating_sub(std::mem::take(&mut self.work_served));
+            // Each lane may have one entry ahead of it, however large.
+            let own = self.may_be_throttled().then(|| cost_of(work, self.bytes));
+            let served = std::mem::take(&mut self.work_served);
+            self.work_ahead = self.work_ahead.saturating_sub(own.map_or(served, |own| own.min(served)));
             self.offered_at = Some(now);
         }
     }

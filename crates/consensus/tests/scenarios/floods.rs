@@ -1,6 +1,7 @@
 //! One account sends far more than a leader can order.
 
-use chimera_consensus::{Message, Note};
+use chimera_consensus::{Message, Note, Timing};
+use chimera_types::BLOCK_WORK_MAX;
 
 use crate::cluster::Cluster;
 use crate::disjoint;
@@ -23,4 +24,45 @@ fn a_flood_costs_another_account_under_a_fifth_of_its_wait_and_deposes_no_leader
     let flooded = cluster.load(5_000, flood);
     assert!(flooded * 5 < alone * 6, "{flooded} ms against {alone}");
     assert!(cluster.notes.iter().all(|(_, note)| !matches!(note, Note::TimedOut(_))), "{:?}", cluster.notes);
+}
+
+/// For 12 s another account has a bundle in every block, and the rival complains to some validators of entries with some
+/// work, of which executions show little. All must be ordered, with no doubt of the leader.
+fn assert_orders_all(complaints_at: impl Fn(u64) -> Vec<(u64, std::ops::Range<usize>)>) {
+    let (mut cluster, mut sent) = (disjoint(), Vec::new());
+    cluster.tape.shown_work_max = 7_000;
+    cluster.restart_with(Timing::default());
+    cluster.notes.clear();
+    cluster.load(12_000, |cluster, ms| {
+        for (work, validators) in complaints_at(ms) {
+            let (entry, now) = (Command::Rivals(sent.len() as u64, work).entry(), cluster.clock());
+            sent.push(entry.hash());
+            validators
+                .for_each(|to| cluster.replica(to).receive(RIVAL.identity(), Message::Complain(entry.clone()), now));
+        }
+    });
+    assert_eq!(cluster.notes, []);
+    assert!(sent.iter().all(|entry| cluster.proven(entry).is_some()));
+}
+
+#[test]
+fn a_batch_that_needs_a_whole_block_gets_one_among_another_accounts_small_ones() {
+    assert_orders_all(|ms| Vec::from_iter((ms % 3_000 == 500).then_some((BLOCK_WORK_MAX, 0..8))));
+}
+
+#[test]
+fn an_account_that_sends_too_much_has_no_correct_leader_replaced() {
+    assert_orders_all(|ms| match ms % 6_000 {
+        500 => Vec::from_iter((0..8).map(|to| (BLOCK_WORK_MAX, to..to + 1))),
+        _ => Vec::new(),
+    });
+}
+
+#[test]
+fn nor_has_one_that_complains_of_a_light_batch_behind_its_costly_ones() {
+    assert_orders_all(|ms| match ms % 6_000 {
+        500 => Vec::from_iter((0..4).map(|to| (BLOCK_WORK_MAX, to..to + 1))),
+        700 => vec![(100, 4..8)],
+        _ => Vec::new(),
+    });
 }
