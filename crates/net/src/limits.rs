@@ -29,7 +29,8 @@ pub const HANDSHAKES_MAX: usize = 256;
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(4);
 pub const BACKOFF_MIN: Duration = Duration::from_millis(25);
 pub const BACKOFF_MAX: Duration = Duration::from_millis(500);
-/// How long the other machine may leave data unacknowledged, or its window shut, before the connection breaks.
+/// How long the other machine may leave data unacknowledged, or its window shut, before the connection breaks. It has
+/// longer behind a long queue.
 pub const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// How long a stream may be silent before the kernel asks after the other machine. Firewalls forget one in a few minutes.
 pub(crate) const KEEPALIVE_GAP: Duration = Duration::from_secs(50);

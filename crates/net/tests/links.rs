@@ -64,6 +64,7 @@ struct Outcome {
     overflowed_bytes: usize,
     stream_bytes: usize,
     on_datagrams: bool,
+    silence_max: Duration,
 }
 
 impl Outcome {
@@ -171,6 +172,7 @@ fn run(path: &Path, links: usize, sizes: &[usize], gap: Duration, seconds: u32) 
         }
     }
     outcome.on_datagrams = pairs.iter().all(|[sender, _]| sender.link.uses_datagrams());
+    outcome.silence_max = pairs[0][0].link.silence_max();
     outcome
 }
 
@@ -319,4 +321,10 @@ fn frames_take_the_stream_while_datagrams_are_blocked_or_too_large() {
 fn datagrams_resume_after_an_outage_without_waiting_for_the_stream() {
     let outcome = run(&Path { outage: ms(4_000)..ms(7_000), ..far(0.0) }, 1, BLOCKS_AND_VOTES, ms(4), 10);
     assert!(outcome.stream_bytes == 0 && outcome.late_ms(1.0) < 3_800, "{}", outcome.late_ms(1.0));
+}
+
+#[test]
+fn the_stream_may_be_silent_for_longer_only_behind_a_long_queue() {
+    let silence_max = |one_way| run(&Path { one_way, ..Path::default() }, 1, &[100], ms(100), 5).silence_max;
+    assert_eq!([ms(1), ms(150), ms(800)].map(silence_max), [1, 1, 6].map(|times| times * chimera_net::SILENCE_MAX));
 }
