@@ -1,5 +1,6 @@
 //! `chimera validators`: changes a ledger's validators, their keys, and its policy on overlap.
 
+mod apprentices;
 mod draft;
 mod repeats;
 
