@@ -11,12 +11,13 @@
 | The manual said to remove those folders | That was the first answer. It left the program as it was. |
 | Ignore the folder for a directory of an older format (on paper) | A copy from before the upgrade would pass for the latest when it is restored by mistake. |
 | Judge each partition alone (on paper) | One that was idle after going back would still stop. |
+| Drop the votes if a log is beyond what the upgrade had found | It [sold a room twice](bug-old-copy-drops-last-votes.md). |
 
-**Fix.** An upgrade notes each log's highest vote in that folder (`node/src/going_back.rs`). No copy from before can have a higher one. A directory of the older format that does has been run by the older release since,
-which has already taken it for the latest. Only then are the last votes dropped.
+**Fix.** The process that makes an upgrade keeps its first vote in each partition in that folder (`node/src/going_back.rs`). A key's votes only rise, so no disk from before has a later one. A directory of the older format that does
+has been run by the older release since, which has already taken it for the latest. Only then are the last votes dropped.
 
-**Still so.** A validator that has cast no vote since going back has exactly a copy that was restored by mistake, so it counts as one. So does one that goes back twice to the same copy, until it has passed the second attempt's start.
+**Still so.** A validator that hasn't got that far in any partition since going back has what could be a copy from before, so it counts as an old disk. So does one that had lost its disk during the attempt.
 
-**Cost.** An upgrade opens each log once more. If the first upgrade is made on an outdated copy by mistake, and the right directory is put back later, the votes in between are forgotten, as 0.2.0 would forget them.
+**Cost.** One more synced write in each partition at an upgrade.
 
 **Tests.** `a_network_that_has_gone_back_to_an_older_release_can_be_upgraded_again` and `a_mere_copy_from_before_an_upgrade_is_an_old_disk` in `chimera/tests/service/first_start.rs`.

@@ -1,75 +1,92 @@
 //! Tells a directory on which an older release has gone on after an upgrade from a mere copy of before that upgrade.
 //!
-//! Both lack the votes in `DATA_DIR.votes`. But only the first has votes beyond those that the upgrade found.
+//! Both lack the votes in `DATA_DIR.votes`. But a key's votes only rise, so no disk from before the upgrade has one beyond
+//! the first that the key cast after it.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 
 use anyhow::Result;
 use chimera_consensus::Record;
 use chimera_consensus::acceptor::Mark;
 use chimera_store::{Durability, Store};
-use chimera_types::{Disk, Hash, LedgerId, PartitionId, encode};
+use chimera_types::{Disk, Hash, Kind, PartitionId, Statement, encode};
+use parking_lot::Mutex;
 
 use crate::data_dir::DataDir;
 use crate::files::{self, Existing, PRIVATE, Stored};
-use crate::last_votes;
 
-const NAME: &str = "upgrade.marks";
+const NAME: &str = "upgrade.first";
 
-/// The highest vote in each log, for each ledger.
-type Marks = BTreeMap<(PartitionId, LedgerId), Mark>;
+/// The first 1b in each partition.
+type Firsts = BTreeMap<PartitionId, Statement>;
 
-fn check(marks: &Marks) -> Hash {
-    Hash::of("chimera/3/upgrade-marks", marks)
+fn check(firsts: &Firsts) -> Hash {
+    Hash::of("chimera/3/first-votes", firsts)
 }
 
-fn parse(bytes: &[u8]) -> Option<Marks> {
-    borsh::from_slice(bytes).ok().and_then(|(marks, sum): (Marks, Hash)| (sum == check(&marks)).then_some(marks))
+fn parse(bytes: &[u8]) -> Option<Firsts> {
+    borsh::from_slice(bytes).ok().and_then(|(firsts, sum): (Firsts, Hash)| (sum == check(&firsts)).then_some(firsts))
 }
 
-fn raise(marks: &mut Marks, (seat, mark): ((PartitionId, LedgerId), Mark)) {
-    marks.entry(seat).and_modify(|highest| *highest = mark.max(*highest)).or_insert(mark);
+/// Whether a log has a 1b beyond `first`. One that has lost votes may only have been shown it.
+fn has_passed(data: &DataDir, partition: PartitionId, first: &Statement) -> Result<bool> {
+    let mut store = Store::open(&data.store(partition)?, Durability::Synced)?;
+    let last = store.recovered().into_iter().rev().find_map(|at| match Record::read(&mut store, at)? {
+        Record::Lost(lost) | Record::Voter { lost, .. } if !lost.is_empty() => Some(None),
+        Record::Votes(votes) | Record::Voter { votes, .. } => Some(Some(votes)),
+        _ => None,
+    });
+    store.check().map_err(anyhow::Error::msg)?;
+    let place = |mark: Option<Mark>| mark.map(|mark| (mark.rank, mark.height));
+    let votes = last.flatten().unwrap_or_default();
+    Ok(first.ballot.ledgers().any(|ledger| place(votes.votes(ledger).voted) > place(Mark::of(first, ledger))))
 }
 
-/// `None` if a log is damaged.
-fn marks_of(data: &DataDir) -> Result<Option<Marks>> {
-    let mut marks = Marks::new();
-    for partition in data.partitions()? {
-        let mut store = Store::open(&data.store(partition)?, Durability::Synced)?;
-        let last = store.recovered().into_iter().rev().find_map(|at| match Record::read(&mut store, at)? {
-            Record::Votes(votes) | Record::Voter { votes, .. } => Some(votes),
-            _ => None,
-        });
-        store.check().map_err(anyhow::Error::msg)?;
-        if store.damaged() {
-            return Ok(None);
+/// The votes with which the last upgrade began, in `DATA_DIR.votes`.
+pub(crate) struct FirstVotes {
+    path: PathBuf,
+    /// `None` unless this process has made an upgrade.
+    cast: Mutex<Option<Firsts>>,
+}
+
+impl FirstVotes {
+    /// At an upgrade, this empties the last votes in `folder` if they are of an earlier one that was given up.
+    pub fn open(data: &DataDir, folder: PathBuf, is_upgrade: bool) -> Result<FirstVotes> {
+        let (path, network, mut went_back) = (folder.join(NAME), data.network(), false);
+        if is_upgrade && let Some(firsts) = Stored::read(&path, parse)?.whole() {
+            for (&partition, first) in data.partitions()?.iter().filter_map(|id| firsts.get_key_value(id)) {
+                went_back |= has_passed(data, partition, first)?;
+            }
         }
-        for (ledger, mark) in last.iter().flat_map(|votes| votes.marks()) {
-            raise(&mut marks, ((partition, ledger), mark));
+        if went_back {
+            tracing::warn!(
+                "an older release has voted here since the last upgrade, whose last votes are therefore dropped"
+            );
+            for name in network.partitions().map(|id| network.partition_name(id)).chain([NAME]) {
+                files::write_file(&folder.join(name), b"", PRIVATE, Existing::Replace)?;
+            }
+        }
+        Ok(FirstVotes { path, cast: is_upgrade.then(Firsts::new).into() })
+    }
+
+    pub fn note(&self, partition: PartitionId, vote: &Statement) -> Result<()> {
+        match &mut *self.cast.lock() {
+            Some(firsts) if vote.kind == Kind::OneB && !firsts.contains_key(&partition) => {
+                firsts.insert(partition, vote.clone());
+                self.write(firsts)
+            }
+            _ => Ok(()),
         }
     }
-    Ok(Some(marks))
-}
 
-/// For a validator's directory that an older release wrote last. Drops the last votes of an upgrade that was given up.
-pub(crate) fn note_upgrade(data: &DataDir) -> Result<()> {
-    let Some(found) = marks_of(data)? else { return Ok(()) };
-    let (folder, network) = (last_votes::folder_of(data.path())?, data.network());
-    let mut marks = match Stored::read(&folder.join(NAME), parse)?.whole() {
-        Some(earlier) => earlier,
-        None if last_votes::exist(data.path(), &network)? => return Ok(()),
-        None => found.clone(),
-    };
-    if found.iter().any(|(seat, mark)| marks.get(seat) < Some(mark)) {
-        tracing::warn!(
-            "an older release has voted here since the last upgrade, whose last votes are therefore dropped"
-        );
-        last_votes::forget(data.path(), &network)?;
+    /// For a log that returns from a loss. An older release may have run in between, and the coming votes are later than that.
+    pub fn forget_earlier_upgrades(&self) -> Result<()> {
+        let cast = self.cast.lock();
+        if files::exists(&self.path)? { self.write(&cast.clone().unwrap_or_default()) } else { Ok(()) }
     }
-    found.into_iter().for_each(|one| raise(&mut marks, one));
-    let write = || {
-        chimera_store::create_durably(&folder)?;
-        files::write_file(&folder.join(NAME), &encode(&(&marks, check(&marks))), PRIVATE, Existing::Replace)
-    };
-    write().or_else(|error| if error.downcast_ref().is_some_and(last_votes::is_refusal) { Ok(()) } else { Err(error) })
+
+    fn write(&self, firsts: &Firsts) -> Result<()> {
+        files::write_file(&self.path, &encode(&(firsts, check(firsts))), PRIVATE, Existing::Replace)
+    }
 }

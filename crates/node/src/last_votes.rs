@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
@@ -14,13 +15,16 @@ use chimera_consensus::Now;
 use chimera_types::{Kind, Network, PartitionId, Secret, Vote, encode};
 
 use crate::Replica;
-use crate::files::{self, Existing, PRIVATE, Stored};
+use crate::files::{PRIVATE, Stored};
+use crate::going_back::FirstVotes;
 
 /// A 1b and a 2a.
 type Votes = [Option<Vote>; 2];
 
 pub(crate) struct LastVotes {
+    partition: PartitionId,
     path: PathBuf,
+    firsts: Arc<FirstVotes>,
     /// None if it can't be written. The log alone is right unless it is old, so the validator carries on.
     file: Option<File>,
     votes: Votes,
@@ -53,23 +57,9 @@ pub(crate) fn find(data_dir: &Path, network: &Network, secret: &Secret) -> Resul
     Ok(None)
 }
 
-pub(crate) fn exist(data_dir: &Path, network: &Network) -> Result<bool> {
-    network.partitions().try_fold(false, |found, id| Ok(found || read(&path_of(data_dir, network, id)?)?.count() > 0))
-}
-
-pub(crate) fn forget(data_dir: &Path, network: &Network) -> Result<()> {
-    let empty = |id| files::write_file(&path_of(data_dir, network, id)?, b"", PRIVATE, Existing::Replace);
-    network.partitions().try_for_each(empty)
-}
-
-/// A validator that may not write the folder carries on without it.
-pub(crate) fn is_refusal(cause: &io::Error) -> bool {
-    matches!(cause.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
-}
-
 impl LastVotes {
     /// Shows the votes to a replica that has just been opened.
-    pub fn open(data_dir: &Path, replica: &mut Replica, now: Now) -> Result<LastVotes> {
+    pub fn open(data_dir: &Path, firsts: Arc<FirstVotes>, replica: &mut Replica, now: Now) -> Result<LastVotes> {
         let path = path_of(data_dir, replica.sets().network(), replica.sets().partition())?;
         let awaits_return = replica.has_lost_all_votes();
         read(&path)?.filter(|_| !awaits_return).for_each(|vote| replica.show_own_vote(&vote, now));
@@ -78,19 +68,27 @@ impl LastVotes {
             File::options().write(true).create(true).truncate(false).mode(PRIVATE).open(&path)
         };
         let file = match open() {
-            Err(cause) if is_refusal(&cause) => {
+            Err(cause) if matches!(cause.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem) => {
                 warn(&path, &cause);
                 None
             }
             file => Some(file.with_context(|| format!("cannot write {}", path.display()))?),
         };
-        Ok(LastVotes { path, file, votes: Votes::default(), awaits_return })
+        Ok(LastVotes {
+            partition: replica.sets().partition(),
+            path,
+            firsts,
+            file,
+            votes: Votes::default(),
+            awaits_return,
+        })
     }
 
     /// A log that has rejoined, or has signed a recovery, makes up for every earlier vote. Call this before that is synced.
     pub fn forget_once_back(&mut self, replica: &Replica) {
         if self.awaits_return && !replica.has_lost_all_votes() {
             self.awaits_return = false;
+            self.firsts.forget_earlier_upgrades().unwrap_or_else(|error| tracing::warn!("{error:#}"));
             self.write(true);
         }
     }
@@ -99,6 +97,7 @@ impl LastVotes {
         let slot = [Kind::OneB, Kind::TwoA].iter().position(|&kind| kind == vote.statement.kind);
         if let Some(last) = slot.map(|slot| &mut self.votes[slot]).filter(|last| last.as_ref() != Some(vote)) {
             *last = Some(vote.clone());
+            self.firsts.note(self.partition, &vote.statement).unwrap_or_else(|error| tracing::warn!("{error:#}"));
             self.write(false);
         }
     }

@@ -12,11 +12,12 @@ use chimera_types::{Card, Identity, LedgerId, Network, PartitionId, Secret};
 use crate::additions::{Absence, Additions};
 use crate::data_dir::DataDir;
 use crate::duties::Duties;
+use crate::going_back::FirstVotes;
 use crate::handle::Shared;
 use crate::label::Age;
 use crate::launcher::Launcher;
 use crate::metrics::Metrics;
-use crate::{Config, Handle, Hook, Replica, going_back, last_votes, read_checkpoint_for, read_key, read_network};
+use crate::{Config, Handle, Hook, Replica, last_votes, read_checkpoint_for, read_key, read_network};
 
 pub enum Role {
     Validator,
@@ -113,6 +114,8 @@ impl<R: Send + 'static> Node<R> {
         let listener = validates.then(|| TcpListener::bind(config.listen)).transpose();
         let listener = listener.with_context(|| format!("cannot listen for peers on {}", config.listen))?;
         let age = claim(&data, validates)?;
+        let is_upgrade = validates && age == Age::Older;
+        let first_votes = FirstVotes::open(&data, last_votes::folder_of(data.path())?, is_upgrade)?.into();
         let additions = Arc::new(Additions::open(&data, &config.genesis, validates)?);
         data.mark_used()?;
 
@@ -140,6 +143,7 @@ impl<R: Send + 'static> Node<R> {
             checkpoint,
             data,
             additions: additions.clone(),
+            first_votes,
             unopened: Default::default(),
             transport,
             make_hook: Box::new(make_hook),
@@ -208,8 +212,5 @@ fn claim(data: &DataDir, validates: bool) -> Result<Age> {
     let age = data.claim()?;
     // A backup has no other record of the additions that it has had.
     data.partitions()?;
-    if validates && age == Age::Older {
-        going_back::note_upgrade(data)?;
-    }
     Ok(age)
 }

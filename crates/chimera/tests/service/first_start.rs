@@ -201,7 +201,7 @@ fn a_network_that_has_gone_back_to_an_older_release_can_be_upgraded_again() {
     replace(&site, "data/a.votes", "votes");
     replace(&site, "before", "data/a");
     site.start("a");
-    book_and_stop(&mut site, 1);
+    book_and_stop(&mut site, 5);
     replace(&site, "votes", "data/a.votes");
 
     copy(&site, "data/a", "after");
@@ -215,5 +215,27 @@ fn a_network_that_has_gone_back_to_an_older_release_can_be_upgraded_again() {
 fn a_mere_copy_from_before_an_upgrade_is_an_old_disk() {
     let mut site = site_after_an_upgrade();
     upgrade_from(&mut site, "before");
+    site.await_log("a", "the disk is older than a vote");
+}
+
+#[test]
+fn so_is_one_that_is_later_than_the_disk_which_was_upgraded() {
+    let mut site = Site::up(&FOUR);
+    for name in ["earlier", "later"] {
+        site.book(name);
+        site.kill("a");
+        copy(&site, "data/a", name);
+        site.start("a");
+        site.await_ready("a");
+    }
+    site.kill("a");
+    std::fs::remove_dir_all(site.path("data/a.votes")).unwrap();
+    upgrade_from(&mut site, "earlier");
+    site.await_ready("a");
+    site.kill("b");
+    site.book("upgraded");
+    // No peer can show it a vote.
+    [GATEWAY, "a", "c", "d"].iter().for_each(|name| site.kill(name));
+    upgrade_from(&mut site, "later");
     site.await_log("a", "the disk is older than a vote");
 }
