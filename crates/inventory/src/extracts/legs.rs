@@ -80,8 +80,11 @@ impl<'a> Booking<'a> {
         let (&key, rest) = Var::skip::<1>(record)?.split_first()?;
         let mut role = Var::skip::<2>(rest.get(Key::payload_length(key)..)?)?;
         let [BOOKING_TAG, answer @ ..] = role else {
-            let is_state = matches!(Role::deserialize(&mut role).ok()?, Role::Status(..) | Role::Legs(..));
-            return Some(if is_state { Told::All } else { Told::Nothing });
+            return Some(match Role::deserialize(&mut role).ok()? {
+                Role::Status(..) | Role::Legs(..) => Told::All,
+                Role::Link(_) if !role.is_empty() => Told::All,
+                _ => Told::Nothing,
+            });
         };
         let verdict = Var::skip::<1>(answer.get(OPERATION_BYTES..)?)?;
         let mut rest = verdict.strip_prefix(&PLAIN_VERDICT).unwrap_or(verdict);

@@ -33,7 +33,8 @@ pub enum Role {
     Preempted,
     /// An operator's move to this partition, or else its withdrawal. An [`Answer`] follows.
     Release(Option<PartitionId>),
-    /// Follows a held replacement twice, under the key of each of the two bookings.
+    /// Follows a held replacement twice, under the key of each of the two bookings. Ledgers' gateways are told of it only if a time
+    /// follows, as under rules 3, since snapshots have committed to what they are told of older ones.
     Link(Link),
     /// The booking at this ordinal has released some legs. Each that it has released so far has a bit.
     Legs(Var, u8),

@@ -156,7 +156,12 @@ impl Book {
     /// Appends a record that has no answer.
     pub fn note(&mut self, head: &Head, revocation: Option<&Revocation>) {
         let probe = self.records.probe(head.name.account, &head.name.key);
-        if self.summary.rules.dates_outcomes() && matches!(head.role, Role::Status(..) | Role::Legs(..)) {
+        let is_dated = match head.role {
+            Role::Status(..) | Role::Legs(..) => self.summary.rules.dates_outcomes(),
+            Role::Link(_) => self.summary.rules.lapses_replacements(),
+            _ => false,
+        };
+        if is_dated {
             self.holds.follow(self.records.len(), head, true);
             self.records.append_dated_note(probe, head, self.summary.time_ms, revocation);
         } else {

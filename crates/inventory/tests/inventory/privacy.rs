@@ -278,6 +278,22 @@ fn so_it_is_of_one_that_was_made_under_rules_2() {
 }
 
 #[test]
+fn an_operators_gateway_reads_a_held_replacement_as_pending_once_its_original_is_overdue() {
+    let mut world = World::stocked();
+    let (chain, mut gateway) = (world.main(), Gateway::new(&[operator(HOTEL)]));
+    order(chain, acme(), with(stay("old", &[0]), "hold_ms", 5_000));
+    order(chain, acme(), change("new", &[1], "old", 3_600_000));
+    gateway.follow(chain, tip(chain));
+    let due_ms = chain.app.read_booking(ACCOUNT, "old").expires_ms.unwrap();
+    let state = |gateway: &Gateway, now_ms| gateway.app.read_legs(HOTEL, ACCOUNT, "new", now_ms).state;
+    assert_eq!([due_ms - 1, due_ms].map(|now_ms| state(&gateway, now_ms)), [BookingState::Held, BookingState::Pending]);
+
+    order(chain, acme(), amend("confirm", "y", "old"));
+    gateway.follow(chain, tip(chain));
+    assert_eq!(state(&gateway, due_ms), BookingState::Held);
+}
+
+#[test]
 fn a_rival_is_sent_nothing_of_an_account_and_an_operator_only_its_own_legs() {
     let mut world = traded();
     let chain = world.main();
