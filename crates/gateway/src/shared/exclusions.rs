@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use chimera_inventory::Admissions;
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{Identity, LedgerId, PartitionId};
 use parking_lot::Mutex;
 
 #[derive(Default)]
@@ -26,7 +26,17 @@ impl Exclusions {
     }
 
     pub fn excludes(&self, partition: PartitionId, account: &str) -> bool {
-        self.admissions.lock().get(&partition).is_some_and(|admissions| admissions.exclude(account))
+        self.admissions(partition).is_some_and(|admissions| admissions.exclude(account, &self.keys_of(account)))
+    }
+
+    fn admissions(&self, partition: PartitionId) -> Option<Admissions> {
+        self.admissions.lock().get(&partition).cloned()
+    }
+
+    /// A base chain knows those of an account that its other partitions have only sealed.
+    fn keys_of(&self, account: &str) -> Vec<Identity> {
+        let keys: BTreeSet<_> = self.admissions.lock().values().flat_map(|each| each.keys_of(account)).collect();
+        keys.into_iter().collect()
     }
 
     pub fn attest(&self, source: (PartitionId, LedgerId), time: Instant) {

@@ -1,7 +1,6 @@
 //! Who may act on a ledger's items.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::Identity;
@@ -34,17 +33,5 @@ impl Authority {
     pub fn drop_weak_keys(&mut self) {
         let lists = self.accounts.values_mut().map(|account| &mut account.identities).chain([&mut self.operators]);
         lists.for_each(|keys| keys.retain(|key| !key.is_weak()));
-    }
-}
-
-/// Whom a partition's ledgers admit, as a value that another partition's thread can keep. It has each side as decided
-/// and as last executed, since others may know that block to be decided.
-#[derive(Clone)]
-pub struct Admissions(pub(crate) Vec<[Arc<Authority>; 2]>);
-
-impl Admissions {
-    /// Whether some ledger has no key of this account.
-    pub fn exclude(&self, account: &str) -> bool {
-        self.0.iter().any(|states| states.iter().all(|side| side.excludes(account)))
     }
 }

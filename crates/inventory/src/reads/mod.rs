@@ -2,6 +2,7 @@
 //!
 //! The tracks are usually some blocks ahead of that. A read steps back over the later effects on its own pool only.
 
+pub mod admissions;
 pub mod audit;
 pub mod bookings;
 pub mod census;
@@ -25,7 +26,6 @@ use memchr::memmem::Finder;
 pub use self::counted::{Moment, View};
 use crate::inventory::Inventory;
 use crate::local::validators;
-use crate::policy::authority::Admissions;
 use crate::policy::policies::Policy;
 use crate::pools::PoolView;
 use crate::records::format::Name;
@@ -94,15 +94,6 @@ impl Inventory {
     pub fn account_of(&self, identity: &Identity) -> Option<&str> {
         let admitted = |name: &str| self.sides.iter().all(|side| side.decided().summary.admits(name, identity));
         self.key_index.find(&self.sides[0].decided().summary.authority, identity, admitted)
-    }
-
-    pub fn admissions(&self) -> Admissions {
-        Admissions(
-            self.sides
-                .iter()
-                .map(|side| [&side.decided().summary, &side.state.summary].map(|side| side.authority.clone()))
-                .collect(),
-        )
     }
 
     pub fn may_sign(&self, author: &Author, identity: &Identity) -> bool {

@@ -114,6 +114,20 @@ fn an_account_is_known_only_where_every_ledger_admits_one_of_its_keys() {
 }
 
 #[test]
+fn a_partition_is_not_closed_to_an_account_that_every_ledger_has_admitted_and_none_has_revealed() {
+    for (rails_seed, is_closed) in [(9, false), (8, true)] {
+        let (mut world, keys) = (World::new(u64::MAX), [8, 9].map(|seed| secret(seed).identity()));
+        admit(&mut world, "rail", &[rails_seed]);
+        assert!(world.main().app.admissions().exclude("corporate", &keys));
+        world.order(json!({"op": "admit_account", "key": "in", "ledger": "hotel", "account": "corporate", "identities": [keys[1]]}));
+        let entries = world.imports(HOTEL, "hotel", "hotel+rail");
+        world.main().commit(entries);
+        assert!(!knows_account(&mut world, "hotel+rail"));
+        assert_eq!(world.main().app.admissions().exclude("corporate", &keys), is_closed);
+    }
+}
+
+#[test]
 fn a_reveal_with_a_made_up_key_waits_and_does_nothing() {
     const REVEAL_TAG: u8 = 6;
     let mut world = World::new(u64::MAX);
