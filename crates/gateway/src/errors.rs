@@ -45,6 +45,15 @@ pub fn key_not_accepted() -> OpError {
     OpError::new(ErrorCode::Unauthorized, "the ledgers do not accept this gateway's key")
 }
 
+pub fn just_admitted() -> OpError {
+    OpError::new(ErrorCode::Behind, "the ledgers have admitted the account, and that has yet to take effect here")
+}
+
+pub fn admission_unconfirmed() -> OpError {
+    let message = "the account seems not to be admitted here, but no quorum confirmed that within wait_ms";
+    OpError::new(ErrorCode::PartitionUnavailable, message)
+}
+
 pub fn congested(peer: &str) -> OpError {
     OpError::new(
         ErrorCode::Overloaded,

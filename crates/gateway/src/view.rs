@@ -46,6 +46,12 @@ impl<'a> ReadView<'a> {
         self.replica.app().peers(ledger).any(|peer| !self.network.partitions().contains(&peer))
     }
 
+    /// Whether this gateway has an account's key that the ledgers don't accept, as far as the replica knows.
+    pub fn refuses_account(self) -> bool {
+        let signer = self.shared.authority.signers.get(&None);
+        signer.is_some_and(|(author, secret)| !self.replica.app().may_sign(author, &secret.identity()))
+    }
+
     /// Whether the replica has caught up with one ledger since it started, or for `None` with all.
     pub fn is_ready(self, side: Option<LedgerId>) -> bool {
         side.as_ref()

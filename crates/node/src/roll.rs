@@ -1,5 +1,5 @@
 //! The roll call: how processes ask each other whether they are able to vote. Nothing in it is signed or believed by
-//! consensus. It informs the status, the checks that an operator's commands make, and a gateway's pulls.
+//! consensus. It informs the status, the checks that an operator's commands make, a gateway's pulls, and its errors for accounts.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_consensus::{Fit, Message};
 use chimera_net::{Event, Settings, Transport};
-use chimera_types::{Card, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, encode};
+use chimera_types::{Card, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, Signature, encode};
 
 use crate::particulars::Particulars;
 
@@ -33,6 +33,11 @@ pub enum RollCall {
     /// Asks a signer of this recovery's decision never to sign another.
     Pledge(Box<(Header, Quorum)>),
     Pledged,
+    /// Asks whether every ledger here has admitted an account. A caller who names a key, and signs with it, asks about that
+    /// one, and needn't be known. 0.2.0 doesn't answer.
+    Appeal(u64, String, Option<(Identity, Signature)>),
+    /// Answers the appeal with this number.
+    Ruling(u64, bool),
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]

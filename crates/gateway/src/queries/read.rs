@@ -14,6 +14,7 @@ use chimera_types::{Height, LedgerId, PartitionId};
 use super::delivery::Delivery;
 use crate::errors;
 use crate::reply::{Answer, Source};
+use crate::shared::Claim;
 use crate::troubles::is_out_of_touch;
 use crate::view::ReadView;
 
@@ -66,6 +67,8 @@ struct Undecided {
 /// How far a read has come.
 pub enum Progress {
     Answer(Answer),
+    /// This error is the answer, unless the ledgers have admitted that unknown to this replica.
+    Unadmitted(Claim, Answer),
     /// It tries again when the partition has advanced.
     Wait(Read),
     /// It goes on after the partition's other work has had its turn.
@@ -156,9 +159,10 @@ impl Read {
         if !self.is_ready(view) || (self.consistency == Consistency::Local && view.is_lagging) {
             return Progress::Answer(Answer::error(None, errors::behind()));
         }
-        if self.owner(view).is_some_and(|owner| !app.covers(&owner)) {
+        if let Some(owner) = self.owner(view).filter(|owner| !app.covers(owner)) {
             let message = "this gateway has no key for that which the ledgers accept, so it is not shown those records";
-            return Progress::Answer(Answer::error(None, OpError::new(ErrorCode::Unauthorized, message)));
+            let has_key = owner.operator().is_none() && view.shared.authority.signers.get(&None).is_some();
+            return self.conclude(Answer::error(None, errors::unauthorized(message)), has_key.then_some(Claim::OwnKey));
         }
         self.deliveries.retain_mut(|delivery| delivery.place(view).map(|place| self.after.push(place)).is_none());
         if !self.deliveries.is_empty() {
@@ -220,8 +224,23 @@ impl Read {
             (Answer::Ready(page), Some(ledger)) if page.pools.as_ref().is_some_and(|pools| !pools.is_empty()) => {
                 Progress::Page(self, ledger, state, page)
             }
-            (answer, _) => Progress::Answer(answer),
+            (answer, _) => self.conclude(answer, has_failed.then(|| self.account_claim(view)).flatten()),
         }
+    }
+
+    /// `lacking` is what the answer says isn't admitted.
+    fn conclude(&self, answer: Answer, lacking: Option<Claim>) -> Progress {
+        match lacking.filter(|_| self.consistency == Consistency::Latest) {
+            Some(claim) => Progress::Unadmitted(claim, answer),
+            None => Progress::Answer(answer),
+        }
+    }
+
+    /// The account that it reads, if it reads one.
+    fn account_claim(&self, view: ReadView) -> Option<Claim> {
+        let Operation::ReadAccount(read) = self.op()? else { return None };
+        let name = read.account.as_ref().or(view.shared.authority.account.as_ref())?;
+        Some(Claim::Account(view.network.ledger_named(&read.ledger)?, name.clone()))
     }
 
     /// Whether the answer would include all that `after` names.

@@ -1,5 +1,6 @@
 //! The API's part of a partition's thread. It has no clock, socket or task of its own.
 
+mod appeals;
 mod flags;
 mod recalls;
 mod report;
@@ -14,6 +15,7 @@ use chimera_node::{Hook, Replica, SharedReplica};
 use chimera_ops::limits::WAIT_MS_MAX;
 use chimera_types::{Height, Identity, LedgerId, Network, PartitionId};
 
+use self::appeals::Appellant;
 use self::flags::Flags;
 use self::recalls::Recalls;
 use self::report::Reporter;
@@ -48,6 +50,7 @@ struct Parts {
     batchers: Vec<Batcher>,
     pulls: Pulls,
     queries: Queries<Workflow>,
+    appellant: Appellant,
     recalls: Recalls,
     reporter: Reporter,
     roster: Roster,
@@ -99,7 +102,13 @@ fn peers(router: &Router, own: PartitionId) -> impl Fn(LedgerId) -> Vec<Partitio
     move |ledger| router.running_peers(own, ledger)
 }
 
-fn batch(batchers: &mut [Batcher], write: Box<Write>, context: &mut Context) {
+fn batch(batchers: &mut [Batcher], queries: &mut Queries<Workflow>, write: Box<Write>, context: &mut Context) {
+    // One that a block has put off may yet take effect, and gets no error.
+    if write.operator.is_none() && write.put_off.is_none() && context.view().refuses_account() {
+        return workflows::turn_away(*write, context.view())
+            .into_iter()
+            .for_each(|query| queries.enqueue(query, context));
+    }
     let batcher = batchers.iter_mut().find(|batcher| batcher.operator() == write.operator);
     batcher.expect("only writes that this process can sign are admitted").enqueue(write, context);
 }
@@ -112,9 +121,10 @@ impl Turn<'_> {
         self.router.route(context.partition).inbox.take(jobs);
         for job in jobs.drain(..) {
             match job {
-                Job::Write(write) => {
-                    pulls.screen(write, peers, context).into_iter().for_each(|write| batch(batchers, write, context))
-                }
+                Job::Write(write) => pulls
+                    .screen(write, peers, context)
+                    .into_iter()
+                    .for_each(|write| batch(batchers, queries, write, context)),
                 Job::PullTask(task) => pulls.enqueue(task, peers, context),
                 Job::Query(query) => queries.enqueue(query, context),
                 Job::Hangup => queries.note_hangup(context),
@@ -126,8 +136,12 @@ impl Turn<'_> {
     }
 
     fn observe(&mut self, output: &Output) {
-        let (Parts { batchers, pulls, queries, roster, .. }, context) = (&mut *self.parts, &mut self.context);
+        let (Parts { batchers, pulls, queries, appellant, roster, .. }, context) =
+            (&mut *self.parts, &mut self.context);
         if let Output::RollCall { from, bytes } = output {
+            if appellant.receive(*from, bytes, context) {
+                queries.unblock();
+            }
             return roster.receive(*from, bytes, context);
         }
         if matches!(output, Output::Executed { .. }) {
@@ -158,14 +172,14 @@ impl Turn<'_> {
     }
 
     fn work(&mut self) {
-        let (Parts { batchers, pulls, queries, recalls, reporter, roster, era, .. }, context) =
+        let (Parts { batchers, pulls, queries, appellant, recalls, reporter, roster, era, .. }, context) =
             (&mut *self.parts, &mut self.context);
         let route = self.router.route(context.partition);
         if self.flags.refresh(route, context) {
             reporter.publish_vitals(roster, context);
         }
         pulls.turn(&peers(self.router, context.partition), context);
-        pulls.take_ready().for_each(|write| batch(batchers, write, context));
+        pulls.take_ready().for_each(|write| batch(batchers, queries, write, context));
         while let Some((partition, forwarded)) = pulls.take_forwarded() {
             self.router.send(partition, &mut forwarded.map(Job::PullTask).collect(), context.outbox);
         }
@@ -177,6 +191,7 @@ impl Turn<'_> {
             batcher.turn(context);
         }
         queries.turn(context);
+        appellant.turn(context);
         recalls.turn(context);
         roster.turn(context);
         reporter.turn(route, batchers, roster, context);
@@ -248,10 +263,11 @@ impl Hook for Service {
     }
 
     fn deadline(&self) -> Option<Duration> {
-        let Parts { batchers, pulls, queries, reporter, roster, .. } = &self.parts;
+        let Parts { batchers, pulls, queries, appellant, reporter, roster, .. } = &self.parts;
         let others = [
             pulls.deadline_ms(),
             queries.deadline_ms(),
+            appellant.deadline_ms(),
             reporter.deadline_ms(),
             roster.deadline_ms(),
             self.overlooked.then_some(0),

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use chimera_types::{CLOCK_TOLERANCE_MS, Height, Secret};
+use chimera_types::{CLOCK_TOLERANCE_MS, Height};
 use tokio::sync::oneshot;
 
 use super::roll::Roster;
@@ -69,7 +69,6 @@ impl Reporter {
         let replica = &*context.replica;
         let tips = context.ledgers().iter().filter_map(|&ledger| replica.block(&replica.decided(ledger).1));
         let ahead_ms = tips.map(|block| block.header.draft.time_ms.saturating_sub(context.wall_ms)).max();
-        let refused = |(author, secret): &(_, Secret)| !replica.app().may_sign(author, &secret.identity());
         // A faulty partner can sign a decision for a block that nobody has, so its word alone doesn't count.
         let (ledgers, signers) = (context.ledgers(), &context.shared.authority.signers);
         let lags = ledgers.iter().all(|&ledger| replica.lags(ledger))
@@ -83,8 +82,7 @@ impl Reporter {
             findings: roster.findings,
             unwritten_since: self.unwritten.map(|(_, since)| since),
             time_ahead_ms: ahead_ms.filter(|&ahead_ms| ahead_ms > CLOCK_TOLERANCE_MS),
-            account_is_refused: context.view().is_ready(None)
-                && context.shared.authority.signers.get(&None).is_some_and(refused),
+            account_is_refused: context.view().is_ready(None) && context.view().refuses_account(),
             repairs: replica.repairs(),
             is_on_dropped_fork: context.ledgers().iter().any(|&ledger| replica.is_on_dropped_fork(ledger)),
         };

@@ -29,6 +29,13 @@ impl Exclusions {
         self.admissions(partition).is_some_and(|admissions| admissions.exclude(account, &self.keys_of(account)))
     }
 
+    /// Whether every ledger has admitted this key for the account, or with `None` any one key, if this process can say.
+    pub fn admits(&self, partition: PartitionId, account: &str, key: Option<Identity>) -> Option<bool> {
+        let (admissions, keys) =
+            (self.admissions(partition)?, key.map_or_else(|| self.keys_of(account), |key| vec![key]));
+        Some(keys.iter().any(|key| admissions.include(account, key)))
+    }
+
     fn admissions(&self, partition: PartitionId) -> Option<Admissions> {
         self.admissions.lock().get(&partition).cloned()
     }

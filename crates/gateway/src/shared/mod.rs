@@ -1,5 +1,6 @@
 //! The state that all of a process's threads share.
 
+mod appeals;
 mod authority;
 mod drain;
 mod exclusions;
@@ -12,6 +13,8 @@ use chimera_node::Handle;
 use chimera_types::{Identity, Network};
 use parking_lot::RwLock;
 
+use self::appeals::Appeals;
+pub use self::appeals::{Claim, Ruling};
 pub use self::authority::Authority;
 pub use self::drain::{Drain, Phase};
 use self::exclusions::Exclusions;
@@ -23,6 +26,7 @@ pub struct Shared {
     pub authority: Authority,
     pub drain: Drain,
     pub exclusions: Exclusions,
+    pub appeals: Appeals,
     pub health: Arc<Health>,
     network: RwLock<Arc<Network>>,
     node: OnceLock<Handle<()>>,
@@ -30,8 +34,16 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(network: Arc<Network>, authority: Authority) -> anyhow::Result<Shared> {
-        let (drain, exclusions, node) = Default::default();
-        Ok(Shared { authority, drain, exclusions, health: Health::new()?.into(), network: network.into(), node })
+        let (drain, exclusions, appeals, node) = Default::default();
+        Ok(Shared {
+            authority,
+            drain,
+            exclusions,
+            appeals,
+            health: Health::new()?.into(),
+            network: network.into(),
+            node,
+        })
     }
 
     /// The ledgers and partitions as they are now. This takes a lock, so ask once for many operations.

@@ -1,5 +1,6 @@
 //! Operations that go on from one partition to others. Each is a value that travels between the partitions' queues.
 
+mod appeal;
 mod arrival;
 mod search;
 
@@ -7,24 +8,35 @@ use chimera_inventory::ColdStorage;
 use chimera_ops::{ErrorCode, OpError};
 use chimera_types::{Network, PartitionId};
 
+use self::appeal::Appeal;
 use self::arrival::Arrival;
 use self::search::{CATCH_UP_WAIT_MS, Search, Stage};
-use crate::batcher::Unanswered;
+use crate::batcher::{Unanswered, Write};
 use crate::errors;
 use crate::queries::{Progress, Query, Read, Step, Task};
 use crate::reply::{Answer, Reply};
+use crate::shared::Claim;
 use crate::view::ReadView;
 
 pub enum Workflow {
     Read(Read),
     Search(Box<Search>),
     Arrival(Box<Arrival>),
+    Appeal(Box<Appeal>),
 }
 
 /// Waits for what an operator's write in `source` has sent to other partitions.
 pub fn await_arrival(source: PartitionId, write: Unanswered) -> Query<Workflow> {
     let Unanswered { ledger, key, certified, wait_ms, reply, permit } = write;
     Query { task: Workflow::Arrival(Arrival::new(source, ledger, key, certified)), wait_ms, reply, permit }
+}
+
+/// Fails a write of an account whose key this replica doesn't know to be accepted.
+pub fn turn_away(write: Write, view: ReadView) -> Option<Query<Workflow>> {
+    let (key, reply) = (write.command.key.to_string(), write.reply?);
+    let error = Answer::error(Some(&key), errors::key_not_accepted());
+    let task = Workflow::Appeal(Appeal::new(Claim::OwnKey, Some(key), error, view));
+    Some(Query { task, wait_ms: write.wait_ms, reply, permit: write.permit })
 }
 
 impl From<Stage> for Workflow {
@@ -50,6 +62,9 @@ impl Task for Workflow {
             Workflow::Read(read) => match ColdStorage::attempt(|| read.step(patient, view)) {
                 None => Step::Answer(Answer::error(None, errors::unreadable())),
                 Some(Progress::Answer(answer)) => Step::Answer(answer),
+                Some(Progress::Unadmitted(claim, error)) => {
+                    Appeal::new(claim, None, error, view).step().map(Workflow::Appeal)
+                }
                 Some(Progress::Wait(read)) => Step::Wait(Workflow::Read(read)),
                 Some(Progress::Yield(read)) => Step::Forward(view.partition, Workflow::Read(read)),
                 Some(Progress::Page(read, ledger, state, page)) => {
@@ -58,6 +73,7 @@ impl Task for Workflow {
             },
             Workflow::Search(search) => search.step(view).map(Into::into),
             Workflow::Arrival(arrival) => arrival.step(view).map(Workflow::Arrival),
+            Workflow::Appeal(appeal) => appeal.step().map(Workflow::Appeal),
         }
     }
 
@@ -70,6 +86,7 @@ impl Task for Workflow {
             Workflow::Read(_) => Answer::error(None, error),
             Workflow::Search(search) => search.give_up().into(),
             Workflow::Arrival(arrival) => arrival.give_up(network),
+            Workflow::Appeal(appeal) => appeal.give_up(),
         }
     }
 }

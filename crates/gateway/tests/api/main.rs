@@ -1,6 +1,7 @@
 //! The HTTP API, against real nodes.
 
 mod access;
+mod admissions;
 mod cluster;
 mod floods;
 mod hearsay;

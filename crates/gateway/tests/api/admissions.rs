@@ -1,0 +1,68 @@
+//! What an account is told just after its last `admit_account` is answered.
+
+use chimera_ops::Outcome;
+use serde_json::{Value, json};
+
+use crate::cluster::*;
+
+/// The first answer that a client wouldn't retry, as its error code or status.
+fn settled(cluster: &Cluster, node: &str, token: &str, op: &Value) -> Value {
+    let mut outcome = Outcome::default();
+    eventually("a lasting answer", || {
+        outcome = cluster.post(node, token, op);
+        at(&outcome, "/status") != "pending" && outcome.error.as_ref().is_none_or(|error| !error.code.is_transient())
+    });
+    at(&outcome, if outcome.error.is_some() { "/error/code" } else { "/status" })
+}
+
+fn admit(cluster: &Cluster, (token, ledger): (&str, &str), key: &str, account: &str, keys: &[&str]) {
+    let identities = Vec::from_iter(keys.iter().map(|name| secret(name).identity()));
+    let op = json!({"op": "admit_account", "key": key, "ledger": ledger, "account": account, "identities": identities});
+    cluster.commit(token, &op);
+}
+
+#[test]
+fn an_account_that_is_admitted_again_is_not_called_unauthorized() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    cluster.start_gateway("agency", |config| config.operator_keys.clear());
+    cluster.await_ready("agency");
+    admit(&cluster, (RAIL, "rail"), "out", "market", &[]);
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &with(bundle("out"), json!({"wait_ms": 5_000}))), "unauthorized");
+
+    // It may not hear of the admission before the booking, nor learn anything from the validators.
+    cluster.cut_off(&["agency"]);
+    let read = with(read_rooms("hotel"), json!({"wait_ms": 200}));
+    eventually("the cut holds", || cluster.post("agency", ACCOUNT, &read).error.is_some());
+    admit(&cluster, (RAIL, "rail"), "in", "market", &["market"]);
+    let early = cluster.post("agency", ACCOUNT, &with(bundle("in"), json!({"wait_ms": 200})));
+    assert!(early.error.as_ref().is_none_or(|error| error.code.is_transient()), "{early:?}");
+    cluster.cut_off(&[]);
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &bundle("in")), "committed");
+}
+
+#[test]
+fn an_account_that_every_ledger_has_admitted_is_not_invalid_while_it_is_sealed() {
+    let mut cluster = Cluster::start();
+    let read = json!({"op": "read_account", "partition": SHARED, "ledger": "hotel", "account": "tours"});
+    admit(&cluster, (HOTEL, "hotel"), "in", "tours", &["tours"]);
+    cluster.stock("0-9");
+    let key = cluster.key("tours");
+    cluster.start_gateway("agency", |config| {
+        (config.account_key, config.traveler_key) = (Some(key.clone()), Some(key));
+        config.api.account = Some("tours".into());
+    });
+    let answers = |key| {
+        let requests = [("gateway", HOTEL, &read), ("h", HOTEL, &read), ("agency", ACCOUNT, &bundle(key))];
+        std::thread::scope(|scope| {
+            let cluster = &cluster;
+            let asking = requests.map(|(node, token, op)| scope.spawn(move || settled(cluster, node, token, op)));
+            asking.map(|thread| thread.join().unwrap())
+        })
+    };
+    assert_eq!(answers("early"), ["invalid", "invalid", "unauthorized"]);
+    // The block that reveals it then takes long enough to ask.
+    cluster.set_round_trip_to_r(300.0);
+    admit(&cluster, (RAIL, "rail"), "in", "tours", &["tours"]);
+    assert_eq!(answers("first"), ["ok", "ok", "committed"]);
+}
