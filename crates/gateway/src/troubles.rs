@@ -83,6 +83,13 @@ pub fn troubles(shared: &Shared) -> Vec<Trouble> {
     troubles
 }
 
+/// Whether the trouble keeps this process from being ready.
+pub fn disables(shared: &Shared, trouble: &Trouble) -> bool {
+    let partition = trouble.partition.as_deref().and_then(|name| shared.network().partition_named(name));
+    let is_excused = partition.is_some_and(|partition| shared.health.is_excused_in(partition));
+    trouble.kind.disables() && !(trouble.kind == TroubleKind::Stalled && is_excused)
+}
+
 /// A validator can't vote in a ledger whose time it doesn't keep. A gateway's clock is wrong only if no ledger with a quorum
 /// agrees with it, or one ledger's validators could take every other ledger's gateways out of service.
 fn clock_error_ms<'a>(mut findings: impl Iterator<Item = &'a Findings> + Clone, role: Role) -> Option<i64> {

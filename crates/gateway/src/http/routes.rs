@@ -28,7 +28,7 @@ use super::{console, sets, status, stream};
 use crate::budget::Holder;
 use crate::reply::Class;
 use crate::status::{Status, TroubleKind};
-use crate::troubles::troubles;
+use crate::troubles::{disables, troubles};
 
 const BODY_WAIT_MAX: Duration = Duration::from_secs(30);
 /// A stream's request that states a length up to this is received before any of it is answered.
@@ -208,7 +208,7 @@ async fn healthz() -> &'static str {
 ))]
 async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
     let troubles = troubles(&api.shared);
-    if let Some(trouble) = troubles.iter().find(|trouble| trouble.kind.disables()) {
+    if let Some(trouble) = troubles.iter().find(|trouble| disables(&api.shared, trouble)) {
         return (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", trouble.text));
     }
     let (running, network) = (api.router.running(), api.shared.network());

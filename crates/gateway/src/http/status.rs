@@ -55,7 +55,7 @@ pub async fn gather(router: &Router, roll_call: bool) -> Status {
         checks_changes: true,
         peer_versions: connected.versions(),
         peers_without_udp: connected.without_udp(),
-        ready: caught_up && !troubles.iter().any(|trouble| trouble.kind.disables()),
+        ready: caught_up && !troubles.iter().any(|trouble| troubles::disables(router.shared(), trouble)),
         partitions: reports.iter().map(|(&id, report)| picture.partition(id, report, router)).collect(),
         ledgers: picture.latest.values().map(|set| picture.ledger(set)).collect(),
         moves: picture.moves(),

@@ -183,9 +183,13 @@ impl Router {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use chimera_types::{Card, Genesis, Ledger, Secret, SetId, Validator, ValidatorSet};
 
     use super::*;
+    use crate::shared::Vitals;
+    use crate::status::TroubleKind;
 
     fn network(partitions: &[&[LedgerId]]) -> Arc<Network> {
         let secret = Secret::from_seed([1; 32]);
@@ -211,34 +215,25 @@ mod tests {
         let router = Router::new(Shared::new(network(&[&[0], &[1]]), Default::default()).unwrap().into());
         router.route(1).parties[&None].ready.store(true, Relaxed);
         let awaited = |behind_s| {
-            let (
-                at,
-                (
-                    findings,
-                    unwritten_since,
-                    time_ahead_ms,
-                    account_is_refused,
-                    repairs,
-                    is_on_dropped_fork,
-                    stuck_since,
-                ),
-            ) = (std::time::Instant::now(), Default::default());
-            let behind_since = Some(at - std::time::Duration::from_secs(behind_s));
-            let vitals = crate::shared::Vitals {
-                at,
-                findings,
-                unwritten_since,
-                time_ahead_ms,
-                account_is_refused,
-                repairs,
-                is_on_dropped_fork,
-                stuck_since,
-                behind_since,
-            };
+            let behind_since = Some(Instant::now() - Duration::from_secs(behind_s));
+            let vitals = Vitals { behind_since, ..Vitals::sound() };
             router.shared.health.update(1, Some(vitals));
             router.awaited_among(&[1])
         };
         assert_eq!([0, 5].map(awaited), [vec![], vec![1]]);
+    }
+
+    #[test]
+    fn a_thread_that_is_busy_with_a_partners_outage_is_reported_and_leaves_the_gateway_ready() {
+        let shared = Shared::new(network(&[&[0], &[1], &[0, 1]]), Default::default()).unwrap();
+        let at = Instant::now() - Duration::from_secs(6);
+        for is_excused in [false, true] {
+            shared.health.update(2, Some(Vitals { at, is_excused, ..Vitals::sound() }));
+            let found = troubles::troubles(&shared);
+            let found =
+                Vec::from_iter(found.iter().map(|trouble| (trouble.kind, troubles::disables(&shared, trouble))));
+            assert_eq!(found, [(TroubleKind::Stalled, !is_excused)]);
+        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The API's part of a partition's thread. It has no clock, socket or task of its own.
 
 mod appeals;
+mod backlog;
 mod flags;
 mod recalls;
 mod report;

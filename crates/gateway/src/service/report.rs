@@ -1,10 +1,11 @@
 //! What one partition contributes to the status.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use chimera_types::{CLOCK_TOLERANCE_MS, Height};
+use chimera_types::CLOCK_TOLERANCE_MS;
 use tokio::sync::oneshot;
 
+use super::backlog::{Backlog, Sample};
 use super::roll::Roster;
 use crate::batcher::Batcher;
 use crate::router::{Report, Roll, Route, Statements};
@@ -14,26 +15,31 @@ use crate::view::Context;
 const ROLL_CALL_POLL_MS: u64 = 20;
 /// Further requests for a report get none.
 const WAITING_MAX: usize = 1_024;
+/// A thread that is busy for longer neither starts writes nor sees them finish, which isn't the disk's fault.
+const LOOK_GAP_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Reporter {
     /// With whether each needs a roll call.
     waiting: Vec<(oneshot::Sender<Report>, bool)>,
-    /// The last write that the log had finished, and since when others have waited behind it.
-    unwritten: Option<(u64, Instant)>,
-    progress: Progress,
-    behind_since: Option<Instant>,
+    unwritten: Option<Unwritten>,
+    backlog: Backlog,
     next_poll_ms: u64,
 }
 
-/// The sum of the decided heights at which a replica began to lag, and when.
-#[derive(Default)]
-struct Progress(Option<(Height, Instant)>);
+/// Writes that wait behind the last that the log has `completed`.
+#[derive(Clone, Copy)]
+struct Unwritten {
+    completed: u64,
+    waited: Duration,
+    seen_at: Instant,
+}
 
-impl Progress {
-    fn stuck_since(&mut self, lags: bool, heights: Height, now: Instant) -> Option<Instant> {
-        self.0 = lags.then(|| self.0.filter(|&(before, _)| before == heights).unwrap_or((heights, now)));
-        self.0.map(|(_, since)| since)
+impl Unwritten {
+    fn after(before: Option<Unwritten>, completed: u64, seen_at: Instant) -> Unwritten {
+        let before = before.filter(|before| before.completed == completed);
+        let waited = before.map(|before| before.waited + (seen_at - before.seen_at).min(LOOK_GAP_MAX));
+        Unwritten { completed, waited: waited.unwrap_or_default(), seen_at }
     }
 }
 
@@ -64,23 +70,36 @@ impl Reporter {
 
     pub fn publish_vitals(&mut self, roster: &Roster, context: &mut Context) {
         let (at, log) = (Instant::now(), context.replica.disk_mut());
-        let since = self.unwritten.filter(|&(completed, _)| completed == log.completed());
-        self.unwritten = (log.ticket() > log.completed()).then(|| since.unwrap_or((log.completed(), at)));
+        self.unwritten =
+            (log.ticket() > log.completed()).then(|| Unwritten::after(self.unwritten, log.completed(), at));
         let replica = &*context.replica;
         let tips = context.ledgers().iter().filter_map(|&ledger| replica.block(&replica.decided(ledger).1));
-        let ahead_ms = tips.map(|block| block.header.draft.time_ms.saturating_sub(context.wall_ms)).max();
+        let ahead_ms = tips.clone().map(|block| block.header.draft.time_ms.saturating_sub(context.wall_ms)).max();
         // A faulty partner can sign a decision for a block that nobody has, so its word alone doesn't count.
         let (ledgers, signers) = (context.ledgers(), &context.shared.authority.signers);
-        let lags = ledgers.iter().all(|&ledger| replica.lags(ledger))
-            || ledgers.iter().any(|&ledger| signers.get(&Some(ledger)).is_some() && replica.lags(ledger));
-        let heights = ledgers.iter().map(|&ledger| replica.decided(ledger).0).sum();
-        self.behind_since = (lags && context.is_lagging).then(|| self.behind_since.unwrap_or(at));
+        let (own, others): (Vec<_>, Vec<_>) = ledgers
+            .iter()
+            .copied()
+            .filter(|&ledger| replica.lags(ledger))
+            .partition(|&ledger| signers.get(&Some(ledger)).is_some());
+        let is_apart = context.shared.authority.is_gateway()
+            && ledgers.len() > 1
+            && (!replica.is_joint() || tips.clone().any(|block| block.header.draft.links.len() < ledgers.len()));
+        let sample = Sample {
+            heights: ledgers.iter().map(|&ledger| replica.decided(ledger).0).sum(),
+            lags: !own.is_empty() || others.len() == ledgers.len(),
+            lags_on_partner: !others.is_empty(),
+            is_fetching: context.is_lagging || (is_apart && replica.status().behind),
+            is_apart,
+        };
+        self.backlog.note(sample, at);
         let vitals = Vitals {
-            behind_since: self.behind_since,
-            stuck_since: self.progress.stuck_since(lags, heights, at),
+            behind_since: self.backlog.behind_since,
+            stuck_since: self.backlog.stuck_since(),
+            is_excused: sample.is_excused(),
             at,
             findings: roster.findings,
-            unwritten_since: self.unwritten.map(|(_, since)| since),
+            unwritten_for: self.unwritten.map_or(Duration::ZERO, |unwritten| unwritten.waited),
             time_ahead_ms: ahead_ms.filter(|&ahead_ms| ahead_ms > CLOCK_TOLERANCE_MS),
             account_is_refused: context.view().is_ready(None) && context.view().refuses_account(),
             repairs: replica.repairs(),
@@ -121,17 +140,14 @@ fn report(
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
-    fn a_replica_is_stuck_only_since_it_last_advanced_or_began_to_lag() {
-        let (mut progress, start) = (Progress::default(), Instant::now());
-        let at = |second| start + Duration::from_secs(second);
-        let steps = [(false, 4, None), (true, 4, Some(1)), (true, 4, Some(1)), (true, 5, Some(3)), (false, 5, None)];
-        for (second, (lags, heights, since)) in (0..).zip(steps) {
-            assert_eq!(progress.stuck_since(lags, heights, at(second)), since.map(at));
+    fn a_long_turn_of_the_thread_is_not_held_against_the_disk() {
+        let (mut unwritten, start) = (None, Instant::now());
+        for (second, completed, waited) in [(0, 7, 0), (20, 7, 1), (21, 7, 2), (22, 7, 3), (23, 8, 0)] {
+            let next = Unwritten::after(unwritten, completed, start + Duration::from_secs(second));
+            assert_eq!(unwritten.insert(next).waited.as_secs(), waited);
         }
     }
 }

@@ -43,8 +43,8 @@ pub struct Findings {
 pub struct Vitals {
     pub at: Instant,
     pub findings: Findings,
-    /// Since when the log has had writes waiting, and finished none.
-    pub unwritten_since: Option<Instant>,
+    /// How long the log has had writes waiting, and finished none.
+    pub unwritten_for: Duration,
     /// How far the last decided block's time is ahead of this process's clock, if that is too far.
     pub time_ahead_ms: Option<u64>,
     /// By this replica's own state.
@@ -53,8 +53,28 @@ pub struct Vitals {
     pub is_on_dropped_fork: bool,
     /// Since when it has got no further, although it lacks decided blocks.
     pub stuck_since: Option<Instant>,
-    /// Since when it has been fetching those, and has given no local reads.
+    /// Since when it has been catching up with those.
     pub behind_since: Option<Instant>,
+    /// An outage of one of its ledgers may be what holds it up. Every gateway then has the same backlog at the same time.
+    pub is_excused: bool,
+}
+
+#[cfg(test)]
+impl Vitals {
+    pub fn sound() -> Vitals {
+        Vitals {
+            at: Instant::now(),
+            findings: Findings::default(),
+            unwritten_for: Duration::ZERO,
+            time_ahead_ms: None,
+            account_is_refused: false,
+            repairs: Repairs::default(),
+            is_on_dropped_fork: false,
+            stuck_since: None,
+            behind_since: None,
+            is_excused: false,
+        }
+    }
 }
 
 pub struct Health {
@@ -97,9 +117,9 @@ impl Health {
     }
 
     pub fn disk_is_stuck(&self) -> bool {
-        let is_long = |since: Option<Instant>| since.is_some_and(|since| since.elapsed() > WRITE_TIME_MAX);
         let probing_since = *self.probing_since.lock();
-        is_long(probing_since) || self.partitions.lock().values().any(|vitals| is_long(vitals.unwritten_since))
+        probing_since.is_some_and(|since| since.elapsed() > WRITE_TIME_MAX)
+            || self.partitions.lock().values().any(|vitals| vitals.unwritten_for > WRITE_TIME_MAX)
     }
 
     /// No other validator has answered a call for seconds.
@@ -118,6 +138,10 @@ impl Health {
     pub fn has_fallen_behind_in(&self, partition: PartitionId) -> bool {
         let since = self.partitions.lock().get(&partition).and_then(|vitals| vitals.behind_since);
         since.is_some_and(|since| since.elapsed() > BEHIND_MAX)
+    }
+
+    pub fn is_excused_in(&self, partition: PartitionId) -> bool {
+        self.partitions.lock().get(&partition).is_some_and(|vitals| vitals.is_excused)
     }
 
     pub fn is_unknown_in(&self, partition: PartitionId) -> bool {

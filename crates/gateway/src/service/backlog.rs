@@ -1,0 +1,83 @@
+//! Whether a replica that lacks decided blocks should take its process out of service.
+//!
+//! When a ledger returns from an outage, all gateways fetch its solo chain at once. A load balancer that dropped them for
+//! that would stop the other partitions too.
+
+use std::time::Instant;
+
+use chimera_types::Height;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sample {
+    /// The sum of the decided heights.
+    pub heights: Height,
+    /// It lacks blocks of every ledger, or of one that it operates.
+    pub lags: bool,
+    /// It lacks blocks of a ledger that it doesn't operate.
+    pub lags_on_partner: bool,
+    /// It is fetching blocks, and in a joint term has been for a while.
+    pub is_fetching: bool,
+    /// It is a gateway's, and the partition is solo or it has yet to execute the merge.
+    pub is_apart: bool,
+}
+
+impl Sample {
+    pub fn is_excused(self) -> bool {
+        self.is_apart && (self.lags_on_partner || !self.lags)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// The heights at which it began to lag or last advanced, and when.
+    stuck: Option<(Height, Instant)>,
+    pub behind_since: Option<Instant>,
+}
+
+impl Backlog {
+    pub fn note(&mut self, sample: Sample, now: Instant) {
+        let Sample { heights, lags, is_fetching, is_apart, .. } = sample;
+        self.stuck = lags.then(|| self.stuck.filter(|&(before, _)| before == heights).unwrap_or((heights, now)));
+        let goes_on = is_fetching || (is_apart && self.behind_since.is_some());
+        self.behind_since = (lags && goes_on && !sample.is_excused()).then(|| self.behind_since.unwrap_or(now));
+    }
+
+    pub fn stuck_since(&self) -> Option<Instant> {
+        self.stuck.map(|(_, since)| since)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_replica_is_stuck_only_since_it_last_advanced_or_began_to_lag() {
+        let (mut backlog, start) = (Backlog::default(), Instant::now());
+        let at = |second| start + Duration::from_secs(second);
+        let steps = [(false, 4, None), (true, 4, Some(1)), (true, 4, Some(1)), (true, 5, Some(3)), (false, 5, None)];
+        for (second, (lags, heights, since)) in (0..).zip(steps) {
+            backlog.note(Sample { lags, heights, ..Sample::default() }, at(second));
+            assert_eq!(backlog.stuck_since(), since.map(at));
+        }
+    }
+
+    #[test]
+    fn a_gateway_is_behind_on_its_own_solo_chain_and_not_on_a_returning_partners() {
+        let (mut backlog, own) = (Backlog::default(), Sample { lags: true, is_apart: true, ..Sample::default() });
+        let steps = [
+            (own, false),
+            (Sample { is_fetching: true, ..own }, true),
+            (own, true),
+            (Sample { lags: false, ..own }, false),
+            (Sample { is_fetching: true, lags_on_partner: true, ..own }, false),
+            (Sample { is_fetching: true, lags_on_partner: true, is_apart: false, ..own }, true),
+        ];
+        for (step, (sample, is_behind)) in steps.into_iter().enumerate() {
+            backlog.note(sample, Instant::now());
+            assert_eq!(backlog.behind_since.is_some(), is_behind, "step {step}");
+        }
+    }
+}
