@@ -309,7 +309,9 @@ impl Pacemaker {
                 .note(self.passed_over(cx, ledger, view.0 - old.view.0).map(|(_, leader)| leader).collect(), view.0);
         }
         let certificate = certificate.to_vec();
-        let verdict = std::mem::take(&mut self.pace(ledger).verdict).for_next_view(is_solo.then_some(leader));
+        // A leader that has crashed shows nothing about the verdict.
+        let failed = (is_solo && !detector.is_down(cx, &leader)).then_some(leader);
+        let verdict = std::mem::take(&mut self.pace(ledger).verdict).for_next_view(failed);
         *self.pace(ledger) = Pace {
             view,
             certificate,

@@ -372,3 +372,15 @@ fn blocks_without_the_awaited_verdict_do_not_save_a_solo_leader_but_each_verdict
         assert_eq!(votes.contains(&(0, 2)), is_replaced);
     }
 }
+
+#[test]
+fn no_verdict_is_given_up_for_leaders_that_have_crashed() {
+    let mut bench = Bench::new();
+    bench.situation.unrecorded_verdict = Some(5..9);
+    for round in 1..=8 {
+        bench.enter((0, round));
+        bench.run(10);
+        bench.detector.on_broken(&bench.cx, bench.cx.members.leader_at(A, (0, round)));
+    }
+    assert!(!bench.pacemaker.is_verdict_hopeless(&bench.cx, A, 5));
+}
