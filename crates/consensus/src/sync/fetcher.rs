@@ -154,9 +154,14 @@ impl Fetcher {
         was_owed
     }
 
-    /// The same for one that sends something else in their place.
+    /// The same for one that sends something else in their place. Nothing large is then under way that the next question
+    /// would have to wait for.
     pub fn take_question(&mut self, peer: &Identity) -> bool {
-        self.inquiry.close(peer)
+        let was_owed = self.inquiry.close(peer);
+        if was_owed && self.was_asked(peer) {
+            self.next_at = self.next_at.map(|at| at.saturating_sub(self.inquiry.transfer()));
+        }
+        was_owed
     }
 
     /// Gives a peer time for the next slice of its answer.
@@ -334,6 +339,21 @@ mod tests {
         let aims: Vec<_> = (0..2_000).map(|_| fetcher.aim(&cx, &wanted, &[Some(wanted[19].1)], &holes).block).collect();
         let counts: Vec<_> = wanted.iter().map(|(_, hash)| aims.iter().filter(|aim| *aim == hash).count()).collect();
         assert!(counts[0] > 400 && counts[19] > 600 && !counts.contains(&0), "{counts:?}");
+    }
+
+    #[test]
+    fn an_offer_in_place_of_blocks_ends_the_wait_for_a_long_transfer() {
+        let (mut fetcher, mut cx, detector) = (Fetcher::default(), context(0), FailureDetector::default());
+        for _ in 0..6 {
+            let (slow, _) = ask(&mut fetcher, &cx);
+            cx.now.monotonic += 20 * FETCH_TIMEOUT;
+            assert!(fetcher.take_answer(&slow, false, cx.now.monotonic));
+        }
+        let ((prompt, _), wanted) = (ask(&mut fetcher, &cx), [(1_000, Hash([1; 32]))]);
+        cx.now.monotonic += 2 * FETCH_TIMEOUT;
+        assert!(!fetcher.is_due(&cx, &detector, &wanted));
+        assert!(fetcher.take_question(&prompt));
+        assert!(fetcher.is_due(&cx, &detector, &wanted));
     }
 
     #[test]
