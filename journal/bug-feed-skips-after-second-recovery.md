@@ -7,6 +7,7 @@
 **Cause.** A cursor had only the number of recoveries that it had come past.
 
 **Fix.** It has a digest of their plans too. A cursor that has come past more recoveries than the replica gets `behind`, since it can't be checked.
+At first that lasted for good, as a tester showed with `cursor-of-lost-recoveries-is-behind-for-good`. A `latest` read that every ledger has confirmed now gives `cursor_pruned`.
 
 **Cost.** Cursors of a recovered partition are up to 21 characters longer.
 

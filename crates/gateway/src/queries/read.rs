@@ -459,11 +459,15 @@ impl Read {
                 if let Some(last) = page.moves.last().filter(|last| last.height > source.height) {
                     outcome = Source { ledger, height: last.height, ..source }.outcome(view.network);
                 }
-                if page.is_cursor_ahead {
+                let is_current = |&ledger: &LedgerId| {
+                    self.consistency == Consistency::Latest && view.replica.read_is_fresh(self.barrier, ledger)
+                };
+                if page.is_cursor_ahead && !view.ledgers().iter().all(is_current) {
                     return Outcome::error(None, errors::behind());
                 }
-                if page.is_cursor_pruned || page.is_cursor_dropped {
-                    let message = match page.is_cursor_dropped {
+                let is_dropped = page.is_cursor_dropped || page.is_cursor_ahead;
+                if page.is_cursor_pruned || is_dropped {
+                    let message = match is_dropped {
                         true => {
                             "a recovery may have dropped changes that this cursor has passed; read again with no cursor"
                         }

@@ -27,7 +27,7 @@ pub struct Audit {
     pub off_sale: Vec<(PartitionId, Lot)>,
     /// The units that will be closed, since they are taken and can't be withdrawn, each with a partition that has it.
     pub closed: Vec<(PartitionId, Lot)>,
-    /// The same for those that are closed already. Reopening their whole pool won't open them either.
+    /// The same for those that the operator has closed already. Reopening their whole pool won't open them either.
     pub closed_twice: Vec<(PartitionId, Lot)>,
     /// Units that two partitions have booked.
     pub booked_twice: Vec<Lot>,
@@ -142,6 +142,11 @@ fn compare_units(
         let closed = policy.map_or_else(anywhere, |policy| policy.closed);
         audit.place_units((&name, closed), holdings, transits.remove(&name).unwrap_or_default(), base, doubtful);
     }
+    // The operator may have kept those closed because of a lost booking.
+    audit.closed_twice.retain_mut(|(_, lot)| {
+        lot.units = lot.units.without(&policies.map(|policies| policies.doubtful(&lot.pool)).unwrap_or_default());
+        !lot.units.is_empty()
+    });
     audit
 }
 

@@ -43,6 +43,8 @@ pub(super) struct Holding {
     /// Booked, or awaiting a verdict.
     pub bound: Units,
     pub issued: Units,
+    /// On a base chain, what a recovery has closed.
+    pub doubtful: Units,
     pub policy: Policy,
     pub retired: bool,
 }
@@ -115,8 +117,11 @@ impl Inventory {
                 let (removable, retired) = (side.removable(pool), side.pools.get(pool).is_retired());
                 let bound = side.pools.present(pool).to_units().without(&removable);
                 let issued = side.pools.issued(pool).map(|issued| issued.to_units()).unwrap_or_default();
+                let records = [&side.summary.doubtful_units, &side.summary.mending.earlier_doubts];
+                let doubtful =
+                    records.iter().filter_map(|all| all.get(&pool)).fold(Units::default(), |all, more| all.union(more));
                 let policy = side.summary.v2.policies.get_or_default(pool);
-                (side.pools.name_text(pool), Holding { removable, bound, issued, policy, retired })
+                (side.pools.name_text(pool), Holding { removable, bound, issued, doubtful, policy, retired })
             };
             Census {
                 set: side.summary.set.clone(),

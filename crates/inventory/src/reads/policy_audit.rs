@@ -53,6 +53,12 @@ impl<'a> PolicyAudit<'a> {
         self.ahead.first().map(|side| side.introduction.peer())
     }
 
+    /// The units of a pool that earlier recoveries have closed.
+    pub fn doubtful(&self, name: &str) -> Units {
+        let known = self.sides[&self.base].pools.get(name).map(|holding| &holding.doubtful);
+        known.into_iter().chain(self.withheld.get(name)).fold(Units::default(), |all, more| all.union(more))
+    }
+
     /// What a pool is to have on every side.
     pub fn policy(&self, name: &str) -> Policy {
         let own = &self.sides[&self.base];

@@ -187,3 +187,13 @@ fn a_recount_keeps_both_what_was_reopened_after_an_earlier_recovery_and_what_was
     world.send(on_pools("reopen", "all", vec!["room"]));
     assert_eq!(closed(&mut world, "hotel+rail"), "1");
 }
+
+#[test]
+fn what_an_earlier_recovery_has_closed_is_in_no_list_of_a_later_one() {
+    let mut world = rolled_back(&[], |world| _ = world.send(trip("held", 2)), |_| ());
+    recover(&mut world, &["hotel+rail"]);
+    [on_rooms("reopen", &[1]), on_pools("close", "all", vec!["room"])].into_iter().for_each(|op| _ = world.send(op));
+    let audit = audit(&mut world, &["hotel+rail"]);
+    let listed = audit.closed.iter().chain(&audit.closed_twice).map(|(_, lot)| lot.units.to_string());
+    assert_eq!(Vec::from_iter(listed), ["1"]);
+}

@@ -240,8 +240,11 @@ fn a_gateway_refuses_a_cursor_from_dropped_blocks() {
     site.lose(&[GATEWAY, "a"]);
     site.recover("plan", &["a"]);
     site.await_ready(GATEWAY);
-    let refused = read_on(&site, dropped).exits(1);
-    assert!((refused.out + &refused.err).contains("a recovery may have dropped changes"));
+    // The second has come past two recoveries, which a lost chain had.
+    for cursor in [dropped, json!("0.0.0.0.2.7")] {
+        let refused = read_on(&site, cursor).exits(1);
+        assert!((refused.out + &refused.err).contains("a recovery may have dropped changes"));
+    }
     let fresh = read_on(&site, json!("now")).ok().json()["next"].take();
     read_on(&site, fresh).ok();
 }
