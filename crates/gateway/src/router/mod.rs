@@ -96,9 +96,12 @@ impl Router {
                 awaited.retain(|&partition| !self.awaits_only_the_dark(&network, partition, running));
             }
         }
-        let has_fallen_behind =
-            |&partition: &_| self.route(partition).is_ready(None) && self.shared.health.has_fallen_behind_in(partition);
-        awaited.extend(running.iter().copied().filter(has_fallen_behind));
+        for &partition in running {
+            let had_caught_up = self.route(partition).parties.values().any(|party| party.ready.load(Relaxed));
+            if had_caught_up && self.shared.health.has_fallen_behind_in(partition) && !awaited.contains(&partition) {
+                awaited.push(partition);
+            }
+        }
         awaited
     }
 
@@ -188,7 +191,7 @@ mod tests {
     use chimera_types::{Card, Genesis, Ledger, Secret, SetId, Validator, ValidatorSet};
 
     use super::*;
-    use crate::shared::Vitals;
+    use crate::shared::{Authority, Vitals};
     use crate::status::TroubleKind;
 
     fn network(partitions: &[&[LedgerId]]) -> Arc<Network> {
@@ -221,6 +224,19 @@ mod tests {
             router.awaited_among(&[1])
         };
         assert_eq!([0, 5].map(awaited), [vec![], vec![1]]);
+    }
+
+    #[test]
+    fn so_is_one_that_has_caught_up_only_with_the_ledger_that_is_not_dark() {
+        let authority = Authority::operating(1, Secret::from_seed([1; 32]));
+        let router = Router::new(Shared::new(network(&[&[0], &[1], &[0, 1]]), authority).unwrap().into());
+        router.route(1).parties[&None].ready.store(true, Relaxed);
+        router.route(2).parties[&Some(1)].ready.store(true, Relaxed);
+        router.route(2).solo.store(true, Relaxed);
+        assert!(router.awaited_among(&[1, 2]).is_empty());
+        let behind_since = Some(Instant::now() - Duration::from_secs(5));
+        router.shared.health.update(2, Some(Vitals { behind_since, ..Vitals::sound() }));
+        assert_eq!(router.awaited_among(&[1, 2]), [2]);
     }
 
     #[test]

@@ -32,6 +32,13 @@ impl Signers {
 }
 
 impl Authority {
+    #[cfg(test)]
+    pub fn operating(ledger: LedgerId, secret: Secret) -> Authority {
+        let authority = Authority::default();
+        authority.signers.0.push((Some(ledger), (Author::Operator(ledger), secret)));
+        authority
+    }
+
     pub fn is_gateway(&self) -> bool {
         !self.signers.0.is_empty()
     }
