@@ -37,10 +37,22 @@ fn has_passed(data: &DataDir, partition: PartitionId, first: &Statement) -> Resu
         Record::Votes(votes) | Record::Voter { votes, .. } => Some(Some(votes)),
         _ => None,
     });
+    let decided = store.recovered().into_iter().rev().find_map(|at| match Record::read(&mut store, at)? {
+        Record::Quorum(quorum) if quorum.statement.kind == Kind::TwoA => Some(quorum.statement.height),
+        _ => None,
+    });
     store.check().map_err(anyhow::Error::msg)?;
-    let place = |mark: Option<Mark>| mark.map(|mark| (mark.rank, mark.height));
-    let votes = last.flatten().unwrap_or_default();
-    Ok(first.ballot.ledgers().any(|ledger| place(votes.votes(ledger).voted) > place(Mark::of(first, ledger))))
+    let (votes, is_base) = (last.flatten().unwrap_or_default(), data.network().ledgers_of(partition).len() == 1);
+    // An older release may stay in a lower term. But a base chain has no vote below what it had decided before.
+    let is_beyond = |(voted, first): (Mark, Mark)| {
+        (voted.rank, voted.height) > (first.rank, first.height)
+            || (is_base && decided.min(Some(voted.height)) > Some(first.height))
+    };
+    Ok(first
+        .ballot
+        .ledgers()
+        .filter_map(|ledger| votes.votes(ledger).voted.zip(Mark::of(first, ledger)))
+        .any(is_beyond))
 }
 
 /// The votes with which the last upgrade began, in `DATA_DIR.votes`.
