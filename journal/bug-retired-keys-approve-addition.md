@@ -17,6 +17,6 @@ One ledger that fails this is enough to refuse. Processes check at a start and w
 
 **Still so.** A checkpoint of 0.2.0 opens, and protects no more than it did. A client can't learn what was approved, so a checkpoint that it saves only passes on what it was given. A ledger whose quorum the node doesn't reach is left out.
 
-**Cost.** 0.2.0 can't read the new checkpoints. `/v1/checkpoint` takes a roll call. An approval that was given up before the checkpoint, and is installed all the same, needs a new checkpoint.
+**Cost.** It waits for a consent to rules 3, since [0.2.0 can't read the new checkpoints](bug-checkpoint-unreadable-by-0.2.0.md). `/v1/checkpoint` takes a roll call. An approval that was given up before the checkpoint, and is installed all the same, needs a new checkpoint.
 
 **Tests.** `a_checkpoint_keeps_retired_keys_from_approving_an_addition` in the client's tests, and `chimera/tests/service/false_additions.rs`, where real validators sign the false addition on a copy of their disks.

@@ -123,7 +123,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             let names = connection.network.ledgers().iter().map(|ledger| &ledger.name);
             for name in names.filter(|name| !checkpoint.directory.ledgers.contains_key(*name)) {
                 eprintln!(
-                    "warning: the node can't tell what {name} has approved, so its retired keys still count for additions"
+                    "warning: the checkpoint doesn't say what {name} has approved, so its retired keys still count for additions"
                 );
             }
             print_json(&checkpoint)?;
