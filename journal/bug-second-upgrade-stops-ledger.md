@@ -15,10 +15,10 @@
 
 **Fix.** The process that makes an upgrade keeps its first vote in each partition in that folder (`node/src/going_back.rs`). A key's votes only rise, so no disk from before has a later one. A directory of the older format that does
 has been run by the older release since, which has already taken it for the latest. Only then are the last votes dropped.
-Ballots alone weren't enough, since 0.1.0 stayed in term 0 where the upgrade had begun term 1. So on a base chain a vote and a decision at greater heights count too. A vote over a window higher would also be proof, but two of three runs didn't get that far everywhere. Only the tester's case, on the real 0.1.0, shows that part.
+Ballots alone weren't enough, since 0.1.0 stayed in term 0 where the upgrade had begun term 1. So on a base chain a vote and a decision at greater heights count too. Only the tester's case, on the real 0.1.0, shows that part.
 
 **Still so.** A validator that hasn't got that far in any partition since going back has what could be a copy from before, so it counts as an old disk. So does one that had lost its disk during the attempt.
-A tester met that by going back twice to the same copies. The manual keeps the removal of the folders for those cases.
+The tester's case, with its single booking after going back, mostly doesn't get that far on 0.1.0, and does on 0.2.0. Nor does going back twice to the same copies: `a_network_that_has_gone_back_twice_to_one_copy_can_be_upgraded_again` is expected to fail. The manual keeps the removal of the folders for those cases.
 
 **Cost.** One more synced write in each partition at an upgrade.
 
