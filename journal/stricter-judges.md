@@ -31,3 +31,25 @@ all 16 batches. The first bound on charges forgot that solo quorums cost somethi
 
 `chimera faults --wan --loss 1 --wide` with seed 801001, and with `--drills` and seed 801002, ran once more on 02daa21, while other work kept the load
 average at 200 to 360 on 32 cores. **Both failed again**: a bundle in the partition of all three ledgers got no answer for 30 s. Their 255,000 lines had no violation.
+
+## A second pass
+
+Another model found three judges wrong, and gave the adversaries five more tricks. Counts are lower bounds again.
+
+| Judge | What was wrong | Now | Planted, and caught in |
+|---|---|---|---|
+| Queued revocations | Age closes a chunk in every partition, so two revocations of pools use up a block anywhere. With five times as many of those, the old judge failed 1 of 150 old runs, which the new one passes. | Outside the old partition, one block for every two. | An order there waits for an even height: 9 of 40 old runs. |
+| Floods (34487dd) | A victim rightly waits behind its own gateway's backlog. That commit avoided the case. | Floods overlap again, and a third follows at once. Each batch of the backlog has the victim's limit of two. | First come, first served: 7 of 32 runs that went straight to the floods. A new flow starts behind: 10 of 32. |
+| Charges | It forgot that each proof in a block is charged (seed 90000294). | 8 KiB for a block in place of 16, and 10 for each proof. | 80 KiB for 4: 21 of 24 runs of sabotage, as with the old judge. |
+
+The first judge of overlapping floods allowed one batch of the flood for each of the backlog, in sum. Two throttled accounts drift apart, so it failed correct runs, even with one batch more.
+
+| Fix switched off | Caught in |
+|---|---|
+| The limit on an extract's records | 14 of 192 |
+| Vouchers for a snapshot; only their second fix | 36 and 34 of 192 |
+| A third must report a shared key; an unknown one; only own ledgers count | 22 of 96, 45 of 192 and 20 of 128 |
+| The validators' room; dropping from the flood and not the newest entry | 26 of 192 and 10 of 96 |
+| One wait for all verdicts | 5 of 96 |
+
+Two judges that had been shown only with lies now met bugs. An empty solo move that says `unsettled` failed 7 of 128 runs, and a hold that reads as expired too soon 162 of 192, though in ordinary reads. Nothing was caught for late pulls.

@@ -159,6 +159,33 @@ fn a_partner_cannot_keep_a_ledgers_last_validators_from_handing_over_by_naming_t
 }
 
 #[test]
+fn a_new_gateway_follows_a_ledger_whose_partner_has_handed_over_and_gone() {
+    new_gateway_follows(false);
+}
+
+/// A known issue. Validators take no gateway's word for a rival, and so enclose no set that would make their snapshot readable.
+#[test]
+#[should_panic(expected = "the gateway is stranded")]
+fn so_does_one_that_the_partner_has_shown_a_rival_set_first() {
+    new_gateway_follows(true);
+}
+
+fn new_gateway_follows(is_misled: bool) {
+    let mut cluster = disjoint();
+    let rival = dead_end(cluster.replica(GATEWAY).sets(), 1, &set(B, 1, [5, 6]));
+    cluster.submit(Command::NextSet(set(B, 1, 4..7)));
+    cluster.load(9_000, |_, _| {});
+    (4..8).chain([GATEWAY]).for_each(|index| cluster.kill(index));
+    cluster.disks[GATEWAY] = MemoryDisk::default();
+    cluster.start(GATEWAY);
+    let (shown, now) = (Vec::from_iter(is_misled.then_some(rival)), cluster.clock());
+    cluster.replica(GATEWAY).receive(secret(4).identity(), Message::Handovers(shown), now);
+    cluster.replica(0).submit(Command::Own(A, 0).entry()).unwrap();
+    cluster.run(30_000);
+    assert_eq!(cluster.replica(GATEWAY).decided(A), cluster.replica(0).decided(A), "the gateway is stranded");
+}
+
+#[test]
 fn a_validator_trusts_its_log_for_no_ledger_whose_handover_its_chain_does_not_lead_to() {
     let mut cluster = disjoint();
     cluster.load(300, |_, _| {});
