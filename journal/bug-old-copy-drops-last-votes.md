@@ -6,8 +6,8 @@
 
 **Cause.** That fix took any log beyond those which the upgrade had found as proof that an older release had run since. But the upgraded disk need not be the key's furthest: it may lack a partition, or be an old copy itself.
 
-**Fix.** The measure is now the key's first vote after the upgrade, which comes after it has rejoined, and so is beyond every earlier disk. A partition without such a vote proves nothing, and nor does a log that has lost votes.
+**Fix.** A second attempt measured against the key's first vote after the upgrade. A tester then sold a room twice with copies on which 0.2.0 had been tried for seconds. So the program again never drops its last votes.
 
-**Cost.** A network that goes back must get a little further before its next upgrade.
+**Cost.** The operator must remove them when going back.
 
 **Test.** `so_is_one_that_is_later_than_the_disk_which_was_upgraded` in `chimera/tests/service/first_start.rs`.

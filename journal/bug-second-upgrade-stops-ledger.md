@@ -12,14 +12,9 @@
 | Ignore the folder for a directory of an older format (on paper) | A copy from before the upgrade would pass for the latest when it is restored by mistake. |
 | Judge each partition alone (on paper) | One that was idle after going back would still stop. |
 | Drop the votes if a log is beyond what the upgrade had found | It [sold a room twice](bug-old-copy-drops-last-votes.md). |
+| Drop them if a log is beyond the key's first vote after the upgrade | It was built too, and sold a room twice in another way. It also missed most runs on the real 0.1.0, a second return to one copy, and a restart before the first vote. |
 
-**Fix.** The process that makes an upgrade keeps its first vote in each partition in that folder (`node/src/going_back.rs`). A key's votes only rise, so no disk from before has a later one. A directory of the older format that does
-has been run by the older release since, which has already taken it for the latest. Only then are the last votes dropped.
-Ballots alone weren't enough, since 0.1.0 stayed in term 0 where the upgrade had begun term 1. So on a base chain a vote and a decision at greater heights count too. Only the tester's case, on the real 0.1.0, shows that part.
+**No fix is possible from the disks alone,** so both attempts were undone. In one history the upgraded directory votes, and then the older release runs on the copy. In another the copy is tried first, and the upgraded directory
+votes afterwards. The copy and the folder can be the same in both, but only in the first were those votes given up. Only the operator knows, so the manual's way back removes the folders.
 
-**Still so.** A validator that hasn't got that far in any partition since going back has what could be a copy from before, so it counts as an old disk. So does one that had lost its disk during the attempt.
-The tester's case, with its single booking after going back, mostly doesn't get that far on 0.1.0, and does on 0.2.0. Nor does going back twice to the same copies: `a_network_that_has_gone_back_twice_to_one_copy_can_be_upgraded_again` is expected to fail. The manual keeps the removal of the folders for those cases.
-
-**Cost.** One more synced write in each partition at an upgrade.
-
-**Tests.** `a_network_that_has_gone_back_to_an_older_release_can_be_upgraded_again` and `a_mere_copy_from_before_an_upgrade_is_an_old_disk` in `chimera/tests/service/first_start.rs`.
+**Tests.** In `chimera/tests/service/first_start.rs`, `a_network_that_has_gone_back_with_its_last_votes_can_be_upgraded_again` is expected to fail. The one after it shows the manual's way.

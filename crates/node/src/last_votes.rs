@@ -7,7 +7,6 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
@@ -16,15 +15,12 @@ use chimera_types::{Kind, Network, PartitionId, Secret, Vote, encode};
 
 use crate::Replica;
 use crate::files::{PRIVATE, Stored};
-use crate::going_back::FirstVotes;
 
 /// A 1b and a 2a.
 type Votes = [Option<Vote>; 2];
 
 pub(crate) struct LastVotes {
-    partition: PartitionId,
     path: PathBuf,
-    firsts: Arc<FirstVotes>,
     /// None if it can't be written. The log alone is right unless it is old, so the validator carries on.
     file: Option<File>,
     votes: Votes,
@@ -32,12 +28,8 @@ pub(crate) struct LastVotes {
     awaits_return: bool,
 }
 
-pub(crate) fn folder_of(data_dir: &Path) -> Result<PathBuf> {
-    Ok(std::path::absolute(data_dir)?.with_added_extension("votes"))
-}
-
 fn path_of(data_dir: &Path, network: &Network, partition: PartitionId) -> Result<PathBuf> {
-    Ok(folder_of(data_dir)?.join(network.partition_name(partition)))
+    Ok(std::path::absolute(data_dir)?.with_added_extension("votes").join(network.partition_name(partition)))
 }
 
 /// Their signatures haven't been checked.
@@ -59,7 +51,7 @@ pub(crate) fn find(data_dir: &Path, network: &Network, secret: &Secret) -> Resul
 
 impl LastVotes {
     /// Shows the votes to a replica that has just been opened.
-    pub fn open(data_dir: &Path, firsts: Arc<FirstVotes>, replica: &mut Replica, now: Now) -> Result<LastVotes> {
+    pub fn open(data_dir: &Path, replica: &mut Replica, now: Now) -> Result<LastVotes> {
         let path = path_of(data_dir, replica.sets().network(), replica.sets().partition())?;
         let awaits_return = replica.has_lost_all_votes();
         read(&path)?.filter(|_| !awaits_return).for_each(|vote| replica.show_own_vote(&vote, now));
@@ -74,21 +66,13 @@ impl LastVotes {
             }
             file => Some(file.with_context(|| format!("cannot write {}", path.display()))?),
         };
-        Ok(LastVotes {
-            partition: replica.sets().partition(),
-            path,
-            firsts,
-            file,
-            votes: Votes::default(),
-            awaits_return,
-        })
+        Ok(LastVotes { path, file, votes: Votes::default(), awaits_return })
     }
 
     /// A log that has rejoined, or has signed a recovery, makes up for every earlier vote. Call this before that is synced.
     pub fn forget_once_back(&mut self, replica: &Replica) {
         if self.awaits_return && !replica.has_lost_all_votes() {
             self.awaits_return = false;
-            self.firsts.forget_earlier_upgrades().unwrap_or_else(|error| tracing::warn!("{error:#}"));
             self.write(true);
         }
     }
@@ -97,7 +81,6 @@ impl LastVotes {
         let slot = [Kind::OneB, Kind::TwoA].iter().position(|&kind| kind == vote.statement.kind);
         if let Some(last) = slot.map(|slot| &mut self.votes[slot]).filter(|last| last.as_ref() != Some(vote)) {
             *last = Some(vote.clone());
-            self.firsts.note(self.partition, &vote.statement).unwrap_or_else(|error| tracing::warn!("{error:#}"));
             self.write(false);
         }
     }

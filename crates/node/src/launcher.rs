@@ -14,7 +14,6 @@ use chimera_types::{Checkpoint, Height, LedgerId, PartitionId, Secret, Sets};
 use crate::additions::Additions;
 use crate::data_dir::DataDir;
 use crate::duties::Duties;
-use crate::going_back::FirstVotes;
 use crate::handle::Shared;
 use crate::partition::Partition;
 use crate::peers::NewestSets;
@@ -32,7 +31,6 @@ pub(crate) struct Launcher<H: Hook> {
     pub checkpoint: Option<Checkpoint>,
     pub data: DataDir,
     pub additions: Arc<Additions>,
-    pub first_votes: Arc<FirstVotes>,
     /// While the directory has an older format: the partitions whose logs have yet to be opened.
     pub unopened: Mutex<BTreeSet<PartitionId>>,
     pub transport: Transport,

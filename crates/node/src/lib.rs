@@ -14,7 +14,6 @@ mod directory;
 mod duties;
 mod files;
 mod frames;
-mod going_back;
 mod handle;
 mod hearsay;
 mod hook;

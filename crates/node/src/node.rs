@@ -12,7 +12,6 @@ use chimera_types::{Card, Identity, LedgerId, Network, PartitionId, Secret};
 use crate::additions::{Absence, Additions};
 use crate::data_dir::DataDir;
 use crate::duties::Duties;
-use crate::going_back::FirstVotes;
 use crate::handle::Shared;
 use crate::label::Age;
 use crate::launcher::Launcher;
@@ -114,8 +113,6 @@ impl<R: Send + 'static> Node<R> {
         let listener = validates.then(|| TcpListener::bind(config.listen)).transpose();
         let listener = listener.with_context(|| format!("cannot listen for peers on {}", config.listen))?;
         let age = claim(&data, validates)?;
-        let is_upgrade = validates && age == Age::Older;
-        let first_votes = FirstVotes::open(&data, last_votes::folder_of(data.path())?, is_upgrade)?.into();
         let additions = Arc::new(Additions::open(&data, &config.genesis, validates)?);
         data.mark_used()?;
 
@@ -143,7 +140,6 @@ impl<R: Send + 'static> Node<R> {
             checkpoint,
             data,
             additions: additions.clone(),
-            first_votes,
             unopened: Default::default(),
             transport,
             make_hook: Box::new(make_hook),

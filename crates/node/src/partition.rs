@@ -127,8 +127,7 @@ impl<H: Hook> Partition<H> {
         let (path, served) = (launcher.data.handovers_path(id), shared.duties().served.iter().copied().collect());
         let archive = Arc::new(DiskArchive::open(path, served, FOREIGN_BYTES_MAX, shared.shutdown.clone())?);
         let mut replica = SharedReplica::new(open_replica(&launcher, id, &archive, started)?.into()).lock_arc();
-        let open_votes =
-            || LastVotes::open(launcher.data.path(), launcher.first_votes.clone(), &mut replica, read_clocks(started));
+        let open_votes = || LastVotes::open(launcher.data.path(), &mut replica, read_clocks(started));
         let last_votes = launcher.validates().then(open_votes).transpose()?;
         let unsighted = match replica.sets().ledgers() {
             &[ledger] if launcher.validates() => Some(ledger),

@@ -191,7 +191,7 @@ fn site_after_an_upgrade() -> Site {
 }
 
 /// `a` books on the copy `before`, as an older release would, and is then upgraded.
-fn go_back_and_upgrade(mut site: Site, bookings: usize) -> Site {
+fn go_back_and_upgrade(mut site: Site, keeps_votes: bool) -> Site {
     let replace = |site: &Site, from: &str, to: &str| {
         std::fs::remove_dir_all(site.path(to)).ok();
         std::fs::rename(site.path(from), site.path(to)).unwrap();
@@ -201,8 +201,11 @@ fn go_back_and_upgrade(mut site: Site, bookings: usize) -> Site {
     std::fs::remove_dir_all(site.path("data/a")).unwrap();
     copy(&site, "before", "data/a");
     site.start("a");
-    book_and_stop(&mut site, bookings);
+    book_and_stop(&mut site, 1);
     replace(&site, "votes", "data/a.votes");
+    if !keeps_votes {
+        std::fs::remove_dir_all(site.path("data/a.votes")).unwrap();
+    }
 
     std::fs::remove_dir_all(site.path("after")).ok();
     copy(&site, "data/a", "after");
@@ -210,24 +213,21 @@ fn go_back_and_upgrade(mut site: Site, bookings: usize) -> Site {
     site
 }
 
-/// Its disk could as well be a copy from before the last upgrade.
+/// Its disk could as well be a copy that was tried before the last votes were cast.
 #[test]
 #[should_panic(expected = "it counts as an old disk")]
-fn a_network_that_has_gone_back_twice_to_one_copy_can_be_upgraded_again() {
-    let mut site = go_back_and_upgrade(site_after_an_upgrade(), 10);
-    book_and_stop(&mut site, 1);
-    let site = go_back_and_upgrade(site, 1);
+fn a_network_that_has_gone_back_with_its_last_votes_can_be_upgraded_again() {
+    let site = go_back_and_upgrade(site_after_an_upgrade(), true);
     let is_old = || site.read("a.log").contains("the disk is older than a vote");
     eventually("a verdict", || (is_old() || site.get("a", "/readyz")?.0 == 200).then_some(()));
     assert!(!is_old(), "it counts as an old disk");
 }
 
 #[test]
-fn a_network_that_has_gone_back_to_an_older_release_can_be_upgraded_again() {
-    let mut site = go_back_and_upgrade(site_after_an_upgrade(), 5);
+fn a_network_that_has_gone_back_without_them_can() {
+    let mut site = go_back_and_upgrade(site_after_an_upgrade(), false);
     site.start(GATEWAY);
     site.book("again");
-    assert!(!site.read("a.log").contains("the disk is older than a vote"));
 }
 
 #[test]
