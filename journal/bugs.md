@@ -266,6 +266,7 @@ The sweeps for 0.3.0 got few cores, and stayed far below the 20,000 and 2,000 se
 | The same | 250 each from 2,200,003,000, 4,400,001,000 and 4,400,005,000 | 1: [a stall](bug-partner-silences-leaving-validators.md) |
 | `e22a5ff6` | 90,007,000 to 90,008,999 | 3: [a stall](bug-stale-offers-are-waited-out.md), and twice the first judge of overlapping floods |
 | Just before `592c7692` | 250 from 4,410,000,000 | 2: [an open stall](bug-gateway-stranded-on-rival-set.md) |
+| `592c7692` | 250 each from 91,000,000 and 4,400,009,000 | 0 |
 
 ## Known and not fixed
 
