@@ -2,9 +2,6 @@
 
 use std::collections::BTreeMap;
 
-/// Fewer runs than this may miss a rare path by chance.
-pub const RUNS_FOR_COVERAGE: u64 = 576;
-
 macro_rules! paths {
     ($($(#[$doc:meta])* $name:ident,)*) => {
         #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -45,7 +45,7 @@ mod wire;
 mod workload;
 mod world;
 
-pub use coverage::{Coverage, Path, RUNS_FOR_COVERAGE};
+pub use coverage::{Coverage, Path};
 pub use joining::JOINING_SEEDS;
 pub use survey::{Failure, Report, Survey, run, survey};
 pub use world::SMALL_LIMIT_SEEDS;
