@@ -3,6 +3,9 @@
 //! It finds the first combination of options that can be had. A plain count needs only enough units in each pool, and the
 //! other options are [matched](matching). After a dead end it goes straight back to the last leg that is to blame, and it
 //! tries no set of options twice, whichever legs have them.
+//!
+//! An account's limit ties all of a ledger's legs together. A *lone* one shares no pool, so only the number of units that it
+//! adds matters to the others. Its options are bisected by that, and multiply no combinations.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +24,8 @@ use crate::pools::work::{RUNS_PER_WORK, lookup_work};
 use crate::records::format::Answer;
 
 const STEPS_PER_WORK: u64 = 64;
+/// Under a limit the same combinations may be searched again for each step of a bisection. This is for all of those.
+const LIMITED_BUDGET: u64 = 10 * BUDGET_MAX;
 
 /// One pool. Of the units that aren't `kept`, the bundle may have only so many `others`.
 struct Stock {
@@ -49,11 +54,15 @@ struct Candidate<'a> {
     demand: Demand,
     /// The same for options with the same demand.
     kind: usize,
+    /// How many units it adds even if it has all the kept ones that it can.
+    least_added: usize,
 }
 
 struct Search<'a> {
     stocks: Vec<Stock>,
     limits: &'a Limits,
+    /// For each leg, the least that the later ones on its ledger add.
+    reserved: Vec<usize>,
     /// For the first legs.
     chosen: Vec<&'a Candidate<'a>>,
     /// The kinds of options that can't be extended to all legs, sorted, each with those of them that are to blame.
@@ -70,7 +79,7 @@ pub fn search(
     headrooms: &Headrooms<u32>,
     answer: &mut Answer,
 ) -> Result<(), Refused> {
-    let (stocks, legs) = survey(shelves, bundle, numbers, headrooms)?;
+    let (stocks, mut legs) = survey(shelves, bundle, numbers, headrooms)?;
     let most = most_of_a_pool(bundle);
     let is_rationed = |option: &Candidate| {
         let is_limited = headrooms.limits.get(&option.offer.choice.ledger).is_some_and(|&room| room > 0);
@@ -79,16 +88,35 @@ pub fn search(
             && (is_limited || option.demand.pools.iter().any(|&at| stocks[at].rations(most, &headrooms.limits)))
     };
     let is_bounded = combinations(bundle, numbers) <= COMBINATIONS_MAX && !legs.iter().flatten().any(is_rationed);
-    let budget = if is_bounded { u64::MAX / 2 } else { BUDGET_MAX * STEPS_PER_WORK };
+    let budget = match is_bounded {
+        true if headrooms.limits.is_empty() => u64::MAX / 2,
+        true => LIMITED_BUDGET * STEPS_PER_WORK,
+        false => BUDGET_MAX * STEPS_PER_WORK,
+    };
+    // What such an option adds depends on the units that it is matched with.
+    let varies = |option: &Candidate| {
+        matches!(option.offer.choice.want, Want::Same(_))
+            && option.demand.pools.iter().any(|&at| stocks[at].rations(most, &headrooms.limits))
+    };
+    let mut lone: Legs = 0;
+    for (options, rivals) in legs.iter_mut().zip(rivals(offers(bundle, numbers))) {
+        let is_limited = headrooms.limits.contains_key(&options[0].offer.choice.ledger);
+        if is_limited && rivals.count_ones() == 1 && !options.iter().any(varies) {
+            // An option can only be the first to fit if it adds less than all before it.
+            options.dedup_by(|later, earlier| later.least_added >= earlier.least_added);
+            lone |= rivals;
+        }
+    }
     let mut search = Search {
         stocks,
         limits: &headrooms.limits,
+        reserved: (0..legs.len()).map(|leg| reserved_after(&legs, leg)).collect(),
         chosen: Vec::new(),
         dead_ends: BTreeMap::new(),
         deepest: 0,
         steps: budget,
     };
-    let blamed = search.extend(&legs);
+    let blamed = search.choose(&legs, lone);
     // Taking the units only repeats matchings that have succeeded.
     search.steps += budget;
     let result = match (blamed, legs[search.deepest][0].offer.choice) {
@@ -108,6 +136,12 @@ fn combinations(bundle: &Bundle, numbers: &[u32]) -> usize {
     let states = |choice: &Choice| if let Want::Same(count) = choice.want { 1 + usize::from(count) } else { 1 };
     let competing = bundle.legs().zip(rivals(offers(bundle, numbers))).filter(|(_, rivals)| rivals.count_ones() > 1);
     competing.map(|(options, _)| options.iter().map(states).sum()).fold(1, usize::saturating_mul)
+}
+
+fn reserved_after(legs: &[Vec<Candidate>], leg: usize) -> usize {
+    let ledger = legs[leg][0].offer.choice.ledger;
+    let later = legs[leg + 1..].iter().filter(|options| options[0].offer.choice.ledger == ledger);
+    later.filter_map(|options| options.iter().map(|option| option.least_added).min()).sum()
 }
 
 fn most_of_a_pool(bundle: &Bundle) -> usize {
@@ -160,15 +194,26 @@ fn survey<'a>(
                 .filter(|stock| stock.others == 0 || headrooms.limits.get(&ledger) == Some(&0));
             let candidates = candidates.map(|all| full.fold(all, |all, stock| all.intersection(&stock.kept)));
             let count = choice.want.count();
-            if own.iter().any(|&at| stocks[at].most < count) || candidates.as_ref().is_some_and(|all| all.len() < count)
+            let added = |at: usize| match &choice.want {
+                Want::Units(listed) => listed.without(&stocks[at].kept).len(),
+                _ => count.saturating_sub(stocks[at].kept.len()),
+            };
+            if own.iter().any(|&at| stocks[at].most < count || stocks[at].others < added(at))
+                || candidates.as_ref().is_some_and(|all| all.len() < count)
             {
                 let is_capped = own.iter().any(|&at| stocks[at].kept.len() + stocks[at].others < count);
                 reason = telling(reason, if is_capped { Reason::MaxPerAccount } else { want_of(&choice.want) });
                 continue;
             }
+            let least_added = own.iter().map(|&at| added(at)).sum();
             let demand = Demand { pools: own, count, candidates: candidates.map(|all| all.iter().collect()) };
             let next = kinds.len();
-            available.push(Candidate { offer, kind: *kinds.entry(demand.clone()).or_insert(next), demand });
+            available.push(Candidate {
+                offer,
+                kind: *kinds.entry(demand.clone()).or_insert(next),
+                demand,
+                least_added,
+            });
         }
         legs.push(Some(available).filter(|all| !all.is_empty()).ok_or((reason, options[0].leg))?);
     }
@@ -189,10 +234,43 @@ impl Stock {
 }
 
 impl<'a> Search<'a> {
+    /// Like [`Search::extend`], for all legs. Each option of a `lone` leg adds less than the one before, so if one can be had,
+    /// then so can all that follow.
+    fn choose(&mut self, legs: &'a [Vec<Candidate<'a>>], lone: Legs) -> Result<Option<Legs>, OutOfBudget> {
+        let mut open = Vec::from_iter(legs.iter().map(Vec::as_slice));
+        members(lone).for_each(|leg| open[leg] = &legs[leg][legs[leg].len() - 1..]);
+        if let blamed @ Some(_) = self.extend(&open)? {
+            return Ok(blamed);
+        }
+        for leg in members(lone) {
+            let (mut first, mut fitting) = (0usize, legs[leg].len() - 1);
+            while first < fitting {
+                let (middle, best) = (first.midpoint(fitting), self.chosen.clone());
+                open[leg] = &legs[leg][middle..=middle];
+                self.reset_to(&best[..leg]);
+                if self.extend(&open)?.is_none() {
+                    fitting = middle;
+                } else {
+                    first = middle + 1;
+                    self.reset_to(&best);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn reset_to(&mut self, chosen: &[&'a Candidate<'a>]) {
+        for option in std::mem::replace(&mut self.chosen, chosen.to_vec()) {
+            self.toggle(option, usize::wrapping_sub);
+        }
+        chosen.iter().for_each(|option| self.toggle(option, usize::wrapping_add));
+        self.dead_ends.clear();
+    }
+
     /// Chooses an option for each further leg, or else returns the legs whose choices leave none.
-    fn extend(&mut self, legs: &'a [Vec<Candidate<'a>>]) -> Result<Option<Legs>, OutOfBudget> {
+    fn extend(&mut self, legs: &[&'a [Candidate<'a>]]) -> Result<Option<Legs>, OutOfBudget> {
         let leg = self.chosen.len();
-        let Some(options) = legs.get(leg) else { return Ok(None) };
+        let Some(&options) = legs.get(leg) else { return Ok(None) };
         self.deepest = self.deepest.max(leg);
         spend(&mut self.steps, 4 * LOOKUP_STEPS as u64)?;
         let mut kinds = Vec::from_iter(self.chosen.iter().map(|option| option.kind));
@@ -235,7 +313,8 @@ impl<'a> Search<'a> {
     /// The legs that can't all have their chosen options, now that this one has its own.
     fn clash(&mut self, leg: usize) -> Result<Option<Legs>, OutOfBudget> {
         let (limited, group) = (self.limited_with(leg), self.matched_with(leg));
-        let fits = self.spare(leg)?.is_some() && (group == 0 || self.serve(group)?.is_some());
+        let fits = self.spare(leg)?.is_some_and(|spare| spare >= self.reserved[leg])
+            && (group == 0 || self.serve(group)?.is_some());
         Ok((!fits).then_some(limited | group))
     }
 

@@ -283,3 +283,79 @@ fn the_largest_party_can_hold_a_longer_stay_whatever_room_its_limit_leaves() {
         assert_eq!(units(&world.send(held_in_place_of_old(new))), vec![rooms; 31]);
     }
 }
+
+/// The account holds the booking `old`, of one unit, and may hold so many more. Each of the pools `p0` on has 100 units.
+fn with_room_for(room: u32, pools: usize) -> World {
+    let pools = Vec::from_iter((0..pools).map(|n| format!("p{n}")).chain(["old".into()]));
+    let mut world = world_with(&Vec::from_iter(pools.iter().map(|pool| (&pool[..], "0-99"))), Rules::V3);
+    world.send(booking("old", &[json!([one("old")])]));
+    limit(&mut world, 1 + room);
+    world
+}
+
+fn some(pool: usize, count: usize) -> Value {
+    json!({"pools": [format!("p{pool}")], "count": count})
+}
+
+#[test]
+fn a_limit_multiplies_no_options_of_legs() {
+    // With a stride of 0 all legs name the same pools.
+    for (stride, is_held) in [(5, false), (5, true), (0, false)] {
+        for (room, reason) in [(7, Some(Reason::AccountLimit)), (8, None)] {
+            let mut world = with_room_for(room, 40);
+            let option = |leg: usize, at: usize| some(stride * leg + at, if leg + at == 0 { 2 } else { 1 });
+            let options = if stride == 0 { 32 } else { stride };
+            let legs = Vec::from_iter((0..8).map(|leg| (0..options).map(|at| option(leg, at)).collect()));
+            let tour = booking("tour", &legs);
+            assert_eq!(world.send(if is_held { held_in_place_of_old(tour) } else { tour }).reason, reason);
+            assert!(world.chain("hotel").app.counted_work() < 5_000);
+        }
+    }
+}
+
+#[test]
+fn lone_legs_leave_the_room_that_later_rivals_turn_out_to_need() {
+    let mut world = with_room_for(60, 8);
+    let mut legs = Vec::from_iter((0..6).map(|leg| (1..=16).rev().map(|count| some(leg, count)).collect()));
+    legs.extend(vec![json!([{"pools": ["p6"], "units": [0]}, some(7, 16)]); 2]);
+    let outcome = world.send(booking("k", &legs));
+    assert_eq!(Vec::from_iter(units(&outcome).iter().map(|own| own.len())), [16, 16, 8, 1, 1, 1, 1, 16]);
+    assert!(world.chain("hotel").app.counted_work() < 5_000);
+}
+
+proptest! {
+    #[test]
+    fn a_booking_gets_the_first_options_that_are_within_its_limit(
+        legs in prop::collection::vec(prop::collection::vec((0..14usize, 1..6usize, 0..3u8), 1..4), 1..6),
+        room in 0..14usize,
+        is_held: bool,
+    ) {
+        let pools = Vec::from_iter((0..14).map(|n| format!("p{n}")));
+        let mut world = world_with(&Vec::from_iter(pools.iter().map(|pool| (&pool[..], "0-5"))), Rules::V3);
+        world.send(booking("old", &[json!([{"pools": pools[..5], "units": [2, 3]}])]));
+        limit(&mut world, 10 + room as u32);
+        let option = |&(pool, count, kind): &(usize, usize, u8)| match kind {
+            0 => json!({"pools": [pools[pool]], "units": Vec::from_iter(0..count)}),
+            _ => with(some(pool, count), "same_units", kind == 1),
+        };
+        let new = booking("new", &Vec::from_iter(legs.iter().map(|leg| leg.iter().map(option).collect())));
+        let outcome = world.send(if is_held { held_in_place_of_old(new) } else { with(new, "replaces", "old") });
+
+        let added = |choice: &[(usize, usize, u8)], pool| {
+            let own = choice.iter().filter(|option| option.0 == pool);
+            let listed = Vec::from_iter(own.clone().filter(|option| option.2 == 0).map(|option| option.1));
+            let (all, fixed) = (own.map(|option| option.1).sum::<usize>(), listed.iter().sum::<usize>());
+            let kept = if is_held && pool < 5 { (fixed.saturating_sub(2) + all - fixed).min(2) } else { 0 };
+            (all <= 6 && listed.len() < 2).then_some(all - kept)
+        };
+        let choices = legs.iter().fold(vec![vec![]], |all: Vec<Vec<_>>, leg| {
+            all.iter().flat_map(|start| leg.iter().map(|&option| [&start[..], &[option]].concat())).collect()
+        });
+        let first = choices.into_iter().find(|choice| {
+            let added: Option<usize> = (0..14).map(|pool| added(choice, pool)).sum();
+            added.is_some_and(|added| added <= if is_held { room } else { room + 10 })
+        });
+        let expected = Vec::from_iter(first.iter().flatten().map(|&(pool, count, _)| (&pools[pool], count)));
+        prop_assert_eq!(Vec::from_iter(outcome.holds.iter().map(|hold| (&hold.pool, hold.units.len()))), expected);
+    }
+}
