@@ -343,6 +343,25 @@ fn an_option_past_the_accounts_limit_is_passed_over_wherever_the_units_lie() {
 }
 
 #[test]
+fn a_change_from_a_retired_pool_pulls_the_option_that_is_within_the_limit() {
+    let cluster = with_rooms_at_home("0-9", json!({"shared": true}));
+    let stock = json!({"op": "stock", "key": "d", "ledger": "hotel", "pools": ["past", "double"], "units": "0-9"});
+    cluster.commit(HOTEL, &with(stock, json!({"partition": SHARED})));
+    limit_rooms(&cluster, 2);
+    let mut old = bundle("old");
+    old["legs"][1] = json!({"ledger": "hotel", "pools": ["past"], "count": 2});
+    cluster.commit(ACCOUNT, &old);
+    cluster.commit(HOTEL, &json!({"op": "retire", "key": "gone", "ledger": "hotel", "pools": ["past"]}));
+    let read = json!({"op": "read_account", "partition": SHARED, "ledger": "hotel"});
+    eventually("they stop counting", || cluster.send(&read).account.is_some_and(|own| own.units == 0));
+    let mut new = with(bundle("new"), json!({"replaces": "old", "wait_ms": PATIENCE.as_millis() as u64}));
+    let options = json!([{"pools": ["double"], "count": 3}, {"pools": ["room"], "count": 1}]);
+    new["legs"][1] = json!({"ledger": "hotel", "any_of": options});
+    let outcome = cluster.send(&new);
+    assert_eq!((outcome.status, outcome.reason), (Status::Committed, None));
+}
+
+#[test]
 fn a_replacement_that_grows_past_the_accounts_limit_pulls_nothing() {
     let cluster = with_rooms_at_home("0-1", json!({"shared": true}));
     cluster.commit(

@@ -5,13 +5,22 @@ use chimera_ops::wire::Bundle;
 use chimera_ops::{Held, Reason};
 use chimera_types::LedgerId;
 
-use crate::joint::headroom::{Headrooms, has_choice_under_caps, ledger_beyond, leg_beyond, units_by_pool};
+use crate::joint::headroom::{
+    Headrooms, has_choice_under_caps, ledger_beyond, leg_beyond, rooms_without, units_by_pool,
+};
 use crate::joint::options::{Offer, offers};
 use crate::joint::{Market, Permissions, Refusal};
 use crate::records::format::Answer;
 
-/// The units of the booking to replace, and whether that stands on beside the new one.
-type Replaced<'a> = (&'a [Held<Var>], bool);
+/// The booking to replace.
+#[derive(Clone, Copy)]
+pub struct Replaced<'a> {
+    pub holds: &'a [Held<Var>],
+    /// Those that still count against `max_units`.
+    pub counted: &'a [Held<Var>],
+    /// Whether it stands on beside the new one.
+    pub stands: bool,
+}
 
 impl Market<'_> {
     /// Makes an `attempt`, which changes nothing if it fails. If its choice passes a cap, a second one avoids all that do.
@@ -20,7 +29,7 @@ impl Market<'_> {
         &mut self,
         permissions: &Permissions,
         (bundle, numbers): (&Bundle, &[u32]),
-        replaced @ (_, stands): Replaced,
+        replaced: Replaced,
         answer: &mut Answer,
         attempt: impl Fn(&mut Self, &Headrooms<u32>, &mut Answer) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
@@ -39,7 +48,7 @@ impl Market<'_> {
             Reason::SoldOut | Reason::UnitUnavailable if may_pull == Some(false) => {
                 return Err(self.why_nothing_was_pulled(permissions, (bundle, numbers), replaced).unwrap_or(first));
             }
-            Reason::MaxPerAccount | Reason::AccountLimit if stands || bundle.has_alternatives() => {}
+            Reason::MaxPerAccount | Reason::AccountLimit if replaced.stands || bundle.has_alternatives() => {}
             _ => return Err(first),
         }
         let headrooms = self.headrooms(permissions, (bundle, numbers), replaced);
@@ -117,7 +126,8 @@ impl Market<'_> {
         (bundle, numbers): (&Bundle, &[u32]),
         replaced: Replaced,
     ) -> Option<Refusal> {
-        if let Some(ledger) = ledger_beyond(bundle, self.rooms(permissions), &units_by_pool(replaced.0)) {
+        let rooms = rooms_without(self.rooms(permissions), units_by_pool(replaced.counted));
+        if let Some(ledger) = ledger_beyond(bundle, rooms) {
             return Some(past_limit(bundle, ledger));
         }
         let headrooms = self.headrooms(permissions, (bundle, numbers), replaced);

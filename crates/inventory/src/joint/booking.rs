@@ -4,6 +4,7 @@ use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Bundle, Command, PoolRef};
 use chimera_ops::{BookingState, Held, Reason, Verdict};
 
+use crate::joint::attempts::Replaced;
 use crate::joint::headroom::Headrooms;
 use crate::joint::options::{Shelves, named, offers};
 use crate::joint::{Market, Permissions, Refusal};
@@ -278,7 +279,7 @@ impl Market<'_> {
         self.take_within_caps(
             permissions,
             (bundle, numbers),
-            (released, false),
+            Replaced { holds: released, counted, stands: false },
             answer,
             |market, headrooms, answer| {
                 let before = market.journals();
@@ -316,7 +317,9 @@ impl Market<'_> {
             market.check_limits(permissions, &[], &added)?;
             market.draw_on_quotas(permissions, bundle, &[], &added).map(|()| added)
         };
-        let added = self.take_within_caps(permissions, (bundle, numbers), (old.holds(), true), answer, choose)?;
+        let counted = self.counted(old.ordinal, old.holds());
+        let replaced = Replaced { holds: old.holds(), counted: &counted, stands: true };
+        let added = self.take_within_caps(permissions, (bundle, numbers), replaced, answer, choose)?;
         self.end_claims(&added);
         added.iter().for_each(|held| self.pools_mut(held.ledger).change(held.pool.0 as u32, Change::Take, &held.units));
         self.count(permissions.account, &added, u64::saturating_add);

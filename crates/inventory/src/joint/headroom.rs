@@ -29,15 +29,12 @@ impl<Pool: Ord> Headrooms<Pool> {
     /// stand on beside the new one. A replacement that doesn't grow is always within a cap.
     pub(crate) fn new(
         mut caps: BTreeMap<(LedgerId, Pool), usize>,
-        mut limits: Limits,
+        limits: Limits,
         mut old: BTreeMap<(LedgerId, Pool), Units>,
         stands: bool,
     ) -> Self {
         if !stands {
             caps.iter_mut().for_each(|(pool, room)| *room += old.get(pool).map_or(0, Units::len));
-            for (&(ledger, _), units) in &old {
-                limits.entry(ledger).and_modify(|room| *room += units.len());
-            }
         }
         old.retain(|pool, _| stands && (caps.contains_key(pool) || limits.contains_key(&pool.0)));
         Headrooms { caps, limits, kept: old }
@@ -58,22 +55,30 @@ pub fn has_choice_under_caps(bundle: &Bundle) -> bool {
     bundle.has_alternatives() || (is_held_replacement(bundle) && has_same_units())
 }
 
-/// `rooms` say how far the account is below each ledger's `max_units`.
+/// How far the account would be below each ledger's `max_units` without these units, all of which count against it.
+pub fn rooms_without(
+    rooms: impl Iterator<Item = (LedgerId, usize)>,
+    counted: BTreeMap<(LedgerId, u32), Units>,
+) -> impl Iterator<Item = (LedgerId, usize)> {
+    rooms.map(move |(ledger, room)| {
+        (ledger, counted.range((ledger, 0)..=(ledger, u32::MAX)).fold(room, |room, (_, units)| room + units.len()))
+    })
+}
+
+/// `rooms` say how many units each ledger's `max_units` lets the booking add.
 pub fn limits(bundle: &Bundle, rooms: impl Iterator<Item = (LedgerId, usize)>) -> Limits {
     let most = |ledger| sizes(bundle, ledger).filter_map(Iterator::max).sum();
     let has_choice = is_held_replacement(bundle) || bundle.has_alternatives();
     rooms.filter(|&(ledger, room)| has_choice && room < most(ledger)).collect()
 }
 
-/// The first of these ledgers whose `max_units` every choice passes, even if it has all the `old` units that it replaces.
-pub fn ledger_beyond(
-    bundle: &Bundle,
-    mut rooms: impl Iterator<Item = (LedgerId, usize)>,
-    old: &BTreeMap<(LedgerId, u32), Units>,
-) -> Option<LedgerId> {
-    let least = |ledger| sizes(bundle, ledger).filter_map(Iterator::min).sum::<usize>();
-    let replaced = |ledger| old.range((ledger, 0)..=(ledger, u32::MAX)).map(|(_, units)| units.len()).sum::<usize>();
-    rooms.find(|&(ledger, room)| least(ledger) > room + replaced(ledger)).map(|(ledger, _)| ledger)
+/// The first of these ledgers whose `max_units` every choice passes. The `rooms` are those without the units that it replaces.
+pub fn ledger_beyond(bundle: &Bundle, mut rooms: impl Iterator<Item = (LedgerId, usize)>) -> Option<LedgerId> {
+    rooms.find(|&(ledger, room)| least_units(bundle, ledger) > room).map(|(ledger, _)| ledger)
+}
+
+pub fn least_units(bundle: &Bundle, ledger: LedgerId) -> usize {
+    sizes(bundle, ledger).filter_map(Iterator::min).sum()
 }
 
 pub fn units_by_pool<'a>(holds: impl IntoIterator<Item = &'a Held<Var>>) -> BTreeMap<(LedgerId, u32), Units> {

@@ -7,7 +7,8 @@ use chimera_ops::wire::{Bundle, PoolDigest};
 use chimera_ops::{Author, Held, Holding, Reason, Units};
 use chimera_types::LedgerId;
 
-use crate::joint::headroom::{Headrooms, limits, units_by_pool};
+use crate::joint::attempts::Replaced;
+use crate::joint::headroom::{Headrooms, limits, rooms_without, units_by_pool};
 use crate::joint::options::offers;
 use crate::joint::{Market, Permissions, Refusal};
 use crate::policy::cessions::Cession;
@@ -101,12 +102,12 @@ impl Market<'_> {
         &mut self,
         permissions: &Permissions,
         (bundle, numbers): (&Bundle, &[u32]),
-        (old, stands): (&[Held<Var>], bool),
+        Replaced { holds, counted, stands }: Replaced,
     ) -> Headrooms<u32> {
         let (Author::Account(name), mut caps) = (permissions.author, BTreeMap::new()) else {
             return Headrooms::default();
         };
-        let old = units_by_pool(old);
+        let old = units_by_pool(holds);
         for offer in offers(bundle, numbers) {
             let (ledger, slot) = (offer.choice.ledger, self.slot(offer.choice.ledger));
             let side = &mut self.sides[slot].state;
@@ -122,7 +123,8 @@ impl Market<'_> {
                 caps.insert((ledger, pool), may_hold - holds);
             }
         }
-        Headrooms::new(caps, limits(bundle, self.rooms(permissions)), old, stands)
+        let rooms = rooms_without(self.rooms(permissions), units_by_pool(counted.iter().filter(|_| !stands)));
+        Headrooms::new(caps, limits(bundle, rooms), old, stands)
     }
 }
 

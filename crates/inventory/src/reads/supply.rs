@@ -8,7 +8,10 @@ use chimera_ops::{Advice, Grounds, Holding, Neighbours, Units};
 use chimera_types::{Height, LedgerId, PartitionId, Rules};
 
 use crate::inventory::Inventory;
-use crate::joint::headroom::{Headrooms, is_held_replacement, ledger_beyond, leg_beyond, limits, units_by_pool};
+use crate::joint::headroom::{
+    Headrooms, Limits, is_held_replacement, least_units, ledger_beyond, leg_beyond, limits, rooms_without,
+    units_by_pool,
+};
 use crate::joint::trial;
 use crate::policy::departures::Transit;
 use crate::policy::policies::rules_digest;
@@ -133,6 +136,21 @@ impl Inventory {
         })
     }
 
+    /// A gateway isn't told whether a replaced booking's units of retired pools still count. So it relies on the room that
+    /// they would make only as far as the smallest choice needs it.
+    fn planned_limits(&self, account: &str, bundle: &Bundle) -> Limits {
+        let released = if is_held_replacement(bundle) { BTreeMap::new() } else { self.replaced_units(account, bundle) };
+        let mut counted = released.clone();
+        counted.retain(|&(ledger, pool), _| {
+            self.side(ledger).is_some_and(|side| !side.state.pools.get(pool).is_retired())
+        });
+        let bounds = rooms_without(self.rooms(account), counted).zip(rooms_without(self.rooms(account), released));
+        limits(
+            bundle,
+            bounds.map(|((ledger, sure), (_, most))| (ledger, least_units(bundle, ledger).clamp(sure, most))),
+        )
+    }
+
     /// Whether a block would refuse the booking whatever it pulled, as far as this replica and `holdings` tell.
     pub fn is_hopeless(&self, account: &str, bundle: &Bundle, holdings: &Holdings) -> bool {
         let is_fixed = |old: Live| {
@@ -143,7 +161,8 @@ impl Inventory {
         let suspends = |ledger| self.read_account(ledger, account).is_some_and(|own| own.suspended);
         let is_barred = bundle.replaces.as_ref().is_some_and(|key| self.live_now(account, key).is_none_or(is_fixed))
             || self.sides.iter().any(|side| suspends(side.state.ledger))
-            || ledger_beyond(bundle, self.rooms(account), &self.replaced_units(account, bundle)).is_some();
+            || ledger_beyond(bundle, rooms_without(self.rooms(account), self.replaced_units(account, bundle)))
+                .is_some();
         let digest = |pool: &PoolRef| if let PoolRef::Digest(digest) = pool { Some(*digest) } else { None };
         let pools = Vec::from_iter(bundle.pools.iter().map_while(digest));
         is_barred || leg_beyond(bundle, &pools, &self.limiting_caps(account, bundle, holdings)).is_some()
@@ -167,7 +186,7 @@ impl Inventory {
             let holds = old.get(&(ledger, digest)).map_or(0, Units::len).max(holding.here as usize);
             Some(((ledger, digest), (may_hold as usize).saturating_sub(holds)))
         };
-        let (caps, limits) = (holdings.iter().filter_map(room).collect(), limits(bundle, self.rooms(account)));
+        let (caps, limits) = (holdings.iter().filter_map(room).collect(), self.planned_limits(account, bundle));
         let mut headrooms = Headrooms::new(caps, limits, old, bundle.hold_ms.0 > 0);
         headrooms.caps.retain(|pool, room| wanted.get(pool).is_some_and(|legs| *room < legs.values().sum()));
         headrooms

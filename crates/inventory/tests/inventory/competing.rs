@@ -335,7 +335,8 @@ proptest! {
         world.send(booking("old", &[json!([{"pools": pools[..5], "units": [2, 3]}])]));
         limit(&mut world, 10 + room as u32);
         let option = |&(pool, count, kind): &(usize, usize, u8)| match kind {
-            0 => json!({"pools": [pools[pool]], "units": Vec::from_iter(0..count)}),
+            // The highest, which an earlier leg takes only if too few are left anyway.
+            0 => json!({"pools": [pools[pool]], "units": Vec::from_iter(6 - count..6)}),
             _ => with(some(pool, count), "same_units", kind == 1),
         };
         let new = booking("new", &Vec::from_iter(legs.iter().map(|leg| leg.iter().map(option).collect())));
@@ -358,4 +359,12 @@ proptest! {
         let expected = Vec::from_iter(first.iter().flatten().map(|&(pool, count, _)| (&pools[pool], count)));
         prop_assert_eq!(Vec::from_iter(outcome.holds.iter().map(|hold| (&hold.pool, hold.units.len()))), expected);
     }
+}
+
+#[test]
+fn replaced_units_that_no_longer_count_make_no_room_for_a_larger_option() {
+    let mut world = with_room_for(1, 2);
+    world.send(json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": ["old"]}));
+    let outcome = world.send(with(booking("new", &[json!([some(0, 3), some(1, 2)])]), "replaces", "old"));
+    assert_eq!(units(&outcome), [[0, 1]]);
 }
