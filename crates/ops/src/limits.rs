@@ -5,7 +5,7 @@ pub const LEGS_MAX: usize = 8;
 pub const OPTIONS_PER_LEG_MAX: usize = 32;
 pub const POOLS_PER_OPTION_MAX: usize = 31;
 pub const UNITS_PER_LEG_MAX: usize = 16;
-/// A booking within this is never `too_complex`. It bounds the product of the numbers of options of the legs that compete
+/// A booking within this gets a far longer search. It bounds the product of the numbers of options of the legs that compete
 /// for a pool. An option with `same_units` counts as one more than its `count`.
 pub const COMBINATIONS_MAX: usize = 4_096;
 /// For keys, travelers and account names.

@@ -24,8 +24,8 @@ use crate::pools::work::{RUNS_PER_WORK, lookup_work};
 use crate::records::format::Answer;
 
 const STEPS_PER_WORK: u64 = 64;
-/// Under a limit the same combinations may be searched again for each step of a bisection. This is for all of those.
-const LIMITED_BUDGET: u64 = 10 * BUDGET_MAX;
+/// For a request within [`COMBINATIONS_MAX`]. No search is without a budget, since every validator waits for it.
+const AMPLE_BUDGET: u64 = 10 * BUDGET_MAX;
 
 /// One pool. Of the units that aren't `kept`, the bundle may have only so many `others`.
 struct Stock {
@@ -87,12 +87,8 @@ pub fn search(
             && !headrooms.kept.is_empty()
             && (is_limited || option.demand.pools.iter().any(|&at| stocks[at].rations(most, &headrooms.limits)))
     };
-    let is_bounded = combinations(bundle, numbers) <= COMBINATIONS_MAX && !legs.iter().flatten().any(is_rationed);
-    let budget = match is_bounded {
-        true if headrooms.limits.is_empty() => u64::MAX / 2,
-        true => LIMITED_BUDGET * STEPS_PER_WORK,
-        false => BUDGET_MAX * STEPS_PER_WORK,
-    };
+    let is_simple = combinations(bundle, numbers) <= COMBINATIONS_MAX && !legs.iter().flatten().any(is_rationed);
+    let budget = STEPS_PER_WORK * if is_simple { AMPLE_BUDGET } else { BUDGET_MAX };
     // What such an option adds depends on the units that it is matched with.
     let varies = |option: &Candidate| {
         matches!(option.offer.choice.want, Want::Same(_))
@@ -312,10 +308,22 @@ impl<'a> Search<'a> {
 
     /// The legs that can't all have their chosen options, now that this one has its own.
     fn clash(&mut self, leg: usize) -> Result<Option<Legs>, OutOfBudget> {
+        if let Some(rival) = self.overlapping_with(leg)? {
+            return Ok(Some(1 << leg | 1 << rival));
+        }
         let (limited, group) = (self.limited_with(leg), self.matched_with(leg));
         let fits = self.spare(leg)?.is_some_and(|spare| spare >= self.reserved[leg])
-            && (group == 0 || self.serve(group)?.is_some());
+            && (self.is_settled(group) || self.serve(group)?.is_some());
         Ok((!fits).then_some(limited | group))
+    }
+
+    /// The first earlier leg whose option lists a unit that this one's lists too. No other leg is to blame for that.
+    fn overlapping_with(&mut self, leg: usize) -> Result<Option<usize>, OutOfBudget> {
+        let Want::Units(own) = &self.chosen[leg].offer.choice.want else { return Ok(None) };
+        let rivals = self.rivals_of(leg) & !(1 << leg);
+        spend(&mut self.steps, u64::from(rivals.count_ones()) * LOOKUP_STEPS as u64)?;
+        let overlaps = |want: &Want| matches!(want, Want::Units(other) if !own.intersection(other).is_empty());
+        Ok(members(rivals).find(|&at| overlaps(&self.chosen[at].offer.choice.want)))
     }
 
     /// The chosen legs on this one's ledger, if that has a limit.
@@ -358,6 +366,14 @@ impl<'a> Search<'a> {
             (group, seen) = (group | self.rivals_of(next), seen | 1 << next);
         }
         group
+    }
+
+    /// Whether these legs need no matching: they list their units, and no cap or limit asks which of those are kept.
+    fn is_settled(&self, group: Legs) -> bool {
+        members(group).map(|leg| self.chosen[leg]).all(|option| {
+            matches!(option.offer.choice.want, Want::Units(_))
+                && option.demand.pools.iter().all(|&at| self.stocks[at].kept.is_empty())
+        })
     }
 
     fn serve(&mut self, group: Legs) -> Result<Option<Vec<Units>>, OutOfBudget> {

@@ -368,3 +368,25 @@ fn replaced_units_that_no_longer_count_make_no_room_for_a_larger_option() {
     let outcome = world.send(with(booking("new", &[json!([some(0, 3), some(1, 2)])]), "replaces", "old"));
     assert_eq!(units(&outcome), [[0, 1]]);
 }
+
+#[test]
+fn many_parties_with_listed_units_get_a_true_answer_and_no_search_is_without_end() {
+    // The last two both need unit 0, which no search sees before it has chosen for all the others.
+    let party = |leg: usize, at: usize| {
+        let own = (1..16).chain((leg < 6).then_some(16)).map(|unit| 100 * (1 + leg) + 16 * at + unit);
+        json!({"pools": ["a"], "units": Vec::from_iter((leg >= 6).then_some(0).into_iter().chain(own))})
+    };
+    let options = [2, 4, 4, 4, 4, 4, 2, 1].into_iter().enumerate();
+    let mut legs = Vec::from_iter(options.map(|(leg, count)| (0..count).map(|at| party(leg, at)).collect()));
+    let mut world = world_with(&[("a", "0-999")], Rules::V3);
+    assert_eq!(world.send(booking("listed", &legs)).reason, Some(Reason::UnitUnavailable));
+    assert!(world.chain("hotel").app.counted_work() < 50_000);
+    legs[0] = json!([{"pools": ["a"], "count": 1, "same_units": true}]);
+    assert_eq!(world.send(booking("mixed", &legs)).reason, Some(Reason::UnitUnavailable));
+    // Here only a matching shows it.
+    world.stock("hotel", "b", "0-1", "hotel");
+    legs[0] = json!([{"pools": ["a"], "units": [1]}]);
+    legs[7] = json!([{"pools": ["a", "b"], "count": 1, "same_units": true}]);
+    assert_eq!(world.send(booking("matched", &legs)).reason, Some(Reason::TooComplex));
+    assert!(world.chain("hotel").app.counted_work() < 410_000);
+}
