@@ -26,3 +26,16 @@ The same runs were made again after the fixes of starvation, replays and faulty 
 
 The new code now has fewer timeouts in each pair. Only one of its runs had a quiet host. That one used 2 to 3% more CPU than the two quiet runs of 9b82b72, and its p50 and p99 were about 15 and 17% longer.
 The quiet run of 442739f above was as slow, so the fixes probably do cost that much. Which of them does isn't known.
+
+A third set followed the fixes of overload, heavy batches and damaged records, with which release builds unwind. Every history passed.
+
+| Commit | p50 and p99, in ms | Missed | CPU stolen by the host | Timeouts |
+|---|---|---|---|---|
+| 9b82b72 | 2,515, beyond the patience | 6,411 | 7% | 85 |
+| 8fc27ef | 557, 1,733 | 0 | 3% | 120 |
+| 9b82b72 | 297, 501 | 0 | 1% | 405 |
+| 8fc27ef | 473, 994 | 0 | 3% | 426 |
+| 9b82b72 | 338, 1,568 | 0 | 3% | 174 |
+| 8fc27ef | 554, 1,201 | 0 | 2% | 242 |
+
+The new code turned nothing away, and the median CPU time differs by 0.9%. But its p50 was 473 to 557 ms in all three runs, well above the 354 ms of ea629d2 on a host that was as quiet. Bookings on one ledger slowed far less. The cause isn't known.
