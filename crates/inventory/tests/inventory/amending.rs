@@ -199,7 +199,9 @@ fn recover_many_rules(has_older_chain: bool) {
     let last = format!("{:064}{:064}", 12, 999);
     if has_older_chain {
         let listed = audit.repairs[&NETWORK.base_chain(HOTEL)].amends.policies[0].1.len() as u64;
-        return assert!(listed < 13_000 && listed + audit.unamended >= 13_000);
+        assert!(listed < 13_000);
+        // Each pool differs in its existence and in its rules.
+        return assert_eq!(listed + audit.unamended, 2 * 13_000);
     }
     assert!(audit.unamended == 0 && world.chain("hotel").app.read_pool(View::Decided, HOTEL, &last).rules.shared);
     // The base chain knows even the pools whose rules didn't fit.
