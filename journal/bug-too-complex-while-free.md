@@ -17,7 +17,7 @@ has no limit on work, and its answer is exact. `too_complex` now says that the r
 | Put the booking off | The next block would do the same work, and the key would never get an answer. |
 
 **Measured.** In 7,500 random tight requests within the limit, the most work was 742 units. Of 7,500 with eight legs and no regard to the limit, 3 were `too_complex`, after 10 ms each.
-Six hill climbs of 20,000 requests each then sought the worst case within the limit. They reached 1,045 to 43,951 units, the last in 12 ms in a test build, which is about what a search beyond the limit may take. That is no proof of a bound.
+Six hill climbs of 20,000 requests each then sought the worst case within the limit. They reached 1,045 to 43,951 units, the last in 12 ms in a test build, which is about what a search beyond the limit may take. That is no proof of a bound, and a far worse case turned up later, so [every search now has a budget](bug-limit-multiplies-search.md).
 
 **What is left.** Beyond the limit, a request can still be refused although some choice is free. Blocks of rules 2 keep the old search, in `joint/search_v2.rs`.
 

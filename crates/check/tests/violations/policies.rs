@@ -145,8 +145,14 @@ fn a_booking_passes_over_a_larger_option_only_if_its_limit_demands_that() {
     smaller["op"]["legs"][0] = json!({"ledger": "hotel", "any_of": options});
     for (max_units, broken) in [(1, &[][..]), (2, &[Promise::LowestUnits])] {
         let limit = hotel_says("limit_account", 2, json!({"account": "tours", "max_units": max_units}));
-        assert_eq!(judge_in(Scope::All, &stocked(&by_tours(&[limit, smaller.clone()]))).broken(), broken);
+        let history = stocked(&by_tours(&[limit, smaller.clone()]));
+        assert_eq!(judge_in(Scope::All, &history).broken(), broken);
+        // Other clients may have used up the limit in other pools. The report then says what it leaves open.
+        let report = judge_in(Scope::Stocked, &history);
+        assert_eq!(report.broken(), []);
+        assert_eq!(report.not_judged.keys().filter(|why| why.contains("a limit made")).count(), broken.len());
     }
+    assert_eq!(judge_in(Scope::Stocked, &stocked(&by_tours(&[smaller]))).broken(), [Promise::LowestUnits]);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use chimera_ops::{Outcome, Reason, Status};
+use chimera_ops::{ErrorCode, Outcome, Reason, Status};
 use serde_json::{Value, json};
 
 use crate::cluster::*;
@@ -475,10 +475,15 @@ fn units_in_a_partition_that_has_removed_the_account_count_while_that_partner_is
         std::fs::write(&config.api.tokens, format!("account = ['{ACCOUNT}']")).unwrap();
         std::fs::set_permissions(&config.api.tokens, PermissionsExt::from_mode(0o600)).unwrap();
     });
-    eventually("the booking is refused", || {
-        let outcome = cluster.post("second", ACCOUNT, &with(room_alone("here"), json!({"wait_ms": 30_000})));
-        (outcome.status, outcome.reason) == (Status::Refused, Some(Reason::MaxPerAccount))
+    let refused = (Status::Refused, Some(Reason::MaxPerAccount));
+    eventually("the new gateway has caught up", || {
+        let outcome = cluster.post("second", ACCOUNT, &room_alone("here"));
+        let is_behind = outcome.error.as_ref().is_some_and(|error| error.code == ErrorCode::Behind);
+        assert!(is_behind || (outcome.status, outcome.reason) == refused, "{outcome:?}");
+        !is_behind
     });
+    let outcome = cluster.send(&with(room_alone("again"), json!({"wait_ms": PATIENCE.as_millis() as u64})));
+    assert_eq!((outcome.status, outcome.reason), refused);
 }
 
 #[test]
