@@ -13,7 +13,7 @@
 **Fix.** The state is private, so some decision must name the newcomers before they copy it, and another must hand over afterwards. The command makes both (`commands/validators/apprentices.rs`), and waits in between for as long as
 newcomers answer and are behind. It does so only for a change that names every member. A repeat after an interruption then gives the same weights, whatever the set in between had.
 
-**Still so.** One `set_validators` over HTTP or with `--force` or `--key` waits for the copy. So does a change that leaves some member unnamed, or that gives a needed member's name to a new key; the command warns of those.
+**Still so.** One `set_validators` over HTTP or with `--force` waits for the copy. So does a change that leaves some member unnamed, or that gives a needed member's name to a new key; the command warns of those.
 
 **Cost.** Such a change takes two epochs and two handovers. An interrupted one leaves the set in between until it is repeated.
 

@@ -125,15 +125,13 @@ fn bundles_go_on_while_the_newcomers_that_replace_all_validators_copy_the_state(
     let mut site = Site::generate(&["a"]);
     site.watch_links(&["a"]);
     site.first_start();
-    site.run("hotel", "close --ledger hotel home --units 99 --key used").ok();
     site.configure_validator("next", "hotel");
     site.watch_links(&["next"]);
     site.cut("next", &["a"]);
     site.local("validator init --config next.validator.toml").ok();
     site.start("next");
     eventually("its API", || site.get("next", "/healthz"));
-    let change = "validators set --ledger hotel a=0 next=7 --card next.card.json --json";
-    site.run("hotel", "validators set --ledger hotel a=0 next=7 --card next.card.json --key used").exits(1);
+    let change = "validators set --ledger hotel a=0 next=7 --card next.card.json --key all --json";
     std::thread::scope(|scope| {
         let changing = scope.spawn(|| site.run("hotel", change));
         site.await_log("a", "a new validator set took over");
@@ -142,6 +140,7 @@ fn bundles_go_on_while_the_newcomers_that_replace_all_validators_copy_the_state(
         ["a", "next"].iter().for_each(|name| site.write_links(name, &[]));
         assert_eq!(changing.join().unwrap().ok().json()["epoch"], 2);
     });
+    assert_eq!(site.run("hotel", change).ok().json()["epoch"], 2);
     let status: Value = serde_json::from_str(&site.get(GATEWAY, "/v1/status").unwrap().1).unwrap();
     let members =
         status["ledgers"][0]["validators"].as_array().unwrap().iter().map(|v| json!([v["name"], v["weight"]]));

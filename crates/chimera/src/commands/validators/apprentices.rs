@@ -20,13 +20,10 @@ pub fn replaces(set: &ValidatorSet, change: &SetValidators) -> bool {
         && set.validators.iter().all(|member| change.validators.iter().any(|named| named.name == member.card.name))
 }
 
-/// The change that lets the newcomers of such a one in, if it has any. A member's new key can't join beside the old one.
+/// The change that lets the newcomers of such a one in, if it has any.
 pub fn admission(set: &ValidatorSet, change: &SetValidators) -> Option<SetValidators> {
     let is_new =
         |named: &&ValidatorChange| named.weight > 0 && set.validators.iter().all(|v| v.card.name != named.name);
-    if change.validators.iter().any(|named| named.card.is_some() && !is_new(&named)) {
-        return None;
-    }
     let newcomers = change.validators.iter().filter(is_new);
     let mut validators = Vec::from_iter(newcomers.map(|named| ValidatorChange { weight: 1, ..named.clone() }));
     let total: u64 = set.validators.iter().map(|member| u64::from(member.weight)).sum();

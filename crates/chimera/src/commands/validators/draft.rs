@@ -218,11 +218,9 @@ impl Draft {
         Ok(ExitCode::SUCCESS)
     }
 
-    /// The step that lets newcomers copy the state while the present validators still decide. A key that the user has chosen
-    /// may be used already, and the change must then leave the set alone.
+    /// The step that lets newcomers copy the state while the present validators still decide.
     fn admission(&self, change: &SetValidators) -> Option<SetValidators> {
-        let admission =
-            apprentices::admission(self.set(), change).filter(|_| !self.may_repeat && self.would_stand_still(change));
+        let admission = apprentices::admission(self.set(), change).filter(|_| self.would_stand_still(change));
         admission.filter(|admission| apply(self.set(), admission).is_ok())
     }
 
@@ -239,10 +237,7 @@ impl Draft {
             if self.objection(change, &[])?.is_none() {
                 admitted = self.send(admission).await?.0;
             }
-            let Some(epoch) = admitted else {
-                self.standstill(&apply(self.set(), change)?).iter().for_each(|warning| eprintln!("warning: {warning}"));
-                return Ok(None);
-            };
+            let Some(epoch) = admitted else { return Ok(None) };
             if !target.json {
                 println!(
                     "Set {epoch} lets the newcomers copy the state first. If this command is interrupted, repeat it."
