@@ -119,31 +119,3 @@ fn an_old_key_stays_until_newcomers_have_copied_the_handovers_before_their_check
     site.await_command(retired, 0, "is retired");
     assert!(copy.exists() && site.path("data/next/hotel+rail.handovers/0/0/1").exists());
 }
-
-#[test]
-fn bundles_go_on_while_the_newcomers_that_replace_all_validators_copy_the_state() {
-    let mut site = Site::generate(&["a"]);
-    site.watch_links(&["a"]);
-    site.first_start();
-    site.configure_validator("next", "hotel");
-    site.watch_links(&["next"]);
-    site.cut("next", &["a"]);
-    site.local("validator init --config next.validator.toml").ok();
-    site.start("next");
-    eventually("its API", || site.get("next", "/healthz"));
-    let change = "validators set --ledger hotel a=0 next=7 --card next.card.json --key all --json";
-    std::thread::scope(|scope| {
-        let changing = scope.spawn(|| site.run("hotel", change));
-        site.await_log("a", "a new validator set took over");
-        site.book("meanwhile");
-        site.run("account", "book hotel:home").ok();
-        ["a", "next"].iter().for_each(|name| site.write_links(name, &[]));
-        assert_eq!(changing.join().unwrap().ok().json()["epoch"], 2);
-    });
-    assert_eq!(site.run("hotel", change).ok().json()["epoch"], 2);
-    let status: Value = serde_json::from_str(&site.get(GATEWAY, "/v1/status").unwrap().1).unwrap();
-    let members =
-        status["ledgers"][0]["validators"].as_array().unwrap().iter().map(|v| json!([v["name"], v["weight"]]));
-    assert_eq!(Vec::from_iter(members), [json!(["next", 7])]);
-    site.book("after");
-}

@@ -13,7 +13,7 @@ use chimera_ops::{Operation, Outcome, SetValidators, ValidatorChange};
 use chimera_types::{Validator, ValidatorSet};
 use serde_json::{Value, json};
 
-use super::{How, apprentices, repeats};
+use super::{How, repeats};
 use crate::commands::output::{EXIT_REFUSED, print_json, printable, show};
 use crate::commands::target::{Connection, Operator, Target};
 use crate::margins::{self, Pair};
@@ -113,8 +113,7 @@ impl Draft {
         sets[self.own] = Arc::new(apply(self.set(), change)?);
         let [before, after] = [&self.sets, &sets].map(|sets| margins::pairs(&self.connection.network, sets));
         let disconnections = before.iter().zip(&after).filter_map(|(old, new)| disconnection(old, new));
-        let standstill = self.standstill(&sets[self.own]).filter(|_| self.admission(change).is_none());
-        let warnings: Vec<String> = disconnections.chain(standstill).collect();
+        let warnings: Vec<String> = disconnections.chain(self.standstill(&sets[self.own])).collect();
         let margins: Vec<Pair> = after.into_iter().filter(|pair| pair.ledgers.contains(&self.ledger)).collect();
         if !json {
             println!("Margins after the change:");
@@ -186,7 +185,6 @@ impl Draft {
     ) -> Result<ExitCode> {
         report["dry_run"] = (*dry_run).into();
         if !dry_run {
-            let admitted = self.let_newcomers_copy(&change, &by.target).await?;
             let (mut epoch, mut outcome) = self.send(change.clone()).await?;
             if self.may_repeat && repeats::is_other_body(&outcome) {
                 for earlier in repeats::earlier_forms(&self.connection, self.set().id.ledger, &change).await? {
@@ -198,7 +196,7 @@ impl Draft {
             }
             // The gateway checks too, against the set that the change would really be made in.
             if let Some(refusal) = outcome.error.as_ref().and_then(|error| error.message.strip_prefix("validators: ")) {
-                return self.refuse(refusal, epoch.or(admitted), report, by.target.json);
+                return self.refuse(refusal, epoch, report, by.target.json);
             }
             if outcome.status != chimera_ops::Status::Committed {
                 return show(&outcome, by.target.json);
@@ -216,39 +214,6 @@ impl Draft {
             (_, Some(false)) => println!("Committed. Keep old validators up until `chimera status` shows no handover."),
         }
         Ok(ExitCode::SUCCESS)
-    }
-
-    /// The step that lets newcomers copy the state while the present validators still decide.
-    fn admission(&self, change: &SetValidators) -> Option<SetValidators> {
-        let admission = apprentices::admission(self.set(), change).filter(|_| self.would_stand_still(change));
-        admission.filter(|admission| apply(self.set(), admission).is_ok())
-    }
-
-    fn would_stand_still(&self, change: &SetValidators) -> bool {
-        !change.force
-            && apprentices::replaces(self.set(), change)
-            && apply(self.set(), change).is_ok_and(|next| self.standstill(&next).is_some())
-    }
-
-    /// Returns the set that let them in, if one did. Otherwise the change is judged and made as it stands.
-    async fn let_newcomers_copy(&self, change: &SetValidators, target: &Target) -> Result<Option<u32>> {
-        let mut admitted = None;
-        if let Some(admission) = self.admission(change) {
-            if self.objection(change, &[])?.is_none() {
-                admitted = self.send(admission).await?.0;
-            }
-            let Some(epoch) = admitted else { return Ok(None) };
-            if !target.json {
-                println!(
-                    "Set {epoch} lets the newcomers copy the state first. If this command is interrupted, repeat it."
-                );
-            }
-            self.await_handovers(target, epoch).await;
-        }
-        if self.would_stand_still(change) {
-            apprentices::await_quorum(&self.connection, &apply(self.set(), change)?).await?;
-        }
-        Ok(admitted)
     }
 
     /// Sends the change's steps while they commit. Returns the last set that they have made, and the last outcome.

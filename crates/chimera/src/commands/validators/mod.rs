@@ -1,6 +1,5 @@
 //! `chimera validators`: changes a ledger's validators, their keys, and its policy on overlap.
 
-mod apprentices;
 mod draft;
 mod repeats;
 
