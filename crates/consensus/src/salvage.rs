@@ -59,8 +59,6 @@ pub enum Fit {
     Rivalled,
     /// It has signed, and knows of a decision at this height whose block it lacks.
     SignedDespite(Height),
-    /// The same, but it has signed no plan.
-    FitsDespite(Height),
 }
 
 pub(crate) fn fit(facts: Facts, set: SetId, header: &Header) -> Fit {
@@ -77,9 +75,9 @@ pub(crate) fn fit(facts: Facts, set: SetId, header: &Header) -> Fit {
     // A log that ended in a crash may lack the decision of its last polka.
     let lock = voter.votes(ledger).lock.filter(|_| voter.record().signed_end(ledger, set.epoch).is_none());
     let may_be_decided = |best: Mark| best.height >= header.draft.height && best.block != block;
-    // It objects only for a block that a plan of its own would keep.
-    let would_keep = |best: &Mark| facts.has_caught_up(ledger) && chain.tree().contains(&best.block);
-    if chain.polka(ledger).into_iter().chain(lock).filter(would_keep).max().is_some_and(may_be_decided)
+    // A validator that has a block objects itself, and one that nobody has can't be kept.
+    let polka = chain.polka(ledger).filter(|best| chain.tree().contains(&best.block));
+    if polka.max(lock).is_some_and(may_be_decided)
         || chain.decided(ledger).0 >= header.draft.height
         || header.draft.link(ledger).is_some_and(is_beside)
     {
@@ -225,15 +223,6 @@ mod tests {
             modules.chain.raise(&verified(polka, 0..8));
             assert_eq!(fit(facts!(modules), set, &header), expected);
         }
-    }
-
-    #[test]
-    fn a_recalled_vote_for_a_block_that_is_gone_overtakes_nothing() {
-        let (mut modules, [first]) = Modules::with_blocks(0);
-        let (set, header) =
-            (modules.cx.sets().latest(A).id, modules.chain.tree().get(&first).unwrap().block.header.clone());
-        modules.voter.recall(A, &Statement { kind: Kind::TwoA, ..one_b(3, Hash::ZERO) });
-        assert_eq!(fit(facts!(modules), set, &header), Fit::Fits);
     }
 
     #[test]

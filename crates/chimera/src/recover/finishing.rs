@@ -74,8 +74,7 @@ fn ensure_fits(network: &Network, partition: PartitionId, part: &Part, header: &
         let question = (None, RollCall::Ending(set.id, header.clone().into()));
         let read = |_, answer| match answer {
             RollCall::Fit(Fit::SignedDespite(height)) if Some(height) <= part.anchor.missing => Some(Fit::Signed),
-            RollCall::Fit(Fit::FitsDespite(height)) if Some(height) <= part.anchor.missing => Some(Fit::Fits),
-            RollCall::Fit(Fit::SignedDespite(_) | Fit::FitsDespite(_)) => Some(Fit::Overtaken),
+            RollCall::Fit(Fit::SignedDespite(_)) => Some(Fit::Overtaken),
             RollCall::Fit(fit) => Some(fit),
             _ => None,
         };

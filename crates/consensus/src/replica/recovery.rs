@@ -67,13 +67,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether this replica could go on after the block of `header` has ended the epoch of `set`.
     pub fn fit(&self, set: SetId, header: &Header) -> salvage::Fit {
-        let highest = self.cx.ledgers().contains(&set.ledger).then(|| self.chain.decision(set.ledger)).flatten();
-        let beyond = highest.map(|decision| decision.statement.height).filter(|&height| height >= header.draft.height);
-        match (salvage::fit(facts!(self), set, header), beyond) {
-            (salvage::Fit::Signed, Some(height)) => salvage::Fit::SignedDespite(height),
-            (salvage::Fit::Fits, Some(height)) => salvage::Fit::FitsDespite(height),
-            (fit, _) => fit,
-        }
+        let fit = salvage::fit(facts!(self), set, header);
+        let decision = (fit == salvage::Fit::Signed).then(|| self.chain.decision(set.ledger)).flatten();
+        let beyond = decision.map(|decision| decision.statement.height).filter(|&height| height >= header.draft.height);
+        beyond.map_or(fit, salvage::Fit::SignedDespite)
     }
 
     /// A partner's blocks that the ledger's chain up to the anchor lacks, unless this replica lacks some too.
