@@ -31,8 +31,6 @@ pub struct Anchor {
     pub time_ms: u64,
     /// The last block that is known to be decided.
     pub decided: Height,
-    /// The ledger has decided blocks up to this height that the replica lacks. A recovery gives those up.
-    pub missing: Option<Height>,
     /// The block is an undecided handover to this set. Nothing can be built on it, so it is itself what is signed.
     pub next_set: Option<Arc<ValidatorSet>>,
     /// The number of the rules that a base chain has forgotten consenting to, or 0. Only the plan can tell.
@@ -53,12 +51,10 @@ pub enum Fit {
     Adopted,
     /// It has signed another plan last, which may be finished too.
     SignedAnother,
-    /// It has a block that may be decided, and that the handover would drop.
+    /// It knows of a block that may be decided, and that the handover would drop.
     Overtaken,
     /// Another handover has ended the epoch.
     Rivalled,
-    /// It has signed, and knows of a decision at this height whose block it lacks.
-    SignedDespite(Height),
 }
 
 pub(crate) fn fit(facts: Facts, set: SetId, header: &Header) -> Fit {
@@ -69,15 +65,15 @@ pub(crate) fn fit(facts: Facts, set: SetId, header: &Header) -> Fit {
         let is_rival = cx.sets().handover(set.next()).is_some_and(|known| known.header.hash() != block);
         return if is_rival { Fit::Rivalled } else { Fit::Adopted };
     }
+    let is_beyond = |decision: &Quorum| decision.statement.height >= header.draft.height;
     let is_beside = |Link { parent, .. }: &Link| {
         chain.tree().contains(parent) && !chain.tree().extends(ledger, parent, &chain.decided(ledger).1)
     };
     // A log that ended in a crash may lack the decision of its last polka.
     let lock = voter.votes(ledger).lock.filter(|_| voter.record().signed_end(ledger, set.epoch).is_none());
     let may_be_decided = |best: Mark| best.height >= header.draft.height && best.block != block;
-    // A validator that has a block objects itself, and one that nobody has can't be kept.
-    let polka = chain.polka(ledger).filter(|best| chain.tree().contains(&best.block));
-    if polka.max(lock).is_some_and(may_be_decided)
+    if chain.decision(ledger).is_some_and(is_beyond)
+        || chain.polka(ledger).max(lock).is_some_and(may_be_decided)
         || chain.decided(ledger).0 >= header.draft.height
         || header.draft.link(ledger).is_some_and(is_beside)
     {
@@ -121,14 +117,12 @@ pub(crate) fn beyond(facts: Facts, (ledger, kept): (LedgerId, Hash), partner: Le
     None
 }
 
-/// The block of the ledger's highest polka, or the last decided one while later ones are missing, or why nothing can be built on it.
+/// The block of the ledger's highest polka, or why nothing can be built on it.
 pub(crate) fn anchor(facts: Facts, ledger: LedgerId) -> Result<Anchor, String> {
     let Facts { cx, chain, .. } = facts;
     let (set, decided) = (cx.sets().latest(ledger).id, chain.decided(ledger));
-    let (highest, is_behind) = (tip(facts, ledger), !facts.has_caught_up(ledger));
-    let last = chain.decision(ledger).map_or(0, |decision| decision.statement.height).max(highest.0);
-    let ((height, block), missing) = if is_behind { (decided, Some(last)) } else { (highest, None) };
-    let node = chain.tree().get(&block).filter(|_| !facts.snapshots.has_diverged());
+    let (height, block) = tip(facts, ledger);
+    let node = chain.tree().get(&block).filter(|_| facts.has_caught_up(ledger) && !facts.snapshots.has_diverged());
     let node =
         node.ok_or_else(|| format!("this disk lacks blocks up to height {height}, which a quorum has signed"))?;
     if !chain.tree().extends(ledger, &block, &decided.1) || facts.is_on_dropped_fork(ledger) {
@@ -137,13 +131,13 @@ pub(crate) fn anchor(facts: Facts, ledger: LedgerId) -> Result<Anchor, String> {
     let next_set = node.next_sets.iter().find(|next| next.id.ledger == ledger && next.id > set).cloned();
     let own_set = if next_set.is_some() { node.draft().link(ledger).copied() } else { node.child_link(ledger) };
     if own_set.is_none_or(|link| link.set != set) {
-        return Err("this disk lacks the block that began the latest validators' epoch".into());
+        return Err("the highest polka is not of the latest validators".into());
     }
     let (term, round) = facts.pacemaker.view(ledger);
     let round = if cx.ledgers().len() > 1 { round.max(1) } else { 0 };
     let (ballot, time_ms) = (Ballot { term, round, sets: vec![set] }, node.draft().time_ms);
-    let quorums = chain.highest_quorums(ledger).chain(chain.last_executed_decision(ledger)).cloned().collect();
-    Ok(Anchor { height, block, time_ms, decided: decided.0, missing, next_set, consent: 0, ballot, quorums })
+    let quorums = chain.highest_quorums(ledger).cloned().collect();
+    Ok(Anchor { height, block, time_ms, decided: decided.0, next_set, consent: 0, ballot, quorums })
 }
 
 /// The block of the plan's anchor, if that is this replica's too.
@@ -152,9 +146,6 @@ pub(crate) fn confirm<'a>(facts: Facts<'a>, ledger: LedgerId, planned: &Anchor) 
     if (own.block, &own.ballot.sets, &own.next_set) != (planned.block, &planned.ballot.sets, &planned.next_set) {
         let (planned, own) = (planned.height, own.height);
         return Err(format!("the plan keeps a block at height {planned}, and this validator one at {own}"));
-    }
-    if let Some(height) = own.missing.filter(|_| own.missing > planned.missing) {
-        return Err(format!("this disk lacks blocks up to height {height}, which a quorum has signed"));
     }
     facts.chain.tree().get(&own.block).ok_or("the block is gone".into())
 }
@@ -226,14 +217,12 @@ mod tests {
     }
 
     #[test]
-    fn the_anchor_is_the_highest_polkas_block_and_tells_of_a_decided_block_that_is_missing() {
+    fn the_anchor_is_the_highest_polkas_block_and_there_is_none_while_a_decided_block_is_missing() {
         let (mut modules, [first, _]) = Modules::with_blocks(0);
         modules.chain.raise(&verified(one_b(1, first), 0..8));
         let found = anchor(facts!(modules), A).unwrap();
         assert_eq!((found.block, found.decided, found.ballot.round), (first, 0, 1));
         modules.chain.raise_decision(&verified(Statement { kind: Kind::TwoA, ..one_b(3, Hash::ZERO) }, 0..8));
-        let lacking = anchor(facts!(modules), A).unwrap();
-        assert_eq!((lacking.height, lacking.missing), (0, Some(3)));
-        assert!(confirm(facts!(modules), A, &Anchor { missing: None, ..lacking }).is_err());
+        assert!(anchor(facts!(modules), A).is_err());
     }
 }

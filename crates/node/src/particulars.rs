@@ -1,7 +1,7 @@
 //! What a validator says of its own records in a roll call, so that nobody has to guess whether a key may go.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Epoch, Hash, Height, LedgerId, PartitionId, SetId};
+use chimera_types::{Epoch, Hash, LedgerId, PartitionId, SetId};
 
 /// Of one ledger in one partition.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -12,10 +12,8 @@ pub struct Particulars {
     pub is_on_dropped_fork: bool,
     /// The number of the newest rules that its program knows.
     pub newest_rules: u32,
-    /// The height of the last block that it has, of those that the ledger has decided here.
-    pub decided: Height,
-    /// Its key has never run this partition or a later one, if it can tell.
-    pub first_unrun: Option<PartitionId>,
+    /// The ledger has decided a block here.
+    pub has_begun: bool,
     pub has_all_handovers: bool,
     /// The oldest of the ledger's sets on whose word an open channel would still take transfers.
     pub oldest_trusted: Option<Epoch>,

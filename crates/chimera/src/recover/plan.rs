@@ -75,7 +75,6 @@ impl PlanFile {
         let is_sound = |(&partition, part): (&PartitionId, &Part)| {
             part.set.id.ledger == plan.ledger
                 && (part.loss == Loss::Nothing) == (Loss::of(&part.set, &part.witnesses, &[]) == Loss::Nothing)
-                && (part.anchor.missing.is_none() || part.loss == Loss::AnyBlock)
                 && part.anchor.consent == part.repair.amends.consent
                 && (part.anchor.consent == 0 || partition == network.base_chain(plan.ledger))
                 && part.anchor.ballot.sets == [part.set.id]
@@ -210,11 +209,6 @@ impl Plan {
                 "\n{name} keeps every block up to height {height}, of {time}. Those up to {} were decided.",
                 anchor.decided
             );
-            if let Some(height) = anchor.missing {
-                println!(
-                    "  It gives up decided blocks as far as height {height}, which no validator that answered has."
-                );
-            }
             if anchor.consent > 0 {
                 println!("  It takes up rules {}, to which another partition has kept its consent.", anchor.consent);
             }

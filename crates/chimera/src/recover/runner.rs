@@ -1,6 +1,6 @@
 //! Runs a stopped validator's replicas inside a command, without its API.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use chimera_gateway::ValidatorConfig;
-use chimera_node::particulars::Particulars;
 use chimera_node::roll::{Call, Presence, RollCall};
 use chimera_node::{Hook, Node, Now, Output, Replica, Role};
 use chimera_types::{Identity, LedgerId, Network, PartitionId};
@@ -29,7 +28,7 @@ type Task = Box<dyn FnOnce(&mut Replica, &Canvasser) + Send>;
 pub struct Canvasser {
     due: Duration,
     answers: BTreeMap<Identity, (u32, Presence)>,
-    particulars: BTreeMap<Identity, Vec<Particulars>>,
+    have_left: BTreeSet<(Identity, LedgerId)>,
 }
 
 impl Canvasser {
@@ -40,11 +39,7 @@ impl Canvasser {
 
     /// Whether a validator has signed an earlier plan or has halted for one, and so votes no more in this epoch.
     pub fn has_left(&self, validator: Identity, ledger: LedgerId) -> bool {
-        self.particulars(&validator, ledger).is_some_and(|side| side.has_left_epoch)
-    }
-
-    pub fn particulars(&self, validator: &Identity, ledger: LedgerId) -> Option<&Particulars> {
-        self.particulars.get(validator)?.iter().find(|side| side.ledger == ledger)
+        self.have_left.contains(&(validator, ledger))
     }
 }
 
@@ -67,7 +62,10 @@ impl Hook for Canvasser {
                 let rounds = self.answers.get(&from).map_or(0, |(rounds, _)| *rounds);
                 self.answers.insert(from, (rounds + 1, presence));
             }
-            Some(RollCall::Particulars(_, sides)) => _ = self.particulars.insert(from, sides),
+            Some(RollCall::Particulars(_, sides)) => {
+                self.have_left.retain(|(validator, _)| *validator != from);
+                self.have_left.extend(sides.iter().filter(|side| side.has_left_epoch).map(|side| (from, side.ledger)));
+            }
             _ => {}
         }
     }
@@ -128,18 +126,6 @@ impl Runner {
         })
     }
 
-    /// Records on this disk which of the ledger's validators have run no partition that the directory lacks.
-    pub fn note_absentees(&self, ledger: LedgerId) -> Result<()> {
-        let first = self.network.partitions().end;
-        let absentees = self.on(self.network.base_chain(ledger), move |replica, heard| {
-            let is_absent = |member: &Identity| {
-                heard.particulars(member, ledger).is_some_and(|said| said.first_unrun == Some(first))
-            };
-            members(replica).into_iter().filter(is_absent).collect()
-        })?;
-        self.node.note_absentees(ledger, first, absentees)
-    }
-
     /// Runs `task` on a partition's thread.
     pub fn on<T: Send + 'static>(
         &self,
@@ -179,19 +165,12 @@ impl Runner {
         let start = Instant::now();
         loop {
             match self.on(partition, task.clone())? {
-                Ok(found) => return Ok(found),
                 Err(_) if start.elapsed() < CANVASS_MAX => std::thread::sleep(POLL_INTERVAL),
-                Err(_) => return self.once(partition, task),
+                outcome => {
+                    return outcome.map_err(|problem| anyhow!("{}: {problem}", self.network.partition_name(partition)));
+                }
             }
         }
-    }
-
-    pub fn once<T: Send + 'static>(
-        &self,
-        partition: PartitionId,
-        task: impl FnOnce(&mut Replica, &Canvasser) -> Result<T, String> + Send + 'static,
-    ) -> Result<T> {
-        self.on(partition, task)?.map_err(|problem| anyhow!("{}: {problem}", self.network.partition_name(partition)))
     }
 
     /// Returns once all that was logged is synced.

@@ -28,14 +28,12 @@ struct Finding {
 
 type Findings = BTreeMap<PartitionId, Finding>;
 
-/// There is no finding where this validator isn't in the present set, since it isn't sent the blocks. While it
-/// `is_patient`, it gives up no block that is missing.
+/// There is no finding where this validator isn't in the present set, since it isn't sent the blocks.
 fn examine(
     replica: &mut Replica,
     canvasser: &Canvasser,
     (ledger, me): (LedgerId, Identity),
     without: &[String],
-    is_patient: bool,
 ) -> Result<Option<Finding>, String> {
     let set = replica.sets().latest(ledger).clone();
     if set.weight_of(&me) == 0 {
@@ -72,27 +70,7 @@ fn examine(
         intact: members(set, Some(false), without),
         beyond: replica.beyond_anchor(ledger, &anchor, set.id.ledger),
     }));
-    let mut loss = Loss::of(&set, &witnesses, &testimonies);
-    if let Some(height) = anchor.missing {
-        // 0.2.0 doesn't say how much it has.
-        let has_more = |member: &Identity| {
-            canvasser.heard(member).is_some()
-                && canvasser.particulars(member, ledger).is_none_or(|said| said.decided > anchor.decided)
-        };
-        let mut cards =
-            partners.iter().copied().chain([&set]).flat_map(|set| &set.validators).map(|member| &member.card);
-        // Some witness has voted for that block, and so has it.
-        if is_patient
-            || loss == Loss::Nothing
-            || cards.any(|card| has_more(&card.identity) && !without.contains(&card.name))
-        {
-            return Err(format!(
-                "this disk lacks blocks up to height {height}, and another validator may have some of them. Run this one until it has \
-                 fetched those, or give that disk up with --without"
-            ));
-        }
-        loss = Loss::AnyBlock;
-    }
+    let loss = Loss::of(&set, &witnesses, &testimonies);
     for &set in partners.iter().filter(|_| loss == Loss::AnyBlock) {
         let (partner, silent) = (name_of(set), members(set, None, without));
         if !is_quorum(set, |validator| is_lost(validator, set.id.ledger).is_some()) {
@@ -179,14 +157,9 @@ fn survey(runner: Runner, ledger: LedgerId, without: &[String]) -> Result<(Findi
     runner.canvass(&partitions)?;
     let (mut findings, mut unseen) = (Findings::new(), Vec::new());
     for partition in partitions {
-        let attempt = |is_patient| {
-            let without = without.to_vec();
-            let task = move |replica: &mut Replica, heard: &Canvasser| {
-                examine(replica, heard, (ledger, me), &without, is_patient)
-            };
-            if is_patient { runner.patiently(partition, task) } else { runner.once(partition, task) }
-        };
-        match attempt(true).or_else(|_| attempt(false))? {
+        let without = without.to_vec();
+        let task = move |replica: &mut Replica, heard: &Canvasser| examine(replica, heard, (ledger, me), &without);
+        match runner.patiently(partition, task)? {
             Some(mut finding) => {
                 if finding.part.operators.is_empty() {
                     finding.part.operators = runner.operators_on_base_chain(ledger)?;

@@ -23,16 +23,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         gossiping!(self).send_status(everyone.members(), true);
     }
 
-    /// Its highest decision may be of a block that nobody has, so it also shows a canvasser the last whose block it has.
-    pub fn answer_canvass(&mut self, to: Identity) {
-        self.prove_locks();
-        let lacking = Vec::from_iter(self.cx.ledgers().iter().filter(|&&ledger| !facts!(self).has_caught_up(ledger)));
-        for decision in lacking.into_iter().filter_map(|&ledger| self.chain.last_executed_decision(ledger)) {
-            self.outbox.send([to], Message::Quorum(decision.clone()));
-        }
-    }
-
-    /// The last block that a recovery would keep, or why nothing can be built on it.
+    /// The block of the ledger's highest polka, or why nothing can be built on it.
     pub fn anchor(&self, ledger: LedgerId) -> Result<Anchor, String> {
         salvage::anchor(facts!(self), ledger)
     }
@@ -67,10 +58,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether this replica could go on after the block of `header` has ended the epoch of `set`.
     pub fn fit(&self, set: SetId, header: &Header) -> salvage::Fit {
-        let fit = salvage::fit(facts!(self), set, header);
-        let decision = (fit == salvage::Fit::Signed).then(|| self.chain.decision(set.ledger)).flatten();
-        let beyond = decision.map(|decision| decision.statement.height).filter(|&height| height >= header.draft.height);
-        beyond.map_or(fit, salvage::Fit::SignedDespite)
+        salvage::fit(facts!(self), set, header)
     }
 
     /// A partner's blocks that the ledger's chain up to the anchor lacks, unless this replica lacks some too.

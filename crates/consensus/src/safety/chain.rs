@@ -86,12 +86,6 @@ impl Chain {
         self.sides[&ledger].decision.as_ref()
     }
 
-    /// That of the highest executed block that the ledger has decided.
-    pub fn last_executed_decision(&self, ledger: LedgerId) -> Option<&Quorum> {
-        let decisions = &self.tree.get(&self.decided(ledger).1)?.decisions;
-        decisions.iter().find(|decision| decision.ledgers.contains(&ledger)).map(|decision| &decision.quorum)
-    }
-
     /// The highest polka and decision.
     pub fn highest_quorums(&self, ledger: LedgerId) -> impl Iterator<Item = &Quorum> {
         self.best(ledger).into_iter().chain(self.decision(ledger))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chimera_consensus::{Fit, Message, Note, OpenError, Output, Record, Repairs, Replica};
+use chimera_consensus::{Message, Note, OpenError, Output, Record, Repairs, Replica};
 use chimera_types::testing::signed_by;
 use chimera_types::{Disk, Handover, Hash, Height, Kind};
 
@@ -426,48 +426,4 @@ fn such_a_disk_learns_of_it_even_if_its_validator_was_removed_long_ago() {
     cluster.start(3);
     cluster.run(10_000);
     assert!(cluster.replica(3).has_dropped_blocks(A));
-}
-
-#[test]
-fn a_ledger_is_recovered_although_a_partner_knows_of_decisions_whose_blocks_nobody_has() {
-    for missing in [1, 3] {
-        let mut cluster = Cluster::new(0..1, 1..2);
-        cluster.load(100, |_, _| {});
-        cluster.kill(GATEWAY);
-        let kept = cluster.replica(1).decided(A).0;
-        cluster.cut.insert(0);
-        while cluster.replica(0).decided(A).0 < kept + missing {
-            let entry = Command::Own(A, cluster.now.as_secs()).entry();
-            cluster.replica(0).submit(entry).unwrap();
-            cluster.run(5_000);
-        }
-        let (lost, now) = (cluster.replica(0).anchor(A).unwrap(), cluster.clock());
-        cluster.kill(0);
-        for quorum in lost.quorums {
-            cluster.replica(1).receive(secret(0).identity(), Message::Quorum(quorum), now);
-        }
-        cluster.run(1_000);
-        (cluster.disks[0], cluster.cut, cluster.decided) = Default::default();
-        cluster.start(0);
-        for _ in 0..10 {
-            cluster.replica(1).answer_canvass(secret(0).identity());
-            cluster.run(500);
-        }
-
-        let (anchor, next) = (cluster.replica(0).anchor(A).unwrap(), set(A, 1, 0..1));
-        assert_eq!((anchor.height, anchor.missing), (kept, Some(kept + missing)));
-        let header = cluster.replica(0).build_recovery(A, &anchor, Command::NextSet(next.clone()).entry()).unwrap();
-        let vote = cluster.replica(0).sign_recovery(&anchor, &header, false).unwrap();
-        cluster.run(100);
-        cluster.kill(0);
-        cluster.start(0);
-        cluster.run(2_000);
-        assert_eq!(cluster.replica(0).fit(next.id.previous(), &header), Fit::SignedDespite(kept + missing));
-        let (decision, now) = (signed_by(cluster.replica(0).sets(), vote.statement, [secret(0)]), cluster.clock());
-        let news = Message::Handovers(vec![Arc::new(Handover { set: next, header, decision })]);
-        cluster.replica(0).receive(secret(9).identity(), news, now);
-        cluster.start(GATEWAY);
-        cluster.run(20_000);
-        cluster.load(100, |_, _| {});
-    }
 }

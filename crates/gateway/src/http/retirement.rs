@@ -25,7 +25,7 @@ pub(super) fn has_begun(network: &Network, (id, report): (PartitionId, &Report),
     network.addition_of(id).is_none()
         || sides.len() == 1
         || sides.iter().any(|side| side.set.ledger == ledger && side.decided > 0)
-        || report.particulars.values().any(|said| said.ledger == ledger && said.decided > 0)
+        || report.particulars.values().any(|said| said.ledger == ledger && said.has_begun)
 }
 
 /// What a quorum of those who vote has said, on the `base` chain and in all the ledger's `partitions`.

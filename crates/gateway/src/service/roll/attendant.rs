@@ -67,8 +67,7 @@ fn particulars(context: &Context) -> Vec<Particulars> {
         has_left_epoch: replica.has_left_epoch(ledger),
         is_on_dropped_fork: replica.has_dropped_blocks(ledger),
         newest_rules: chimera_types::Rules::LATEST.number(),
-        decided: replica.decided(ledger).0,
-        first_unrun: context.shared.node().and_then(|node| node.first_unrun()),
+        has_begun: replica.decided(ledger).0 > 0,
         has_all_handovers: handovers.as_ref().is_some_and(|handovers| handovers.has_all_of(ledger)),
         oldest_trusted: app.peers(ledger).map(|peer| app.channel(ledger, peer).peer_epoch).min(),
         approved: app.last_approval(ledger).map(|(partition, addition, sets)| Approved { partition, addition, sets }),
@@ -90,7 +89,7 @@ impl Attendant {
         let caller_has_twin = knows_caller && !call.canvasses && self.note(from, &call, now_ms);
         self.count(context);
         if call.canvasses && context.replica.is_validator(&from) {
-            context.replica.answer_canvass(from);
+            context.replica.prove_locks();
         }
         let names_leaders = !call.leaders.is_empty();
         call.leaders.truncate(LEADERS_PER_LEDGER * LEDGERS_PER_PARTITION_MAX);
