@@ -11,3 +11,6 @@ This bug is open, and has had no attempt.
 **What helps.** After stopping all validators, the partners' too, and restoring the backup again, the plan was made in 2 of 2 tries. It was not signed or finished.
 
 **Test.** `known-issues/scripts/plan-needs-block-that-nobody-has`, by a race.
+
+**An attempt that was undone.** On 2027-01-08 a plan was made to fall back on its last decided block when a later decision's block was missing. Models that tested it lost certified bookings in every run: with gateways running, the plan dropped blocks
+that its own intact witness had, but whose decisions that had not yet seen. Another attempt must keep every block that may lie below the missing one.

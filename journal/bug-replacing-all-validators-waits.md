@@ -14,3 +14,6 @@
 The operator can take those two steps by hand, and the command warns when a change would have to wait.
 
 **Tests.** `all_validators_are_replaced_at_once_with_no_wait_for_the_state` is expected to fail. `all_validators_are_replaced_in_two_steps_with_no_wait_for_the_state` shows that the steps avoid the wait.
+
+**An attempt that was undone.** On 2027-01-08 `validators set` was made to multiply the old weights, let the newcomers in with a weight of one, and wait for their copies. Models that tested it found that margins round differently at that scale,
+so that the set in between disconnected two ledgers without a warning, and that one cut-off member made the command wait without end.

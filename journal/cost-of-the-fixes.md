@@ -39,3 +39,6 @@ A third set followed the fixes of overload, heavy batches and damaged records, w
 | 8fc27ef | 554, 1,201 | 0 | 2% | 242 |
 
 The new code turned nothing away, and the median CPU time differs by 0.9%. But its p50 was 473 to 557 ms in all three runs, well above the 354 ms of ea629d2 on a host that was as quiet. Bookings on one ledger slowed far less. The cause isn't known.
+
+Three more pairs compared fec3ed5, from before those fixes, with 8ad5820. The first run of fec3ed5 was overloaded, and its others had 351 and 414 ms at the median, with a longest gap between answers of under 180 ms.
+The later code had 398 to 509 ms, and in all six of its runs a gap of over 370 ms.
