@@ -37,7 +37,18 @@ pub enum RollCall {
     /// one, and needn't be known. 0.2.0 doesn't answer.
     Appeal(u64, String, Option<(Identity, Signature)>),
     /// Answers the appeal with this number.
-    Ruling(u64, bool),
+    Ruling(u64, Vec<Finding>),
+    /// Follows `Exclusions`, once the ledgers that keep the account out of this partition have confirmed their state.
+    Denial(u64, PartitionId),
+}
+
+/// What a validator's state says of an admission.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Finding {
+    Admitted,
+    LackedBy(LedgerId),
+    /// The ledgers have admitted no one same key, and none has solo blocks that the others lack.
+    LackedJointly,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]

@@ -14,6 +14,7 @@ use chimera_types::LedgerId;
 
 use super::sender::Heard;
 use super::task::{Peers, PullTask, Step};
+use crate::shared::Closure;
 use crate::view::Context;
 
 impl PullTask {
@@ -48,7 +49,7 @@ impl PullTask {
                 pools.insert(at, (pool, 1));
             }
         }
-        let mut sources = self.begin_round(capped.keys().copied(), peers, context);
+        let mut sources = self.begin_round(capped.keys().copied(), Closure::InEffect, peers, context);
         let asked = capped.iter().flat_map(|(&ledger, pools)| pools.iter().map(move |&(pool, _)| (ledger, pool)));
         self.round.holdings.extend(asked.map(|pool| (pool, Holding::default())));
         let own = Vec::from_iter(capped.keys().map(|&ledger| (self.home, ledger)));

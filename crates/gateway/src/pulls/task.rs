@@ -14,6 +14,7 @@ use chimera_types::{Hash, Height, LedgerId, PartitionId};
 use super::gains::{Gains, Watch};
 use super::sender::{DARK_AFTER_MS, Heard, Sender, Ticket};
 use crate::batcher::{Pulling, Write};
+use crate::shared::Closure;
 use crate::view::Context;
 
 /// The first rounds follow each other at once. Later ones are apart by a share of the time so far.
@@ -144,6 +145,7 @@ impl PullTask {
     pub(super) fn begin_round(
         &mut self,
         ledgers: impl Iterator<Item = LedgerId>,
+        needed: Closure,
         peers: Peers,
         context: &Context,
     ) -> Vec<(PartitionId, LedgerId)> {
@@ -156,7 +158,8 @@ impl PullTask {
         };
         let (app, begun) = (context.replica.app(), self.pulling().begun);
         let is_proven = |source| {
-            !app.committed_rules().proves_refusals() || context.shared.exclusions.inquire(source, begun, self.home)
+            !app.committed_rules().proves_refusals()
+                || context.shared.exclusions.inquire((source, needed), begun, self.home)
         };
         for source @ (partition, ledger) in ledgers.flat_map(|ledger| app.peers(ledger).map(move |peer| (peer, ledger)))
         {

@@ -8,13 +8,14 @@ use chimera_ops::{Ask, Reason, Units};
 use chimera_types::{LedgerId, PartitionId};
 
 use super::task::{Peers, PullTask, Step};
+use crate::shared::Closure;
 use crate::view::Context;
 
 impl PullTask {
     pub(super) fn seek_units(&mut self, peers: Peers, context: &Context) {
         let (app, mut ledgers) = (context.replica.app(), context.ledgers().to_vec());
         ledgers.retain(|&ledger| !app.shared_pools(self.bundle(), ledger).is_empty());
-        let mut sources = self.begin_round(ledgers.into_iter(), peers, context);
+        let mut sources = self.begin_round(ledgers.into_iter(), Closure::Confirmed, peers, context);
         sources.sort_unstable();
         self.steps.push((self.home, Step::Decide));
         self.steps.extend(sources.into_iter().rev().map(|(source, ledger)| (source, Step::Look(ledger))));

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Weak;
 
 use bytes::Bytes;
-use chimera_node::roll::RollCall;
-use chimera_types::{Hash, Identity, LedgerId, Network, Validator, ValidatorSet, trust};
+use chimera_node::roll::{Finding, RollCall};
+use chimera_types::{Hash, Identity, Network, Validator, ValidatorSet, trust};
 
 use crate::shared::{Claim, Ruling};
 use crate::view::Context;
 
-/// The requests that come within this time share their questions, and the silent are asked again after it.
+/// The requests that come within this time share their questions, and an open one is asked again after it.
 const ASK_INTERVAL_MS: u64 = 250;
 /// The oldest so many are asked each time.
 const QUESTIONS_MAX: usize = 16;
@@ -27,9 +27,7 @@ pub(super) struct Appellant {
 struct Question {
     number: u64,
     message: Bytes,
-    /// The ledgers whose word will do.
-    judges: Vec<LedgerId>,
-    answers: BTreeMap<Identity, bool>,
+    answers: BTreeMap<Identity, Vec<Finding>>,
     ruling: Weak<Ruling>,
 }
 
@@ -38,14 +36,17 @@ fn warrant(network: &Network, caller: &Identity) -> Hash {
     Hash::of("chimera/3/appeal", &(network.id(), caller))
 }
 
-/// Some correct validator of any quorum has executed each admission that was answered before the question.
-fn judge(set: &ValidatorSet, answers: &BTreeMap<Identity, bool>) -> Option<bool> {
-    if set.has_correct_among(answers.iter().filter(|(_, admits)| **admits).map(|(from, _)| *from)) {
-        return Some(true);
+/// What this validator's state says of the account's `key`, or with `None` of any one key, if it is up to date.
+fn testify(account: &str, key: Option<Identity>, context: &Context) -> Option<Vec<Finding>> {
+    let admissions = context.shared.exclusions.admissions(context.partition)?;
+    let keys = key.map_or_else(|| context.shared.exclusions.keys_of(account), |key| vec![key]);
+    let lacking = Vec::from_iter(keys.iter().map(|key| Vec::from_iter(admissions.lacking(account, key))));
+    if lacking.iter().any(Vec::is_empty) {
+        return Some(vec![Finding::Admitted]);
     }
-    let (all, weight) = (set.validators.iter(), |validator: &Validator| u64::from(validator.weight));
-    let against = all.clone().filter(|validator| answers.get(&validator.card.identity) == Some(&false));
-    (against.map(weight).sum::<u64>() >= trust::quorum(all.map(weight).sum())).then_some(false)
+    let ledgers = context.ledgers().iter().copied().filter(|ledger| lacking.iter().all(|all| all.contains(ledger)));
+    let is_joint = key.is_none() && !context.replica.app().awaits_merge();
+    Some(ledgers.map(Finding::LackedBy).chain(is_joint.then_some(Finding::LackedJointly)).collect())
 }
 
 impl Appellant {
@@ -58,16 +59,15 @@ impl Appellant {
                     None => context.replica.knows(&from),
                 };
                 let key = signed.map(|(key, _)| key);
-                if may_ask && let Some(admits) = context.shared.exclusions.admits(context.partition, &account, key) {
-                    context.replica.send_roll_call([from], RollCall::Ruling(number, admits).encode());
+                if may_ask && let Some(findings) = testify(&account, key, context) {
+                    context.replica.send_roll_call([from], RollCall::Ruling(number, findings).encode());
                 }
                 false
             }
-            Some(RollCall::Ruling(number, admits)) if context.replica.is_validator(&from) => {
+            Some(RollCall::Ruling(number, findings)) if context.replica.is_validator(&from) => {
                 let Some(question) = self.open.iter_mut().find(|open| open.number == number) else { return false };
-                question.answers.insert(from, admits);
-                let mut sets = question.judges.iter().map(|&ledger| context.replica.sets().latest(ledger));
-                let Some(admits) = sets.find_map(|set| judge(set, &question.answers)) else { return false };
+                question.answers.insert(from, findings);
+                let Some(admits) = question.judge(context) else { return false };
                 std::mem::take(&mut question.ruling).upgrade().is_some_and(|ruling| ruling.set(admits).is_ok())
             }
             _ => false,
@@ -90,26 +90,45 @@ impl Appellant {
             self.open.extend(Question::new(number, claim, ruling, context));
         }
         self.open.retain(|question| question.ruling.strong_count() > 0);
-        for Question { message, judges, answers, .. } in self.open.iter().take(QUESTIONS_MAX) {
-            let all = judges.iter().flat_map(|&ledger| &context.replica.sets().latest(ledger).validators);
-            let silent = all.map(|validator| validator.card.identity).filter(|member| !answers.contains_key(member));
-            let silent = BTreeSet::from_iter(silent);
-            context.replica.send_roll_call(silent, message.clone());
+        let sets = context.ledgers().iter().map(|&ledger| context.replica.sets().latest(ledger));
+        let all = BTreeSet::from_iter(sets.flat_map(|set| &set.validators).map(|validator| validator.card.identity));
+        for question in self.open.iter().take(QUESTIONS_MAX) {
+            context.replica.send_roll_call(all.iter().copied(), question.message.clone());
         }
     }
 }
 
 impl Question {
     fn new(number: u64, claim: Claim, ruling: Weak<Ruling>, context: &Context) -> Option<Question> {
-        let (message, judges) = match claim {
-            Claim::Account(ledger, name) => (RollCall::Appeal(number, name, None), vec![ledger]),
+        let message = match claim {
+            Claim::Account(_, name) => RollCall::Appeal(number, name, None),
             Claim::OwnKey => {
                 let authority = &context.shared.authority;
                 let (_, secret) = authority.signers.get(&None)?;
                 let signed = (secret.identity(), secret.sign(&warrant(context.network, &context.shared.identity()?)));
-                (RollCall::Appeal(number, authority.account.clone()?, Some(signed)), context.ledgers().to_vec())
+                RollCall::Appeal(number, authority.account.clone()?, Some(signed))
             }
         };
-        Some(Question { number, message: message.encode(), judges, answers: BTreeMap::new(), ruling })
+        Some(Question { number, message: message.encode(), answers: BTreeMap::new(), ruling })
+    }
+
+    /// Some correct validator of any quorum has executed each admission that its own ledger answered before the question.
+    /// It needn't have heard of a partner's.
+    fn judge(&self, context: &Context) -> Option<bool> {
+        let finders =
+            |finding| self.answers.iter().filter(move |(_, all)| all.contains(&finding)).map(|(from, _)| *from);
+        let has_quorum = |set: &ValidatorSet, finding| {
+            let (all, weight) = (set.validators.iter(), |validator: &Validator| u64::from(validator.weight));
+            let finds =
+                |own: &&Validator| self.answers.get(&own.card.identity).is_some_and(|all| all.contains(&finding));
+            all.clone().filter(finds).map(weight).sum::<u64>() >= trust::quorum(all.map(weight).sum())
+        };
+        let sets = || context.ledgers().iter().map(|&ledger| context.replica.sets().latest(ledger));
+        if sets().any(|set| set.has_correct_among(finders(Finding::Admitted))) {
+            return Some(true);
+        }
+        let is_denied = sets().any(|set| has_quorum(set, Finding::LackedBy(set.id.ledger)))
+            || sets().all(|set| has_quorum(set, Finding::LackedJointly));
+        is_denied.then_some(false)
     }
 }

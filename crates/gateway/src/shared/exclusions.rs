@@ -7,12 +7,23 @@ use chimera_inventory::Admissions;
 use chimera_types::{Identity, LedgerId, PartitionId};
 use parking_lot::Mutex;
 
+type Source = (PartitionId, LedgerId);
+
+/// What one ledger's quorum has said of a partition and an account.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Closure {
+    /// The account can't book there, so its units there can be counted. A partner may have admitted it unknown to them.
+    InEffect,
+    /// The partner has confirmed that it doesn't admit the account, so a booking can be refused without those free units.
+    Confirmed,
+}
+
 #[derive(Default)]
 pub struct Exclusions {
     /// Of each partition that this process is up to date with.
     admissions: Mutex<BTreeMap<PartitionId, Admissions>>,
     /// When a ledger's quorum last called a partition closed to this gateway's account.
-    attested: Mutex<BTreeMap<(PartitionId, LedgerId), Instant>>,
+    attested: Mutex<BTreeMap<(Source, Closure), Instant>>,
     /// The partitions whose validators are to be asked.
     inquiries: Mutex<BTreeSet<PartitionId>>,
 }
@@ -29,29 +40,22 @@ impl Exclusions {
         self.admissions(partition).is_some_and(|admissions| admissions.exclude(account, &self.keys_of(account)))
     }
 
-    /// Whether every ledger has admitted this key for the account, or with `None` any one key, if this process can say.
-    pub fn admits(&self, partition: PartitionId, account: &str, key: Option<Identity>) -> Option<bool> {
-        let (admissions, keys) =
-            (self.admissions(partition)?, key.map_or_else(|| self.keys_of(account), |key| vec![key]));
-        Some(keys.iter().any(|key| admissions.include(account, key)))
-    }
-
-    fn admissions(&self, partition: PartitionId) -> Option<Admissions> {
+    pub fn admissions(&self, partition: PartitionId) -> Option<Admissions> {
         self.admissions.lock().get(&partition).cloned()
     }
 
     /// A base chain knows those of an account that its other partitions have only sealed.
-    fn keys_of(&self, account: &str) -> Vec<Identity> {
+    pub fn keys_of(&self, account: &str) -> Vec<Identity> {
         let keys: BTreeSet<_> = self.admissions.lock().values().flat_map(|each| each.keys_of(account)).collect();
         keys.into_iter().collect()
     }
 
-    pub fn attest(&self, source: (PartitionId, LedgerId), time: Instant) {
+    pub fn attest(&self, source: (Source, Closure), time: Instant) {
         self.attested.lock().entry(source).and_modify(|known| *known = time.max(*known)).or_insert(time);
     }
 
     /// Whether `source` was closed at some time `since` then. If that isn't known, the validators of `home` are asked.
-    pub fn inquire(&self, source: (PartitionId, LedgerId), since: Instant, home: PartitionId) -> bool {
+    pub fn inquire(&self, source: (Source, Closure), since: Instant, home: PartitionId) -> bool {
         let is_known = self.attested.lock().get(&source).is_some_and(|&time| time >= since);
         self.inquiries.lock().extend((!is_known).then_some(home));
         is_known

@@ -5,6 +5,7 @@ mod authority;
 mod drain;
 mod exclusions;
 mod health;
+mod hearings;
 mod signing;
 
 use std::sync::{Arc, OnceLock};
@@ -17,8 +18,11 @@ use self::appeals::Appeals;
 pub use self::appeals::{Claim, Ruling};
 pub use self::authority::Authority;
 pub use self::drain::{Drain, Phase};
+pub use self::exclusions::Closure;
 use self::exclusions::Exclusions;
 pub use self::health::{Findings, Health, SILENCE_MAX, Vitals, probe_disk};
+use self::hearings::Hearings;
+pub use self::hearings::Origin;
 pub(crate) use self::signing::batch_signer;
 use crate::status::Role;
 
@@ -27,6 +31,7 @@ pub struct Shared {
     pub drain: Drain,
     pub exclusions: Exclusions,
     pub appeals: Appeals,
+    pub hearings: Hearings,
     pub health: Arc<Health>,
     network: RwLock<Arc<Network>>,
     node: OnceLock<Handle<()>>,
@@ -34,12 +39,13 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(network: Arc<Network>, authority: Authority) -> anyhow::Result<Shared> {
-        let (drain, exclusions, appeals, node) = Default::default();
+        let (drain, exclusions, appeals, hearings, node) = Default::default();
         Ok(Shared {
             authority,
             drain,
             exclusions,
             appeals,
+            hearings,
             health: Health::new()?.into(),
             network: network.into(),
             node,

@@ -1,6 +1,6 @@
 //! What an account is told just after its last `admit_account` is answered.
 
-use chimera_ops::Outcome;
+use chimera_ops::{Outcome, Reason, Status};
 use serde_json::{Value, json};
 
 use crate::cluster::*;
@@ -65,4 +65,61 @@ fn an_account_that_every_ledger_has_admitted_is_not_invalid_while_it_is_sealed()
     cluster.set_round_trip_to_r(300.0);
     admit(&cluster, (RAIL, "rail"), "in", "tours", &["tours"]);
     assert_eq!(answers("first"), ["ok", "ok", "committed"]);
+}
+
+/// Rail has removed the account, and admitted it again while it is cut off from the hotel and the gateway `agency`.
+fn admitted_in_a_cut() -> Cluster {
+    let mut cluster = Cluster::start_apart();
+    cluster.stock("0-9");
+    let rules = json!({"op": "set_rules", "key": "r", "ledger": "hotel", "pools": ["room"], "rules": {"shared": true}});
+    cluster.commit(HOTEL, &rules);
+    cluster.start_gateway("agency", |config| config.operator_keys.clear());
+    cluster.await_ready("agency");
+    admit(&cluster, (HOTEL, "hotel"), "tours", "tours", &["tours"]);
+    admit(&cluster, (RAIL, "rail"), "out", "market", &[]);
+    assert_eq!(cluster.post("agency", ACCOUNT, &room_alone("out")).reason, Some(Reason::SoldOut));
+    eventually("the agency knows", || {
+        let outcome = cluster.post("agency", ACCOUNT, &with(bundle("out"), json!({"wait_ms": 2_000})));
+        outcome.error.is_some_and(|error| !error.code.is_transient())
+    });
+
+    cluster.cut_off(&["r", "gateway"]);
+    let read = json!({"op": "read_pool", "partition": SHARED, "ledger": "rail", "pool": "seat", "wait_ms": 1_000});
+    for name in ["s0", "s1", "s2", "h"] {
+        eventually("the cut holds", || cluster.post(name, ACCOUNT, &read).error.is_some());
+    }
+    admit(&cluster, (RAIL, "rail"), "in", "market", &["market"]);
+    cluster
+}
+
+#[test]
+fn no_ledger_denies_what_its_partner_may_have_admitted_in_a_cut() {
+    let cluster = admitted_in_a_cut();
+    admit(&cluster, (RAIL, "rail"), "tours", "tours", &["tours"]);
+    let read = json!({"op": "read_account", "partition": SHARED, "ledger": "hotel", "account": "tours", "assurance": "overlap"});
+    for (node, token, op) in [("agency", ACCOUNT, bundle("in")), ("h", HOTEL, read.clone())] {
+        let early = cluster.post(node, token, &with(op, json!({"wait_ms": 2_000})));
+        assert!(early.error.as_ref().is_none_or(|error| error.code.is_transient()), "{early:?}");
+    }
+    cluster.cut_off(&[]);
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &bundle("in")), "committed");
+    assert_eq!(settled(&cluster, "h", HOTEL, &read), "ok");
+}
+
+#[test]
+fn a_partition_is_not_closed_to_an_account_that_the_partner_may_have_admitted_in_a_cut() {
+    let cluster = admitted_in_a_cut();
+    let early = cluster.post("agency", ACCOUNT, &with(room_alone("in"), json!({"wait_ms": 4_000})));
+    assert_eq!((early.status, early.passed_over), (Status::Pending, vec![SHARED.into()]));
+    cluster.cut_off(&[]);
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &room_alone("in")), "committed");
+}
+
+#[test]
+fn an_account_that_the_ledgers_have_admitted_with_different_keys_is_invalid() {
+    let cluster = Cluster::start();
+    admit(&cluster, (HOTEL, "hotel"), "in", "tours", &["tours"]);
+    admit(&cluster, (RAIL, "rail"), "in", "tours", &["others"]);
+    let read = json!({"op": "read_account", "partition": SHARED, "ledger": "hotel", "account": "tours"});
+    assert_eq!(settled(&cluster, "gateway", HOTEL, &read), "invalid");
 }

@@ -22,9 +22,12 @@ pub const RAIL: &str = "the-rail-operator-token";
 pub const SHARED: &str = "hotel+rail";
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Each validator's weight in hotel and rail. Rail has no quorum without `r`, and the ledgers are connected.
-const VALIDATORS: [(&str, [u32; 2]); 5] =
-    [("s0", [1, 1]), ("s1", [1, 1]), ("s2", [1, 1]), ("h", [1, 0]), ("r", [0, 2])];
+/// Each validator's weight in hotel and rail.
+type Weights = [(&'static str, [u32; 2]); 5];
+/// `r` is rail's quorum by itself, so both ledgers go on while it is cut off.
+const APART: Weights = [("s0", [1, 1]), ("s1", [1, 1]), ("s2", [1, 1]), ("h", [1, 0]), ("r", [0, 9])];
+/// Rail has no quorum without `r`, and the ledgers are connected.
+const VALIDATORS: Weights = [("s0", [1, 1]), ("s1", [1, 1]), ("s2", [1, 1]), ("h", [1, 0]), ("r", [0, 2])];
 
 pub struct Cluster {
     servers: BTreeMap<String, Server>,
@@ -46,13 +49,13 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-fn genesis(peers: &BTreeMap<&str, SocketAddr>) -> Genesis {
+fn genesis(weights: Weights, peers: &BTreeMap<&str, SocketAddr>) -> Genesis {
     let ledger = |(name, id): (&str, LedgerId)| {
         let validator = |(name, weights): (&str, [u32; 2])| Validator {
             card: Card::new(name.into(), "here".into(), peers[name].to_string(), &secret(name)),
             weight: weights[usize::from(id)],
         };
-        let validators = VALIDATORS.into_iter().map(validator).filter(|validator| validator.weight > 0).collect();
+        let validators = weights.into_iter().map(validator).filter(|validator| validator.weight > 0).collect();
         let id = SetId { ledger: id, epoch: 0 };
         let set = Arc::new(ValidatorSet { id, validators, min_margin: MIN_MARGIN_DEFAULT, require_overlap: false });
         let accounts = [("market".into(), secret("market").identity())].into();
@@ -70,7 +73,15 @@ fn genesis(peers: &BTreeMap<&str, SocketAddr>) -> Genesis {
 impl Cluster {
     /// Five validators and a gateway named `gateway`, all ready.
     pub fn start() -> Cluster {
-        let mut cluster = Cluster::unstarted();
+        Cluster::start_with(VALIDATORS)
+    }
+
+    pub fn start_apart() -> Cluster {
+        Cluster::start_with(APART)
+    }
+
+    fn start_with(weights: Weights) -> Cluster {
+        let mut cluster = Cluster::unstarted_with(weights);
         for (name, _) in VALIDATORS {
             cluster.start_validator(name);
         }
@@ -80,13 +91,17 @@ impl Cluster {
     }
 
     pub fn unstarted() -> Cluster {
+        Cluster::unstarted_with(VALIDATORS)
+    }
+
+    fn unstarted_with(weights: Weights) -> Cluster {
         let _turn = Turn::take();
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         // Only a process's first cluster can set the logger.
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let listeners = VALIDATORS.map(|(name, _)| (name, TcpListener::bind((_turn.host(), 0)).unwrap()));
         let peers = listeners.iter().map(|(name, listener)| (*name, listener.local_addr().unwrap())).collect();
-        let (network, dir) = (Network::new(genesis(&peers)).unwrap(), tempfile::tempdir().unwrap());
+        let (network, dir) = (Network::new(genesis(weights, &peers)).unwrap(), tempfile::tempdir().unwrap());
         std::fs::write(dir.path().join("genesis.json"), serde_json::to_vec(network.genesis()).unwrap()).unwrap();
         let cluster = Cluster { servers: BTreeMap::new(), peers, network, dir, _turn };
         cluster.set_account_tokens(&[ACCOUNT]);
@@ -243,6 +258,10 @@ impl Cluster {
 pub fn bundle(key: &str) -> Value {
     json!({"op": "book", "key": key, "traveler": "t-1", "legs": [
         {"ledger": "rail", "pools": ["seat"], "count": 1}, {"ledger": "hotel", "pools": ["room"], "count": 1}]})
+}
+
+pub fn room_alone(key: &str) -> Value {
+    json!({"op": "book", "key": key, "legs": [{"ledger": "hotel", "pools": ["room"], "count": 1}]})
 }
 
 pub fn read_rooms(partition: &str) -> Value {

@@ -17,10 +17,6 @@ fn with_rooms_at_home(rooms: &str, rules: Value) -> Cluster {
     cluster
 }
 
-fn room_alone(key: &str) -> Value {
-    json!({"op": "book", "key": key, "legs": [{"ledger": "hotel", "pools": ["room"], "count": 1}]})
-}
-
 /// Sends `count` bookings from each side at once, through two gateways. Returns the rooms sold, and why others weren't.
 fn rush(cluster: &mut Cluster, count: usize) -> (Vec<u16>, Vec<Reason>) {
     cluster.start_gateway("second", |_| {});

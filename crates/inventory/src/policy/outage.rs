@@ -42,6 +42,10 @@ impl Outage {
         }
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.bytes > 0
+    }
+
     /// Whether a quarter of the quota is used.
     pub fn is_long(&self, quota_bytes: u64) -> bool {
         self.bytes >= quota_bytes / 4

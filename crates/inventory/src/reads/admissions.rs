@@ -28,23 +28,41 @@ impl Inventory {
         let sides = self.sides.iter().map(|side| (side.state.ledger, [&side.decided().summary, &side.state.summary]));
         Admissions(sides.map(|(ledger, states)| (ledger, states.map(accounts))).collect())
     }
+
+    /// Whether some ledger's latest block is a solo block.
+    pub fn awaits_merge(&self) -> bool {
+        self.sides.iter().any(|side| side.state.summary.outage.has_begun())
+    }
 }
 
 impl Admissions {
-    /// Whether every ledger has admitted this key for the account, though that may have yet to be revealed here.
-    pub fn include(&self, account: &str, key: &Identity) -> bool {
-        self.0.iter().all(|(ledger, states)| {
+    /// The ledgers that haven't admitted this key for the account, sealed or not.
+    pub fn lacking(&self, account: &str, key: &Identity) -> impl Iterator<Item = LedgerId> {
+        self.0.iter().filter_map(move |(ledger, states)| {
             let tag = tag(*ledger, account, key);
-            states.iter().any(|Accounts { known, sealed }| {
+            let admits = |Accounts { known, sealed }: &Accounts| {
                 known.admits(account, key) || sealed.values().any(|sealed| sealed.tags.contains(&tag))
-            })
+            };
+            (!states.iter().any(admits)).then_some(*ledger)
         })
     }
 
     /// Whether the partition is closed to an account. One that is still sealed is recognized by any of its `keys`.
     pub fn exclude(&self, account: &str, keys: &[Identity]) -> bool {
+        self.exclude_by(&Vec::from_iter(self.0.iter().map(|&(ledger, _)| ledger)), account, keys)
+    }
+
+    /// The same, whomever the other ledgers may have admitted. A new partition is closed to all until each has joined it.
+    pub fn exclude_by(&self, ledgers: &[LedgerId], account: &str, keys: &[Identity]) -> bool {
+        let counts = |ledger| ledgers.contains(&ledger) || !self.has_joined(ledger);
         self.0.iter().any(|(_, states)| states.iter().all(|side| side.known.excludes(account)))
-            && !keys.iter().any(|key| self.include(account, key))
+            && keys.iter().all(|key| self.lacking(account, key).any(counts))
+    }
+
+    /// Whether the ledger's base chain has begun to tell the partition whom it admits.
+    pub fn has_joined(&self, ledger: LedgerId) -> bool {
+        let mut states = self.0.iter().filter(|(own, _)| *own == ledger).flat_map(|(_, states)| states);
+        states.any(|side| !side.known.operators.is_empty())
     }
 
     /// Those that any ledger is known to accept for the account. Some come several times.

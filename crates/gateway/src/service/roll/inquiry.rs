@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use chimera_node::roll::RollCall;
 use chimera_types::{Identity, PartitionId, ValidatorSet};
 
+use crate::shared::Closure;
 use crate::view::Context;
 
 /// The bookings that come up within this time share one inquiry.
@@ -14,8 +15,8 @@ const GAP: Duration = Duration::from_millis(250);
 const OPEN_MAX: usize = 32;
 const COUNT_INTERVAL_MS: u64 = 20;
 
-/// By validator: when the last inquiry that it has answered was sent, and the partitions that it named.
-type Answers = BTreeMap<Identity, (Instant, Vec<PartitionId>)>;
+/// When the last inquiry was sent in answer to which a validator has called a partition closed.
+type Answers = BTreeMap<(Identity, (PartitionId, Closure)), Instant>;
 
 #[derive(Default)]
 pub(super) struct Inquirer {
@@ -26,17 +27,25 @@ pub(super) struct Inquirer {
 }
 
 pub(super) fn answer(from: Identity, number: u64, context: &mut Context) {
-    let app = context.replica.app();
+    let (app, shared) = (context.replica.app(), context.shared);
     let Some(account) = context.replica.keys_of(&from).iter().find_map(|key| app.account_of(key)) else { return };
+    // Without the account's keys from here, it wouldn't recognize the seals.
+    if shared.exclusions.admissions(context.partition).is_none() {
+        return;
+    }
     let peers = context.ledgers().iter().flat_map(|&ledger| app.peers(ledger));
-    let closed = peers.filter(|&peer| context.shared.exclusions.excludes(peer, account)).collect();
+    let closed = Vec::from_iter(peers.filter(|&peer| shared.exclusions.excludes(peer, account)));
+    for &peer in &closed {
+        shared.hearings.questions.post(peer, (from, context.partition), (number, account.into()), shared.node());
+    }
     context.replica.send_roll_call([from], RollCall::Exclusions(number, closed).encode());
 }
 
 impl Inquirer {
-    pub fn hear(&mut self, from: Identity, number: u64, closed: Vec<PartitionId>, context: &Context) {
+    pub fn hear(&mut self, from: Identity, number: u64, (closed, how): (&[PartitionId], Closure), context: &Context) {
         if let Some(&(_, sent)) = self.open.iter().find(|(own, _)| *own == number) {
-            self.answers.insert(from, (sent, closed));
+            let known = closed.iter().filter(|partition| context.network.partitions().contains(partition));
+            self.answers.extend(known.map(|&partition| ((from, (partition, how)), sent)));
             self.count_due_ms.get_or_insert(context.now_ms + COUNT_INTERVAL_MS);
         }
     }
@@ -44,11 +53,13 @@ impl Inquirer {
     /// It needs no deadline, since a booking that waits for it has one.
     pub fn turn(&mut self, context: &mut Context) {
         if self.count_due_ms.take_if(|due_ms| *due_ms <= context.now_ms).is_some() {
-            self.answers.retain(|from, _| context.replica.is_validator(from));
+            self.answers.retain(|(from, _), _| context.replica.is_validator(from));
             for &ledger in context.ledgers() {
                 for peer in context.replica.app().peers(ledger) {
-                    let time = closed_as_of(peer, context.replica.sets().latest(ledger), &self.answers);
-                    time.into_iter().for_each(|time| context.shared.exclusions.attest((peer, ledger), time));
+                    for how in [Closure::InEffect, Closure::Confirmed] {
+                        let time = closed_as_of((peer, how), context.replica.sets().latest(ledger), &self.answers);
+                        time.into_iter().for_each(|time| context.shared.exclusions.attest(((peer, ledger), how), time));
+                    }
                 }
             }
         }
@@ -68,11 +79,11 @@ impl Inquirer {
 
 /// The latest time after which a quorum has called the partition closed. Some correct validator of any quorum has executed
 /// each admission that was decided by then.
-fn closed_as_of(partition: PartitionId, set: &ValidatorSet, answers: &Answers) -> Option<Instant> {
-    let said = set.validators.iter().filter_map(|validator| {
-        let (sent, closed) = answers.get(&validator.card.identity)?;
-        closed.contains(&partition).then_some((*sent, u64::from(validator.weight)))
-    });
+fn closed_as_of(closed: (PartitionId, Closure), set: &ValidatorSet, answers: &Answers) -> Option<Instant> {
+    let said = set
+        .validators
+        .iter()
+        .filter_map(|validator| Some((*answers.get(&(validator.card.identity, closed))?, u64::from(validator.weight))));
     let (mut said, mut weight) = (Vec::from_iter(said), 0);
     said.sort_unstable();
     let quorum = chimera_types::trust::quorum(set.validators.iter().map(|validator| u64::from(validator.weight)).sum());

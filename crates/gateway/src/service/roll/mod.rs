@@ -5,6 +5,7 @@
 
 mod attendant;
 mod doubts;
+mod hearing;
 mod inquiry;
 mod verdict;
 
@@ -18,10 +19,11 @@ use chimera_types::{Identity, LedgerId, SetId};
 
 use self::attendant::{Attendant, LEADERS_PER_LEDGER, WATCH_INTERVAL_MS, attendance, seats};
 use self::doubts::{DOUBTFUL_ROLL_GAP_MS, Doubts};
+use self::hearing::Docket;
 use self::inquiry::Inquirer;
 use self::verdict::{Answer, Verdict};
 use crate::router::{Roll, Statements};
-use crate::shared::Findings;
+use crate::shared::{Closure, Findings};
 use crate::status::{Absence, CLOCK_ERROR_MAX_MS};
 use crate::view::Context;
 
@@ -50,6 +52,7 @@ struct Round {
 pub(super) struct Roster {
     attendant: Attendant,
     inquirer: Inquirer,
+    docket: Docket,
     /// The last answer to any call, of each validator whose connection hasn't broken since.
     heard: BTreeMap<Identity, Answer>,
     /// Those that await the answer with this `sent_ms`.
@@ -123,7 +126,10 @@ impl Roster {
             }
             Some(RollCall::Inquiry(number)) => inquiry::answer(from, number, context),
             Some(RollCall::Exclusions(number, closed)) if context.replica.is_validator(&from) => {
-                self.inquirer.hear(from, number, closed, context)
+                self.inquirer.hear(from, number, (&closed, Closure::InEffect), context)
+            }
+            Some(RollCall::Denial(number, closed)) if context.replica.is_validator(&from) => {
+                self.inquirer.hear(from, number, (&[closed], Closure::Confirmed), context)
             }
             Some(RollCall::Pledge(to)) => context.replica.pledge((&to.0, &to.1), from, RollCall::Pledged.encode()),
             Some(RollCall::Ending(set, header)) => {
@@ -199,6 +205,7 @@ impl Roster {
 
     pub fn turn(&mut self, context: &mut Context) {
         self.inquirer.turn(context);
+        self.docket.turn(context);
         if context.now_ms >= self.watch_due_ms {
             self.watch_due_ms = context.now_ms + WATCH_INTERVAL_MS;
             self.watch(context);
