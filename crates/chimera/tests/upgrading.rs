@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
 
 use chimera_client::{Client, Config};
 use chimera_ops::{BookingState, Operation, Outcome, Request, Status};
@@ -39,13 +40,26 @@ fn text(path: PathBuf) -> String {
     std::fs::read_to_string(path).unwrap().trim().into()
 }
 
+fn time_ms(outcome: &Outcome) -> Option<u64> {
+    Some(outcome.certificate.as_ref()?.proof.as_ref()?.header.draft.time_ms)
+}
+
+/// Sets the clocks back to a minute after the last answer. An archive would otherwise age until its keys are pruned.
+fn rewind(home: &Path, attempts: &[Attempt]) {
+    let last_ms = attempts.iter().filter_map(|attempt| time_ms(attempt.outcome.as_ref()?)).max().unwrap();
+    let age = (UNIX_EPOCH + Duration::from_millis(last_ms + 60_000)).elapsed().unwrap_or_default();
+    File::create(home.join("seconds-behind")).unwrap().set_len(age.as_secs()).unwrap();
+}
+
 impl Running {
     fn start(home: &Path) -> Running {
         let mut processes = Vec::new();
         for file in std::fs::read_dir(home).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap()) {
             if let [name, role, "toml"] = file.split('.').collect::<Vec<_>>()[..] {
                 let log = File::options().create(true).append(true).open(home.join(format!("{name}.log"))).unwrap();
-                processes.push(Guard(command(home).args([role, "--config", &file]).stderr(log).spawn().unwrap()));
+                let mut process = command(home);
+                process.env("LD_PRELOAD", &*TROUBLES).env("TROUBLES", home);
+                processes.push(Guard(process.args([role, "--config", &file]).stderr(log).spawn().unwrap()));
             }
         }
         let network = chimera_node::read_genesis(&home.join("genesis.json")).unwrap();
@@ -130,9 +144,12 @@ fn a_network_that_was_killed_under_an_earlier_release_starts_whole() {
         let attempts: Vec<Attempt> = history.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
         let legs = ["hotel", "rail"].map(|ledger| json!({"ledger": ledger, "pools": ["p"], "count": 1}));
         let mut answers = Vec::new();
+        rewind(home.path(), &attempts);
 
         // The ledgers consent to the latest rules in the second life, and the third starts from a snapshot under those.
-        for life in ["first", "second", "third"] {
+        // By the fourth, the holds that the earlier release made have expired.
+        for (life, days) in [("first", 0), ("second", 0), ("third", 0), ("fourth", 2)] {
+            File::create(home.path().join("days-ahead")).unwrap().set_len(days).unwrap();
             let net = Running::start(home.path());
             for Attempt { op, outcome: before } in &attempts {
                 let after = net.send(op);
@@ -149,7 +166,7 @@ fn a_network_that_was_killed_under_an_earlier_release_starts_whole() {
             }
             let op = Request::from_value(json!({"op": "book", "key": life, "legs": legs})).unwrap().op;
             let new = net.send(&op);
-            let now_ms = new.certificate.as_ref().unwrap().proof.as_ref().unwrap().header.draft.time_ms;
+            let now_ms = time_ms(&new).unwrap();
             answers.push((op, new));
             net.audit(&answers, now_ms);
         }

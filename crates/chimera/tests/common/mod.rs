@@ -4,6 +4,7 @@
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use chimera_localnet::{Localnet, Manifest};
@@ -16,6 +17,14 @@ pub const TRAIN: &str = "MR12 Wien-Graz/2027-07-14/2nd";
 pub const FLIGHT: &str = "SK88 London-Graz/2027-07-14/economy";
 pub const ROOM: &str = "Graz/Harborline/Double/2027-07-14";
 const WAIT_MAX: Duration = Duration::from_secs(90);
+
+/// The library of `troubles.c`. Each suite builds its own, since suites may run side by side.
+pub static TROUBLES: LazyLock<PathBuf> = LazyLock::new(|| {
+    let library = Path::new(env!("CARGO_TARGET_TMPDIR")).join(concat!(env!("CARGO_CRATE_NAME"), "-troubles.so"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service/troubles.c");
+    finish(Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library)).ok();
+    library
+});
 
 pub fn reference(file: &str) -> String {
     format!("{}/networks/{file}", env!("CARGO_MANIFEST_DIR"))

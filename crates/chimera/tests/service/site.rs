@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use chimera_turns::Turn;
@@ -19,13 +18,6 @@ pub const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 pub const GATEWAY: &str = "gateway";
 pub const FOUR: [&str; 4] = ["a", "b", "c", "d"];
 const FIRST_API_PORT: u16 = 18_400;
-
-static TROUBLES: LazyLock<PathBuf> = LazyLock::new(|| {
-    let library = Path::new(env!("CARGO_TARGET_TMPDIR")).join("troubles.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service/troubles.c");
-    finish(Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library)).ok();
-    library
-});
 
 pub struct Site {
     running: BTreeMap<String, Guard>,

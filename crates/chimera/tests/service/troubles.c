@@ -26,6 +26,8 @@ int clock_gettime(clockid_t id, struct timespec *time) {
     // It is as long as the number of days.
     long days = id == CLOCK_REALTIME ? trouble("days-ahead") : 0;
     if (days > 0) time->tv_sec += 86400 * days;
+    long seconds = id == CLOCK_REALTIME ? trouble("seconds-behind") : 0;
+    if (seconds > 0) time->tv_sec -= seconds;
     return result;
 }
 
