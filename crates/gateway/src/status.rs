@@ -26,7 +26,7 @@ pub struct Status {
     pub peer_versions: BTreeMap<String, u32>,
     /// How many of them UDP doesn't reach, so that their messages go by TCP.
     pub peers_without_udp: usize,
-    /// Whether the node is able to serve all its partitions, as `/readyz` says.
+    /// Whether the node has caught up and should be sent requests, as `/readyz` says.
     pub ready: bool,
     pub partitions: Vec<PartitionStatus>,
     pub ledgers: Vec<LedgerStatus>,

@@ -201,7 +201,7 @@ async fn healthz() -> &'static str {
     "ok\n"
 }
 
-/// Whether the node is able to serve every partition that it replicates.
+/// Whether the node has caught up, and should be sent requests.
 #[utoipa::path(get, path = "/readyz", responses(
     (status = 200, description = "Ready", body = String),
     (status = 503, description = "Why it is not", body = String),

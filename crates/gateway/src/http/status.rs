@@ -152,7 +152,7 @@ impl<'a> Picture<'a> {
             mode: if report.status.joint { Mode::Joint } else { Mode::Solo },
             height: report.status.committed,
             leader: sides.first().filter(|_| report.status.joint).and_then(|side| side.leader.clone()),
-            ready: report.ready,
+            ready: report.ready && !router.has_fallen_behind_in(id),
             margins: pairs.filter(|(own, other)| own.id != other.id).map(margin).collect(),
             sides,
             in_flight: router.route(id).writes_in_flight(),

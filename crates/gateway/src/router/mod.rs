@@ -83,6 +83,9 @@ impl Router {
     ///
     /// One that was added may be waiting for other parties, or never admit this gateway. So it counts only if none is ready.
     /// The same goes for one in which a gateway waits only for a dark ledger, which no other gateway can serve either.
+    ///
+    /// An overload or a partner's return leaves all gateways behind at once, and a load balancer that dropped them would stop
+    /// the other partitions too. So while a gateway serves some partition, its lag counts only if it has been away itself.
     pub fn awaited(&self) -> Vec<PartitionId> {
         self.awaited_among(&self.running())
     }
@@ -96,13 +99,20 @@ impl Router {
                 awaited.retain(|&partition| !self.awaits_only_the_dark(&network, partition, running));
             }
         }
+        let serves = |&partition: &_| self.route(partition).is_ready(None) && !self.has_fallen_behind_in(partition);
+        let lag_counts =
+            !self.shared.authority.is_gateway() || self.shared.health.is_returning() || !running.iter().any(serves);
         for &partition in running {
-            let had_caught_up = self.route(partition).parties.values().any(|party| party.ready.load(Relaxed));
-            if had_caught_up && self.shared.health.has_fallen_behind_in(partition) && !awaited.contains(&partition) {
+            if lag_counts && self.has_fallen_behind_in(partition) && !awaited.contains(&partition) {
                 awaited.push(partition);
             }
         }
         awaited
+    }
+
+    pub fn has_fallen_behind_in(&self, partition: PartitionId) -> bool {
+        let had_caught_up = self.route(partition).parties.values().any(|party| party.ready.load(Relaxed));
+        had_caught_up && self.shared.health.has_fallen_behind_in(partition)
     }
 
     fn awaits_only_the_dark(&self, network: &Network, partition: PartitionId, running: &[PartitionId]) -> bool {
@@ -237,6 +247,21 @@ mod tests {
         let behind_since = Some(Instant::now() - Duration::from_secs(5));
         router.shared.health.update(2, Some(Vitals { behind_since, ..Vitals::sound() }));
         assert_eq!(router.awaited_among(&[1, 2]), [2]);
+    }
+
+    #[test]
+    fn a_gateway_that_was_never_away_stays_in_service_until_it_lags_in_every_partition() {
+        let authority = Authority::operating(1, Secret::from_seed([1; 32]));
+        let router = Router::new(Shared::new(network(&[&[0], &[1], &[0, 1]]), authority).unwrap().into());
+        let (running, behind_since) = ([2, 1], Some(Instant::now() - Duration::from_secs(5)));
+        running.iter().for_each(|&partition| router.route(partition).parties[&None].ready.store(true, Relaxed));
+        let awaited = running.map(|partition| {
+            router.shared.health.update(partition, Some(Vitals { behind_since, ..Vitals::sound() }));
+            router.shared.health.forget_start();
+            assert!(router.has_fallen_behind_in(partition));
+            router.awaited_among(&running)
+        });
+        assert_eq!(awaited, [vec![], vec![2, 1]]);
     }
 
     #[test]

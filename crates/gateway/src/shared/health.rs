@@ -22,6 +22,10 @@ const WRITE_TIME_MAX: Duration = Duration::from_secs(3);
 pub const SILENCE_MAX: Duration = Duration::from_secs(7);
 /// A busy network has replicas fetch blocks for a moment, which must not take them all out of service.
 const BEHIND_MAX: Duration = Duration::from_secs(3);
+/// Validators are called every 2 s, so a process without an answer for this long is cut off or paused.
+const ABSENCE_MIN: Duration = Duration::from_secs(3);
+/// By then a process that is back has all its connections, and knows what it has missed.
+const RETURN_MAX: Duration = Duration::from_secs(15);
 const TWIN_LIFE: Duration = Duration::from_secs(10);
 
 /// What a partition's roll calls have shown.
@@ -77,11 +81,40 @@ impl Vitals {
     }
 }
 
+/// Tells a lag that this process has brought on by being away from one that all who follow the partition may share.
+struct Contact {
+    answered_at: Instant,
+    /// When it last started, came back, or was still behind since then.
+    returning_at: Instant,
+}
+
+impl Contact {
+    fn since(start: Instant) -> Contact {
+        Contact { answered_at: start, returning_at: start }
+    }
+
+    fn is_returning(&self, now: Instant) -> bool {
+        now > self.answered_at + ABSENCE_MIN || now < self.returning_at + RETURN_MAX
+    }
+
+    fn note_answer(&mut self, now: Instant) {
+        if now > std::mem::replace(&mut self.answered_at, now) + ABSENCE_MIN {
+            self.returning_at = now;
+        }
+    }
+
+    fn note_lag(&mut self, now: Instant) {
+        if self.is_returning(now) {
+            self.returning_at = now;
+        }
+    }
+}
+
 pub struct Health {
     /// Tells this process from another with its key.
     pub process: u64,
     probing_since: Mutex<Option<Instant>>,
-    answered_at: Mutex<Instant>,
+    contact: Mutex<Contact>,
     twin_at: Mutex<Option<Instant>>,
     partitions: Mutex<BTreeMap<PartitionId, Vitals>>,
 }
@@ -91,7 +124,7 @@ impl Health {
         let random = chimera_node::random()?;
         let (probing_since, twin_at, partitions) = Default::default();
         let process = u64::from_le_bytes(std::array::from_fn(|i| random[i]));
-        Ok(Health { process, probing_since, answered_at: Instant::now().into(), twin_at, partitions })
+        Ok(Health { process, probing_since, contact: Contact::since(Instant::now()).into(), twin_at, partitions })
     }
 
     /// `None` once the partition has stopped.
@@ -101,6 +134,9 @@ impl Health {
         if !partitions.values().any(|vitals| vitals.findings.needs_others) {
             self.note_answer();
         }
+        if vitals.is_some_and(|vitals| vitals.behind_since.is_some()) {
+            self.contact.lock().note_lag(Instant::now());
+        }
         match vitals {
             Some(vitals) => partitions.insert(partition, vitals),
             None => partitions.remove(&partition),
@@ -109,7 +145,17 @@ impl Health {
 
     /// Another validator has answered a call.
     pub fn note_answer(&self) {
-        *self.answered_at.lock() = Instant::now();
+        self.contact.lock().note_answer(Instant::now());
+    }
+
+    /// Whether any lag goes back to this process's start, or to a time when it was cut off or paused.
+    pub fn is_returning(&self) -> bool {
+        self.contact.lock().is_returning(Instant::now())
+    }
+
+    #[cfg(test)]
+    pub fn forget_start(&self) {
+        *self.contact.lock() = Contact { answered_at: Instant::now(), returning_at: Instant::now() - RETURN_MAX };
     }
 
     pub fn note_twin(&self) {
@@ -124,7 +170,7 @@ impl Health {
 
     /// No other validator has answered a call for seconds.
     pub fn hears_nobody(&self) -> bool {
-        self.answered_at.lock().elapsed() > SILENCE_MAX
+        self.contact.lock().answered_at.elapsed() > SILENCE_MAX
     }
 
     pub fn has_twin(&self) -> bool {
@@ -174,4 +220,33 @@ pub fn probe_disk(health: Weak<Health>, data_dir: &Path) -> Result<()> {
         }
     })?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    /// Whether a lag in these seconds is still put down to an absence when it ends.
+    fn is_own_lag(silence: Range<u64>, lag: Range<u64>) -> bool {
+        let start = Instant::now();
+        let (mut contact, at) = (Contact::since(start), |second| start + Duration::from_secs(second));
+        for second in (0..lag.end).step_by(2).filter(|second| !silence.contains(second)) {
+            contact.note_answer(at(second));
+            if lag.contains(&second) {
+                contact.note_lag(at(second));
+            }
+        }
+        contact.is_returning(at(lag.end))
+    }
+
+    #[test]
+    fn a_lag_is_the_processs_own_only_if_it_follows_a_start_or_a_silence() {
+        assert!(is_own_lag(0..0, 4..300));
+        assert!(is_own_lag(100..104, 110..300));
+        assert!(is_own_lag(200..204, 110..300));
+        assert!(!is_own_lag(0..0, 110..300));
+        assert!(!is_own_lag(40..80, 110..300));
+    }
 }
