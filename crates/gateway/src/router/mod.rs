@@ -92,16 +92,22 @@ impl Router {
 
     fn awaited_among(&self, running: &[PartitionId]) -> Vec<PartitionId> {
         let (mut awaited, network) = (running.to_vec(), self.shared.network());
+        let is_returning = self.shared.health.is_returning();
         awaited.retain(|&partition| !self.route(partition).is_ready(None));
         if awaited.len() < running.len() {
             awaited.retain(|&partition| network.addition_of(partition).is_none());
             if self.shared.authority.is_gateway() {
-                awaited.retain(|&partition| !self.awaits_only_the_dark(&network, partition, running));
+                let may_wait = |&mut partition: &mut _| {
+                    (self.route(partition).is_deferred.load(Relaxed) && !is_returning)
+                        || self.awaits_only_the_dark(&network, partition, running)
+                };
+                for partition in Vec::from_iter(awaited.extract_if(.., may_wait)) {
+                    self.route(partition).is_deferred.fetch_or(awaited.is_empty() && !is_returning, Relaxed);
+                }
             }
         }
         let serves = |&partition: &_| self.route(partition).is_ready(None) && !self.has_fallen_behind_in(partition);
-        let lag_counts =
-            !self.shared.authority.is_gateway() || self.shared.health.is_returning() || !running.iter().any(serves);
+        let lag_counts = !self.shared.authority.is_gateway() || is_returning || !running.iter().any(serves);
         for &partition in running {
             if lag_counts && self.has_fallen_behind_in(partition) && !awaited.contains(&partition) {
                 awaited.push(partition);
@@ -275,6 +281,30 @@ mod tests {
                 Vec::from_iter(found.iter().map(|trouble| (trouble.kind, troubles::disables(&shared, trouble))));
             assert_eq!(found, [(TroubleKind::Stalled, !is_excused)]);
         }
+    }
+
+    #[test]
+    fn but_not_for_ever() {
+        let shared = Shared::new(network(&[&[0], &[1], &[0, 1]]), Default::default()).unwrap();
+        let (excused, at) = (Vitals { is_excused: true, ..Vitals::sound() }, Instant::now() - Duration::from_secs(61));
+        for vitals in [Vitals { at, ..excused }, Vitals { stuck_since: Some(at), ..excused }] {
+            shared.health.update(2, Some(vitals));
+            assert!(troubles::troubles(&shared).iter().any(|trouble| troubles::disables(&shared, trouble)));
+        }
+    }
+
+    #[test]
+    fn a_gateway_that_started_in_an_outage_stays_in_service_when_the_partner_returns() {
+        let authority = Authority::operating(1, Secret::from_seed([1; 32]));
+        let router = Router::new(Shared::new(network(&[&[0], &[1], &[0, 1]]), authority).unwrap().into());
+        router.route(1).parties[&None].ready.store(true, Relaxed);
+        router.route(2).parties[&Some(1)].ready.store(true, Relaxed);
+        router.shared.health.forget_start();
+        let awaited = [false, true, false].map(|is_solo| {
+            router.route(2).solo.store(is_solo, Relaxed);
+            router.awaited_among(&[1, 2])
+        });
+        assert_eq!(awaited, [vec![2], vec![], vec![]]);
     }
 
     #[test]

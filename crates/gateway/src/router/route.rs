@@ -19,6 +19,8 @@ pub struct Route {
     /// ledger's readers can't starve another's.
     pub parties: BTreeMap<Option<LedgerId>, Party>,
     pub solo: AtomicBool,
+    /// The gateway has gone into service without a dark ledger, and has yet to catch up with that.
+    pub is_deferred: AtomicBool,
     /// The replica is catching up, and gives no local reads.
     pub lagging: AtomicBool,
     /// This validator has left the partition, and may never catch up with it.

@@ -19,11 +19,17 @@ pub(super) struct Sample {
     pub is_fetching: bool,
     /// It is a gateway's, and the partition is solo or it has yet to execute the merge.
     pub is_apart: bool,
+    /// It operates several of the partition's ledgers, so each is the partner of one that it operates.
+    pub operates_several: bool,
 }
 
 impl Sample {
-    pub fn is_excused(self) -> bool {
+    fn excuses_lag(self) -> bool {
         self.is_apart && (self.lags_on_partner || !self.lags)
+    }
+
+    pub fn excuses_standstill(self) -> bool {
+        self.excuses_lag() || (self.is_apart && self.operates_several)
     }
 }
 
@@ -39,7 +45,7 @@ impl Backlog {
         let Sample { heights, lags, is_fetching, is_apart, .. } = sample;
         self.stuck = lags.then(|| self.stuck.filter(|&(before, _)| before == heights).unwrap_or((heights, now)));
         let goes_on = is_fetching || (is_apart && self.behind_since.is_some());
-        self.behind_since = (lags && goes_on && !sample.is_excused()).then(|| self.behind_since.unwrap_or(now));
+        self.behind_since = (lags && goes_on && !sample.excuses_lag()).then(|| self.behind_since.unwrap_or(now));
     }
 
     pub fn stuck_since(&self) -> Option<Instant> {
@@ -62,6 +68,13 @@ mod tests {
             backlog.note(Sample { lags, heights, ..Sample::default() }, at(second));
             assert_eq!(backlog.stuck_since(), since.map(at));
         }
+    }
+
+    #[test]
+    fn a_merge_may_hold_up_a_gateway_that_operates_both_ledgers() {
+        let both = Sample { lags: true, is_apart: true, operates_several: true, ..Sample::default() };
+        let samples = [both, Sample { is_apart: false, ..both }, Sample { operates_several: false, ..both }];
+        assert_eq!(samples.map(Sample::excuses_standstill), [true, false, false]);
     }
 
     #[test]

@@ -50,6 +50,7 @@ impl Flags {
         for (&side, party) in &route.parties {
             party.ready.store(goes_on && (validating || context.view().is_ready(side)), Relaxed);
         }
+        route.is_deferred.fetch_and(goes_on && !route.is_ready(None), Relaxed);
         route.closed.store(context.replica.has_left(), Relaxed);
         if context.shared.drain.has_reached(Phase::Draining) {
             context.replica.step_down();

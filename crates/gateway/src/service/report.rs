@@ -77,11 +77,9 @@ impl Reporter {
         let ahead_ms = tips.clone().map(|block| block.header.draft.time_ms.saturating_sub(context.wall_ms)).max();
         // A faulty partner can sign a decision for a block that nobody has, so its word alone doesn't count.
         let (ledgers, signers) = (context.ledgers(), &context.shared.authority.signers);
-        let (own, others): (Vec<_>, Vec<_>) = ledgers
-            .iter()
-            .copied()
-            .filter(|&ledger| replica.lags(ledger))
-            .partition(|&ledger| signers.get(&Some(ledger)).is_some());
+        let operates = |&ledger: &_| signers.get(&Some(ledger)).is_some();
+        let (own, others): (Vec<_>, Vec<_>) =
+            ledgers.iter().copied().filter(|&ledger| replica.lags(ledger)).partition(operates);
         let is_apart = context.shared.authority.is_gateway()
             && ledgers.len() > 1
             && (!replica.is_joint() || tips.clone().any(|block| block.header.draft.links.len() < ledgers.len()));
@@ -91,12 +89,13 @@ impl Reporter {
             lags_on_partner: !others.is_empty(),
             is_fetching: context.is_lagging || (is_apart && replica.status().behind),
             is_apart,
+            operates_several: ledgers.iter().copied().filter(operates).count() > 1,
         };
         self.backlog.note(sample, at);
         let vitals = Vitals {
             behind_since: self.backlog.behind_since,
             stuck_since: self.backlog.stuck_since(),
-            is_excused: sample.is_excused(),
+            is_excused: sample.excuses_standstill(),
             at,
             findings: roster.findings,
             unwritten_for: self.unwritten.map_or(Duration::ZERO, |unwritten| unwritten.waited),

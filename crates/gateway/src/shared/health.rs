@@ -26,6 +26,8 @@ const BEHIND_MAX: Duration = Duration::from_secs(3);
 const ABSENCE_MIN: Duration = Duration::from_secs(3);
 /// By then a process that is back has all its connections, and knows what it has missed.
 const RETURN_MAX: Duration = Duration::from_secs(15);
+/// No merge explains a longer standstill.
+const MERGE_MAX: Duration = Duration::from_secs(60);
 const TWIN_LIFE: Duration = Duration::from_secs(10);
 
 /// What a partition's roll calls have shown.
@@ -187,7 +189,8 @@ impl Health {
     }
 
     pub fn is_excused_in(&self, partition: PartitionId) -> bool {
-        self.partitions.lock().get(&partition).is_some_and(|vitals| vitals.is_excused)
+        let standstill = |vitals: &Vitals| vitals.stuck_since.unwrap_or(vitals.at).elapsed();
+        self.partitions.lock().get(&partition).is_some_and(|vitals| vitals.is_excused && standstill(vitals) < MERGE_MAX)
     }
 
     pub fn is_unknown_in(&self, partition: PartitionId) -> bool {
