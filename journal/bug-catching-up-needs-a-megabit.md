@@ -25,5 +25,5 @@ and each further one twice the last. Those that send nothing cost what they did.
 **What is left.** Real links waste far more than simulated ones, for a reason that wasn't traced. Behind 0.3 Mbit/s a gateway took 19 minutes and 44 MB for a state of 11 MB. Behind 1 Mbit/s, with 20 bookings a second
 going on, it was gaining at twice the chain's pace, but hadn't finished within the script's 440 s. A second run, with more time, ended after 405 s and 51 MB.
 
-**Tests.** `blocks_are_fetched_over_a_link_on_which_one_answer_takes_over_a_minute` and the next two in the scenarios of `consensus`, and `a_frame_counts_as_arriving_from_its_first_bytes_to_its_last`
+**Tests.** `blocks_are_fetched_over_a_link_on_which_one_answer_takes_over_a_minute` and the next three in the scenarios of `consensus`, and `a_frame_counts_as_arriving_from_its_first_bytes_to_its_last`
 and `the_stream_may_be_silent_for_longer_only_behind_a_long_queue` in `net`.

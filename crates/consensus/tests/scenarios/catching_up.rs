@@ -157,6 +157,22 @@ fn so_are_the_pieces_of_a_snapshot() {
     assert!(catches_up(&mut cluster, SharedLink::new(2, 240), goal, seconds) && cluster.restored.contains(&2));
 }
 
+/// A process's readiness rests on this.
+#[test]
+fn a_gateway_knows_that_it_lags_while_answers_clog_its_link_to_every_validator() {
+    let mut cluster = Cluster::base_chain(0..4);
+    order_large_blocks(&mut cluster);
+    cluster.kill(GATEWAY);
+    cluster.disks[GATEWAY] = MemoryDisk::default();
+    cluster.shared_link = Some(SharedLink::new(GATEWAY, 240));
+    cluster.start(GATEWAY);
+    cluster.run(3_000);
+    for second in 0..120 {
+        cluster.run(1_000);
+        assert!(cluster.replica(GATEWAY).lags(A), "after {second} s");
+    }
+}
+
 #[test]
 fn sources_whose_bytes_only_trickle_are_soon_left() {
     for slow in [[0, 1], [3, 4], [5, 6], [0, 5], [1, 4], [3, 6]] {
