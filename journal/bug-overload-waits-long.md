@@ -16,4 +16,5 @@ the gateways and the load were starved along with the validators, and no rule of
 
 **Cost.** In an outage of over 4 s, writes beyond the first 50 get `overloaded` in place of `pending`.
 
-**Tests.** The last two in `gateway/tests/parts.rs`, and `writes_are_turned_away_while_a_backlog_has_waited_long` in `gateway/tests/api/floods.rs`.
+**Tests.** `what_a_slow_partition_cannot_finish_is_turned_away` and the next in `gateway/tests/parts.rs`, and `writes_are_turned_away_while_a_backlog_has_waited_long` in `gateway/tests/api/floods.rs`.
+What is left shows in two that are expected to fail: `a_burst_that_a_slow_partition_cannot_finish_is_turned_away_from_the_start` and `so_are_an_operators`.

@@ -77,3 +77,10 @@ fn a_change_of_leader_turns_nothing_away_and_an_outage_only_while_it_lasts() {
     assert_eq!(with_gap(3_900), 0);
     assert!((12_000..13_200).contains(&with_gap(30_000)));
 }
+
+/// A known limit: until a write has waited long, a slow partition looks like one that is changing its leader.
+#[test]
+#[should_panic = "the first writes wait for over 30 s"]
+fn a_burst_that_a_slow_partition_cannot_finish_is_turned_away_from_the_start() {
+    assert!(serve(60, |_| 2).1 < 30_000, "the first writes wait for over 30 s");
+}

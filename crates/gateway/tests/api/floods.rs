@@ -46,3 +46,20 @@ fn writes_are_turned_away_while_a_backlog_has_waited_long() {
     eventually("a burst is admitted", || burst(&cluster, "early", 10_000).matches("committed").count() == 300);
     assert_eq!(at(&cluster.send(&read_rooms(SHARED)), "/booked"), json!(Vec::from_iter(0..300)));
 }
+
+/// A known limit: an operator's gate never narrows.
+#[test]
+#[should_panic = "an operator's write joins the backlog"]
+fn so_are_an_operators() {
+    let mut cluster = Cluster::start();
+    let stock = |number: u32, wait_ms: u64| {
+        json!({"op": "stock", "key": format!("k{number}"), "ledger": "hotel", "pool": format!("p{number}"), "units": "0-9",
+            "partition": "hotel", "wait_ms": wait_ms})
+    };
+    ["s0", "s1"].iter().for_each(|name| cluster.stop(name));
+    let burst = String::from_iter((1..=1_000).map(|number| format!("{}\n", stock(number, 4_500))));
+    assert!(cluster.call("gateway", HOTEL, "/v1/stream", Some(&burst)).body().contains("pending"));
+    let late = cluster.post("gateway", HOTEL, &stock(0, 100));
+    assert_ne!(at(&late, "/status"), "pending", "an operator's write joins the backlog");
+    assert_eq!(at(&late, "/error/code"), "overloaded");
+}
