@@ -2,10 +2,10 @@
 //!
 //! New keys and identities cost nothing, so every limit here is for a whole party: an account, or a ledger's operator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chimera_types::{Application, Hash, Identity, Network, Party, Signature};
+use chimera_types::{Application, Hash, Identity, LedgerId, Network, Party, Signature};
 
 use crate::context::Context;
 use crate::durations::{DORMANT_PROBE_INTERVAL, FOLLOWER_LEASE, READER_LEASE};
@@ -27,6 +27,8 @@ pub(crate) struct Followers {
     /// The keys that have vouched for each on its present connection, and whose the first was.
     sponsors: BTreeMap<Identity, (Vec<Identity>, Party)>,
     subscriptions: BTreeMap<Identity, Subscription>,
+    /// The ledgers of which each has shown a rival handover on its present connection, where that stopped no bundles.
+    disputes: BTreeMap<Identity, BTreeSet<LedgerId>>,
 }
 
 /// What a party signs to let a process follow.
@@ -86,8 +88,17 @@ impl Followers {
         Some(quietest)
     }
 
+    pub fn note_dispute(&mut self, peer: Identity, ledger: LedgerId) {
+        self.disputes.entry(peer).or_default().insert(ledger);
+    }
+
+    pub fn disputes_of(&self, peer: &Identity) -> Option<&BTreeSet<LedgerId>> {
+        self.disputes.get(peer)
+    }
+
     /// It must show its credentials again.
     pub fn dismiss(&mut self, peer: &Identity) {
+        self.disputes.remove(peer);
         if self.sponsors.remove(peer).is_some() {
             self.unsubscribe(peer);
         }

@@ -34,10 +34,27 @@ impl<D: Disk> Egress<'_, D> {
         outputs.extend(self.executed_for_followers());
         self.extracts.long.expire(cx.now.monotonic);
         // Last of all, since a follower's offer of a snapshot is made only here.
-        for output in &mut outputs {
-            if let Output::Send { message, .. } = output {
-                cx.members.enclose_disputed_sets(message);
+        self.enclose_disputed_sets(outputs)
+    }
+
+    /// Adds the sets that are disputed here, and for each follower those that it alone disputes.
+    fn enclose_disputed_sets(&self, plain: Vec<Output>) -> Vec<Output> {
+        let mut outputs = Vec::with_capacity(plain.len());
+        for mut output in plain {
+            if let Output::Send { to, message, durable } = &mut output {
+                self.cx.members.enclose_disputed_sets(message);
+                to.retain(|peer| {
+                    let Some(ledgers) = self.followers.disputes_of(peer) else { return true };
+                    let mut message = message.clone();
+                    message.for_each_quorum(|quorum| self.cx.sets().enclose(quorum, |id| ledgers.contains(&id.ledger)));
+                    outputs.push(Output::Send { to: vec![*peer], message, durable: *durable });
+                    false
+                });
+                if to.is_empty() {
+                    continue;
+                }
             }
+            outputs.push(output);
         }
         outputs
     }

@@ -82,6 +82,7 @@ impl<D: Disk> Views<'_, D> {
     ///
     /// That stops the bundles, for the sake of validators who have taken the rival. Once every ledger has built on this
     /// replica's handover, the present ones can speak for themselves, and anybody else may just have retired keys.
+    /// A follower is then only sent the sets that it needs to read joint quorums.
     fn expose(&mut self, from: Identity, rival: &Arc<Handover>) {
         let own = self.cx.sets().handover(rival.set.id);
         let is_built_on = own.is_some_and(|own| own.header.draft.height < self.chain.committed());
@@ -92,6 +93,8 @@ impl<D: Disk> Views<'_, D> {
             let everyone = self.cx.members.everyone().members().chain(self.followers.subscribers(false));
             gossiping!(self).send_status(everyone.collect::<Vec<_>>(), true);
             self.outbox.emit(Output::Changed);
+        } else if self.followers.knows(self.cx, self.app, &from) {
+            self.followers.note_dispute(from, rival.set.id.ledger);
         }
     }
 }

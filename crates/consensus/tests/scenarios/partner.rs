@@ -160,29 +160,55 @@ fn a_partner_cannot_keep_a_ledgers_last_validators_from_handing_over_by_naming_t
 
 #[test]
 fn a_new_gateway_follows_a_ledger_whose_partner_has_handed_over_and_gone() {
-    new_gateway_follows(false);
+    assert_gateway_follows(&mut with_new_gateway(false, 4..8));
 }
 
-/// A known issue. Validators take no gateway's word for a rival, and so enclose no set that would make their snapshot readable.
 #[test]
-#[should_panic(expected = "the gateway is stranded")]
 fn so_does_one_that_the_partner_has_shown_a_rival_set_first() {
-    new_gateway_follows(true);
+    assert_gateway_follows(&mut with_new_gateway(true, 4..8));
 }
 
-fn new_gateway_follows(is_misled: bool) {
+#[test]
+fn such_a_gateway_follows_joint_blocks_too_but_takes_none_as_committed_and_stops_no_bundles() {
+    let mut cluster = with_new_gateway(true, 0..0);
+    assert_gateway_follows(&mut cluster);
+    cluster.submit(Command::NextSet(set(A, 1, [0, 1, 2, 8])));
+    assert_gateway_follows(&mut cluster);
+    assert_eq!(cluster.replica(GATEWAY).sets().latest(A).id.epoch, 1);
+    cluster.kill(GATEWAY);
+    cluster.start(GATEWAY);
+    assert_gateway_follows(&mut cluster);
+
+    let own = cluster.submit(Command::Own(A, 0));
+    cluster.run(1_000);
+    let height = cluster.replica(GATEWAY).decided(A).0;
+    assert_eq!(cluster.replica(0).status().committed, height);
+    assert!(!cluster.proven(&own).unwrap().full && cluster.replica(GATEWAY).decided(B).0 < height);
+}
+
+/// B has handed over, and there is a later snapshot. Then these validators go, and a gateway starts on an empty disk.
+fn with_new_gateway(is_misled: bool, gone: std::ops::Range<usize>) -> Cluster {
     let mut cluster = disjoint();
     let rival = dead_end(cluster.replica(GATEWAY).sets(), 1, &set(B, 1, [5, 6]));
     cluster.submit(Command::NextSet(set(B, 1, 4..7)));
     cluster.load(9_000, |_, _| {});
-    (4..8).chain([GATEWAY]).for_each(|index| cluster.kill(index));
+    gone.chain([GATEWAY]).for_each(|index| cluster.kill(index));
     cluster.disks[GATEWAY] = MemoryDisk::default();
     cluster.start(GATEWAY);
     let (shown, now) = (Vec::from_iter(is_misled.then_some(rival)), cluster.clock());
     cluster.replica(GATEWAY).receive(secret(4).identity(), Message::Handovers(shown), now);
-    cluster.replica(0).submit(Command::Own(A, 0).entry()).unwrap();
+    cluster
+}
+
+#[track_caller]
+fn assert_gateway_follows(cluster: &mut Cluster) {
+    let number = cluster.now.as_secs();
+    cluster.replica(0).submit(Command::Own(A, number).entry()).unwrap();
     cluster.run(30_000);
     assert_eq!(cluster.replica(GATEWAY).decided(A), cluster.replica(0).decided(A), "the gateway is stranded");
+    let own = cluster.submit(Command::Own(A, number + 1));
+    cluster.run(3_000);
+    assert!(cluster.proven(&own).is_some());
 }
 
 #[test]
