@@ -15,6 +15,6 @@
 Making every so many terms impossible to pass over was weighed too. It would put a remote leader in charge now and then in every healthy network. So faulty validators that are better placed than all correct ones still lead most of the time.
 All that is left to them is the order within a block, a delay until the complaint, and blocks full of replays, which bring snapshots as often as a full load does.
 
-**Cost.** A few probes after such a handoff. Within those twelve terms, a successor that is down or lags costs one failed term, after which it is passed over for a while. A leader of 0.2.0 that needs a snapshot, and is slow to write it, may be replaced.
+**Cost.** A few probes after such a handoff. Within those twelve terms, a successor that lags costs one failed term, after which it is passed over for a while. So did [one that was down](bug-handoff-to-dead-successor.md). A leader of 0.2.0 that needs a snapshot, and is slow to write it, may be replaced.
 
 **Tests.** `leaders_cannot_keep_passing_over_validators_that_are_up` in `consensus/src/pacemaker/tests.rs`, `so_is_one_that_keeps_asking_for_needless_snapshots` in the scenarios, and the simulator's schemers.

@@ -34,8 +34,9 @@ impl Pacemaker {
         let gone = detector.is_suspected(cx, &leader);
         let exit = Exit::first_from(pace.view);
         let since = detector.overdue_at(cx, &leader).filter(|_| detector.is_silent(cx, &leader));
-        let live = || exit.first_live(cx, detector, ledger, pace.view, since).unwrap_or_else(|steps| steps);
-        pace.handoff.or(gone.then(live)).map(|steps| exit.leader(cx, ledger, pace.view, steps))
+        let live = || exit.first_live(cx, detector, ledger, pace.view, since);
+        let (Ok(steps) | Err(steps)) = self.live_handoff(cx, detector, ledger).or(gone.then(live))?;
+        Some(exit.leader(cx, ledger, pace.view, steps))
     }
 
     pub fn may_lead_soon(&self, cx: &Context, ledger: LedgerId) -> bool {
@@ -268,13 +269,14 @@ impl Pacemaker {
         (exit, exits): (Exit, &[Exit]),
         failure: Option<TimeoutReason>,
     ) {
+        let handoff = self.live_handoff(cx, detector, address.ledger).filter(|_| failure.is_none());
         let (&Address { ledger, view, .. }, pace) = (address, self.pace(address.ledger));
         // A broken connection shows that one process has ended, and its successor is most likely there.
         let since = pace.doubted_at.filter(|_| failure != Some(TimeoutReason::LeaderDown));
-        let steps = match exit.first_live(cx, detector, ledger, view, since) {
+        let steps = match handoff.unwrap_or_else(|| exit.first_live(cx, detector, ledger, view, since)) {
             // Partners that were dark would only vote for the next term.
             _ if exit == Exit::Term && (view.1 > 0 || exits.contains(&Exit::Round)) => 1,
-            Ok(steps) => pace.handoff.filter(|_| failure.is_none()).unwrap_or(steps),
+            Ok(steps) => steps,
             Err(steps) => {
                 if detector.overdue_at(cx, &exit.leader(cx, ledger, view, steps)).is_none() {
                     address.probe(cx, outbox, detector, exit, steps..=SKIPS_MAX.min(steps + PROBED_TOGETHER - 1));

@@ -25,7 +25,7 @@ use self::tenure::{Evictions, Service, Slights};
 use self::timeouts::{SKIPS_MAX, Signed, Timeouts};
 use self::verdict_watch::VerdictWatch;
 use crate::context::Context;
-use crate::durations::{BACKOFF_DECAY, TENURE, TENURE_MIN, progress_deadline};
+use crate::durations::{BACKOFF_DECAY, MARGIN_MIN, SUSPICION_LIFETIME, TENURE, TENURE_MIN, progress_deadline};
 use crate::peers::FailureDetector;
 
 /// A term and a round.
@@ -121,6 +121,8 @@ struct Pace {
     service: Service,
     /// The steps to the term that the leader hands off to.
     handoff: Option<u32>,
+    /// Those are fewer than it has named, so the successor must have been heard since this time.
+    substitute_since: Option<Duration>,
     /// When this validator first saw that the leader was late.
     noticed_at: Option<Duration>,
     /// Since when the leader has been in doubt, and since when the view has failed.
@@ -223,7 +225,7 @@ impl Pacemaker {
     /// Whether the view's first block, or a promised one, is outstanding, or this validator wants another view.
     pub fn is_waiting(&self, ledger: LedgerId) -> bool {
         let pace = &self.paces[&ledger];
-        pace.owes_block || pace.promised_at.or(pace.busy_since).or(pace.doubted_at).is_some()
+        pace.owes_block || pace.promised_at.or(pace.busy_since).or(pace.doubted_at).or(pace.substitute_since).is_some()
     }
 
     /// Whether a ballot is later than the one that any of its ledgers is in.
@@ -337,7 +339,7 @@ impl Pacemaker {
         {
             *pace = Pace { view, certificate: vec![decision.clone()], entered_at: cx.now.monotonic, ..Pace::default() };
         }
-        (pace.promised_at, pace.handoff) = (Some(cx.now.monotonic), None);
+        (pace.promised_at, pace.handoff, pace.substitute_since) = (Some(cx.now.monotonic), None, None);
     }
 
     pub fn on_proposal(&mut self, cx: &Context, ledger: LedgerId, more: bool) {
@@ -347,11 +349,20 @@ impl Pacemaker {
     /// The leader may pass over its successors only after a good tenure, or faulty ones could keep correct ones out.
     pub fn on_heartbeat(&mut self, cx: &Context, ledger: LedgerId, handoff: Option<u32>) {
         let pace = &self.paces[&ledger];
+        // Finding a substitute silent can take longer than the leader waits, and would have to begin again at each try.
+        let is_checking = pace.substitute_since.is_some_and(|since| cx.now.monotonic < since + SUSPICION_LIFETIME);
+        if handoff.is_none() && is_checking && !pace.for_term.is_cast() {
+            return;
+        }
         let is_good = pace.fruitful_at.is_some() && pace.service.is_blameless();
         let has_served = is_good && cx.now.monotonic >= pace.entered_at + TENURE_MIN * 9 / 10;
         let allowed =
             |steps: u32| if has_served { self.fair_handoff(cx, ledger, steps.clamp(1, SKIPS_MAX)) } else { 1 };
-        self.pace(ledger).handoff = handoff.filter(|_| pace.view.1 == 0).map(allowed);
+        let steps = handoff.filter(|_| pace.view.1 == 0).map(allowed);
+        // No leader can have found a validator silent that was heard within the least margin.
+        let (pace, lately) = (self.pace(ledger), cx.now.monotonic.saturating_sub(MARGIN_MIN));
+        pace.substitute_since = pace.substitute_since.or(Some(lately)).filter(|_| steps.is_some() && steps != handoff);
+        pace.handoff = steps;
     }
 
     /// A ledger has decided a block that asks for a snapshot, although this replica's log is short.

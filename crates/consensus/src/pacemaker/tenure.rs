@@ -140,6 +140,22 @@ impl Pacemaker {
         self.passed_over(cx, ledger, steps).find(|_| is_too_soon).map_or(steps, |(steps, _)| steps)
     }
 
+    /// The steps of the handoff under way, carried past successors that are gone. `Err` has the steps to one of whom it
+    /// is too soon to tell. Only the leader's own choice is taken to be up without a sign of life.
+    pub(super) fn live_handoff(
+        &self,
+        cx: &Context,
+        detector: &FailureDetector,
+        ledger: LedgerId,
+    ) -> Option<Result<u32, u32>> {
+        let pace = &self.paces[&ledger];
+        let (least, leader) = (pace.handoff?, |steps| Exit::Term.leader(cx, ledger, pace.view, steps));
+        let will_do = |&steps: &u32| leader(steps) != leader(0) && !detector.is_suspected(cx, &leader(steps));
+        let Some(steps) = (least..=SKIPS_MAX).find(will_do) else { return Some(Ok(least)) };
+        let is_up = leader(steps) == cx.me || detector.heard_at(&leader(steps)) >= pace.substitute_since;
+        Some(if is_up { Ok(steps) } else { Err(steps) })
+    }
+
     /// The steps to the term that a joint leader should hand off to now, if any: that of the best placed successor who
     /// `is_fit`. A busy leader gives way after its tenure, so that nobody decides every rush.
     pub fn handoff(
@@ -163,12 +179,14 @@ impl Pacemaker {
         }
         let rank = |member: &Identity| rank_of(cx, member);
         let reach = if age >= TENURE_MIN { SKIPS_MAX } else { 1 };
-        let successors = (1..=reach).map(|steps| (steps, Exit::Term.leader(cx, ledger, pace.view, steps)));
-        let fit = successors.filter(|(_, next)| *next != cx.me && is_fit(next) && !self.evictions.bans(next, now));
+        let successors = (1..=SKIPS_MAX).map(|steps| (steps, Exit::Term.leader(cx, ledger, pace.view, steps)));
+        let mut fit = successors.filter(|(_, next)| *next != cx.me && is_fit(next));
+        let eligible = fit.clone().filter(|(steps, next)| *steps <= reach && !self.evictions.bans(next, now));
         let will_do = |&(next, _): &(Option<usize>, u32)| {
             next < rank(&cx.me) || (age >= tenure && (fitness == Fitness::Unable || next == rank(&cx.me)))
         };
-        let best = fit.map(|(steps, next)| (rank(&next), steps)).min().filter(will_do);
-        best.map(|(_, steps)| steps).or((fitness == Fitness::Unable).then_some(1))
+        let best = eligible.map(|(steps, next)| (rank(&next), steps)).min().filter(will_do);
+        let last_resort = (fitness == Fitness::Unable).then(|| fit.next().map_or(1, |(steps, _)| steps));
+        best.map(|(_, steps)| steps).or(last_resort)
     }
 }

@@ -314,6 +314,23 @@ fn leaders_cannot_keep_passing_over_validators_that_are_up() {
 }
 
 #[test]
+fn a_handoff_that_is_cut_short_for_fairness_stops_only_at_a_validator_that_is_up() {
+    for is_up in [true, false] {
+        let mut bench = Bench::new();
+        bench.pacemaker.slights.note(vec![bench.cx.me], 0);
+        bench.run(TENURE_MIN.as_millis() as u64);
+        bench.silent.extend((!is_up).then_some(bench.leader(1)));
+        let will_do = |next| next != bench.leader(0) && !bench.silent.contains(&next);
+        let steps = (1..SKIPS_MAX).find(|&steps| will_do(bench.leader(steps))).unwrap();
+        bench.pacemaker.on_heartbeat(&bench.cx, A, Some(SKIPS_MAX));
+        bench.run(10);
+        // The leader carries on meanwhile.
+        bench.pacemaker.on_heartbeat(&bench.cx, A, None);
+        assert_eq!(bench.run(700).last(), Some(&(steps, 0)));
+    }
+}
+
+#[test]
 fn a_verdict_is_given_up_only_once_it_has_failed_under_leaders_with_a_third_of_the_weight() {
     let mut bench = Bench::new();
     bench.situation.unrecorded_verdict = Some(5..9);

@@ -40,7 +40,7 @@ impl Proposer {
             traffic.detector.probe(cx, traffic.outbox, lead.planner.survey(cx.now.monotonic));
         }
         let route = self.plan_route(traffic, &ballot, tip.unwrap_or(0), more);
-        let handoff = self.handoff(cx, traffic.detector, traffic.pacemaker, &ballot);
+        let handoff = self.handoff(cx, traffic.outbox, traffic.detector, traffic.pacemaker, &ballot);
         ballot.ledgers().for_each(|ledger| traffic.pacemaker.on_heartbeat(cx, ledger, handoff));
         traffic.detector.on_pace_kept(cx, &ballot, self.idle && self.is_quiet());
         let (margin_ms, quorums) = (margin.as_millis().try_into().unwrap_or(u16::MAX), Vec::new());

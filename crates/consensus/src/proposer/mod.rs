@@ -28,6 +28,7 @@ use crate::durations::{
     BUSY_FOR, CROWDED_BY, DORMANT_AFTER, DORMANT_HEARTBEAT, HEARTBEAT, IDLE_HEARTBEAT, MARGIN_MAX, SETTLE_INTERVAL,
     STANDBY_HEARTBEAT, TAIL_DELAY, TENURE_MIN,
 };
+use crate::outbox::Outbox;
 use crate::overlay::{Outlook, Overlay, Planner, has_tree};
 use crate::pacemaker::{Fitness, Pacemaker};
 use crate::peers::FailureDetector;
@@ -72,6 +73,8 @@ pub(crate) struct Lead {
     settled_early_at: Duration,
     /// The steps to the term that it has named for its handoff, and when.
     handoff: Option<(u32, Duration)>,
+    /// When it last probed the successor that it would name, if that has yet to answer.
+    sounded_at: Option<Duration>,
     /// When the standbys last got a heartbeat, and whom it let rest.
     standbys_beat_at: Duration,
     told_to_stand_by: Signers,
@@ -308,6 +311,7 @@ impl Proposer {
                     settled_at: now,
                     settled_early_at: Duration::ZERO,
                     handoff: None,
+                    sounded_at: None,
                     standbys_beat_at: Duration::ZERO,
                     told_to_stand_by: Signers::default(),
                     planner,
@@ -374,6 +378,7 @@ impl Proposer {
 
     pub fn heartbeat_due(&self, cx: &Context, decided: impl Fn(&Ballot) -> Height) -> Option<Duration> {
         let interval = || match self.idle && self.is_idle(cx, decided) {
+            true if self.leaving && self.leads.values().any(|lead| lead.sounded_at.is_some()) => HEARTBEAT,
             true if self.dormant && !self.inquired => DORMANT_HEARTBEAT,
             true => IDLE_HEARTBEAT,
             false => HEARTBEAT,
@@ -414,11 +419,13 @@ impl Proposer {
         self.beat_at_once();
     }
 
-    /// The steps to the term that a led ballot is handed off to, if it is.
+    /// The steps to the term that a led ballot is handed off to, if it is. A successor that has had no reason to speak
+    /// may be long gone, so it is probed first.
     pub fn handoff(
         &mut self,
         cx: &Context,
-        detector: &FailureDetector,
+        outbox: &mut Outbox,
+        detector: &mut FailureDetector,
         pacemaker: &Pacemaker,
         ballot: &Ballot,
     ) -> Option<u32> {
@@ -436,7 +443,16 @@ impl Proposer {
         let pause = if fitness == Fitness::Unable { 2 * detector.patience(cx) } else { TENURE_MIN };
         if lead.handoff.is_none_or(|(_, at)| now >= at + pause) {
             let steps = pacemaker.handoff(cx, ballot.sets[0].ledger, fitness, |next| lead.planner.is_fit(next));
-            lead.handoff = steps.map(|steps| (steps, now)).or(lead.handoff);
+            let since = lead.sounded_at.take().unwrap_or(now).saturating_sub(detector.margin(cx));
+            let next = steps.map(|steps| cx.members.placement(ballot).leader(ballot.term.saturating_add(steps), 0));
+            if let Some(quiet) = next.filter(|next| !deaf && *next != cx.me && lead.planner.is_fit(next))
+                && detector.heard_at(&quiet) < Some(since)
+            {
+                detector.probe(cx, outbox, [quiet]);
+                lead.sounded_at = Some(now);
+            } else {
+                lead.handoff = steps.map(|steps| (steps, now)).or(lead.handoff);
+            }
         }
         lead.handing_off(cx, detector)
     }

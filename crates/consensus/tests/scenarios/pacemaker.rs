@@ -71,6 +71,43 @@ fn a_leader_that_steps_down_is_replaced_with_no_timeout() {
 }
 
 #[test]
+fn a_handoff_passes_over_a_successor_that_has_crashed_or_hangs() {
+    let after = |tenure_ms| {
+        let mut cluster = Cluster::base_chain(0..7);
+        cluster.load(100, |_, _| {});
+        cluster.run(tenure_ms);
+        cluster
+    };
+    let hand_off = |cluster: &mut Cluster| {
+        let leader = cluster.leader();
+        cluster.replica(leader).step_down();
+        for _ in 0..1_000 {
+            cluster.run(1);
+            if cluster.leader() != leader {
+                return cluster.leader();
+            }
+        }
+        panic!("the leader has stayed: {:?}", cluster.notes);
+    };
+    // The leader is too new to choose its successor, may choose, or is dormant.
+    for tenure_ms in [0, 12_000, 50_000] {
+        let successor = hand_off(&mut after(tenure_ms));
+        for hangs in [false, true] {
+            let mut cluster = after(tenure_ms);
+            match hangs {
+                true => cluster.cut.extend([successor]),
+                false => cluster.kill(successor),
+            }
+            cluster.run(200);
+            assert_ne!(hand_off(&mut cluster), successor, "after {tenure_ms} ms, hanging: {hangs}");
+            assert!(cluster.commits_within(300));
+            let is_handoff = |(_, note): &(usize, Note)| *note == Note::TimedOut(TimeoutReason::Handoff);
+            assert!(cluster.notes.iter().filter(|(index, _)| *index != successor).all(is_handoff));
+        }
+    }
+}
+
+#[test]
 fn leaders_take_turns_under_load_and_an_idle_one_stays() {
     let mut cluster = Cluster::base_chain(0..4);
     cluster.run(70_000);
