@@ -6,7 +6,7 @@
 
 **Cause.** A verdict is given up once it has failed under leaders with a third of the weight, since a faulty partner must then be hiding it. Leaders that had crashed while it was open counted too.
 
-**Fix.** A leader whose connection has broken doesn't count. One that only falls silent still does, since a starved one looks the same, and rounds would then keep failing beside a faulty partner.
+**Fix.** A leader whose connection has broken doesn't count. One that only falls silent [still did](bug-hung-leaders-give-verdict-up.md).
 
 **Cost.** None was found.
 

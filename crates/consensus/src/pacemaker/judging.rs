@@ -344,6 +344,6 @@ impl Pacemaker {
 }
 
 /// When a leader's heartbeat is late enough to ask after its successors.
-fn late_at(cx: &Context, detector: &FailureDetector, leader: &Identity) -> Option<Duration> {
+pub(super) fn late_at(cx: &Context, detector: &FailureDetector, leader: &Identity) -> Option<Duration> {
     Some(detector.overdue_at(cx, leader)? + detector.margin(cx) / 5)
 }

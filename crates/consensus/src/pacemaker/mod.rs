@@ -20,6 +20,7 @@ use std::time::Duration;
 use chimera_types::{Ballot, Block, Height, Identity, LedgerId, Quorum};
 
 use self::certificates::{TermQuorums, is_credible};
+use self::judging::late_at;
 pub(crate) use self::tenure::Fitness;
 use self::tenure::{Evictions, Service, Slights};
 use self::timeouts::{SKIPS_MAX, Signed, Timeouts};
@@ -311,8 +312,9 @@ impl Pacemaker {
                 .note(self.passed_over(cx, ledger, view.0 - old.view.0).map(|(_, leader)| leader).collect(), view.0);
         }
         let certificate = certificate.to_vec();
-        // A leader that has crashed shows nothing about the verdict.
-        let failed = (is_solo && !detector.is_down(cx, &leader)).then_some(leader);
+        // A leader that has crashed or hangs shows nothing about the verdict. Others may have found it silent sooner.
+        let is_gone = detector.is_down(cx, &leader) || late_at(cx, detector, &leader).is_some_and(|at| now >= at);
+        let failed = (is_solo && !is_gone).then_some(leader);
         let verdict = std::mem::take(&mut self.pace(ledger).verdict).for_next_view(failed);
         *self.pace(ledger) = Pace {
             view,

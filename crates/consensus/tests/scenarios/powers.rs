@@ -1,5 +1,7 @@
 //! Faulty leaders whose blocks are all valid. The tests lead in their place, and their own replicas only beat and count votes.
 
+use std::collections::BTreeSet;
+
 use chimera_consensus::{Message, Note, TimeoutReason, WINDOW};
 use chimera_types::*;
 
@@ -81,6 +83,31 @@ fn a_leader_that_fails_its_verdicts_does_not_keep_the_next_from_recording_one() 
     propose(&mut cluster, &tip, &[], doomed);
     let fork = propose(&mut cluster, &tip, &[], |draft| draft.time_ms = false_ms);
     propose(&mut cluster, &fork, &[], doomed);
+    cluster.run(10_000);
+    assert_eq!(cluster.tip(A).draft.settled, committed, "{:?}", cluster.notes);
+}
+
+#[test]
+fn nor_do_leaders_that_hang_one_after_another() {
+    let (mut cluster, committed) = solo_with_a_verdict_owed();
+    // Each hangs after its first block, before the one with the verdict is out.
+    cluster.losing = Some(|_, message| match message {
+        Message::Proposal(proposal) => proposal.block.header.draft.settled > 30,
+        _ => false,
+    });
+    let mut hung = BTreeSet::new();
+    while hung.len() < 3 {
+        cluster.run(100);
+        let (leader, round) = (cluster.leader(), ballot(&mut cluster).round);
+        hung.insert(leader);
+        cluster.severed.extend((0..=GATEWAY).map(|peer| (leader, peer)));
+        while ballot(&mut cluster).round == round {
+            cluster.run(1);
+        }
+        cluster.severed.clear();
+        cluster.losing = cluster.losing.filter(|_| hung.len() < 3);
+        cluster.run(300);
+    }
     cluster.run(10_000);
     assert_eq!(cluster.tip(A).draft.settled, committed, "{:?}", cluster.notes);
 }
