@@ -211,6 +211,55 @@ fn assert_gateway_follows(cluster: &mut Cluster) {
     assert!(cluster.proven(&own).is_some());
 }
 
+/// A known issue. The others can't tell it from the victim of a Byzantine partner, whom their own ledger may need.
+#[test]
+#[should_panic(expected = "the bundles have stopped")]
+fn bundles_go_on_beside_a_validator_of_both_ledgers_with_a_dropped_handover() {
+    let mut cluster = after_a_dropped_handover();
+    cluster.start(3);
+    cluster.run(10_000);
+    let goes_on = cluster.commits_within(20_000);
+    cluster.kill(3);
+    cluster.disks[3] = MemoryDisk::default();
+    cluster.start(3);
+    assert!(cluster.commits_within(20_000));
+    assert!(goes_on, "the bundles have stopped");
+}
+
+/// A known issue. Both handovers have real signatures, and a replica keeps to the first that it sees.
+#[test]
+#[should_panic(expected = "the gateway is misled")]
+fn an_empty_gateway_that_meets_such_a_validator_first_still_takes_the_true_set() {
+    let mut cluster = after_a_dropped_handover();
+    cluster.kill(GATEWAY);
+    cluster.disks[GATEWAY] = MemoryDisk::default();
+    cluster.cut.extend([3, GATEWAY]);
+    [3, GATEWAY].into_iter().for_each(|index| cluster.start(index));
+    cluster.run(20_000);
+    cluster.kill(3);
+    cluster.run(100);
+    cluster.cut.clear();
+    cluster.run(20_000);
+    let [own, others] = [GATEWAY, 0].map(|index| cluster.replica(index).sets().latest(B).clone());
+    assert_eq!(own.id, others.id);
+    assert!(own == others, "the gateway is misled");
+}
+
+/// Validator 3 is in both ledgers, and is down. Its disk has a handover of B in whose place the others have made another.
+fn after_a_dropped_handover() -> Cluster {
+    let mut cluster = Cluster::new(0..4, 3..8);
+    let (dropped, now) = (dead_end(cluster.replica(3).sets(), 2, &set(B, 1, 3..7)), cluster.clock());
+    cluster.cut.insert(3);
+    cluster.replica(3).receive(secret(4).identity(), Message::Handovers(vec![dropped]), now);
+    cluster.run(100);
+    cluster.kill(3);
+    cluster.run(100);
+    cluster.cut.clear();
+    cluster.submit(Command::NextSet(set(B, 1, 3..8)));
+    cluster.load(300, |_, _| {});
+    cluster
+}
+
 #[test]
 fn a_validator_trusts_its_log_for_no_ledger_whose_handover_its_chain_does_not_lead_to() {
     let mut cluster = disjoint();

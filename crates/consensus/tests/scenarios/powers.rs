@@ -176,3 +176,38 @@ fn a_hold_ends_on_time_on_a_chain_whose_time_is_ahead() {
     cluster.run(20_000);
     assert!(cluster.tip(A).draft.time_ms >= due_ms, "the hold lives on");
 }
+
+/// A known issue. Until the gateway complains, such a leader looks like a slow link.
+#[test]
+#[should_panic(expected = "the leader has delayed the batch")]
+fn a_leader_cannot_delay_a_batch() {
+    let mut cluster = disjoint();
+    assert!(cluster.commits_within(500));
+    cluster.losing = Some(|from, message| from == GATEWAY && matches!(message, Message::Submit(_)));
+    let bundle = cluster.submit(Command::Bundle(0));
+    let [soon, later] = [500, 2_500].map(|ms| {
+        cluster.run(ms);
+        cluster.proven(&bundle).is_some()
+    });
+    assert!(later);
+    assert!(soon, "the leader has delayed the batch");
+}
+
+/// A known issue. Within the clocks' tolerance, such a leader looks like a correct one whose clock is slow.
+#[test]
+#[should_panic(expected = "the leader has delayed the lapse")]
+fn nor_the_lapse_of_a_hold() {
+    let lapses_within = |ms, error_ms| {
+        let mut cluster = disjoint();
+        cluster.cut.extend(4..8);
+        cluster.submit(Command::Own(A, 0));
+        cluster.run(5_000);
+        let (leader, due_ms) = (cluster.leader(), cluster.clock().wall_ms);
+        cluster.clock_errors_ms.insert(leader, error_ms);
+        (0..4).for_each(|index| cluster.replica(index).app_mut().due_ms = Some(due_ms));
+        cluster.run(ms);
+        cluster.tip(A).draft.time_ms >= due_ms
+    };
+    assert!(lapses_within(2_000, 0) && lapses_within(CLOCK_TOLERANCE_MS + 2_000, -60_000));
+    assert!(lapses_within(2_000, -60_000), "the leader has delayed the lapse");
+}
