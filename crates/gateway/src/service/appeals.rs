@@ -1,6 +1,6 @@
 //! Asks the partition's validators whether an account is admitted, and answers such questions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Weak;
 
 use bytes::Bytes;
@@ -12,13 +12,15 @@ use crate::view::Context;
 
 /// The requests that come within this time share their questions, and an open one is asked again after it.
 const ASK_INTERVAL_MS: u64 = 250;
-/// The oldest so many are asked each time.
+/// So many are under way at once. Each that is settled makes room for another.
 const QUESTIONS_MAX: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Appellant {
-    /// Oldest first.
-    open: Vec<Question>,
+    /// In the order in which they are asked: new ones first, and of those the one that writes wait for.
+    open: VecDeque<Question>,
+    /// How many of those have been asked in this interval.
+    under_way: usize,
     asked: u64,
     due_ms: u64,
     has_more: bool,
@@ -65,10 +67,12 @@ impl Appellant {
                 false
             }
             Some(RollCall::Ruling(number, findings)) if context.replica.is_validator(&from) => {
-                let Some(question) = self.open.iter_mut().find(|open| open.number == number) else { return false };
-                question.answers.insert(from, findings);
-                let Some(admits) = question.judge(context) else { return false };
-                std::mem::take(&mut question.ruling).upgrade().is_some_and(|ruling| ruling.set(admits).is_ok())
+                let Some(at) = self.open.iter().position(|open| open.number == number) else { return false };
+                self.open[at].answers.insert(from, findings);
+                let Some(admits) = self.open[at].judge(context) else { return false };
+                self.under_way -= usize::from(at < self.under_way);
+                let ruling = self.open.remove(at).and_then(|question| question.ruling.upgrade());
+                ruling.is_some_and(|ruling| ruling.set(admits).is_ok())
             }
             _ => false,
         }
@@ -80,21 +84,27 @@ impl Appellant {
 
     pub fn turn(&mut self, context: &mut Context) {
         self.has_more = context.shared.appeals.has_any(context.partition);
-        if self.deadline_ms().is_none_or(|due_ms| context.now_ms < due_ms) {
-            return;
+        if self.deadline_ms().is_some_and(|due_ms| due_ms <= context.now_ms) {
+            self.begin_interval(context);
         }
+        let end = self.open.len().min(QUESTIONS_MAX);
+        for question in self.open.range(std::mem::replace(&mut self.under_way, end)..end) {
+            let sets = context.ledgers().iter().map(|&ledger| context.replica.sets().latest(ledger));
+            let all = sets.flat_map(|set| &set.validators).map(|validator| validator.card.identity);
+            context.replica.send_roll_call(BTreeSet::from_iter(all), question.message.clone());
+        }
+    }
+
+    fn begin_interval(&mut self, context: &Context) {
         self.due_ms = context.now_ms + ASK_INTERVAL_MS;
-        for (claim, ruling) in context.shared.appeals.take(context.partition) {
+        // Those that only a dark ledger could settle mustn't keep the others waiting.
+        self.open.rotate_left(std::mem::take(&mut self.under_way));
+        for (claim, ruling) in context.shared.appeals.take(context.partition).into_iter().rev() {
             self.asked += 1;
             let number = context.shared.health.process.wrapping_add(self.asked);
-            self.open.extend(Question::new(number, claim, ruling, context));
+            Question::new(number, claim, ruling, context).into_iter().for_each(|new| self.open.push_front(new));
         }
         self.open.retain(|question| question.ruling.strong_count() > 0);
-        let sets = context.ledgers().iter().map(|&ledger| context.replica.sets().latest(ledger));
-        let all = BTreeSet::from_iter(sets.flat_map(|set| &set.validators).map(|validator| validator.card.identity));
-        for question in self.open.iter().take(QUESTIONS_MAX) {
-            context.replica.send_roll_call(all.iter().copied(), question.message.clone());
-        }
     }
 }
 

@@ -123,3 +123,22 @@ fn an_account_that_the_ledgers_have_admitted_with_different_keys_is_invalid() {
     let read = json!({"op": "read_account", "partition": SHARED, "ledger": "hotel", "account": "tours"});
     assert_eq!(settled(&cluster, "gateway", HOTEL, &read), "invalid");
 }
+
+#[test]
+fn many_reads_of_unknown_accounts_are_all_answered_and_hold_up_no_answer_to_the_gateways_own() {
+    let cluster = Cluster::start();
+    cluster.stock("0-9");
+    admit(&cluster, (RAIL, "rail"), "out", "market", &[]);
+    assert_eq!(settled(&cluster, "gateway", ACCOUNT, &bundle("out")), "unauthorized");
+    let read = |n| json!({"op": "read_account", "partition": SHARED, "ledger": "hotel", "account": format!("a{n}"), "wait_ms": 30_000});
+    let lines: String = (0..3_000).map(|n| format!("{}\n", read(n))).collect();
+    std::thread::scope(|scope| {
+        let flood = scope.spawn(|| cluster.call("gateway", HOTEL, "/v1/stream", Some(&lines)).into_body());
+        while !flood.is_finished() {
+            let outcome = cluster.send(&with(bundle("out"), json!({"wait_ms": 15_000})));
+            assert_eq!(at(&outcome, "/error/code"), "unauthorized");
+        }
+        let answers = flood.join().unwrap();
+        assert_eq!((answers.lines().count(), answers.matches("partition_unavailable").count()), (3_000, 0));
+    });
+}
