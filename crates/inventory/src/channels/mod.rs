@@ -40,6 +40,9 @@ const POLICY_HEADROOM: usize = 4;
 /// Pulls stop at this fraction, so that no account can congest a channel.
 const PULLED_FRACTION: usize = 16;
 
+/// As the number in [`Item::Rules`], this consents to nothing. Every release can decode it, as it couldn't a new item.
+pub const GREETING: u32 = 0;
+
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum Item {
     /// Units that were moved or stocked.

@@ -9,7 +9,7 @@ use chimera_types::{
     BLOCK_WORK_MAX, Hash, LedgerId, Network, PartitionId, Proof, Quorum, Rules, SetId, Sets, ValidatorSet,
 };
 
-use crate::channels::{Channel, ChannelHead, Commitment, Heads, Item, extend_chain};
+use crate::channels::{Channel, ChannelHead, Commitment, GREETING, Heads, Item, extend_chain};
 use crate::policy::quotas::News;
 use crate::state::side::Side;
 
@@ -173,6 +173,7 @@ impl Side {
                 twins += self.drop_twins(lot);
             }
             match item {
+                Item::Rules(GREETING) => self.on_greeting(source),
                 Item::Fence(fence) => self.on_fence(source, fence),
                 Item::EndOfNews(plan) => self.on_end_of_news(source, plan),
                 item if from_base || self.heeds(source, &item) => self.receive(item),

@@ -12,7 +12,7 @@ use chimera_ops::{Approval, Reason};
 use chimera_types::{Hash, PartitionId, Sets, ValidatorSet};
 
 use crate::channels::introduction::Introduction;
-use crate::channels::{Channel, Item};
+use crate::channels::{Channel, GREETING, Item};
 use crate::state::side::{Side, SideSummary};
 
 /// A side opens no more than this, so that a faulty ledger can't fill its partners' validators with channels.
@@ -121,9 +121,9 @@ impl Side {
         Ok(())
     }
 
-    /// Sends an item without effect, which the peer acknowledges like any other.
+    /// Sends an item that the peer acknowledges like any other, and that only ends a wish for quiet.
     pub fn greet(&mut self, peer: PartitionId) {
-        self.send(peer, &Item::Rules(0));
+        self.send(peer, &Item::Rules(GREETING));
     }
 
     pub fn meet(&mut self, introduction: Introduction) {

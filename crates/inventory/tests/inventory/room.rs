@@ -346,6 +346,22 @@ fn no_account_can_use_up_the_quota_with_recalls() {
     assert!(world.chain("hotel").app.sent_so_far(HOTEL, id).count > before, "the merge hasn't ended the quiet");
 }
 
+#[test]
+fn a_merge_ends_the_quiet_even_if_no_pool_has_a_cap_by_then() {
+    let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 10);
+    set_rules(&mut world, &["room"], json!({"max_per_account": 8}));
+    world.chains.iter_mut().for_each(|chain| chain.time_ms += 36_000_000);
+    (0..100).for_each(|_| recall_from_solo_partition(&mut world));
+    world.order(json!({"op": "set_rules", "key": "lift", "ledger": "hotel", "pools": ["room"], "rules": {}}));
+    carry_alone(&mut world);
+    (0..2).for_each(|_| _ = world.main().commit(vec![]));
+    set_rules(&mut world, &["room"], json!({"max_per_account": 7}));
+    let id = world.main().id;
+    let before = world.chain("hotel").app.sent_so_far(HOTEL, id).count;
+    recall_from_solo_partition(&mut world);
+    assert!(world.chain("hotel").app.sent_so_far(HOTEL, id).count > before);
+}
+
 /// A known issue: each count takes a solo block.
 #[test]
 #[should_panic(expected = "no recall reaches it")]
