@@ -12,9 +12,7 @@ A model went through the manual's limits on 2027-01-08. These are arguments, and
 | A block that only a gateway saw is lost. | An extract leaves out other parties' entries, so nobody can execute the block. |
 | No partition goes back beyond a change of validators that another has seen. | The second handover for that epoch is just what leaked keys of the old set would sign. A partner that accepted one would accept the other. |
 | Newcomers or leavers can't check the repairs amid a change. | They aren't sent the blocks of a set that lacks them. |
-| A read with a lost write's token gets `behind`. | It can't include that write, and an answer without it would break the promise on reads. |
 
-A token names only a height, so it passes once the recovered chain is as long. That is part of the first row.
 The planner's word on a partner's witnesses changes only the plan's text, since those keep no unit on sale.
 
 ## Chains on rules 2

@@ -195,7 +195,7 @@ impl Client {
         match outcome.status {
             // Nothing proves such an answer, so it keeps nothing that could be taken for a result.
             Status::Pending | Status::Error => {
-                let Outcome { key, partition, status, error, reason, passed_over, .. } = std::mem::take(outcome);
+                let Outcome { key, partition, status, error, reason, passed_over, token, .. } = std::mem::take(outcome);
                 *outcome = Outcome { key, partition, status, error, reason, passed_over, ..Outcome::default() };
                 if outcome.key.as_deref().is_some_and(|key| Some(key) != request.op.key()) {
                     return Err(VerifyError::Operation);
@@ -207,7 +207,14 @@ impl Client {
                         OpError::new(ErrorCode::PartitionUnavailable, "the gateway lacks an addition to the network");
                 }
                 let is_explained = (status == Status::Error) == outcome.error.is_some();
-                return if is_explained { Ok(()) } else { Err(VerifyError::Outcome("its status and error disagree")) };
+                if !is_explained {
+                    return Err(VerifyError::Outcome("its status and error disagree"));
+                }
+                let is_loss = outcome.error.as_ref().is_some_and(|error| error.code == ErrorCode::CursorPruned);
+                if let Some(token) = token.filter(|_| is_loss && request.op.is_read()) {
+                    read_tokens.note_loss(&token);
+                }
+                return Ok(());
             }
             Status::Ok if request.op.is_read() => outcome.certificate = None,
             _ => verifier.verify(outcome, Expected { account: account.as_deref(), ..request.into() })?,

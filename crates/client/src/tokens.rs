@@ -1,8 +1,9 @@
 //! Remembers how far a client has seen each chain, so that its local reads never go back.
 //!
-//! A place is *proven* if a certificate or the caller vouches for it, and is then kept for good. Any other is one
-//! gateway's claim, which may be false, and is dropped once no gateway reaches it.
+//! A place is *proven* if a certificate or the caller vouches for it, and is then kept until the caller has been told that a
+//! recovery has lost it. Any other is one gateway's claim, which may be false, and is dropped once no gateway reaches it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
@@ -12,6 +13,9 @@ use chimera_ops::{After, Consistency, Outcome, Place, Request, Token};
 use chimera_types::{Height, LedgerId, Network, PartitionId};
 
 use crate::lock;
+
+/// How many versions of one chain are remembered. Their places must fit one token, whatever a gateway claims.
+const VERSIONS_MAX: usize = 3;
 
 /// A height, and the token that named it.
 type Mark = Option<(Height, Token)>;
@@ -39,8 +43,9 @@ pub(crate) struct Attached {
     pub has_claims: bool,
 }
 
-/// By partition, and then by ledger. `None` is the chain of them all.
-type Chains = BTreeMap<(PartitionId, Option<LedgerId>), Chain>;
+/// A place without its height. Each recovery begins a new version of a chain, whose heights say nothing of the last one's.
+type Key = (PartitionId, Option<LedgerId>, Option<u8>);
+type Chains = BTreeMap<Key, Chain>;
 
 pub struct ReadTokens {
     /// The last is the newest.
@@ -74,8 +79,8 @@ impl ReadTokens {
         let places = Vec::from_iter(token.claimed_places(self.network()));
         for (nth, place) in places.iter().enumerate() {
             // A chain's second place is a claim that `latest` passed on.
-            let is_same_chain = |other: &Place| (other.partition, other.ledger) == (place.partition, place.ledger);
-            self.raise(*place, !places[..nth].iter().any(is_same_chain), &[*place]);
+            let is_same_chain = |other: &Place| key_of(other) == key_of(place);
+            self.raise(&mut lock(&self.seen), *place, !places[..nth].iter().any(is_same_chain), &[*place]);
         }
     }
 
@@ -85,40 +90,69 @@ impl ReadTokens {
     pub(crate) fn note_answer(&self, outcome: &Outcome) -> bool {
         let proven = || {
             let partition = self.network().partition_named(outcome.partition.as_ref()?)?;
-            Some(Place { partition, ledger: outcome.certificate.as_ref()?.scope(), height: outcome.height? })
+            Some(Place::new(partition, outcome.certificate.as_ref()?.scope(), outcome.height?))
         };
         let places = outcome.token.as_ref().map(|token| token.places(self.network()));
         let Ok(places) = places.unwrap_or_else(|| Ok(proven().into_iter().collect())) else { return false };
         for (nth, &place) in places.iter().enumerate() {
-            self.raise(place, nth == 0 && outcome.is_final(), &places);
+            self.raise(&mut lock(&self.seen), place, nth == 0 && outcome.is_final(), &places);
         }
         true
     }
 
+    /// The caller is being told that a recovery has lost a place. The client goes on from the token of that error.
+    pub(crate) fn note_loss(&self, token: &Token) {
+        let seen = &mut *lock(&self.seen);
+        for place in token.claimed_places(self.network()) {
+            let is_older = |&(.., cuts): &Key, _: &mut Chain| cuts.is_some() && cuts < place.cuts;
+            let older = seen.extract_if(versions_of(&place), is_older);
+            // Its earlier writes may have been kept.
+            let proven = older.filter_map(|(_, chain)| Some(chain.proven?.0)).max().unwrap_or(0);
+            let kept = Place { height: proven.min(place.height), ..place };
+            self.raise(seen, kept, true, &[kept]);
+            self.raise(seen, place, false, &[place]);
+            self.separate(seen, keys_of(place.partition..=place.partition));
+        }
+    }
+
     /// The token is written anew from its `places`, so that no gateway chooses the text that others are sent.
-    fn raise(&self, Place { partition, ledger, height }: Place, is_proven: bool, places: &[Place]) {
-        let mut seen = lock(&self.seen);
-        let chain = seen.entry((partition, ledger)).or_default();
+    fn raise(&self, seen: &mut Chains, place: Place, is_proven: bool, places: &[Place]) {
+        let chain = seen.entry(key_of(&place)).or_default();
         let mark = if is_proven { &mut chain.proven } else { &mut chain.claimed };
-        if height > mark.as_ref().map_or(0, |(highest, _)| *highest) {
-            *mark = Some((height, Token::new(self.network(), places.iter().copied())));
+        if place.height > height_of(mark) {
+            *mark = Some((place.height, Token::new(self.network(), places.iter().copied())));
+        }
+        let versions = seen.range(versions_of(&place));
+        if versions.clone().count() > VERSIONS_MAX
+            && let Some((&lowest, _)) =
+                versions.filter(|(key, _)| **key != key_of(&place)).min_by_key(|(_, chain)| height_of(&chain.proven))
+        {
+            seen.remove(&lowest);
+        }
+    }
+
+    /// Has each token name only its own place, since others may have been dropped.
+    fn separate(&self, seen: &mut Chains, keys: RangeInclusive<Key>) {
+        for (&(partition, ledger, cuts), chain) in seen.range_mut(keys) {
+            for (height, token) in chain.proven.iter_mut().chain(&mut chain.claimed) {
+                *token = Token::new(self.network(), [Place { partition, ledger, height: *height, cuts }]);
+            }
         }
     }
 
     /// One token for all that was seen of the partition. It names each chain's proven place, and then any claim.
     pub fn latest(&self, partition: PartitionId) -> Option<Token> {
         let seen = lock(&self.seen);
-        let places = seen.range(keys_of(partition..=partition)).flat_map(|(&(_, ledger), chain)| {
-            let proven = chain.proven.as_ref().map_or(0, |(height, _)| *height);
-            let heights = [proven].into_iter().chain(chain.open_claim().map(|(height, _)| *height));
-            heights.map(move |height| Place { partition, ledger, height })
+        let places = seen.range(keys_of(partition..=partition)).flat_map(|(&(_, ledger, cuts), chain)| {
+            let heights = [height_of(&chain.proven)].into_iter().chain(chain.open_claim().map(|(height, _)| *height));
+            heights.map(move |height| Place { partition, ledger, height, cuts })
         });
         let mut places = places.peekable();
         places.peek().is_some().then(|| Token::new(self.network(), places))
     }
 
     /// The chains that a read may be of. A partition that isn't known may be any that was added.
-    fn keys_for(&self, request: &Request) -> RangeInclusive<(PartitionId, Option<LedgerId>)> {
+    fn keys_for(&self, request: &Request) -> RangeInclusive<Key> {
         let unknown = self.network().partitions().end..=PartitionId::MAX;
         keys_of(request.op.partition(self.network()).map_or(unknown, |partition| partition..=partition))
     }
@@ -132,9 +166,9 @@ impl ReadTokens {
             return attached;
         }
         let (seen, mut tokens) = (lock(&self.seen), Vec::new());
-        for (&(partition, ledger), chain) in seen.range(self.keys_for(request)) {
+        for (&(partition, ledger, cuts), chain) in seen.range(self.keys_for(request)) {
             // A block on every ledger's chain stands for the lower ones of each.
-            let joint = seen.get(&(partition, None)).and_then(Chain::highest).map(|(height, _)| *height);
+            let joint = seen.get(&(partition, None, cuts)).and_then(Chain::highest).map(|(height, _)| *height);
             if let Some((_, token)) = chain.highest().filter(|(height, _)| ledger.is_none() || Some(*height) > joint) {
                 tokens.push(After::Token(token.clone()));
                 attached.has_claims |= chain.open_claim().is_some();
@@ -153,25 +187,34 @@ impl ReadTokens {
         let network = self.network();
         let (Ok(mut places), Ok(partition)) = (request.places(network), request.op.partition(network)) else { return };
         places.retain(|place| place.partition == partition);
-        places.sort_unstable_by(|a, b| b.cmp(a));
-        places.dedup_by_key(|place| place.ledger);
+        places.sort_unstable_by_key(|place| Reverse((key_of(place), place.height)));
+        places.dedup_by_key(|place| key_of(place));
         request.after = Vec::from_iter((!places.is_empty()).then(|| After::Token(Token::new(network, places))));
     }
 
     /// Forgets the claims in a read's partition, and gives the read the tokens that remain.
     pub(crate) fn drop_claims(&self, request: &mut Request, attached: Attached) {
-        for (&(partition, ledger), chain) in lock(&self.seen).range_mut(self.keys_for(request)) {
-            chain.claimed = None;
-            // A proven place's token may name claims too.
-            if let Some((height, token)) = &mut chain.proven {
-                *token = Token::new(self.network(), [Place { partition, ledger, height: *height }]);
-            }
-        }
+        let (mut seen, keys) = (lock(&self.seen), self.keys_for(request));
+        seen.range_mut(keys.clone()).for_each(|(_, chain)| chain.claimed = None);
+        self.separate(&mut seen, keys);
+        drop(seen);
         request.after.truncate(request.after.len() - attached.count);
         self.attach(request);
     }
 }
 
-fn keys_of(partitions: RangeInclusive<PartitionId>) -> RangeInclusive<(PartitionId, Option<LedgerId>)> {
-    (*partitions.start(), None)..=(*partitions.end(), Some(LedgerId::MAX))
+fn height_of(mark: &Mark) -> Height {
+    mark.as_ref().map_or(0, |(height, _)| *height)
+}
+
+fn key_of(place: &Place) -> Key {
+    (place.partition, place.ledger, place.cuts)
+}
+
+fn versions_of(&Place { partition, ledger, .. }: &Place) -> RangeInclusive<Key> {
+    (partition, ledger, None)..=(partition, ledger, Some(u8::MAX))
+}
+
+fn keys_of(partitions: RangeInclusive<PartitionId>) -> RangeInclusive<Key> {
+    (*partitions.start(), None, None)..=(*partitions.end(), Some(LedgerId::MAX), Some(u8::MAX))
 }

@@ -10,6 +10,11 @@ pub fn behind() -> OpError {
     OpError::new(ErrorCode::Behind, "this node is catching up with the partition")
 }
 
+pub fn lost_place() -> OpError {
+    let problem = "a recovery has lost a block that this read was to include; check which writes still stand";
+    OpError { code: ErrorCode::CursorPruned, ..OpError::invalid("after", problem) }
+}
+
 pub fn unconfirmed() -> OpError {
     OpError::new(ErrorCode::PartitionUnavailable, "no quorum confirmed the latest state within wait_ms")
 }

@@ -8,7 +8,7 @@ use std::time::Instant;
 use chimera_inventory::Receipts;
 use chimera_ops::wire::Key;
 use chimera_ops::{Assurance, Hold, OpError, Operation, Outcome, Place, PoolNames, Salt, Status, Tally, Token};
-use chimera_types::{Height, LedgerId, Network, PartitionId, Proof};
+use chimera_types::{Height, Network, PartitionId, Proof};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -35,6 +35,8 @@ pub struct Certified {
     pub command: usize,
     pub proof: Arc<SharedProof>,
     pub sealed: Option<Instant>,
+    /// The [`Place::cuts`] of all the partition's chains, and of its operator's own.
+    pub cuts: (Option<u8>, Option<u8>),
     /// Where what it sent to other partitions has arrived.
     pub arrivals: Vec<Place>,
     /// See [`Outcome::passed_over`].
@@ -52,20 +54,18 @@ pub enum Answer {
 /// The blocks that an answer came from.
 #[derive(Clone, Copy)]
 pub struct Source {
-    pub partition: PartitionId,
-    pub ledger: Option<LedgerId>,
-    pub height: Height,
-    pub committed: Height,
+    pub shown: Place,
+    pub committed: Place,
 }
 
 impl Source {
     /// An answer that says nothing yet but where it is from.
     pub fn outcome(self, network: &Network) -> Outcome {
-        let Source { partition, ledger, height, committed } = self;
+        let Source { shown, committed } = self;
         // The committed block is named too, since its verdicts are part of the answer.
-        let side = (height > committed).then_some(Place { partition, ledger, height });
-        let token = Token::new(network, side.into_iter().chain([Place { partition, ledger: None, height: committed }]));
-        Outcome { status: Status::Ok, height: Some(height), token: Some(token), ..Outcome::default() }
+        let side = (shown.height > committed.height).then_some(shown);
+        let token = Token::new(network, side.into_iter().chain([committed]));
+        Outcome { status: Status::Ok, height: Some(shown.height), token: Some(token), ..Outcome::default() }
     }
 }
 

@@ -57,7 +57,7 @@ impl Certificate {
     /// The block that the certificate claims, unverified.
     pub fn place(&self, network: &Network) -> Result<Place, &'static str> {
         let draft = &self.proof.as_ref().ok_or("is a certificate without its proof: send the token")?.header.draft;
-        let place = Place { partition: draft.partition, ledger: self.scope(), height: draft.height };
+        let place = Place::new(draft.partition, self.scope(), draft.height);
         if place.may_fit(network) { Ok(place) } else { Err("is not a certificate of this network") }
     }
 }
@@ -165,8 +165,7 @@ impl Receipt {
         let Business { moved, pages, epoch, sent } = verdict.business.map(|business| *business).unwrap_or_default();
         let (scope, op) = notes.map(|notes| (notes.scope, notes.op)).unzip();
         let (time_ms, remarks) = notes.map(|notes| (notes.time_ms, notes.remarks)).unwrap_or_default();
-        let token =
-            Token::new(network, [Place { partition, ledger: deciding_ledger(&author, scope), height: height.0 }]);
+        let token = Token::new(network, [Place::new(partition, deciding_ledger(&author, scope), height.0)]);
         Outcome {
             key: Some(key.to_string()),
             partition: Some(network.partition_name(partition).into()),

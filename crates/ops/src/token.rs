@@ -1,4 +1,4 @@
-//! Read tokens. A chain doesn't fork, so a height on it names a block.
+//! Read tokens. A chain doesn't fork, so a height on it names a block, until a recovery cuts the chain short.
 
 use chimera_types::{Height, LedgerId, Network, PartitionId};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,9 @@ pub struct Place {
     /// The ledger on whose chain the block is. `None` is a block on the chains of all the partition's ledgers.
     pub ledger: Option<LedgerId>,
     pub height: Height,
+    /// How many recoveries had cut those chains short, if that is known. It is written as zeros before the height, and one
+    /// more, since the verifiers of 0.2.0 refuse a token with any other addition.
+    pub cuts: Option<u8>,
 }
 
 /// Names the blocks that an answer came from. A read that carries it never answers from before them.
@@ -34,10 +37,12 @@ impl Token {
     }
 
     /// Adds a place, such as that where a move arrived.
-    pub fn and(mut self, Place { partition, ledger, height }: Place) -> Token {
+    pub fn and(mut self, Place { partition, ledger, height, cuts }: Place) -> Token {
         let [a, b, c] = &mut [itoa::Buffer::new(); 3];
         let ledger = ledger.map_or("all", |ledger| b.format(ledger));
-        self.0.extend([".", a.format(partition), "-", ledger, "-", c.format(height)]);
+        self.0.extend([".", a.format(partition), "-", ledger, "-"]);
+        self.0.extend(std::iter::repeat_n('0', cuts.map_or(0, |cuts| usize::from(cuts) + 1)));
+        self.0.push_str(c.format(height));
         self
     }
 
@@ -76,11 +81,17 @@ fn network_tag(network: &Network) -> const_hex::Buffer<4> {
 }
 
 impl Place {
+    pub fn new(partition: PartitionId, ledger: Option<LedgerId>, height: Height) -> Place {
+        Place { partition, ledger, height, cuts: None }
+    }
+
     fn parse(text: &str) -> Option<Place> {
         let (partition, rest) = text.split_once(['-'])?;
         let (ledger, height) = rest.split_once(['-'])?;
         let ledger = if ledger == "all" { None } else { Some(ledger.parse().ok()?) };
-        Some(Place { partition: partition.parse().ok()?, ledger, height: height.parse().ok()? })
+        let zeros = height.len().checked_sub(height.trim_start_matches('0').len().max(1))?;
+        let cuts = zeros.checked_sub(1).and_then(|cuts| cuts.try_into().ok());
+        Some(Place { partition: partition.parse().ok()?, ledger, height: height.parse().ok()?, cuts })
     }
 
     /// It fits, or is in a partition that was added after those that are known here.

@@ -197,12 +197,14 @@ impl ProvenBlock {
         require(outcome.passed_over.is_empty() || may_have_pulled, "it has fields that can't be proven")?;
 
         let (height, index) = outcome.height.zip(outcome.index).ok_or("it has no height and index")?;
-        let place = Place { partition: self.partition, ledger: certificate.scope(), height };
+        let place = Place::new(self.partition, certificate.scope(), height);
         require(height <= self.height && place.fits(network), "its place is not in this block's past")?;
         // Further places say where an operator's transfers arrived. Their heights are only the gateway's word.
         let is_arrival = |at: &Place| at.ledger == author.operator() && sent.iter().any(|sent| sent.to == at.partition);
         let names_place = |token: &Token| {
-            token.places(network).is_ok_and(|places| places[0] == place && places[1..].iter().all(is_arrival))
+            token
+                .places(network)
+                .is_ok_and(|places| place == Place { cuts: None, ..places[0] } && places[1..].iter().all(is_arrival))
         };
         require(outcome.token.as_ref().is_none_or(names_place), "the token names another block")?;
 

@@ -44,8 +44,7 @@ fn the_documented_example_has_the_documented_digests() {
 #[test]
 fn a_token_names_places_of_its_own_network_only() {
     let network = network();
-    let places =
-        [Place { partition: 2, ledger: None, height: 412 }, Place { partition: 0, ledger: Some(0), height: 7 }];
+    let places = [Place::new(2, None, 412), Place::new(0, Some(0), 7)];
     let token = Token::new(&network, places);
     assert_eq!(token.0, format!("1.{:?}.2-all-412.0-0-7", network.id()));
     assert_eq!(*token.places(&network).unwrap(), places);

@@ -2,6 +2,7 @@
 
 mod additions;
 mod mishaps;
+mod tokens;
 
 use std::collections::BTreeSet;
 use std::io::Write;

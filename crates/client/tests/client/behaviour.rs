@@ -189,7 +189,7 @@ pub fn local_read() -> Request {
 }
 
 pub fn token_at(height: u64) -> Token {
-    Token::new(&FORGE.network, [Place { partition: HOTEL_RAIL, ledger: None, height }])
+    Token::new(&FORGE.network, [Place::new(HOTEL_RAIL, None, height)])
 }
 
 /// Has reached `height`, and answers each read with a token of `claim`.

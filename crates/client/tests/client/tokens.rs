@@ -1,6 +1,6 @@
 //! A local read never goes back behind what its client has seen, or was handed.
 
-use chimera_client::Config;
+use chimera_client::{Config, ReadTokens};
 use chimera_ops::*;
 
 use crate::behaviour::*;
@@ -30,7 +30,7 @@ async fn neither_the_callers_tokens_nor_the_clients_own_are_dropped_when_there_a
 #[tokio::test]
 async fn a_token_of_a_partition_that_was_added_counts_before_the_client_knows_of_it() {
     let ((forge, first, _), gateway) = (Forge::grown("grown"), Gateway::start(honest).await);
-    let token = Token::new(&forge.network, [Place { partition: HOTEL_RAIL, ledger: None, height: 40 }]);
+    let token = Token::new(&forge.network, [Place::new(HOTEL_RAIL, None, 40)]);
     let config = Config::new(first, vec![gateway.url.clone()], TOKEN.into());
     config.read_tokens.note(&token);
     send(&config, false, local_read()).await.unwrap();
@@ -47,4 +47,33 @@ async fn no_gateway_chooses_the_text_of_a_token_that_others_are_sent() {
         send(&config, false, local_read()).await.unwrap();
     }
     assert_eq!(gateway.received()[1].after, [After::Token(token_at(50))]);
+}
+
+fn token_after(cuts: u8, height: u64) -> Token {
+    Token::new(&FORGE.network, [Place { cuts: Some(cuts), ..Place::new(HOTEL_RAIL, None, height) }])
+}
+
+#[tokio::test]
+async fn a_client_reports_a_lost_write_once_and_still_demands_those_that_were_kept() {
+    for streamed in BOTH_WAYS {
+        let recovered = Gateway::start(|request| match request.after.contains(&After::Token(token_after(0, 40))) {
+            true => Some(Outcome { token: Some(token_after(1, 30)), ..error(ErrorCode::CursorPruned) }),
+            false => Some(error(ErrorCode::Behind)),
+        })
+        .await;
+        let config = once(&recovered.url);
+        config.read_tokens.note(&token_after(0, 40));
+        for code in [ErrorCode::CursorPruned, ErrorCode::Behind, ErrorCode::Behind] {
+            assert_eq!(send(&config, streamed, local_read()).await, Ok(error(code)));
+        }
+        assert_eq!(recovered.received()[2].after, [After::Token(token_after(1, 30))]);
+    }
+}
+
+#[test]
+fn no_number_of_claimed_recoveries_swells_a_clients_token_or_displaces_its_highest_write() {
+    let tokens = ReadTokens::new(FORGE.network.clone());
+    (0..=u8::MAX).for_each(|cuts| tokens.note(&token_after(cuts, if cuts == 7 { 40 } else { 1 })));
+    let places = tokens.latest(HOTEL_RAIL).unwrap().places(&FORGE.network).unwrap();
+    assert!(places.len() == 3 && places.iter().any(|place| place.height == 40), "{places:?}");
 }

@@ -351,7 +351,8 @@ impl Batcher {
                     continue;
                 }
                 let Some(reply) = write.reply.take() else { continue };
-                let certified = write.certify(Assurance::Full, (&receipts, entry, command), proof);
+                let certified =
+                    write.certify(Assurance::Full, (&receipts, entry, command), proof, context.replica.app());
                 let Some(ledger) = write.operator else {
                     context.answer(reply, Answer::Certified(certified));
                     continue;
@@ -376,7 +377,8 @@ impl Batcher {
                     && receipts.put_off(*entry, command).is_none()
                     && let Some(reply) = write.reply.take()
                 {
-                    let certified = write.certify(Assurance::Overlap, (receipts, *entry, command), proof);
+                    let certified =
+                        write.certify(Assurance::Overlap, (receipts, *entry, command), proof, context.replica.app());
                     context.answer(reply, Answer::Certified(certified));
                 }
             }

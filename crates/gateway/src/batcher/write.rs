@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
-use chimera_inventory::{Holdings, Receipts};
+use chimera_inventory::{Holdings, Inventory, Receipts};
 use chimera_ops::wire::{Body, Command, PoolDigest};
 use chimera_ops::{Assurance, CountQuery, Holding, OpError, Outcome, PoolNames, Reason, Salt, Seniority};
 use chimera_types::{Epoch, Height, LedgerId, Network, PartitionId};
@@ -128,11 +128,13 @@ impl Write {
         assurance: Assurance,
         (receipts, entry, command): (&Arc<Receipts>, usize, usize),
         proof: &Arc<SharedProof>,
+        app: &Inventory,
     ) -> Certified {
         let (names, salt, sealed) = (std::mem::take(&mut self.names), self.salt, self.sealed);
         let (receipts, proof) = (receipts.clone(), proof.clone());
         let passed_over = self.pulling.iter().flat_map(|pulling| &pulling.closed).copied().collect();
-        Certified { names, salt, assurance, receipts, entry, command, proof, sealed, arrivals: Vec::new(), passed_over }
+        let (cuts, arrivals) = ((app.cut_count(None), app.cut_count(self.operator)), Vec::new());
+        Certified { names, salt, assurance, receipts, entry, command, proof, sealed, cuts, arrivals, passed_over }
     }
 
     /// Whether the next blocks may do what one has put off for this reason. If not, the answer is `pending`.

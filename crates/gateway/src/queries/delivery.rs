@@ -44,6 +44,6 @@ impl Delivery {
                 return None;
             }
         }
-        Some(Place { partition: to, ledger: Some(ledger), height: app.height(Some(ledger)) })
+        Some(app.place_at(Some(ledger), app.height(Some(ledger))))
     }
 }

@@ -3,6 +3,7 @@
 mod contact;
 mod deadline;
 mod delivery;
+mod losses;
 mod queue;
 mod read;
 

@@ -12,6 +12,7 @@ use chimera_ops::{
 use chimera_types::{Height, LedgerId, PartitionId};
 
 use super::delivery::Delivery;
+use super::losses::{self, Cited};
 use crate::errors;
 use crate::reply::{Answer, Source};
 use crate::shared::Claim;
@@ -33,6 +34,7 @@ pub struct Read {
     after: Places,
     /// Those of the certificates in `after`, until their places are known.
     deliveries: Vec<Delivery>,
+    cited: Vec<Cited>,
     /// By the clock. Holds that were overdue then don't read as live.
     begun_ms: u64,
     undecided: Option<Undecided>,
@@ -88,6 +90,7 @@ impl Read {
             After::Certificate(certificate) => Delivery::claimed(certificate, partition),
             After::Token(_) => None,
         }));
+        let cited = Cited::all(&request.after, partition);
         let (consistency, assurance) = (request.consistency.unwrap_or_default(), request.assurance.unwrap_or_default());
         let subject = match request.op {
             Operation::ReadPool(read) => Subject::Pool { digest: PoolDigest::of(&read.pool), counts: read.counts },
@@ -105,6 +108,7 @@ impl Read {
             is_fresh,
             after,
             deliveries,
+            cited,
             begun_ms,
             undecided,
             barrier,
@@ -163,6 +167,9 @@ impl Read {
             let message = "this gateway has no key for that which the ledgers accept, so it is not shown those records";
             let has_key = owner.operator().is_none() && view.shared.authority.signers.get(&None).is_some();
             return self.conclude(Answer::error(None, errors::unauthorized(message)), has_key.then_some(Claim::OwnKey));
+        }
+        if let Some(refusal) = losses::refusal(&self.after, &self.cited, view) {
+            return Progress::Answer(refusal.into());
         }
         self.deliveries.retain_mut(|delivery| delivery.place(view).map(|place| self.after.push(place)).is_none());
         if !self.deliveries.is_empty() {
@@ -358,14 +365,15 @@ impl Read {
     fn look(&self, state: View, at: Moment, view: ReadView) -> (Answer, bool) {
         let (app, ledger) = (view.replica.app(), self.side.filter(|_| state != View::Committed));
         let source =
-            Source { partition: view.partition, ledger, height: app.height(ledger), committed: app.height(None) };
+            Source { shown: app.place_at(ledger, app.height(ledger)), committed: app.place_at(None, app.height(None)) };
         let (places, is_assured) =
             (app.partners_places(state, self.side, &self.after), matches!(state, View::Assured(_)));
         let (mut answer, awaits_verdict) = self.show(state, at, source, places.is_empty() && !is_assured, view);
         if let Answer::Ready(outcome) = &mut answer
             && outcome.error.is_none()
         {
-            outcome.token = outcome.token.take().map(|token| places.into_iter().fold(token, Token::and));
+            let places = places.iter().map(|place| app.place_at(place.ledger, place.height));
+            outcome.token = outcome.token.take().map(|token| places.fold(token, Token::and));
             if is_assured {
                 outcome.assurance = Some(Assurance::Overlap);
                 outcome.height = outcome.height.max(Some(app.height_in(state, self.side)));
@@ -456,8 +464,8 @@ impl Read {
                 let limit = feed.limit.unwrap_or(PAGE_DEFAULT) as usize;
                 let page = app.feed_in(state, audience, feed.start().unwrap_or_default(), limit);
                 // A solo ledger's moves are in blocks above the committed one.
-                if let Some(last) = page.moves.last().filter(|last| last.height > source.height) {
-                    outcome = Source { ledger, height: last.height, ..source }.outcome(view.network);
+                if let Some(last) = page.moves.last().filter(|last| last.height > source.shown.height) {
+                    outcome = Source { shown: app.place_at(ledger, last.height), ..source }.outcome(view.network);
                 }
                 let is_current = |&ledger: &LedgerId| {
                     self.consistency == Consistency::Latest && view.replica.read_is_fresh(self.barrier, ledger)

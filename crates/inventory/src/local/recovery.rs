@@ -148,7 +148,7 @@ impl Side {
             self.withdraw_all(&repair.amends, &mut withdrawn);
             if self.summary.rules.recovery_dates_cursors() {
                 let kept = book.mark(&self.summary.book).ok_or("the last joint block is unknown")?;
-                Arc::make_mut(&mut self.summary.rewinds).push(Cut { end: kept.records.end, plan: recovery.plan });
+                self.note_cut(draft.height, kept.records.end, recovery.plan);
             }
         }
         if self.summary.rules.recovery_records_withdrawals() {
@@ -164,6 +164,13 @@ impl Side {
             self.begin_mending(recovery.plan, &repair.amends);
         }
         Ok(())
+    }
+
+    fn note_cut(&mut self, height: Height, end: u64, plan: Hash) {
+        let channels = self.summary.channels.iter().map(|(&peer, channel)| (peer, channel.status(self.ledger)));
+        let received = channels.map(|(peer, status)| (peer, status.peer_epoch, status.head.received)).collect();
+        let cut = Cut { end, plan, height, epoch: self.summary.set.id.epoch, received };
+        Arc::make_mut(&mut self.summary.rewinds).push(cut);
     }
 
     fn begin_mending(&mut self, plan: Hash, amends: &Amends) {

@@ -1,18 +1,24 @@
-//! Where recoveries may have cut the book's records short. Later records reuse the ordinals of the lost ones.
+//! Where recoveries may have cut a chain short. Later blocks, records and transfers reuse the numbers of the lost ones.
 
 use std::sync::Arc;
 
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::Hash;
+use chimera_types::{Epoch, Hash, Height, PartitionId};
 
 /// A recovery that may have lost blocks.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cut {
     /// That of the records.
     pub end: u64,
     /// It tells two recoveries from one backup apart.
     pub plan: Hash,
+    /// That of the recovery's own block, and so of the first lost one.
+    pub height: Height,
+    /// The one that it ended.
+    pub epoch: Epoch,
+    /// For each of the ledger's other partitions, its last known epoch and the count of transfers that it went on from.
+    pub received: Vec<(PartitionId, Epoch, u64)>,
 }
 
 /// Those of one side, oldest first.

@@ -120,11 +120,7 @@ impl Inventory {
             let has_lapses = ledger.is_none() && side.decided().summary.lapses.overdue_at_ms(height).is_some();
             let needed = [(own == decider).then_some(height), has_lapses.then(|| side.decided_height())];
             let height = named.map(|place| place.height).chain(needed.into_iter().flatten()).max()?;
-            (own != ledger && height > self.height(None)).then_some(Place {
-                partition: self.partition,
-                ledger: own,
-                height,
-            })
+            (own != ledger && height > self.height(None)).then_some(Place::new(self.partition, own, height))
         };
         self.sides.iter().filter_map(place).collect()
     }

@@ -8,6 +8,7 @@ pub mod bookings;
 pub mod census;
 mod counted;
 pub mod feed;
+mod losses;
 pub mod plan;
 mod policy_audit;
 pub mod supply;

@@ -75,7 +75,7 @@ impl Inventory {
             false => Vec::new(),
         };
         let sequel = match rewind {
-            Some(&end) => Sequel::Rewind(end),
+            Some(cut) => Sequel::Rewind(cut.clone()),
             None if is_solo && !standings.is_empty() => Sequel::Standings,
             None => Sequel::Nothing,
         };

@@ -116,8 +116,8 @@ impl Inventory {
         for (part, news) in place.parts.iter().zip(sides) {
             self.sides[part.slot].state.mirror(news)?;
         }
-        if let Sequel::Rewind(end) = sequel {
-            Arc::make_mut(&mut self.sides[place.parts[0].slot].state.summary.rewinds).push(end);
+        if let Sequel::Rewind(cut) = &sequel {
+            Arc::make_mut(&mut self.sides[place.parts[0].slot].state.summary.rewinds).push(cut.clone());
         }
         let heads = self.heads(place.parts.iter().map(|part| part.slot));
         let commitment = Commitment { heads, extracts: Some(root) };

@@ -17,7 +17,7 @@ fn legs(chain: &Chain, at: impl Into<Moment> + Copy) -> [[String; 2]; 2] {
 }
 
 fn place(chain: &Chain, ledger: Option<LedgerId>, height: u64) -> Place {
-    Place { partition: chain.id, ledger, height }
+    Place::new(chain.id, ledger, height)
 }
 
 #[test]

@@ -33,7 +33,7 @@ fn reads_show_nothing_of_undecided_blocks() {
     chain.joint(import);
     assert_eq!([chain.pool(HOTEL, "room"), chain.pool(HOTEL, "new")], [["2-9", "0-1", ""], ["", "", ""]]);
     assert_eq!([chain.state("a"), chain.state("b")], [BookingState::Booked, BookingState::Unknown]);
-    let place = Place { partition: chain.id, ledger: None, height: chain.height(&first) };
+    let place = Place::new(chain.id, None, chain.height(&first));
     chain.decide(&[HOTEL], first);
     assert!(!chain.app.has_reached(&place) && chain.app.has_reached(&Place { ledger: Some(HOTEL), ..place }));
     chain.decide(&[RAIL], first);

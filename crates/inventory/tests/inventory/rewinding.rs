@@ -1,7 +1,7 @@
 //! What a recovery from a backup tells the readers of feeds, and the other partitions.
 
 use chimera_inventory::{Approved, Audience, Recovery, Repair};
-use chimera_ops::{Feed, FeedCursor, Reason};
+use chimera_ops::{Feed, FeedCursor, Place, Reason};
 use chimera_types::*;
 
 use crate::harness::*;
@@ -150,4 +150,22 @@ fn a_batch_from_after_a_lost_merge_takes_nothing_after_another_at_the_same_heigh
     world.main().commit(vec![pending]);
     assert_eq!(units(&world.order(book("penthouse"))), [[0], [0]]);
     assert_eq!(admission, Err(Rejection::Stale));
+}
+
+#[test]
+fn only_places_from_before_a_recovery_and_beyond_its_last_kept_block_are_lost() {
+    let mut world = World::new(1);
+    world.stock("hotel", "room", "0-9", "hotel+rail");
+    let chain = world.main();
+    let kept = chain.app.height(Some(HOTEL));
+    recover(chain);
+    let (tip, mut restored) = (chain.tips[&HOTEL], inventory(chain.id, 2, 1));
+    restored.restore(&chain.blocks[&tip].header, &mut chain.snapshots[&tip].iter().cloned()).unwrap();
+    for app in [&chain.app, &restored] {
+        for ledger in [None, Some(HOTEL), Some(RAIL)] {
+            let places = [(kept + 1, Some(0)), (kept, Some(0)), (kept + 1, app.cut_count(ledger)), (kept + 1, None)];
+            let lost = places.map(|(height, cuts)| app.has_lost(&Place { partition: chain.id, ledger, height, cuts }));
+            assert_eq!(lost, [ledger != Some(RAIL), false, false, false]);
+        }
+    }
 }

@@ -10,7 +10,7 @@ use crate::site::*;
 
 const VOUCHED: &str = "witnesses vouch for every";
 
-fn started(validators: &[(&str, u32, u32)]) -> Site {
+pub fn started(validators: &[(&str, u32, u32)]) -> Site {
     let mut site = Site::generate_with(validators);
     site.first_start();
     site
@@ -18,7 +18,7 @@ fn started(validators: &[(&str, u32, u32)]) -> Site {
 
 impl Site {
     /// The processes are killed together. Each starts on its backup if it has one, and otherwise on nothing.
-    fn lose(&mut self, names: &[&str]) {
+    pub fn lose(&mut self, names: &[&str]) {
         names.iter().for_each(|name| self.kill(name));
         for name in names {
             let backup = format!("{name}.backup");

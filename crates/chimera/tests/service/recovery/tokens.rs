@@ -1,0 +1,72 @@
+//! Reads that were to include a write which a recovery has lost.
+
+use chimera_client::{Client, Config};
+use chimera_ops::{ErrorCode, Outcome, Request};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use super::mishaps::started;
+use crate::site::*;
+
+/// A client that outlasts the recovery.
+struct Caller(Client, Runtime);
+
+impl Caller {
+    fn new(site: &Site, role: &str) -> Caller {
+        let network = chimera_node::read_genesis(&site.path("genesis.json")).unwrap();
+        let (url, token) = (format!("http://{}", site.api(GATEWAY)), site.read(&format!("../{role}.token")));
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        Caller(Client::new(Config::new(network, vec![url], token.trim().into())).unwrap(), runtime)
+    }
+
+    fn send(&self, op: Value) -> Outcome {
+        self.1.block_on(self.0.send(Request::parse(op.to_string().as_bytes()).unwrap())).unwrap()
+    }
+
+    fn book(&self, key: &str, partition: &str) -> Outcome {
+        let leg = |ledger, pool| json!({"ledger": ledger, "pools": [pool], "count": 1});
+        let legs = match partition {
+            "hotel" => vec![leg("hotel", "home")],
+            _ => vec![leg("hotel", "room"), leg("rail", "seat")],
+        };
+        self.send(json!({"op": "book", "key": key, "legs": legs}))
+    }
+
+    fn is_refused(&self, partition: &str, after: &[Value]) -> bool {
+        let outcome = self.send(json!({
+            "op": "read_pool", "partition": partition, "ledger": "hotel", "pool": "home", "consistency": "local", "after": after,
+        }));
+        outcome.error.inspect(|error| assert_eq!(error.code, ErrorCode::CursorPruned, "{error:?}")).is_some()
+    }
+}
+
+#[test]
+fn a_read_after_a_lost_write_is_refused_however_long_the_chain_grows() {
+    const PARTITIONS: [&str; 2] = ["hotel", "hotel+rail"];
+    let mut site = started(&[("a", 1, 1)]);
+    let kept = PARTITIONS.map(|partition| (partition, Caller::new(&site, "account").book("kept", partition), false));
+    site.back_up("a");
+    let (early, late) = (Caller::new(&site, "account"), Caller::new(&site, "account"));
+    let lost = PARTITIONS.map(|partition| (partition, early.book("lost", partition), true));
+    let highest = PARTITIONS.map(|partition| (partition, late.book("lost too", partition).height));
+    let stock = json!({"op": "stock", "key": "k", "ledger": "hotel", "pools": ["p"], "units": "0-1", "partition": "hotel+rail"});
+    let sent = ("hotel+rail", Caller::new(&site, "hotel").send(stock), true);
+    site.lose(&[GATEWAY, "a"]);
+    ["hotel", "rail"].iter().for_each(|ledger| _ = site.recover_ledger(ledger, &format!("{ledger}.plan"), &["a"]));
+    site.await_ready(GATEWAY);
+
+    let check = |(partition, write, is_lost): &(&str, Outcome, bool)| {
+        for after in [json!(write.token), json!(write.certificate)] {
+            assert_eq!(Caller::new(&site, "account").is_refused(partition, &[after]), *is_lost, "{write:?}");
+        }
+    };
+    kept.iter().chain(&lost).chain([&sent]).for_each(check);
+    site.run("hotel", "stock import hotel.plan.csv --restock").ok();
+    for (partition, height) in highest {
+        assert_eq!([(); 2].map(|()| early.is_refused(partition, &[])), [true, false]);
+        let mut writes = (0..1_000).map(|number| late.book(&number.to_string(), partition));
+        check(&(partition, writes.find(|write| write.height > height).unwrap(), false));
+        assert_eq!([(); 2].map(|()| late.is_refused(partition, &[])), [true, false]);
+    }
+    kept.iter().chain(&lost).chain([&sent]).for_each(check);
+}

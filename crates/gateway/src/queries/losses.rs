@@ -1,0 +1,47 @@
+//! A read is refused if a recovery has lost what its `after` names.
+
+use chimera_ops::{After, Outcome, Place, Token};
+use chimera_types::{Height, PartitionId, SetId};
+
+use crate::errors;
+use crate::view::ReadView;
+
+/// What a certificate says that a set has decided. Its epoch tells which recoveries came later.
+pub enum Cited {
+    Block(SetId, Height),
+    /// So many transfers from another partition.
+    Transfers(SetId, PartitionId, u64),
+}
+
+impl Cited {
+    /// All that bears on one partition.
+    pub fn all(after: &[After], partition: PartitionId) -> Vec<Cited> {
+        let mut all = Vec::new();
+        for after in after {
+            let After::Certificate(certificate) = after else { continue };
+            let Some(draft) = certificate.proof.as_ref().map(|proof| &proof.header.draft) else { continue };
+            let mut sets = draft.sets();
+            sets.retain(|set| certificate.scope().is_none_or(|ledger| ledger == set.ledger));
+            if draft.partition == partition {
+                all.extend(sets.into_iter().map(|set| Cited::Block(set, draft.height)));
+            } else if let Some(sent) = certificate.sent.iter().find(|sent| sent.to == partition) {
+                all.extend(sets.into_iter().map(|set| Cited::Transfers(set, draft.partition, sent.count)));
+            }
+        }
+        all
+    }
+}
+
+/// The answer if any of those is lost. Its token takes their place, since it covers all that was kept.
+pub fn refusal(places: &[Place], cited: &[Cited], view: ReadView) -> Option<Outcome> {
+    let app = view.replica.app();
+    let is_lost = |cited: &Cited| match *cited {
+        Cited::Block(set, height) => app.has_lost_block(set, height),
+        Cited::Transfers(set, source, count) => app.has_lost_transfer(set, source, count),
+    };
+    (places.iter().any(|place| app.has_lost(place)) || cited.iter().any(is_lost)).then(|| {
+        let chains = view.ledgers().iter().copied().map(Some).chain([None]);
+        let token = Token::new(view.network, chains.map(|ledger| app.place_at(ledger, app.height(ledger))));
+        Outcome { token: Some(token), ..Outcome::error(None, errors::lost_place()) }
+    })
+}
