@@ -26,8 +26,3 @@ Each flaw there needs an effect that 0.2.0 doesn't compute, and a partner or a g
 | Withhold every pool that has a taken unit. | Rules 2 never lift that. |
 
 `a_recovery_under_rules_2_closes_the_taken_units` in `inventory/tests/inventory/reconciling.rs` is expected to fail.
-
-## Lists that don't fit
-
-Over 1.5 MiB of differing accounts and revocations are counted, and left to the operator. That takes about 4,000 accounts with all their keys, or revocations of about 100,000 pools, counted once for each partition that lacks them. It had no attempt.
-`a_recovery_carries_out_more_revocations_than_a_block_can_list` in `inventory/tests/inventory/mending.rs` is expected to fail.

@@ -239,6 +239,9 @@ impl Plan {
                     "  It is brought up to date in the rules or closures of {pools} pools, in {accounts} accounts and in {orders} revocations."
                 );
             }
+            for &(to, _) in &repair.amends.reorders {
+                println!("  It sends {} all revocations again that it lacks.", name_of(to));
+            }
             if part.is_witnessed() {
                 println!("  Every quorum had a witness, so no decided block is lost.");
             } else if self.is_preliminary {

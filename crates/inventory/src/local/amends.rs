@@ -34,6 +34,9 @@ pub struct Amends {
     pub accounts: Vec<(String, Account, Option<Hash>)>,
     /// The orders to revoke in the transfers that are dropped.
     pub revocations: Vec<(Vec<PoolDigest>, Units, String)>,
+    /// On a base chain, if no block can list those: the partitions to which it sends them again, each with the count of
+    /// transfers that it had received.
+    pub reorders: Vec<(PartitionId, u64)>,
     /// See [`crate::channels::Spread::older`].
     pub older: Vec<PartitionId>,
     /// The partitions whose [news of the recovery](crate::policy::mending) the side awaits.
@@ -58,6 +61,7 @@ impl Amends {
             CLOSED_RANGES.allows(policy.closed.runs().len()) && names.iter().all(|name| POOL_NAME.allows(name.len()))
         };
         self.older.is_sorted_by(|a, b| a < b)
+            && self.reorders.is_sorted_by(|a, b| a.0 < b.0)
             && self.policies.iter().all(is_valid)
             && self.items().all(|item| item.is_valid())
     }
@@ -76,6 +80,9 @@ impl Side {
             own.consent = own.consent.max(amends.consent);
             own.quotas.newest_round = own.quotas.newest_round.max(amends.newest_round);
             own.fences.skip_to(amends.last_fence);
+        }
+        for &(to, received) in &amends.reorders {
+            self.reorder(to, received);
         }
         for (policy, names) in &amends.policies {
             for name in names {
@@ -104,6 +111,20 @@ impl Side {
         }
         Ok(())
     }
+
+    /// Sends a partition the orders to revoke that came after the transfers which it has received.
+    fn reorder(&mut self, to: PartitionId, received: u64) {
+        for (&number, order) in self.summary.v2.orders.sent.clone().iter() {
+            let Some(at) = order.transfers.iter().position(|sent| sent.to == to && sent.count > received) else {
+                continue;
+            };
+            let mut order = order.clone();
+            let item = Item::Revoke(order.pools.clone(), order.units.clone(), order.reason.clone());
+            // The next recovery may drop this transfer too.
+            order.transfers[at].count = self.send(to, &item);
+            self.summary.v2.orders.sent.insert_mut(number, order);
+        }
+    }
 }
 
 impl BorshSerialize for Amends {
@@ -116,6 +137,7 @@ impl BorshSerialize for Amends {
             policies,
             accounts,
             revocations,
+            reorders,
             older,
             awaited,
             retelling,
@@ -131,6 +153,7 @@ impl BorshSerialize for Amends {
                 policies,
                 accounts,
                 revocations,
+                reorders,
                 older,
                 awaited,
                 retelling,
@@ -146,8 +169,19 @@ impl BorshDeserialize for Amends {
         if tag != [FULL_FORM_TAG] {
             return Ok(Amends { approved: Option::deserialize_reader(&mut tag.chain(reader))?, ..Amends::default() });
         }
-        let (approved, consent, newest_round, last_fence, policies, accounts, revocations, older, awaited, retelling) =
-            BorshDeserialize::deserialize_reader(reader)?;
+        let (
+            approved,
+            consent,
+            newest_round,
+            last_fence,
+            policies,
+            accounts,
+            revocations,
+            reorders,
+            older,
+            awaited,
+            retelling,
+        ) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Amends {
             approved,
             consent,
@@ -156,6 +190,7 @@ impl BorshDeserialize for Amends {
             policies,
             accounts,
             revocations,
+            reorders,
             older,
             awaited,
             retelling,

@@ -82,6 +82,10 @@ pub fn reconcile(
                 (repair.strike, repair.issue, repair.revoke, repair.retire) = Default::default();
             }
             audit.amend(policies, base, false);
+            // The accounts come first, and all of them fit.
+            if std::mem::take(&mut audit.unamended) > 0 {
+                audit.send_revocations_again(sides, base);
+            }
             retelling = Some(Retelling { informant: policies.informant() });
         } else {
             // A policy tells the base chain of a pool that it has forgotten, but only if it fits.
@@ -167,6 +171,12 @@ impl Audit {
             policies.amends(&self.repair(base).sent.iter().map(|&(to, _)| to).collect(), room, lists_pools);
         all.into_iter().for_each(|(partition, amends)| self.repair(partition).amends = amends);
         self.unamended += left_out;
+    }
+
+    fn send_revocations_again(&mut self, sides: &BTreeMap<PartitionId, Census>, base: PartitionId) {
+        self.repairs.values_mut().for_each(|repair| repair.amends.revocations.clear());
+        let Repair { sent, amends, .. } = self.repair(base);
+        amends.reorders = sent.iter().map(|&(to, _)| (to, sides[&to].received(base))).collect();
     }
 
     fn renumber(&mut self, from: PartitionId, to: PartitionId, next: u64) {
@@ -341,7 +351,10 @@ impl Inventory {
 
 #[cfg(test)]
 mod tests {
+    use chimera_ops::limits::{IDENTITIES_MAX, KEY_BYTES_MAX};
+
     use super::*;
+    use crate::policy::authority::{ACCOUNTS_MAX, Account};
 
     fn units(text: &str) -> Units {
         if text.is_empty() { Units::default() } else { text.parse().unwrap() }
@@ -371,6 +384,14 @@ mod tests {
 
     fn off_sale(audit: &Audit) -> Vec<(PartitionId, String)> {
         audit.off_sale.iter().map(|(partition, lot)| (*partition, lot.units.to_string())).collect()
+    }
+
+    #[test]
+    fn a_block_can_list_every_account() {
+        let account =
+            Account { identities: vec![Identity([1; 32]); IDENTITIES_MAX], max_units: Some(1), suspended: true };
+        let largest = encode(&("a".repeat(KEY_BYTES_MAX), account, Some(Hash::ZERO))).len();
+        assert!(ACCOUNTS_MAX * largest + (64 << 10) <= AMENDED_BYTES_MAX, "no room is left for the channels' counts");
     }
 
     #[test]

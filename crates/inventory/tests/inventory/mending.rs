@@ -1,7 +1,7 @@
 //! The time after a recovery, in which a ledger's partitions tell each other what they have kept and closed.
 
 use chimera_inventory::View;
-use chimera_ops::Reason;
+use chimera_ops::{BookingState, Reason};
 use chimera_types::Application;
 use serde_json::{Value, json};
 
@@ -160,14 +160,31 @@ fn retirements_take_nothing_off_sale_in_a_recovery_that_loses_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "revocations are left to the operator")]
 fn a_recovery_carries_out_more_revocations_than_a_block_can_list() {
-    let mut world = rolled_back(&[], |_| (), |_| ());
-    world.send(with(with(on_pools("stock", "page", page(0)), "units", "0-0"), "partition", "hotel+rail"));
-    for number in 0..100 {
-        assert_eq!(world.order(with(on_pools("revoke", &number.to_string(), page(0)), "reason", "flood")).reason, None);
+    let revoke = |unit| with(on_rooms("revoke", &[unit]), "reason", "flood");
+    let before = |world: &mut World| {
+        world.send(with(with(on_pools("stock", "page", page(0)), "units", "0-0"), "partition", "hotel+rail"));
+        world.send(revoke(0));
+        ["later", "first", "last"].iter().for_each(|key| _ = world.send(trip(key, 1)));
+    };
+    // The partition acknowledges only the first.
+    let after = |world: &mut World| {
+        world.send(revoke(1));
+        for number in 0..100 {
+            let op = with(on_pools("revoke", &number.to_string(), page(0)), "reason", "flood");
+            assert_eq!(world.order(op).reason, None);
+        }
+        world.order(revoke(2));
+    };
+    for is_repeated in [false, true] {
+        let mut world = rolled_back(&["hotel+rail"], before, after);
+        is_repeated.then(|| repair_all(&mut world, &["hotel+rail"]));
+        assert_eq!(repair_all(&mut world, &["hotel+rail"]).unamended, 0, "revocations are left to the operator");
+        world.carry();
+        (0..200).for_each(|_| _ = world.main().commit(Vec::new()));
+        let states = ["later", "first", "last"].map(|key| world.main().state(key));
+        assert_eq!(states, [BookingState::Booked, BookingState::Revoked, BookingState::Revoked]);
     }
-    assert_eq!(audit(&mut world, &["hotel+rail"]).unamended, 0, "revocations are left to the operator");
 }
 
 #[test]
