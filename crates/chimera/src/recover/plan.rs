@@ -261,6 +261,13 @@ impl Plan {
                 ));
             }
         }
+        if self.parts.values().any(|part| part.repair.withdraw_all && part.set.id.epoch > 0) {
+            doubts.push(
+                "Lost blocks may have sold units that only an earlier recovery's lists have. Take the units of lost \
+                 certificates out of those too."
+                    .into(),
+            );
+        }
         for Lot { pool, units } in &self.booked_twice {
             doubts.push(format!("{} may be booked in two partitions.", pool_and_units(pool, units)));
         }

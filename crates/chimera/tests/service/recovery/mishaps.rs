@@ -390,3 +390,31 @@ fn a_cap_that_was_changed_and_changed_back_since_the_backup_holds_no_sale_up() {
     ["first", "second"].iter().for_each(|key| drop(site.book(key)));
     assert_eq!(site.run("account", "book --json hotel:room rail:seat").exits(3).json()["reason"], "max_per_account");
 }
+
+#[test]
+fn a_second_plan_has_a_lost_sale_taken_out_of_the_first_ones_list() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    let recover = |site: &mut Site, plan: &str| {
+        site.lose(&[GATEWAY, "a"]);
+        let shown = site.recover(plan, &["a"]);
+        ["a.backup", "a.lost", "gateway.lost"].iter().for_each(|old| std::fs::remove_dir_all(site.path(old)).unwrap());
+        site.await_ready(GATEWAY);
+        shown.contains("an earlier recovery's lists")
+    };
+    let reopen_and_book = |site: &Site| {
+        site.run("hotel", "reopen --ledger hotel home").ok();
+        site.run("hotel", "reopen --ledger hotel --list first.closed-twice.csv").ok();
+        site.run("account", "cancel early --partition hotel").ok();
+        site.run("account", "book --json hotel:home").ok().json()["holds"][0]["units"].take()
+    };
+    site.run("account", "book --key early hotel=2:home").ok();
+    site.run("hotel", "close --ledger hotel home").ok();
+    site.back_up("a");
+    assert!(!recover(&mut site, "first"));
+    site.back_up("a");
+    assert_eq!(reopen_and_book(&site), json!([0]));
+    if recover(&mut site, "second") {
+        site.write("first.closed-twice.csv", site.read("first.closed-twice.csv").replace("0-1", "1-1"));
+    }
+    assert_eq!(reopen_and_book(&site), json!([1]));
+}
