@@ -1,6 +1,6 @@
 # A recovery's plan needs a block that nobody has
 
-This bug is open, and has had no attempt.
+This bug is open. Its one attempt was undone.
 
 **Found** on 2027-01-08, when the set-up of a model's script failed in 2 of 27 runs.
 

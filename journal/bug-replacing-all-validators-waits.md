@@ -4,7 +4,7 @@
 
 **Cause.** Validators give their state only to members of a set, and a set takes over in the block that names it. If its quorum needs a newcomer, nothing is decided until that one has copied everything.
 
-**No fix was built.** These were weighed:
+**There is no fix.** These were weighed, and the second was later built and undone:
 
 | Way | Against |
 |---|---|
