@@ -106,13 +106,24 @@ impl PoolNames {
         PoolNames(bytes)
     }
 
-    fn by_digest(&self) -> SmallVec<[(PoolDigest, &[u8]); 16]> {
-        let (mut names, mut rest) = (SmallVec::new(), &self.0[..]);
-        while let Some((digest, [length, after @ ..])) = rest.split_first_chunk() {
+    fn iter(&self) -> impl Iterator<Item = (PoolDigest, &[u8])> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let (digest, [length, after @ ..]) = rest.split_first_chunk()? else { return None };
             let name;
             (name, rest) = after.split_at(usize::from(*length));
-            names.push((PoolDigest(*digest), name));
-        }
+            Some((PoolDigest(*digest), name))
+        })
+    }
+
+    /// Has the booking that these are of give each pool by its digest again, which is the same on every chain.
+    pub fn lengthen(&self, body: &mut Body) {
+        let Body::Book(bundle) = body else { return };
+        bundle.pools.iter_mut().zip(self.iter()).for_each(|(pool, (digest, _))| *pool = PoolRef::Digest(digest));
+    }
+
+    fn by_digest(&self) -> SmallVec<[(PoolDigest, &[u8]); 16]> {
+        let mut names = SmallVec::from_iter(self.iter());
         names.sort_unstable_by_key(|&(digest, _)| digest);
         names
     }

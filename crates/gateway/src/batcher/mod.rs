@@ -322,7 +322,7 @@ impl Batcher {
             if context.ledgers().iter().all(|ledger| batch.on_chains.contains(ledger)) {
                 batch.expire(u64::MAX, context);
             }
-            writes.extend(batch.writes.into_iter().filter(|write| write.reply.is_some()));
+            writes.extend(batch.writes.into_iter().filter_map(Write::for_next_era));
         }
         self.queued.splice(..0, writes);
     }

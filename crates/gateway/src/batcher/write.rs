@@ -111,6 +111,12 @@ impl Write {
         Some((self.reply?, answer))
     }
 
+    /// Nothing unless its client still waits. A recovery may have given its pools' numbers to others.
+    pub(super) fn for_next_era(mut self: Box<Self>) -> Option<Box<Write>> {
+        self.names.lengthen(&mut self.command.body);
+        self.reply.is_some().then_some(self)
+    }
+
     /// The [`chimera_ops::BatchHead::era`] that an operator's write needs.
     pub(super) fn operator_era(&self) -> Height {
         match self.command.body {
@@ -146,39 +152,54 @@ impl Write {
 
 #[cfg(test)]
 mod tests {
-    use chimera_ops::Status;
-    use chimera_ops::wire::Key;
+    use chimera_ops::wire::{Bundle, Key, PoolRef};
+    use chimera_ops::{Request, Status};
 
     use super::*;
     use crate::admission::Gate;
     use crate::reply::{Class, Label, Mailbox};
 
+    fn awaited(body: Body) -> Write {
+        let (names, salt, operator, assurance, wait_ms, sealed, position, put_off, pulling, vetted) =
+            Default::default();
+        let command = Command { key: Key::new("key").unwrap(), body };
+        let label = Label { line: 0, class: Class::Operator, received: Instant::now() };
+        let reply = Some(Reply { mailbox: Mailbox::new(&Arc::default()), label });
+        let permit = Arc::new(Gate::with_room(1)).admit(1, 1).unwrap();
+        Write {
+            command,
+            names,
+            salt,
+            operator,
+            assurance,
+            wait_ms,
+            sealed,
+            position,
+            put_off,
+            pulling,
+            vetted,
+            reply,
+            permit,
+        }
+    }
+
     #[test]
     fn a_write_that_was_put_off_and_cannot_be_sent_again_says_why_it_is_pending() {
         let answers = [None, Some((7, Reason::Unsettled))].map(|put_off| {
-            let (names, salt, operator, assurance, wait_ms, sealed, position, pulling, vetted) = Default::default();
-            let command = Command { key: Key::new("key").unwrap(), body: Body::MoveAll { page: 0, to: 0 } };
-            let label = Label { line: 0, class: Class::Operator, received: Instant::now() };
-            let reply = Some(Reply { mailbox: Mailbox::new(&Arc::default()), label });
-            let permit = Arc::new(Gate::with_room(1)).admit(1, 1).unwrap();
-            let write = Write {
-                command,
-                names,
-                salt,
-                operator,
-                assurance,
-                wait_ms,
-                sealed,
-                position,
-                put_off,
-                pulling,
-                vetted,
-                reply,
-                permit,
-            };
+            let write = Write { put_off, ..awaited(Body::MoveAll { page: 0, to: 0 }) };
             let Some((_, Answer::Ready(outcome))) = write.fail(crate::errors::solo()) else { panic!("no outcome") };
             (outcome.status, outcome.reason)
         });
         assert_eq!(answers, [(Status::Error, None), (Status::Pending, Some(Reason::Unsettled))]);
+    }
+
+    #[test]
+    fn a_booking_takes_no_number_of_a_pool_into_the_next_era() {
+        let json = br#"{"op": "book", "key": "key", "legs": [{"ledger": "hotel", "pools": ["b", "a"], "count": 1}]}"#;
+        let names = PoolNames::of(&Request::parse(json).unwrap().op);
+        let body = |pools: [PoolRef; 2]| Body::Book(Bundle { pools: pools.into_iter().collect(), ..Bundle::default() });
+        let write = Box::new(Write { names, ..awaited(body([7, 8].map(PoolRef::Number))) });
+        let digests = ["b", "a"].map(|name| PoolRef::Digest(PoolDigest::of(name)));
+        assert_eq!(write.for_next_era().unwrap().command.body, body(digests));
     }
 }

@@ -109,9 +109,9 @@ impl PullTask {
         let seniority =
             Seniority { since_ms: context.wall_ms, lot: u64::from_le_bytes(std::array::from_fn(|at| lot.0[at])) };
         write.pulling.get_or_insert_with(|| Pulling::new(seniority).into());
+        write.names.lengthen(&mut write.command.body);
         let (steps, round) = Default::default();
         let mut task = Box::new(PullTask { write, home: context.partition, steps, round, until: Instant::now() });
-        context.replica.app().lengthen(task.bundle());
         task.next_round(if reason == Reason::MaxPerAccount { Step::SeekQuota } else { Step::SeekUnits });
         task
     }

@@ -78,19 +78,6 @@ impl Inventory {
         Some([catalog.before(&side.pools, first), catalog.from(&side.pools, last).nth(1)])
     }
 
-    /// Gives each pool by its digest again, so that other partitions know it.
-    pub fn lengthen(&self, bundle: &mut Bundle) {
-        for (ledger, references) in bundle.options_mut() {
-            for (side, reference) in references.iter_mut().filter_map(|one| Some((self.side(ledger)?, one))) {
-                if let PoolRef::Number(pool) = *reference
-                    && pool < side.state.pools.mark().count
-                {
-                    *reference = PoolRef::Digest(side.state.pools.digest(pool));
-                }
-            }
-        }
-    }
-
     /// What a booking of this partition could take, with the units of the booking that it replaces. An option that
     /// breaks a rule has nothing, here or anywhere, and its pools are `None`. That goes by the chain's time.
     pub fn own_supply(&self, account: &str, bundle: &Bundle) -> Vec<Option<Units>> {
