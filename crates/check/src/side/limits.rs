@@ -1,13 +1,38 @@
 //! When an account's `max_units` explains why a booking passed over something that was free.
 
-use super::Side;
+use foldhash::HashMap;
+
+use super::{Event, Side};
 use crate::json::{Chain, Hold, Kind, Wanted};
-use crate::keys::Write;
+use crate::keys::{Place, Write};
 use crate::legs::demand;
 use crate::name::Name;
 use crate::rulebook::in_force;
 
 impl Side<'_> {
+    /// No other client comes between outcomes that follow each other in a block. So whatever an account books in such a
+    /// row fitted its limit at its earlier bookings too, unless it gave units back in between.
+    pub(super) fn gather_rooms(&mut self) {
+        let (mut later, mut next) = (HashMap::<Name, u64>::default(), Place::NEVER);
+        for &(place, event) in self.events.iter().rev().filter(|_| !self.limits.is_empty()) {
+            let Event::Write(number) = event else { continue };
+            let write = &self.writes[number];
+            let Some(account) = write.account else { continue };
+            if std::mem::replace(&mut next, place) != (Place { index: place.index.saturating_add(1), ..place }) {
+                later.clear();
+            }
+            if write.op.op == Kind::Book {
+                self.rooms.extend(later.get(&account).map(|&room| (number, room)));
+            }
+            if write.op.op == Kind::Book && write.op.replaces.is_none() {
+                *later.entry(account).or_default() +=
+                    self.holds(number).map(|hold| hold.units.len() as u64).sum::<u64>();
+            } else {
+                later.remove(&account);
+            }
+        }
+    }
+
     /// Whether a held replacement's original has this unit, so that it would add nothing to the account's.
     pub(super) fn is_kept(&self, booking: usize, pool: Name, unit: u32) -> bool {
         self.fates[booking].original.is_some_and(|original| self.holders.get(&(pool, unit)) == Some(&original))
@@ -35,8 +60,11 @@ impl Side<'_> {
         let write = &self.writes[booking];
         let may_be_own = |account: Option<Name>| account.zip(write.account).is_none_or(|(one, other)| one == other);
         let own = self.limits.iter().filter(|(account, _)| may_be_own(**account));
-        let orders = own.flat_map(|(_, orders)| in_force(orders.iter().copied(), write.span()));
-        let Some(limit) = orders.filter_map(|order| order?.max_units).min() else { return false };
+        let orders = Vec::from_iter(own.flat_map(|(_, orders)| in_force(orders.iter().copied(), write.span())));
+        let Some(limit) = orders.iter().filter_map(|&order| order?.max_units).min() else { return false };
+        if orders.len() == 1 && self.rooms.get(&booking).is_some_and(|&room| more <= room) {
+            return false;
+        }
         let holders = self.holders.values().filter(|&&holder| holder != booking);
         let held = holders.filter(|&&holder| may_be_own(self.writes[holder].account)).count() as u64;
         let added: u64 = self.holds(booking).map(|hold| self.added_by(booking, hold)).sum();

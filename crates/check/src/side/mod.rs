@@ -67,6 +67,8 @@ pub struct Side<'a> {
     blurred_ms: f64,
     /// The ledger's limits, by account.
     limits: HashMap<Option<Name>, Orders<'a>>,
+    /// By booking: how many more units its account went on to book in the same block.
+    rooms: HashMap<usize, u64>,
     /// When the newest bundle so far was sent.
     bundled_ms: f64,
     /// The bookings that wanted each pool from which units were moved.
@@ -135,6 +137,7 @@ impl<'a> Side<'a> {
             sharers: HashMap::default(),
             blurred_ms: f64::INFINITY,
             limits: HashMap::default(),
+            rooms: HashMap::default(),
             bundled_ms: f64::NEG_INFINITY,
             contenders: HashMap::default(),
             cursors: HashMap::default(),
@@ -192,6 +195,7 @@ impl<'a> Side<'a> {
             pool_state.expected.sort_by(|a, b| b.sent_ms.total_cmp(&a.sent_ms));
         }
         self.gather_contenders();
+        self.gather_rooms();
     }
 
     fn blur(&mut self, write: &Write, from_ms: f64) {

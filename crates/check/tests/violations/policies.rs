@@ -156,6 +156,35 @@ fn a_booking_passes_over_a_larger_option_only_if_its_limit_demands_that() {
 }
 
 #[test]
+fn no_limit_excuses_a_smaller_option_if_the_account_goes_on_to_book_the_difference() {
+    let limit =
+        |height, max_units| hotel_says("limit_account", height, json!({"account": "tours", "max_units": max_units}));
+    let at = |index: u32, line| with(during(100, 110, line), json!({"outcome": {"index": index}}));
+    let smaller = |larger: u32| {
+        let mut line = at(0, book("a", 4, &[0], &[0]));
+        let options = [larger, 1].map(|count| json!({"pools": ["room"], "count": count}));
+        line["op"]["legs"][0] = json!({"ledger": "hotel", "any_of": options});
+        line
+    };
+    let history = |lines: &[Value]| stocked(&by_tours(&[&[limit(2, 1_000_000)], lines].concat()));
+    let broken = |lines: &[Value]| judge_in(Scope::Stocked, &history(lines)).broken();
+    let (second, third) = (book("b", 4, &[1], &[1]), book("c", 4, &[2], &[2]));
+    assert_eq!(broken(&[smaller(2), at(1, second.clone())]), [Promise::LowestUnits]);
+    assert_eq!(broken(&[smaller(3), at(1, second.clone()), at(2, third)]), [Promise::LowestUnits]);
+    let open: [&[Value]; 5] = [
+        &[smaller(3), at(1, second.clone())],
+        // Another client may have cancelled in between.
+        &[smaller(2), at(2, second.clone())],
+        &[smaller(2), at(1, book("b", 5, &[1], &[1]))],
+        &[smaller(2), at(1, about("cancel", "a", 4, "released")), at(2, book("b", 4, &[0], &[0]))],
+        &[smaller(2), during(90, 120, limit(3, 1_000_001)), at(1, second.clone())],
+    ];
+    open.into_iter().for_each(|lines| assert_eq!(broken(lines), []));
+    let by_rival = [history(&[smaller(2)]), vec![with(at(1, second), json!({"account": "rival"}))]].concat();
+    assert_eq!(judge_in(Scope::Stocked, &by_rival).broken(), []);
+}
+
+#[test]
 fn a_room_that_a_limit_makes_a_held_extension_keep_need_not_be_the_lowest_on_the_added_night() {
     let stay = |key, height, leg: Value, nights: &[&str]| {
         let mut line = book(key, height, &[1], &[0]);
