@@ -53,3 +53,27 @@ The first judge of overlapping floods allowed one batch of the flood for each of
 | One wait for all verdicts | 5 of 96 |
 
 Two judges that had been shown only with lies now met bugs. An empty solo move that says `unsettled` failed 7 of 128 runs, and a hold that reads as expired too soon 162 of 192, though in ordinary reads. Nothing was caught for late pulls.
+
+## A third pass
+
+Testers (models) found that the second pass had excused too much, and a third model narrowed it. Each bug was planted in the product, and the same seeds then ran under both judges.
+The runs went straight to the phase in question.
+
+| Judge | What it let pass | Now | Planted bug | Before | After |
+|---|---|---|---|--:|--:|
+| Queued revocations | Revocations of pools that had long been carried out still excused a wait, and so did six days, which close no chunk. A validator's word on single revocations was taken in every old run. | Only those that no committed block has finished count, both when the order comes and in each block that passes it over. The word is taken only then. | In old age an order waits for an even height. Three pools were revoked first. | 0 of 64 | 15 of 64 |
+| Floods | The flood at a leader that is cut off mostly met a backlog, and so had the weaker limit. Batches in a block with one of the backlog weren't counted. | The first two floods find the gateway idle again, and two more overlap. Batches behind one of the backlog count. | A new leader's queue is first come, first served for 0.5 s. | 28 of 128 | 34 of 128 |
+| Charges | Any entry but a batch could cost 10 KiB, although an import with one quorum costs half of that. | 6 KiB for a block and 5,000 for each pairing. That is below the first judge's 16 KiB up to two pairings, and a third really costs more. | Work is charged three times. | 0 of 128 | 1 of 128 |
+| A pull behind the moves home | Pulls were sent only in storms and lived 8 s, so hardly any came that late. | One is staged, and the fixed seeds must reach `PulledBehindMoves`. | A move of all leaves units that have just been pulled. | 3 of 192 | 15 of 192 |
+| A pull that has run out | No judge looked at its date. | It must be served within its life. | It is served at any time. | 0 of 192 | 8 of 192 |
+
+No bug was found that only the narrower judge of floods catches. The judge of charges is still coarse: it allows 512 KiB for quorums, as it always has, and work that was charged twice passed in all 128 runs.
+
+In its default scope, `chimera check` let any limit excuse a smaller option. A history alone can't refute that, since the same lines are right if another client has used the limit up in other pools.
+But nobody comes between outcomes that follow each other in a block. So it now flags the booking if its account goes on to book the difference there, and lists it as not judged otherwise. `chimera faults` and the benchmarks use `--scope all`, which never had the gap.
+
+### What failed
+
+- The first judge of revocations counted only decided orders. A base chain begins one in the very block that orders it, so 10 of 160 correct runs with many revocations failed.
+- Only a backlog's first appearance was meant to count. But a gateway that skips blocks with a snapshot offers committed batches again, and the victim rightly waits behind them. The second pass's judge didn't know that either.
+- In 1 of 1,500 runs, a merge made the victim's batch stale while its gateway's backlog filled the account's room at the leader. The new batch was turned away, and offered again 0.7 s after the backlog's end. Such a run is judged up to that end.

@@ -73,6 +73,7 @@ impl World {
     pub fn let_days_pass(&mut self) {
         let days = self.dice.pick(&[6, 8, 8, 8, 8]);
         self.trace(|| format!("{days} days pass"));
+        self.books.is_week_old = days * DAY_MS >= RETENTION_MS;
         self.processes.iter_mut().for_each(|process| process.skipped_ms += days * DAY_MS);
     }
 }

@@ -13,9 +13,6 @@ use crate::workload::{POOLS, RULED, pool_named, stock_of};
 use crate::world::World;
 use crate::{Path, Verdict, ensure};
 
-/// How many chunks of records a block looks through for one ledger's revocations of pools.
-const CHUNKS_PER_BLOCK: usize = 2;
-
 /// A ledger, a position in [`POOLS`], and a number.
 pub type Unit = (LedgerId, usize, u16);
 
@@ -47,11 +44,13 @@ pub struct Live {
 
 /// An order to revoke one booking, which the first committed block from its height on carries out.
 struct Revocation {
+    ledger: LedgerId,
     partition: PartitionId,
     height: Height,
     booking: String,
-    /// It may let this many more blocks pass, which its ledger's earlier revocations of pools may take.
+    /// It may let this many blocks pass, which its ledger's unfinished revocations of pools may take.
     ahead: usize,
+    waited: usize,
 }
 
 #[derive(Default)]
@@ -68,6 +67,10 @@ pub struct Books {
     orders: Vec<Revocation>,
     /// Where a chunk of records was filled as the run grew old.
     pub old_partition: Option<PartitionId>,
+    /// A week closes the open chunk of every partition, however few records it has.
+    pub is_week_old: bool,
+    /// A ledger's revocations so far: those of one booking with their partition, and those of pools with none.
+    pub revocations: Vec<(LedgerId, Option<PartitionId>)>,
     /// For each unit of a hold that has lapsed, the last solo block that may have freed it.
     lapsed: BTreeMap<(PartitionId, Unit), Height>,
     /// For each hold, the first solo block of each ledger in which it may have lapsed.
@@ -84,9 +87,13 @@ impl Books {
         self.latest.get(&partition).copied().unwrap_or_default()
     }
 
-    /// Age closes the open chunk of every partition, however few records it has.
     pub fn whole_chunks(&self, partition: PartitionId) -> usize {
-        self.old_partition.map_or(0, |old| 1 + usize::from(old == partition))
+        usize::from(self.is_week_old) + usize::from(self.old_partition == Some(partition))
+    }
+
+    /// Whether the revocation of one booking may be waiting behind those of pools.
+    pub fn may_have_queued(&self, partition: PartitionId) -> bool {
+        self.orders.iter().any(|order| order.partition == partition && order.ahead > 0)
     }
 
     /// Another account's booking is as good as none.
@@ -235,13 +242,14 @@ impl World {
             self.enter_pull(pull, ledger, draft, versions)?;
         }
         self.enter_sent_home(&self.chains.blocks[&hash].sent_home.clone(), draft, versions)?;
-        let shown = &self.chains.blocks[&hash].revoked_singly;
+        let Known { revoked_singly: shown, sweeping, .. } = &self.chains.blocks[&hash];
         let is_due = |order: &mut Revocation| {
             if !committed || draft.is_merge() || order.partition != draft.partition || order.height > draft.height {
                 return false;
             }
-            let waits = order.ahead > 0 && !shown.contains(&order.booking);
-            order.ahead -= usize::from(waits);
+            let waits =
+                order.waited < order.ahead && sweeping.contains(&order.ledger) && !shown.contains(&order.booking);
+            order.waited += usize::from(waits);
             !waits
         };
         let mut revoked: BTreeSet<_> = self.books.orders.extract_if(.., is_due).map(|order| order.booking).collect();
@@ -422,12 +430,15 @@ impl World {
             }
             Operation::Revoke(revoke) => {
                 let Draft { partition, height, .. } = *draft;
-                let ahead = self.open_sweeps(ledger) * self.books.whole_chunks(partition) / CHUNKS_PER_BLOCK;
+                let ahead = self.blocks_for_sweeps(ledger, partition, 0);
+                self.books.revocations.push((ledger, Some(partition)));
                 self.books.orders.extend(revoke.booking.map(|booking| Revocation {
+                    ledger,
                     partition,
                     height,
                     booking,
                     ahead,
+                    waited: 0,
                 }));
                 Some(Path::Revoked)
             }

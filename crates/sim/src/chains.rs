@@ -32,6 +32,8 @@ pub struct Known {
     pub swept: BTreeSet<String>,
     /// Those revoked by their keys, once such an order can queue for some blocks.
     pub revoked_singly: BTreeSet<String>,
+    /// The ledgers whose revocations of pools may have left it no room for another order.
+    pub sweeping: BTreeSet<LedgerId>,
 }
 
 /// One ledger's chain in one partition.
@@ -177,10 +179,20 @@ impl World {
         let units =
             |(pool, run): (String, Run)| (run.first..=run.last).map(move |unit| (ledger, pool_named(&pool), unit));
         let sent_home = self.host(seat).replica.app_mut().sent_home(ledger, hash).into_iter().flat_map(units).collect();
-        let (deciders, swept, revoked_singly) = Default::default();
+        let (deciders, swept, revoked_singly, sweeping) = Default::default();
         self.chains.blocks.insert(
             hash,
-            Known { block: block.clone(), leaves, pulls, sent_home, signers, deciders, swept, revoked_singly },
+            Known {
+                block: block.clone(),
+                leaves,
+                pulls,
+                sent_home,
+                signers,
+                deciders,
+                swept,
+                revoked_singly,
+                sweeping,
+            },
         );
     }
 

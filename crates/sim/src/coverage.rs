@@ -41,6 +41,8 @@ paths! {
     RefusedByRule,
     Pulled,
     PulledWhileSolo,
+    /// A pull sent units out behind a ledger's moves home, which had to be repeated.
+    PulledBehindMoves,
     /// A partition gave up some of an account's share of a cap.
     QuotaPulled,
     RefusedByCap,

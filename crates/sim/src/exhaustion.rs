@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
+use borsh::BorshDeserialize;
 use chimera_consensus::{Message, Proposal};
 use chimera_store::{Durability, Store};
 use chimera_types::*;
 
 use crate::adversary::Adversary;
 use crate::cast::GHOSTS;
+use crate::retired::IMPORT_TAG;
 use crate::wire::EVERYONE;
 use crate::world::{Micros, SECOND, Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -16,9 +18,10 @@ use crate::{Path, Verdict, ensure};
 /// Beyond what the run has needed so far.
 const QUOTA_BYTES: u64 = 1 << 20;
 const BYTES_PER_EARLIER_BLOCK: u64 = 16 << 10;
-/// What a block may be charged beyond its size, and each entry whose proof must be checked.
-const BLOCK_CHARGE: u64 = 8 << 10;
-const PROOF_CHARGE: u64 = 10 << 10;
+/// What a block may be charged beyond its size, and for each pairing that its entries' proofs need.
+const BLOCK_CHARGE: u64 = 6 << 10;
+const PAIRING_CHARGE: u64 = 5_000;
+const PEER_HANDOVER_TAG: u8 = 3;
 /// Solo quorums are charged too, even in rounds that have no block.
 const QUORUMS_BYTES_MAX: u64 = QUOTA_BYTES / 2;
 /// What `docs/guarantees.md` promises, in quotas, for a partition of this many ledgers.
@@ -86,11 +89,18 @@ impl World {
     }
 
     fn charge_due_for(&self, block: &Block) -> u64 {
-        let has_proof = |entry: &&Entry| match entry {
-            Entry::Application(bytes) => bytes.first() != Some(&chimera_ops::BATCH_TAG),
-            _ => matches!(entry, Entry::Handover(_)),
+        let pairings = |entry: &Entry| match entry {
+            Entry::Application(bytes) => match bytes.split_first() {
+                Some((&IMPORT_TAG, mut rest)) => {
+                    <(LedgerId, Proof)>::deserialize(&mut rest).map_or(0, |(_, proof)| proof.quorums.len() as u64)
+                }
+                Some((&PEER_HANDOVER_TAG, _)) => 2,
+                _ => 0,
+            },
+            Entry::Handover(_) => 2,
+            _ => 0,
         };
-        BLOCK_CHARGE + block.size() as u64 + PROOF_CHARGE * block.entries.iter().filter(has_proof).count() as u64
+        BLOCK_CHARGE + block.size() as u64 + PAIRING_CHARGE * block.entries.iter().map(pairings).sum::<u64>()
     }
 
     /// The quota stays as it is.

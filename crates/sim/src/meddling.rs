@@ -38,7 +38,7 @@ pub struct Meddling {
     merges: BTreeMap<(PartitionId, Ballot), Hash>,
     merge_at: Micros,
     flood: Option<Flood>,
-    /// What the victim's gateway has offered of earlier floods.
+    /// What the victim's gateway has offered of earlier floods, since it was last found idle.
     offered: Vec<Entry>,
     pub hoards: Hoards,
     pub dripper: Option<Dripper>,
@@ -192,9 +192,17 @@ impl World {
         Some(())
     }
 
-    /// Each flood may meet the rest of the one before, and the third comes right behind it.
+    /// The first two floods find the victim's gateway idle. The others meet the rest of the one before.
     pub fn withstand_floods(&mut self, partition: PartitionId) -> Verdict {
-        for (is_cut_off, pause) in [(false, 2 * SECOND), (true, 0), (self.dice.percent(50), 2 * SECOND)] {
+        self.withstand_an_account(partition, false)?;
+        self.run_for(2 * SECOND)?;
+        self.demand("P7: the rest of a flood is ordered", |world| {
+            let gateway = world.replica(world.gateway_seat(partition));
+            let is_idle = gateway.is_some_and(|gateway| gateway.status().oldest_pending.is_none());
+            ensure!(is_idle, "the gateway still offers it");
+            Ok(())
+        })?;
+        for (is_cut_off, pause) in [(true, 0), (self.dice.percent(50), 2 * SECOND), (true, 2 * SECOND)] {
             self.withstand_an_account(partition, is_cut_off)?;
             self.run_for(pause)?;
         }
@@ -214,11 +222,17 @@ impl World {
         let signers = [ACCOUNTS[1], HOUSE].map(|name| self.signer_for(gateway, name));
         let (Some(process), [Some(mut flooder), Some(mut victim)]) = (leader, signers) else { return Ok(()) };
 
-        let backlog = self.uncommitted(&self.meddling.offered);
+        if status.oldest_pending.is_none() {
+            self.meddling.offered.clear();
+        }
+        // A gateway that has skipped a batch's block with a snapshot offers it again, although it is committed.
+        let (backlog, open) = (self.meddling.offered.clone(), self.uncommitted(&self.meddling.offered).len());
+        if open > 0 {
+            self.coverage.reach(Path::FloodsOverlap);
+        }
         let [costly, cheap] =
             [32, 1].map(|options| vec![self.hopeless_booking(partition, options); options.min(FLOOD_COMMANDS)]);
-        let flood =
-            Vec::from_iter((0..FLOOD_BATCHES + backlog.len()).map(|_| self.seal_at(gateway, &mut flooder.1, &costly)));
+        let flood = Vec::from_iter((0..FLOOD_BATCHES + open).map(|_| self.seal_at(gateway, &mut flooder.1, &costly)));
         let mut victims = vec![self.seal_at(gateway, &mut victim.1, &cheap)];
         let batches = flood.iter().map(|batch| (flooder.0, batch.clone())).chain([(victim.0, victims[0].clone())]);
         self.meddling.flood = Some(Flood { partition, batches: batches.collect(), served: BTreeSet::new() });
@@ -306,18 +320,28 @@ impl World {
         for known in &tries {
             let (mut below, mut passed) = (Vec::from_iter(self.ancestors(&known.block)), BTreeSet::new());
             below.sort_by_key(|block| block.header.draft.height);
-            for block in below {
-                if block.entries.iter().any(|entry| backlog.contains(entry)) {
-                    passed.clear();
-                } else {
-                    passed.extend(block.entries.iter().filter(|entry| flood.contains(entry)).map(Entry::hash));
-                }
-                let ahead = passed.len();
-                ensure!(ahead <= FLOOD_BATCHES_AHEAD_MAX, "P7: a batch waited for {ahead} of another account's");
+            // A backlog can fill its account's room at the leader. A batch that is turned away is offered again only once the
+            // gateway has given up the stale one before it, and meanwhile waits in no queue.
+            if victims.len() > 1
+                && let Some(last) =
+                    below.iter().rposition(|block| block.entries.iter().any(|entry| backlog.contains(entry)))
+            {
+                below.truncate(last + 1);
             }
-        }
-        if !backlog.is_empty() {
-            self.coverage.reach(Path::FloodsOverlap);
+            for block in below {
+                let last = block.entries.iter().rposition(|entry| backlog.contains(entry));
+                if last.is_some() {
+                    passed.clear();
+                }
+                let behind = &block.entries[last.unwrap_or(0)..];
+                passed.extend(behind.iter().filter(|entry| flood.contains(entry)).map(Entry::hash));
+                let ahead = passed.len();
+                ensure!(
+                    ahead <= FLOOD_BATCHES_AHEAD_MAX,
+                    "P7: a batch waited for {ahead} of another account's, up to height {}",
+                    block.header.draft.height
+                );
+            }
         }
         if self.blocks_with(victims).any(|known| known.deciders.is_empty()) {
             self.coverage.reach(Path::FloodOnFork);

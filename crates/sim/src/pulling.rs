@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chimera_inventory::plan;
+use chimera_inventory::{PULL_LIFE_MS, plan};
 use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
 use chimera_ops::{Ask, Author, Book, Leaf, OpKind, Operation, PoolRules, Pull, Reason, Seniority, SetRules, Units};
 use chimera_types::{Draft, Height, LedgerId, PartitionId};
 
 use crate::books::{Unit, units_of};
-use crate::cast::ACCOUNTS;
+use crate::cast::{ACCOUNTS, HOUSE};
 use crate::workload::{POOLS, RULED, pool_named};
 use crate::world::{Micros, SECOND, World};
 use crate::{Path, Verdict, ensure};
@@ -23,6 +23,8 @@ const LIFE: Micros = 18 * SECOND;
 pub struct Pulls {
     /// Where each was to send its units, and until when it may take effect.
     sent: BTreeMap<String, (PartitionId, Micros)>,
+    /// The time that each is dated.
+    since_ms: BTreeMap<String, u64>,
     /// Those that ask for quota. Their holds only count the account's units.
     of_quota: BTreeSet<String>,
     decided: BTreeSet<String>,
@@ -71,43 +73,77 @@ impl World {
     pub fn order_a_pull(&mut self, ledger: LedgerId, home: PartitionId) -> Verdict {
         let (author, mut book) = (Author::Account(self.dice.pick(&ACCOUNTS[..2]).into()), self.bundle(home));
         book.legs.iter_mut().for_each(|leg| leg.same_units = self.dice.percent(50));
-        let compiled = Operation::Book(book.clone()).compile(&self.network, None).expect("the workload is valid");
-        let Body::Book(bundle) = compiled.body else { unreachable!("a booking has a bundle") };
-        let now_ms = self.processes[self.cast.cards.len()].now(self.now).wall_ms;
         let running = |at: &PartitionId| self.replica(self.gateway_seat(*at)).is_some();
         let sources: Vec<_> = self.partitions_of(ledger).into_iter().filter(running).collect();
         let asks: Vec<_> = if self.dice.percent(40) {
             sources.into_iter().map(|at| (at, Ask::Quota(vec![(PoolDigest::of(RULED), 2)]))).collect()
         } else {
-            let supply =
-                |at| Some((at, self.replica(self.gateway_seat(at))?.app().sight(&bundle, ledger, now_ms).possible));
-            let others: Vec<_> = sources.into_iter().filter(|&at| at != home).filter_map(supply).collect();
-            let own = bundle
-                .choices
-                .iter()
-                .map(|leg| Some(if leg.ledger == ledger { Units::default() } else { Units::every() }));
-            let plan = plan(&bundle, (&Vec::from_iter(own), &Default::default()), &others, self.dice.below(3))
-                .unwrap_or_default();
-            plan.into_iter().map(|((at, _), needs)| (at, Ask::Units(needs))).collect()
+            self.plan_a_pull(&book, ledger, sources.into_iter().filter(|&at| at != home))
         };
-        for (source, ask) in asks {
-            let (key, seat) = (format!("pull {}", self.pulls.sent.len()), self.gateway_seat(source));
-            let seniority = Seniority { since_ms: now_ms.saturating_sub(AGE_MS), lot: self.dice.below(9) as u64 };
-            let is_for_quota = matches!(ask, Ask::Quota(_));
-            let body = Body::Pull(Pull { ledger, to: home, seniority, ask }.into());
-            let command = [Command { key: Key::new(&key).expect("it is short"), body }];
-            let Some(place) = self.replica(seat).is_some().then(|| self.valid_key(seat, &author)).flatten() else {
-                continue;
-            };
-            self.pulls.of_quota.extend(is_for_quota.then(|| key.clone()));
-            self.pulls.sent.insert(key, (home, self.now + LIFE));
-            (0..self.dice.pick(&[1, 1, 2])).try_for_each(|_| self.submit(seat, &author, place, &command))?;
-        }
+        asks.into_iter().try_for_each(|(source, ask)| self.send_a_pull(&author, ledger, (source, home), ask))?;
         self.order(Operation::Book(book)).author = author;
         Ok(())
     }
 
-    /// P3: a pull runs once, and takes only units of a shared pool that are there and that no booking holds.
+    /// Pulls a unit out of the ledger's base chain, which the storm's pulls are hardly ever late enough to do in an outage.
+    pub fn pull_behind_the_moves(&mut self, ledger: LedgerId) -> Verdict {
+        let home = self.network.base_chain(ledger);
+        let away = self.partitions_of(ledger).into_iter().filter(|&partition| partition != home);
+        let Some(to) = self.dice.any(away) else { return Ok(()) };
+        let book = self.bundle_of(to, Some(SHARED));
+        for (source, ask) in self.plan_a_pull(&book, ledger, [home]) {
+            self.send_a_pull(&Author::Account(HOUSE.into()), ledger, (source, to), ask)?;
+            self.demand("pulls are over", World::pulls_are_over)?;
+        }
+        Ok(())
+    }
+
+    fn gateway_ms(&self) -> u64 {
+        self.processes[self.cast.cards.len()].now(self.now).wall_ms
+    }
+
+    /// What to ask of these sources, if a booking's partition had nothing on `ledger`.
+    fn plan_a_pull(
+        &mut self,
+        book: &Book,
+        ledger: LedgerId,
+        sources: impl IntoIterator<Item = PartitionId>,
+    ) -> Vec<(PartitionId, Ask)> {
+        let compiled = Operation::Book(book.clone()).compile(&self.network, None).expect("the workload is valid");
+        let Body::Book(bundle) = compiled.body else { unreachable!("a booking has a bundle") };
+        let now_ms = self.gateway_ms();
+        let supply =
+            |at| Some((at, self.replica(self.gateway_seat(at))?.app().sight(&bundle, ledger, now_ms).possible));
+        let others: Vec<_> = sources.into_iter().filter_map(supply).collect();
+        let own =
+            bundle.choices.iter().map(|leg| Some(if leg.ledger == ledger { Units::default() } else { Units::every() }));
+        let plan = plan(&bundle, (&Vec::from_iter(own), &Default::default()), &others, self.dice.below(3));
+        plan.unwrap_or_default().into_iter().map(|((at, _), needs)| (at, Ask::Units(needs))).collect()
+    }
+
+    fn send_a_pull(
+        &mut self,
+        author: &Author,
+        ledger: LedgerId,
+        (source, home): (PartitionId, PartitionId),
+        ask: Ask,
+    ) -> Verdict {
+        let (key, seat) = (format!("pull {}", self.pulls.sent.len()), self.gateway_seat(source));
+        let seniority =
+            Seniority { since_ms: self.gateway_ms().saturating_sub(AGE_MS), lot: self.dice.below(9) as u64 };
+        let is_for_quota = matches!(ask, Ask::Quota(_));
+        let body = Body::Pull(Pull { ledger, to: home, seniority, ask }.into());
+        let command = [Command { key: Key::new(&key).expect("it is short"), body }];
+        let Some(place) = self.replica(seat).is_some().then(|| self.valid_key(seat, author)).flatten() else {
+            return Ok(());
+        };
+        self.pulls.of_quota.extend(is_for_quota.then(|| key.clone()));
+        self.pulls.since_ms.insert(key.clone(), seniority.since_ms);
+        self.pulls.sent.insert(key, (home, self.now + LIFE));
+        (0..self.dice.pick(&[1, 1, 2])).try_for_each(|_| self.submit(seat, author, place, &command))
+    }
+
+    /// P3: a pull runs once and in time, and takes only units of a shared pool that are there and that no booking holds.
     /// The ledger's rules had this many `versions` before the block.
     pub fn enter_pull(&mut self, leaf: &Leaf, ledger: LedgerId, draft: &Draft, versions: usize) -> Verdict {
         let key = leaf.key.to_string();
@@ -118,6 +154,7 @@ impl World {
             return Ok(());
         }
         ensure!(self.pulls.served.insert(key.clone()), "{key} was served twice");
+        ensure!(draft.time_ms < self.pulls.since_ms[&key] + PULL_LIFE_MS, "{key} was served after it had run out");
         self.send_shared_units(&key, (&units, to), draft, versions)?;
         if self.pulls.of_quota.contains(&key) || units.iter().any(|unit| POOLS[unit.1] == RULED) {
             self.rules.note_shipment(ledger, draft, to);

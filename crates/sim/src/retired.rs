@@ -16,7 +16,7 @@ use crate::{Path, Verdict, ensure};
 
 /// Of the decisions that a validator sees.
 const ONE_IN: u8 = 32;
-const IMPORT_TAG: u8 = 2;
+pub const IMPORT_TAG: u8 = 2;
 
 impl World {
     /// A ledger's 2a quorum on a block, without the vote of `absent`. There is none if that vote is needed.

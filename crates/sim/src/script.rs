@@ -7,7 +7,7 @@ use chimera_inventory::{LAPSE_WAIT_MS, View};
 use chimera_ops::{Author, Book, Leg, Operation, PoolRules, Reason};
 use chimera_types::{Application, CLOCK_TOLERANCE_MS, Height, LedgerId, PartitionId};
 
-use crate::books::units_of;
+use crate::books::{Unit, units_of};
 use crate::clients::Order;
 use crate::stuffing::SMALL_ROOM_BYTES;
 use crate::theme::Theme;
@@ -268,20 +268,28 @@ impl World {
             let orders = world.clients.orders.iter().filter(|(_, order)| is_own(order) && order.is_unsettled);
             Vec::from_iter(orders.map(|(key, _)| key.clone()))
         };
+        let mut pulls_late = self.exhaustion.is_none() && self.dice.percent(70);
         loop {
             let waiting = put_off(self);
             self.forget_seen_pulls(ledger);
             self.await_transfers("P6: transfers arrive", ledger)?;
             partitions.iter().filter(|&&from| from != home).for_each(|&from| self.order_all_moved(ledger, from, home));
             self.demand("P6: the moves home are ordered", |world| world.all_answered(concerned))?;
+            if std::mem::take(&mut pulls_late) {
+                self.pull_behind_the_moves(ledger)?;
+            }
             self.await_transfers("P6: the moves home arrive", ledger)?;
             let have_run = Vec::from_iter(waiting.iter().filter(|key| !self.books.outcomes(key).is_empty()));
             let moved =
                 have_run.iter().flat_map(|key| self.books.outcomes(key)).flat_map(|leaf| units_of(leaf, ledger));
             let late = BTreeSet::from_iter(moved.chain(self.pulls.units().filter(|unit| unit.0 == ledger)));
             self.check_all_came_home(ledger, &late)?;
-            if have_run.is_empty() && late.iter().all(|unit| self.books.places.get(unit) == Some(&home)) {
+            let is_home = |unit: Unit| self.books.places.get(&unit) == Some(&home);
+            if have_run.is_empty() && late.into_iter().all(is_home) {
                 break;
+            }
+            if !self.pulls.units().filter(|unit| unit.0 == ledger).all(is_home) {
+                self.coverage.reach(Path::PulledBehindMoves);
             }
             self.demand("P6: moves that were put off are answered", |world| {
                 have_run.iter().try_for_each(|key| world.is_answered(key))

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use chimera_inventory::{Audience, View};
 use chimera_ops::{Author, BookingState, FeedCursor, Operation, Revoke, UnitList};
-use chimera_types::{Hash, LedgerId};
+use chimera_types::{Hash, LedgerId, PartitionId};
 
 use crate::books::{Booking, Unit};
 use crate::cast::ACCOUNTS;
@@ -16,6 +16,8 @@ use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
 
 const REASON: &str = "the whole pool";
+/// How many chunks of records a block looks through for one ledger's revocations of pools.
+const CHUNKS_PER_BLOCK: usize = 2;
 
 /// An order to revoke the bookings of some units, from its base chain's decision until it is known to be carried out.
 pub struct Sweep {
@@ -48,14 +50,44 @@ impl World {
         let covered = self.books.bookings.iter().filter(|(_, booking)| sweep.covers(booking));
         sweep.bookings = covered.map(|(key, _)| key.clone()).collect();
         self.sweeps.push(sweep);
+        self.books.revocations.push((ledger, None));
     }
 
-    /// A validator has just executed the block.
+    /// How many whole blocks of a partition the ledger's unfinished sweeps may take, with so many `new` ones.
+    pub fn blocks_for_sweeps(&self, ledger: LedgerId, partition: PartitionId, new: usize) -> usize {
+        let is_here =
+            |&&(by, at): &&(LedgerId, Option<PartitionId>)| by == ledger && at.is_none_or(|at| at == partition);
+        let ordered = self.books.revocations.iter().filter(is_here).count();
+        let replicas = self.seats().filter(|seat| seat.partition == partition).filter_map(|seat| self.replica(seat));
+        let done = replicas.map(|replica| replica.app().revocations(ledger).1 as usize).max().unwrap_or(0);
+        let unfinished = self.open_sweeps(ledger).min(ordered.saturating_sub(done));
+        (unfinished + new) * self.books.whole_chunks(partition) / CHUNKS_PER_BLOCK
+    }
+
+    /// A base chain begins a sweep in the block that orders it, which the books have only once it is decided.
+    fn undecided_sweeps(&self, ledger: LedgerId) -> usize {
+        let open = self.clients.orders.iter().filter(|(key, _)| self.books.outcomes(key).is_empty());
+        let own = open.map(|(_, order)| order).filter(|order| order.author.operator() == Some(ledger));
+        own.filter(|order| matches!(order.operation, Operation::Revoke(Revoke { booking: None, .. }))).count()
+    }
+
+    /// A validator has just executed the block. Its word on single bookings is taken only if their orders can have queued.
     pub fn note_swept(&mut self, seat: Seat, hash: Hash) {
+        let ledgers = self
+            .network
+            .ledgers_of(seat.partition)
+            .iter()
+            .copied()
+            .filter(|_| self.books.whole_chunks(seat.partition) > 0);
+        let sweeping = Vec::from_iter(
+            ledgers.filter(|&ledger| self.blocks_for_sweeps(ledger, seat.partition, self.undecided_sweeps(ledger)) > 0),
+        );
+        let may_queue = !sweeping.is_empty() || self.books.may_have_queued(seat.partition);
         let process = &self.processes[seat.process];
         let app = process.hosts[&seat.partition].replica.app();
         let Some((known, height)) = self.chains.blocks.get_mut(&hash).zip(app.assured_height(&hash)) else { return };
         for &ledger in self.network.ledgers_of(seat.partition).iter().filter(|_| process.validator.is_some()) {
+            known.sweeping.extend(&sweeping);
             let (audience, mut more) = (Audience::Ledger(ledger), true);
             let mut cursor = app.feed(audience, FeedCursor::NOW, 1).next;
             while more {
@@ -63,9 +95,7 @@ impl World {
                 for change in page.changes.into_iter().filter(|change| change.height == height) {
                     match change.reason.as_deref() {
                         Some(REASON) => known.swept.insert(change.booking),
-                        Some(_) if self.books.whole_chunks(seat.partition) > 0 => {
-                            known.revoked_singly.insert(change.booking)
-                        }
+                        Some(_) if may_queue => known.revoked_singly.insert(change.booking),
                         _ => false,
                     };
                 }
