@@ -24,6 +24,7 @@ pub use crate::config::{Config, HOT_CHUNKS_DEFAULT, SNAPSHOT_WORK_DEFAULT};
 pub use crate::executor::export::Export;
 pub use crate::inventory::Inventory;
 pub use crate::joint::headroom::Headrooms;
+pub use crate::joint::rivalry::may_compete;
 pub use crate::local::import::ExportVersion;
 pub use crate::local::recovery::{Approved, Recovery, Repair};
 pub use crate::local::validators::changed as changed_set;

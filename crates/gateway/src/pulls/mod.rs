@@ -4,6 +4,7 @@
 //! the sources' [`Sender`]s pull, and is sent once the blocks that bring its units are executed. All that it goes by is
 //! availability and the account's own receipts. A booking that fits is only given [`chimera_ops::Advice`].
 
+mod agenda;
 mod closed;
 mod forecast;
 mod gains;
@@ -14,14 +15,15 @@ mod units;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chimera_consensus::Output;
-use chimera_inventory::{Headrooms, plan};
+use chimera_inventory::{Headrooms, may_compete, plan};
 use chimera_ops::Reason;
 use chimera_ops::wire::Body;
 use chimera_types::{LedgerId, Network, PartitionId};
 
+use self::agenda::{Agenda, SLICE};
 use self::gains::Gains;
 use self::sender::Sender;
 use self::task::Progress;
@@ -44,10 +46,20 @@ pub struct Pulls {
     gains: Gains,
     #[expect(clippy::vec_box, reason = "tasks travel in boxes")]
     waiting: Vec<Box<PullTask>>,
+    due: Agenda<Box<PullTask>>,
+    /// What searches for new bookings have taken since the last turn.
+    screened: Duration,
     next_review_ms: u64,
     forwarded: Vec<(PartitionId, Box<PullTask>)>,
     #[expect(clippy::vec_box, reason = "writes travel in boxes")]
     ready: Vec<Box<Write>>,
+}
+
+fn timed<T>(spent: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let begun = Instant::now();
+    let result = work();
+    *spent += begun.elapsed();
+    result
 }
 
 impl Pulls {
@@ -60,26 +72,30 @@ impl Pulls {
     }
 
     /// Gives a new write back at once, unless it is a booking that lacks units which it may be able to pull.
-    pub fn screen(&mut self, mut write: Box<Write>, peers: Peers, context: &mut Context) -> Option<Box<Write>> {
+    pub fn screen(&mut self, mut write: Box<Write>, context: &Context) -> Option<Box<Write>> {
         let (Body::Book(bundle), app) = (&mut write.command.body, context.replica.app()) else { return Some(write) };
         let Some(advice) = app.advice_for(bundle) else { return Some(write) };
         bundle.advice = Some(advice.into());
         let account = context.shared.authority.account.as_deref().unwrap_or_default();
-        if plan(bundle, (&app.own_supply(account, bundle), &Headrooms::default()), &[], 0).is_ok() {
+        let fits = || plan(bundle, (&app.own_supply(account, bundle), &Headrooms::default()), &[], 0).is_ok();
+        // A task finds that out too, when its turn comes.
+        let is_known_to_fit =
+            if may_compete(bundle) { self.screened < SLICE && timed(&mut self.screened, fits) } else { fits() };
+        if is_known_to_fit {
             return Some(write);
         }
-        self.begin(write, Reason::SoldOut, peers, context);
+        self.begin(write, Reason::SoldOut, context);
         None
     }
 
     /// For a booking of this partition that would be refused for this reason.
-    pub fn begin(&mut self, write: Box<Write>, reason: Reason, peers: Peers, context: &mut Context) {
-        self.enqueue(PullTask::new(write, reason, context), peers, context);
+    pub fn begin(&mut self, write: Box<Write>, reason: Reason, context: &Context) {
+        self.enqueue(PullTask::new(write, reason, context), context);
     }
 
-    pub fn enqueue(&mut self, mut task: Box<PullTask>, peers: Peers, context: &mut Context) {
+    pub fn enqueue(&mut self, mut task: Box<PullTask>, context: &Context) {
         task.write.wait_ms += context.now_ms;
-        self.advance(task, peers, context);
+        self.due.push(task.searches(), task);
     }
 
     fn advance(&mut self, mut task: Box<PullTask>, peers: Peers, context: &mut Context) {
@@ -103,23 +119,34 @@ impl Pulls {
     }
 
     pub fn turn(&mut self, peers: Peers, context: &mut Context) {
-        if !self.waiting.is_empty() && context.now_ms >= self.next_review_ms {
+        if context.now_ms >= self.next_review_ms {
             self.next_review_ms = context.now_ms + REVIEW_INTERVAL_MS;
-            let is_crowded = self.waiting.len() > CROWD;
-            for mut task in std::mem::take(&mut self.waiting) {
-                let is_old = task.pulling().begun.elapsed() >= PATIENCE;
-                let PullTask { write, home, .. } = &mut *task;
-                // The booking goes on, as one does that is in a batch.
-                let is_over = write.wait_ms <= context.now_ms || (is_old && is_crowded);
-                if let Some(reply) = write.reply.take_if(|_| is_over) {
-                    context.answer(reply, write.pending(context.network, *home));
-                }
-                if !is_old || write.reply.is_some() {
-                    self.advance(task, peers, context);
-                }
-            }
+            self.review(context);
         }
+        let mut spent = Duration::ZERO;
+        while spent < SLICE
+            && let Some(task) = self.due.pop()
+        {
+            timed(&mut spent, || self.advance(task, peers, context));
+        }
+        self.screened = Duration::ZERO;
         self.senders.values_mut().for_each(|sender| sender.turn(context));
+    }
+
+    /// Makes every task due, and answers those whose time is over.
+    fn review(&mut self, context: &mut Context) {
+        self.waiting.drain(..).for_each(|mut task| self.due.push(task.searches(), task));
+        let is_crowded = self.due.len() > CROWD;
+        self.due.retain(|task| {
+            let is_old = task.pulling().begun.elapsed() >= PATIENCE;
+            let PullTask { write, home, .. } = &mut **task;
+            // The booking goes on, as one does that is in a batch.
+            let is_over = write.wait_ms <= context.now_ms || (is_old && is_crowded);
+            if let Some(reply) = write.reply.take_if(|_| is_over) {
+                context.answer(reply, write.pending(context.network, *home));
+            }
+            !is_old || write.reply.is_some()
+        });
     }
 
     /// The bookings that are to be sent now, each with the time that is left.
@@ -134,13 +161,14 @@ impl Pulls {
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
-        let review = (!self.waiting.is_empty()).then_some(self.next_review_ms);
+        let review =
+            if self.due.len() > 0 { Some(0) } else { (!self.waiting.is_empty()).then_some(self.next_review_ms) };
         self.senders.values().filter_map(Sender::deadline_ms).chain(review).min()
     }
 
     /// The writes that are still here once the partition has stopped, each with its own partition.
     pub fn into_writes(self, here: PartitionId) -> impl Iterator<Item = (PartitionId, Box<Write>)> {
-        let tasks = self.waiting.into_iter().chain(self.forwarded.into_iter().map(|(_, task)| task));
+        let tasks = self.due.into_tasks().chain(self.waiting).chain(self.forwarded.into_iter().map(|(_, task)| task));
         tasks.map(|task| (task.home, task.write)).chain(self.ready.into_iter().map(move |write| (here, write)))
     }
 }

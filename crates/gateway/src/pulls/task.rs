@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use chimera_inventory::{Headrooms, Holdings, PULL_LIFE_MS, Supply, Transit};
+use chimera_inventory::{Headrooms, Holdings, PULL_LIFE_MS, Supply, Transit, may_compete};
 use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
 use chimera_ops::{Ask, CountQuery, Pull, Reason, Seniority};
 use chimera_types::{Hash, Height, LedgerId, PartitionId};
@@ -123,6 +123,11 @@ impl PullTask {
 
     pub fn pulling(&mut self) -> &mut Pulling {
         self.write.pulling.as_mut().expect("a task's write is pulling")
+    }
+
+    /// How many rounds it has begun that may need a costly search. An ordinary booking has none.
+    pub(super) fn searches(&mut self) -> usize {
+        if may_compete(self.bundle()) { self.pulling().rounds } else { 0 }
     }
 
     /// Has another round follow the steps that are laid out from here on.

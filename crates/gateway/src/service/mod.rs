@@ -118,15 +118,13 @@ impl Turn<'_> {
     fn collect(&mut self) {
         let (Parts { batchers, pulls, queries, recalls, reporter, jobs, .. }, context) =
             (&mut *self.parts, &mut self.context);
-        let peers = &peers(self.router, context.partition);
         self.router.route(context.partition).inbox.take(jobs);
         for job in jobs.drain(..) {
             match job {
-                Job::Write(write) => pulls
-                    .screen(write, peers, context)
-                    .into_iter()
-                    .for_each(|write| batch(batchers, queries, write, context)),
-                Job::PullTask(task) => pulls.enqueue(task, peers, context),
+                Job::Write(write) => {
+                    pulls.screen(write, context).into_iter().for_each(|write| batch(batchers, queries, write, context))
+                }
+                Job::PullTask(task) => pulls.enqueue(task, context),
                 Job::Query(query) => queries.enqueue(query, context),
                 Job::Hangup => queries.note_hangup(context),
                 Job::Report { sender, roll_call } => reporter.enqueue(sender, roll_call),
@@ -152,7 +150,7 @@ impl Turn<'_> {
         for batcher in batchers {
             batcher.observe(output, context);
             for (write, reason) in batcher.take_lacking() {
-                pulls.begin(write, reason, &peers(self.router, context.partition), context);
+                pulls.begin(write, reason, context);
             }
             for write in batcher.take_unanswered() {
                 queries.enqueue(workflows::await_arrival(context.partition, write), context);

@@ -9,5 +9,6 @@ mod memory;
 mod operations;
 mod outages;
 mod pulls;
+mod searches;
 mod streams;
 mod validators;
