@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import multiprocessing
+import os
 import subprocess
 import sys
 import threading
@@ -239,6 +240,25 @@ def test_a_client_works_on_both_sides_of_a_fork(start: Start) -> None:
     child.start()
     child.join(30)
     assert (child.exitcode, sender.send(read(2))["height"]) == (7, 2)
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_a_forked_process_can_drop_the_client_that_it_inherited(start: Start) -> None:
+    senders = [client(start(echo))]
+    senders[0].send(read(1))
+
+    def work() -> None:
+        # When a thread with so large a stack ends, glibc unmaps those that the parent's threads had.
+        threading.stack_size(64 << 20)
+        threading.Thread().start()
+        while len(os.listdir("/proc/self/task")) > 1:
+            time.sleep(0.01)
+        senders.clear()
+
+    child = multiprocessing.get_context("fork").Process(target=work)
+    child.start()
+    child.join(30)
+    assert child.exitcode == 0
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")

@@ -138,6 +138,8 @@ struct Settings {
 pub struct Session {
     client: Client,
     runtime: Option<Runtime>,
+    /// The process that has the thread.
+    process: u32,
 }
 
 impl Session {
@@ -150,7 +152,7 @@ impl Session {
         let client = Client::new(Config { gateways, token, account, ca_pem, patience, verifier, read_tokens })?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).thread_name("chimera-client").enable_all().build();
-        Ok(Session { client, runtime: Some(runtime.map_err(failure("config"))?) })
+        Ok(Session { client, runtime: Some(runtime.map_err(failure("config"))?), process: std::process::id() })
     }
 
     /// Returns at once. `done` is called exactly once, on any thread.
@@ -177,6 +179,10 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        if self.process != std::process::id() {
+            // A fork has left the thread behind, and the connections are still the parent's.
+            return std::mem::forget((self.runtime.take(), self.client.clone()));
+        }
         // Waiting would block the caller's event loop for as long as a name takes to resolve.
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
