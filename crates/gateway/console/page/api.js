@@ -77,7 +77,11 @@ export class Api {
 
   /** @param {string} partition */
   async sets(partition) {
-    return (await this.#get(`v1/sets?partition=${encodeURIComponent(partition)}`)).text();
+    const sets = await (await this.#get(`v1/sets?partition=${encodeURIComponent(partition)}`)).text();
+    if (JSON.parse(sets).more) throw new Error("The handovers don't fit in one answer.");
+    const directory = await (await this.#get("v1/directory")).text();
+    // They are joined as text, since parsing would round large numbers.
+    return `{"directory":${directory},${sets.slice(1)}`;
   }
 
   async metrics() {

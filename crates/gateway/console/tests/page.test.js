@@ -2,6 +2,7 @@
 
 /** @import {Locator, Page} from "playwright-core" */
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { chimera, startBrowser, startLocalnet } from "./localnet.js";
@@ -518,5 +519,19 @@ pageTest("its verify command works after the validators have changed", async (pa
   await fillTrip(page, "room");
   await submit(page);
   await shows(page.locator("#outcome"), /^committed.*"epoch": 1/s);
+  await verifyAsThePageSays(page);
+});
+
+pageTest("its verify command works in a partition that was added", async (page) => {
+  await chimera("ledger", "add", "--dir", net.dir, "ferry", "core-1=1", "core-2=1");
+  await chimera("partition", "add", "--dir", net.dir, "ferry+hotel");
+  const file = join(net.scratch, "ferry.csv");
+  await writeFile(file, "ledger,pool,units,partition\nferry,deck,0-9,ferry+hotel\nhotel,cabin,0-9,ferry+hotel\n");
+  await chimera("stock", "import", "--dir", net.dir, file);
+  await fillTrip(page, "cabin");
+  await page.locator(".leg").first().getByLabel("Ledger").selectOption("ferry");
+  await page.locator(".leg").first().getByLabel("Pool").fill("deck");
+  await submit(page);
+  await shows(page.locator("#outcome"), /^committed.*ferry\+hotel/s);
   await verifyAsThePageSays(page);
 });
