@@ -14,7 +14,7 @@
 | Space them out | It only divides the rate. |
 | Quiet until further notice | A recovery could lose the notice, and no recall would ever go there again. |
 
-**What is left.** An account that signs its own pulls can still send units *to* a solo partition, and those imports can get the ledger restricted. They don't take the room for moves. No gateway does that. No fix was tried, and `no_account_can_use_up_the_quota_by_pulling_units_into_a_solo_partition` is expected to fail.
+**What is left.** An account that signs its own pulls could still send units *to* a solo partition, which was [fixed later](bug-pulls-into-solo-partition-use-up-quota.md).
 
 **Cost.** From then on the partition seldom counts an account's units.
 

@@ -42,6 +42,8 @@ const PULLED_FRACTION: usize = 16;
 
 /// As the number in [`Item::Rules`], this consents to nothing. Every release can decode it, as it couldn't a new item.
 pub const GREETING: u32 = 0;
+/// From a shared partition, which can give no consent, this asks for no pulled units until it greets.
+pub const NO_PULLS: u32 = 1;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum Item {

@@ -278,6 +278,7 @@ impl Inventory {
             }
             Opened::Recovery(approved) => {
                 side.recover(&self.book, run.draft, &approved)?;
+                side.peers().into_iter().for_each(|peer| side.forget_wishes_of(peer));
                 run.concerns.is_recovery = true;
                 *next_set = Some(ValidatorSet::clone(&approved.recovery.next_set));
             }

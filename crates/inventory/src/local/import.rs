@@ -9,7 +9,7 @@ use chimera_types::{
     BLOCK_WORK_MAX, Hash, LedgerId, Network, PartitionId, Proof, Quorum, Rules, SetId, Sets, ValidatorSet,
 };
 
-use crate::channels::{Channel, ChannelHead, Commitment, GREETING, Heads, Item, extend_chain};
+use crate::channels::{Channel, ChannelHead, Commitment, GREETING, Heads, Item, NO_PULLS, extend_chain};
 use crate::policy::quotas::News;
 use crate::state::side::Side;
 
@@ -162,7 +162,7 @@ impl Side {
         if !channel.is_open {
             self.welcome(import.source());
         }
-        let mut twins = 0;
+        let (mut twins, mut was_pulled) = (0, false);
         for mut item in import.transfers.into_iter().skip(known).flatten() {
             if rules.refuses_weak_keys() {
                 item.drop_weak_keys();
@@ -172,13 +172,18 @@ impl Side {
             {
                 twins += self.drop_twins(lot);
             }
+            was_pulled |= matches!(item, Item::Claim(..));
             match item {
-                Item::Rules(GREETING) => self.on_greeting(source),
+                Item::Rules(GREETING) => self.forget_wishes_of(source),
+                Item::Rules(NO_PULLS) if !from_base => self.heed_wish_for_no_pulls(source),
                 Item::Fence(fence) => self.on_fence(source, fence),
                 Item::EndOfNews(plan) => self.on_end_of_news(source, plan),
                 item if from_base || self.heeds(source, &item) => self.receive(item),
                 _ => {}
             }
+        }
+        if was_pulled {
+            self.discourage_pulls(source);
         }
     }
 }

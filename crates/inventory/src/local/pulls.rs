@@ -70,9 +70,10 @@ impl Local<'_> {
             Ask::Tally(all) => all.len(),
         } as u64;
         summary.v2.pulls.age(now_ms);
+        let wants_units = matches!(pull.ask, Ask::Units(_));
         // Quota goes by way of the base chain.
         let base = self.network.base_chain(pull.ledger);
-        let first_hop = if matches!(pull.ask, Ask::Units(_)) || self.partition == base { pull.to } else { base };
+        let first_hop = if wants_units || self.partition == base { pull.to } else { base };
         let is_suspended = summary.authority.accounts.get(account).is_none_or(|account| account.suspended);
         let refusals = [
             (pull.seniority.since_ms.abs_diff(now_ms) >= PULL_LIFE_MS, Reason::Expired),
@@ -80,6 +81,7 @@ impl Local<'_> {
             (is_suspended, Reason::AccountSuspended),
             (!summary.v2.pulls.can_afford(puller, most), Reason::AccountLimit),
             (first_hop != self.partition && !summary.serves_pulls_to(first_hop), Reason::Busy),
+            (wants_units && summary.v2.quotas.counts.without_pulls.contains_key(&pull.to), Reason::Busy),
         ];
         refusals.into_iter().find(|(applies, _)| *applies).map_or(Ok(()), |(_, reason)| Err(reason))?;
         match &pull.ask {

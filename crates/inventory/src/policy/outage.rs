@@ -1,5 +1,7 @@
 //! How much a side's solo blocks have used of its ledger's quota, and which pools have yet to go home.
 
+use chimera_types::PartitionId;
+
 use crate::storage::Tree;
 
 /// About what a replica holds for a block and its quorums, besides their contents.
@@ -24,6 +26,10 @@ pub struct Outage {
     pub due_ms: Option<u64>,
     /// For how long a recall or a grant is to be the last.
     pub quiet_ms: Option<u64>,
+    /// It is long, so pulled units would only go home again.
+    pub wants_no_pulls: bool,
+    /// The peers that have been told so.
+    pub discouraged: Tree<PartitionId, ()>,
 }
 
 impl Outage {
@@ -31,8 +37,9 @@ impl Outage {
         self.bytes += BLOCK_BYTES + bytes;
     }
 
-    /// Accounts cause recalls, and each takes a block. From seven sixteenths of the quota on those must be rare.
+    /// In a long outage. Accounts cause recalls, and each takes a block. From seven sixteenths of the quota on those must be rare.
     pub fn note_age(&mut self, age_ms: u64, quota_bytes: u64) {
+        self.wants_no_pulls = true;
         self.quiet_ms = (self.bytes >= quota_bytes / 16 * 7).then_some(age_ms / QUIET_DIVISOR);
     }
 

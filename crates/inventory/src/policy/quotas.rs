@@ -59,6 +59,8 @@ pub struct Counts {
     /// By pool, account and partition.
     pub latest: Tree<(u32, String, PartitionId), Count>,
     pub quiet_until_ms: Tree<PartitionId, u64>,
+    /// In any partition: the peers that have asked for no pulled units.
+    pub without_pulls: Tree<PartitionId, ()>,
 }
 
 impl News {

@@ -14,6 +14,7 @@ pub mod peer_sets;
 pub mod policies;
 pub mod private_pools;
 pub mod pruning;
+pub mod quiet;
 pub mod quotas;
 pub mod recalls;
 pub mod seals;

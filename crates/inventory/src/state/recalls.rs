@@ -49,18 +49,6 @@ impl Side {
         self.summary.serves_pulls_to(peer) && until_ms.is_none_or(|&until_ms| until_ms <= self.pools.time_ms)
     }
 
-    /// In a joint block: takes back the wish for quiet of the outage before it.
-    pub fn end_quiet(&mut self) {
-        if self.summary.outage.quiet_ms.take().is_some() {
-            self.greet(self.base);
-            self.summary.v2.pulls.urgent_sends += 1;
-        }
-    }
-
-    pub fn on_greeting(&mut self, source: PartitionId) {
-        self.summary.v2.quotas.counts.quiet_until_ms.remove_mut(&source);
-    }
-
     /// On the base chain: adds what stands under an account's alias to its remainder, and returns that alias.
     pub(super) fn merge_alias(&self, account: &str, cap: &mut Cap) -> String {
         let seal = self.summary.v2.seals.keys.get(account).map(id_of);

@@ -376,19 +376,55 @@ fn a_solo_partition_counts_however_long_the_outage_is() {
     }
 }
 
-/// A known issue. No gateway pulls for a partition that is solo, but an account can sign such pulls itself.
+/// No gateway pulls for a partition that is solo, but an account can sign such pulls itself.
 #[test]
-#[should_panic(expected = "the ledger is restricted")]
 fn no_account_can_use_up_the_quota_by_pulling_units_into_a_solo_partition() {
-    let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 10);
-    world.stock("hotel", "room", "100-299", "hotel");
-    set_rules(&mut world, &["room"], json!({"shared": true}));
-    let start = world.main().blocks.len();
-    for key in 0..100 {
-        let base = world.chain("hotel");
-        base.commit(vec![batch(base, &[pull(&key.to_string(), "hotel+rail", base.time_ms, any_rooms(1))])]);
-        carry_alone(&mut world);
+    for source in ["hotel", "air+hotel"] {
+        let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 10);
+        world.stock("hotel", "room", "100-299", source);
+        set_rules(&mut world, &["room"], json!({"shared": true}));
+        let start = world.main().blocks.len();
+        (0..100).for_each(|key| pull_into_solo_partition(&mut world, source, key));
+        let made = (world.main().blocks.len() - start) as u64;
+        assert!(made * (5 << 10) < world.main().app.config.quota_bytes / 2, "the ledger is restricted");
+
+        (0..2).for_each(|_| _ = world.main().commit(vec![]));
+        world.carry();
+        assert_eq!(pull_from(&mut world, source, 100), None, "no pull is served after the merge");
     }
-    let made = (world.main().blocks.len() - start) as u64;
-    assert!(made * (5 << 10) < world.main().app.config.quota_bytes / 2, "the ledger is restricted");
+}
+
+fn pull_from(world: &mut World, source: &str, key: usize) -> Option<Reason> {
+    let chain = world.chain(source);
+    let block = chain.commit(vec![batch(chain, &[pull(&key.to_string(), "hotel+rail", chain.time_ms, any_rooms(1))])]);
+    refusal(chain, block)
+}
+
+fn pull_into_solo_partition(world: &mut World, source: &str, key: usize) {
+    pull_from(world, source, key);
+    world
+        .imports(HOTEL, source, "hotel+rail")
+        .into_iter()
+        .for_each(|import| _ = world.main().solo(HOTEL, vec![import]));
+    world
+        .imports(HOTEL, "hotel+rail", source)
+        .into_iter()
+        .for_each(|import| _ = world.chain(source).commit(vec![import]));
+    carry_alone(world);
+}
+
+#[test]
+fn a_recovery_forgets_a_wish_for_no_pulls() {
+    let [mut backup, mut world] = [(); 2].map(|()| {
+        let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 10);
+        world.stock("hotel", "room", "100-299", "hotel");
+        set_rules(&mut world, &["room"], json!({"shared": true}));
+        world
+    });
+    (0..100).for_each(|key| pull_into_solo_partition(&mut world, "hotel", key));
+    assert_eq!(pull_from(&mut world, "hotel", 100), Some(Reason::Busy));
+    std::mem::swap(world.main(), backup.main());
+    crate::amending::recover(&mut world, &[]);
+    world.stock("hotel", "room", "300-309", "hotel");
+    assert_eq!(pull_from(&mut world, "hotel", 101), None);
 }
