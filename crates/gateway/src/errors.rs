@@ -50,6 +50,10 @@ pub fn key_not_accepted() -> OpError {
     OpError::new(ErrorCode::Unauthorized, "the ledgers do not accept this gateway's key")
 }
 
+pub fn not_joined() -> OpError {
+    OpError::new(ErrorCode::Behind, "this partition is new, and has yet to learn the ledger's keys from its base chain")
+}
+
 pub fn just_admitted() -> OpError {
     OpError::new(ErrorCode::Behind, "the ledgers have admitted the account, and that has yet to take effect here")
 }

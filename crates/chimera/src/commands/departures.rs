@@ -26,8 +26,7 @@ pub async fn withdrawn_from(
     // A base chain that has just been recovered may have yet to hear of the others.
     Ok(match Departures::new(connection, id, None).read(&pools, Kind::Withdrawal).await {
         Ok(withdrawn) => (withdrawn, None),
-        // A partition that has just been added doesn't know the operator's key yet.
-        Err(error) if error.is::<Unauthorized>() && !existing.is_empty() => return Err(error),
+        Err(error) if error.is::<Unauthorized>() => return Err(error),
         Err(error) => (existing.into_iter().map(|pool| (pool.into(), Units::every())).collect(), Some(error)),
     })
 }

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::common::eventually;
 use crate::site::*;
@@ -139,6 +139,32 @@ fn a_ledger_can_return_to_an_addition_that_was_installed_after_it_had_given_it_u
     approve_by_all(&site, "ferry+hotel.proposal.json", &["hotel"], " --replace");
     site.write("more.csv", "ledger,pool,units,partition\nhotel,suite,0-9,ferry+hotel");
     site.await_command("stock import more.csv", 0, "1 row");
+}
+
+#[test]
+fn nobody_is_unauthorized_in_a_partition_that_has_yet_to_learn_a_ledgers_keys() {
+    let (site, partition) = (site_with_abandoned_partition(), "ferry+hotel");
+    let legs = ["ferry", "hotel"].map(|ledger| json!({"ledger": ledger, "pools": ["room"], "count": 1}));
+    let requests = [
+        ("hotel", json!({"op": "feed", "partition": partition, "ledger": "hotel"})),
+        ("hotel", json!({"op": "move", "key": "m", "ledger": "hotel", "all": true, "from": partition, "to": "hotel"})),
+        ("account", json!({"op": "book", "key": "b", "legs": legs, "wait_ms": 1_000})),
+    ];
+    let post = |(role, op): &(&str, Value)| {
+        let (mut socket, token, body) =
+            (site.connect(GATEWAY)?, site.read(&format!("../{role}.token")), op.to_string());
+        let head = format!("POST /v1/ops HTTP/1.1\r\nhost: test\r\nauthorization: Bearer {}", token.trim());
+        write!(socket, "{head}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len()).ok()?;
+        Some(answer(socket)?.0)
+    };
+    let ferrys = ("ferry", json!({"op": "feed", "partition": partition, "ledger": "ferry"}));
+    eventually("the ferry's feed", || post(&ferrys).filter(|&status| status == 200));
+    assert_eq!(requests.each_ref().map(post), [Some(503); 3]);
+    approve_by_all(&site, "ferry+hotel.proposal.json", &["hotel"], " --replace");
+    for request in &requests {
+        let status = eventually("an answer", || post(request).filter(|status| ![202, 503].contains(status)));
+        assert!([200, 409].contains(&status), "{request:?} is neither served nor refused: {status}");
+    }
 }
 
 #[test]

@@ -180,6 +180,9 @@ impl Batcher {
 
     fn seal(&mut self, context: &mut Context) {
         let (mut rest, sealed_ms) = (std::mem::take(&mut self.queued), context.now_ms);
+        if self.operator().is_some_and(|ledger| !context.replica.app().knows_operators_of(ledger)) {
+            return fail(rest, &errors::not_joined(), context);
+        }
         if !context.replica.app().may_sign(&self.author, &self.identity) {
             return fail(rest, &errors::key_not_accepted(), context);
         }

@@ -164,9 +164,7 @@ impl Read {
             return Progress::Answer(Answer::error(None, errors::behind()));
         }
         if let Some(owner) = self.owner(view).filter(|owner| !app.covers(owner)) {
-            let message = "this gateway has no key for that which the ledgers accept, so it is not shown those records";
-            let has_key = owner.operator().is_none() && view.shared.authority.signers.get(&None).is_some();
-            return self.conclude(Answer::error(None, errors::unauthorized(message)), has_key.then_some(Claim::OwnKey));
+            return self.without_records_of(&owner, view);
         }
         if let Some(refusal) = losses::refusal(&self.after, &self.cited, view) {
             return Progress::Answer(refusal.into());
@@ -235,6 +233,19 @@ impl Read {
         }
     }
 
+    fn without_records_of(&self, owner: &Author, view: ReadView) -> Progress {
+        let (app, operator) = (view.replica.app(), owner.operator());
+        let message = "this gateway has no key for that which the ledgers accept, so it is not shown those records";
+        let (error, claim) = match view.shared.authority.signers.get(&operator) {
+            // It is about to start afresh, and fetch those that it has missed.
+            Some((_, secret)) if app.may_sign(owner, &secret.identity()) => (errors::behind(), None),
+            Some(_) if operator.is_some_and(|ledger| !app.knows_operators_of(ledger)) => (errors::not_joined(), None),
+            Some(_) if operator.is_none() => (errors::unauthorized(message), Some(Claim::OwnKey)),
+            _ => (errors::unauthorized(message), None),
+        };
+        self.conclude(Answer::error(None, error), claim)
+    }
+
     /// `lacking` is what the answer says isn't admitted.
     fn conclude(&self, answer: Answer, lacking: Option<Claim>) -> Progress {
         match lacking.filter(|_| self.consistency == Consistency::Latest) {
@@ -247,7 +258,7 @@ impl Read {
     fn account_claim(&self, view: ReadView) -> Option<Claim> {
         let Operation::ReadAccount(read) = self.op()? else { return None };
         let name = read.account.as_ref().or(view.shared.authority.account.as_ref())?;
-        Some(Claim::Account(view.network.ledger_named(&read.ledger)?, name.clone()))
+        Some(Claim::Account(name.clone()))
     }
 
     /// Whether the answer would include all that `after` names.

@@ -42,7 +42,13 @@ fn warrant(network: &Network, caller: &Identity) -> Hash {
 fn testify(account: &str, key: Option<Identity>, context: &Context) -> Option<Vec<Finding>> {
     let admissions = context.shared.exclusions.admissions(context.partition)?;
     let keys = key.map_or_else(|| context.shared.exclusions.keys_of(account), |key| vec![key]);
-    let lacking = Vec::from_iter(keys.iter().map(|key| Vec::from_iter(admissions.lacking(account, key))));
+    // A new partition hears of the accounts only some blocks after it has started.
+    let is_on_its_way = |ledger, key| {
+        let base = context.shared.exclusions.admissions(context.network.base_chain(ledger));
+        base.is_some_and(|base| base.lacking(account, key).next().is_none())
+    };
+    let lacking = |key| Vec::from_iter(admissions.lacking(account, key).filter(|&ledger| !is_on_its_way(ledger, key)));
+    let lacking = Vec::from_iter(keys.iter().map(lacking));
     if lacking.iter().any(Vec::is_empty) {
         return Some(vec![Finding::Admitted]);
     }
@@ -111,7 +117,7 @@ impl Appellant {
 impl Question {
     fn new(number: u64, claim: Claim, ruling: Weak<Ruling>, context: &Context) -> Option<Question> {
         let message = match claim {
-            Claim::Account(_, name) => RollCall::Appeal(number, name, None),
+            Claim::Account(name) => RollCall::Appeal(number, name, None),
             Claim::OwnKey => {
                 let authority = &context.shared.authority;
                 let (_, secret) = authority.signers.get(&None)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::PartitionId;
 use parking_lot::Mutex;
 
 /// What a request needs to be admitted, and this replica doesn't know to be.
@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 pub enum Claim {
     /// The key of this gateway's account.
     OwnKey,
-    /// An account, by the word of this ledger's validators.
-    Account(LedgerId, String),
+    /// An account, with any key.
+    Account(String),
 }
 
 /// Whether the ledgers have admitted it, once validators have said.

@@ -29,6 +29,11 @@ impl Inventory {
         Admissions(sides.map(|(ledger, states)| (ledger, states.map(accounts))).collect())
     }
 
+    /// A new partition is told those by the ledger's base chain.
+    pub fn knows_operators_of(&self, ledger: LedgerId) -> bool {
+        self.side(ledger).is_some_and(|side| !side.decided().summary.authority.operators.is_empty())
+    }
+
     /// Whether some ledger's latest block is a solo block.
     pub fn awaits_merge(&self) -> bool {
         self.sides.iter().any(|side| side.state.summary.outage.has_begun())
