@@ -5,6 +5,7 @@
 //! Every part but the first is salted, so that its hash doesn't show whether it is empty.
 
 use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,6 +19,7 @@ use crate::channels::ChannelStatus;
 use crate::extracts::sparse::Sparse;
 use crate::policy::authority::Authority;
 use crate::policy::policies::Policy;
+use crate::policy::recount::Recount;
 use crate::records::format::Pruned;
 use crate::records::receipts::{Placed, Proven};
 use crate::state::deadlines::Changes;
@@ -36,7 +38,6 @@ pub struct Extract {
 }
 
 /// What every follower learns of a block.
-#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Public {
     pub rules: Rules,
     /// One for each of the block's links.
@@ -44,6 +45,26 @@ pub struct Public {
     /// Unless it is a solo block or a merge.
     pub book: Option<BookNews>,
     pub sequel: Sequel,
+}
+
+impl BorshSerialize for Public {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.rules, &self.sides, &self.book).serialize(writer)?;
+        if let Some(book) = self.book.as_ref().filter(|_| self.rules.passes_over_capped_options()) {
+            Some(book.recount).filter(|recount| recount.begun_ms > 0).serialize(writer)?;
+        }
+        self.sequel.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Public {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Public> {
+        let (rules, sides, mut book) = <(Rules, _, Option<BookNews>)>::deserialize_reader(reader)?;
+        if let Some(book) = book.as_mut().filter(|_| rules.passes_over_capped_options()) {
+            book.recount = Option::deserialize_reader(reader)?.unwrap_or_default();
+        }
+        Ok(Public { rules, sides, book, sequel: Sequel::deserialize_reader(reader)? })
+    }
 }
 
 /// What else a follower must know of a block. The first two are encoded as older releases encode a `bool`.
@@ -91,6 +112,9 @@ pub struct BookNews {
     pub deadlines: Changes,
     /// The earliest of all deadlines, rounded like them.
     pub first_deadline_ms: Option<u64>,
+    /// It follows the others from rules 3 on.
+    #[borsh(skip)]
+    pub recount: Recount,
 }
 
 /// Who may sign. Caps and suspensions are left out.

@@ -17,20 +17,17 @@ use crate::records::live::{Live, only_in};
 use crate::storage::CHUNK_ITEMS;
 
 impl Market<'_> {
+    fn retired_ms(&self, held: &Held<Var>) -> Option<u64> {
+        self.pools(held.ledger).retired_ms(held.pool.0 as u32)
+    }
+
     fn was_retired_before(&self, held: &Held<Var>, time_ms: u64) -> bool {
-        let (pools, pool) = (self.pools(held.ledger), held.pool.0 as u32);
-        pools.get(pool).is_retired() && pools.retired_ms(pool).is_some_and(|retired_ms| retired_ms < time_ms)
+        self.retired_ms(held).is_some_and(|retired_ms| retired_ms < time_ms)
     }
 
     /// Those of a booking's holds that still count. Units that it shares count for the original.
     pub fn counted<'a>(&self, booking: Ordinal, holds: &'a [Held<Var>]) -> Cow<'a, [Held<Var>]> {
-        let Recount { done_ms, begun_ms, next, .. } = self.book.summary.v2.recount;
-        let counts =
-            |held: &&Held<Var>| !self.was_retired_before(held, if booking < next { begun_ms } else { done_ms });
-        match begun_ms == 0 || holds.iter().all(|held| counts(&held)) {
-            true => Cow::Borrowed(holds),
-            false => holds.iter().filter(counts).cloned().collect(),
-        }
+        self.book.summary.v2.recount.counted(booking, holds, |held| self.retired_ms(held))
     }
 
     /// Takes one step of a pass, if one is due.

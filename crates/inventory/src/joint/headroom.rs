@@ -77,7 +77,7 @@ pub fn ledger_beyond(bundle: &Bundle, mut rooms: impl Iterator<Item = (LedgerId,
     rooms.find(|&(ledger, room)| least_units(bundle, ledger) > room).map(|(ledger, _)| ledger)
 }
 
-pub fn least_units(bundle: &Bundle, ledger: LedgerId) -> usize {
+fn least_units(bundle: &Bundle, ledger: LedgerId) -> usize {
     sizes(bundle, ledger).filter_map(Iterator::min).sum()
 }
 

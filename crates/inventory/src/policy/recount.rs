@@ -1,6 +1,10 @@
 //! Where the pass stands that stops counting the units of retired pools.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::Held;
+use chimera_ops::codec::Var;
 
 use crate::records::format::Ordinal;
 
@@ -19,6 +23,21 @@ pub struct Recount {
 }
 
 impl Recount {
+    /// Those of a booking's holds that still count. `retired_ms` says when a hold's pool was retired, if it was.
+    pub fn counted<'a>(
+        &self,
+        booking: Ordinal,
+        holds: &'a [Held<Var>],
+        retired_ms: impl Fn(&Held<Var>) -> Option<u64>,
+    ) -> Cow<'a, [Held<Var>]> {
+        let since_ms = if booking < self.next { self.begun_ms } else { self.done_ms };
+        let counts = |held: &&Held<Var>| retired_ms(held).is_none_or(|retired_ms| retired_ms >= since_ms);
+        match self.begun_ms == 0 || holds.iter().all(|held| counts(&held)) {
+            true => Cow::Borrowed(holds),
+            false => holds.iter().filter(counts).cloned().collect(),
+        }
+    }
+
     /// `retired_ms` is the time of the latest retirement on any side, or 0.
     pub fn due_ms(&self, retired_ms: u64) -> Option<u64> {
         if self.begun_ms > self.done_ms {

@@ -3,14 +3,14 @@
 
 use std::collections::BTreeMap;
 
+use chimera_ops::codec::Var;
 use chimera_ops::wire::{Bundle, Key, PoolDigest, PoolRef, Want};
-use chimera_ops::{Advice, Grounds, Holding, Neighbours, Units};
+use chimera_ops::{Advice, Grounds, Held, Holding, Neighbours, Units};
 use chimera_types::{Height, LedgerId, PartitionId, Rules};
 
 use crate::inventory::Inventory;
 use crate::joint::headroom::{
-    Headrooms, Limits, is_held_replacement, least_units, ledger_beyond, leg_beyond, limits, rooms_without,
-    units_by_pool,
+    Headrooms, Limits, is_held_replacement, ledger_beyond, leg_beyond, limits, rooms_without, units_by_pool,
 };
 use crate::joint::trial;
 use crate::policy::departures::Transit;
@@ -18,7 +18,7 @@ use crate::policy::policies::rules_digest;
 use crate::pools::change::UNKNOWN_POOL;
 use crate::pools::numbers::number_of;
 use crate::records::format::{Name, Ordinal};
-use crate::records::live::Live;
+use crate::records::live::{Live, only_in};
 use crate::state::side::Side;
 
 /// The units of each of a bundle's pools that are for sale, in the order of [`Bundle::pools`].
@@ -123,19 +123,28 @@ impl Inventory {
         })
     }
 
-    /// A gateway isn't told whether a replaced booking's units of retired pools still count. So it relies on the room that
-    /// they would make only as far as the smallest choice needs it.
+    /// Those of the [replaced units](Inventory::replaced_units) that still count against `max_units`. A mirror that was just
+    /// restored counts them all, which can only make it pull in vain.
+    fn counted_units(&self, account: &str, bundle: &Bundle) -> BTreeMap<(LedgerId, u32), Units> {
+        let Some(old) = bundle.replaces.as_deref().and_then(|key| self.live_now(account, key)) else {
+            return BTreeMap::new();
+        };
+        let retired_ms = |held: &Held<Var>| self.side(held.ledger)?.state.pools.retired_ms(held.pool.0 as u32);
+        let recount = self.book.state.summary.v2.recount;
+        let mut counted = recount.counted(old.ordinal, old.holds(), retired_ms).into_owned();
+        if let Some(new) = old.partner(&self.book.state.records, Ordinal::MAX) {
+            counted.extend_from_slice(&recount.counted(
+                new.ordinal,
+                &only_in([new.holds()], [old.holds()]),
+                retired_ms,
+            ));
+        }
+        units_by_pool(&counted)
+    }
+
     fn planned_limits(&self, account: &str, bundle: &Bundle) -> Limits {
-        let released = if is_held_replacement(bundle) { BTreeMap::new() } else { self.replaced_units(account, bundle) };
-        let mut counted = released.clone();
-        counted.retain(|&(ledger, pool), _| {
-            self.side(ledger).is_some_and(|side| !side.state.pools.get(pool).is_retired())
-        });
-        let bounds = rooms_without(self.rooms(account), counted).zip(rooms_without(self.rooms(account), released));
-        limits(
-            bundle,
-            bounds.map(|((ledger, sure), (_, most))| (ledger, least_units(bundle, ledger).clamp(sure, most))),
-        )
+        let released = if is_held_replacement(bundle) { BTreeMap::new() } else { self.counted_units(account, bundle) };
+        limits(bundle, rooms_without(self.rooms(account), released))
     }
 
     /// Whether a block would refuse the booking whatever it pulled, as far as this replica and `holdings` tell.
@@ -148,8 +157,7 @@ impl Inventory {
         let suspends = |ledger| self.read_account(ledger, account).is_some_and(|own| own.suspended);
         let is_barred = bundle.replaces.as_ref().is_some_and(|key| self.live_now(account, key).is_none_or(is_fixed))
             || self.sides.iter().any(|side| suspends(side.state.ledger))
-            || ledger_beyond(bundle, rooms_without(self.rooms(account), self.replaced_units(account, bundle)))
-                .is_some();
+            || ledger_beyond(bundle, rooms_without(self.rooms(account), self.counted_units(account, bundle))).is_some();
         let digest = |pool: &PoolRef| if let PoolRef::Digest(digest) = pool { Some(*digest) } else { None };
         let pools = Vec::from_iter(bundle.pools.iter().map_while(digest));
         is_barred || leg_beyond(bundle, &pools, &self.limiting_caps(account, bundle, holdings)).is_some()
@@ -201,7 +209,7 @@ impl Inventory {
 
     fn name_now(&self, account: &str, key: &Key) -> Option<Name> {
         let number = *self.book.state.summary.accounts.get(account)?;
-        Some(Name { account: chimera_ops::codec::Var(number.into()), key: key.clone() })
+        Some(Name { account: Var(number.into()), key: key.clone() })
     }
 
     /// Whether a booking under this key would get its answer whatever units there are.

@@ -120,6 +120,7 @@ impl Inventory {
             revoked: book.summary.v2.revoking[..self.sides.len()].iter().map(|progress| Var(progress.done)).collect(),
             pruned: book.summary.v2.pruned,
             deadlines,
+            recount: book.summary.v2.recount,
             first_deadline_ms: match book.summary.next_lapsed {
                 Some(_) => Some(DUE_AT_ONCE_MS),
                 None => book.first_deadline_ms().map(|ms| ms.next_multiple_of(STEP_MS)),

@@ -242,6 +242,7 @@ impl Inventory {
         book.mirror_records(&records, news.end.0).ok_or(MALFORMED)?;
         let summary = &mut book.summary;
         summary.deadlines.apply(&news.deadlines);
+        summary.v2.recount = news.recount;
         summary.v2.revoking.iter_mut().zip(news.revoked).for_each(|(own, done)| *own = Progress::counted(done.0));
         (summary.v2.pruned, summary.mirrored.first_deadline_ms) = (news.pruned, news.first_deadline_ms);
         Ok(count * RECORD_BYTES + news.deadlines.len() as u64 * DEADLINE_BYTES)

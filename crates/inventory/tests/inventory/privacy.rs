@@ -423,3 +423,39 @@ fn a_large_move_home_costs_a_gateway_under_twice_what_it_costs_a_validator() {
         assert!(own < 2 * theirs, "{own} and {theirs}");
     }
 }
+
+#[test]
+fn a_gateway_plans_a_change_with_the_units_of_retired_pools_that_still_count() {
+    let mut world = World::new(1);
+    for (ledger, pool) in [("hotel", "first"), ("hotel", "second"), ("rail", "seat")] {
+        world.stock(ledger, pool, "0-9", "hotel+rail");
+    }
+    let mut op = trip("old", 1);
+    op["legs"][0] = json!({"ledger": "hotel", "pools": ["first", "second"], "count": 2});
+    world.send(op.clone());
+    world.send(json!({"op": "limit_account", "key": "l", "ledger": "hotel", "account": ACCOUNT, "max_units": 4}));
+    let options = [5, 4, 3, 2, 1].map(|count| json!({"pools": [format!("room{count}")], "count": count}));
+    op["legs"][0] = json!({"ledger": "hotel", "any_of": options});
+    let (_, change) = crate::pulling::compile(&with(with(op, "key", "new"), "replaces", "old"));
+    let elsewhere = [(0, vec![Units::every().lowest(9); change.pools.len()])];
+    let counted_and_pulled = |Gateway { app, .. }: &Gateway| {
+        let (own, limits) = (app.own_supply(ACCOUNT, &change), app.limiting_caps(ACCOUNT, &change, &BTreeMap::new()));
+        let plan = chimera_inventory::plan(&change, (&own, &limits), &elsewhere, 0).unwrap();
+        (app.read_account(HOTEL, ACCOUNT).unwrap().units, plan[&(0, HOTEL)][0].count)
+    };
+    let mut gateway = Gateway::new(&[acme()]);
+    for (pool, counted) in [("first", 4), ("second", 2)] {
+        world.order(json!({"op": "retire", "key": pool, "ledger": "hotel", "pools": [pool]}));
+        let (imports, chain) = (world.imports(HOTEL, "hotel", "hotel+rail"), world.main());
+        chain.commit(imports);
+        gateway.follow(chain, tip(chain));
+        assert_eq!(counted_and_pulled(&gateway), (counted, 4));
+        let mut restored = Gateway::new(&[acme()]);
+        restored.restore(chain, 0);
+        chain.commit(vec![]);
+        for gateway in [&mut gateway, &mut restored] {
+            gateway.follow(chain, tip(chain));
+            assert_eq!(counted_and_pulled(gateway), (counted - 2, 4));
+        }
+    }
+}
