@@ -6,7 +6,7 @@
 
 **Cause.** A recovery's block took its rules from its parent.
 
-**Fix.** The base chain's block takes the newest rules to which any of the ledger's partitions has kept a consent. Signers check that like any other repair. A shared partition is never raised, since that takes its partners' consent.
+**Fix.** The base chain's block takes the newest rules to which any of the ledger's partitions has kept a consent. Signers check that like any other repair. A shared partition takes its partners' consent too, and was [fixed later](bug-shared-partition-recovered-under-old-rules.md).
 
 **Cost.** None. The consent had already required the new program.
 

@@ -33,7 +33,7 @@ pub struct Anchor {
     pub decided: Height,
     /// The block is an undecided handover to this set. Nothing can be built on it, so it is itself what is signed.
     pub next_set: Option<Arc<ValidatorSet>>,
-    /// The number of the rules that a base chain has forgotten consenting to, or 0. Only the plan can tell.
+    /// The number of the rules whose consents the chain lacks, or 0. Only the plan can tell.
     pub consent: u32,
     /// The ballot in whose name the handover is signed.
     pub ballot: Ballot,

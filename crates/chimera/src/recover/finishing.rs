@@ -14,11 +14,11 @@ use chimera_types::{
 };
 
 use super::plan::{Part, Plan, PlanFile, names, renewed};
+use super::runner::CALL_WAIT_MAX;
 use super::signing::SignatureFile;
 use crate::files;
 use crate::setup::genesis;
 
-const CALL_WAIT_MAX: Duration = Duration::from_secs(3);
 /// For each step in each partition.
 const WAIT_MAX: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(250);

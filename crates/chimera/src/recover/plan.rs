@@ -72,18 +72,17 @@ impl PlanFile {
         ensure!(plan.network == network.id(), "{} is for another network", path.display());
         let own = network.partitions().filter(|&partition| network.ledgers_of(partition).contains(&plan.ledger));
         let (own, named): (BTreeSet<_>, BTreeSet<_>) = (own.collect(), plan.parts.keys().copied().collect());
-        let is_sound = |(&partition, part): (&PartitionId, &Part)| {
+        let is_sound = |part: &Part| {
             part.set.id.ledger == plan.ledger
                 && (part.loss == Loss::Nothing) == (Loss::of(&part.set, &part.witnesses, &[]) == Loss::Nothing)
                 && part.anchor.consent == part.repair.amends.consent
-                && (part.anchor.consent == 0 || partition == network.base_chain(plan.ledger))
                 && part.anchor.ballot.sets == [part.set.id]
                 && part.anchor.next_set.as_ref().is_none_or(|next| *next == part.next_set && plan.is_preliminary)
                 && (!plan.is_preliminary || part.repair == Repair::default())
         };
         let covers = if plan.is_preliminary { !named.is_empty() && named.is_subset(&own) } else { named == own };
         ensure!(
-            covers && !own.is_empty() && plan.parts.iter().all(is_sound),
+            covers && !own.is_empty() && plan.parts.values().all(is_sound),
             "{} doesn't cover its ledger's partitions",
             path.display()
         );
@@ -210,7 +209,7 @@ impl Plan {
                 anchor.decided
             );
             if anchor.consent > 0 {
-                println!("  It takes up rules {}, to which another partition has kept its consent.", anchor.consent);
+                println!("  It takes up rules {}, to which its ledgers have consented.", anchor.consent);
             }
             println!("  Epoch {} ends, which takes a quorum of {}.", set.id.epoch, names([set], |_| true));
             if *next_set != renewed(set) {
@@ -275,6 +274,15 @@ impl Plan {
             doubts.push(format!(
                 "{} is on rules before 3, and closes no unit. Run `chimera close --list` on the list of closed units before \
                  any marketplace books again. A pool with a unit that is booked twice takes no more bookings there.",
+                network.partition_name(partition)
+            ));
+        }
+        for (&partition, _) in
+            self.parts.iter().filter(|(at, part)| part.repair.withdraw_all && self.unclosing.contains(at))
+        {
+            doubts.push(format!(
+                "{} is on rules before 3, and refuses no cursor or token of a lost block. Have its feeds read again with no \
+                 cursor, and restart the clients.",
                 network.partition_name(partition)
             ));
         }

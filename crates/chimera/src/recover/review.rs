@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use chimera_inventory::Repair;
 use chimera_node::Replica;
-use chimera_types::LedgerId;
+use chimera_types::{LedgerId, PartitionId};
 
 use super::plan::{Part, Plan, compare, due_after, lists, unit_count};
 use super::runner::{Canvasser, Runner};
@@ -25,6 +25,17 @@ pub fn ensure_next_set_is_due(runner: &Runner, plan: &Plan, part: &Part) -> Resu
     })
 }
 
+/// Newer rules would stop the bundles of a partner that hasn't consented to them.
+pub fn ensure_partners_consent(runner: &Runner, partition: PartitionId, part: &Part) -> Result<()> {
+    let (network, ledger, rules) = (&runner.network, part.set.id.ledger, part.anchor.consent);
+    ensure!(
+        rules == 0 || partition == network.base_chain(ledger) || runner.partners_consent(ledger, partition)? >= rules,
+        "the partners in {} don't confirm their consent to rules {rules}. Start their validators, or else make a new plan",
+        network.partition_name(partition)
+    );
+    Ok(())
+}
+
 /// Compares the sides as the planner did. This validator must have executed the last block that each part keeps.
 pub fn ensure_repairs_are_due(runner: &Runner, plan: &Plan) -> Result<()> {
     let (network, ledger, mut sides) = (&runner.network, plan.ledger, BTreeMap::new());
@@ -34,7 +45,9 @@ pub fn ensure_repairs_are_due(runner: &Runner, plan: &Plan) -> Result<()> {
             let sets = replica.sets().clone();
             replica.app_mut().census(ledger, block, &sets).ok_or("the last block's state is gone".into())
         };
-        sides.insert(partition, runner.patiently(partition, census)?);
+        let mut census = runner.patiently(partition, census)?;
+        census.partners_consent = part.anchor.consent;
+        sides.insert(partition, census);
     }
     let mut audit = compare(network, network.base_chain(ledger), &plan.parts, &mut sides)?;
     for (&partition, part) in &plan.parts {

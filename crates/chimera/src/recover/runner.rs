@@ -7,14 +7,16 @@ use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use chimera_consensus::witnesses::is_in_every_quorum;
 use chimera_gateway::ValidatorConfig;
 use chimera_node::particulars::Particulars;
-use chimera_node::roll::{Call, Presence, RollCall};
+use chimera_node::roll::{Call, Presence, RollCall, call_from_outside};
 use chimera_node::{Hook, Node, Now, Output, Replica, Role};
-use chimera_types::{Identity, LedgerId, Network, PartitionId};
+use chimera_types::{Identity, LedgerId, Network, PartitionId, ValidatorSet};
 
 use crate::setup::first_start;
 
+pub const CALL_WAIT_MAX: Duration = Duration::from_secs(3);
 const CANVASS_INTERVAL: Duration = Duration::from_millis(500);
 /// A peer shows its highest polka one round after it is asked to prove it, and the answers come in order.
 const ROUNDS_TO_BE_HEARD: u32 = 3;
@@ -138,6 +140,28 @@ impl Runner {
             witnesses.into_iter().filter(is_absent).collect()
         })?;
         self.node.note_absentees(ledger, first, absentees)
+    }
+
+    /// The number of the newest rules to which all of a partition's other ledgers have consented, as far as they answer.
+    pub fn partners_consent(&self, ledger: LedgerId, partition: PartitionId) -> Result<u32> {
+        let sets = self.on(partition, |replica, _| replica.sets().clone())?;
+        let partners = sets.ledgers().iter().filter(|&&partner| partner != ledger);
+        let consents = partners.map(|&partner| self.consent_of(sets.latest(partner))).collect::<Result<Vec<_>>>()?;
+        Ok(consents.into_iter().min().unwrap_or(0))
+    }
+
+    /// From this disk's copy of the set's base chain, or from so many of its members that one is correct.
+    fn consent_of(&self, set: &ValidatorSet) -> Result<u32> {
+        let (ledger, base) = (set.id.ledger, self.network.base_chain(set.id.ledger));
+        if self.node.handle().running().contains(&base) {
+            self.canvass(&[base])?;
+            return self.on(base, move |replica, _| replica.app().consent(ledger));
+        }
+        let cards = Vec::from_iter(set.validators.iter().map(|validator| &validator.card));
+        let answers = call_from_outside(&self.network, base, &cards, None, CALL_WAIT_MAX)?;
+        let said = |member: &Identity| Some(answers.get(member)?.particulars.first()?.consent);
+        let is_sure = |&consent: &u32| is_in_every_quorum(set, |member| said(member) >= Some(consent));
+        Ok(answers.keys().filter_map(said).filter(is_sure).max().unwrap_or(0))
     }
 
     /// Runs `task` on a partition's thread.

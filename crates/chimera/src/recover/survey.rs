@@ -8,7 +8,7 @@ use chimera_consensus::witnesses::{Loss, Testimony, is_quorum};
 use chimera_inventory::{Audit, Census, Repair};
 use chimera_node::{Existing, Replica};
 use chimera_types::{
-    BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
+    BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, Rules, SetId, Sets, ValidatorSet, encode,
 };
 
 use super::plan::{Part, Plan, PlanFile, compare, due_after, list_paths, lists, names, renewed, unit_count};
@@ -163,6 +163,9 @@ fn survey(runner: Runner, ledger: LedgerId, without: &[String]) -> Result<(Findi
             Some(mut finding) => {
                 if finding.part.operators.is_empty() {
                     finding.part.operators = runner.operators_on_base_chain(ledger)?;
+                }
+                if finding.census.rules < Rules::LATEST {
+                    finding.census.partners_consent = runner.partners_consent(ledger, partition)?;
                 }
                 findings.insert(partition, finding);
             }

@@ -22,7 +22,7 @@ const FULL_FORM_TAG: u8 = 2;
 pub struct Amends {
     /// On a base chain that has forgotten approving it, the network's last addition. The next must follow that.
     pub approved: Option<(PartitionId, Hash)>,
-    /// On a base chain that has forgotten consenting to them, the number of the rules that its recovery is made under.
+    /// If the side lacks the consents to them, the number of the rules that its recovery is made under.
     pub consent: u32,
     /// On a base chain, the newest round of any cap in any partition.
     pub newest_round: Round,

@@ -63,7 +63,7 @@ pub fn reconcile(
     base: PartitionId,
     doubtful: &BTreeSet<PartitionId>,
 ) -> Audit {
-    let consent = recall_consent(sides, base);
+    let consents = recall_consents(sides, base);
     let (sides, policies) = (&*sides, PolicyAudit::new(sides, base));
     let listing = |names_all| {
         let mut audit = compare_units(sides, base, doubtful, policies.as_ref(), names_all);
@@ -106,15 +106,20 @@ pub fn reconcile(
         sides.get(&base).is_some_and(|side| side.approved.is_none_or(|own| own != *last && own.0 <= last.0))
     };
     audit.repair(base).amends.approved = last.filter(is_forgotten);
-    audit.repair(base).amends.consent = consent.map_or(0, Rules::number);
+    consents.into_iter().for_each(|(at, rules)| audit.repair(at).amends.consent = rules.number());
     audit
 }
 
-/// Gives the base chain the rules that it has forgotten consenting to, if there are any, so that it is recovered under those.
-fn recall_consent(sides: &mut BTreeMap<PartitionId, Census>, base: PartitionId) -> Option<Rules> {
-    let newest = Rules::numbered(sides.values().map(|side| side.consent).max()?)?;
-    sides.get_mut(&base).filter(|own| own.rules < newest)?.rules = newest;
-    Some(newest)
+/// Gives each side the rules to which all of its ledgers have consented, so that it is recovered under those. Returns the
+/// sides that lacked them.
+fn recall_consents(sides: &mut BTreeMap<PartitionId, Census>, base: PartitionId) -> Vec<(PartitionId, Rules)> {
+    let own = sides.values().map(|side| side.consent).max().unwrap_or(0);
+    let raise = |(&at, side): (&PartitionId, &mut Census)| {
+        let agreed = if at == base { own } else { own.min(side.partners_consent) };
+        side.rules = Rules::numbered(agreed).filter(|&agreed| agreed > side.rules)?;
+        Some((at, side.rules))
+    };
+    sides.iter_mut().filter_map(raise).collect()
 }
 
 fn compare_units(

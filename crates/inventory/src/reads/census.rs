@@ -21,8 +21,10 @@ use crate::policy::quotas::Round;
 pub struct Census {
     pub set: Arc<ValidatorSet>,
     /// Those of its next block.
-    pub(super) rules: Rules,
+    pub rules: Rules,
     pub(super) consent: u32,
+    /// The number of the rules to which every partner's base chain has consented, if the caller has asked those.
+    pub partners_consent: u32,
     pub(super) time_ms: u64,
     pub(super) heard: Heard,
     pub(super) mending: Mending,
@@ -127,6 +129,7 @@ impl Inventory {
                 set: side.summary.set.clone(),
                 rules,
                 consent: side.summary.v2.consent,
+                partners_consent: 0,
                 time_ms,
                 heard: side.summary.heard,
                 mending: side.summary.mending.clone(),

@@ -418,3 +418,32 @@ fn a_second_plan_has_a_lost_sale_taken_out_of_the_first_ones_list() {
     }
     assert_eq!(reopen_and_book(&site), json!([1]));
 }
+
+#[test]
+fn a_shared_partition_is_recovered_under_new_rules_only_if_its_partner_has_consented() {
+    for has_consented in [true, false] {
+        let mut site = Site::generate_with(&[("a", 1, 0), ("r", 0, 1)]);
+        let mut genesis: serde_json::Value = serde_json::from_str(&site.read("genesis.json")).unwrap();
+        genesis["format"] = 1.into();
+        site.write("genesis.json", genesis.to_string());
+        site.first_start();
+        site.book("taken");
+        has_consented.then(|| site.run("rail", "operator upgrade --ledger rail").ok());
+        // So no joint block takes the rules up.
+        site.stop("r");
+        site.run("hotel", "operator upgrade --ledger hotel").ok();
+        site.stop("a");
+        site.local("validator backup --config a.validator.toml --to a.backup").ok();
+        site.kill(GATEWAY);
+        site.replace_disk("a", Some("a.backup"));
+        site.replace_disk(GATEWAY, None);
+        site.start("r");
+        eventually("its API", || site.get("r", "/healthz"));
+        assert_eq!(site.recover("plan", &["a"]).contains("refuses no cursor"), !has_consented);
+        site.await_ready(GATEWAY);
+        site.run("account", "cancel taken --partition hotel+rail").ok();
+        site.run("account", "book hotel:room rail:seat").exits(if has_consented { 3 } else { 0 });
+        site.run("hotel", "stock import plan.csv --restock").ok();
+        assert_eq!(site.book("later")["holds"][0]["units"], json!([1]));
+    }
+}

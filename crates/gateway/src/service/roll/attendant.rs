@@ -67,6 +67,7 @@ fn particulars(context: &Context) -> Vec<Particulars> {
         has_left_epoch: replica.has_left_epoch(ledger),
         is_on_dropped_fork: replica.has_dropped_blocks(ledger),
         newest_rules: chimera_types::Rules::LATEST.number(),
+        consent: app.consent(ledger),
         has_begun: replica.decided(ledger).0 > 0,
         first_unrun: context.shared.node().and_then(|node| node.first_unrun()),
         has_all_handovers: handovers.as_ref().is_some_and(|handovers| handovers.has_all_of(ledger)),
