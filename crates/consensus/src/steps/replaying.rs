@@ -1,6 +1,6 @@
 //! Replays the log at a start, and what lay beyond a hole in it once that is filled.
 
-use chimera_types::{Disk, Position, Quorum, Rules};
+use chimera_types::{Disk, Kind, Position, Quorum, Rules};
 
 use super::deciding::deciding;
 use super::storing::storing;
@@ -49,7 +49,7 @@ impl<D: Disk> Replaying<'_, D> {
         for &(position, _) in survey.chain.iter().filter(|&&(_, height)| height > floor) {
             let mut next = Some(position);
             while let Some(position) = next {
-                self.replay_record(position, &mut refused)?;
+                self.replay_record(position, position < survey.backup_end, &mut refused)?;
                 self.chain.release();
                 storing!(self).prune();
                 next = self.storage.next_unstranded();
@@ -66,11 +66,16 @@ impl<D: Disk> Replaying<'_, D> {
         for _ in 0..RECORDS_PER_TURN_MAX {
             let Some(position) = self.storage.next_unstranded() else { return self.recall_votes() };
             // If a block that is refused here was decided, it comes again from a peer and shows the state to be wrong.
-            let _ = self.replay_record(position, &mut Refused::new());
+            let _ = self.replay_record(position, false, &mut Refused::new());
         }
     }
 
-    fn replay_record(&mut self, position: Position, refused: &mut Refused) -> Result<(), OpenError> {
+    fn replay_record(
+        &mut self,
+        position: Position,
+        is_of_backup: bool,
+        refused: &mut Refused,
+    ) -> Result<(), OpenError> {
         match self.storage.read_back(self.chain.tree(), position, refused)? {
             Some(Replayed::Block(hash, block)) => {
                 let (height, whole) = (block.header.draft.height, Whole::check(self.cx, block, None));
@@ -82,6 +87,9 @@ impl<D: Disk> Replaying<'_, D> {
                 }
                 deciding!(self).apply_waiting();
             }
+            // Nobody may have that block any more, and a recovery would wait for it. Whoever has it tells of it again.
+            Some(Replayed::Quorum(Quorum { ref statement, .. }))
+                if is_of_backup && statement.kind == Kind::TwoA && !self.chain.tree().contains(&statement.block) => {}
             Some(Replayed::Quorum(quorum)) => self.learn_logged(quorum),
             Some(Replayed::Payer(block, payer)) => surroundings!(self).change_payer(block, payer),
             Some(Replayed::Irreproducible(height)) => storing!(self).diverge(height, height),

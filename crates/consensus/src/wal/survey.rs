@@ -44,6 +44,8 @@ pub(crate) struct Survey {
     pub chain: Vec<(Position, Height)>,
     pub gaps: Vec<Range<Position>>,
     pub repaired: Vec<Range<Position>>,
+    /// Where the backup ends that this log was restored from, or 0.
+    pub backup_end: Position,
     manifests: BTreeMap<Height, Arc<Manifest>>,
     /// What has been read of a long snapshot's list.
     pieces: Vec<Hash>,
@@ -80,13 +82,21 @@ impl Survey {
             Record::Voter { votes, lost, polkas, authenticated } => {
                 authenticated.into_iter().for_each(|polka| self.add(position, Record::Authenticated(polka)));
                 self.polkas = polkas;
-                [Record::Votes(votes), Record::Lost(lost)].into_iter().for_each(|half| self.add(position, half))
+                self.add(position, Record::Votes(votes));
+                (self.lost, self.lost_at) = (Some(lost), position);
             }
             Record::Votes(acceptor) => {
                 self.votes.extend(acceptor.marks());
                 (self.acceptor, self.votes_at) = (acceptor, position);
             }
-            Record::Lost(ledgers) => (self.lost, self.lost_at) = (Some(ledgers), position),
+            Record::Lost(ledgers) => {
+                if !ledgers.is_empty() {
+                    // The decisions of the blocks that a backup has are records of their own.
+                    self.polkas.retain(|polka| polka.statement.kind != Kind::TwoA);
+                    self.backup_end = position;
+                }
+                (self.lost, self.lost_at) = (Some(ledgers), position);
+            }
             Record::Born => self.add(
                 position,
                 Record::Voter {
