@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::{After, Consistency, Operation, Request, Search, Token, nfc};
 
@@ -74,15 +74,21 @@ pub async fn unlisted<'a>(
     Ok(names)
 }
 
-/// Refuses names that the ledger has no pool for, retired or not.
-pub async fn ensure_known(connection: &Connection, ledger: &str, pools: &[String]) -> Result<()> {
+/// The names, in NFC, that the ledger has no pool for, retired or not.
+pub async fn unknown(connection: &Connection, ledger: &str, pools: &[String]) -> Result<BTreeSet<String>> {
     let names: Vec<_> = pools.iter().map(|pool| nfc(pool)).collect();
     let not_on_sale = unlisted(connection, ledger, names.iter().map(|name| &**name).collect(), false).await?;
-    let unknown = unlisted(connection, ledger, not_on_sale, true).await?;
-    if unknown.is_empty() {
-        return Ok(());
-    }
+    Ok(unlisted(connection, ledger, not_on_sale, true).await?.into_iter().map(String::from).collect())
+}
+
+pub async fn ensure_known(connection: &Connection, ledger: &str, pools: &[String]) -> Result<()> {
+    let unknown = unknown(connection, ledger, pools).await?;
+    ensure!(unknown.is_empty(), refusal_of(ledger, &unknown));
+    Ok(())
+}
+
+pub fn refusal_of(ledger: &str, unknown: &BTreeSet<String>) -> Undone {
     let shown: String = unknown.iter().take(NAMES_SHOWN_MAX).map(|name| format!("\n  {}", printable(name))).collect();
     let count = counted(unknown.len(), "unknown pool");
-    bail!(Undone::Refused(format!("{count} in {ledger}{shown}")))
+    Undone::Refused(format!("{count} in {ledger}{shown}"))
 }

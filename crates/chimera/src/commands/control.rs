@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::{
-    Close, ListBookings, Operation, PoolRules, Retire, Revoke, Run, Search, SetRules, Status, UnitList, Units,
+    Close, ListBookings, Operation, Outcome, PoolRules, Retire, Revoke, Run, Search, SetRules, Status, UnitList, Units,
+    nfc,
 };
 use chimera_types::Hash;
 use clap::builder::NonEmptyStringValueParser;
@@ -110,12 +111,17 @@ fn chunk_key(contents: &(&str, &String, &[String])) -> String {
 }
 
 async fn write_all(connection: &Connection, operations: Vec<Operation>) -> Result<()> {
+    let refusal = first_refusal(connection, operations).await?;
+    refusal.map_or(Ok(()), |refusal| Err(failure(&refusal).context("some pools are left as they were")))
+}
+
+async fn first_refusal(connection: &Connection, operations: Vec<Operation>) -> Result<Option<Outcome>> {
     operations.iter().try_for_each(Operation::validate)?;
     let mut refusals = Vec::new();
-    let note = |outcome: chimera_ops::Outcome| refusals.extend((outcome.status == Status::Refused).then_some(outcome));
+    let note = |outcome: Outcome| refusals.extend((outcome.status == Status::Refused).then_some(outcome));
     let written = bulk::write(connection, "Sending", operations, note).await;
     written.context("some pools may be left; run the command again")?;
-    refusals.first().map_or(Ok(()), |refusal| Err(failure(refusal).context("some pools are left as they were")))
+    Ok(refusals.into_iter().next())
 }
 
 pub async fn retire(selection: Selection) -> Result<ExitCode> {
@@ -171,14 +177,23 @@ async fn close_listed(list: &Path, by: &Operator, done: &str, kind: fn(Close) ->
     }
     let chunks =
         alike.iter().flat_map(|(units, pools)| pools.chunks(POOLS_PER_CHUNK_MAX).map(move |pools| (units, pools)));
-    let operation = |(units, pools): (&String, &[String])| {
+    let operation = |done, (units, pools): (&String, &[String])| {
         let (key, units) =
             (chunk_key(&(done, &format!("{key} {units}"), pools)), Some(UnitList::Ranges(units.clone())));
         kind(Close { key, ledger: ledger.clone(), pools: pools.to_vec(), units })
     };
     let pools = Vec::from_iter(BTreeSet::from_iter(alike.values().flatten().cloned()));
-    catalog::ensure_known(&connection, &ledger, &pools).await.context("nothing was changed")?;
-    write_all(&connection, chunks.map(operation).collect()).await?;
+    // Only a write tells a pruned pool, which the ledger passes over, from a wrong name. It changes nothing for either.
+    let unknown = catalog::unknown(&connection, &ledger, &pools).await?;
+    let trial = |(units, pools): (_, &[String])| {
+        let pools = Vec::from_iter(pools.iter().filter(|pool| unknown.contains(&*nfc(pool))).cloned());
+        (!pools.is_empty()).then(|| operation("Tried", (units, &pools)))
+    };
+    let trials = Vec::from_iter(chunks.clone().filter_map(trial));
+    if !trials.is_empty() && first_refusal(&connection, trials).await?.is_some() {
+        return Err(anyhow!(catalog::refusal_of(&ledger, &unknown)).context("nothing was changed"));
+    }
+    write_all(&connection, chunks.map(|chunk| operation(done, chunk)).collect()).await?;
     match by.target.json {
         true => print_json(&json!({ "ledger": ledger, "pools": pools, "dry_run": false }))?,
         false => println!("{done} units of {}.", counted(pools.len(), "pool")),

@@ -81,3 +81,33 @@ fn a_gateway_of_some_partitions_adds_new_pools_and_repeats_a_cancel() {
     site.run("account", "book --key order hotel:night/1").ok();
     (0..2).for_each(|_| drop(site.run("account", "cancel order --partition hotel").ok()));
 }
+
+#[test]
+fn a_list_is_loaded_although_one_of_its_pools_has_been_pruned() {
+    let mut site = Site::generate(&["a"]);
+    let set_clocks_back = |site: &Site, days: u64| {
+        for name in ["a", GATEWAY] {
+            let file = std::fs::File::options().create(true).append(true).open(site.trouble(name, "seconds-behind"));
+            file.unwrap().set_len(days * 86_400).unwrap();
+        }
+    };
+    set_clocks_back(&site, 80);
+    site.first_start();
+    // The newest 8,192 are never pruned.
+    for (prefix, count) in [("past", 512), ("next", 8_400)] {
+        let rows: String = (0..count).map(|pool| format!("hotel,{prefix}/{pool:04},0-1,hotel\n")).collect();
+        site.write("pools.csv", format!("ledger,pool,units,partition\n{rows}"));
+        site.run("hotel", "stock import pools.csv").ok();
+    }
+    site.write("list.csv", "ledger,pool,units,partition\nhotel,past/0300,0-0,hotel\nhotel,home,0-0,hotel\n");
+    site.run("hotel", "close --ledger hotel --list list.csv").ok();
+    site.run("hotel", "retire --ledger hotel --prefix past/").ok();
+    let is_pruned = |step: u64| {
+        set_clocks_back(&site, 8 * step);
+        (0..5).for_each(|_| drop(site.run("account", "book hotel:home").ok()));
+        site.run("hotel", "close --dry-run --ledger hotel past/0300").code == 3
+    };
+    assert!((0..10).rev().any(is_pruned));
+    site.run("hotel", "reopen --ledger hotel --list list.csv").ok();
+    assert_eq!(site.run("account", "book --json hotel:home").ok().json()["holds"][0]["units"][0], 0);
+}
