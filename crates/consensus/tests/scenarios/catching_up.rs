@@ -184,6 +184,28 @@ fn sources_whose_bytes_only_trickle_are_soon_left() {
     }
 }
 
+/// A known limit: several peers send the first answer.
+#[test]
+#[should_panic = "copies fill the link"]
+fn a_gateway_catches_up_over_a_megabit_in_little_more_time_than_the_link_needs() {
+    let (mut cluster, bytes) = (Cluster::base_chain(0..4), 11_000_000);
+    for serial in 0..44 {
+        cluster.submit(Command::Large(serial, vec![0; bytes / 44]));
+        cluster.run(100);
+    }
+    cluster.run(3_000);
+    cluster.kill(GATEWAY);
+    cluster.disks[GATEWAY] = MemoryDisk::default();
+    cluster.shared_link = Some(SharedLink::new(GATEWAY, 1_000));
+    cluster.start(GATEWAY);
+    let (goal, needed) = (cluster.replica(0).decided(A).0, bytes / 125_000);
+    let seconds = (0..4 * needed).position(|_| {
+        cluster.run(1_000);
+        cluster.replica(GATEWAY).decided(A).0 >= goal
+    });
+    assert!(seconds.unwrap() < needed * 3 / 2, "copies fill the link: {seconds:?} s for {needed}");
+}
+
 /// B's chain has 1 MB, and validator 8 has a link of 200 KB a second. Returns the longest wait of a bundle while B goes
 /// through these sets.
 fn longest_wait_for_a_slow_newcomer(sets: &[std::ops::Range<usize>]) -> u64 {
