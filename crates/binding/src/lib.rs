@@ -56,11 +56,12 @@ fn json(value: &impl Serialize) -> Reply {
 /// Shared by whatever may take one of the locks in a [`Knowledge`].
 static WORKING: RwLock<()> = RwLock::new(());
 
-pub type Paused = RwLockWriteGuard<'static, ()>;
+pub type Paused = [RwLockWriteGuard<'static, ()>; 2];
 
-/// Waits until no thread holds a lock of any [`Knowledge`], and keeps it so. A process can then fork.
+/// Waits until no thread holds a lock of any [`Knowledge`] or looks up a name, and keeps it so. A process can then fork.
 pub fn pause() -> Paused {
-    WORKING.write().unwrap_or_else(PoisonError::into_inner)
+    // Calls go on while a slow look-up ends.
+    [chimera_client::pause_lookups(), WORKING.write().unwrap_or_else(PoisonError::into_inner)]
 }
 
 fn working() -> impl Drop {

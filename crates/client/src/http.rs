@@ -17,6 +17,7 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
+use crate::names::Resolver;
 use crate::{Config, Error, lock};
 
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -34,12 +35,12 @@ pub(crate) const STREAM_TYPE: &str = "application/jsonl";
 
 pub(crate) type Body = UnsyncBoxBody<Bytes, Infallible>;
 
-type Pool = hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Body>;
+type Pool = hyper_util::client::legacy::Client<HttpsConnector<HttpConnector<Resolver>>, Body>;
 
 /// Makes single requests that nothing verifies or repeats, for tools that judge the answers themselves.
 #[derive(Clone)]
 pub struct Connections {
-    connector: HttpsConnector<HttpConnector>,
+    connector: HttpsConnector<HttpConnector<Resolver>>,
     pool: Pool,
     /// When it took another's place, if it did.
     renewed_at: Option<Instant>,
@@ -48,7 +49,7 @@ pub struct Connections {
 impl Connections {
     /// Without `ca_pem`, the system's certificate authorities are loaded if some URL `is_secure`.
     pub fn new(ca_pem: Option<&[u8]>, is_secure: bool) -> Result<Connections, Error> {
-        let mut tcp = HttpConnector::new();
+        let mut tcp = HttpConnector::new_with_resolver(Resolver);
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_WAIT_MAX));
@@ -57,7 +58,7 @@ impl Connections {
         Ok(Connections::over(builder.wrap_connector(tcp)))
     }
 
-    fn over(connector: HttpsConnector<HttpConnector>) -> Connections {
+    fn over(connector: HttpsConnector<HttpConnector<Resolver>>) -> Connections {
         let pool = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
             .pool_idle_timeout(IDLE_MAX)
             .pool_timer(TokioTimer::new())

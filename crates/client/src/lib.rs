@@ -11,6 +11,7 @@ mod feed;
 mod http;
 mod lane;
 mod link;
+mod names;
 mod retry;
 mod sets;
 mod stream;
@@ -26,6 +27,7 @@ use chimera_types::Network;
 
 pub use client::Client;
 pub use http::Connections;
+pub use names::pause_lookups;
 pub use stream::{Attempt, Call, IN_FLIGHT_MAX, Stream};
 pub use tokens::ReadTokens;
 pub use verifier::Verifier;
