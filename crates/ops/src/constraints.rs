@@ -92,7 +92,9 @@ fn limits(parent: &str, field: &str) -> Value {
         (_, "key" | "traveler" | "replaces" | "booking" | "account") => text(KEY),
         (_, "pool") | ("search", "cursor") => text(POOL_NAME),
         (_, "prefix" | "containing") => text(PREFIX),
-        (_, "cursor") => json!({"pattern": r"^(now|[+]?[0-9]+(\.[+]?[0-9]+){0,3})$"}),
+        (_, "cursor") => {
+            json!({"pattern": format!(r"^(now|[+]?[0-9]+(\.[+]?[0-9]+){{0,{}}})$", crate::FeedCursor::NUMBERS - 1)})
+        }
         (_, "reason") => text(REASON),
         (_, "min_pools") => between(OPTION_POOLS),
         (_, "max_hold_ms" | "sell_until_ms" | "cancel_until_ms") => json!({"minimum": 0, "maximum": u64::MAX}),
@@ -155,4 +157,18 @@ fn ranges() -> Value {
 fn with_type(kind: impl Into<Value>, mut schema: Value) -> Value {
     schema["type"] = kind.into();
     schema
+}
+
+#[cfg(test)]
+mod tests {
+    use regex_automata::meta::Regex;
+
+    use crate::FeedCursor;
+
+    #[test]
+    fn the_cursor_of_a_recovered_chain_fits_the_schema_and_no_longer_one_does() {
+        let pattern = Regex::new(super::limits("feed", "cursor")["pattern"].as_str().unwrap()).unwrap();
+        let cursor = FeedCursor { lineage: u64::MAX, ..FeedCursor::START }.to_string();
+        assert!(pattern.is_match(&cursor) && !pattern.is_match(&format!("{cursor}.1")));
+    }
 }

@@ -25,6 +25,8 @@ pub struct Bookmark {
 }
 
 impl FeedCursor {
+    /// The most numbers that its text has.
+    pub const NUMBERS: usize = 6;
     /// Whatever is left of the oldest records.
     pub const START: FeedCursor = FeedCursor::both(Bookmark { next: 0, gaps_end: Bookmark::END });
     pub const NOW: FeedCursor = FeedCursor::both(Bookmark { next: Bookmark::END, gaps_end: 0 });
@@ -50,7 +52,7 @@ impl Feed {
             Some(text) => text,
         };
         let (mut numbers, invalid) =
-            ([0; 6], || OpError::invalid("cursor", "must be `now` or an earlier page's `next`"));
+            ([0; FeedCursor::NUMBERS], || OpError::invalid("cursor", "must be `now` or an earlier page's `next`"));
         for (at, part) in text.split('.').enumerate() {
             *numbers.get_mut(at).ok_or_else(invalid)? = part.parse().map_err(|_| invalid())?;
         }
