@@ -2,7 +2,7 @@
 
 /** @import {Locator, Page} from "playwright-core" */
 import assert from "node:assert/strict";
-import { writeFile } from "node:fs/promises";
+import { copyFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { chimera, startBrowser, startLocalnet } from "./localnet.js";
@@ -123,8 +123,9 @@ async function verifyAsThePageSays(page) {
     await download.saveAs(join(net.scratch, name));
   }
   const words = (await page.locator(".command").innerText()).split(" ").slice(1);
-  const path = (/** @type {string} */ word) => (word === "genesis.json" ? net.genesis : join(net.scratch, word));
-  await chimera(...words.map((word) => (word.endsWith(".json") ? path(word) : word)));
+  // The network's own folder has the directory beside the genesis, which a user may lack.
+  await copyFile(net.genesis, join(net.scratch, "genesis.json"));
+  await chimera(...words.map((word) => (word.endsWith(".json") ? join(net.scratch, word) : word)));
 }
 
 /** @type {(pool: string) => Promise<number>} */
