@@ -68,6 +68,7 @@ export type OperatorWrite = { ledger: string } & (
       validators?: ValidatorChange[];
       min_margin?: number;
       require_overlap?: boolean;
+      same_weights?: boolean;
       force?: boolean;
     }
   | { op: "upgrade"; rules: number }

@@ -81,7 +81,7 @@ impl World {
         };
         let validators = (0..old.len()).filter(|&id| weights[id] != old[id]).filter_map(change).collect();
         let (key, ledger) = (self.clients.next_key(), self.network.ledger(ledger).name.clone());
-        let change = SetValidators { key, ledger, validators, min_margin: None, require_overlap: None, force: false };
+        let change = SetValidators { key, ledger, validators, ..SetValidators::default() };
         self.order(Operation::SetValidators(change)).weights = Some(weights);
         Some(victim)
     }

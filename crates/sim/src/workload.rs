@@ -246,7 +246,8 @@ impl World {
         let alone = self.clients.planned_weights(ledger).next().is_none() && self.cast.is_sound(ledger);
         if staffed && alone && changes && self.is_tolerable(ledger, &weights, |_| false) {
             let (key, ledger) = (self.clients.next_key(), self.network.ledger(ledger).name.clone());
-            let change = SetValidators { key, ledger, validators, min_margin, require_overlap, force: false };
+            let change =
+                SetValidators { key, ledger, validators, min_margin, require_overlap, ..SetValidators::default() };
             self.order(Operation::SetValidators(change)).weights = Some(weights);
         }
         Ok(())

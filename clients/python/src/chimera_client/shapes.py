@@ -163,6 +163,7 @@ class SetValidators(_OperatorWrite, total=False):
     validators: list[ValidatorChange]
     min_margin: int
     require_overlap: bool
+    same_weights: bool
     force: bool
 
 

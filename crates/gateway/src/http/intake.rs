@@ -10,7 +10,7 @@ use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::api::Api;
 use super::tokens::Roles;
-use super::vetting::vet;
+use super::vetting::{Checks, vet};
 use crate::admission::{BULKY_WORK_MIN, Gate};
 use crate::batcher::Write;
 use crate::errors::{self, unauthorized};
@@ -147,11 +147,15 @@ impl<'a> Intake<'a> {
             permit,
         };
         match (op, operator) {
-            (Operation::SetValidators(change), Some(ledger)) if !(change.force || change.validators.is_empty()) => {
-                tokio::spawn(vet(self.router.clone(), ledger, Box::new(write)));
+            (Operation::SetValidators(change), Some(ledger))
+                if !change.validators.is_empty() && (change.same_weights || !change.force) =>
+            {
+                let checks = Checks { quorum: !change.force, same_weights: change.same_weights };
+                tokio::spawn(vet(self.router.clone(), ledger, checks, Box::new(write)));
             }
             (Operation::Upgrade(consent), Some(ledger)) if consent.rules > chimera_types::Rules::V2.number() => {
-                tokio::spawn(vet(self.router.clone(), ledger, Box::new(write)));
+                let checks = Checks { quorum: true, same_weights: false };
+                tokio::spawn(vet(self.router.clone(), ledger, checks, Box::new(write)));
             }
             _ => self.bucket(partition).jobs.push(Job::Write(Box::new(write))),
         }

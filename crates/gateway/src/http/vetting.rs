@@ -26,15 +26,21 @@ const NEWCOMER_WAIT_MAX: Duration = Duration::from_secs(2);
 const ATTEMPT_TIME_MAX: Duration = Duration::from_millis(3_500);
 const ATTEMPT_GAP: Duration = Duration::from_millis(100);
 
+#[derive(Clone, Copy)]
+pub struct Checks {
+    pub quorum: bool,
+    pub same_weights: bool,
+}
+
 /// Hands the write to its base chain's service, or else answers it.
-pub async fn vet(router: Arc<Router>, ledger: LedgerId, mut write: Box<Write>) {
+pub async fn vet(router: Arc<Router>, ledger: LedgerId, checks: Checks, mut write: Box<Write>) {
     let (network, mut outbox) = (router.shared().network(), Outbox::default());
     let (base, start) = (network.base_chain(ledger), Instant::now());
     let deadline = start + Duration::from_millis(write.wait_ms);
     let refusal = match timeout_at(deadline, router.route(base).succession.clone().lock_owned()).await {
         // The change before it may be an earlier attempt with the same key.
         Err(_) => write.reply.map(|reply| (reply, Answer::pending(&network, base, &write.command.key))),
-        Ok(_turn) => match check(&router, (ledger, base), &write, deadline).await {
+        Ok(_turn) => match check(&router, (ledger, base), (&write, checks), deadline).await {
             Err(error) => write.fail(error),
             Ok(epoch) => {
                 write.wait_ms = write.wait_ms.saturating_sub(start.elapsed().as_millis() as u64);
@@ -52,16 +58,23 @@ pub async fn vet(router: Arc<Router>, ledger: LedgerId, mut write: Box<Write>) {
 async fn check(
     router: &Router,
     (ledger, base): (LedgerId, PartitionId),
-    write: &Write,
+    (write, checks): (&Write, Checks),
     deadline: Instant,
 ) -> Result<Epoch, OpError> {
     let (start, (sender, recalled)) = (Instant::now(), oneshot::channel());
     let key = write.command.key.clone();
     router.send(base, &mut vec![Job::Recall { ledger, key, sender }], &mut Outbox::default());
-    let Ok(Ok((epoch, is_repeat))) = timeout_at(deadline.max(start + ATTEMPT_TIME_MAX), recalled).await else {
+    let Ok(Ok((set, is_repeat))) = timeout_at(deadline.max(start + ATTEMPT_TIME_MAX), recalled).await else {
         return Err(errors::unconfirmed());
     };
+    let epoch = set.id.epoch;
     if is_repeat {
+        return Ok(epoch);
+    }
+    if checks.same_weights && changes_weights(&write.command.body, &set) {
+        return Err(OpError::invalid("validators", "another change has removed or reweighed one of these"));
+    }
+    if !checks.quorum {
         return Ok(epoch);
     }
     let mut able = BTreeSet::new();
@@ -75,6 +88,11 @@ async fn check(
         }
         sleep(ATTEMPT_GAP).await;
     }
+}
+
+fn changes_weights(body: &Body, set: &ValidatorSet) -> bool {
+    let weight_of = |name: &str| set.validators.iter().find(|own| own.card.name == name).map(|own| own.weight);
+    matches!(body, Body::SetValidators { changes, .. } if changes.iter().any(|new| weight_of(&new.name) != Some(new.weight)))
 }
 
 async fn attempt_consent(

@@ -8,7 +8,7 @@ use chimera_inventory::Counts;
 use chimera_node::particulars::Particulars;
 use chimera_ops::OpError;
 use chimera_ops::wire::Key;
-use chimera_types::{Epoch, Identity, LedgerId, Network, PartitionId, Sets, ValidatorSet};
+use chimera_types::{Identity, LedgerId, Network, PartitionId, Sets, ValidatorSet};
 use tokio::sync::oneshot;
 
 use crate::batcher::Write;
@@ -29,11 +29,11 @@ pub enum Job {
         sender: oneshot::Sender<Report>,
         roll_call: bool,
     },
-    /// Asks a base chain for its latest epoch, and whether its operator has used a key.
+    /// Asks a base chain for its latest set, and whether its operator has used a key.
     Recall {
         ledger: LedgerId,
         key: Key,
-        sender: oneshot::Sender<(Epoch, bool)>,
+        sender: oneshot::Sender<(Arc<ValidatorSet>, bool)>,
     },
 }
 

@@ -54,6 +54,26 @@ fn a_change_without_a_running_quorum_is_an_error_unless_it_is_a_repeat_or_forced
 }
 
 #[test]
+fn a_rotation_undoes_no_change_that_came_first() {
+    let cluster = Cluster::start();
+    let card = Card::new("h".into(), "here".into(), "127.0.0.1:1".into(), &secret("next"));
+    let rotation = |key, force| {
+        with(
+            change(key, json!({"name": "h", "weight": 1, "card": card})),
+            json!({"same_weights": true, "force": force}),
+        )
+    };
+    assert_eq!(settle(&cluster, "gateway", &rotation("first", true)).epoch, Some(1));
+    assert_eq!(settle(&cluster, "gateway", &change("out", json!({"name": "h", "weight": 0}))).epoch, Some(2));
+    for force in [false, true] {
+        assert_refused(&settle(&cluster, "gateway", &rotation("late", force)), "another change");
+    }
+    let reweighed = with(change("late", json!({"name": "s0", "weight": 2})), json!({"same_weights": true}));
+    assert_refused(&settle(&cluster, "gateway", &reweighed), "another change");
+    assert_eq!(settle(&cluster, "gateway", &rotation("first", false)).epoch, Some(1));
+}
+
+#[test]
 fn of_two_changes_that_are_safe_only_alone_one_is_refused() {
     for other in ["gateway", "other"] {
         let mut cluster = Cluster::start();

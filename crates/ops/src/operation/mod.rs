@@ -292,6 +292,9 @@ bodies! {
         pub min_margin: Option<u32>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub require_overlap: Option<bool>,
+        /// Makes it an error unless each validator that it names has that weight already, as when only cards change.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub same_weights: bool,
         /// Skips the gateway's check that the new set has a running quorum. If it has none, the ledger ends.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub force: bool,

@@ -59,6 +59,11 @@ impl Draft {
         &self.sets[self.own]
     }
 
+    /// Those of 0.2.0 don't.
+    pub fn gateways_check_changes(&self) -> bool {
+        self.status.checks_changes
+    }
+
     pub fn no_member(&self, name: &str) -> String {
         format!("{} is not a validator of {}", printable(name), self.ledger)
     }

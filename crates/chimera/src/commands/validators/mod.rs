@@ -98,7 +98,9 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             let (card, mut draft) = (PublicCard::read_validator(&card)?, Draft::begin(&how.by).await?);
             let weight = member(draft.set(), &card.name).with_context(|| draft.no_member(&card.name))?.weight;
             let validators = vec![ValidatorChange { name: card.name.clone(), weight, card: Some(card) }];
-            let change = SetValidators { validators, force: how.force, ..draft.change() };
+            // Another change may come first, and this one mustn't undo it.
+            let same_weights = draft.gateways_check_changes();
+            let change = SetValidators { validators, same_weights, force: how.force, ..draft.change() };
             how.await_members(&mut draft, &change, &[]).await?;
             let preview = draft.preview(&change, how.by.target.json)?;
             how.finish(&draft, change, &[], preview).await
