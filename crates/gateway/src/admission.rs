@@ -35,6 +35,14 @@ pub struct Gate {
     bytes: AtomicU64,
     operations: AtomicU64,
     refused: AtomicBool,
+    /// As much room again, for bookings while they wait for other partitions. Those can be many for as long as an outage lasts.
+    aside: Aside,
+}
+
+struct Aside {
+    work_max: u64,
+    work: AtomicU64,
+    bytes: AtomicU64,
 }
 
 /// The gates of one party, the account or a ledger, in one partition.
@@ -53,6 +61,7 @@ pub struct Permit {
     gate: Arc<Gate>,
     work: u64,
     bytes: u64,
+    is_aside: bool,
 }
 
 impl Default for Gates {
@@ -71,7 +80,8 @@ impl Default for Gate {
 impl Gate {
     pub fn with_room(work_max: u64) -> Gate {
         let (work, bytes, operations, refused) = Default::default();
-        Gate { work_max: work_max.into(), work, bytes, operations, refused }
+        let aside = Aside { work_max, work: 0.into(), bytes: 0.into() };
+        Gate { work_max: work_max.into(), work, bytes, operations, refused, aside }
     }
 
     /// Whether it would refuse now, which is then counted as a refusal.
@@ -92,7 +102,7 @@ impl Gate {
         self.work.fetch_add(work, Relaxed);
         self.bytes.fetch_add(bytes, Relaxed);
         self.operations.fetch_add(1, Relaxed);
-        Some(Permit { gate: self.clone(), work, bytes })
+        Some(Permit { gate: self.clone(), work, bytes, is_aside: false })
     }
 
     pub fn in_flight(&self) -> u64 {
@@ -108,15 +118,48 @@ impl Permit {
     /// Gives back all work beyond this.
     pub fn shrink_to(&mut self, work: u64) {
         let spare = self.work.saturating_sub(work);
-        self.gate.work.fetch_sub(spare, Relaxed);
+        self.counters().0.fetch_sub(spare, Relaxed);
         self.work -= spare;
+    }
+
+    /// Leaves its room to others until it resumes, and returns whether it has found room to wait.
+    pub fn step_aside(&mut self) -> bool {
+        let Aside { work_max, work, bytes } = &self.gate.aside;
+        if !self.is_aside && work.load(Relaxed) < *work_max && bytes.load(Relaxed) < BYTES_IN_FLIGHT_MAX {
+            self.shift();
+        }
+        self.is_aside
+    }
+
+    pub fn resume(&mut self) {
+        if self.is_aside {
+            self.shift();
+        }
+    }
+
+    fn shift(&mut self) {
+        self.release();
+        self.is_aside = !self.is_aside;
+        let (work, bytes) = self.counters();
+        work.fetch_add(self.work, Relaxed);
+        bytes.fetch_add(self.bytes, Relaxed);
+    }
+
+    fn release(&self) {
+        let (work, bytes) = self.counters();
+        work.fetch_sub(self.work, Relaxed);
+        bytes.fetch_sub(self.bytes, Relaxed);
+    }
+
+    fn counters(&self) -> (&AtomicU64, &AtomicU64) {
+        let Gate { work, bytes, aside, .. } = &*self.gate;
+        if self.is_aside { (&aside.work, &aside.bytes) } else { (work, bytes) }
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.gate.work.fetch_sub(self.work, Relaxed);
-        self.gate.bytes.fetch_sub(self.bytes, Relaxed);
+        self.release();
         self.gate.operations.fetch_sub(1, Relaxed);
     }
 }

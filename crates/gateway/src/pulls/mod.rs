@@ -29,6 +29,7 @@ use self::sender::Sender;
 use self::task::Progress;
 pub use self::task::{Peers, PullTask};
 use crate::batcher::Write;
+use crate::errors;
 use crate::shared::{Shared, batch_signer};
 use crate::view::Context;
 
@@ -36,7 +37,7 @@ use crate::view::Context;
 const REVIEW_INTERVAL_MS: u64 = 25;
 /// A booking is tried for this long even if its client doesn't wait, and after that only while it does.
 const PATIENCE: Duration = Duration::from_secs(6);
-/// While more than this many wait in a partition, none outlasts that. Each holds a permit that other bookings need.
+/// While more than this many wait in a partition, none outlasts that. Each takes room that others need to pull.
 const CROWD: usize = 256;
 
 /// The tasks that are in one partition. While one is here, its write's `wait_ms` counts from the service's time 0.
@@ -72,7 +73,7 @@ impl Pulls {
     }
 
     /// Gives a new write back at once, unless it is a booking that lacks units which it may be able to pull.
-    pub fn screen(&mut self, mut write: Box<Write>, context: &Context) -> Option<Box<Write>> {
+    pub fn screen(&mut self, mut write: Box<Write>, context: &mut Context) -> Option<Box<Write>> {
         let (Body::Book(bundle), app) = (&mut write.command.body, context.replica.app()) else { return Some(write) };
         let Some(advice) = app.advice_for(bundle) else { return Some(write) };
         bundle.advice = Some(advice.into());
@@ -89,7 +90,11 @@ impl Pulls {
     }
 
     /// For a booking of this partition that would be refused for this reason.
-    pub fn begin(&mut self, write: Box<Write>, reason: Reason, context: &Context) {
+    pub fn begin(&mut self, mut write: Box<Write>, reason: Reason, context: &mut Context) {
+        if !write.permit.step_aside() {
+            let refusal = write.fail(errors::overloaded());
+            return refusal.into_iter().for_each(|(reply, answer)| context.answer(reply, answer));
+        }
         self.enqueue(PullTask::new(write, reason, context), context);
     }
 
@@ -106,7 +111,10 @@ impl Pulls {
         match progress {
             Progress::Wait => self.waiting.push(task),
             Progress::Forward(partition) => self.forwarded.push((partition, task)),
-            Progress::Book => self.ready.push(task.write),
+            Progress::Book => {
+                task.write.permit.resume();
+                self.ready.push(task.write)
+            }
         }
     }
 

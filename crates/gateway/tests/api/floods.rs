@@ -63,3 +63,23 @@ fn so_are_an_operators() {
     assert_ne!(at(&late, "/status"), "pending", "an operator's write joins the backlog");
     assert_eq!(at(&late, "/error/code"), "overloaded");
 }
+
+#[test]
+fn bookings_that_wait_for_another_partition_crowd_out_no_others() {
+    let mut cluster = Cluster::start();
+    let nights = Vec::from_iter((0..7).map(|night| format!("suite/{night}")));
+    let stock =
+        json!({"op": "stock", "key": "away", "ledger": "hotel", "pools": nights, "units": "0", "partition": SHARED});
+    cluster.commit(HOTEL, &stock);
+    cluster.commit(HOTEL, &with(stock, json!({"key": "home", "pools": ["room"], "partition": "hotel"})));
+    let rules = json!({"op": "set_rules", "key": "r", "ledger": "hotel", "pools": nights, "rules": {"shared": true}});
+    cluster.commit(HOTEL, &rules);
+    cluster.start_gateway("narrow", |config| config.node.partitions = Some(vec!["hotel".into()]));
+    cluster.await_ready("narrow");
+    // They are more than a gate holds, and go on for seconds after they are answered.
+    let legs = json!([{"ledger": "hotel", "any_of": vec![json!({"pools": nights, "count": 1}); 32]}]);
+    let book = |key: u32| format!("{}\n", json!({"op": "book", "key": key.to_string(), "legs": legs, "wait_ms": 0}));
+    let answers = cluster.call("narrow", ACCOUNT, "/v1/stream", Some(&String::from_iter((0..3_000).map(book))));
+    assert!(answers.body().contains("pending"));
+    assert_eq!(at(&cluster.post("narrow", ACCOUNT, &room_alone("other")), "/status"), "committed");
+}
