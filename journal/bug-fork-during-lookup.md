@@ -6,7 +6,8 @@
 
 **Cause.** A fork waited for the clients' own locks. But `getaddrinfo` ran on other threads, and the child inherited a lock of glibc's.
 
-**Fix.** Look-ups share a lock, which a fork takes too.
+**Fix.** Look-ups share a lock, which a fork takes too. Each runs on a thread that ends under that lock, since glibc frees a thread's resolver when it ends.
+That second race was found by reading glibc, and no test shows it. With both closed, the tester's script had no stuck worker in 33,840 forks.
 
 **Cost.** A fork waits for look-ups that have begun, for as long as a name server takes. The program's own look-ups aren't covered.
 

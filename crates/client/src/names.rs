@@ -30,7 +30,9 @@ impl tower_service::Service<Name> for Resolver {
     fn call(&mut self, name: Name) -> Self::Future {
         let look_up = move || {
             let _looking = LOOKUPS.read().unwrap_or_else(PoisonError::into_inner);
-            (name.as_str(), 0).to_socket_addrs()
+            // A thread that has used the resolver takes its lock again when it ends, so that must happen here too.
+            let thread = std::thread::Builder::new().spawn(move || (name.as_str(), 0).to_socket_addrs())?;
+            thread.join().map_err(|_| io::Error::other("the resolver has failed"))?
         };
         Box::pin(async { tokio::task::spawn_blocking(look_up).await? })
     }
