@@ -169,3 +169,16 @@ fn only_places_from_before_a_recovery_and_beyond_its_last_kept_block_are_lost() 
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the token passes")]
+fn a_place_from_after_a_recovery_that_was_itself_lost_is_refused() {
+    let [mut lost, mut world] = [1_000, 2_000].map(|later_ms| {
+        let mut world = World::stocked();
+        world.main().time_ms += later_ms;
+        recover(world.main());
+        world
+    });
+    let app = &lost.main().app;
+    assert!(world.main().app.has_lost(&app.place_at(None, app.height(None))), "the token passes");
+}
