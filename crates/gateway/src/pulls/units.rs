@@ -88,13 +88,16 @@ impl PullTask {
         let behind =
             context.ledgers().iter().map(|&ledger| (home, ledger)).filter(|own| !self.round.heard.contains(own));
         let silent = Vec::from_iter(silent.into_iter().filter(|_| verdict != Err(Reason::SoldOut)).chain(behind));
-        if verdict == Err(Reason::SoldOut) && silent.is_empty() {
+        // With nowhere to pull from, the block's own search has the last word.
+        let is_left_to_block = verdict == Err(Reason::TooComplex) && self.round.sources.is_empty();
+        if (verdict == Err(Reason::SoldOut) || is_left_to_block) && silent.is_empty() {
             self.pulling().closed = self.round.closed.iter().map(|&(source, _)| source).collect();
-            let is_capped =
-                !headrooms.is_empty() && plan(self.bundle(), (&own, &Headrooms::default()), &possible, 0) != verdict;
+            let is_capped = !(is_left_to_block || headrooms.is_empty())
+                && plan(self.bundle(), (&own, &Headrooms::default()), &possible, 0) != verdict;
             let account = context.shared.authority.account.as_deref().unwrap_or_default();
             let grounds = Some(app.grounds(account, self.bundle(), is_capped.then_some(&headrooms)));
-            self.advise(false, context);
+            // That search may find units, and older rules would then refuse the booking for a mere lack of quota.
+            self.advise(is_left_to_block && !app.committed_rules().proves_refusals(), context);
             return self.bundle().advice.iter_mut().for_each(|advice| advice.grounds = grounds.clone());
         }
         let unsettled = std::mem::take(&mut self.round.unsettled);

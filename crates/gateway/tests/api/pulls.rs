@@ -403,6 +403,25 @@ fn a_cap_refuses_no_booking_for_how_many_options_it_has_or_for_the_order_of_its_
 }
 
 #[test]
+fn a_search_that_is_cut_short_is_refused_under_a_cap_if_nothing_can_be_pulled() {
+    let cluster = with_rooms_at_home("0-999", json!({"max_per_account": 10_000}));
+    cluster.commit(
+        HOTEL,
+        &json!({"op": "stock", "key": "s", "ledger": "hotel", "pool": "suite", "units": "0-0", "partition": "hotel"}),
+    );
+    let party = |first: usize| json!({"pools": ["room"], "units": Vec::from_iter(first..first + 16)});
+    let leg = |(leg, options): (usize, usize)| json!({"ledger": "hotel", "any_of": Vec::from_iter((0..options).map(|at| party(100 * leg + 16 * at)))});
+    let mut legs = Vec::from_iter([1, 2, 4, 4, 4, 4, 4].into_iter().enumerate().map(leg));
+    legs.push(json!({"ledger": "hotel", "pools": ["room", "suite"], "count": 1, "same_units": true}));
+    let answer = cluster.post(
+        "gateway",
+        ACCOUNT,
+        &json!({"op": "book", "key": "k", "legs": legs, "wait_ms": PATIENCE.as_millis() as u64}),
+    );
+    assert_eq!((answer.status, answer.reason), (Status::Refused, Some(Reason::TooComplex)));
+}
+
+#[test]
 fn an_option_that_would_pass_a_cap_is_passed_over_for_one_whose_units_or_quota_are_elsewhere() {
     let cluster = with_rooms_at_home("0-9", json!({"shared": true, "max_per_account": 1}));
     let kinds = ["room", "suite", "loft", "tent"];
