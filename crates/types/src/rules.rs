@@ -331,6 +331,12 @@ impl Rules {
         self >= Rules::V3
     }
 
+    /// Whether the partition that has most of an account's cap books again at once what the account has released there.
+    /// Under `V2` that had to be settled, and then pulled through the base chain.
+    pub fn reuses_charges(self) -> bool {
+        self >= Rules::V3
+    }
+
     /// Whether a booking whose first choice would pass a cap tries its other options and the units that it replaces, and one
     /// that must pass a cap is refused before it pulls. `V2` judged only the first choice, once it had those units.
     pub fn passes_over_capped_options(self) -> bool {

@@ -52,6 +52,8 @@ pub struct Pulling {
     pub reads: BTreeMap<PartitionId, u64>,
     /// What its last pulls of quota have counted.
     pub holdings: Holdings,
+    /// Where the account booked the most during its last round of quota.
+    pub busiest: Option<(PartitionId, LedgerId)>,
     /// What it has counted before pulling any units. Nothing once the booking has been sent with counts.
     pub forecast: Option<Holdings>,
     /// By capped pool: what some round has counted, and how to ask for the closed partitions' counts that go with it.
@@ -76,6 +78,7 @@ impl Pulling {
             pulls,
             reads,
             holdings,
+            busiest: None,
             forecast: Some(Holdings::new()),
             earlier: BTreeMap::new(),
             solo: BTreeMap::new(),

@@ -1,11 +1,14 @@
 //! A round that seeks quota under a cap, and counts the account's units in the other partitions.
 //!
 //! Each answers at its own time, so what the account has booked there since the round began is left out. The rest were all
-//! held at that moment.
+//! held from then until they were counted. So if one answers before the others are asked, all of its count goes with theirs. A
+//! round does that for the partition where the last one had to leave out the most.
 //!
 //! The booking is sent with those counts. Its block adds the units that the account has there, and refuses it only if the
 //! cap is then reached. So no quota that is out of reach or on its way can lead to a refusal. An option that has
 //! reached a cap is passed over, by the block and in the next round, which then seeks what another option lacks.
+
+use std::time::Instant;
 
 use chimera_inventory::{CappedPools, Headrooms, Holdings};
 use chimera_ops::wire::PoolDigest;
@@ -59,8 +62,12 @@ impl PullTask {
         let bases = sources.iter().filter(|&&(source, ledger)| source == context.network.base_chain(ledger));
         self.steps.extend(bases.map(|&(base, ledger)| (base, Step::FollowGrant(ledger))));
         let ask = |(source, ledger)| (source, Step::Ask(ledger, Ask::Quota(capped[&ledger].clone())));
-        self.steps.extend(sources.iter().copied().map(ask));
+        let first = self.pulling().busiest.take().filter(|source| sources.contains(source));
+        self.round.first = first;
+        self.steps.extend(sources.iter().copied().filter(|&source| Some(source) != first).map(ask));
         self.ask_about_closed(capped.keys().copied(), context);
+        // Pulls that no other step parts are sent together.
+        self.steps.extend(first.into_iter().flat_map(|first| [(first.0, Step::Pause(Instant::now())), ask(first)]));
         self.steps.extend(sources.into_iter().map(|(source, ledger)| (source, Step::Watch(ledger))));
     }
 
@@ -70,8 +77,12 @@ impl PullTask {
         self.round.heard.insert((here, ledger));
         self.round.is_uncounted |= !heard.is_counted;
         self.round.has_hope |= pools.iter().any(|pool| app.has_unsettled_releases(ledger, pool));
-        for &(pool, count) in &heard.held {
-            let count = self.round.watches.get(&(here, (ledger, pool))).map_or(0, |watch| watch.held_throughout(count));
+        for &(pool, all) in &heard.held {
+            let older = self.round.watches.get(&(here, (ledger, pool))).map_or(0, |watch| watch.held_throughout(all));
+            if all - older > self.round.turnover {
+                (self.round.turnover, self.pulling().busiest) = (all - older, Some((here, ledger)));
+            }
+            let count = if self.round.first == Some((here, ledger)) { all } else { older };
             let count = app.surely_held((ledger, pool), heard.height, count, context.wall_ms);
             let holding = self.round.holdings.entry((ledger, pool)).or_default();
             if here == self.home { holding.here = count } else { holding.elsewhere += count }

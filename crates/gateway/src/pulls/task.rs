@@ -56,6 +56,10 @@ pub(super) struct Round {
     pub holdings: Holdings,
     /// What it has booked of those in each partition, since before any was asked.
     pub watches: BTreeMap<(PartitionId, (LedgerId, PoolDigest)), Watch>,
+    /// The source that answers before any other is asked.
+    pub first: Option<(PartitionId, LedgerId)>,
+    /// The most units that any count has had which were booked during the round.
+    pub turnover: u32,
     /// What the closed partitions have counted of those, and how a later round can ask for what they count from now on.
     pub in_closed: BTreeMap<(LedgerId, PoolDigest), u32>,
     pub tallies: BTreeMap<(LedgerId, PoolDigest), Vec<CountQuery>>,
@@ -296,6 +300,8 @@ impl PullTask {
         let key = Key::new(&format!("{:x}{:016x}/{pulls}", seniority.since_ms, seniority.lot)).expect("it is short");
         let body = Body::Pull(Pull { ledger, to, seniority: *seniority, ask: ask.clone() }.into());
         if !body.is_valid(context.network, context.partition, None) {
+            // The halves may be counted at different moments.
+            self.round.first = None;
             let halves = ask.split_off_half().map(|rest| [ask, rest]).into_iter().flatten();
             return self.steps.extend(halves.map(|half| (context.partition, Step::Ask(ledger, half))));
         }

@@ -538,6 +538,30 @@ fn clients_that_never_pass_a_cap_together_are_never_refused_as_they_change_parti
 }
 
 #[test]
+fn an_account_at_its_cap_is_refused_while_its_units_elsewhere_keep_turning_over() {
+    const CLIENTS: usize = 16;
+    let cluster = with_rooms_at_home("0-39", json!({"max_per_account": CLIENTS + 1}));
+    cluster.commit(HOTEL, &json!({"op": "move", "key": "m", "ledger": "hotel", "pools": ["room"], "count": 20, "from": "hotel", "to": SHARED}));
+    cluster.commit(ACCOUNT, &room_alone("kept"));
+    (0..CLIENTS).for_each(|client| _ = cluster.commit(ACCOUNT, &bundle(&format!("{client}-0"))));
+    cluster.set_round_trip_to_r(60.0);
+    let answer = std::thread::scope(|scope| {
+        let (cluster, (begun, all_begun)) = (&cluster, std::sync::mpsc::channel());
+        for (client, begun) in std::iter::repeat_n(begun, CLIENTS).enumerate() {
+            scope.spawn(move || {
+                let key = |round: usize| format!("{client}-{round}");
+                for round in (0..).take_while(|_| begun.send(()).is_ok()) {
+                    cluster.commit(ACCOUNT, &with(bundle(&key(round + 1)), json!({"replaces": key(round)})));
+                }
+            });
+        }
+        all_begun.iter().take(2 * CLIENTS).for_each(drop);
+        cluster.post("gateway", ACCOUNT, &with(room_alone("over"), json!({"wait_ms": PATIENCE.as_millis() as u64})))
+    });
+    assert_eq!((answer.status, answer.reason), (Status::Refused, Some(Reason::MaxPerAccount)));
+}
+
+#[test]
 fn a_rush_from_both_sides_sells_every_room_once() {
     let mut cluster = with_rooms_at_home("0-149", json!({"shared": true}));
     let (sold, reasons) = rush(&mut cluster, 100);

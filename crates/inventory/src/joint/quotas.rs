@@ -57,6 +57,9 @@ impl Market<'_> {
             let share = cap.filter(|cap| cap.is_open).ok_or((Reason::Busy, None))?.share(name);
             match share.quota.checked_sub(count as u32) {
                 Some(quota) => shares.push((slot, pool, Share { quota, ..share })),
+                None if self.fits_charge((name, number), (slot, pool), new) => {
+                    shares.push((slot, pool, Share { quota: 0, ..share }))
+                }
                 None if self.is_final(number, bundle, (slot, pool), [old, new]) => {
                     return Err((Reason::MaxPerAccount, Some(leg)));
                 }
@@ -74,6 +77,25 @@ impl Market<'_> {
         Ok(())
     }
 
+    /// Whether a booking of these `new` units, which lacks quota for a pool, can take the place of units that the account has
+    /// released here. That needn't be settled, since a merge that voids the release voids this too.
+    ///
+    /// Only a partition that has most of the cap may do so. In a rush the cap then gathers there, where it can be counted at
+    /// one moment. Were it to turn over in several, no count could show that it is reached.
+    fn fits_charge(&mut self, (name, account): (&str, Var), (slot, pool): (usize, u32), new: &[Held<Var>]) -> bool {
+        let (side, book) = (&mut self.sides[slot].state, &self.book.summary);
+        let Some((cap, most)) = side.summary.v2.quotas.caps.get(&pool).zip(side.cap_of(pool)) else { return false };
+        let charged = cap.share(name).charged;
+        let may_reuse = book.rules.reuses_charges()
+            && (most / 2 + 1..=most).contains(&charged)
+            && cap.covers_charges(name, side.partition == side.base)
+            && side.owners(book).knows_all(slot, cap);
+        may_reuse && {
+            let here = side.held_by(Some(account.0 as u32), pool, (book, slot));
+            here.union(&units_in(new, (side.ledger, pool))).len() <= charged as usize
+        }
+    }
+
     /// Whether a booking of these `new` units, which lacks quota for a pool, is to be refused.
     fn is_final(
         &mut self,
@@ -87,10 +109,7 @@ impl Market<'_> {
         }
         let side = &mut self.sides[slot].state;
         let here = side.held_by(Some(account.0 as u32), pool, (&self.book.summary, slot));
-        let [old, new] = [old, new].map(|holds| {
-            let own = holds.iter().filter(|held| (held.ledger, held.pool.0) == (side.ledger, pool.into()));
-            own.fold(Units::default(), |all, held| all.union(&held.units))
-        });
+        let [old, new] = [old, new].map(|holds| units_in(holds, (side.ledger, pool)));
         // A new unit counts as held already if the account was the last to have it.
         let before = here.without(&new).union(&old).len();
         let elsewhere = holding(bundle, (side.ledger, side.pools.digest(pool))).beside(before);
@@ -126,6 +145,11 @@ impl Market<'_> {
         let rooms = rooms_without(self.rooms(permissions), units_by_pool(counted.iter().filter(|_| !stands)));
         Headrooms::new(caps, limits(bundle, rooms), old, stands)
     }
+}
+
+fn units_in(holds: &[Held<Var>], (ledger, pool): (LedgerId, u32)) -> Units {
+    let own = holds.iter().filter(|held| (held.ledger, held.pool.0) == (ledger, pool.into()));
+    own.fold(Units::default(), |all, held| all.union(&held.units))
 }
 
 /// Where some partition can't count the account's units yet, its gateway's word is all there is.

@@ -37,8 +37,11 @@ pub struct Owners {
 impl Owners {
     /// Nothing while the owners of some units are unknown.
     pub fn units_of(&self, place: Place, cap: &Cap, account: Option<u32>) -> Option<Units> {
-        let is_known = !cap.has_older_bookings || self.passes[place.0].done >= cap.round;
-        is_known.then(|| self.found_so_far(place, cap.round, account))
+        self.knows_all(place.0, cap).then(|| self.found_so_far(place, cap.round, account))
+    }
+
+    pub fn knows_all(&self, slot: usize, cap: &Cap) -> bool {
+        !cap.has_older_bookings || self.passes[slot].done >= cap.round
     }
 
     pub fn found_so_far(&self, place: Place, round: Round, account: Option<u32>) -> Units {

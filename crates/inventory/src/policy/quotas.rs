@@ -3,7 +3,8 @@
 //! A partition books an account's units of a capped pool out of a *quota*. The base chain keeps the *remainder*: the cap,
 //! less what it has charged to all partitions. A partition's charge is never less than its quota and the account's units
 //! there together, so no two partitions can both use the last of a cap. Quotas, charges and remainders are the ledger's own
-//! business and are never voided. Units that come free return to the remainder when the account's gateway asks for more.
+//! business and are never voided. Units that come free return to the remainder when the account's gateway asks for more, unless
+//! the partition that has most of the cap has booked others in their place by then.
 
 use std::collections::BTreeSet;
 
@@ -104,6 +105,7 @@ pub struct Cap {
     /// On the base chain: the partitions that have yet to report, and the remainders in the same form as the shares.
     pub awaited: BTreeSet<PartitionId>,
     pub first_remainder: i64,
+    /// Another partition, if it has older bookings, keeps a 0 here for each account that it has had a grant for.
     pub remainders: Tree<String, i64>,
 }
 
@@ -114,6 +116,15 @@ impl Cap {
 
     pub fn remainder(&self, account: &str) -> i64 {
         self.remainders.get(account).copied().unwrap_or(self.first_remainder)
+    }
+
+    /// Whether an account's charges in all partitions are known to be within the cap. Those for older bookings may pass
+    /// it, but no quota is given out while they do, and they never do again.
+    pub fn covers_charges(&self, account: &str, is_base: bool) -> bool {
+        match is_base {
+            true => self.remainder(account) >= 0,
+            false => !self.has_older_bookings || self.first.quota > 0 || self.remainders.contains_key(account),
+        }
     }
 
     fn aliases(&self) -> impl Iterator<Item = String> {

@@ -167,6 +167,9 @@ impl Side {
                 told.extend((granted > 0).then_some((to, News::Grant(account, granted as u32))));
             }
             News::Grant(account, units) if cap.is_open => {
+                if self.summary.rules.reuses_charges() && cap.has_older_bookings && self.partition != self.base {
+                    cap.remainders.insert_mut(account.clone(), 0);
+                }
                 let share = cap.share(&account).grown(units);
                 cap.shares.insert_mut(account, share);
             }

@@ -122,6 +122,69 @@ fn a_cancellation_that_may_be_voided_returns_no_quota() {
     assert_eq!(book_capped(&mut world, rooms_by_air("b", 1)), Some(Reason::MaxPerAccount));
 }
 
+#[test]
+fn only_the_partition_with_most_of_a_cap_books_again_what_was_cancelled_without_a_pull() {
+    for has_older_bookings in [false, true] {
+        let mut world = capped_world();
+        admit_rival(&mut world, &["hotel", "rail"]);
+        if has_older_bookings {
+            assert_eq!(book_as_rival(&mut world, trip("theirs", 9)), Status::Committed);
+        }
+        set_rules(&mut world, &["room"], json!({"max_per_account": 5}));
+        assert_eq!(book_capped(&mut world, trip("a", 3)), None);
+        assert_eq!(book_capped(&mut world, rooms_by_air("b", 2)), None);
+        world.send(amend("cancel", "n", "a"));
+        world.send(with(amend("cancel", "m", "b"), "partition", "air+hotel"));
+        restore_all(&mut world);
+        let again = [trip("c", 4), trip("d", 2), trip("e", 2), trip("f", 1), trip("g", 1), rooms_by_air("h", 1)];
+        let (yes, later) = (Status::Committed, Status::Pending);
+        assert_eq!(again.map(|op| world.send(op).status), [later, yes, later, yes, later, later]);
+    }
+}
+
+#[test]
+#[should_panic = "a rush waits for a pull after each cancellation"]
+fn what_was_cancelled_is_booked_again_at_once_while_half_of_the_cap_stays_booked_elsewhere() {
+    let mut world = capped_world();
+    set_rules(&mut world, &["room"], json!({"max_per_account": 4}));
+    [trip("a", 2), rooms_by_air("kept", 2)].into_iter().for_each(|op| assert_eq!(book_capped(&mut world, op), None));
+    world.send(amend("cancel", "n", "a"));
+    assert!(world.send(trip("b", 1)).is_final(), "a rush waits for a pull after each cancellation");
+}
+
+#[test]
+fn a_charge_for_older_bookings_is_not_booked_again_while_it_may_pass_the_cap() {
+    for partition in ["hotel+rail", "hotel"] {
+        let mut world = capped_world();
+        world.stock("hotel", "room", "40-49", "hotel");
+        let rooms = |key| match partition {
+            "hotel" => json!({"op": "book", "key": key, "legs": [{"ledger": "hotel", "pools": ["room"], "count": 3}]}),
+            _ => trip(key, 3),
+        };
+        [rooms("a"), rooms_by_air("b", 3)].into_iter().for_each(|op| _ = world.send(op));
+        set_rules(&mut world, &["room"], json!({"max_per_account": 4}));
+        world.send(with(amend("cancel", "n", "a"), "partition", partition));
+        assert_eq!(book_capped(&mut world, rooms("c")), Some(Reason::MaxPerAccount));
+    }
+}
+
+#[test]
+fn a_merge_that_voids_a_cancellation_voids_the_booking_that_took_its_place_under_the_cap() {
+    let mut world = capped_world();
+    set_rules(&mut world, &["room"], json!({"max_per_account": 2}));
+    assert_eq!(book_capped(&mut world, trip("a", 2)), None);
+    let chain = world.main();
+    let block = split(chain, HOTEL, &[amend("cancel", "n", "a"), trip("b", 2)]);
+    assert_eq!(chain.outcome(block, (1, 0), &trip("b", 2), &[HOTEL]).holds.len(), 2);
+    chain.solo(HOTEL, vec![]);
+    chain.commit(vec![]);
+    chain.commit(vec![]);
+    assert_eq!([chain.state("a"), chain.state("b")], [BookingState::Booked, BookingState::Unknown]);
+    for op in [trip("c", 1), rooms_by_air("d", 1)] {
+        assert_eq!(book_capped(&mut world, op), Some(Reason::MaxPerAccount));
+    }
+}
+
 pub fn admit_rival(world: &mut World, ledgers: &[&str]) {
     for ledger in ledgers {
         let identities = [secret(RIVAL_SEED).identity()];
