@@ -135,7 +135,9 @@ impl<D: Disk> Storage<D> {
 
     pub fn log_votes(&mut self, cx: &Context, chain: &Chain, voter: &Voter, rejoin: &Rejoin) -> Position {
         let best = cx.mine().iter().filter_map(|&ledger| chain.best(ledger));
-        let polkas = distinct(best.chain(self.stranded.polkas()));
+        let mut polkas = distinct(best.chain(self.stranded.polkas()));
+        let held = self.snapshots.certified().map(|own| &own.quorum).into_iter().chain(&self.vouchers.once_held);
+        polkas.extend(held.max_by_key(|quorum| quorum.statement.height).filter(|_| !cx.mirrors).cloned());
         let authenticated = distinct(cx.ledgers().iter().filter_map(|&ledger| chain.unverified(ledger)));
         self.log(Record::Voter { votes: voter.record().clone(), lost: rejoin.lost_ledgers(), polkas, authenticated })
     }

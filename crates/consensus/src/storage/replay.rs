@@ -29,6 +29,7 @@ pub(crate) enum Replayed {
 
 impl<D: Disk> Storage<D> {
     pub fn recall_snapshots(&mut self, survey: &Survey) {
+        self.vouchers.once_held = survey.last_held.clone();
         for (manifest, quorum) in survey.certified() {
             self.snapshots.set_certified(Certified { manifest: manifest.clone(), quorum: quorum.clone() });
         }

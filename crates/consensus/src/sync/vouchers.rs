@@ -17,6 +17,9 @@ use crate::{Message, SideStatus};
 
 #[derive(Default)]
 pub(crate) struct Vouchers {
+    /// The quorum of the snapshot that this validator had before its start. Its own word needs no other, and the others may
+    /// be too light to give theirs.
+    pub once_held: Option<Quorum>,
     /// The hash of the snapshot that each validator offered last.
     offers: BTreeMap<Identity, Hash>,
     /// The members of each latest set whose last status had no lock of its epoch.
@@ -48,11 +51,14 @@ impl Vouchers {
         }
     }
 
-    /// Whether a correct validator has signed or offered the snapshot of this verified quorum.
+    /// Whether a correct validator has signed, offered or held the snapshot of this verified quorum.
     pub fn vouch_for(&self, cx: &Context, chain: &impl Chains, quorum: &Quorum) -> bool {
         // No correct peer serves a validator that is in no set, so this one has yet to hear of a handover.
         if cx.mine().is_empty() && cx.config.accounts.is_empty() {
             return false;
+        }
+        if self.once_held.as_ref().is_some_and(|own| own.statement == quorum.statement) {
+            return true;
         }
         let Ok(voters) = cx.sets().signatories(quorum) else { return false };
         let signers = quorum.signers.iter().filter_map(|at| voters.members().get(at)).map(|own| own.card.identity);

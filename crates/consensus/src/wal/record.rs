@@ -38,6 +38,7 @@ pub enum Record {
         votes: Acceptor,
         lost: Vec<LedgerId>,
         /// The highest polkas. This log may be the only one to have them, and a lock without its polka can stall a ledger.
+        /// The quorum of a validator's certified snapshot follows, so that it knows that one again if damage takes it.
         polkas: Vec<Quorum>,
         /// The same for those that were believed for their MACs.
         authenticated: Vec<Quorum>,

@@ -35,6 +35,8 @@ pub(crate) struct Survey {
     pub votes: BTreeSet<(LedgerId, Mark)>,
     /// Those that were logged with the last votes.
     pub polkas: Vec<Quorum>,
+    /// The quorum of the snapshot that this replica had then.
+    pub last_held: Option<Quorum>,
     pub handovers: Vec<Arc<Handover>>,
     pub steps: Vec<Step>,
     pub rivals: BTreeMap<LedgerId, Arc<Handover>>,
@@ -82,6 +84,7 @@ impl Survey {
             Record::Voter { votes, lost, polkas, authenticated } => {
                 authenticated.into_iter().for_each(|polka| self.add(position, Record::Authenticated(polka)));
                 self.polkas = polkas;
+                self.last_held = self.polkas.pop_if(|last| last.statement.kind == Kind::Snapshot);
                 self.add(position, Record::Votes(votes));
                 (self.lost, self.lost_at) = (Some(lost), position);
             }

@@ -427,3 +427,35 @@ fn such_a_disk_learns_of_it_even_if_its_validator_was_removed_long_ago() {
     cluster.run(10_000);
     assert!(cluster.replica(3).has_dropped_blocks(A));
 }
+
+#[test]
+fn a_validator_takes_its_lost_snapshot_again_although_the_others_are_too_light_to_vouch() {
+    let (mut cluster, heavy) = (four(), 4);
+    load_up_to(&mut cluster, 450);
+    (0..=GATEWAY).for_each(|index| cluster.replica(index).app_mut().snapshot_every = Height::MAX);
+    let mut next = set(A, 1, [0, 1, heavy]);
+    Arc::make_mut(&mut next).validators[2].weight = 8;
+    cluster.submit(Command::NextSet(next));
+    cluster.run(5_000);
+    cluster.load(100, |_, _| {});
+    cluster.run(2_000);
+    assert_eq!(std::mem::take(&mut cluster.restored), [heavy]);
+
+    cluster.kill(heavy);
+    cluster.disks[heavy].lose_records(|record| match record {
+        Record::Quorum(quorum) => quorum.statement.kind == Kind::Snapshot,
+        other => matches!(other, Record::Snapshot(_)),
+    });
+    // The votes that a start logs must remember the snapshot too.
+    cluster.losing = Some(|_, message| matches!(message, Message::Snapshot { .. }));
+    cluster.start(heavy);
+    cluster.run(2_000);
+    cluster.kill(heavy);
+    cluster.losing = None;
+    cluster.start(heavy);
+    cluster.run(10_000);
+    assert_eq!(cluster.restored, [heavy]);
+    let height = cluster.replica(GATEWAY).decided(A).0;
+    cluster.load(100, |_, _| {});
+    assert!(cluster.replica(GATEWAY).decided(A).0 > height);
+}
