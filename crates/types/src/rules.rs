@@ -331,7 +331,7 @@ impl Rules {
         self >= Rules::V3
     }
 
-    /// Whether the partition that has most of an account's cap books again at once what the account has released there.
+    /// Whether a partition may book again at once what an account has released there under a cap.
     /// Under `V2` that had to be settled, and then pulled through the base chain.
     pub fn reuses_charges(self) -> bool {
         self >= Rules::V3

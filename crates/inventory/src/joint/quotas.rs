@@ -80,14 +80,16 @@ impl Market<'_> {
     /// Whether a booking of these `new` units, which lacks quota for a pool, can take the place of units that the account has
     /// released here. That needn't be settled, since a merge that voids the release voids this too.
     ///
-    /// Only a partition that has most of the cap may do so. In a rush the cap then gathers there, where it can be counted at
-    /// one moment. Were it to turn over in several, no count could show that it is reached.
+    /// A partition that has most of the cap may do so. In a rush the cap then gathers there, where it can be counted at
+    /// one moment. Were it to turn over in several, no count could show that it is reached. The others take turns, so that
+    /// one comes to have most of it.
     fn fits_charge(&mut self, (name, account): (&str, Var), (slot, pool): (usize, u32), new: &[Held<Var>]) -> bool {
         let (side, book) = (&mut self.sides[slot].state, &self.book.summary);
         let Some((cap, most)) = side.summary.v2.quotas.caps.get(&pool).zip(side.cap_of(pool)) else { return false };
         let charged = cap.share(name).charged;
         let may_reuse = book.rules.reuses_charges()
-            && (most / 2 + 1..=most).contains(&charged)
+            && charged <= most
+            && (charged > most / 2 || side.has_turn_to_gather(pool))
             && cap.covers_charges(name, side.partition == side.base)
             && side.owners(book).knows_all(slot, cap);
         may_reuse && {

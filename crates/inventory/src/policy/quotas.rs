@@ -4,7 +4,7 @@
 //! less what it has charged to all partitions. A partition's charge is never less than its quota and the account's units
 //! there together, so no two partitions can both use the last of a cap. Quotas, charges and remainders are the ledger's own
 //! business and are never voided. Units that come free return to the remainder when the account's gateway asks for more, unless
-//! the partition that has most of the cap has booked others in their place by then.
+//! their partition has booked others in their place by then.
 
 use std::collections::BTreeSet;
 

@@ -192,6 +192,12 @@ impl Side {
         self.summary.peers().filter(|_| !self.is_private(pool)).chain([self.partition]).collect()
     }
 
+    /// A turn is long enough for what is released elsewhere to arrive by way of the base chain.
+    pub fn has_turn_to_gather(&self, pool: u32) -> bool {
+        let (all, turn) = (self.partitions(pool), self.pools.time_ms / (2 * TRANSIT_MS));
+        all.iter().nth((turn % all.len() as u64) as usize) == Some(&self.partition)
+    }
+
     fn begin_round(&mut self, pool: u32, round: Round, most: u32) {
         let start = self.summary.unsettled_above(0).unwrap_or(self.block_start);
         let (booked, released) = self.booked_units(pool, if self.partition == self.base { u64::MAX } else { start });

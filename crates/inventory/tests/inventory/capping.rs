@@ -123,7 +123,7 @@ fn a_cancellation_that_may_be_voided_returns_no_quota() {
 }
 
 #[test]
-fn only_the_partition_with_most_of_a_cap_books_again_what_was_cancelled_without_a_pull() {
+fn the_partition_with_most_of_a_cap_books_again_what_was_cancelled_without_a_pull() {
     for has_older_bookings in [false, true] {
         let mut world = capped_world();
         admit_rival(&mut world, &["hotel", "rail"]);
@@ -183,6 +183,21 @@ fn a_merge_that_voids_a_cancellation_voids_the_booking_that_took_its_place_under
     for op in [trip("c", 1), rooms_by_air("d", 1)] {
         assert_eq!(book_capped(&mut world, op), Some(Reason::MaxPerAccount));
     }
+}
+
+#[test]
+fn partitions_with_equal_parts_of_a_cap_take_turns_to_book_again_what_was_cancelled() {
+    let served = [0, 1, 2, 3].map(|turn| {
+        let mut world = capped_world();
+        set_rules(&mut world, &["room"], json!({"max_per_account": 4}));
+        [trip("a", 2), rooms_by_air("b", 2)].into_iter().for_each(|op| assert_eq!(book_capped(&mut world, op), None));
+        world.chains.iter_mut().for_each(|chain| chain.time_ms = 2_000_000 + 2_000 * turn);
+        world.send(amend("cancel", "n", "a"));
+        world.send(with(amend("cancel", "m", "b"), "partition", "air+hotel"));
+        [trip("c", 2), rooms_by_air("d", 2)].map(|op| world.send(op).status == Status::Committed)
+    });
+    let turns_with = |both| served.iter().filter(|&&own| own == both).count();
+    assert_eq!([[true, false], [false, true], [true, true]].map(turns_with), [1, 1, 0]);
 }
 
 pub fn admit_rival(world: &mut World, ledgers: &[&str]) {
