@@ -1,20 +1,12 @@
-# A proposal that was open during a recovery needed a second one
+# A proposal that is open during a recovery needs a second one
 
-**Found by** a tester (a model), with `proposal-finished-after-recovery-never-opens`. A first fix only made the status say so.
+**Found** on 2027-01-08 by a model that tested recoveries.
 
-**Cause.** The new disks began after the approval, so they couldn't rule out that their keys had voted in the added partition.
+**How it shows.** A partition whose proposal was open during a recovery doesn't start, since the replaced disks can't show that they never voted there. A second recovery starts it.
 
-**Fix.** In the roll call, a validator on its key's first disk says which partitions it has never run. A signer of a recovery records those answers, from the base chain's witnesses alone.
-If every quorum of the partition's first set has such a validator, the signer's log there begins as intact. A key that serves two of the partition's ledgers needs that for both.
+**Attempt.** Witnesses on their first disks were let to vouch for that. It passed its test and the script, but was one change with [an attempt that lost bookings](bug-plan-needs-block-that-nobody-has.md), and was undone with it.
 
-**Why it is safe.** No validator votes before it has heard from a quorum, or seen one decide. The answers are given after the new disk began, so no quorum had run the partition while the key had an earlier disk.
-A witness that lies, or whose whole machine was rolled back, counts as faulty, as it does for the recovery itself. A backup has no such record.
+**Second attempt.** It was landed alone, taking only witnesses' word. A model that tested it sold a unit twice: an empty disk had forgotten that its key had joined the partition's other ledger, so it began the partition as intact,
+and the next plan counted it as a witness. One ledger's witnesses can't vouch for another's solo blocks, and an empty disk can't know which ledgers its key has served. A stall is the lesser bug, so this was undone too.
 
-**What failed.** It was first one change with [an attempt that lost bookings](bug-plan-needs-block-that-nobody-has.md), and was undone with that. It then also took the word of validators that were no witnesses,
-such as one that was known to run on an old copy of its first disk.
-
-**What can't be fixed.** With too few such disks, a partition that never ran looks the same as one that ran and sold units before everybody went back to an older directory. Only a recovery that includes it is safe.
-
-**Cost.** A list of identities in the disk's record of additions.
-
-**Tests.** `a_proposal_that_was_open_in_a_recovery_with_witnesses_needs_no_other` in `chimera/tests/service/recovery/additions.rs`. Those beside it show that a disk stays lost with no witness, or with too few.
+**Test.** `recovery/additions.rs` in the service suite shows that the status calls for the second recovery.

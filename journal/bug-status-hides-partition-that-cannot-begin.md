@@ -9,8 +9,7 @@
 **Fix.** Such a partition counts once those who have lost their votes leave it no quorum. The status then calls for a recovery, which opens it, and the manual says so.
 
 Letting the first recovery vouch for the new disks was rejected on paper. Witnesses that never ran the partition show that it decided nothing, but not that the lost keys cast no vote. Those votes and new ones could make two polkas in one view.
-That overlooked that nobody votes before it has heard from a quorum, on which [a later fix](bug-open-proposal-needs-second-recovery.md) rests.
 
-**Cost.** With too few witnesses on their first disks, such a proposal still takes a second recovery.
+**Cost.** Such a proposal still takes a second recovery.
 
 **Test.** `the_status_calls_for_the_recovery_of_a_partition_that_was_approved_before_the_disks_were_lost` in `chimera/tests/service/recovery/additions.rs`.

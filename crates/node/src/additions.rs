@@ -1,17 +1,15 @@
 //! Which additions to the network a process has taken on, and in which later ones its key can't have voted.
 //!
 //! That a disk knows nothing of a partition proves nothing, since the key may have run it on an earlier disk. It takes one
-//! of three facts: this is the key's first disk, the key had it before the partition was approved, or it had it before the
-//! partition had a quorum.
+//! of two facts: this is the key's first disk, or the key had it before the partition was approved.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use borsh::BorshSerialize;
-use chimera_consensus::witnesses::is_in_every_quorum;
 use chimera_ops::Proposal;
-use chimera_types::{Addition, Epoch, Hash, Identity, LedgerId, Network, PartitionId, SetId, ValidatorSet};
+use chimera_types::{Addition, Epoch, Hash, LedgerId, Network, SetId, ValidatorSet};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -54,39 +52,11 @@ impl Sighting {
     }
 }
 
-/// Validators of a ledger who have told this disk, in a recovery, that they had run no partition from `first` on.
-#[derive(Clone, PartialEq, Serialize, Deserialize, BorshSerialize)]
-pub(crate) struct Absence {
-    pub ledger: LedgerId,
-    pub first: PartitionId,
-    pub absentees: Vec<Identity>,
-    /// The ledgers whose base chains this process ran then.
-    pub served: Vec<LedgerId>,
-}
-
 /// Since when the key has had this disk. 0.2.0 recorded nothing of that.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize, BorshSerialize)]
 struct Tenure {
     is_first_disk: bool,
     sightings: Vec<Sighting>,
-    #[serde(default)]
-    absences: Vec<Absence>,
-}
-
-impl Tenure {
-    /// Nobody votes before it has heard from a quorum. So the key hasn't on an earlier disk, if none of its ledgers had one.
-    fn precedes_quorums(&self, me: &Identity, addition: &Addition, ledgers: &[LedgerId]) -> bool {
-        let sets = Vec::from_iter(addition.sets.iter().filter(|set| ledgers.contains(&set.id.ledger)));
-        let had_none = |set: &&Arc<ValidatorSet>| {
-            let mut own =
-                self.absences.iter().filter(|one| one.ledger == set.id.ledger && one.first <= addition.partition);
-            own.any(|absence| is_in_every_quorum(set, |member| absence.absentees.contains(member)))
-        };
-        let is_foreign = |set: &&Arc<ValidatorSet>| {
-            set.weight_of(me) == 0 && self.absences.iter().all(|absence| !absence.served.contains(&set.id.ledger))
-        };
-        sets.iter().any(had_none) && sets.iter().all(|set| had_none(set) || is_foreign(set))
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -161,10 +131,7 @@ impl Additions {
         for addition in &network.additions()[first..] {
             let is_listed = proposals.iter().any(|proposal| proposal.addition == *addition);
             let all_precede = tenure.sightings.iter().all(|sighting| sighting.precedes(addition, &proposals));
-            if tenure.is_first_disk
-                || (is_listed && !tenure.sightings.is_empty() && all_precede)
-                || tenure.precedes_quorums(&data.identity, addition, network.ledgers_of(addition.partition))
-            {
+            if tenure.is_first_disk || (is_listed && !tenure.sightings.is_empty() && all_precede) {
                 data.mark_born(addition.partition)?;
             }
         }
@@ -175,25 +142,11 @@ impl Additions {
     /// A validator has caught up with a base chain since it started. Only the first time counts.
     pub fn note(&self, sighting: Sighting) -> Result<()> {
         let mut recorded = self.recorded.lock();
-        let Tenure { is_first_disk, sightings, .. } = &mut recorded.tenure;
+        let Tenure { is_first_disk, sightings } = &mut recorded.tenure;
         if *is_first_disk || sightings.iter().any(|earlier| earlier.ledger == sighting.ledger) {
             return Ok(());
         }
         sightings.push(sighting);
-        self.write(&recorded)
-    }
-
-    pub fn is_first_disk(&self) -> bool {
-        self.recorded.lock().tenure.is_first_disk
-    }
-
-    pub fn note_absence(&self, absence: Absence) -> Result<()> {
-        let mut recorded = self.recorded.lock();
-        if recorded.tenure.is_first_disk || absence.absentees.is_empty() || recorded.tenure.absences.contains(&absence)
-        {
-            return Ok(());
-        }
-        recorded.tenure.absences.push(absence);
         self.write(&recorded)
     }
 

@@ -39,7 +39,7 @@ const PREPARED: &[u8] = b"prepared\n";
 pub(crate) struct DataDir {
     path: PathBuf,
     network: RwLock<Arc<Network>>,
-    pub(crate) identity: Identity,
+    identity: Identity,
     /// The names of the `.joined` files.
     joined: RwLock<BTreeSet<OsString>>,
     _lock: File,

@@ -38,7 +38,6 @@ pub(crate) struct Shared<R> {
     pub genesis: PathBuf,
     pub grow: OnceLock<Box<dyn Fn(Duties) -> Result<()> + Send + Sync>>,
     pub identity: Identity,
-    pub is_first_disk: bool,
     pub metrics: Metrics,
     pub connected: Connected,
     pub loads: crate::load::Loads,
@@ -92,11 +91,6 @@ impl<R> Handle<R> {
 
     pub fn network(&self) -> Arc<Network> {
         self.0.network()
-    }
-
-    /// The first partition that this key has never run, on any disk. Only its first disk can tell.
-    pub fn first_unrun(&self) -> Option<PartitionId> {
-        self.0.is_first_disk.then(|| self.network().partitions().end)
     }
 
     pub fn genesis(&self) -> &Path {

@@ -30,7 +30,7 @@ pub(crate) struct Launcher<H: Hook> {
     pub secret: Secret,
     pub checkpoint: Option<Checkpoint>,
     pub data: DataDir,
-    pub additions: Arc<Additions>,
+    pub additions: Additions,
     /// While the directory has an older format: the partitions whose logs have yet to be opened.
     pub unopened: Mutex<BTreeSet<PartitionId>>,
     pub transport: Transport,

@@ -9,7 +9,7 @@ use chimera_net::{Listener, Settings, Transport};
 use chimera_ops::Author;
 use chimera_types::{Card, Identity, LedgerId, Network, PartitionId, Secret};
 
-use crate::additions::{Absence, Additions};
+use crate::additions::Additions;
 use crate::data_dir::DataDir;
 use crate::duties::Duties;
 use crate::handle::Shared;
@@ -39,7 +39,6 @@ impl Role {
 pub struct Node<R> {
     handle: Handle<R>,
     acceptor: Option<Listener>,
-    additions: Arc<Additions>,
     join: Box<dyn Fn() + Send + Sync>,
     enter: Box<dyn Fn(LedgerId) -> Result<()> + Send + Sync>,
 }
@@ -113,7 +112,7 @@ impl<R: Send + 'static> Node<R> {
         let listener = validates.then(|| TcpListener::bind(config.listen)).transpose();
         let listener = listener.with_context(|| format!("cannot listen for peers on {}", config.listen))?;
         let age = claim(&data, validates)?;
-        let additions = Arc::new(Additions::open(&data, &config.genesis, validates)?);
+        let additions = Additions::open(&data, &config.genesis, validates)?;
         data.mark_used()?;
 
         let (connected, shutdown, doors, handovers, grow) = Default::default();
@@ -125,7 +124,6 @@ impl<R: Send + 'static> Node<R> {
             genesis,
             grow,
             identity,
-            is_first_disk: additions.is_first_disk(),
             metrics,
             connected,
             loads: Default::default(),
@@ -139,7 +137,7 @@ impl<R: Send + 'static> Node<R> {
             secret,
             checkpoint,
             data,
-            additions: additions.clone(),
+            additions,
             unopened: Default::default(),
             transport,
             make_hook: Box::new(make_hook),
@@ -156,8 +154,7 @@ impl<R: Send + 'static> Node<R> {
         let (joined, woken) = (launcher.clone(), launcher.clone());
         let weak = Arc::downgrade(&launcher);
         let enter = Box::new(move |ledger| weak.upgrade().map_or(Ok(()), |launcher| launcher.enter(ledger)));
-        let mut node =
-            Node { handle: Handle(shared), acceptor: None, additions, enter, join: Box::new(move || joined.join()) };
+        let mut node = Node { handle: Handle(shared), acceptor: None, enter, join: Box::new(move || joined.join()) };
         launcher.warn_of_unserved_ledgers();
         if age == Age::Older {
             launcher.begin_upgrade()?;
@@ -171,14 +168,6 @@ impl<R: Send + 'static> Node<R> {
     /// Has a validator run a ledger's partitions, although no decided handover has named it yet.
     pub fn enter(&self, ledger: LedgerId) -> Result<()> {
         (self.enter)(ledger)
-    }
-
-    /// Records that these validators of a ledger have just said that they never ran partition `first`, or a later one.
-    pub fn note_absentees(&self, ledger: LedgerId, first: PartitionId, absentees: Vec<Identity>) -> Result<()> {
-        let (network, running) = (self.handle.network(), self.handle.running());
-        let chains = running.into_iter().map(|partition| network.ledgers_of(partition));
-        let served = chains.filter(|ledgers| ledgers.len() == 1).map(|ledgers| ledgers[0]).collect();
-        self.additions.note_absence(Absence { ledger, first, absentees, served })
     }
 
     pub fn handle(&self) -> Handle<R> {

@@ -16,8 +16,6 @@ pub struct Particulars {
     pub consent: u32,
     /// The ledger has decided a block here.
     pub has_begun: bool,
-    /// Its key has never run this partition or a later one, if it can tell.
-    pub first_unrun: Option<PartitionId>,
     pub has_all_handovers: bool,
     /// The oldest of the ledger's sets on whose word an open channel would still take transfers.
     pub oldest_trusted: Option<Epoch>,

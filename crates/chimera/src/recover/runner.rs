@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use chimera_consensus::witnesses::is_in_every_quorum;
 use chimera_gateway::ValidatorConfig;
-use chimera_node::particulars::Particulars;
 use chimera_node::roll::{Call, Presence, RollCall, call_from_outside};
 use chimera_node::{Hook, Node, Now, Output, Replica, Role};
 use chimera_types::{Identity, LedgerId, Network, PartitionId, ValidatorSet};
@@ -31,7 +30,7 @@ type Task = Box<dyn FnOnce(&mut Replica, &Canvasser) + Send>;
 pub struct Canvasser {
     due: Duration,
     answers: BTreeMap<Identity, (u32, Presence)>,
-    particulars: BTreeMap<Identity, Vec<Particulars>>,
+    have_left: BTreeSet<(Identity, LedgerId)>,
 }
 
 impl Canvasser {
@@ -42,11 +41,7 @@ impl Canvasser {
 
     /// Whether a validator has signed an earlier plan or has halted for one, and so votes no more in this epoch.
     pub fn has_left(&self, validator: Identity, ledger: LedgerId) -> bool {
-        self.particulars(&validator, ledger).is_some_and(|side| side.has_left_epoch)
-    }
-
-    fn particulars(&self, validator: &Identity, ledger: LedgerId) -> Option<&Particulars> {
-        self.particulars.get(validator)?.iter().find(|side| side.ledger == ledger)
+        self.have_left.contains(&(validator, ledger))
     }
 }
 
@@ -69,7 +64,10 @@ impl Hook for Canvasser {
                 let rounds = self.answers.get(&from).map_or(0, |(rounds, _)| *rounds);
                 self.answers.insert(from, (rounds + 1, presence));
             }
-            Some(RollCall::Particulars(_, sides)) => _ = self.particulars.insert(from, sides),
+            Some(RollCall::Particulars(_, sides)) => {
+                self.have_left.retain(|(validator, _)| *validator != from);
+                self.have_left.extend(sides.iter().filter(|side| side.has_left_epoch).map(|side| (from, side.ledger)));
+            }
             _ => {}
         }
     }
@@ -128,18 +126,6 @@ impl Runner {
             let block = replica.anchor(ledger).map_or(replica.decided(ledger).1, |anchor| anchor.block);
             replica.app().operators(ledger, block).ok_or("the last block's state is gone".into())
         })
-    }
-
-    /// Records on this disk which of the base chain's witnesses have run no partition that the directory lacks.
-    pub fn note_absentees(&self, ledger: LedgerId, witnesses: BTreeSet<Identity>) -> Result<()> {
-        let first = self.network.partitions().end;
-        let absentees = self.on(self.network.base_chain(ledger), move |_, heard| {
-            let is_absent = |member: &Identity| {
-                heard.particulars(member, ledger).is_some_and(|said| said.first_unrun == Some(first))
-            };
-            witnesses.into_iter().filter(is_absent).collect()
-        })?;
-        self.node.note_absentees(ledger, first, absentees)
     }
 
     /// The number of the newest rules to which all of a partition's other ledgers have consented, as far as they answer.

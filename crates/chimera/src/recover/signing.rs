@@ -115,7 +115,6 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
     // A validator isn't sent the blocks of a partition whose present set lacks it.
     if !plan.is_preliminary && own.len() == plan.parts.len() {
         ensure_repairs_are_due(&runner, plan)?;
-        runner.note_absentees(ledger, plan.parts[&network.base_chain(ledger)].witnesses.clone())?;
     }
     let mut parts = BTreeMap::new();
     for ((&partition, part), header) in own.into_iter().zip(headers) {

@@ -47,49 +47,14 @@ fn nothing_is_recovered_without_a_partition_that_the_ledger_has_had() {
 #[test]
 fn the_status_calls_for_the_recovery_of_a_partition_that_was_approved_before_the_disks_were_lost() {
     let mut site = with_a_proposal(&[("a", 1, 0), ("b", 1, 0), ("r", 0, 1)]);
-    // So no disk is left that could tell that the partition has never run.
-    ["a", "b"].iter().for_each(|name| site.kill(name));
-    site.local("validator backup --config a.validator.toml --to a.backup").ok();
-    site.replace_disk("a", Some("a.backup"));
+    site.kill("b");
     site.replace_disk("b", None);
     site.recover("first", &["a", "b"]);
     site.await_ready("b");
-    site.run("hotel", "stock import first.csv --restock").ok();
     install(&site, PROPOSAL).ok();
     ["a", "b", GATEWAY].iter().for_each(|name| site.await_log(name, "ferry+hotel"));
     site.book("in-the-new-epoch");
     site.await_command("status", 0, "b has lost its latest votes");
-    // The other partitions have a quorum, so the planner stays stopped until it has signed.
-    site.stop("a");
-    assert!(site.local(&format!("{PLAN} --out second")).ok().out.contains("go off sale: 0."));
-    site.approve("second", "hotel").ok();
-    site.local("recover sign second --config a.validator.toml --out second.a").ok();
-    site.start("a");
-    site.sign("b", "second").ok();
-    site.finish("second", &["a", "b"]).ok();
+    assert!(site.recover("second", &["a", "b"]).contains("go off sale: 0."));
     site.run("hotel", "move --ledger hotel home --count 5 --from hotel --to ferry+hotel").ok();
-}
-
-#[test]
-fn a_proposal_that_was_open_in_a_recovery_with_witnesses_needs_no_other() {
-    let mut site = with_a_proposal(&[("a", 1, 0), ("b", 1, 0), ("r", 0, 1)]);
-    site.kill("b");
-    site.replace_disk("b", None);
-    site.recover("first", &["a", "b"]);
-    site.await_ready("b");
-    install(&site, PROPOSAL).ok();
-    site.await_log(GATEWAY, "ferry+hotel");
-    site.run("hotel", "move --ledger hotel home --count 5 --from hotel --to ferry+hotel").ok();
-}
-
-#[test]
-fn witnesses_with_under_a_third_of_the_weight_open_no_partition_for_a_new_disk() {
-    let mut site = with_a_proposal(&[("a", 1, 0), ("b", 3, 0), ("r", 0, 1)]);
-    site.kill("b");
-    site.replace_disk("b", None);
-    site.recover("first", &["a", "b"]);
-    site.await_ready("b");
-    install(&site, PROPOSAL).ok();
-    ["a", "b", GATEWAY].iter().for_each(|name| site.await_log(name, "ferry+hotel"));
-    site.await_command("status", 0, "b has lost its latest votes");
 }

@@ -69,7 +69,6 @@ fn particulars(context: &Context) -> Vec<Particulars> {
         newest_rules: chimera_types::Rules::LATEST.number(),
         consent: app.consent(ledger),
         has_begun: replica.decided(ledger).0 > 0,
-        first_unrun: context.shared.node().and_then(|node| node.first_unrun()),
         has_all_handovers: handovers.as_ref().is_some_and(|handovers| handovers.has_all_of(ledger)),
         oldest_trusted: app.peers(ledger).map(|peer| app.channel(ledger, peer).peer_epoch).min(),
         approved: app.last_approval(ledger).map(|(partition, addition, sets)| Approved { partition, addition, sets }),
