@@ -115,6 +115,26 @@ fn a_partition_is_not_closed_to_an_account_that_the_partner_may_have_admitted_in
     assert_eq!(settled(&cluster, "agency", ACCOUNT, &room_alone("in")), "committed");
 }
 
+/// A known issue: nobody tells the gateway that the closed partition has none of the pool's units.
+#[test]
+#[should_panic(expected = "it waits for the dark partner")]
+fn a_pool_with_no_units_in_a_closed_partition_is_sold_out_while_the_partner_is_dark() {
+    let mut cluster = Cluster::start_apart();
+    let stock =
+        json!({"op": "stock", "key": "s", "ledger": "hotel", "pool": "room", "units": "0", "partition": "hotel"});
+    let rules = json!({"op": "set_rules", "key": "r", "ledger": "hotel", "pools": ["room"], "rules": {"shared": true}});
+    cluster.commit(HOTEL, &stock);
+    cluster.commit(HOTEL, &rules);
+    cluster.commit(ACCOUNT, &room_alone("last"));
+    admit(&cluster, (RAIL, "rail"), "out", "market", &[]);
+    cluster.start_gateway("narrow", |config| config.node.partitions = Some(vec!["hotel".into()]));
+    cluster.await_ready("narrow");
+    assert_eq!(settled(&cluster, "narrow", ACCOUNT, &room_alone("before")), "refused");
+    cluster.stop("r");
+    let during = cluster.post("narrow", ACCOUNT, &with(room_alone("during"), json!({"wait_ms": 4_000})));
+    assert_eq!(during.reason, Some(Reason::SoldOut), "it waits for the dark partner");
+}
+
 #[test]
 fn an_account_that_the_ledgers_have_admitted_with_different_keys_is_invalid() {
     let cluster = Cluster::start();
