@@ -54,14 +54,17 @@ impl Admissions {
 
     /// Whether the partition is closed to an account. One that is still sealed is recognized by any of its `keys`.
     pub fn exclude(&self, account: &str, keys: &[Identity]) -> bool {
-        self.exclude_by(&Vec::from_iter(self.0.iter().map(|&(ledger, _)| ledger)), account, keys)
+        self.exclude_counting(|_| true, account, keys)
     }
 
-    /// The same, whomever the other ledgers may have admitted. A new partition is closed to all until each has joined it.
+    /// The same, whomever the other ledgers may have admitted. One that has yet to join a new partition denies nobody.
     pub fn exclude_by(&self, ledgers: &[LedgerId], account: &str, keys: &[Identity]) -> bool {
-        let counts = |ledger| ledgers.contains(&ledger) || !self.has_joined(ledger);
+        self.exclude_counting(|ledger| ledgers.contains(&ledger) && self.has_joined(ledger), account, keys)
+    }
+
+    fn exclude_counting(&self, counts: impl Fn(LedgerId) -> bool, account: &str, keys: &[Identity]) -> bool {
         self.0.iter().any(|(_, states)| states.iter().all(|side| side.known.excludes(account)))
-            && keys.iter().all(|key| self.lacking(account, key).any(counts))
+            && keys.iter().all(|key| self.lacking(account, key).any(&counts))
     }
 
     /// Whether the ledger's base chain has begun to tell the partition whom it admits.

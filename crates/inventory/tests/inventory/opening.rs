@@ -118,6 +118,41 @@ fn nothing_is_sent_to_a_partition_until_it_has_answered() {
     assert!(restored.peers(AIR).any(|peer| peer == ADDED));
 }
 
+/// Whether validators would confirm that the new partition is closed to an account that both its ledgers have admitted.
+fn denies_the_account(world: &World) -> bool {
+    let keys = Vec::from_iter(world.chains[0].app.admissions().keys_of(ACCOUNT));
+    let admissions = world.chains[6].app.admissions();
+    assert!(admissions.exclude(ACCOUNT, &keys), "nobody can book there without rail");
+    admissions.exclude_by(&[AIR], ACCOUNT, &keys) || admissions.exclude_by(&[AIR, RAIL], ACCOUNT, &keys)
+}
+
+#[test]
+fn a_ledger_that_has_yet_to_join_a_partition_denies_no_account() {
+    let mut world = greeted();
+    let before = denies_the_account(&world);
+    carry(&mut world, ADDED, 0);
+    carry(&mut world, 0, ADDED);
+    assert_eq!([before, denies_the_account(&world)], [false; 2]);
+    assert!(world.chains[6].app.admissions().exclude_by(&[AIR], "stranger", &[secret(9).identity()]));
+}
+
+/// A known issue: a ledger's keys arrive first and its accounts last, and nothing marks the end of those.
+#[test]
+#[should_panic(expected = "it is denied halfway")]
+fn a_ledger_that_has_yet_to_send_its_accounts_denies_none() {
+    let mut world = greeted();
+    for page in 0..9 {
+        let pools = Vec::from_iter((0..1_024).map(|pool| format!("{page}/{pool}")));
+        let (key, rules) = (page.to_string(), json!({"shared": true}));
+        world.order(
+            json!({"op": "set_rules", "key": key, "ledger": "air", "pools": pools, "create": true, "rules": rules}),
+        );
+    }
+    carry(&mut world, ADDED, 0);
+    carry(&mut world, 0, ADDED);
+    assert!(!denies_the_account(&world), "it is denied halfway");
+}
+
 #[test]
 fn retired_validators_cannot_open_a_channel() {
     let mut world = greeted();

@@ -1,0 +1,18 @@
+# A new partition counted as closed, and its free units as sold
+
+**Found by** a tester (a model), with `new-partition-counts-as-closed`, in the fix of [an earlier bug](bug-admitted-in-a-cut-is-refused.md).
+
+**How it showed.** The ferry was down as ferry+hotel was installed, and the hotel stocked 100 shared rooms there. An account that both had admitted got a final `sold_out`.
+
+**Cause.** A ledger that had yet to join a partition counted as having denied every account, so the hotel's quorum confirmed the closure by itself.
+
+**Fix.** Only a ledger that has joined can deny. That its validators answer there isn't enough, since they do so before its base chain has sent anything.
+
+**Cost.** From when a ledger joins a new partition until its partners have, its shared pools are `pending` where they would be `sold_out`. If a partner never joins, that lasts.
+Bookings that can be served, and other pools, are unaffected, and nothing stored changes. Passing over a partition that has no units was not built: units may be on their way to it,
+as in [the related stall](bug-dark-partner-bars-sold-out.md).
+
+**Still open.** A ledger with over 8,192 rules and closures, or over 65,536 pools, joins in several blocks, with its keys first and its accounts last. In between it still counts as denying.
+Nothing tells the partition that the accounts are complete, so a fix needs a new item in the channel and in the snapshot. That was not attempted.
+
+**Tests.** `a_ledger_that_has_yet_to_join_a_partition_denies_no_account` in `crates/inventory/tests/inventory/opening.rs`. Beside it, `a_ledger_that_has_yet_to_send_its_accounts_denies_none` is expected to fail.
