@@ -52,8 +52,15 @@ pub fn unseen(partition: &str) -> String {
     format!("the gateway has no word of {partition}, and so of who could vote there")
 }
 
+const RISK: &str = "without a running quorum for good";
+
 pub fn refusal(network: &Network, ledger: LedgerId, objection: &str) -> String {
-    format!("this could leave {} without a running quorum for good: {objection}", network.ledger(ledger).name)
+    format!("this could leave {} {RISK}: {objection}", network.ledger(ledger).name)
+}
+
+/// Whether this is a [`refusal`], the only kind that `force` overrides.
+pub fn yields_to_force(message: &str) -> bool {
+    message.contains(RISK)
 }
 
 /// Calls keys that aren't in the ledger yet, at their cards' addresses, in each of its partitions.

@@ -83,6 +83,10 @@ async fn check(
             &Body::Upgrade { rules } => attempt_consent(router, ledger, rules, &mut able).await.map(|()| epoch),
             change => attempt(router, ledger, change, &mut able).await,
         };
+        // The weights were compared with the recalled set alone.
+        if checks.same_weights && verdict.as_ref().is_ok_and(|&seen| seen != epoch) {
+            return Err(errors::validators_changed());
+        }
         if verdict.is_ok() || start.elapsed() >= SILENCE_WAIT_MAX || Instant::now() + ATTEMPT_TIME_MAX > deadline {
             return verdict;
         }

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use chimera_consensus::Message;
 use chimera_gateway::status::Absence;
-use chimera_gateway::succession::objection;
+use chimera_gateway::succession::{objection, yields_to_force};
 use chimera_net::{Event, Settings, Transport};
 use chimera_node::roll::{Presence, RollCall, Seat};
 use chimera_ops::{Outcome, Status};
@@ -31,7 +31,9 @@ fn settle(cluster: &Cluster, gateway: &str, op: &Value) -> Outcome {
 #[track_caller]
 fn assert_refused(outcome: &Outcome, why: &str) {
     assert_eq!(at(outcome, "/error/field"), "validators", "{outcome:?}");
-    assert!(outcome.error.as_ref().unwrap().message.contains(why), "{outcome:?}");
+    let message = &outcome.error.as_ref().unwrap().message;
+    assert!(message.contains(why), "{outcome:?}");
+    assert_eq!(yields_to_force(message), why != "another change");
 }
 
 #[test]
@@ -71,6 +73,29 @@ fn a_rotation_undoes_no_change_that_came_first() {
     let reweighed = with(change("late", json!({"name": "s0", "weight": 2})), json!({"same_weights": true}));
     assert_refused(&settle(&cluster, "gateway", &reweighed), "another change");
     assert_eq!(settle(&cluster, "gateway", &rotation("first", false)).epoch, Some(1));
+}
+
+#[test]
+fn a_rotation_undoes_no_change_that_another_gateway_made_while_it_waited_for_its_newcomer() {
+    let mut cluster = Cluster::start();
+    cluster.start_gateway("other", |_| {});
+    cluster.await_ready("other");
+    cluster.stop("h");
+    let newcomer = TcpListener::bind("127.0.0.1:0").unwrap();
+    newcomer.set_nonblocking(true).unwrap();
+    let card = Card::new("s0".into(), "here".into(), newcomer.local_addr().unwrap().to_string(), &secret("next"));
+    let rotation = change("rotation", json!({"name": "s0", "weight": 1, "card": card}));
+    let rotation = with(rotation, json!({"same_weights": true, "wait_ms": 30_000}));
+    // After this, the rotation's set has a quorum without the newcomer.
+    let weights = json!([{"name": "s0", "weight": 2}, {"name": "s1", "weight": 3}, {"name": "s2", "weight": 3}]);
+    let reweighing = with(change("weights", Value::Null), json!({"validators": weights, "force": true}));
+    std::thread::scope(|scope| {
+        let rotating = scope.spawn(|| settle(&cluster, "gateway", &rotation));
+        eventually("the newcomer is called", || newcomer.accept().is_ok());
+        assert_eq!(settle(&cluster, "other", &reweighing).epoch, Some(1));
+        assert_eq!(at(&rotating.join().unwrap(), "/error/field"), "validators");
+    });
+    assert_refused(&settle(&cluster, "gateway", &rotation), "another change");
 }
 
 #[test]

@@ -175,9 +175,10 @@ impl Draft {
         let done = done.unwrap_or_else(|| "nothing was changed".into());
         epoch.into_iter().for_each(|epoch| report["epoch"] = epoch.into());
         report["refused"] = text.clone().into();
+        let hint = if succession::yields_to_force(refusal) { " `--force` changes it all the same." } else { "" };
         match json {
             true => print_json(&report)?,
-            false => println!("Refused, and {done}: {text}. `--force` changes it all the same."),
+            false => println!("Refused, and {done}: {text}.{hint}"),
         }
         Ok(EXIT_REFUSED.into())
     }
