@@ -204,10 +204,11 @@ impl Router {
 mod tests {
     use std::time::Duration;
 
+    use chimera_node::roll::Attendance;
     use chimera_types::{Card, Genesis, Ledger, Secret, SetId, Validator, ValidatorSet};
 
     use super::*;
-    use crate::shared::{Authority, Vitals};
+    use crate::shared::{Authority, Findings, Vitals};
     use crate::status::TroubleKind;
 
     fn network(partitions: &[&[LedgerId]]) -> Arc<Network> {
@@ -305,6 +306,40 @@ mod tests {
             router.awaited_among(&[1, 2])
         });
         assert_eq!(awaited, [vec![2], vec![], vec![]]);
+    }
+
+    /// A gateway that has just started, and has caught up with these partitions.
+    fn gateway(ready: &[PartitionId]) -> Router {
+        let authority = Authority::operating(1, Secret::from_seed([1; 32]));
+        let router = Router::new(Shared::new(network(&[&[0], &[1], &[0, 1]]), authority).unwrap().into());
+        let parties = ready.iter().flat_map(|&partition| router.route(partition).parties.values());
+        parties.for_each(|party| party.ready.store(true, Relaxed));
+        router
+    }
+
+    fn watch(router: &Router, ledger: LedgerId, spare_weight: i64, is_out_of_reach: bool) {
+        let attendance = Some((ledger, Attendance { spare_weight, missing: 0 }));
+        let findings = Findings { attendance, is_out_of_reach, needs_others: true, ..Findings::default() };
+        let base_chain = router.shared.network().base_chain(ledger);
+        router.shared.health.update(base_chain, Some(Vitals { findings, ..Vitals::sound() }));
+    }
+
+    fn behind_after_outage() -> Vitals {
+        Vitals { behind_since: Some(Instant::now() - Duration::from_secs(5)), ..Vitals::sound() }
+    }
+
+    #[test]
+    fn a_gateway_that_reached_no_ledgers_quorum_was_away_although_a_validator_answered() {
+        let awaited = [&[0][..], &[0, 1]].map(|unreached| {
+            let router = gateway(&[0, 1, 2]);
+            (0..2).for_each(|ledger| watch(&router, ledger, 0, false));
+            router.shared.health.forget_start();
+            unreached.iter().for_each(|&ledger| watch(&router, ledger, -1, true));
+            (0..2).for_each(|ledger| watch(&router, ledger, 0, false));
+            router.shared.health.update(2, Some(behind_after_outage()));
+            router.awaited_among(&[0, 1, 2])
+        });
+        assert_eq!(awaited, [vec![], vec![2]]);
     }
 
     #[test]

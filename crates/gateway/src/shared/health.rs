@@ -101,8 +101,12 @@ impl Contact {
 
     fn note_answer(&mut self, now: Instant) {
         if now > std::mem::replace(&mut self.answered_at, now) + ABSENCE_MIN {
-            self.returning_at = now;
+            self.note_absence(now);
         }
+    }
+
+    fn note_absence(&mut self, now: Instant) {
+        self.returning_at = now;
     }
 
     fn note_lag(&mut self, now: Instant) {
@@ -143,6 +147,11 @@ impl Health {
             Some(vitals) => partitions.insert(partition, vitals),
             None => partitions.remove(&partition),
         };
+        // Validators that are cut off together with this process still answer it.
+        let mut watched = partitions.values().filter(|vitals| vitals.findings.attendance.is_some()).peekable();
+        if watched.peek().is_some() && watched.all(|vitals| vitals.findings.is_out_of_reach) {
+            self.contact.lock().note_absence(Instant::now());
+        }
     }
 
     /// Another validator has answered a call.
