@@ -97,12 +97,14 @@ impl Router {
         if awaited.len() < running.len() {
             awaited.retain(|&partition| network.addition_of(partition).is_none());
             if self.shared.authority.is_gateway() {
+                let was_away = self.shared.health.is_back_from_absence();
                 let may_wait = |&mut partition: &mut _| {
-                    (self.route(partition).is_deferred.load(Relaxed) && !is_returning)
+                    (self.route(partition).is_deferred.load(Relaxed) && !was_away)
                         || self.awaits_only_the_dark(&network, partition, running)
                 };
                 for partition in Vec::from_iter(awaited.extract_if(.., may_wait)) {
-                    self.route(partition).is_deferred.fetch_or(awaited.is_empty() && !is_returning, Relaxed);
+                    let is_sure = !is_returning || (!was_away && self.has_waited_out(&network, partition, running));
+                    self.route(partition).is_deferred.fetch_or(awaited.is_empty() && is_sure, Relaxed);
                 }
             }
         }
@@ -131,6 +133,14 @@ impl Router {
             false => !ready.is_empty() && route.solo.load(Relaxed),
         };
         !awaited.is_empty() && awaited.iter().all(is_dark)
+    }
+
+    /// Whether the ledgers that it lacks have been silent for longer than a new process takes to connect to them.
+    fn has_waited_out(&self, network: &Network, partition: PartitionId, running: &[PartitionId]) -> bool {
+        let route = self.route(partition);
+        let lacked = network.ledgers_of(partition).iter().filter(|&&ledger| !route.is_ready(Some(ledger)));
+        let mut watched = lacked.map(|&ledger| network.base_chain(ledger)).filter(|base| running.contains(base));
+        watched.all(|base| self.shared.health.is_out_of_reach(base))
     }
 
     /// Hands jobs to a partition's service, or else answers them.
@@ -340,6 +350,21 @@ mod tests {
             router.awaited_among(&[0, 1, 2])
         });
         assert_eq!(awaited, [vec![], vec![2]]);
+    }
+
+    #[test]
+    fn a_young_gateway_stays_in_service_at_a_return_unless_it_may_have_been_the_absent_one() {
+        let awaited = [(true, false), (false, false), (true, true)].map(|(has_waited, was_cut_off)| {
+            let router = gateway(&[1]);
+            router.route(2).parties[&Some(1)].ready.store(true, Relaxed);
+            watch(&router, 1, -i64::from(was_cut_off), was_cut_off);
+            watch(&router, 0, -1, has_waited);
+            watch(&router, 1, 0, false);
+            assert!(router.awaited_among(&[0, 1, 2]).is_empty());
+            watch(&router, 0, 0, false);
+            router.awaited_among(&[0, 1, 2])
+        });
+        assert_eq!(awaited, [vec![], vec![0, 2], vec![0, 2]]);
     }
 
     #[test]

@@ -88,15 +88,20 @@ struct Contact {
     answered_at: Instant,
     /// When it last started, came back, or was still behind since then.
     returning_at: Instant,
+    has_been_away: bool,
 }
 
 impl Contact {
     fn since(start: Instant) -> Contact {
-        Contact { answered_at: start, returning_at: start }
+        Contact { answered_at: start, returning_at: start, has_been_away: false }
     }
 
     fn is_returning(&self, now: Instant) -> bool {
         now > self.answered_at + ABSENCE_MIN || now < self.returning_at + RETURN_MAX
+    }
+
+    fn is_back_from_absence(&self, now: Instant) -> bool {
+        now > self.answered_at + ABSENCE_MIN || (self.has_been_away && self.is_returning(now))
     }
 
     fn note_answer(&mut self, now: Instant) {
@@ -106,7 +111,7 @@ impl Contact {
     }
 
     fn note_absence(&mut self, now: Instant) {
-        self.returning_at = now;
+        (self.returning_at, self.has_been_away) = (now, true);
     }
 
     fn note_lag(&mut self, now: Instant) {
@@ -138,7 +143,7 @@ impl Health {
         let mut partitions = self.partitions.lock();
         // Silence counts only from when somebody should have answered.
         if !partitions.values().any(|vitals| vitals.findings.needs_others) {
-            self.note_answer();
+            *self.contact.lock() = Contact::since(Instant::now());
         }
         if vitals.is_some_and(|vitals| vitals.behind_since.is_some()) {
             self.contact.lock().note_lag(Instant::now());
@@ -164,9 +169,18 @@ impl Health {
         self.contact.lock().is_returning(Instant::now())
     }
 
+    /// The same, but for its start.
+    pub fn is_back_from_absence(&self) -> bool {
+        self.contact.lock().is_back_from_absence(Instant::now())
+    }
+
+    pub fn is_out_of_reach(&self, base_chain: PartitionId) -> bool {
+        self.partitions.lock().get(&base_chain).is_some_and(|vitals| vitals.findings.is_out_of_reach)
+    }
+
     #[cfg(test)]
     pub fn forget_start(&self) {
-        *self.contact.lock() = Contact { answered_at: Instant::now(), returning_at: Instant::now() - RETURN_MAX };
+        *self.contact.lock() = Contact { answered_at: Instant::now(), ..Contact::since(Instant::now() - RETURN_MAX) };
     }
 
     pub fn note_twin(&self) {
