@@ -84,8 +84,8 @@ impl Router {
     /// One that was added may be waiting for other parties, or never admit this gateway. So it counts only if none is ready.
     /// The same goes for one in which a gateway waits only for a dark ledger, which no other gateway can serve either.
     ///
-    /// An overload or a partner's return leaves all gateways behind at once, and a load balancer that dropped them would stop
-    /// the other partitions too. So while a gateway serves some partition, its lag counts only if it has been away itself.
+    /// A partner's return leaves all gateways behind at once, and a load balancer that dropped them would stop
+    /// the other partitions too. So while a gateway serves some partition, that lag counts only if it has been away itself.
     pub fn awaited(&self) -> Vec<PartitionId> {
         self.awaited_among(&self.running())
     }
@@ -111,7 +111,8 @@ impl Router {
         let serves = |&partition: &_| self.route(partition).is_ready(None) && !self.has_fallen_behind_in(partition);
         let lag_counts = !self.shared.authority.is_gateway() || is_returning || !running.iter().any(serves);
         for &partition in running {
-            if lag_counts && self.has_fallen_behind_in(partition) && !awaited.contains(&partition) {
+            let counts = lag_counts || !self.shared.health.follows_outage_in(partition);
+            if counts && self.has_fallen_behind_in(partition) && !awaited.contains(&partition) {
                 awaited.push(partition);
             }
         }
@@ -267,13 +268,16 @@ mod tests {
     }
 
     #[test]
-    fn a_gateway_that_was_never_away_stays_in_service_until_it_lags_in_every_partition() {
+    fn after_an_outage_a_gateway_that_was_never_away_stays_in_service_until_it_lags_in_every_partition() {
         let authority = Authority::operating(1, Secret::from_seed([1; 32]));
         let router = Router::new(Shared::new(network(&[&[0], &[1], &[0, 1]]), authority).unwrap().into());
         let (running, behind_since) = ([2, 1], Some(Instant::now() - Duration::from_secs(5)));
         running.iter().for_each(|&partition| router.route(partition).parties[&None].ready.store(true, Relaxed));
         let awaited = running.map(|partition| {
-            router.shared.health.update(partition, Some(Vitals { behind_since, ..Vitals::sound() }));
+            router
+                .shared
+                .health
+                .update(partition, Some(Vitals { behind_since, follows_outage: true, ..Vitals::sound() }));
             router.shared.health.forget_start();
             assert!(router.has_fallen_behind_in(partition));
             router.awaited_among(&running)
@@ -335,7 +339,7 @@ mod tests {
     }
 
     fn behind_after_outage() -> Vitals {
-        Vitals { behind_since: Some(Instant::now() - Duration::from_secs(5)), ..Vitals::sound() }
+        Vitals { behind_since: Some(Instant::now() - Duration::from_secs(5)), follows_outage: true, ..Vitals::sound() }
     }
 
     #[test]
@@ -365,6 +369,35 @@ mod tests {
             router.awaited_among(&[0, 1, 2])
         });
         assert_eq!(awaited, [vec![], vec![0, 2], vec![0, 2]]);
+    }
+
+    /// Whether each of two gateways that were never away is ready, with these vitals in the shared partition.
+    fn readiness(vitals: [Vitals; 2]) -> [bool; 2] {
+        vitals.map(|vitals| {
+            let router = gateway(&[0, 1, 2]);
+            router.shared.health.update(2, Some(vitals));
+            router.shared.health.forget_start();
+            router.awaited_among(&[0, 1, 2]).is_empty()
+        })
+    }
+
+    #[test]
+    fn a_gateway_that_alone_is_too_slow_for_one_partition_is_unready() {
+        let slow = Vitals { follows_outage: false, ..behind_after_outage() };
+        assert_eq!(readiness([slow, Vitals::sound()]), [false, true]);
+    }
+
+    #[test]
+    #[should_panic = "the straggler is ready"]
+    fn so_is_one_that_is_still_behind_after_a_return_when_the_others_have_caught_up() {
+        assert_eq!(readiness([behind_after_outage(), Vitals::sound()]), [false, true], "the straggler is ready");
+    }
+
+    #[test]
+    #[should_panic = "no gateway is ready"]
+    fn a_partition_that_is_too_busy_for_every_gateway_leaves_one_in_service() {
+        let slow = Vitals { follows_outage: false, ..behind_after_outage() };
+        assert!(readiness([slow; 2]).contains(&true), "no gateway is ready");
     }
 
     #[test]

@@ -3,9 +3,12 @@
 //! When a ledger returns from an outage, all gateways fetch its solo chain at once. A load balancer that dropped them for
 //! that would stop the other partitions too.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use chimera_types::Height;
+
+/// By then a replica has connected to a ledger that is back, and knows what it has missed.
+const AFTERMATH: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sample {
@@ -21,6 +24,8 @@ pub(super) struct Sample {
     pub is_apart: bool,
     /// It operates several of the partition's ledgers, so each is the partner of one that it operates.
     pub operates_several: bool,
+    /// The quorum of one of the partition's ledgers is out of reach.
+    pub has_dark_ledger: bool,
 }
 
 impl Sample {
@@ -38,6 +43,9 @@ pub(super) struct Backlog {
     /// The heights at which it began to lag or last advanced, and when.
     stuck: Option<(Height, Instant)>,
     pub behind_since: Option<Instant>,
+    is_in_outage: bool,
+    /// When it last saw an outage, or was still behind since one, if that was lately.
+    outage_at: Option<Instant>,
 }
 
 impl Backlog {
@@ -46,6 +54,17 @@ impl Backlog {
         self.stuck = lags.then(|| self.stuck.filter(|&(before, _)| before == heights).unwrap_or((heights, now)));
         let goes_on = is_fetching || (is_apart && self.behind_since.is_some());
         self.behind_since = (lags && goes_on && !sample.excuses_lag()).then(|| self.behind_since.unwrap_or(now));
+        // A merge can hold up the thread, so an outage lasts until the first sample without it.
+        let was_in_outage = std::mem::replace(&mut self.is_in_outage, is_apart || sample.has_dark_ledger);
+        if was_in_outage || self.is_in_outage || (self.follows_outage() && self.behind_since.is_some()) {
+            self.outage_at = Some(now);
+        }
+        let lacks_only_its_own = is_apart && !sample.excuses_standstill();
+        self.outage_at.take_if(|at| lacks_only_its_own || now >= *at + AFTERMATH);
+    }
+
+    pub fn follows_outage(&self) -> bool {
+        self.outage_at.is_some()
     }
 
     pub fn stuck_since(&self) -> Option<Instant> {
@@ -55,8 +74,6 @@ impl Backlog {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
@@ -67,6 +84,24 @@ mod tests {
         for (second, (lags, heights, since)) in (0..).zip(steps) {
             backlog.note(Sample { lags, heights, ..Sample::default() }, at(second));
             assert_eq!(backlog.stuck_since(), since.map(at));
+        }
+    }
+
+    #[test]
+    fn a_lag_is_put_down_to_an_outage_only_if_it_begins_soon_after_one() {
+        let calm = Sample::default();
+        let (apart, dark) = (Sample { is_apart: true, ..calm }, Sample { has_dark_ledger: true, ..calm });
+        let lag = Sample { lags: true, is_fetching: true, ..calm };
+        let follows_outage = |steps: &[(u64, Sample)]| {
+            let (mut backlog, start) = (Backlog::default(), Instant::now());
+            steps.iter().for_each(|&(second, sample)| backlog.note(sample, start + Duration::from_secs(second)));
+            backlog.follows_outage()
+        };
+        assert!(!follows_outage(&[(0, calm), (1, lag)]));
+        assert!(!follows_outage(&[(0, apart), (1, Sample { is_apart: true, ..lag })]));
+        for outage in [apart, dark] {
+            assert!(follows_outage(&[(0, outage), (30, calm), (40, calm), (41, lag), (300, lag)]));
+            assert!(!follows_outage(&[(0, outage), (1, calm), (20, calm), (21, lag)]));
         }
     }
 

@@ -83,6 +83,7 @@ impl Reporter {
         let is_apart = context.shared.authority.is_gateway()
             && ledgers.len() > 1
             && (!replica.is_joint() || tips.clone().any(|block| block.header.draft.links.len() < ledgers.len()));
+        let is_dark = |&ledger: &_| context.shared.health.is_out_of_reach(context.network.base_chain(ledger));
         let sample = Sample {
             heights: ledgers.iter().map(|&ledger| replica.decided(ledger).0).sum(),
             lags: !own.is_empty() || others.len() == ledgers.len(),
@@ -90,12 +91,14 @@ impl Reporter {
             is_fetching: context.is_lagging || (is_apart && replica.status().behind),
             is_apart,
             operates_several: ledgers.iter().copied().filter(operates).count() > 1,
+            has_dark_ledger: ledgers.iter().any(is_dark),
         };
         self.backlog.note(sample, at);
         let vitals = Vitals {
             behind_since: self.backlog.behind_since,
             stuck_since: self.backlog.stuck_since(),
             is_excused: sample.excuses_standstill(),
+            follows_outage: self.backlog.follows_outage(),
             at,
             findings: roster.findings,
             unwritten_for: self.unwritten.map_or(Duration::ZERO, |unwritten| unwritten.waited),

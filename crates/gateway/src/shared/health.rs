@@ -63,6 +63,8 @@ pub struct Vitals {
     pub behind_since: Option<Instant>,
     /// An outage of one of its ledgers may be what holds it up. Every gateway then has the same backlog at the same time.
     pub is_excused: bool,
+    /// Any lag goes back to such an outage.
+    pub follows_outage: bool,
 }
 
 #[cfg(test)]
@@ -79,6 +81,7 @@ impl Vitals {
             stuck_since: None,
             behind_since: None,
             is_excused: false,
+            follows_outage: false,
         }
     }
 }
@@ -209,6 +212,10 @@ impl Health {
     pub fn has_fallen_behind_in(&self, partition: PartitionId) -> bool {
         let since = self.partitions.lock().get(&partition).and_then(|vitals| vitals.behind_since);
         since.is_some_and(|since| since.elapsed() > BEHIND_MAX)
+    }
+
+    pub fn follows_outage_in(&self, partition: PartitionId) -> bool {
+        self.partitions.lock().get(&partition).is_some_and(|vitals| vitals.follows_outage)
     }
 
     pub fn is_excused_in(&self, partition: PartitionId) -> bool {
