@@ -6,6 +6,10 @@ use serde_json::{Map, Value, json};
 
 use crate::limits::*;
 
+/// The texts that parse as a `u32`.
+const U32_PATTERN: &str = "^[+]?0*([0-3]?[0-9]{1,9}|4[01][0-9]{8}|42[0-8][0-9]{7}|429[0-3][0-9]{6}|4294[0-8][0-9]{5}\
+    |42949[0-5][0-9]{4}|429496[0-6][0-9]{3}|4294967[01][0-9]{2}|42949672[0-8][0-9]|429496729[0-5])$";
+
 /// Adds the limits to the request's parts among an OpenAPI document's schemas.
 pub fn constrain(schemas: &mut Value) {
     let unit_rules = [given(&["pools", "count"], &["units"]), given(&["pools", "units"], &["count"])];
@@ -64,7 +68,15 @@ fn alternatives(op: &str) -> Vec<Value> {
         ],
         "retire" | "close" | "reopen" | "set_rules" | "list_bookings" => vec![given(&["pools"], &[])],
         "set_validators" => ["validators", "min_margin", "require_overlap"].map(|one| given(&[one], &[])).into(),
-        "search" => vec![given(&["pools"], &["prefix", "containing"]), given(&["prefix"], &["pools", "same_units"])],
+        "search" => {
+            let mut scan = given(&["prefix", "containing"], &["pools", "same_units"]);
+            scan["properties"]["cursor"] = json!({"pattern": U32_PATTERN});
+            vec![
+                given(&["pools"], &["prefix", "containing"]),
+                given(&["prefix"], &["pools", "same_units", "containing"]),
+                scan,
+            ]
+        }
         _ => Vec::new(),
     }
 }
@@ -164,6 +176,17 @@ mod tests {
     use regex_automata::meta::Regex;
 
     use crate::FeedCursor;
+
+    #[test]
+    fn a_search_with_containing_takes_just_the_cursors_that_its_schema_does() {
+        let rules = super::alternatives("search");
+        let pattern = rules.iter().find_map(|rule| rule["properties"]["cursor"]["pattern"].as_str());
+        let (pattern, most) = (Regex::new(pattern.unwrap()).unwrap(), u64::from(u32::MAX));
+        let numbers = (0..10).flat_map(|digit| [most - 10u64.pow(digit), most, most + 10u64.pow(digit)]);
+        for text in numbers.map(|number| number.to_string()).chain(["", "0", "+07", "Graz"].map(String::from)) {
+            assert_eq!(pattern.is_match(&text), text.parse::<u32>().is_ok(), "{text}");
+        }
+    }
 
     #[test]
     fn the_cursor_of_a_recovered_chain_fits_the_schema_and_no_longer_one_does() {
