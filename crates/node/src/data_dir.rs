@@ -19,7 +19,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use chimera_consensus::Record;
 use chimera_ops::Author;
-use chimera_store::{Durability, Store};
+use chimera_store::{Durability, FolderLock, Store};
 use chimera_types::{Disk, HandoverArchive, Hash, Identity, LedgerId, Network, PartitionId, Sets};
 use parking_lot::RwLock;
 
@@ -42,7 +42,7 @@ pub(crate) struct DataDir {
     identity: Identity,
     /// The names of the `.joined` files.
     joined: RwLock<BTreeSet<OsString>>,
-    _lock: File,
+    _lock: FolderLock,
 }
 
 fn names_in(folder: &Path) -> Result<BTreeSet<OsString>> {
@@ -69,9 +69,8 @@ impl DataDir {
             chimera_store::create_durably(path)?;
             // An operator may have made it just now.
             files::sync_path(path)?;
-            let directory = File::open(path)?;
-            match directory.try_lock() {
-                Ok(()) => Ok(directory),
+            match FolderLock::take(File::open(path)?) {
+                Ok(lock) => Ok(lock),
                 Err(TryLockError::WouldBlock) => bail!("another process is using it"),
                 Err(TryLockError::Error(error)) => Err(error.into()),
             }

@@ -107,7 +107,8 @@ fn a_damaged_label_is_written_again_for_its_own_key_only() {
     let wrong_network = whole.replace(&cluster.network.id().to_string(), &chimera_types::Hash::ZERO.to_string());
     for damaged in [None, Some("\0".repeat(200)), Some(whole.replace("= 2", "= 3")), Some(wrong_network)] {
         damaged.map_or_else(|| std::fs::remove_file(&label), |text| std::fs::write(&label, text)).unwrap();
-        assert!(failure(&Config { key: cluster.config(1).key, ..cluster.config(0) }).contains("another key"));
+        let refusal = failure(&Config { key: cluster.config(1).key, ..cluster.config(0) });
+        assert!(refusal.contains("another key"), "{refusal}");
         restart(&mut cluster);
         assert_eq!(std::fs::read_to_string(&label).unwrap(), whole);
     }

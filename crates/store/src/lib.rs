@@ -20,6 +20,7 @@
 mod directory;
 mod error;
 mod format;
+mod lock;
 mod memory;
 mod os;
 mod pieces;
@@ -31,6 +32,7 @@ mod writer;
 pub use directory::{Access, Directory, File, is_damage};
 pub use error::StoreError;
 pub use format::{RECORD_BYTES_MAX, place_of};
+pub use lock::FolderLock;
 pub use memory::MemoryDirectory;
 pub use os::{OsDirectory, create_durably};
 pub use pieces::Pieces;

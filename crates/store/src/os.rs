@@ -12,6 +12,7 @@ use bytes::Bytes;
 use rustix::fs::{Mode, OFlags};
 
 use crate::directory::{lacks_descriptors, pages_in};
+use crate::lock::FolderLock;
 use crate::{Access, Directory, File, StoreError};
 
 /// A write of the log never waits behind more than this of one piece.
@@ -27,7 +28,7 @@ const DESCRIPTOR_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub struct OsDirectory {
     path: PathBuf,
     /// Locked for as long as the store is open.
-    handle: fs::File,
+    handle: FolderLock,
     zeros_ahead: bool,
 }
 
@@ -38,8 +39,8 @@ impl OsDirectory {
         let path = std::path::absolute(path).map_err(failed)?;
         create_durably(&path).map_err(failed)?;
         let handle = fs::File::open(&path).map_err(failed)?;
-        match handle.try_lock() {
-            Ok(()) => Ok(OsDirectory { path, handle, zeros_ahead: false }),
+        match FolderLock::take(handle) {
+            Ok(handle) => Ok(OsDirectory { path, handle, zeros_ahead: false }),
             Err(TryLockError::WouldBlock) => Err(StoreError::InUse { directory: directory() }),
             Err(TryLockError::Error(cause)) => Err(failed(cause)),
         }
@@ -55,7 +56,7 @@ impl OsDirectory {
     fn open_with(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
         let start = Instant::now();
         loop {
-            match rustix::fs::openat(&self.handle, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR) {
+            match rustix::fs::openat(&self.handle.0, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR) {
                 Err(cause) if lacks_descriptors(&cause.into()) && start.elapsed() < DESCRIPTOR_WAIT_MAX => {
                     std::thread::sleep(DESCRIPTOR_POLL_INTERVAL)
                 }
@@ -146,7 +147,7 @@ impl Directory for OsDirectory {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.handle.sync_all()
+        self.handle.0.sync_all()
     }
 
     fn salt(&self) -> u32 {
