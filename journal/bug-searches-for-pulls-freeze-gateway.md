@@ -6,7 +6,7 @@
 
 **Cause.** One search has a budget, and a block meters their sum, but a gateway didn't. It advanced every task that was due before it looked at anything else.
 
-**Fix.** Tasks that are due wait on an agenda, of which the thread does 5 ms at a time. Those that need no search go first, and then those with the fewest rounds. Ordering them by the time that they had taken failed: a plain booking waited for the first search of all that had come before it.
+**Fix.** Tasks that are due wait on an agenda, of which the thread does 5 ms at a time. Those that need no search go first, and then those with the fewest rounds. Ordering them by the time that they had taken failed: a plain booking waited for the first search of all that had come before it. Putting last all that had two legs on one ledger failed too: a tester's stays in two rooms starved. So only legs with a common pool count.
 
 **Cost.** While such bookings wait they still keep one core busy, and a new booking with competing legs can wait for their first rounds.
 

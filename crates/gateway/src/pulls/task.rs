@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use chimera_inventory::{Headrooms, Holdings, PULL_LIFE_MS, Supply, Transit, may_compete};
+use chimera_inventory::{Headrooms, Holdings, PULL_LIFE_MS, Supply, Transit, has_rival_legs};
 use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
 use chimera_ops::{Ask, CountQuery, Pull, Reason, Seniority};
 use chimera_types::{Hash, Height, LedgerId, PartitionId};
@@ -30,6 +30,7 @@ pub struct PullTask {
     pub(super) round: Round,
     /// When the round stops waiting for any one partition.
     until: Instant,
+    has_rival_legs: bool,
 }
 
 /// What one round has found.
@@ -114,8 +115,10 @@ impl PullTask {
             Seniority { since_ms: context.wall_ms, lot: u64::from_le_bytes(std::array::from_fn(|at| lot.0[at])) };
         write.pulling.get_or_insert_with(|| Pulling::new(seniority).into());
         write.names.lengthen(&mut write.command.body);
+        let has_rival_legs = matches!(&write.command.body, Body::Book(bundle) if has_rival_legs(bundle));
         let (steps, round) = Default::default();
-        let mut task = Box::new(PullTask { write, home: context.partition, steps, round, until: Instant::now() });
+        let mut task =
+            Box::new(PullTask { write, home: context.partition, steps, round, until: Instant::now(), has_rival_legs });
         task.next_round(if reason == Reason::MaxPerAccount { Step::SeekQuota } else { Step::SeekUnits });
         task
     }
@@ -131,7 +134,7 @@ impl PullTask {
 
     /// How many rounds it has begun that may need a costly search. An ordinary booking has none.
     pub(super) fn searches(&mut self) -> usize {
-        if may_compete(self.bundle()) { self.pulling().rounds } else { 0 }
+        if self.has_rival_legs { self.pulling().rounds } else { 0 }
     }
 
     /// Has another round follow the steps that are laid out from here on.

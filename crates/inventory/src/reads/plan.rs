@@ -81,6 +81,12 @@ pub fn plan(
     ways.find_map(|is_listed| planner.serve(wants(is_listed).chunks(1))).ok_or(Reason::TooComplex)
 }
 
+/// Whether its legs name a common pool in a way that can take a search, whatever is free.
+pub fn has_rival_legs(bundle: &Bundle) -> bool {
+    let open = || vec![Some(Units::default()); bundle.choices.iter().map(|choice| usize::from(choice.pools)).sum()];
+    rivalry::may_compete(bundle) && rivalry::compete(bundle, &trial::numbers(bundle, &open()))
+}
+
 /// What a booking could take if it had pulled everything.
 pub fn pooled(own: &[Option<Units>], others: &[(PartitionId, Supply)]) -> Vec<Option<Units>> {
     let mut all = own.to_vec();
