@@ -308,6 +308,15 @@ impl Channel {
         self.head.sent += 1;
     }
 
+    /// The outbox's items beyond the first `received` transfers, each with the count of transfers up to its own.
+    pub fn undelivered(&self, received: u64) -> impl Iterator<Item = (u64, Item)> {
+        let transfers = (self.acknowledged() + 1..).zip(self.outbox.iter());
+        transfers.filter(move |&(count, _)| count > received).flat_map(|(count, transfer)| {
+            let mut rest = &transfer.bytes[..];
+            std::iter::from_fn(move || Some((count, Item::deserialize(&mut rest).ok()?)))
+        })
+    }
+
     /// Drops the transfers among the first `received`.
     pub fn acknowledge(&mut self, received: u64) {
         let count = received.min(self.head.sent).saturating_sub(self.acknowledged());

@@ -1,15 +1,18 @@
 //! The part of a recovery that gives all of a ledger's sides the same rules, closures and accounts again.
 
+use std::collections::BTreeSet;
+
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_ops::Units;
 use chimera_ops::limits::{CLOSED_RANGES, POOL_NAME};
 use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Sent, Units};
 use chimera_types::{Hash, PartitionId};
 
 use crate::channels::Item;
 use crate::policy::authority::{ACCOUNTS_MAX, Account};
 use crate::policy::mending::Retelling;
+use crate::policy::orders::SentOrder;
 use crate::policy::policies::Policy;
 use crate::policy::quotas::Round;
 use crate::policy::sealed::id_of;
@@ -110,6 +113,22 @@ impl Side {
             self.receive(item);
         }
         Ok(())
+    }
+
+    /// Records the orders that only an outbox has, before that is dropped. Older rules kept no record of them.
+    pub(super) fn save_undelivered_orders(&mut self, amends: &Amends) {
+        for &(to, received) in &amends.reorders {
+            let (channel, orders) = (self.summary.channels.get(&to), &mut self.summary.v2.orders);
+            let recorded = orders.sent.values().flat_map(|order| &order.transfers).filter(|sent| sent.to == to);
+            let recorded = BTreeSet::from_iter(recorded.map(|sent| sent.count));
+            for (count, item) in channel.into_iter().flat_map(|channel| channel.undelivered(received)) {
+                if let Item::Revoke(pools, units, reason) = item
+                    && !recorded.contains(&count)
+                {
+                    orders.note_sent(SentOrder { transfers: vec![Sent { to, count }], pools, units, reason }, |_| true);
+                }
+            }
+        }
     }
 
     /// Sends a partition the orders to revoke that came after the transfers which it has received.

@@ -115,6 +115,7 @@ impl Side {
         recovery.next_set.check_shape().map_err(|problem| problem.to_string())?;
         let (repair, base) = (&recovery.repair, network.base_chain(self.ledger));
         repair.open.iter().for_each(|introduction| self.reopen(introduction));
+        self.save_undelivered_orders(&repair.amends);
         self.renumber_channels(repair);
         self.amend(&repair.amends)?;
         if repair.amends.retelling.is_some_and(|new| new.informant.is_some())

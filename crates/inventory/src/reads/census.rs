@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
 use chimera_ops::{Sent, Units};
 use chimera_types::{Hash, LedgerId, Link, PartitionId, Rules, SetId, Sets, ValidatorSet};
 
@@ -80,11 +79,7 @@ impl Census {
 
     /// What its outbox has for a peer that has received so many transfers.
     pub(super) fn undelivered(&self, to: PartitionId, received: u64) -> impl Iterator<Item = Item> {
-        let outbox = self.open_channel(to).into_iter().flat_map(|channel| channel.outbox.iter());
-        outbox.skip(received.saturating_sub(self.acknowledged(to)) as usize).flat_map(|transfer| {
-            let mut rest = &transfer.bytes[..];
-            std::iter::from_fn(move || Item::deserialize(&mut rest).ok())
-        })
+        self.open_channel(to).into_iter().flat_map(move |channel| channel.undelivered(received)).map(|(_, item)| item)
     }
 
     /// The orders to revoke that such a peer has acknowledged and no longer has, oldest first.

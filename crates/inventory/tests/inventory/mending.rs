@@ -2,7 +2,7 @@
 
 use chimera_inventory::View;
 use chimera_ops::{BookingState, Reason};
-use chimera_types::Application;
+use chimera_types::{Application, Rules};
 use serde_json::{Value, json};
 
 use crate::amending::{audit, closed, forgetting, on_rooms, recover, repair_all};
@@ -213,4 +213,26 @@ fn what_an_earlier_recovery_has_closed_is_in_no_list_of_a_later_one() {
     let audit = audit(&mut world, &["hotel+rail"]);
     let listed = audit.closed.iter().chain(&audit.closed_twice).map(|(_, lot)| lot.units.to_string());
     assert_eq!(Vec::from_iter(listed), ["1"]);
+}
+
+/// The booking `trip` is revoked under these rules, behind more than a block can list. None of that is delivered.
+pub fn flooded(rules: Rules) -> World {
+    let mut world = World::stocked_under(rules);
+    world.send(with(with(on_pools("stock", "page", page(0)), "units", "0-0"), "partition", "hotel+rail"));
+    world.send(trip("trip", 1));
+    for (number, pools) in std::iter::repeat_n(page(0), 100).chain([vec!["room".into()]]).enumerate() {
+        assert_eq!(world.order(with(on_pools("revoke", &number.to_string(), pools), "reason", "flood")).reason, None);
+    }
+    world.set_rules(Rules::LATEST);
+    PARTITIONS.iter().for_each(|name| _ = world.chain(name).commit(Vec::new()));
+    world
+}
+
+#[test]
+fn undelivered_revocations_from_under_rules_2_are_sent_again_too() {
+    let mut world = flooded(Rules::V2);
+    let audit = recover(&mut world, &["hotel+rail"]);
+    assert!(audit.repairs.values().all(|repair| repair.amends.revocations.is_empty()));
+    (0..200).for_each(|_| _ = world.main().commit(Vec::new()));
+    assert_eq!(world.main().state("trip"), BookingState::Revoked);
 }
