@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::limits::{CLOSED_RANGES, POOL_NAME};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Sent, Units};
-use chimera_types::{Hash, PartitionId};
+use chimera_types::{Epoch, Hash, PartitionId};
 
 use crate::channels::Item;
 use crate::policy::authority::{ACCOUNTS_MAX, Account};
@@ -45,6 +45,8 @@ pub struct Amends {
     /// The partitions whose [news of the recovery](crate::policy::mending) the side awaits.
     pub awaited: Vec<PartitionId>,
     pub retelling: Option<Retelling>,
+    /// The last epoch of any of the ledger's partitions. Lost blocks of one that is kept further back may have reached it.
+    pub last_epoch: Epoch,
 }
 
 impl Amends {
@@ -160,6 +162,7 @@ impl BorshSerialize for Amends {
             older,
             awaited,
             retelling,
+            last_epoch,
         } = self;
         match self.is_short() {
             true => approved.serialize(writer),
@@ -176,6 +179,7 @@ impl BorshSerialize for Amends {
                 older,
                 awaited,
                 retelling,
+                last_epoch,
             )
                 .serialize(writer),
         }
@@ -200,6 +204,7 @@ impl BorshDeserialize for Amends {
             older,
             awaited,
             retelling,
+            last_epoch,
         ) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Amends {
             approved,
@@ -213,6 +218,7 @@ impl BorshDeserialize for Amends {
             older,
             awaited,
             retelling,
+            last_epoch,
         })
     }
 }

@@ -149,7 +149,7 @@ impl Side {
             self.withdraw_all(&repair.amends, &mut withdrawn);
             if self.summary.rules.recovery_dates_cursors() {
                 let kept = book.mark(&self.summary.book).ok_or("the last joint block is unknown")?;
-                self.note_cut(draft.height, kept.records.end, recovery.plan);
+                self.note_cut(draft.height, kept.records.end, recovery);
             }
         }
         if self.summary.rules.recovery_records_withdrawals() {
@@ -167,10 +167,10 @@ impl Side {
         Ok(())
     }
 
-    fn note_cut(&mut self, height: Height, end: u64, plan: Hash) {
-        let channels = self.summary.channels.iter().map(|(&peer, channel)| (peer, channel.status(self.ledger)));
-        let received = channels.map(|(peer, status)| (peer, status.peer_epoch, status.head.received)).collect();
-        let cut = Cut { end, plan, height, epoch: self.summary.set.id.epoch, received };
+    fn note_cut(&mut self, height: Height, end: u64, recovery: &Recovery) {
+        let received = self.summary.channels.iter().map(|(&peer, channel)| (peer, channel.head.received)).collect();
+        let epoch = self.summary.set.id.epoch.max(recovery.repair.amends.last_epoch);
+        let cut = Cut { end, plan: recovery.plan, height, epoch, received };
         Arc::make_mut(&mut self.summary.rewinds).push(cut);
     }
 

@@ -15,10 +15,10 @@ pub struct Cut {
     pub plan: Hash,
     /// That of the recovery's own block, and so of the first lost one.
     pub height: Height,
-    /// The one that it ended.
+    /// The last that any lost block of the ledger may have had.
     pub epoch: Epoch,
-    /// For each of the ledger's other partitions, its last known epoch and the count of transfers that it went on from.
-    pub received: Vec<(PartitionId, Epoch, u64)>,
+    /// For each of the ledger's other partitions, the count of transfers that it went on from.
+    pub received: Vec<(PartitionId, u64)>,
 }
 
 /// Those of one side, oldest first.

@@ -99,6 +99,7 @@ pub fn reconcile(
     for (&at, Repair { amends, .. }) in audit.repairs.iter_mut().filter(|(at, _)| !audit.unclosing.contains(at)) {
         let awaited = if at == base { newer.clone() } else { leader.clone() };
         (amends.older, amends.awaited, amends.retelling) = (older.clone(), awaited, retelling);
+        amends.last_epoch = sides.values().map(|side| side.set.id.epoch).max().unwrap_or_default();
     }
     let last = network.additions().last().map(|addition| (addition.partition, addition.hash()));
     // A later approval awaits those of other ledgers.

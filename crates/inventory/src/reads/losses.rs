@@ -36,7 +36,7 @@ impl Inventory {
 
     /// Whether both ends of a channel have lost the last of `count` transfers, which this set of `source` had sent.
     pub fn has_lost_transfer(&self, set: SetId, source: PartitionId, count: u64) -> bool {
-        let mut channels = self.cuts(Some(set.ledger)).flat_map(|cut| &cut.received);
-        channels.any(|&(peer, epoch, received)| peer == source && epoch >= set.epoch && received < count)
+        let later = self.cuts(Some(set.ledger)).filter(|cut| cut.epoch >= set.epoch);
+        later.flat_map(|cut| &cut.received).any(|&(peer, received)| peer == source && received < count)
     }
 }

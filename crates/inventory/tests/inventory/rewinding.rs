@@ -4,7 +4,9 @@ use chimera_inventory::{Approved, Audience, Recovery, Repair};
 use chimera_ops::{Feed, FeedCursor, Place, Reason};
 use chimera_types::*;
 
+use crate::amending::repair_all;
 use crate::harness::*;
+use crate::mending::rolled_back;
 
 fn book(world: &mut World, keys: &[&str]) -> FeedCursor {
     keys.iter().for_each(|key| _ = world.send(trip(key, 1)));
@@ -179,6 +181,32 @@ fn a_place_from_after_a_recovery_that_was_itself_lost_is_refused() {
         recover(world.main());
         world
     });
+    let app = &lost.main().app;
+    assert!(world.main().app.has_lost(&app.place_at(None, app.height(None))), "the token passes");
+}
+
+#[test]
+fn a_partition_that_is_kept_an_epoch_behind_may_have_lost_blocks_and_transfers_of_the_next() {
+    let mut world = rolled_back(&[], |_| (), |_| ());
+    repair(world.chain("hotel"), Repair::default());
+    let (base, set) = (world.chain("hotel").id, world.chain("hotel").sets.latest(HOTEL).id);
+    let (kept, received) = (world.main().app.height(Some(HOTEL)), world.main().app.channel(HOTEL, base).received);
+    repair_all(&mut world, &["hotel", "hotel+rail"]);
+    let app = &world.main().app;
+    for (set, beyond, is_lost) in [(set, 5, true), (set, 0, false), (set.next(), 5, false)] {
+        let answers = [app.has_lost_block(set, kept + beyond), app.has_lost_transfer(set, base, received + beyond)];
+        assert_eq!(answers, [is_lost; 2]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the token passes")]
+fn a_place_whose_height_a_plan_has_given_to_a_handover_is_refused() {
+    let [mut lost, mut world] = [(); 2].map(|()| World::stocked());
+    lost.order(trip("lost", 1));
+    // The first plan only hands over, and the second takes the units off sale.
+    repair(world.main(), Repair::default());
+    recover(world.main());
     let app = &lost.main().app;
     assert!(world.main().app.has_lost(&app.place_at(None, app.height(None))), "the token passes");
 }
