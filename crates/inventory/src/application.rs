@@ -149,10 +149,10 @@ impl Inventory {
     /// How many orders it had with the first decided block from `height` up that had received `count` transfers from
     /// `source`. If that lies below the root, it is the root's number.
     pub fn orders_by(&self, ledger: LedgerId, height: Height, (source, count): (PartitionId, u64)) -> Option<u64> {
-        let line = self.side(ledger)?.decided_line().take_while(|(at, mark)| {
-            let channel = mark.summary.channels.get(&source);
-            *at >= height && channel.map_or(0, |channel| channel.status(ledger).head.received) >= count
-        });
+        let line = self
+            .side(ledger)?
+            .decided_line()
+            .take_while(|(at, mark)| *at >= height && mark.summary.has_received(source, count));
         line.last().map(|(_, mark)| mark.summary.v2.orders.count())
     }
 

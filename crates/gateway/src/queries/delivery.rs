@@ -33,7 +33,7 @@ impl Delivery {
     /// A place of the destination that has it, once there is one.
     pub fn place(&mut self, view: ReadView) -> Option<Place> {
         let (app, &mut Delivery { sent: Sent { to, count }, ledger, source, .. }) = (view.replica.app(), &mut *self);
-        if app.channel(ledger, source).received < count {
+        if !app.has_received(ledger, source, count) {
             return None;
         }
         if let Some(ordered_at) = self.ordered_at {

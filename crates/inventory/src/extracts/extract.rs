@@ -47,11 +47,17 @@ pub struct Public {
     pub sequel: Sequel,
 }
 
+/// It follows the tags of a [`Sequel`]. Only a block that ends a retelling has it, with each side's flag, before its sequel.
+const RETOLD_TAG: u8 = 4;
+
 impl BorshSerialize for Public {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.rules, &self.sides, &self.book).serialize(writer)?;
         if let Some(book) = self.book.as_ref().filter(|_| self.rules.passes_over_capped_options()) {
             Some(book.recount).filter(|recount| recount.begun_ms > 0).serialize(writer)?;
+        }
+        if self.sides.iter().any(|side| side.is_retold) {
+            (RETOLD_TAG, Vec::from_iter(self.sides.iter().map(|side| side.is_retold))).serialize(writer)?;
         }
         self.sequel.serialize(writer)
     }
@@ -59,11 +65,17 @@ impl BorshSerialize for Public {
 
 impl BorshDeserialize for Public {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Public> {
-        let (rules, sides, mut book) = <(Rules, _, Option<BookNews>)>::deserialize_reader(reader)?;
+        let (rules, mut sides, mut book) = <(Rules, Vec<SideNews>, Option<BookNews>)>::deserialize_reader(reader)?;
         if let Some(book) = book.as_mut().filter(|_| rules.passes_over_capped_options()) {
             book.recount = Option::deserialize_reader(reader)?.unwrap_or_default();
         }
-        Ok(Public { rules, sides, book, sequel: Sequel::deserialize_reader(reader)? })
+        let mut tag = [u8::deserialize_reader(reader)?];
+        if tag == [RETOLD_TAG] {
+            let flags = Vec::<bool>::deserialize_reader(reader)?;
+            sides.iter_mut().zip(flags).for_each(|(side, flag)| side.is_retold = flag);
+            tag = [u8::deserialize_reader(reader)?];
+        }
+        Ok(Public { rules, sides, book, sequel: Sequel::deserialize_reader(&mut tag.chain(reader))? })
     }
 }
 
@@ -101,6 +113,9 @@ pub struct SideNews {
     pub orders: Var,
     /// The pages of pools that the block has pruned.
     pub pruned: Vec<u32>,
+    /// Whether the base chain's retelling after a recovery ends with this block.
+    #[borsh(skip)]
+    pub is_retold: bool,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -16,6 +16,7 @@ use crate::extracts::extract::{Keys, Part, SideNews};
 use crate::extracts::recent::{Recent, Retired};
 use crate::extracts::sparse::{self, Sparse};
 use crate::policy::authority::Authority;
+use crate::policy::rewinds::awaits_retelling;
 use crate::records::format::{Ordinal, Pruned};
 use crate::records::receipts::{Placed, Receipts};
 use crate::records::{Records, RecordsMark};
@@ -185,6 +186,7 @@ impl Side {
             policies: new.v2.policies.changes(),
             orders: Var(new.v2.orders.count()),
             pruned: self.pools.pruned_since(before.pools),
+            is_retold: awaits_retelling(&old.rewinds) && !awaits_retelling(&new.rewinds),
         }
     }
 

@@ -115,6 +115,8 @@ impl Side {
         recovery.next_set.check_shape().map_err(|problem| problem.to_string())?;
         let (repair, base) = (&recovery.repair, network.base_chain(self.ledger));
         repair.open.iter().for_each(|introduction| self.reopen(introduction));
+        let retold = self.summary.channels.get(&base).filter(|_| repair.amends.retelling.is_some());
+        let untold = retold.map(|channel| (base, channel.head.received));
         self.save_undelivered_orders(&repair.amends);
         self.renumber_channels(repair);
         self.amend(&repair.amends)?;
@@ -149,7 +151,7 @@ impl Side {
             self.withdraw_all(&repair.amends, &mut withdrawn);
             if self.summary.rules.recovery_dates_cursors() {
                 let kept = book.mark(&self.summary.book).ok_or("the last joint block is unknown")?;
-                self.note_cut(draft.height, kept.records.end, recovery);
+                self.note_cut(draft.height, kept.records.end, recovery, untold);
             }
         }
         if self.summary.rules.recovery_records_withdrawals() {
@@ -167,10 +169,10 @@ impl Side {
         Ok(())
     }
 
-    fn note_cut(&mut self, height: Height, end: u64, recovery: &Recovery) {
+    fn note_cut(&mut self, height: Height, end: u64, recovery: &Recovery, untold: Option<(PartitionId, u64)>) {
         let received = self.summary.channels.iter().map(|(&peer, channel)| (peer, channel.head.received)).collect();
         let epoch = self.summary.set.id.epoch.max(recovery.repair.amends.last_epoch);
-        let cut = Cut { end, plan: recovery.plan, height, epoch, received };
+        let cut = Cut { end, plan: recovery.plan, height, epoch, received, untold };
         Arc::make_mut(&mut self.summary.rewinds).push(cut);
     }
 

@@ -19,6 +19,25 @@ pub struct Cut {
     pub epoch: Epoch,
     /// For each of the ledger's other partitions, the count of transfers that it went on from.
     pub received: Vec<(PartitionId, u64)>,
+    /// Until the base chain has [retold](super::mending::Retelling) what the dropped transfers had: that chain, and the count
+    /// of those that did arrive.
+    pub untold: Option<(PartitionId, u64)>,
+}
+
+impl Cut {
+    /// Whether the last of `count` transfers was dropped, and what it had is still to come.
+    pub fn awaits(&self, source: PartitionId, count: u64) -> bool {
+        self.untold.is_some_and(|(base, arrived)| base == source && arrived < count)
+            && self.received.iter().any(|&(peer, received)| peer == source && count <= received)
+    }
+}
+
+pub fn awaits_retelling(rewinds: &Rewinds) -> bool {
+    rewinds.iter().any(|cut| cut.untold.is_some())
+}
+
+pub fn end_retelling(rewinds: &mut Rewinds) {
+    Arc::make_mut(rewinds).iter_mut().for_each(|cut| cut.untold = None);
 }
 
 /// Those of one side, oldest first.

@@ -5,6 +5,14 @@ use chimera_types::{Height, LedgerId, PartitionId, SetId};
 
 use crate::inventory::Inventory;
 use crate::policy::rewinds::Cut;
+use crate::state::side::SideSummary;
+
+impl SideSummary {
+    pub(crate) fn has_received(&self, source: PartitionId, count: u64) -> bool {
+        self.channels.get(&source).map_or(0, |channel| channel.head.received) >= count
+            && !self.rewinds.iter().any(|cut| cut.awaits(source, count))
+    }
+}
 
 impl Inventory {
     /// Those of one ledger's chain, or for `None` of all.
@@ -32,6 +40,11 @@ impl Inventory {
     /// The same for a block that this set has decided.
     pub fn has_lost_block(&self, set: SetId, height: Height) -> bool {
         self.cuts(Some(set.ledger)).any(|cut| cut.epoch >= set.epoch && cut.height <= height)
+    }
+
+    /// Whether `count` transfers have arrived. A channel also counts those that a recovery has dropped, and has yet to make up for.
+    pub fn has_received(&self, ledger: LedgerId, source: PartitionId, count: u64) -> bool {
+        count == 0 || self.side(ledger).is_some_and(|side| side.decided().summary.has_received(source, count))
     }
 
     /// Whether both ends of a channel have lost the last of `count` transfers, which this set of `source` had sent.

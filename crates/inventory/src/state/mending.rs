@@ -5,6 +5,7 @@ use chimera_types::{Hash, PartitionId};
 
 use crate::channels::Item;
 use crate::policy::policies::Policy;
+use crate::policy::rewinds::end_retelling;
 use crate::state::side::Side;
 
 impl Side {
@@ -58,8 +59,11 @@ impl Side {
     }
 
     pub fn on_end_of_news(&mut self, source: PartitionId, plan: Hash) {
-        if !self.summary.mending.note_end(source, plan) || self.partition != self.base {
+        if !self.summary.mending.note_end(source, plan) {
             return;
+        }
+        if self.partition != self.base {
+            return end_retelling(&mut self.summary.rewinds);
         }
         let peers = self.peers();
         if self.summary.mending.retelling.take().is_some() {

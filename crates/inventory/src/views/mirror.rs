@@ -16,6 +16,7 @@ use crate::extracts::{effects, shares};
 use crate::inventory::{Executed, Inventory};
 use crate::policy::expiry::{DUE_AT_ONCE_MS, EXPIRY_POOLS_MAX};
 use crate::policy::orders::{Orders, Progress};
+use crate::policy::rewinds::end_retelling;
 use crate::records::format::Ordinal;
 use crate::records::receipts::Receipts;
 use crate::state::side::Side;
@@ -54,6 +55,9 @@ impl Side {
         news.keys.into_iter().for_each(|keys| keys.apply(Arc::make_mut(&mut summary.authority)));
         news.policies.into_iter().for_each(|(pool, policy)| summary.v2.policies.set(pool, policy));
         summary.v2.orders = Orders::counted(news.orders.0);
+        if news.is_retold {
+            end_retelling(&mut summary.rewinds);
+        }
         news.lapsed.into_iter().for_each(|hold| summary.lapses.insert(hold.0, self.pools.time_ms));
         self.note_departures(&effects, &sent_to);
         Ok(())

@@ -8,7 +8,9 @@ use chimera_ops::*;
 use chimera_types::*;
 use serde_json::{Value, json};
 
+use crate::amending::repair_all;
 use crate::harness::*;
+use crate::mending::flooded;
 use crate::replacing::{change, stay};
 
 const RIVAL: &str = "rival";
@@ -456,6 +458,30 @@ fn a_gateway_plans_a_change_with_the_units_of_retired_pools_that_still_count() {
         for gateway in [&mut gateway, &mut restored] {
             gateway.follow(chain, tip(chain));
             assert_eq!(counted_and_pulled(gateway), (counted - 2, 4));
+        }
+    }
+}
+
+#[test]
+fn a_revocation_that_a_recovery_sends_again_counts_as_received_only_once_it_has_arrived() {
+    for recoveries in [1, 2] {
+        let (mut world, mut gateway) = (flooded(Rules::LATEST), Gateway::new(&[acme()]));
+        let (base, shared) = (world.chain("hotel").id, world.main().id);
+        let arrived = world.main().app.channel(HOTEL, base).received;
+        let sent = world.chain("hotel").app.channel(HOTEL, shared).sent;
+        (0..recoveries).for_each(|_| _ = repair_all(&mut world, &["hotel+rail"]));
+        for orders in [None, Some(101)] {
+            let chain = &*world.main();
+            for header in (gateway.height + 1..=chain.app.height(None)).map(|height| header_at(chain, height)) {
+                gateway.app.apply(header, &chain.app.extract(&header.hash(), &gateway.keys()).unwrap()).unwrap();
+                header.draft.links.iter().for_each(|link| gateway.app.decide(link.set.ledger, &header.hash()));
+                gateway.height += 1;
+            }
+            for app in [&chain.app, &gateway.app] {
+                assert_eq!([arrived, sent].map(|count| app.has_received(HOTEL, base, count)), [true, orders.is_some()]);
+                assert_eq!(app.orders_by(HOTEL, 0, (base, sent)), orders);
+            }
+            world.carry();
         }
     }
 }
