@@ -1,6 +1,6 @@
 //! Replays the log at a start, and what lay beyond a hole in it once that is filled.
 
-use chimera_types::{Disk, Kind, Position, Quorum, Rules};
+use chimera_types::{Disk, Position, Quorum, Rules};
 
 use super::deciding::deciding;
 use super::storing::storing;
@@ -55,8 +55,11 @@ impl<D: Disk> Replaying<'_, D> {
                 next = self.storage.next_unstranded();
             }
         }
-        survey.polkas.iter().for_each(|polka| self.learn_logged(polka.clone()));
-        self.storage.keep_votes(self.chain.tree(), survey);
+        let mut polkas = survey.polkas.clone();
+        polkas.retain(|polka| !(survey.has_backups_polkas() && self.storage.is_hearsay(self.chain.tree(), polka)));
+        polkas.iter().for_each(|polka| self.learn_logged(polka.clone()));
+        self.learn_stranded_decisions(survey.backup_end);
+        self.storage.keep_votes(self.chain.tree(), survey, polkas);
         self.recall_votes();
         Ok(())
     }
@@ -88,8 +91,7 @@ impl<D: Disk> Replaying<'_, D> {
                 deciding!(self).apply_waiting();
             }
             // Nobody may have that block any more, and a recovery would wait for it. Whoever has it tells of it again.
-            Some(Replayed::Quorum(Quorum { ref statement, .. }))
-                if is_of_backup && statement.kind == Kind::TwoA && !self.chain.tree().contains(&statement.block) => {}
+            Some(Replayed::Quorum(quorum)) if is_of_backup && self.storage.is_hearsay(self.chain.tree(), &quorum) => {}
             Some(Replayed::Quorum(quorum)) => self.learn_logged(quorum),
             Some(Replayed::Payer(block, payer)) => surroundings!(self).change_payer(block, payer),
             Some(Replayed::Irreproducible(height)) => storing!(self).diverge(height, height),
@@ -106,6 +108,17 @@ impl<D: Disk> Replaying<'_, D> {
             if let Some(cert) = unlogged.and_then(|handover| Verified::check(self.cx.sets(), &handover.decision)) {
                 deciding!(self).learn(cert);
             }
+        }
+    }
+
+    /// Learns how far a backup's decided blocks go beyond a hole, so that no recovery drops them.
+    fn learn_stranded_decisions(&mut self, backup_end: Position) {
+        let (mut open, sets) = (self.cx.ledgers().to_vec(), self.cx.sets());
+        let decisions =
+            self.storage.stranded_decisions(backup_end).filter_map(|quorum| Verified::from_log(sets, quorum));
+        let is_highest = |cert: &Verified| open.extract_if(.., |ledger| cert.ledgers().contains(ledger)).count() > 0;
+        for cert in Vec::from_iter(decisions.filter(is_highest)) {
+            deciding!(self).learn(cert);
         }
     }
 

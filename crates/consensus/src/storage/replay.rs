@@ -104,9 +104,25 @@ impl<D: Disk> Storage<D> {
         })
     }
 
+    /// Whether this is the decision of a block that the replay hasn't met, not even beyond a hole.
+    pub fn is_hearsay(&self, tree: &Tree, Quorum { statement, .. }: &Quorum) -> bool {
+        statement.kind == Kind::TwoA
+            && !tree.contains(&statement.block)
+            && self.stranded.find(&statement.block).is_none()
+    }
+
+    /// The decisions before `end` whose blocks lie beyond a hole, highest first.
+    pub fn stranded_decisions(&mut self, end: Position) -> impl Iterator<Item = Quorum> {
+        let positions = self.stranded.sequels().into_iter().filter(move |&position| position < end);
+        positions.filter_map(|position| match Record::read(&mut self.disk, position)? {
+            Record::Quorum(quorum) if quorum.statement.kind == Kind::TwoA => Some(quorum),
+            _ => None,
+        })
+    }
+
     /// Keeps the log's votes and polkas, whose blocks may yet have to be fetched.
-    pub fn keep_votes(&mut self, tree: &Tree, survey: &Survey) {
-        self.stranded.keep_polkas(survey.polkas.clone());
+    pub fn keep_votes(&mut self, tree: &Tree, survey: &Survey, polkas: Vec<Quorum>) {
+        self.stranded.keep_polkas(polkas);
         self.stranded.keep_votes(survey.votes.iter().copied().filter(|(_, vote)| vote.height >= tree.root().height()));
     }
 

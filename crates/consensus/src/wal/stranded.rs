@@ -55,6 +55,13 @@ impl Stranded {
         self.blocks.get_mut(block).map(|logged| logged.sequels.push(position)).is_some()
     }
 
+    /// Where the records are that wait for stranded blocks, those of the highest block first.
+    pub fn sequels(&self) -> Vec<Position> {
+        let mut blocks = Vec::from_iter(self.blocks.values());
+        blocks.sort_by_key(|logged| logged.height);
+        blocks.iter().rev().flat_map(|logged| &logged.sequels).copied().collect()
+    }
+
     /// A block has been executed or restored, so what waited for it is due. Returns where it is, if it was stranded.
     pub fn release(&mut self, block: &Hash) -> Option<Position> {
         self.holes.remove(block);

@@ -94,8 +94,6 @@ impl Survey {
             }
             Record::Lost(ledgers) => {
                 if !ledgers.is_empty() {
-                    // The decisions of the blocks that a backup has are records of their own.
-                    self.polkas.retain(|polka| polka.statement.kind != Kind::TwoA);
                     self.backup_end = position;
                 }
                 (self.lost, self.lost_at) = (Some(ledgers), position);
@@ -137,6 +135,11 @@ impl Survey {
             Some(lost) if has_latest_votes && !lost.contains(&ledger) => Standing::Starting,
             _ => Standing::Lost,
         }
+    }
+
+    /// Whether no votes or polkas were logged since this log was restored from a backup.
+    pub fn has_backups_polkas(&self) -> bool {
+        self.votes_at < self.backup_end
     }
 
     pub fn highest_snapshot(&self) -> Height {

@@ -1,23 +1,23 @@
 //! A backup serves for a recovery, whenever it was made.
 
+use std::path::Path;
 use std::process::Command;
 
 use chimera_consensus::Record;
 use chimera_store::{Durability, Store};
 use chimera_types::{Disk, Kind};
 
+use super::PLAN;
 use super::mishaps::started;
-use crate::common::finish;
+use crate::common::{eventually, finish};
 use crate::site::*;
 
 fn last<T>(store: &mut Store, pick: impl Fn(Record) -> Option<T>) -> T {
     store.recovered().into_iter().rev().find_map(|at| pick(Record::read(store, at)?)).unwrap()
 }
 
-#[test]
-fn a_backup_that_had_heard_of_a_decision_before_its_block_is_recovered_from() {
-    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
-    site.run("account", "book --key early hotel:home").ok();
+/// Backs up `a` as if it had heard of the next booking's decision and lacked the block. It stays stopped.
+fn back_up_while_lagging(site: &mut Site) {
     site.stop("a");
     finish(Command::new("cp").current_dir(site.path("")).args(["-a", "data/a", "lagging"])).ok();
     site.start("a");
@@ -40,6 +40,13 @@ fn a_backup_that_had_heard_of_a_decision_before_its_block_is_recovered_from() {
         lagging.close().unwrap();
     }
     site.local("validator backup --config a.validator.toml --from lagging --to a.backup").ok();
+}
+
+#[test]
+fn a_backup_that_had_heard_of_a_decision_before_its_block_is_recovered_from() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.run("account", "book --key early hotel:home").ok();
+    back_up_while_lagging(&mut site);
     site.lose(&[GATEWAY]);
     site.replace_disk("a", Some("a.backup"));
     site.await_log("a", "opened the log");
@@ -47,4 +54,48 @@ fn a_backup_that_had_heard_of_a_decision_before_its_block_is_recovered_from() {
     site.await_ready(GATEWAY);
     assert_eq!(site.state("early", "hotel"), "booked");
     site.run("account", "book hotel:home").exits(3);
+}
+
+fn flip_a_bit_of(text: &[u8], store: &Path) {
+    let files = std::fs::read_dir(store).unwrap().map(|entry| entry.unwrap().path());
+    let flipped = files.filter(|path| path.extension().is_some_and(|end| end == "log")).find_map(|path| {
+        let mut bytes = std::fs::read(&path).unwrap();
+        let at = bytes.windows(text.len()).position(|window| window == text)?;
+        bytes[at] ^= 1;
+        Some(std::fs::write(path, bytes))
+    });
+    flipped.expect("a log has the text").unwrap();
+}
+
+#[test]
+fn a_plan_waits_for_a_damaged_block_of_a_backup_and_keeps_those_beyond_it() {
+    for is_lagging in [false, true] {
+        let mut site = started(&[("a", 3, 0), ("b", 1, 0), ("r", 0, 1)]);
+        site.run("account", "book --key damaged-order hotel:home").ok();
+        site.run("account", "cancel damaged-order --partition hotel").ok();
+        // Once it is ready again, it has those blocks.
+        site.stop("b");
+        site.start("b");
+        site.await_ready("b");
+        site.back_up("b");
+        site.run("account", "book --key beyond hotel:home").ok();
+        if is_lagging {
+            back_up_while_lagging(&mut site);
+        } else {
+            site.back_up("a");
+            site.kill("a");
+        }
+        flip_a_bit_of(b"damaged-order", &site.path("a.backup/hotel.store"));
+        site.kill("b");
+        site.lose(&[GATEWAY]);
+        site.replace_disk("a", Some("a.backup"));
+        eventually("its API", || site.get("a", "/healthz"));
+        let refusal = site.without("a", &format!("{PLAN} --out early")).err;
+        assert!(refusal.contains("hotel: this disk lacks blocks"), "lagging: {is_lagging}, {refusal}");
+        site.replace_disk("b", Some("b.backup"));
+        site.await_log("a", "repaired the damage");
+        site.recover("plan", &["a", "b"]);
+        site.await_ready(GATEWAY);
+        assert_eq!(site.state("beyond", "hotel"), "booked");
+    }
 }
