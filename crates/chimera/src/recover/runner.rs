@@ -11,7 +11,7 @@ use chimera_consensus::witnesses::is_in_every_quorum;
 use chimera_gateway::ValidatorConfig;
 use chimera_node::roll::{Call, Presence, RollCall, call_from_outside};
 use chimera_node::{Hook, Node, Now, Output, Replica, Role};
-use chimera_types::{Identity, LedgerId, Network, PartitionId, ValidatorSet};
+use chimera_types::{Identity, LedgerId, Network, PartitionId, Rules, ValidatorSet};
 
 use crate::setup::first_start;
 
@@ -139,15 +139,20 @@ impl Runner {
     /// From this disk's copy of the set's base chain, or from so many of its members that one is correct.
     fn consent_of(&self, set: &ValidatorSet) -> Result<u32> {
         let (ledger, base) = (set.id.ledger, self.network.base_chain(set.id.ledger));
+        let mut kept = 0;
         if self.node.handle().running().contains(&base) {
             self.canvass(&[base])?;
-            return self.on(base, move |replica, _| replica.app().consent(ledger));
+            kept = self.on(base, move |replica, _| replica.app().consent(ledger))?;
+        }
+        // Otherwise the copy may be behind, as it is for good once its validator has left.
+        if kept >= Rules::LATEST.number() {
+            return Ok(kept);
         }
         let cards = Vec::from_iter(set.validators.iter().map(|validator| &validator.card));
         let answers = call_from_outside(&self.network, base, &cards, None, CALL_WAIT_MAX)?;
         let said = |member: &Identity| Some(answers.get(member)?.particulars.first()?.consent);
         let is_sure = |&consent: &u32| is_in_every_quorum(set, |member| said(member) >= Some(consent));
-        Ok(answers.keys().filter_map(said).filter(is_sure).max().unwrap_or(0))
+        Ok(answers.keys().filter_map(said).filter(is_sure).fold(kept, u32::max))
     }
 
     /// Runs `task` on a partition's thread.

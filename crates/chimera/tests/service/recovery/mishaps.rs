@@ -447,3 +447,26 @@ fn a_shared_partition_is_recovered_under_new_rules_only_if_its_partner_has_conse
         assert_eq!(site.book("later")["holds"][0]["units"], json!([1]));
     }
 }
+
+#[test]
+fn a_validator_that_has_left_the_partner_learns_of_its_later_consent() {
+    let mut site = Site::generate_with(&[("a", 1, 1), ("r", 0, 9)]);
+    let mut genesis: serde_json::Value = serde_json::from_str(&site.read("genesis.json")).unwrap();
+    genesis["format"] = 1.into();
+    site.write("genesis.json", genesis.to_string());
+    site.first_start();
+    site.run("rail", "validators set --ledger rail a=0").ok();
+    site.book("taken");
+    site.run("rail", "operator upgrade --ledger rail").ok();
+    // So no joint block takes the rules up.
+    site.stop("r");
+    site.run("hotel", "operator upgrade --ledger hotel").ok();
+    site.stop("a");
+    site.local("validator backup --config a.validator.toml --to a.backup").ok();
+    site.lose(&[GATEWAY]);
+    site.replace_disk("a", Some("a.backup"));
+    site.start("r");
+    eventually("its API", || site.get("r", "/healthz"));
+    let plan = site.recover("plan", &["a"]);
+    assert!(plan.contains("takes up rules 3"), "{plan}");
+}
