@@ -236,3 +236,17 @@ fn undelivered_revocations_from_under_rules_2_are_sent_again_too() {
     (0..200).for_each(|_| _ = world.main().commit(Vec::new()));
     assert_eq!(world.main().state("trip"), BookingState::Revoked);
 }
+
+#[test]
+#[should_panic(expected = "the revocation is lost")]
+fn a_revocation_from_under_rules_2_that_was_acknowledged_and_lost_is_carried_out_again() {
+    let [mut backup, mut world] = [(); 2].map(|()| World::stocked_under(Rules::V2));
+    [&mut backup, &mut world].into_iter().for_each(|world| _ = world.send(trip("trip", 1)));
+    assert_eq!(world.send(with(on_rooms("revoke", &[0]), "reason", "flood")).reason, None);
+    std::mem::swap(world.main(), backup.main());
+    world.set_rules(Rules::LATEST);
+    PARTITIONS.iter().for_each(|name| _ = world.chain(name).commit(Vec::new()));
+    recover(&mut world, &["hotel+rail"]);
+    (0..9).for_each(|_| _ = world.main().commit(Vec::new()));
+    assert_eq!(world.main().state("trip"), BookingState::Revoked, "the revocation is lost");
+}
