@@ -12,7 +12,7 @@
 Bookings that can be served, and other pools, are unaffected, and nothing stored changes. Passing over a partition that has no units was not built: units may be on their way to it,
 as in [the related stall](bug-dark-partner-bars-sold-out.md).
 
-**Still open.** A ledger with over 8,192 rules and closures, or over 65,536 pools, joins in several blocks, with its keys first and its accounts last. In between it still counts as denying.
-Nothing tells the partition that the accounts are complete, so a fix needs a new item in the channel and in the snapshot. That was not attempted.
+**Large ledgers.** One with over 8,192 rules and closures, or over 65,536 pools, joins in several blocks. Its operators' keys came first and its accounts last, so in between it still counted as denying.
+Those keys now follow the accounts, and so mark their end. The operator waits for those blocks before it can write there. By reading, a change of operators' keys in just those blocks would still set the mark early.
 
-**Tests.** `a_ledger_that_has_yet_to_join_a_partition_denies_no_account` in `crates/inventory/tests/inventory/opening.rs`. Beside it, `a_ledger_that_has_yet_to_send_its_accounts_denies_none` is expected to fail.
+**Tests.** `a_ledger_that_has_yet_to_join_a_partition_denies_no_account` in `crates/inventory/tests/inventory/opening.rs`. Beside it is `a_ledger_that_has_yet_to_send_its_accounts_denies_none`.

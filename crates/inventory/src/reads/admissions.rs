@@ -67,7 +67,7 @@ impl Admissions {
             && keys.iter().all(|key| self.lacking(account, key).any(&counts))
     }
 
-    /// Whether the ledger's base chain has begun to tell the partition whom it admits.
+    /// Whether the ledger's base chain has told the partition whom it admits.
     pub fn has_joined(&self, ledger: LedgerId) -> bool {
         let mut states = self.0.iter().filter(|(own, _)| *own == ledger).flat_map(|(_, states)| states);
         states.any(|side| !side.known.operators.is_empty())

@@ -1,6 +1,6 @@
 //! How a base chain tells a new partition the ledger's policy, some pools in each block.
 //!
-//! The accounts come last, and so do the introductions between it and the ledger's other partitions. Until then nobody books
+//! The keys come last, and so do the introductions between it and the ledger's other partitions. Until then nobody books
 //! there, and units come only from the base chain, which sends their pool's policy ahead of them.
 
 use chimera_types::PartitionId;
@@ -25,7 +25,7 @@ impl Side {
     pub fn welcome(&mut self, newcomer: PartitionId) {
         self.summary.channels.entry(newcomer).and_modify(|channel| channel.is_open = true);
         if self.summary.rules.welcomes_in_steps() {
-            self.send_all(&[newcomer], self.ledger_items());
+            self.send_all(&[newcomer], self.consent_items());
             self.summary.newcomers.insert(newcomer, 0);
             self.go_on_welcoming();
         } else {
@@ -50,7 +50,7 @@ impl Side {
             self.summary.newcomers.insert(newcomer, next);
         } else {
             self.summary.newcomers.remove(&newcomer);
-            self.send_all(&[newcomer], self.account_items());
+            self.send_all(&[newcomer], self.key_items());
             self.introduce(newcomer);
         }
     }
@@ -76,18 +76,20 @@ impl Side {
 
     /// Sends a base chain's whole policy to some of its other partitions, at once.
     pub fn tell_policy(&mut self, peers: &[PartitionId]) {
-        for items in [self.account_items(), self.ledger_items(), self.pool_policy_items()] {
+        for items in [self.key_items(), self.consent_items(), self.pool_policy_items()] {
             self.send_all(peers, items);
         }
     }
 
-    fn account_items(&self) -> Vec<Item> {
-        self.summary.authority.accounts.iter().map(|(name, account)| self.account_item(name, account)).collect()
+    /// The operators' keys come last, so a partition that has those knows whom the ledger doesn't admit.
+    fn key_items(&self) -> Vec<Item> {
+        let authority = &self.summary.authority;
+        let accounts = authority.accounts.iter().map(|(name, account)| self.account_item(name, account));
+        accounts.chain([Item::Operators(authority.operators.clone())]).collect()
     }
 
-    fn ledger_items(&self) -> Vec<Item> {
-        let consent = (self.summary.v2.consent > 0).then_some(Item::Rules(self.summary.v2.consent));
-        [Item::Operators(self.summary.authority.operators.clone())].into_iter().chain(consent).collect()
+    fn consent_items(&self) -> Vec<Item> {
+        Vec::from_iter((self.summary.v2.consent > 0).then_some(Item::Rules(self.summary.v2.consent)))
     }
 
     fn send_all(&mut self, peers: &[PartitionId], items: Vec<Item>) {

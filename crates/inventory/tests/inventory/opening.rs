@@ -136,9 +136,7 @@ fn a_ledger_that_has_yet_to_join_a_partition_denies_no_account() {
     assert!(world.chains[6].app.admissions().exclude_by(&[AIR], "stranger", &[secret(9).identity()]));
 }
 
-/// A known issue: a ledger's keys arrive first and its accounts last, and nothing marks the end of those.
 #[test]
-#[should_panic(expected = "it is denied halfway")]
 fn a_ledger_that_has_yet_to_send_its_accounts_denies_none() {
     let mut world = greeted();
     for page in 0..9 {
