@@ -6,7 +6,7 @@
 
 **Cause.** A lock ended only when its descriptor was closed. A child that another test's thread was starting had a copy until its `exec`.
 
-**Fix.** The lock is given up before the descriptor is closed.
+**Fix.** The lock is given up before the descriptor is closed. Then 3 of 373 runs still failed, since the child has the sockets too, so that suite now starts none.
 
 **Cost.** None.
 

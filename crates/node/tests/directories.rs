@@ -11,9 +11,14 @@ use chimera_types::Disk;
 use common::*;
 use serde_json::json;
 
+/// It starts no `cp`, since a child briefly holds the sockets of the other tests' nodes.
 fn copy(from: &Path, to: &Path) {
     std::fs::remove_dir_all(to).ok();
-    assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    std::fs::create_dir(to).unwrap();
+    for entry in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() { copy(&from, &to) } else { _ = std::fs::copy(from, to).unwrap() }
+    }
 }
 
 /// A stopped validator that is alone in both ledgers, and its data directory.
