@@ -42,3 +42,16 @@ The new code turned nothing away, and the median CPU time differs by 0.9%. But i
 
 Three more pairs compared fec3ed5, from before those fixes, with 8ad5820. The first run of fec3ed5 was overloaded, and its others had 351 and 414 ms at the median, with a longest gap between answers of under 180 ms.
 The later code had 398 to 509 ms, and in all six of its runs a gap of over 370 ms.
+
+The last set came after the fixes of admissions, handoffs and lost tokens, and had one warm-up of each. Every history passed.
+
+| Commit | p50 and p99, in ms | Missed | CPU stolen by the host | Timeouts |
+|---|---|---|---|---|
+| 9b82b72 | 2,107, 7,533 | 1,246 | 29% | 361 |
+| 252cf9b | 3,580, beyond the patience | 13,797 | 25% | 1,000 |
+| 9b82b72 | 320, 801 | 0 | 2% | 177 |
+| 252cf9b | 4,006, beyond the patience | 24,171 | 33% | 638 |
+| 9b82b72 | 2,372, beyond the patience | 6,904 | 29% | 719 |
+| 252cf9b | 462, 1,249 | 0 | 0% | 108 |
+
+Only one run of each had its cores. In those, the fixes cost 140 ms at the median for the same CPU, and the longest gaps were 231 and 277 ms.

@@ -35,3 +35,11 @@ That can't be won back in full. At 4 GiB the operator's own writes have no effec
 ## Validators with lost disks in a restricted ledger
 
 0.2.0 let none of them vote, and now about 100 can. [Some limit must stay](bug-restarts-shut-out-wiped-validators.md).
+
+## A gateway that lags after an outage stays ready
+
+The manual of 0.2.0 promised 503 while catching up. That now holds after 4 s of any lag that no outage explains. After an outage [all gateways lag at once](bug-slow-gateway-says-ready.md), and none can tell when it has become the last.
+
+## A closed partition's partner must answer before a pool is sold out
+
+0.2.0 refused at once, and sometimes falsely. Such a booking is now [`pending` while that partner is dark](bug-dark-partner-bars-sold-out.md). It gets no unit either way.

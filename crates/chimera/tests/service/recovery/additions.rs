@@ -58,3 +58,18 @@ fn the_status_calls_for_the_recovery_of_a_partition_that_was_approved_before_the
     assert!(site.recover("second", &["a", "b"]).contains("go off sale: 0."));
     site.run("hotel", "move --ledger hotel home --count 5 --from hotel --to ferry+hotel").ok();
 }
+
+/// A known issue: a new disk can't show that its key has never voted there.
+#[test]
+#[should_panic(expected = "the partition hasn't opened")]
+fn a_proposal_that_was_open_in_a_recovery_with_witnesses_needs_no_other() {
+    let mut site = with_a_proposal(&[("a", 1, 0), ("b", 1, 0), ("r", 0, 1)]);
+    site.kill("b");
+    site.replace_disk("b", None);
+    site.recover("first", &["a", "b"]);
+    site.await_ready("b");
+    install(&site, PROPOSAL).ok();
+    site.await_log(GATEWAY, "ferry+hotel");
+    let moved = site.run("hotel", "move --ledger hotel home --count 5 --from hotel --to ferry+hotel");
+    assert_eq!(moved.code, 0, "the partition hasn't opened");
+}
