@@ -24,6 +24,7 @@ mod overlap;
 mod privacy;
 mod process;
 mod pulling;
+mod queueing;
 mod reads;
 mod restarts;
 mod restoring;

@@ -14,6 +14,7 @@ use crate::ageing::BALLAST;
 use crate::cast::{ACCOUNTS, HOUSE, KEYS, ValidatorId};
 use crate::chains::Known;
 use crate::dripping::Dripper;
+use crate::queueing::{Absence, Queue};
 use crate::scheming::Hoards;
 use crate::wire::{EVERYONE, Group, Harm, Traffic};
 use crate::world::{Input, MS, Micros, SECOND, Seat, World};
@@ -40,6 +41,9 @@ pub struct Meddling {
     flood: Option<Flood>,
     /// What the victim's gateway has offered of earlier floods, since it was last found idle.
     offered: Vec<Entry>,
+    /// The present flood's victim, each time that it was sealed.
+    victims: Vec<Entry>,
+    queues: BTreeMap<Seat, Queue>,
     pub hoards: Hoards,
     pub dripper: Option<Dripper>,
     /// The block whose extract has too many records.
@@ -236,6 +240,7 @@ impl World {
         let mut victims = vec![self.seal_at(gateway, &mut victim.1, &cheap)];
         let batches = flood.iter().map(|batch| (flooder.0, batch.clone())).chain([(victim.0, victims[0].clone())]);
         self.meddling.flood = Some(Flood { partition, batches: batches.collect(), served: BTreeSet::new() });
+        self.meddling.queues.values_mut().for_each(Queue::forget_victim);
         self.flood_a_new_leader(Seat { process, partition });
         if is_cut_off {
             let (traffic, harm) = (Traffic::Partition(partition), Harm::Lose { percent: 100, refused: true });
@@ -243,6 +248,7 @@ impl World {
         }
         loop {
             let era = self.gateway(partition).era();
+            self.meddling.victims.clone_from(&victims);
             self.offer(gateway, &victims[victims.len() - 1..])?;
             self.run_for(2 * SECOND)?;
             self.demand("P7: a batch passes a flood", |world| {
@@ -279,6 +285,27 @@ impl World {
             }
         }
         Some(())
+    }
+
+    /// A replica is offered an entry.
+    pub fn note_offer(&mut self, seat: Seat, from: &Identity, entry: &Entry) {
+        let Meddling { victims, offered, queues, .. } = &mut self.meddling;
+        let is_relayed = || self.cast.cards.iter().any(|card| card.identity == *from);
+        if victims.contains(entry) {
+            queues.entry(seat).or_default().on_victim(is_relayed(), self.now);
+        } else if offered.contains(entry) && !is_relayed() {
+            queues.entry(seat).or_default().on_backlog(entry.hash(), self.now);
+        }
+    }
+
+    /// A replica has executed a block. Its maker is the first to do so, before the block is recorded.
+    pub fn note_ordered(&mut self, seat: Seat, hash: Hash, block: &Block) {
+        let Some(queue) = self.meddling.queues.get_mut(&seat) else { return };
+        block.entries.iter().for_each(|entry| queue.on_ordered(&entry.hash()));
+        if !self.chains.blocks.contains_key(&hash) {
+            let has_victim = block.entries.iter().any(|entry| self.meddling.victims.contains(entry));
+            queue.on_own_block(hash, has_victim, self.now);
+        }
     }
 
     pub fn signer_for(&mut self, gateway: Seat, account: &str) -> Option<(Identity, BatchSigner)> {
@@ -320,18 +347,23 @@ impl World {
         for known in &tries {
             let (mut below, mut passed) = (Vec::from_iter(self.ancestors(&known.block)), BTreeSet::new());
             below.sort_by_key(|block| block.header.draft.height);
-            // A backlog can fill its account's room at the leader. A batch that is turned away is offered again only once the
-            // gateway has given up the stale one before it, and meanwhile waits in no queue.
-            if victims.len() > 1
-                && let Some(last) =
-                    below.iter().rposition(|block| block.entries.iter().any(|entry| backlog.contains(entry)))
-            {
-                below.truncate(last + 1);
-            }
-            for block in below {
+            // Behind a backlog, a batch can expire in the leader's queue, or be turned away. It is then offered again only after
+            // the backlog, or once the gateway has given up a stale batch before it. Meanwhile nothing can be said to pass it.
+            let end = below.iter().rposition(|block| block.entries.iter().any(|entry| backlog.contains(entry)));
+            let is_excused = |index: usize, hash: Hash| {
+                let absence = self.meddling.queues.values().find_map(|queue| queue.absence_in(&hash));
+                absence.zip(end).is_some_and(|(absence, end)| match absence {
+                    Absence::Expired => true,
+                    Absence::TurnedAway => victims.len() > 1 && index > end,
+                })
+            };
+            for (index, block) in below.into_iter().enumerate() {
                 let last = block.entries.iter().rposition(|entry| backlog.contains(entry));
                 if last.is_some() {
                     passed.clear();
+                }
+                if is_excused(index, block.header.hash()) {
+                    continue;
                 }
                 let behind = &block.entries[last.unwrap_or(0)..];
                 passed.extend(behind.iter().filter(|entry| flood.contains(entry)).map(Entry::hash));

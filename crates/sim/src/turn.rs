@@ -24,6 +24,9 @@ impl World {
                     self.note_block_seen(proposal.block.header.hash());
                 }
                 if self.overhear(seat, &from, &message) {
+                    if let Message::Submit(entry) = &*message {
+                        self.note_offer(seat, &from, entry);
+                    }
                     self.host(seat).replica.receive(from, *message, now);
                 }
             }
@@ -113,6 +116,7 @@ impl World {
                     self.meddling.inflated != Some(hash),
                     "P7: {seat:?} has appended more records than a block can"
                 );
+                self.note_ordered(seat, hash, &block);
                 self.record_block(seat, hash, &block);
                 self.note_swept(seat, hash);
             }
