@@ -70,6 +70,6 @@ fn a_proposal_that_was_open_in_a_recovery_with_witnesses_needs_no_other() {
     site.await_ready("b");
     install(&site, PROPOSAL).ok();
     site.await_log(GATEWAY, "ferry+hotel");
-    let moved = site.run("hotel", "move --ledger hotel home --count 5 --from hotel --to ferry+hotel");
+    let moved = site.run("hotel", "move --ledger hotel home --count 5 --from hotel --to ferry+hotel --timeout 15");
     assert_eq!(moved.code, 0, "the partition hasn't opened");
 }
