@@ -31,9 +31,12 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
         copy_files(&from, &into).with_context(|| format!("cannot copy {}", from.display()))?;
         let (from, into) = (source.handovers_path(partition), copy.handovers_path(partition));
         copy_tree(&from, &into).with_context(|| format!("cannot copy {}", from.display()))?;
-        let mut store = Store::open(&copy.store(partition)?, Durability::Synced)?;
-        Record::Lost(network.ledgers_of(partition).to_vec()).append_to(&mut store);
-        store.close()?;
+        // Damage to a log's last write can pass for a crash, which would undo it. So that is not the only mark.
+        for _ in 0..2 {
+            let mut store = Store::open(&copy.store(partition)?, Durability::Synced)?;
+            Record::Lost(network.ledgers_of(partition).to_vec()).append_to(&mut store);
+            store.close()?;
+        }
     }
     // The label comes last, so that no process starts on a copy that was interrupted.
     copy_files(&config.data_dir, &partial)?;

@@ -164,3 +164,20 @@ fn a_backup_leaves_out_no_partition_that_the_directory_lacks() {
     std::fs::remove_dir(data.join("ferry.store")).unwrap();
     back_up(&cluster.config(0), &backup).unwrap();
 }
+
+#[test]
+fn a_backup_whose_last_write_looks_torn_still_says_that_it_may_lack_votes() {
+    let (cluster, data) = stopped();
+    let backup = data.with_extension("backup");
+    chimera_node::back_up(&cluster.config(0), &backup).unwrap();
+    let files = std::fs::read_dir(backup.join("hotel.store")).unwrap().map(|entry| entry.unwrap().path());
+    let last = files.filter(|file| file.extension().is_some_and(|kind| kind == "log")).max().unwrap();
+    let mut bytes = std::fs::read(&last).unwrap();
+    // All but its header.
+    bytes[48..].fill(0);
+    std::fs::write(&last, bytes).unwrap();
+
+    let mut store = Store::open(&backup.join("hotel.store"), Durability::Lazy).unwrap();
+    let end = *store.recovered().last().unwrap();
+    assert!(matches!(Record::read(&mut store, end), Some(Record::Lost(ledgers)) if ledgers == [0]));
+}
