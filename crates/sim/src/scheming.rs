@@ -48,7 +48,8 @@ impl World {
         if original.ballot.is_joint() || draft.settled == parent.settled {
             return None;
         }
-        let header = self.rehearse(seat, Draft { time_ms: draft.time_ms + 3_600_000, ..draft.clone() }, entries)?;
+        let header =
+            self.rehearse(seat, Draft { time_ms: draft.time_ms.checked_add(3_600_000)?, ..draft.clone() }, entries)?;
         self.coverage.reach(Path::VerdictDoomed);
         Some(Message::Proposal(Arc::new(self.signed(seat, original, Block { header, entries: entries.clone() }))))
     }
