@@ -303,7 +303,10 @@ impl World {
         std::iter::from_fn(|| scrubbed.next_scrub()).for_each(|scrub| _ = scrub.run());
         let pieces = scrubbed.take_damage().pieces;
         ensure!(pieces.is_empty(), "{seat:?} still has the damaged pieces {pieces:?}");
-        let (mut replica, _) = self.open_replica(seat, store)?;
+        let process = &self.processes[seat.process];
+        let at_start = || process.hosts[&seat.partition].checkpoint.clone();
+        let checkpoint = process.checkpoint(seat.partition).unwrap_or_else(at_start);
+        let (mut replica, _) = self.open_replica(seat, store, checkpoint)?;
         let is_complaint = |note: &Note| matches!(note, Note::Damaged { .. } | Note::BadSnapshot(_));
         let notes = replica.outputs().into_iter().filter_map(|output| match output {
             Output::Noted(note) => Some(note),
@@ -315,5 +318,37 @@ impl World {
             "{seat:?}'s disk gives height {height} of {goal}: {complaints:?}"
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_is_judged_with_the_handovers_that_its_replica_started_from() -> Verdict {
+        let mut worlds = (0..).map(|seed| World::new(seed, false));
+        let mut world = worlds.find(|world| world.cast.adversaries.is_empty()).unwrap();
+        // A snapshot would put the last handover in the log.
+        world.snapshot_work = u64::MAX;
+        world.heal()?;
+        world.order_stock();
+        // The first handover could be read from its logged decision.
+        while world.chains.latest_set(0).id.epoch < 2 {
+            world.churn()?;
+            world.calm_down()?;
+        }
+        let members = world.chains.latest_weights(0).iter().enumerate().filter(|(_, weight)| **weight > 0);
+        let (process, _) = members.min_by_key(|(_, weight)| **weight).unwrap();
+        let seat = Seat { process, partition: 0 };
+        let goal = world.host(seat).replica.status().committed;
+
+        world.crash(process, true);
+        world.processes[process].disks[0] = MemoryDirectory::default();
+        world.start(process)?;
+        world.processes[process].tampered = true;
+        assert!(world.check_disk_alone(seat, goal).is_err_and(|problem| problem.contains("gives height 0")));
+        world.run_for(10 * SECOND)?;
+        world.check_disk_alone(seat, goal)
     }
 }

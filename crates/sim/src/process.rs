@@ -8,7 +8,7 @@ use chimera_consensus::{Config, History, Message, Now, Record};
 use chimera_inventory::{ColdStorage, Inventory};
 use chimera_node::{Parcel, Relayer, Replica};
 use chimera_store::{Durability, Job, MemoryDirectory, Store, Ticket};
-use chimera_types::{Hash, Height, Identity, LedgerId, MemoryArchive, Network, PartitionId, Secret};
+use chimera_types::{Hash, Height, Identity, LedgerId, MemoryArchive, Network, PartitionId, Secret, Step};
 
 use crate::adversary::Adversary;
 use crate::ageing::WatchedPieceStore;
@@ -69,6 +69,8 @@ pub struct Process {
 pub struct Host {
     pub replica: Replica,
     pub relayer: Relayer,
+    /// The handovers that it took from the archive at its start. Its log need not have them.
+    pub checkpoint: Vec<Step>,
     /// Messages that wait for the log to be synced.
     pub held: VecDeque<(Ticket, Vec<Identity>, Message)>,
     pub job: Option<Job>,
@@ -118,6 +120,11 @@ impl Process {
             all.push(Process { camp: !all[id].camp, ..new(format!("v{id}'"), &KEYS.validators[id], Some(id)) });
         }
         all
+    }
+
+    /// A node always starts from its archive too. Here a rollback leaves that alone, which would give it away.
+    pub fn checkpoint(&self, partition: PartitionId) -> Option<Vec<Step>> {
+        (!self.tampered).then(|| self.handovers[usize::from(partition)].newest())
     }
 
     pub fn now(&self, now: Micros) -> Now {
@@ -212,7 +219,8 @@ impl World {
                 self.coverage.reach(Path::StandingKept);
             }
         }
-        let (replica, reads_cold) = self.open_replica(seat, store)?;
+        let checkpoint = process.checkpoint(partition).unwrap_or_default();
+        let (replica, reads_cold) = self.open_replica(seat, store, checkpoint.clone())?;
         let process = &mut self.processes[id];
         let exempt = process.adversary.is_some();
         let ledgers =
@@ -223,6 +231,7 @@ impl World {
         let host = Host {
             replica,
             relayer,
+            checkpoint,
             held: VecDeque::new(),
             job: None,
             timer_at: None,
@@ -250,7 +259,12 @@ impl World {
     }
 
     /// Returns the replica, and whether it reads cold records.
-    pub fn open_replica(&self, Seat { process: id, partition }: Seat, store: Store) -> Result<(Replica, bool), String> {
+    pub fn open_replica(
+        &self,
+        Seat { process: id, partition }: Seat,
+        store: Store,
+        checkpoint: Vec<Step>,
+    ) -> Result<(Replica, bool), String> {
         let process = &self.processes[id];
         let nonce = Hash::of("nonce", &(id as u64, process.life, partition));
         // Each replica's hash tables get their own seed, as in production, so that any dependence on it shows.
@@ -275,16 +289,7 @@ impl World {
             nonce,
             seeds: Vec::new(),
             // A short tail makes replicas use the archive.
-            history: History {
-                archive: process.handovers[usize::from(partition)].clone(),
-                tail: 1,
-                // A node starts from its archive too. Here a rollback leaves that alone, which would give it away.
-                checkpoint: if process.tampered {
-                    Vec::new()
-                } else {
-                    process.handovers[usize::from(partition)].newest()
-                },
-            },
+            history: History { archive: process.handovers[usize::from(partition)].clone(), tail: 1, checkpoint },
             timing: self.timing,
         };
         let replica =
