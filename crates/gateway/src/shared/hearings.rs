@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use chimera_inventory::Admissions;
 use chimera_node::Handle;
 use chimera_types::{Identity, PartitionId};
 use parking_lot::Mutex;
@@ -12,8 +13,8 @@ pub type Origin = (Identity, PartitionId);
 /// Each has the number of the inquiry.
 #[derive(Default)]
 pub struct Hearings {
-    /// With the gateway's account.
-    pub questions: Trays<(u64, String)>,
+    /// With the gateway's account, and whom the partition that was asked admits.
+    pub questions: Trays<(u64, String, Admissions)>,
     pub denials: Trays<u64>,
 }
 

@@ -12,7 +12,7 @@ use crate::state::side::SideSummary;
 use crate::storage::Tree;
 
 /// It has each side as decided and as last executed, since others may know that block to be decided.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Admissions(Vec<(LedgerId, [Accounts; 2])>);
 
 #[derive(Clone)]
@@ -54,17 +54,25 @@ impl Admissions {
 
     /// Whether the partition is closed to an account. One that is still sealed is recognized by any of its `keys`.
     pub fn exclude(&self, account: &str, keys: &[Identity]) -> bool {
-        self.exclude_counting(|_| true, account, keys)
+        self.exclude_counting(|_, _| true, account, keys)
     }
 
     /// The same, whomever the other ledgers may have admitted. One that has yet to join a new partition denies nobody.
-    pub fn exclude_by(&self, ledgers: &[LedgerId], account: &str, keys: &[Identity]) -> bool {
-        self.exclude_counting(|ledger| ledgers.contains(&ledger) && self.has_joined(ledger), account, keys)
+    /// Nor does one deny a key that it admits in the partition `home`, since that admission may be on its way here.
+    pub fn exclude_by(&self, ledgers: &[LedgerId], home: &Admissions, account: &str, keys: &[Identity]) -> bool {
+        let denies = |ledger, key: &Identity| {
+            ledgers.contains(&ledger) && self.has_joined(ledger) && !home.admits(ledger, account, key)
+        };
+        self.exclude_counting(denies, account, &Vec::from_iter(home.keys_of(account).chain(keys.iter().copied())))
     }
 
-    fn exclude_counting(&self, counts: impl Fn(LedgerId) -> bool, account: &str, keys: &[Identity]) -> bool {
+    fn admits(&self, ledger: LedgerId, account: &str, key: &Identity) -> bool {
+        self.0.iter().any(|(own, _)| *own == ledger) && self.lacking(account, key).all(|own| own != ledger)
+    }
+
+    fn exclude_counting(&self, counts: impl Fn(LedgerId, &Identity) -> bool, account: &str, keys: &[Identity]) -> bool {
         self.0.iter().any(|(_, states)| states.iter().all(|side| side.known.excludes(account)))
-            && keys.iter().all(|key| self.lacking(account, key).any(&counts))
+            && keys.iter().all(|key| self.lacking(account, key).any(|ledger| counts(ledger, key)))
     }
 
     /// Whether the ledger's base chain has told the partition whom it admits.

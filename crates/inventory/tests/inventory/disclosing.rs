@@ -128,6 +128,22 @@ fn a_partition_is_not_closed_to_an_account_that_every_ledger_has_admitted_and_no
 }
 
 #[test]
+fn a_ledger_whose_admission_is_on_its_way_does_not_close_a_partition() {
+    for (rails_seed, is_closed) in [(9, false), (8, true)] {
+        let (mut world, keys) = (World::new(u64::MAX), [rails_seed, 9].map(|seed| secret(seed).identity()));
+        admit(&mut world, "rail", &[rails_seed]);
+        world.order(json!({"op": "admit_account", "key": "in", "ledger": "hotel", "account": "corporate", "identities": [keys[1]]}));
+        let (home, shared) = (world.chain("hotel").app.admissions(), world.main().app.admissions());
+        assert!(shared.exclude("corporate", &keys), "the admission has yet to arrive");
+        // The other threads may have yet to publish the keys.
+        for keys in [&keys[..], &[]] {
+            assert!(!shared.exclude_by(&[HOTEL], &home, "corporate", keys), "the hotel denies whom it has admitted");
+            assert_eq!(shared.exclude_by(&[HOTEL, RAIL], &home, "corporate", keys), is_closed);
+        }
+    }
+}
+
+#[test]
 fn a_reveal_with_a_made_up_key_waits_and_does_nothing() {
     const REVEAL_TAG: u8 = 6;
     let mut world = World::new(u64::MAX);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chimera_inventory::{Approved, Export, Recovery, Repair};
+use chimera_inventory::{Admissions, Approved, Export, Recovery, Repair};
 use chimera_ops::wire::{Body, Command, Key, PoolDigest};
 use chimera_ops::*;
 use chimera_types::*;
@@ -123,7 +123,8 @@ fn denies_the_account(world: &World) -> bool {
     let keys = Vec::from_iter(world.chains[0].app.admissions().keys_of(ACCOUNT));
     let admissions = world.chains[6].app.admissions();
     assert!(admissions.exclude(ACCOUNT, &keys), "nobody can book there without rail");
-    admissions.exclude_by(&[AIR], ACCOUNT, &keys) || admissions.exclude_by(&[AIR, RAIL], ACCOUNT, &keys)
+    let home = Admissions::default();
+    admissions.exclude_by(&[AIR], &home, ACCOUNT, &keys) || admissions.exclude_by(&[AIR, RAIL], &home, ACCOUNT, &keys)
 }
 
 #[test]
@@ -133,7 +134,8 @@ fn a_ledger_that_has_yet_to_join_a_partition_denies_no_account() {
     carry(&mut world, ADDED, 0);
     carry(&mut world, 0, ADDED);
     assert_eq!([before, denies_the_account(&world)], [false; 2]);
-    assert!(world.chains[6].app.admissions().exclude_by(&[AIR], "stranger", &[secret(9).identity()]));
+    let [home, added] = [0, 6].map(|chain| world.chains[chain].app.admissions());
+    assert!(added.exclude_by(&[AIR], &home, "stranger", &[secret(9).identity()]));
 }
 
 #[test]

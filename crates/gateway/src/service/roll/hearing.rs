@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use chimera_inventory::Admissions;
 use chimera_node::roll::RollCall;
 
 use crate::shared::Origin;
@@ -17,6 +18,8 @@ pub(super) struct Docket(BTreeMap<Origin, Hearing>);
 struct Hearing {
     number: u64,
     account: String,
+    /// Of the booking's own partition.
+    home: Admissions,
     barrier: u64,
     /// How many ledgers had confirmed that at the last look.
     confirmed: usize,
@@ -27,9 +30,10 @@ impl Docket {
     pub fn turn(&mut self, context: &mut Context) {
         let (shared, here) = (context.shared, context.partition);
         self.0.retain(|_, hearing| context.now_ms < hearing.until_ms);
-        for (origin, (number, account)) in shared.hearings.questions.take(here) {
+        for (origin, (number, account, home)) in shared.hearings.questions.take(here) {
             let until_ms = context.now_ms + LIFE_MS;
-            let begin = || Hearing { number, account, barrier: context.replica.begin_read(), confirmed: 0, until_ms };
+            let begin =
+                || Hearing { number, account, home, barrier: context.replica.begin_read(), confirmed: 0, until_ms };
             self.0.entry(origin).or_insert_with(begin);
         }
         self.0.retain(|&(caller, home), hearing| {
@@ -53,6 +57,11 @@ impl Hearing {
             ledgers.filter(|&ledger| replica.read_is_fresh(self.barrier, ledger) && replica.has_started(ledger));
         let fresh = Vec::from_iter(fresh);
         std::mem::replace(&mut self.confirmed, fresh.len()) < fresh.len()
-            && replica.app().admissions().exclude_by(&fresh, &self.account, &shared.exclusions.keys_of(&self.account))
+            && replica.app().admissions().exclude_by(
+                &fresh,
+                &self.home,
+                &self.account,
+                &shared.exclusions.keys_of(&self.account),
+            )
     }
 }

@@ -36,7 +36,8 @@ pub(super) fn answer(from: Identity, number: u64, context: &mut Context) {
     let peers = context.ledgers().iter().flat_map(|&ledger| app.peers(ledger));
     let closed = Vec::from_iter(peers.filter(|&peer| shared.exclusions.excludes(peer, account)));
     for &peer in &closed {
-        shared.hearings.questions.post(peer, (from, context.partition), (number, account.into()), shared.node());
+        let question = (number, account.into(), app.admissions());
+        shared.hearings.questions.post(peer, (from, context.partition), question, shared.node());
     }
     context.replica.send_roll_call([from], RollCall::Exclusions(number, closed).encode());
 }
