@@ -50,6 +50,10 @@ impl Stranded {
         self.blocks.get(block).map(|logged| (logged.height, logged.position))
     }
 
+    pub fn highest(&self) -> Option<Height> {
+        self.blocks.values().map(|logged| logged.height).max()
+    }
+
     /// Keeps a record for when its block has been executed. Returns whether the block is stranded.
     pub fn attach(&mut self, block: &Hash, position: Position) -> bool {
         self.blocks.get_mut(block).map(|logged| logged.sequels.push(position)).is_some()

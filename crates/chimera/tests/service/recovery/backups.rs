@@ -99,3 +99,50 @@ fn a_plan_waits_for_a_damaged_block_of_a_backup_and_keeps_those_beyond_it() {
         assert_eq!(site.state("beyond", "hotel"), "booked");
     }
 }
+
+#[test]
+fn no_recovery_drops_blocks_beyond_damage_even_if_they_have_no_quorums() {
+    let mut site = started(&[("a", 1, 0), ("b", 3, 0), ("r", 0, 1)]);
+    site.stop("a");
+    finish(Command::new("cp").current_dir(site.path("")).args(["-a", "data/a", "bare"])).ok();
+    site.run("account", "book --key damaged-order hotel:home").ok();
+    site.run("account", "cancel damaged-order --partition hotel").ok();
+    site.run("account", "book --key beyond hotel:home").ok();
+    site.stop("b");
+    site.local("validator backup --config b.validator.toml --to b.backup").ok();
+    {
+        // A follower logs blocks before it is sent any proof of them.
+        let open = |disk: &str| Store::open(&site.path(disk).join("hotel.store"), Durability::Synced).unwrap();
+        let (mut whole, mut bare) = (open("data/b"), open("bare"));
+        let records = whole.recovered().into_iter().filter_map(|at| Record::read(&mut whole, at));
+        records.filter(|record| matches!(record, Record::Block(_))).for_each(|block| _ = block.append_to(&mut bare));
+        bare.close().unwrap();
+    }
+    site.local("validator backup --config a.validator.toml --from bare --to a.backup").ok();
+    flip_a_bit_of(b"damaged-order", &site.path("a.backup/hotel.store"));
+    site.lose(&[GATEWAY]);
+    for (name, backup) in [("a", Some("a.backup")), ("b", None)] {
+        site.replace_disk(name, backup);
+        eventually("its API", || site.get(name, "/healthz"));
+    }
+    let damage = "hotel: this disk lacks blocks that damage has taken";
+    let refusal = site.without("a", &format!("{PLAN} --out own")).err;
+    assert!(refusal.contains(damage), "{refusal}");
+
+    // Nor does a plan get past it that was made on a disk without those blocks.
+    site.without("b", "recover plan --config b.validator.toml --ledger hotel --out short").ok();
+    site.approve("short", "hotel").ok();
+    let refusal = site.sign("a", "short").err;
+    assert!(refusal.contains(damage), "{refusal}");
+    site.sign("b", "short").ok();
+    let refusal = site.finish("short", &["b"]).err;
+    assert!(refusal.contains("blocks that this plan would drop, and these know of them: a."), "{refusal}");
+
+    site.stop("b");
+    std::fs::remove_dir_all(site.path("b.lost")).unwrap();
+    site.replace_disk("b", Some("b.backup"));
+    site.await_log("a", "repaired the damage");
+    site.recover("plan", &["a", "b"]);
+    site.await_ready(GATEWAY);
+    assert_eq!(site.state("beyond", "hotel"), "booked");
+}
