@@ -59,6 +59,9 @@ impl<D: Disk> Replaying<'_, D> {
         polkas.retain(|polka| !(survey.has_backups_polkas() && self.storage.is_hearsay(self.chain.tree(), polka)));
         polkas.iter().for_each(|polka| self.learn_logged(polka.clone()));
         self.learn_stranded_decisions(survey.backup_end);
+        if !survey.gaps.is_empty() {
+            self.learn_polkas_below_damage(survey);
+        }
         self.storage.keep_votes(self.chain.tree(), survey, polkas);
         self.recall_votes();
         Ok(())
@@ -119,6 +122,20 @@ impl<D: Disk> Replaying<'_, D> {
         let is_highest = |cert: &Verified| open.extract_if(.., |ledger| cert.ledgers().contains(ledger)).count() > 0;
         for cert in Vec::from_iter(decisions.filter(is_highest)) {
             deciding!(self).learn(cert);
+        }
+    }
+
+    /// The last authenticated polka stands for all before it, but counts for nothing once damage has taken its block.
+    fn learn_polkas_below_damage(&mut self, survey: &Survey) {
+        for (ledger, last) in &survey.authenticated {
+            let (tree, sets) = (self.chain.tree(), self.cx.sets());
+            if tree.contains(&last.statement.block) {
+                continue;
+            }
+            let is_own = |polka: &Quorum| polka.statement.ballot.rank(*ledger).is_some();
+            let polkas = self.storage.backups_authenticated(tree, survey);
+            let highest = polkas.filter(is_own).find_map(|polka| Verified::check(sets, &polka));
+            highest.into_iter().for_each(|cert| deciding!(self).learn(cert));
         }
     }
 

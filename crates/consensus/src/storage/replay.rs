@@ -120,6 +120,16 @@ impl<D: Disk> Storage<D> {
         })
     }
 
+    /// A backup's authenticated polkas whose blocks are in the tree, latest first.
+    pub fn backups_authenticated(&mut self, tree: &Tree, survey: &Survey) -> impl Iterator<Item = Quorum> {
+        let logged = survey.authenticated_at.iter().rev();
+        let usable = logged.filter(|(position, block)| *position < survey.backup_end && tree.contains(block));
+        usable.filter_map(|&(position, _)| match Record::read(&mut self.disk, position)? {
+            Record::Authenticated(polka) => Some(polka),
+            _ => None,
+        })
+    }
+
     /// Keeps the log's votes and polkas, whose blocks may yet have to be fetched.
     pub fn keep_votes(&mut self, tree: &Tree, survey: &Survey, polkas: Vec<Quorum>) {
         self.stranded.keep_polkas(polkas);

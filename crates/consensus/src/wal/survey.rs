@@ -42,6 +42,8 @@ pub(crate) struct Survey {
     pub rivals: BTreeMap<LedgerId, Arc<Handover>>,
     /// The last authenticated polka of each ledger.
     pub authenticated: BTreeMap<LedgerId, Quorum>,
+    /// Where all the authenticated polkas are, with their blocks.
+    pub authenticated_at: Vec<(Position, Hash)>,
     /// The blocks, quorums and payers to replay, with the blocks' heights.
     pub chain: Vec<(Position, Height)>,
     pub gaps: Vec<Range<Position>>,
@@ -112,6 +114,7 @@ impl Survey {
             Record::Rival(rival) => _ = self.rivals.insert(rival.set.id.ledger, rival),
             Record::Snapshot(manifest) => _ = self.manifests.insert(manifest.header.draft.height, manifest),
             Record::Authenticated(polka) => {
+                self.authenticated_at.push((position, polka.statement.block));
                 self.authenticated.extend(polka.statement.ballot.ledgers().map(|l| (l, polka.clone())))
             }
             Record::Repaired(gaps) => self.repaired = gaps,

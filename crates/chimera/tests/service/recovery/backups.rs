@@ -5,7 +5,7 @@ use std::process::Command;
 
 use chimera_consensus::Record;
 use chimera_store::{Durability, Store};
-use chimera_types::{Disk, Kind};
+use chimera_types::{Disk, Kind, encode};
 
 use super::PLAN;
 use super::mishaps::started;
@@ -145,4 +145,47 @@ fn no_recovery_drops_blocks_beyond_damage_even_if_they_have_no_quorums() {
     site.recover("plan", &["a", "b"]);
     site.await_ready(GATEWAY);
     assert_eq!(site.state("beyond", "hotel"), "booked");
+}
+
+#[test]
+fn damage_to_the_last_block_of_a_followers_backup_costs_none_before_it() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.stop("a");
+    finish(Command::new("cp").current_dir(site.path("")).args(["-a", "data/a", "follower"])).ok();
+    site.start("a");
+    site.await_ready("a");
+    site.run("account", "book --key early hotel:home").ok();
+    site.run("account", "cancel early --partition hotel").ok();
+    site.run("account", "book --key damaged-order hotel:home").ok();
+    site.stop("a");
+    {
+        // The tail of a follower's log has only blocks and authenticated polkas.
+        let open = |disk: &str| Store::open(&site.path(disk).join("hotel.store"), Durability::Synced).unwrap();
+        let (mut whole, mut follower, mut top) = (open("data/a"), open("follower"), u64::MAX);
+        for record in whole.recovered().into_iter().filter_map(|at| Record::read(&mut whole, at)) {
+            match record {
+                Record::Block(ref block) if top == u64::MAX => {
+                    if String::from_utf8_lossy(&encode(block)).contains("damaged-order") {
+                        top = block.header.draft.height;
+                    }
+                    record.append_to(&mut follower);
+                }
+                Record::Quorum(polka) | Record::Authenticated(polka)
+                    if polka.statement.kind == Kind::OneB && polka.statement.height <= top =>
+                {
+                    Record::Authenticated(polka).append_to(&mut follower);
+                }
+                _ => {}
+            }
+        }
+        follower.close().unwrap();
+    }
+    site.local("validator backup --config a.validator.toml --from follower --to a.backup").ok();
+    flip_a_bit_of(b"damaged-order", &site.path("a.backup/hotel.store"));
+    site.lose(&[GATEWAY]);
+    site.replace_disk("a", Some("a.backup"));
+    eventually("its API", || site.get("a", "/healthz"));
+    site.recover("plan", &["a"]);
+    site.await_ready(GATEWAY);
+    assert_eq!(site.state("early", "hotel"), "cancelled");
 }
