@@ -304,8 +304,11 @@ pageTest("giving up never books, even if the status lacks the partition", async 
 
 pageTest("a proxy that withholds the metrics costs only the traffic's panel", async (page) => {
   await page.route("**/metrics", (route) => route.fulfill({ status: 403 }));
-  await shows(page.locator("body"), /no answer from this node|traffic isn't shown/);
-  assert.equal(await page.locator("#connection").innerText(), "gateway ready");
+  // Nothing may be left from a refresh that still got the metrics.
+  await page.reload();
+  await connect(page, net.token);
+  await shows(page.locator("#traffic"), "traffic isn't shown");
+  await shows(page.getByRole("status"), /^gateway ready$/);
 });
 
 /** @type {(...args: string[]) => Promise<unknown>} */
@@ -529,6 +532,7 @@ pageTest("its verify command works in a partition that was added", async (page) 
   const file = join(net.scratch, "ferry.csv");
   await writeFile(file, "ledger,pool,units,partition\nferry,deck,0-9,ferry+hotel\nhotel,cabin,0-9,ferry+hotel\n");
   await chimera("stock", "import", "--dir", net.dir, file);
+  await shows(page.locator("#partitions tr"), /^ferry\+hoteljoint/);
   await fillTrip(page, "cabin");
   await page.locator(".leg").first().getByLabel("Ledger").selectOption("ferry");
   await page.locator(".leg").first().getByLabel("Pool").fill("deck");
