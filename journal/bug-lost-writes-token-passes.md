@@ -17,8 +17,8 @@ A client keeps the places of each version of a chain apart, so that a later writ
 | Take a token without zeros for one from before all recoveries. | A client of 0.2.0 drops the zeros when it hands a token on, and would be told of losses that never were. |
 | A new error code. | A client of 0.2.0 can't parse it. |
 
-**What stays.** A chain on rules 2 has no record of its recoveries, and a token without zeros isn't checked. A count doesn't tell two recoveries from one backup apart, and neither does an epoch, so
-`a_place_from_after_a_recovery_that_was_itself_lost_is_refused` is expected to fail.
+**What stays.** A chain on rules 2 has no record of its recoveries, and a token without zeros isn't checked. A count doesn't tell two recoveries from one backup apart, and neither does an epoch:
+see `bug-token-passes-after-second-recovery.md`.
 A replica that has yet to hear of the recovery compares only heights. Waiting for a higher count would let one gateway's false token stop a client's reads for good, since no certificate proves it.
 
 **Cost.** One character for each place, and one more for each recovery. Snapshots and extracts of a recovered chain under rules 3 have a longer record.

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use chimera_ops::limits::AFTER_MAX;
-use chimera_ops::{After, Consistency, Outcome, Place, Request, Token};
+use chimera_ops::{After, Consistency, Cuts, Outcome, Place, Request, Token};
 use chimera_types::{Height, LedgerId, Network, PartitionId};
 
 use crate::lock;
@@ -44,7 +44,7 @@ pub(crate) struct Attached {
 }
 
 /// A place without its height. Each recovery begins a new version of a chain, whose heights say nothing of the last one's.
-type Key = (PartitionId, Option<LedgerId>, Option<u8>);
+type Key = (PartitionId, Option<LedgerId>, Option<Cuts>);
 type Chains = BTreeMap<Key, Chain>;
 
 pub struct ReadTokens {
@@ -104,7 +104,9 @@ impl ReadTokens {
     pub(crate) fn note_loss(&self, token: &Token) {
         let seen = &mut *lock(&self.seen);
         for place in token.claimed_places(self.network()) {
-            let is_older = |&(.., cuts): &Key, _: &mut Chain| cuts.is_some() && cuts < place.cuts;
+            let is_older = |&(.., cuts): &Key, _: &mut Chain| {
+                cuts.zip(place.cuts).is_some_and(|(own, new)| own != new && own.count <= new.count)
+            };
             let older = seen.extract_if(versions_of(&place), is_older);
             // Its earlier writes may have been kept.
             let proven = older.filter_map(|(_, chain)| Some(chain.proven?.0)).max().unwrap_or(0);
@@ -212,9 +214,9 @@ fn key_of(place: &Place) -> Key {
 }
 
 fn versions_of(&Place { partition, ledger, .. }: &Place) -> RangeInclusive<Key> {
-    (partition, ledger, None)..=(partition, ledger, Some(u8::MAX))
+    (partition, ledger, None)..=(partition, ledger, Some(Cuts::MAX))
 }
 
 fn keys_of(partitions: RangeInclusive<PartitionId>) -> RangeInclusive<Key> {
-    (*partitions.start(), None, None)..=(*partitions.end(), Some(LedgerId::MAX), Some(u8::MAX))
+    (*partitions.start(), None, None)..=(*partitions.end(), Some(LedgerId::MAX), Some(Cuts::MAX))
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use chimera_inventory::Receipts;
 use chimera_ops::wire::Key;
-use chimera_ops::{Assurance, Hold, OpError, Operation, Outcome, Place, PoolNames, Salt, Status, Tally, Token};
+use chimera_ops::{Assurance, Cuts, Hold, OpError, Operation, Outcome, Place, PoolNames, Salt, Status, Tally, Token};
 use chimera_types::{Height, Network, PartitionId, Proof};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -36,7 +36,7 @@ pub struct Certified {
     pub proof: Arc<SharedProof>,
     pub sealed: Option<Instant>,
     /// The [`Place::cuts`] of all the partition's chains, and of its operator's own.
-    pub cuts: (Option<u8>, Option<u8>),
+    pub cuts: (Cuts, Cuts),
     /// Where what it sent to other partitions has arrived.
     pub arrivals: Vec<Place>,
     /// See [`Outcome::passed_over`].

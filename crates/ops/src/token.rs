@@ -19,9 +19,26 @@ pub struct Place {
     /// The ledger on whose chain the block is. `None` is a block on the chains of all the partition's ledgers.
     pub ledger: Option<LedgerId>,
     pub height: Height,
-    /// How many recoveries had cut those chains short, if that is known. It is written as zeros before the height, and one
-    /// more, since the verifiers of 0.2.0 refuse a token with any other addition.
-    pub cuts: Option<u8>,
+    pub cuts: Option<Cuts>,
+}
+
+/// The recoveries that had cut a place's chains short when it was named. They are written as leading zeros, since the
+/// verifiers of 0.2.0 refuse a token with any other addition.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Cuts {
+    /// The height has so many zeros, and one more.
+    pub count: u8,
+    /// A digest of their plans, which tells two recoveries from one backup apart. The partition has so many zeros.
+    pub plans: u8,
+}
+
+impl Cuts {
+    pub const MAX: Cuts = Cuts { count: u8::MAX, plans: u8::MAX };
+
+    /// These and the others, in any order.
+    pub fn and(self, others: Cuts) -> Cuts {
+        Cuts { count: self.count.saturating_add(others.count), plans: self.plans ^ others.plans }
+    }
 }
 
 /// Names the blocks that an answer came from. A read that carries it never answers from before them.
@@ -40,8 +57,10 @@ impl Token {
     pub fn and(mut self, Place { partition, ledger, height, cuts }: Place) -> Token {
         let [a, b, c] = &mut [itoa::Buffer::new(); 3];
         let ledger = ledger.map_or("all", |ledger| b.format(ledger));
-        self.0.extend([".", a.format(partition), "-", ledger, "-"]);
-        self.0.extend(std::iter::repeat_n('0', cuts.map_or(0, |cuts| usize::from(cuts) + 1)));
+        self.0.push('.');
+        self.0.extend(std::iter::repeat_n('0', cuts.map_or(0, |cuts| cuts.plans.into())));
+        self.0.extend([a.format(partition), "-", ledger, "-"]);
+        self.0.extend(std::iter::repeat_n('0', cuts.map_or(0, |cuts| usize::from(cuts.count) + 1)));
         self.0.push_str(c.format(height));
         self
     }
@@ -89,8 +108,9 @@ impl Place {
         let (partition, rest) = text.split_once(['-'])?;
         let (ledger, height) = rest.split_once(['-'])?;
         let ledger = if ledger == "all" { None } else { Some(ledger.parse().ok()?) };
-        let zeros = height.len().checked_sub(height.trim_start_matches('0').len().max(1))?;
-        let cuts = zeros.checked_sub(1).and_then(|cuts| cuts.try_into().ok());
+        let zeros = |number: &str| number.len().checked_sub(number.trim_start_matches('0').len().max(1));
+        let count = zeros(height)?.checked_sub(1).and_then(|count| count.try_into().ok());
+        let cuts = count.zip(zeros(partition)?.try_into().ok()).map(|(count, plans)| Cuts { count, plans });
         Some(Place { partition: partition.parse().ok()?, ledger, height: height.parse().ok()?, cuts })
     }
 

@@ -49,7 +49,11 @@ async fn no_gateway_chooses_the_text_of_a_token_that_others_are_sent() {
     assert_eq!(gateway.received()[1].after, [After::Token(token_at(50))]);
 }
 
-fn token_after(cuts: u8, height: u64) -> Token {
+fn token_after(count: u8, height: u64) -> Token {
+    token_with(Cuts { count, plans: 0 }, height)
+}
+
+fn token_with(cuts: Cuts, height: u64) -> Token {
     Token::new(&FORGE.network, [Place { cuts: Some(cuts), ..Place::new(HOTEL_RAIL, None, height) }])
 }
 
@@ -67,6 +71,19 @@ async fn a_client_reports_a_lost_write_once_and_still_demands_those_that_were_ke
             assert_eq!(send(&config, streamed, local_read()).await, Ok(error(code)));
         }
         assert_eq!(recovered.received()[2].after, [After::Token(token_after(1, 30))]);
+    }
+}
+
+#[tokio::test]
+async fn a_client_reports_once_that_a_recovery_was_itself_lost() {
+    let [lost, kept] = [(7, 40), (3, 30)].map(|(plans, height)| token_with(Cuts { count: 1, plans }, height));
+    let refusal = Outcome { token: Some(kept.clone()), ..error(ErrorCode::CursorPruned) };
+    let recovered = Gateway::start(move |_| Some(refusal.clone())).await;
+    let config = once(&recovered.url);
+    config.read_tokens.note(&lost);
+    for (nth, token) in [lost, kept].into_iter().enumerate() {
+        send(&config, false, local_read()).await.unwrap();
+        assert_eq!(recovered.received()[nth].after, [After::Token(token)]);
     }
 }
 

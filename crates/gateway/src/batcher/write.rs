@@ -142,7 +142,7 @@ impl Write {
         let (names, salt, sealed) = (std::mem::take(&mut self.names), self.salt, self.sealed);
         let (receipts, proof) = (receipts.clone(), proof.clone());
         let passed_over = self.pulling.iter().flat_map(|pulling| &pulling.closed).copied().collect();
-        let (cuts, arrivals) = ((app.cut_count(None), app.cut_count(self.operator)), Vec::new());
+        let (cuts, arrivals) = ((app.known_cuts(None), app.known_cuts(self.operator)), Vec::new());
         Certified { names, salt, assurance, receipts, entry, command, proof, sealed, cuts, arrivals, passed_over }
     }
 

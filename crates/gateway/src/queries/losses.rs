@@ -1,14 +1,14 @@
 //! A read is refused if a recovery has lost what its `after` names.
 
 use chimera_ops::{After, Outcome, Place, Token};
-use chimera_types::{Height, PartitionId, SetId};
+use chimera_types::{Header, PartitionId, SetId};
 
 use crate::errors;
 use crate::view::ReadView;
 
 /// What a certificate says that a set has decided. Its epoch tells which recoveries came later.
 pub enum Cited {
-    Block(SetId, Height),
+    Block(SetId, Header),
     /// So many transfers from another partition.
     Transfers(SetId, PartitionId, u64),
 }
@@ -19,11 +19,11 @@ impl Cited {
         let mut all = Vec::new();
         for after in after {
             let After::Certificate(certificate) = after else { continue };
-            let Some(draft) = certificate.proof.as_ref().map(|proof| &proof.header.draft) else { continue };
-            let mut sets = draft.sets();
+            let Some(header) = certificate.proof.as_ref().map(|proof| &proof.header) else { continue };
+            let (draft, mut sets) = (&header.draft, header.draft.sets());
             sets.retain(|set| certificate.scope().is_none_or(|ledger| ledger == set.ledger));
             if draft.partition == partition {
-                all.extend(sets.into_iter().map(|set| Cited::Block(set, draft.height)));
+                all.extend(sets.into_iter().map(|set| Cited::Block(set, header.clone())));
             } else if let Some(sent) = certificate.sent.iter().find(|sent| sent.to == partition) {
                 all.extend(sets.into_iter().map(|set| Cited::Transfers(set, draft.partition, sent.count)));
             }
@@ -36,7 +36,9 @@ impl Cited {
 pub fn refusal(places: &[Place], cited: &[Cited], view: ReadView) -> Option<Outcome> {
     let app = view.replica.app();
     let is_lost = |cited: &Cited| match *cited {
-        Cited::Block(set, height) => app.has_lost_block(set, height),
+        Cited::Block(set, Header { ref draft, .. }) => {
+            app.has_lost_block(set, draft.height) || app.is_of_lost_era(draft.height, draft.time_ms)
+        }
         Cited::Transfers(set, source, count) => app.has_lost_transfer(set, source, count),
     };
     (places.iter().any(|place| app.has_lost(place)) || cited.iter().any(is_lost)).then(|| {

@@ -1,6 +1,8 @@
 //! Whether a recovery has lost what a reader has seen. Later blocks and transfers reuse the numbers of the lost ones.
 
-use chimera_ops::Place;
+use std::collections::BTreeSet;
+
+use chimera_ops::{Cuts, Place};
 use chimera_types::{Height, LedgerId, PartitionId, SetId};
 
 use crate::inventory::Inventory;
@@ -14,6 +16,10 @@ impl SideSummary {
     }
 }
 
+fn add(cuts: Cuts, cut: &Cut) -> Cuts {
+    cuts.and(Cuts { count: 1, plans: cut.plan.0[0] })
+}
+
 impl Inventory {
     /// Those of one ledger's chain, or for `None` of all.
     fn cuts(&self, ledger: Option<LedgerId>) -> impl Iterator<Item = &Cut> {
@@ -22,24 +28,54 @@ impl Inventory {
     }
 
     /// The [`Place::cuts`] of the blocks that this replica has on that chain.
-    pub fn cut_count(&self, ledger: Option<LedgerId>) -> Option<u8> {
-        self.cuts(ledger).count().try_into().ok()
+    pub fn known_cuts(&self, ledger: Option<LedgerId>) -> Cuts {
+        self.cuts(ledger).fold(Cuts::default(), add)
+    }
+
+    /// Whether a replica of these chains may ever have known just those. It learns of each ledger's recoveries in their order.
+    fn has_come_through(&self, ledger: Option<LedgerId>, named: Cuts) -> bool {
+        let mut all = BTreeSet::from([Cuts::default()]);
+        for own in self.sides.iter().map(|side| side.state.ledger).filter(|&own| ledger.is_none_or(|one| one == own)) {
+            for mut cuts in all.clone() {
+                for cut in self.cuts(Some(own)) {
+                    cuts = add(cuts, cut);
+                    all.insert(cuts);
+                }
+            }
+        }
+        all.contains(&named)
     }
 
     /// How a token names a block that this replica has.
     pub fn place_at(&self, ledger: Option<LedgerId>, height: Height) -> Place {
-        Place { partition: self.partition, ledger, height, cuts: self.cut_count(ledger) }
+        Place { partition: self.partition, ledger, height, cuts: Some(self.known_cuts(ledger)) }
     }
 
-    /// Whether the place is beyond a cut that came after it was named.
+    /// Whether the place is beyond a cut that came after it was named, or beyond a recovery that was itself lost.
     pub fn has_lost(&self, place: &Place) -> bool {
-        let below = || self.cuts(place.ledger).filter(|cut| cut.height <= place.height).count();
-        place.partition == self.partition && place.cuts.is_some_and(|known| below() > known.into())
+        let &Place { partition, ledger, height, cuts: Some(named) } = place else { return false };
+        if partition != self.partition || named == self.known_cuts(ledger) {
+            return false;
+        }
+        let up_to = |height| self.cuts(ledger).filter(|cut| cut.height <= height).count();
+        // Until a merge has followed them, two replicas may each know of another ledger's recovery.
+        let can_tell = up_to(height.max(self.height(ledger))) >= named.count.into();
+        up_to(height) > named.count.into() || (can_tell && !self.has_come_through(ledger, named))
     }
 
     /// The same for a block that this set has decided.
     pub fn has_lost_block(&self, set: SetId, height: Height) -> bool {
         self.cuts(Some(set.ledger)).any(|cut| cut.epoch >= set.epoch && cut.height <= height)
+    }
+
+    /// Whether a block of this height and time came after a recovery that was itself lost. Its epoch may be the present one,
+    /// but it is older than the block that began the present era.
+    pub fn is_of_lost_era(&self, height: Height, time_ms: u64) -> bool {
+        let book = &self.book.decided().summary;
+        match self.sides.len() {
+            1 => self.cuts(None).last().is_some_and(|cut| cut.height < height) && time_ms < book.era,
+            _ => book.era < height && book.predates_era(Some(time_ms)),
+        }
     }
 
     /// Whether `count` transfers have arrived. A channel also counts those that a recovery has dropped, and has yet to make up for.

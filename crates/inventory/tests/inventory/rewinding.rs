@@ -1,7 +1,7 @@
 //! What a recovery from a backup tells the readers of feeds, and the other partitions.
 
 use chimera_inventory::{Approved, Audience, Recovery, Repair};
-use chimera_ops::{Feed, FeedCursor, Place, Reason};
+use chimera_ops::{Cuts, Feed, FeedCursor, Place, Reason};
 use chimera_types::*;
 
 use crate::amending::repair_all;
@@ -165,15 +165,38 @@ fn only_places_from_before_a_recovery_and_beyond_its_last_kept_block_are_lost() 
     restored.restore(&chain.blocks[&tip].header, &mut chain.snapshots[&tip].iter().cloned()).unwrap();
     for app in [&chain.app, &restored] {
         for ledger in [None, Some(HOTEL), Some(RAIL)] {
-            let places = [(kept + 1, Some(0)), (kept, Some(0)), (kept + 1, app.cut_count(ledger)), (kept + 1, None)];
+            let [before, after] = [Cuts::default(), app.known_cuts(ledger)].map(Some);
+            let places = [(kept + 1, before), (kept, before), (kept + 1, after), (kept + 1, None)];
             let lost = places.map(|(height, cuts)| app.has_lost(&Place { partition: chain.id, ledger, height, cuts }));
             assert_eq!(lost, [ledger != Some(RAIL), false, false, false]);
         }
     }
 }
 
+/// One backup, recovered so much later by plans whose digests consist of these bytes.
+fn recovered_by(plans: &[u8], later_ms: u64) -> World {
+    let mut world = World::stocked();
+    for name in ["hotel", "hotel+rail"] {
+        world.chain(name).time_ms += later_ms;
+        for &plan in plans {
+            repair_by(Hash([plan; 32]), world.chain(name), Repair { withdraw_all: true, ..Repair::default() });
+        }
+    }
+    world
+}
+
+fn refuses_last_place(world: &mut World, other: &mut World) -> bool {
+    let app = &other.main().app;
+    world.main().app.has_lost(&app.place_at(None, app.height(None)))
+}
+
+fn refuses_last_block(chain: &Chain, other: &Chain) -> bool {
+    let draft = &other.blocks[&other.tips[&HOTEL]].header.draft;
+    chain.app.has_lost_block(draft.link(HOTEL).unwrap().set, draft.height)
+        || chain.app.is_of_lost_era(draft.height, draft.time_ms)
+}
+
 #[test]
-#[should_panic(expected = "the token passes")]
 fn a_place_from_after_a_recovery_that_was_itself_lost_is_refused() {
     let [mut lost, mut world] = [1_000, 2_000].map(|later_ms| {
         let mut world = World::stocked();
@@ -183,6 +206,54 @@ fn a_place_from_after_a_recovery_that_was_itself_lost_is_refused() {
     });
     let app = &lost.main().app;
     assert!(world.main().app.has_lost(&app.place_at(None, app.height(None))), "the token passes");
+}
+
+#[test]
+fn a_place_passes_after_further_recoveries_only_if_those_that_it_had_come_past_are_kept() {
+    let mut first = recovered_by(&[1], 0);
+    for (plans, is_lost) in [(&[1, 2][..], false), (&[2, 1], true), (&[], false)] {
+        assert_eq!(refuses_last_place(&mut recovered_by(plans, 0), &mut first), is_lost, "{plans:?}");
+    }
+    let mut from_later_backup = World::stocked();
+    (0..20).for_each(|_| _ = from_later_backup.main().commit(Vec::new()));
+    repair_by(Hash([2; 32]), from_later_backup.main(), Repair { withdraw_all: true, ..Repair::default() });
+    assert!(refuses_last_place(&mut from_later_backup, &mut first));
+}
+
+#[test]
+fn a_certificate_from_after_a_recovery_that_was_itself_lost_is_refused() {
+    let [mut lost, mut world] = [1, 2].map(|plan| recovered_by(&[plan], 60_000 * u64::from(plan)));
+    for name in ["hotel", "hotel+rail"] {
+        let chain = &*world.chain(name);
+        assert_eq!([&*lost.chain(name), chain].map(|other| refuses_last_block(chain, other)), [true, false]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the token passes")]
+fn a_place_of_a_lost_recovery_is_refused_although_the_plans_begin_with_the_same_byte() {
+    let [mut lost, mut world] = [1, 2].map(|last| {
+        let (mut world, mut plan) = (World::stocked(), Hash([7; 32]));
+        plan.0[31] = last;
+        repair_by(plan, world.main(), Repair { withdraw_all: true, ..Repair::default() });
+        world
+    });
+    assert!(refuses_last_place(&mut world, &mut lost), "the token passes");
+}
+
+#[test]
+#[should_panic(expected = "the token passes")]
+fn a_place_from_after_more_lost_recoveries_than_are_kept_is_refused() {
+    let mut world = recovered_by(&[4], 60_000);
+    (0..20).for_each(|_| _ = world.main().commit(Vec::new()));
+    assert!(refuses_last_place(&mut world, &mut recovered_by(&[1, 2], 0)), "the token passes");
+}
+
+#[test]
+#[should_panic(expected = "the certificate passes")]
+fn a_certificate_of_a_lost_recovery_is_refused_in_later_eras_too() {
+    let (mut lost, mut world) = (recovered_by(&[1], 0), recovered_by(&[2, 4], 60_000));
+    assert!(refuses_last_block(world.main(), lost.main()), "the certificate passes");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Reads that were to include a write which a recovery has lost.
 
+use chimera::recover::plan::PlanFile;
 use chimera_client::{Client, Config};
 use chimera_ops::{ErrorCode, Outcome, Request};
 use serde_json::{Value, json};
@@ -69,4 +70,33 @@ fn a_read_after_a_lost_write_is_refused_however_long_the_chain_grows() {
         assert_eq!([(); 2].map(|()| late.is_refused(partition, &[])), [true, false]);
     }
     kept.iter().chain(&lost).chain([&sent]).for_each(check);
+}
+
+#[test]
+fn a_read_after_a_write_between_two_recoveries_from_one_backup_is_refused() {
+    let mut site = started(&[("a", 1, 1)]);
+    let kept = Caller::new(&site, "account").book("kept", "hotel");
+    site.back_up("a");
+    let network = chimera_node::read_network(&site.path("genesis.json")).unwrap();
+    let [(first, caller, lost), (second, _, new)] = ["first", "second"].map(|plan| {
+        site.lose(&[GATEWAY, "a"]);
+        [GATEWAY, "a"].iter().for_each(|name| std::fs::remove_dir_all(site.path(&format!("{name}.lost"))).unwrap());
+        site.recover(plan, &["a"]);
+        site.recover_ledger("rail", &format!("rail.{plan}"), &["a"]);
+        site.await_ready(GATEWAY);
+        site.run("hotel", &format!("stock import {plan}.csv --restock")).ok();
+        let caller = Caller::new(&site, "account");
+        let write = caller.book(plan, "hotel");
+        (PlanFile::read(&site.path(plan), &network).unwrap().plan.digest(), caller, write)
+    });
+    (0..1_000).find(|number| Caller::new(&site, "account").book(&number.to_string(), "hotel").height > lost.height);
+
+    // Plans are random, and a token has room for only one byte of their digest.
+    let differ = first.0[0] != second.0[0];
+    for (write, expected) in [(kept, [false; 2]), (new, [false; 2]), (lost, [differ, true])] {
+        let refused = [json!(write.token), json!(write.certificate)]
+            .map(|after| Caller::new(&site, "account").is_refused("hotel", &[after]));
+        assert_eq!(refused, expected, "{write:?}");
+    }
+    assert_eq!([(); 2].map(|()| caller.is_refused("hotel", &[])), [differ, false]);
 }
