@@ -11,7 +11,6 @@
 **Cost.** Such a partition passes through the missed epoch again before it takes the base chain's new one. A certificate from those few blocks has an epoch and a height that a lost one could have, so it gets `cursor_pruned`
 though its write stands. Its token works. Amends under rules 3 have one more field, and the record has one epoch in place of many.
 
-**What stays.** A plan that only decides a handover leaves no record, and the next plan's begins above that block. So a lost block that had replaced the handover, at its height, isn't known to be lost. The second plan can't tell that handover from one
-that was decided as usual, and beginning below every handover would refuse kept tokens after each backup that follows a change. No fix was built. `a_place_whose_height_a_plan_has_given_to_a_handover_is_refused` is expected to fail.
+**What stayed.** See `bug-token-passes-at-planned-handover.md`.
 
 **Test.** `a_partition_that_is_kept_an_epoch_behind_may_have_lost_blocks_and_transfers_of_the_next` in `inventory/tests/inventory/rewinding.rs`.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use crate::{
-    Ballot, Card, Committee, Handover, HandoverArchive, Hash, Height, Kind, LedgerId, Network, PartitionId, ProofError,
-    Quorum, SetId, Statement, Step, ValidatorSet,
+    Ballot, Card, Committee, Handover, HandoverArchive, Hash, Header, Height, Kind, LedgerId, Network, PartitionId,
+    ProofError, Quorum, SetId, Statement, Step, ValidatorSet,
 };
 
 const COMMITTEES_CACHED_MAX: usize = 16;
@@ -116,6 +116,12 @@ impl Sets {
     /// The handover that brought in a set.
     pub fn handover(&self, id: SetId) -> Option<Arc<Handover>> {
         self.kept(id).map(|(step, _)| step.handover.clone()).or_else(|| self.archived(id).map(|step| step.handover))
+    }
+
+    /// Whether a set's epoch has ended at or below the header's height, with another block.
+    pub fn has_ended_without(&self, id: SetId, header: &Header) -> bool {
+        let end = self.has_retired(id).then(|| self.handover(id.next())).flatten();
+        end.is_some_and(|end| end.header.draft.height <= header.draft.height && end.header != *header)
     }
 
     pub fn step(&self, id: SetId) -> Option<Step> {

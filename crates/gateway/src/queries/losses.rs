@@ -34,14 +34,12 @@ impl Cited {
 
 /// The answer if any of those is lost. Its token takes their place, since it covers all that was kept.
 pub fn refusal(places: &[Place], cited: &[Cited], view: ReadView) -> Option<Outcome> {
-    let app = view.replica.app();
+    let (app, sets) = (view.replica.app(), view.replica.sets());
     let is_lost = |cited: &Cited| match *cited {
-        Cited::Block(set, Header { ref draft, .. }) => {
-            app.has_lost_block(set, draft.height) || app.is_of_lost_era(draft.height, draft.time_ms)
-        }
+        Cited::Block(set, ref header) => app.refuses_block(set, header, sets),
         Cited::Transfers(set, source, count) => app.has_lost_transfer(set, source, count),
     };
-    (places.iter().any(|place| app.has_lost(place)) || cited.iter().any(is_lost)).then(|| {
+    (places.iter().any(|place| app.refuses_place(place, sets)) || cited.iter().any(is_lost)).then(|| {
         let chains = view.ledgers().iter().copied().map(Some).chain([None]);
         let token = Token::new(view.network, chains.map(|ledger| app.place_at(ledger, app.height(ledger))));
         Outcome { token: Some(token), ..Outcome::error(None, errors::lost_place()) }

@@ -186,14 +186,14 @@ fn recovered_by(plans: &[u8], later_ms: u64) -> World {
 }
 
 fn refuses_last_place(world: &mut World, other: &mut World) -> bool {
-    let app = &other.main().app;
-    world.main().app.has_lost(&app.place_at(None, app.height(None)))
+    let (Chain { app, sets, .. }, other) = (world.main(), &other.main().app);
+    let place = other.place_at(None, other.height(None));
+    app.refuses_place(&place, sets)
 }
 
 fn refuses_last_block(chain: &Chain, other: &Chain) -> bool {
-    let draft = &other.blocks[&other.tips[&HOTEL]].header.draft;
-    chain.app.has_lost_block(draft.link(HOTEL).unwrap().set, draft.height)
-        || chain.app.is_of_lost_era(draft.height, draft.time_ms)
+    let header = &other.blocks[&other.tips[&HOTEL]].header;
+    chain.app.refuses_block(header.draft.link(HOTEL).unwrap().set, header, &chain.sets)
 }
 
 #[test]
@@ -270,14 +270,55 @@ fn a_partition_that_is_kept_an_epoch_behind_may_have_lost_blocks_and_transfers_o
     }
 }
 
-#[test]
-#[should_panic(expected = "the token passes")]
-fn a_place_whose_height_a_plan_has_given_to_a_handover_is_refused() {
+/// The first has a booking at the height of the second's handover.
+fn booked_or_handed_over() -> [World; 2] {
     let [mut lost, mut world] = [(); 2].map(|()| World::stocked());
     lost.order(trip("lost", 1));
-    // The first plan only hands over, and the second takes the units off sale.
-    repair(world.main(), Repair::default());
+    world.order(serde_json::json!({"op": "set_validators", "key": "v", "ledger": "hotel", "validators": [{"name": "v0", "weight": 2}]}));
+    let handover = world.chain("hotel").sets.last_handover(HOTEL).unwrap().clone();
+    world.main().commit(vec![Entry::Handover(handover)]);
+    assert_eq!(lost.main().app.height(None), world.main().app.height(None));
+    [lost, world]
+}
+
+#[test]
+fn a_place_whose_height_a_plan_has_given_to_a_handover_is_refused() {
+    let [mut lost, mut world] = booked_or_handed_over();
     recover(world.main());
-    let app = &lost.main().app;
-    assert!(world.main().app.has_lost(&app.place_at(None, app.height(None))), "the token passes");
+    assert!(refuses_last_place(&mut world, &mut lost), "the token passes");
+    assert!(!refuses_last_place(&mut world, &mut World::stocked()));
+}
+
+#[test]
+fn the_place_of_a_handover_passes_if_a_block_after_it_is_kept() {
+    let [[_, mut kept], [_, mut world]] = [(); 2].map(|()| booked_or_handed_over());
+    world.main().commit(Vec::new());
+    recover(world.main());
+    assert!(!refuses_last_place(&mut world, &mut kept));
+}
+
+#[test]
+fn a_handovers_certificate_passes_and_that_of_a_block_in_its_place_does_not() {
+    let [[mut lost, mut world], [_, mut kept]] = [(); 2].map(|()| booked_or_handed_over());
+    for _ in 0..2 {
+        assert_eq!([&mut lost, &mut kept].map(|other| refuses_last_block(world.main(), other.main())), [true, false]);
+        recover(world.main());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the token passes")]
+fn a_place_that_a_handover_has_taken_is_refused_before_the_second_plan_too() {
+    let [mut lost, mut world] = booked_or_handed_over();
+    assert!(refuses_last_place(&mut world, &mut lost), "the token passes");
+}
+
+#[test]
+#[should_panic(expected = "the token passes")]
+fn a_place_whose_height_a_plan_has_given_to_an_undecided_block_is_refused() {
+    let [mut lost, mut world] = [(); 2].map(|()| World::stocked());
+    lost.order(trip("lost", 1));
+    world.order(trip("only proposed", 1));
+    recover(world.main());
+    assert!(refuses_last_place(&mut world, &mut lost), "the token passes");
 }
