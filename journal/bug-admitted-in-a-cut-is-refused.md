@@ -14,7 +14,7 @@
 Counting an account's units in a closed partition still takes only the own ledger's quorum, since nobody can book there without it.
 
 **Cost.** While the ledger that keeps an account out is dark, nobody can tell whether it still does. The account's writes in that partition get `partition_unavailable` in place of `unauthorized`.
-A booking of a shared pool that its other partitions can't serve stays `pending`, even if the closed partition has no free units, since the gateway can't see those. Bookings that can be served, and other pools, are unaffected.
+A booking of a shared pool that its other partitions can't serve stays `pending`, [unless the closed partition has no free units](bug-dark-partner-bars-sold-out.md). Bookings that can be served, and other pools, are unaffected.
 Outside outages such a refusal takes one more round trip among the validators. Two unreleased messages of the roll call have changed, and nothing that is stored.
 
 **Tests.** `no_ledger_denies_what_its_partner_may_have_admitted_in_a_cut` and `a_partition_is_not_closed_to_an_account_that_the_partner_may_have_admitted_in_a_cut`, in `crates/gateway/tests/api/admissions.rs`.

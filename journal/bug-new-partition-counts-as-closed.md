@@ -8,9 +8,8 @@
 
 **Fix.** Only a ledger that has joined can deny. That its validators answer there isn't enough, since they do so before its base chain has sent anything.
 
-**Cost.** From when a ledger joins a new partition until its partners have, its shared pools are `pending` where they would be `sold_out`. If a partner never joins, that lasts.
-Bookings that can be served, and other pools, are unaffected, and nothing stored changes. Passing over a partition that has no units was not built: units may be on their way to it,
-as in [the related stall](bug-dark-partner-bars-sold-out.md).
+**Cost.** From when a ledger joins a new partition until its partners have, a booking that needs a shared pool's units from there is `pending`. If a partner never joins, that lasts.
+Bookings that can be served, and other pools, are unaffected, and nothing stored changes. At first pools with no units there were held up too, which was [fixed later](bug-dark-partner-bars-sold-out.md).
 
 **Large ledgers.** One with over 8,192 rules and closures, or over 65,536 pools, joins in several blocks. Its operators' keys came first and its accounts last, so in between it still counted as denying.
 Those keys now follow the accounts, and so mark their end. The operator waits for those blocks before it can write there. By reading, a change of operators' keys in just those blocks would still set the mark early.

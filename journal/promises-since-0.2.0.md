@@ -42,4 +42,4 @@ The manual of 0.2.0 promised 503 while catching up. That now holds after 4 s of 
 
 ## A closed partition's partner must answer before a pool is sold out
 
-0.2.0 refused at once, and sometimes falsely. Such a booking is now [`pending` while that partner is dark](bug-dark-partner-bars-sold-out.md). It gets no unit either way.
+0.2.0 refused at once, and sometimes falsely. A pool with no free units in that partition [is refused again while the partner is dark](bug-dark-partner-bars-sold-out.md). One that has some stays `pending`, and no refusal of it could be known to be true.

@@ -9,12 +9,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_consensus::{Fit, Message};
 use chimera_net::{Event, Settings, Transport};
+use chimera_ops::wire::PoolDigest;
 use chimera_types::{Card, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, Signature, encode};
 
 use crate::particulars::Particulars;
 
 /// Longer ones are ignored.
 const BYTES_MAX: usize = 2_048;
+/// So many fit in an inquiry.
+pub const INQUIRY_POOLS_MAX: usize = 100;
 const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -26,8 +29,9 @@ pub enum RollCall {
     Fit(Fit),
     /// Goes just before the answer to the roll call that was sent at this time. 0.2.0 neither sends nor reads it.
     Particulars(u64, Vec<Particulars>),
-    /// Asks which of the other partitions of this one's ledgers don't admit the caller's account. 0.2.0 doesn't answer.
-    Inquiry(u64),
+    /// Asks which of the other partitions of this one's ledgers don't admit the caller's account, which seeks units of these
+    /// shared pools. 0.2.0 doesn't answer.
+    Inquiry(u64, Vec<(LedgerId, PoolDigest)>),
     /// Answers the inquiry with this number.
     Exclusions(u64, Vec<PartitionId>),
     /// Asks a signer of this recovery's decision never to sign another.
@@ -40,6 +44,20 @@ pub enum RollCall {
     Ruling(u64, Vec<Finding>),
     /// Follows `Exclusions`, once the ledgers that keep the account out of this partition have confirmed their state.
     Denial(u64, PartitionId),
+    /// Takes the place of a `Denial` while one of that partition's ledgers is silent, or has yet to join it.
+    Survey(Survey),
+}
+
+/// What one ledger had decided in a partition that is closed to the caller, at one moment after the inquiry with this `number`.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Survey {
+    pub number: u64,
+    pub partition: PartitionId,
+    pub ledger: LedgerId,
+    /// The positions in the inquiry of the pools of which no unit there was free or in doubt.
+    pub exhausted: Vec<u8>,
+    /// How many transfers it had sent to each other partition, and received from it.
+    pub channels: BTreeMap<PartitionId, (u64, u64)>,
 }
 
 /// What a validator's state says of an admission.

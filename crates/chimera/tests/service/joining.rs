@@ -284,3 +284,23 @@ fn a_cancel_allows_for_a_ledger_that_may_have_joined_unknown_to_the_gateway() {
     let ran = eventually("the validator's word of the approvals", || Some(cancel()).filter(|ran| ran.code != 0));
     ran.exits(4).fails_with("install the directory");
 }
+
+#[test]
+fn a_partition_that_the_partner_has_yet_to_join_holds_up_only_the_pools_that_have_units_there() {
+    let mut site = site_with_ferry();
+    site.run("ferry", "partition add ferry+hotel").ok();
+    approve_by_all(&site, "ferry+hotel.proposal.json", &["ferry", "hotel", "rail"], "");
+    site.kill("f");
+    install(&site, "ferry+hotel.proposal.json").ok();
+    site.await_log(GATEWAY, "ferry+hotel");
+    site.write("rooms.csv", "ledger,pool,units,partition\nhotel,cabin,0-9,ferry+hotel\nhotel,suite,0-0,hotel");
+    site.run("hotel", "stock import rooms.csv").ok();
+    site.run("hotel", "rules --ledger hotel cabin suite --shared").ok();
+    site.add_gateway("agency");
+    site.start("agency");
+    site.await_ready("agency");
+    let book = |words: &str| site.run_at(site.api("agency"), "account", &format!("book --json hotel:{words}"));
+    book("suite").ok();
+    assert_eq!(book("suite").exits(3).json()["reason"], "sold_out");
+    book("cabin --timeout 2").exits(4);
+}

@@ -2,14 +2,20 @@
 //!
 //! A booking is let be refused only if no choice serves it even when every unit in doubt counts as free: those of blocks
 //! that may be dropped or voided, those on their way, and all of a source whose present state the gateway hasn't seen.
+//! It can't see a source that is closed to the account, so the ledger's validators look at that in its place.
 
 use chimera_inventory::{Headrooms, Sight, Supply, Transit, plan};
+use chimera_ops::wire::PoolRef;
 use chimera_ops::{Ask, Reason, Units};
 use chimera_types::{LedgerId, PartitionId};
 
 use super::task::{Peers, PullTask, Step};
-use crate::shared::Closure;
+use crate::shared::{Closure, Looks};
 use crate::view::Context;
+
+fn sources_of<'a>(ledger: LedgerId, all: impl IntoIterator<Item = &'a (PartitionId, LedgerId)>) -> Vec<PartitionId> {
+    all.into_iter().filter(|(_, own)| *own == ledger).map(|&(source, _)| source).collect()
+}
 
 impl PullTask {
     pub(super) fn seek_units(&mut self, peers: Peers, context: &Context) {
@@ -32,17 +38,21 @@ impl PullTask {
         let can_pull = can_pull && signer.is_some_and(|(author, secret)| app.may_sign(author, &secret.identity()));
         let Sight { pullable, possible, transits } = app.sight(self.bundle(), ledger, context.wall_ms);
         let round = &mut self.round;
-        round.transits.extend(transits);
-        round.received.extend(app.peers(ledger).map(|from| ((ledger, from, here), app.channel(ledger, from).received)));
+        // A gateway that is turned away keeps the last state that it was shown.
+        let counts = round.heard.contains(&(here, ledger)) || !round.suspects.contains(&(here, ledger));
+        if counts {
+            round.transits.extend(transits);
+            let received = |from| ((ledger, from, here), app.channel(ledger, from).received);
+            round.received.extend(app.peers(ledger).map(received));
+        }
         if here == self.home {
             return;
         }
         if pullable != possible {
             round.unsettled.insert(here, app.latest_height(ledger));
         }
-        for (supplies, more) in
-            [(&mut round.possible, possible)].into_iter().chain(can_pull.then_some((&mut round.pullable, pullable)))
-        {
+        let possible = counts.then_some((&mut round.possible, possible));
+        for (supplies, more) in possible.into_iter().chain(can_pull.then_some((&mut round.pullable, pullable))) {
             let known = supplies.entry(here).or_insert_with(|| vec![Units::default(); more.len()]);
             known.iter_mut().zip(more).filter(|(_, more)| !more.is_empty()).for_each(|(known, more)| *known = more);
         }
@@ -79,7 +89,16 @@ impl PullTask {
         }
         let (silent, moving) = (self.silent(), self.on_their_way());
         let mut unseen: Supply = vec![Units::default(); own.len()];
-        let of_silent = Vec::from_iter(silent.iter().flat_map(|&(_, ledger)| app.shared_pools(self.bundle(), ledger)));
+        let (mut of_silent, mut surveyed) = (Vec::new(), Vec::new());
+        for &ledger in context.ledgers() {
+            let sources = sources_of(ledger, &silent);
+            for at in app.shared_pools(self.bundle(), ledger).into_iter().filter(|_| !sources.is_empty()) {
+                match self.is_exhausted_in(&sources, (ledger, at), context) {
+                    true => surveyed.extend(&sources),
+                    false => of_silent.push(at),
+                }
+            }
+        }
         of_silent.into_iter().chain(moving.iter().map(|&(at, _)| at)).for_each(|at| unseen[at] = Units::every());
         let possible = Vec::from_iter(std::mem::take(&mut self.round.possible).into_iter().chain([(home, unseen)]));
         let headrooms = self.headrooms(context);
@@ -91,7 +110,7 @@ impl PullTask {
         // With nowhere to pull from, the block's own search has the last word.
         let is_left_to_block = verdict == Err(Reason::TooComplex) && self.round.sources.is_empty();
         if (verdict == Err(Reason::SoldOut) || is_left_to_block) && silent.is_empty() {
-            self.pulling().closed = self.round.closed.iter().map(|&(source, _)| source).collect();
+            self.pulling().closed = self.round.closed.iter().map(|&(source, _)| source).chain(surveyed).collect();
             let is_capped = !(is_left_to_block || headrooms.is_empty())
                 && plan(self.bundle(), (&own, &Headrooms::default()), &possible, 0) != verdict;
             let account = context.shared.authority.account.as_deref().unwrap_or_default();
@@ -117,6 +136,20 @@ impl PullTask {
         );
         waits.extend(moving.into_iter().map(|(_, transit)| (transit.to, Step::AwaitDecided(transit))));
         self.steps.extend(waits);
+    }
+
+    /// Whether the `unseen` sources are all closed to the account, and known to hide no free unit of the pool at this position.
+    fn is_exhausted_in(&mut self, unseen: &[PartitionId], (ledger, at): (LedgerId, usize), context: &Context) -> bool {
+        let PoolRef::Digest(digest) = self.bundle().pools[at] else { return false };
+        let (since, round) = (self.pulling().begun, &self.round);
+        if !unseen.iter().all(|&source| round.suspects.contains(&(source, ledger))) {
+            return false;
+        }
+        context.shared.surveys.want(self.home, (ledger, digest));
+        let transits = Vec::from_iter(round.transits.iter().filter(|(own, _)| *own == at).map(|&(_, transit)| transit));
+        let seen = sources_of(ledger, &round.heard);
+        let looks = Looks { since, seen: &seen, unseen, transits: &transits, received: &round.received };
+        context.shared.surveys.complete(&looks, (ledger, digest), context.replica.sets().latest(ledger))
     }
 
     /// The transits whose destinations had not received them. Those to a source that wasn't seen change nothing.

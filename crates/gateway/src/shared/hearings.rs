@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 
 use chimera_inventory::Admissions;
 use chimera_node::Handle;
+use chimera_node::roll::Survey;
 use chimera_types::{Identity, PartitionId};
 use parking_lot::Mutex;
+
+use super::surveys::Pool;
 
 /// The gateway that asks, and the partition whose thread has passed that on.
 pub type Origin = (Identity, PartitionId);
@@ -16,6 +19,9 @@ pub struct Hearings {
     /// With the gateway's account, and whom the partition that was asked admits.
     pub questions: Trays<(u64, String, Admissions)>,
     pub denials: Trays<u64>,
+    /// The shared pools that the gateway asks about.
+    pub pools: Trays<(u64, Vec<Pool>)>,
+    pub surveys: Trays<Vec<Survey>>,
 }
 
 /// Only the latest of each origin is kept, so no gateway can crowd out another.

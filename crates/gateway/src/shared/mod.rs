@@ -7,6 +7,7 @@ mod exclusions;
 mod health;
 mod hearings;
 mod signing;
+mod surveys;
 
 use std::sync::{Arc, OnceLock};
 
@@ -24,12 +25,15 @@ pub use self::health::{Findings, Health, SILENCE_MAX, Vitals, probe_disk};
 use self::hearings::Hearings;
 pub use self::hearings::Origin;
 pub(crate) use self::signing::batch_signer;
+use self::surveys::Surveys;
+pub use self::surveys::{Looks, Pool};
 use crate::status::Role;
 
 pub struct Shared {
     pub authority: Authority,
     pub drain: Drain,
     pub exclusions: Exclusions,
+    pub surveys: Surveys,
     pub appeals: Appeals,
     pub hearings: Hearings,
     pub health: Arc<Health>,
@@ -39,11 +43,12 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(network: Arc<Network>, authority: Authority) -> anyhow::Result<Shared> {
-        let (drain, exclusions, appeals, hearings, node) = Default::default();
+        let (drain, exclusions, surveys, appeals, hearings, node) = Default::default();
         Ok(Shared {
             authority,
             drain,
             exclusions,
+            surveys,
             appeals,
             hearings,
             health: Health::new()?.into(),

@@ -21,6 +21,15 @@ fn admit(cluster: &Cluster, (token, ledger): (&str, &str), key: &str, account: &
     cluster.commit(token, &op);
 }
 
+fn start_agency_of_tours(cluster: &mut Cluster, with_operators: bool) {
+    let key = cluster.key("tours");
+    cluster.start_gateway("agency", |config| {
+        (config.account_key, config.traveler_key) = (Some(key.clone()), Some(key));
+        config.api.account = Some("tours".into());
+        config.operator_keys.retain(|_, _| with_operators);
+    });
+}
+
 #[test]
 fn an_account_that_is_admitted_again_is_not_called_unauthorized() {
     let mut cluster = Cluster::start();
@@ -47,11 +56,7 @@ fn an_account_that_every_ledger_has_admitted_is_not_invalid_while_it_is_sealed()
     let read = json!({"op": "read_account", "partition": SHARED, "ledger": "hotel", "account": "tours"});
     admit(&cluster, (HOTEL, "hotel"), "in", "tours", &["tours"]);
     cluster.stock("0-9");
-    let key = cluster.key("tours");
-    cluster.start_gateway("agency", |config| {
-        (config.account_key, config.traveler_key) = (Some(key.clone()), Some(key));
-        config.api.account = Some("tours".into());
-    });
+    start_agency_of_tours(&mut cluster, true);
     let answers = |key| {
         let requests = [("gateway", HOTEL, &read), ("h", HOTEL, &read), ("agency", ACCOUNT, &bundle(key))];
         std::thread::scope(|scope| {
@@ -115,9 +120,7 @@ fn a_partition_is_not_closed_to_an_account_that_the_partner_may_have_admitted_in
     assert_eq!(settled(&cluster, "agency", ACCOUNT, &room_alone("in")), "committed");
 }
 
-/// A known issue: nobody tells the gateway that the closed partition has none of the pool's units.
 #[test]
-#[should_panic(expected = "it waits for the dark partner")]
 fn a_pool_with_no_units_in_a_closed_partition_is_sold_out_while_the_partner_is_dark() {
     let mut cluster = Cluster::start_apart();
     let stock =
@@ -131,8 +134,47 @@ fn a_pool_with_no_units_in_a_closed_partition_is_sold_out_while_the_partner_is_d
     cluster.await_ready("narrow");
     assert_eq!(settled(&cluster, "narrow", ACCOUNT, &room_alone("before")), "refused");
     cluster.stop("r");
-    let during = cluster.post("narrow", ACCOUNT, &with(room_alone("during"), json!({"wait_ms": 4_000})));
+    let during = cluster.post("narrow", ACCOUNT, &room_alone("during"));
     assert_eq!(during.reason, Some(Reason::SoldOut), "it waits for the dark partner");
+}
+
+#[test]
+fn so_is_one_whose_units_there_are_booked_until_more_are_stocked_there() {
+    let mut cluster = Cluster::start_apart();
+    cluster.stock("0");
+    let rules = json!({"op": "set_rules", "key": "r", "ledger": "hotel", "pools": ["room"], "rules": {"shared": true}});
+    cluster.commit(HOTEL, &rules);
+    for operator in [(HOTEL, "hotel"), (RAIL, "rail")] {
+        admit(&cluster, operator, "in", "tours", &["tours"]);
+    }
+    start_agency_of_tours(&mut cluster, false);
+    // The room is free in the last state that it is shown.
+    eventually("the agency sees the room", || cluster.post("agency", ACCOUNT, &read_rooms(SHARED)).error.is_none());
+    cluster.cut_off(&["agency"]);
+    let read = with(read_rooms(SHARED), json!({"wait_ms": 1_000}));
+    eventually("the cut holds", || cluster.post("agency", ACCOUNT, &read).error.is_some());
+    admit(&cluster, (RAIL, "rail"), "out", "tours", &[]);
+    cluster.commit(ACCOUNT, &bundle("last"));
+    cluster.cut_off(&[]);
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &room_alone("before")), "refused");
+    cluster.stop("r");
+    let during = cluster.post("agency", ACCOUNT, &room_alone("during"));
+    assert_eq!((during.reason, during.passed_over), (Some(Reason::SoldOut), vec![SHARED.into()]));
+
+    let more = json!({"op": "stock", "key": "s", "ledger": "hotel", "pool": "room", "units": "1", "partition": SHARED});
+    cluster.commit(HOTEL, &more);
+    let later = cluster.post("agency", ACCOUNT, &with(room_alone("later"), json!({"wait_ms": 2_000})));
+    assert_eq!(later.status, Status::Pending);
+}
+
+/// A known issue: the gateway is told only whether the closed partition has any free unit.
+#[test]
+#[should_panic(expected = "it waits for the dark partner")]
+fn so_is_a_booking_that_the_free_units_there_could_not_serve() {
+    let cluster = admitted_in_a_cut();
+    let legs = json!([{"ledger": "hotel", "pools": ["room"], "count": 11}]);
+    let outcome = cluster.post("agency", ACCOUNT, &with(room_alone("many"), json!({"legs": legs, "wait_ms": 3_000})));
+    assert_eq!(outcome.reason, Some(Reason::SoldOut), "it waits for the dark partner");
 }
 
 #[test]

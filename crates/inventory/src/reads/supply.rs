@@ -203,6 +203,21 @@ impl Inventory {
         view.free.union(&view.pending).without(&side.summary.v2.policies.get_or_default(pool).closed)
     }
 
+    /// Whether none of a pool's units here is free, or might be once the recent blocks are settled or dropped.
+    pub fn is_exhausted(&self, ledger: LedgerId, pool: &PoolDigest, now_ms: u64) -> bool {
+        self.find_pool(ledger, pool).is_none_or(|(side, pool)| {
+            side.for_sale(pool).lowest(1).is_empty() && self.not_surely_booked(side, pool, now_ms).is_empty()
+        })
+    }
+
+    pub fn is_shared(&self, ledger: LedgerId, pool: &PoolDigest) -> bool {
+        self.find_pool(ledger, pool).is_some_and(|(side, pool)| side.is_shared(pool))
+    }
+
+    fn find_pool(&self, ledger: LedgerId, pool: &PoolDigest) -> Option<(&Side, u32)> {
+        self.side(ledger).and_then(|side| Some((&side.state, side.state.pools.find(pool)?)))
+    }
+
     fn live_now(&self, account: &str, key: &Key) -> Option<Live> {
         Live::find(&self.book.state.records, self.name_now(account, key)?, Ordinal::MAX).ok()
     }
@@ -295,8 +310,7 @@ impl Inventory {
 
     /// Whether the next block may find that units of this pool were released by one that isn't settled.
     pub fn has_unsettled_releases(&self, ledger: LedgerId, pool: &PoolDigest) -> bool {
-        let found = self.side(ledger).and_then(|side| Some((&side.state, side.state.pools.find(pool)?)));
-        found.is_some_and(|(side, pool)| !side.released_above(pool, 0).is_empty())
+        self.find_pool(ledger, pool).is_some_and(|(side, pool)| !side.released_above(pool, 0).is_empty())
     }
 
     /// The height of the latest block that has or may have bookings, decided or not.

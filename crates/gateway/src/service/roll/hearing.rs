@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 
 use chimera_inventory::Admissions;
 use chimera_node::roll::RollCall;
+use chimera_types::LedgerId;
 
 use crate::shared::Origin;
 use crate::view::Context;
 
 /// The gateway would soon ignore the answer, so a later inquiry takes this one's place.
-const LIFE_MS: u64 = 5_000;
+pub(super) const LIFE_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub(super) struct Docket(BTreeMap<Origin, Hearing>);
@@ -24,6 +25,10 @@ struct Hearing {
     /// How many ledgers had confirmed that at the last look.
     confirmed: usize,
     until_ms: u64,
+}
+
+pub(super) fn is_fresh(barrier: u64, ledger: LedgerId, context: &Context) -> bool {
+    context.replica.read_is_fresh(barrier, ledger) && context.replica.has_started(ledger)
 }
 
 impl Docket {
@@ -53,9 +58,7 @@ impl Hearing {
     fn is_denied(&mut self, context: &Context) -> bool {
         let Context { replica, shared, .. } = context;
         let ledgers = context.ledgers().iter().copied();
-        let fresh =
-            ledgers.filter(|&ledger| replica.read_is_fresh(self.barrier, ledger) && replica.has_started(ledger));
-        let fresh = Vec::from_iter(fresh);
+        let fresh = Vec::from_iter(ledgers.filter(|&ledger| is_fresh(self.barrier, ledger, context)));
         std::mem::replace(&mut self.confirmed, fresh.len()) < fresh.len()
             && replica.app().admissions().exclude_by(
                 &fresh,

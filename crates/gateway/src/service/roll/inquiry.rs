@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use chimera_node::roll::RollCall;
+use chimera_node::roll::{INQUIRY_POOLS_MAX, RollCall, Survey};
 use chimera_types::{Identity, PartitionId, ValidatorSet};
 
-use crate::shared::Closure;
+use crate::shared::{Closure, Pool};
 use crate::view::Context;
 
 /// The bookings that come up within this time share one inquiry.
@@ -18,15 +18,21 @@ const COUNT_INTERVAL_MS: u64 = 20;
 /// When the last inquiry was sent in answer to which a validator has called a partition closed.
 type Answers = BTreeMap<(Identity, (PartitionId, Closure)), Instant>;
 
+struct Inquiry {
+    number: u64,
+    sent: Instant,
+    pools: Vec<Pool>,
+}
+
 #[derive(Default)]
 pub(super) struct Inquirer {
     /// Oldest first.
-    open: VecDeque<(u64, Instant)>,
+    open: VecDeque<Inquiry>,
     answers: Answers,
     count_due_ms: Option<u64>,
 }
 
-pub(super) fn answer(from: Identity, number: u64, context: &mut Context) {
+pub(super) fn answer(from: Identity, number: u64, pools: &[Pool], context: &mut Context) {
     let (app, shared) = (context.replica.app(), context.shared);
     let Some(account) = context.replica.keys_of(&from).iter().find_map(|key| app.account_of(key)) else { return };
     // Without the account's keys from here, it wouldn't recognize the seals.
@@ -35,7 +41,11 @@ pub(super) fn answer(from: Identity, number: u64, context: &mut Context) {
     }
     let peers = context.ledgers().iter().flat_map(|&ledger| app.peers(ledger));
     let closed = Vec::from_iter(peers.filter(|&peer| shared.exclusions.excludes(peer, account)));
+    let may_know = !pools.is_empty() && pools.iter().all(|(ledger, pool)| app.is_shared(*ledger, pool));
     for &peer in &closed {
+        if may_know {
+            shared.hearings.pools.post(peer, (from, context.partition), (number, pools.into()), shared.node());
+        }
         let question = (number, account.into(), app.admissions());
         shared.hearings.questions.post(peer, (from, context.partition), question, shared.node());
     }
@@ -44,11 +54,23 @@ pub(super) fn answer(from: Identity, number: u64, context: &mut Context) {
 
 impl Inquirer {
     pub fn hear(&mut self, from: Identity, number: u64, (closed, how): (&[PartitionId], Closure), context: &Context) {
-        if let Some(&(_, sent)) = self.open.iter().find(|(own, _)| *own == number) {
+        if let Some(&Inquiry { sent, .. }) = self.find(number) {
             let known = closed.iter().filter(|partition| context.network.partitions().contains(partition));
             self.answers.extend(known.map(|&partition| ((from, (partition, how)), sent)));
             self.count_due_ms.get_or_insert(context.now_ms + COUNT_INTERVAL_MS);
         }
+    }
+
+    pub fn hear_survey(&self, from: Identity, survey: Survey, context: &Context) {
+        if let Some(Inquiry { sent, pools, .. }) = self.find(survey.number)
+            && context.network.partitions().contains(&survey.partition)
+        {
+            context.shared.surveys.note(from, (*sent, pools), survey);
+        }
+    }
+
+    fn find(&self, number: u64) -> Option<&Inquiry> {
+        self.open.iter().find(|inquiry| inquiry.number == number)
     }
 
     /// It needs no deadline, since a booking that waits for it has one.
@@ -64,16 +86,21 @@ impl Inquirer {
                 }
             }
         }
-        let last = self.open.back().copied();
-        if last.is_none_or(|(_, sent)| sent.elapsed() >= GAP)
+        let last = self.open.back();
+        if last.is_none_or(|last| last.sent.elapsed() >= GAP)
             && context.shared.exclusions.take_inquiry(context.partition)
         {
-            let number = last.map_or(context.shared.health.process, |(number, _)| number.wrapping_add(1));
+            let number = last.map_or(context.shared.health.process, |last| last.number.wrapping_add(1));
+            // If there are too many, they take turns.
+            let mut pools = Vec::from_iter(context.shared.surveys.take_wanted(context.partition));
+            let had_their_turn = pools.partition_point(|pool| Some(pool) <= last.and_then(|last| last.pools.last()));
+            pools.rotate_left(had_their_turn);
+            pools.truncate(INQUIRY_POOLS_MAX);
             self.open.drain(..self.open.len().saturating_sub(OPEN_MAX));
-            self.open.push_back((number, Instant::now()));
+            self.open.push_back(Inquiry { number, sent: Instant::now(), pools: pools.clone() });
             let sets = context.ledgers().iter().map(|&ledger| context.replica.sets().latest(ledger));
             let all = Vec::from_iter(sets.flat_map(|set| &set.validators).map(|validator| validator.card.identity));
-            context.replica.send_roll_call(all, RollCall::Inquiry(number).encode());
+            context.replica.send_roll_call(all, RollCall::Inquiry(number, pools).encode());
         }
     }
 }

@@ -7,6 +7,7 @@ mod attendant;
 mod doubts;
 mod hearing;
 mod inquiry;
+mod surveyor;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use self::attendant::{Attendant, LEADERS_PER_LEDGER, WATCH_INTERVAL_MS, attendan
 use self::doubts::{DOUBTFUL_ROLL_GAP_MS, Doubts};
 use self::hearing::Docket;
 use self::inquiry::Inquirer;
+use self::surveyor::Surveyor;
 use self::verdict::{Answer, Verdict};
 use crate::router::{Roll, Statements};
 use crate::shared::{Closure, Findings};
@@ -53,6 +55,7 @@ pub(super) struct Roster {
     attendant: Attendant,
     inquirer: Inquirer,
     docket: Docket,
+    surveyor: Surveyor,
     /// The last answer to any call, of each validator whose connection hasn't broken since.
     heard: BTreeMap<Identity, Answer>,
     /// Those that await the answer with this `sent_ms`.
@@ -124,7 +127,10 @@ impl Roster {
             Some(RollCall::Presence(presence)) if context.replica.is_validator(&from) => {
                 self.on_presence(from, presence, context)
             }
-            Some(RollCall::Inquiry(number)) => inquiry::answer(from, number, context),
+            Some(RollCall::Inquiry(number, pools)) => inquiry::answer(from, number, &pools, context),
+            Some(RollCall::Survey(survey)) if context.replica.is_validator(&from) => {
+                self.inquirer.hear_survey(from, survey, context)
+            }
             Some(RollCall::Exclusions(number, closed)) if context.replica.is_validator(&from) => {
                 self.inquirer.hear(from, number, (&closed, Closure::InEffect), context)
             }
@@ -206,6 +212,7 @@ impl Roster {
     pub fn turn(&mut self, context: &mut Context) {
         self.inquirer.turn(context);
         self.docket.turn(context);
+        self.surveyor.turn(context);
         if context.now_ms >= self.watch_due_ms {
             self.watch_due_ms = context.now_ms + WATCH_INTERVAL_MS;
             self.watch(context);

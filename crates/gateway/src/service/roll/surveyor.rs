@@ -1,0 +1,78 @@
+//! While no partner can confirm that a partition is closed to an account, a validator tells the account's gateway which of the
+//! shared pools that it asks about have no free units there.
+
+use std::collections::BTreeMap;
+
+use chimera_node::roll::{RollCall, Survey};
+
+use super::hearing::{LIFE_MS, is_fresh};
+use crate::shared::{Origin, Pool};
+use crate::view::Context;
+
+/// The account is told nothing of a partition whose ledgers all answer within this time.
+const SILENCE_MS: u64 = 500;
+
+#[derive(Default)]
+pub(super) struct Surveyor {
+    requests: BTreeMap<Origin, Request>,
+    /// The first of their reads that some ledger has yet to answer, and when it began.
+    unanswered: Option<(u64, u64)>,
+}
+
+struct Request {
+    number: u64,
+    pools: Vec<Pool>,
+    barrier: u64,
+    until_ms: u64,
+}
+
+impl Surveyor {
+    /// It needs no deadline, since the gateway keeps asking.
+    pub fn turn(&mut self, context: &mut Context) {
+        let (shared, here, now_ms) = (context.shared, context.partition, context.now_ms);
+        for ((caller, _), surveys) in shared.hearings.surveys.take(here) {
+            for survey in surveys {
+                context.replica.send_roll_call([caller], RollCall::Survey(survey).encode());
+            }
+        }
+        self.unanswered.take_if(|&mut (barrier, _)| {
+            let has_joined = |ledger| context.replica.app().knows_operators_of(ledger);
+            context.ledgers().iter().all(|&ledger| is_fresh(barrier, ledger, context) && has_joined(ledger))
+        });
+        self.requests.retain(|_, request| self.unanswered.is_some() && now_ms < request.until_ms);
+        for (origin, (number, pools)) in shared.hearings.pools.take(here) {
+            let barrier = context.replica.begin_read();
+            self.unanswered.get_or_insert((barrier, now_ms));
+            self.requests.entry(origin).or_insert(Request { number, pools, barrier, until_ms: now_ms + LIFE_MS });
+        }
+        if self.unanswered.is_some_and(|(_, since_ms)| now_ms >= since_ms + SILENCE_MS) {
+            self.requests.retain(|&(caller, home), request| {
+                let Some(surveys) = request.answer(context) else { return true };
+                shared.hearings.surveys.post(home, (caller, here), surveys, shared.node());
+                false
+            });
+        }
+    }
+}
+
+impl Request {
+    /// One survey for each ledger that it asks about, once this validator is up to date with those.
+    fn answer(&self, context: &Context) -> Option<Vec<Survey>> {
+        let app = context.replica.app();
+        let survey = |ledger| {
+            let is_exhausted = |(own, pool): &Pool| *own == ledger && app.is_exhausted(ledger, pool, context.wall_ms);
+            let exhausted = (0..=u8::MAX).zip(&self.pools).filter(|(_, pool)| is_exhausted(pool)).map(|(at, _)| at);
+            let channels = app.planned_peers(ledger).map(|peer| (peer, app.channel(ledger, peer)));
+            Survey {
+                number: self.number,
+                partition: context.partition,
+                ledger,
+                exhausted: exhausted.collect(),
+                channels: channels.map(|(peer, counts)| (peer, (counts.sent, counts.received))).collect(),
+            }
+        };
+        let asked = context.ledgers().iter().filter(|&&ledger| self.pools.iter().any(|(own, _)| *own == ledger));
+        let is_due = asked.clone().all(|&ledger| is_fresh(self.barrier, ledger, context));
+        is_due.then(|| asked.copied().map(survey).collect())
+    }
+}
