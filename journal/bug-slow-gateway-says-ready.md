@@ -10,6 +10,6 @@
 
 **Cost.** A partition that is too busy for every gateway makes them all unready again. That is a stall, and the other was a wrong answer.
 
-**What is left.** A gateway can't see how the others fare. So it can't tell that overload from its own slowness, nor that it is the last to catch up after a return. Validators would have to pass that on, in a new message, which was not built.
+**What is left.** A gateway can't tell that overload from its own slowness. That it is the last to catch up after a return, it [now learns from the others](bug-straggler-says-ready.md).
 
-**Tests.** `a_gateway_that_alone_is_too_slow_for_one_partition_is_unready` in `gateway/src/router/mod.rs`, where the next two are expected to fail, and `a_lag_is_put_down_to_an_outage_only_if_it_begins_soon_after_one` in `gateway/src/service/backlog.rs`.
+**Tests.** `a_gateway_that_alone_is_too_slow_for_one_partition_is_unready` in `gateway/src/router/mod.rs`, where `a_partition_that_is_too_busy_for_every_gateway_leaves_one_in_service` is expected to fail, and `a_lag_is_put_down_to_an_outage_only_if_it_begins_soon_after_one` in `gateway/src/service/backlog.rs`.

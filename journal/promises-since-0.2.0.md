@@ -38,7 +38,7 @@ That can't be won back in full. At 4 GiB the operator's own writes have no effec
 
 ## A gateway that lags after an outage stays ready
 
-The manual of 0.2.0 promised 503 while catching up. That now holds after 4 s of any lag that no outage explains. After an outage [all gateways lag at once](bug-slow-gateway-says-ready.md), and none can tell when it has become the last.
+The manual of 0.2.0 promised 503 while catching up. That now holds after 4 s of any lag that no outage explains. After an outage it holds [as soon as another gateway with the same keys has caught up](bug-straggler-says-ready.md). Until then a 503 would only stop the other partitions too.
 
 ## A closed partition's partner must answer before a pool is sold out
 

@@ -87,7 +87,7 @@ pub fn troubles(shared: &Shared) -> Vec<Trouble> {
 pub fn disables(shared: &Shared, trouble: &Trouble) -> bool {
     let partition = trouble.partition.as_deref().and_then(|name| shared.network().partition_named(name));
     let is_excused = partition.is_some_and(|partition| shared.health.is_excused_in(partition));
-    trouble.kind.disables() && !(trouble.kind == TroubleKind::Stalled && is_excused)
+    trouble.kind.disables() && !(trouble.kind == TroubleKind::Stalled && is_excused && !shared.health.is_relieved())
 }
 
 /// A validator can't vote in a ledger whose time it doesn't keep. A gateway's clock is wrong only if no ledger with a quorum

@@ -1,5 +1,5 @@
 //! The roll call: how processes ask each other whether they are able to vote. Nothing in it is signed or believed by
-//! consensus. It informs the status, the checks that an operator's commands make, a gateway's pulls, and its errors for accounts.
+//! consensus. It informs the status, the checks that an operator's commands make, a gateway's pulls and readiness, and its errors for accounts.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -46,6 +46,16 @@ pub enum RollCall {
     Denial(u64, PartitionId),
     /// Takes the place of a `Denial` while one of that partition's ledgers is silent, or has yet to join it.
     Survey(Survey),
+    /// This gateway has fallen behind, and asks whether another with its keys serves these partitions. A validator passes
+    /// it on to those, unless it is of 0.2.0. It knows only the keys for its own partition, so `parties` lists the ledgers that the
+    /// gateway operates, and `None` for an account.
+    Straggler {
+        gateway: Identity,
+        parties: Vec<Option<LedgerId>>,
+        partitions: Vec<PartitionId>,
+    },
+    /// One of those answers that gateway, by the same way.
+    Relief(Identity),
 }
 
 /// What one ledger had decided in a partition that is closed to the caller, at one moment after the inquiry with this `number`.

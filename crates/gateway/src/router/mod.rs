@@ -19,6 +19,7 @@ use crate::admission::Gates;
 use crate::queries::{Query, Step, TURN, Task};
 use crate::reply::Outbox;
 use crate::shared::Shared;
+use crate::status::TroubleKind;
 use crate::view::ReadView;
 use crate::workflows::Workflow;
 use crate::{errors, troubles};
@@ -85,7 +86,8 @@ impl Router {
     /// The same goes for one in which a gateway waits only for a dark ledger, which no other gateway can serve either.
     ///
     /// A partner's return leaves all gateways behind at once, and a load balancer that dropped them would stop
-    /// the other partitions too. So while a gateway serves some partition, that lag counts only if it has been away itself.
+    /// the other partitions too. So while a gateway serves some partition, that lag counts only if it has been away itself,
+    /// or another has caught up.
     pub fn awaited(&self) -> Vec<PartitionId> {
         self.awaited_among(&self.running())
     }
@@ -112,11 +114,37 @@ impl Router {
         let lag_counts = !self.shared.authority.is_gateway() || is_returning || !running.iter().any(serves);
         for &partition in running {
             let counts = lag_counts || !self.shared.health.follows_outage_in(partition);
-            if counts && self.has_fallen_behind_in(partition) && !awaited.contains(&partition) {
+            let straggles = self.trails_in(partition) && self.shared.health.is_relieved();
+            if (straggles || (counts && self.has_fallen_behind_in(partition))) && !awaited.contains(&partition) {
                 awaited.push(partition);
             }
         }
         awaited
+    }
+
+    /// If this gateway is behind or stalled anywhere: the partitions that another must serve to take its place.
+    pub fn needs_relief(&self) -> Option<Vec<PartitionId>> {
+        let offered =
+            Vec::from_iter(self.shared.health.vitals().into_keys().filter(|&partition| self.offers(partition)));
+        let is_stalled = troubles::troubles(&self.shared).iter().any(|trouble| trouble.kind == TroubleKind::Stalled);
+        (is_stalled || offered.iter().any(|&partition| self.trails_in(partition))).then_some(offered)
+    }
+
+    /// Whether this gateway serves those partitions, and is ready without any excuse.
+    pub fn can_relieve(&self, partitions: &[PartitionId]) -> bool {
+        let vitals = self.shared.health.vitals();
+        partitions.iter().all(|partition| vitals.contains_key(partition) && self.route(*partition).is_ready(None))
+            && vitals.values().all(|vitals| vitals.trails_since.is_none())
+            && !troubles::troubles(&self.shared).iter().any(|trouble| trouble.kind.disables())
+            && self.awaited().is_empty()
+    }
+
+    fn offers(&self, partition: PartitionId) -> bool {
+        self.route(partition).is_ready(None) || self.route(partition).is_deferred.load(Relaxed)
+    }
+
+    fn trails_in(&self, partition: PartitionId) -> bool {
+        self.offers(partition) && self.shared.health.trails_in(partition)
     }
 
     pub fn has_fallen_behind_in(&self, partition: PartitionId) -> bool {
@@ -220,7 +248,6 @@ mod tests {
 
     use super::*;
     use crate::shared::{Authority, Findings, Vitals};
-    use crate::status::TroubleKind;
 
     fn network(partitions: &[&[LedgerId]]) -> Arc<Network> {
         let secret = Secret::from_seed([1; 32]);
@@ -339,7 +366,8 @@ mod tests {
     }
 
     fn behind_after_outage() -> Vitals {
-        Vitals { behind_since: Some(Instant::now() - Duration::from_secs(5)), follows_outage: true, ..Vitals::sound() }
+        let since = Some(Instant::now() - Duration::from_secs(5));
+        Vitals { behind_since: since, trails_since: since, follows_outage: true, ..Vitals::sound() }
     }
 
     #[test]
@@ -373,11 +401,17 @@ mod tests {
 
     /// Whether each of two gateways that were never away is ready, with these vitals in the shared partition.
     fn readiness(vitals: [Vitals; 2]) -> [bool; 2] {
-        vitals.map(|vitals| {
+        let routers = vitals.map(|vitals| {
             let router = gateway(&[0, 1, 2]);
             router.shared.health.update(2, Some(vitals));
             router.shared.health.forget_start();
-            router.awaited_among(&[0, 1, 2]).is_empty()
+            router
+        });
+        [0, 1].map(|own| {
+            let (router, fellow, shared) = (&routers[own], &routers[1 - own], routers[own].shared());
+            shared.health.note_relief(router.needs_relief().is_some_and(|partitions| fellow.can_relieve(&partitions)));
+            let is_disabled = troubles::troubles(shared).iter().any(|trouble| troubles::disables(shared, trouble));
+            router.awaited_among(&[0, 1, 2]).is_empty() && !is_disabled
         })
     }
 
@@ -388,9 +422,27 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "the straggler is ready"]
     fn so_is_one_that_is_still_behind_after_a_return_when_the_others_have_caught_up() {
         assert_eq!(readiness([behind_after_outage(), Vitals::sound()]), [false, true], "the straggler is ready");
+    }
+
+    #[test]
+    fn a_merge_excuses_a_lag_or_a_standstill_only_while_no_other_gateway_is_past_it() {
+        let fetching = Vitals { behind_since: None, is_excused: true, ..behind_after_outage() };
+        let merging = Vitals { at: Instant::now() - Duration::from_secs(6), is_excused: true, ..Vitals::sound() };
+        for excused in [fetching, merging] {
+            assert_eq!(readiness([excused, Vitals::sound()]), [false, true]);
+            for other in [fetching, merging, behind_after_outage()] {
+                assert_eq!(readiness([excused, other]), [true; 2]);
+            }
+        }
+    }
+
+    /// A known issue. No gateway could both say so and stay in service for the other partitions.
+    #[test]
+    #[should_panic = "they are ready"]
+    fn gateways_that_are_all_behind_after_a_return_are_unready() {
+        assert_eq!(readiness([behind_after_outage(); 2]), [false; 2], "they are ready");
     }
 
     #[test]

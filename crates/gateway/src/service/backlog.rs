@@ -43,6 +43,8 @@ pub(super) struct Backlog {
     /// The heights at which it began to lag or last advanced, and when.
     stuck: Option<(Height, Instant)>,
     pub behind_since: Option<Instant>,
+    /// The same, whatever may excuse it.
+    pub trails_since: Option<Instant>,
     is_in_outage: bool,
     /// When it last saw an outage, or was still behind since one, if that was lately.
     outage_at: Option<Instant>,
@@ -52,8 +54,11 @@ impl Backlog {
     pub fn note(&mut self, sample: Sample, now: Instant) {
         let Sample { heights, lags, is_fetching, is_apart, .. } = sample;
         self.stuck = lags.then(|| self.stuck.filter(|&(before, _)| before == heights).unwrap_or((heights, now)));
-        let goes_on = is_fetching || (is_apart && self.behind_since.is_some());
-        self.behind_since = (lags && goes_on && !sample.excuses_lag()).then(|| self.behind_since.unwrap_or(now));
+        let go_on = |since: Option<Instant>| {
+            (lags && (is_fetching || (is_apart && since.is_some()))).then(|| since.unwrap_or(now))
+        };
+        self.trails_since = go_on(self.trails_since);
+        self.behind_since = go_on(self.behind_since).filter(|_| !sample.excuses_lag());
         // A merge can hold up the thread, so an outage lasts until the first sample without it.
         let was_in_outage = std::mem::replace(&mut self.is_in_outage, is_apart || sample.has_dark_ledger);
         if was_in_outage || self.is_in_outage || (self.follows_outage() && self.behind_since.is_some()) {
@@ -126,6 +131,7 @@ mod tests {
         for (step, (sample, is_behind)) in steps.into_iter().enumerate() {
             backlog.note(sample, Instant::now());
             assert_eq!(backlog.behind_since.is_some(), is_behind, "step {step}");
+            assert_eq!(backlog.trails_since.is_some(), is_behind || sample.is_fetching, "step {step}");
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod appeals;
 mod backlog;
+mod fellows;
 mod flags;
 mod recalls;
 mod report;
@@ -17,6 +18,7 @@ use chimera_ops::limits::WAIT_MS_MAX;
 use chimera_types::{Height, Identity, LedgerId, Network, PartitionId};
 
 use self::appeals::Appellant;
+use self::fellows::Fellows;
 use self::flags::Flags;
 use self::recalls::Recalls;
 use self::report::Reporter;
@@ -55,6 +57,7 @@ struct Parts {
     recalls: Recalls,
     reporter: Reporter,
     roster: Roster,
+    fellows: Fellows,
     era: Height,
     /// Empty between calls.
     jobs: Vec<Job>,
@@ -141,6 +144,7 @@ impl Turn<'_> {
             if appellant.receive(*from, bytes, context) {
                 queries.unblock();
             }
+            fellows::receive(*from, bytes, self.router, roster, context);
             return roster.receive(*from, bytes, context);
         }
         if matches!(output, Output::Executed { .. }) {
@@ -171,7 +175,7 @@ impl Turn<'_> {
     }
 
     fn work(&mut self) {
-        let (Parts { batchers, pulls, queries, appellant, recalls, reporter, roster, era, .. }, context) =
+        let (Parts { batchers, pulls, queries, appellant, recalls, reporter, roster, fellows, era, .. }, context) =
             (&mut *self.parts, &mut self.context);
         let route = self.router.route(context.partition);
         if self.flags.refresh(route, context) {
@@ -193,6 +197,7 @@ impl Turn<'_> {
         appellant.turn(context);
         recalls.turn(context);
         roster.turn(context);
+        fellows.turn(self.router, context);
         reporter.turn(route, batchers, roster, context);
         while let Some((partition, forwarded)) = queries.take_forwarded() {
             self.router.send(partition, &mut forwarded.map(Job::Query).collect(), context.outbox);

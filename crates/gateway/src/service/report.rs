@@ -96,6 +96,7 @@ impl Reporter {
         self.backlog.note(sample, at);
         let vitals = Vitals {
             behind_since: self.backlog.behind_since,
+            trails_since: self.backlog.trails_since,
             stuck_since: self.backlog.stuck_since(),
             is_excused: sample.excuses_standstill(),
             follows_outage: self.backlog.follows_outage(),

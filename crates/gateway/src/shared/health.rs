@@ -28,6 +28,8 @@ const ABSENCE_MIN: Duration = Duration::from_secs(3);
 const RETURN_MAX: Duration = Duration::from_secs(15);
 /// No merge explains a longer standstill.
 const MERGE_MAX: Duration = Duration::from_secs(60);
+/// A gateway that is behind asks its fellows every second.
+const RELIEF_LIFE: Duration = Duration::from_secs(4);
 const TWIN_LIFE: Duration = Duration::from_secs(10);
 
 /// What a partition's roll calls have shown.
@@ -61,6 +63,8 @@ pub struct Vitals {
     pub stuck_since: Option<Instant>,
     /// Since when it has been catching up with those.
     pub behind_since: Option<Instant>,
+    /// The same, counting a returning partner's solo chain too.
+    pub trails_since: Option<Instant>,
     /// An outage of one of its ledgers may be what holds it up. Every gateway then has the same backlog at the same time.
     pub is_excused: bool,
     /// Any lag goes back to such an outage.
@@ -80,6 +84,7 @@ impl Vitals {
             is_on_dropped_fork: false,
             stuck_since: None,
             behind_since: None,
+            trails_since: None,
             is_excused: false,
             follows_outage: false,
         }
@@ -130,15 +135,23 @@ pub struct Health {
     probing_since: Mutex<Option<Instant>>,
     contact: Mutex<Contact>,
     twin_at: Mutex<Option<Instant>>,
+    relieved_at: Mutex<Option<Instant>>,
     partitions: Mutex<BTreeMap<PartitionId, Vitals>>,
 }
 
 impl Health {
     pub fn new() -> Result<Health> {
         let random = chimera_node::random()?;
-        let (probing_since, twin_at, partitions) = Default::default();
+        let (probing_since, twin_at, relieved_at, partitions) = Default::default();
         let process = u64::from_le_bytes(std::array::from_fn(|i| random[i]));
-        Ok(Health { process, probing_since, contact: Contact::since(Instant::now()).into(), twin_at, partitions })
+        Ok(Health {
+            process,
+            probing_since,
+            contact: Contact::since(Instant::now()).into(),
+            twin_at,
+            relieved_at,
+            partitions,
+        })
     }
 
     /// `None` once the partition has stopped.
@@ -212,6 +225,20 @@ impl Health {
     pub fn has_fallen_behind_in(&self, partition: PartitionId) -> bool {
         let since = self.partitions.lock().get(&partition).and_then(|vitals| vitals.behind_since);
         since.is_some_and(|since| since.elapsed() > BEHIND_MAX)
+    }
+
+    pub fn trails_in(&self, partition: PartitionId) -> bool {
+        let since = self.partitions.lock().get(&partition).and_then(|vitals| vitals.trails_since);
+        since.is_some_and(|since| since.elapsed() > BEHIND_MAX)
+    }
+
+    pub fn note_relief(&self, is_relieved: bool) {
+        *self.relieved_at.lock() = is_relieved.then(Instant::now);
+    }
+
+    /// Another gateway has just said that it can serve in this one's place, so no outage excuses this one.
+    pub fn is_relieved(&self) -> bool {
+        self.relieved_at.lock().is_some_and(|at| at.elapsed() < RELIEF_LIFE)
     }
 
     pub fn follows_outage_in(&self, partition: PartitionId) -> bool {

@@ -3,6 +3,7 @@
 mod access;
 mod admissions;
 mod cluster;
+mod fellows;
 mod floods;
 mod hearsay;
 mod memory;

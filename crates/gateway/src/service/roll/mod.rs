@@ -18,6 +18,7 @@ use chimera_node::roll::{Call, Presence, RollCall};
 use chimera_node::{Hearsay, Heeded};
 use chimera_types::{Identity, LedgerId, SetId};
 
+pub(super) use self::attendant::are_fellows;
 use self::attendant::{Attendant, LEADERS_PER_LEDGER, WATCH_INTERVAL_MS, attendance, seats};
 use self::doubts::{DOUBTFUL_ROLL_GAP_MS, Doubts};
 use self::hearing::Docket;
@@ -170,6 +171,10 @@ impl Roster {
             round.answers.insert(from, answer.clone());
         }
         self.heard.insert(from, answer);
+    }
+
+    pub fn fellows_to_ask(&mut self, straggler: Identity, context: &Context) -> Vec<Identity> {
+        self.attendant.fellows_to_ask(straggler, context)
     }
 
     pub fn peer_down(&mut self, peer: &Identity) {
