@@ -17,7 +17,7 @@ A client keeps the places of each version of a chain apart, so that a later writ
 | Take a token without zeros for one from before all recoveries. | A client of 0.2.0 drops the zeros when it hands a token on, and would be told of losses that never were. |
 | A new error code. | A client of 0.2.0 can't parse it. |
 
-**What stays.** A chain on rules 2 has no record of its recoveries, and a token without zeros isn't checked. A count doesn't tell two recoveries from one backup apart, and neither does an epoch:
+**What stays.** A chain on rules 2 has no record of its recoveries. For tokens without zeros, see `bug-old-releases-token-passes.md`. A count doesn't tell two recoveries from one backup apart, and neither does an epoch:
 see `bug-token-passes-after-second-recovery.md`.
 A replica that has yet to hear of the recovery compares only heights. Waiting for a higher count would let one gateway's false token stop a client's reads for good, since no certificate proves it.
 

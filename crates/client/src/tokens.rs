@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use chimera_ops::limits::AFTER_MAX;
-use chimera_ops::{After, Consistency, Cuts, Outcome, Place, Request, Token};
+use chimera_ops::{After, Consistency, Cuts, OpKind, Outcome, Place, Request, Token};
 use chimera_types::{Height, LedgerId, Network, PartitionId};
 
 use crate::lock;
@@ -105,7 +105,10 @@ impl ReadTokens {
         let seen = &mut *lock(&self.seen);
         for place in token.claimed_places(self.network()) {
             let is_older = |&(.., cuts): &Key, _: &mut Chain| {
-                cuts.zip(place.cuts).is_some_and(|(own, new)| own != new && own.count <= new.count)
+                place.cuts.is_some_and(|new| {
+                    let own = cuts.unwrap_or_default();
+                    own != new && own.count <= new.count
+                })
             };
             let older = seen.extract_if(versions_of(&place), is_older);
             // Its earlier writes may have been kept.
@@ -184,14 +187,30 @@ impl ReadTokens {
         attached
     }
 
-    /// Replaces the caller's tokens with one that demands as much of the read's partition.
+    /// Replaces the caller's tokens with one that demands as much of the read's partition. No token can say which recoveries
+    /// came before a certificate, so the highest of each epoch stays.
     fn condense(&self, request: &mut Request) {
         let network = self.network();
-        let (Ok(mut places), Ok(partition)) = (request.places(network), request.op.partition(network)) else { return };
+        let (Ok(_), Ok(partition)) = (request.places(network), request.op.partition(network)) else { return };
+        let (mut places, mut highest) = (Vec::new(), BTreeMap::new());
+        for after in std::mem::take(&mut request.after) {
+            match &after {
+                After::Token(token) => places.extend(token.claimed_places(network)),
+                After::Certificate(one) => {
+                    let Some(draft) = one.proof.as_ref().map(|proof| &proof.header.draft) else { continue };
+                    let key = (draft.partition, one.scope(), draft.sets(), one.op == Some(OpKind::Revoke));
+                    let matters = draft.partition == partition || one.sent.iter().any(|sent| sent.to == partition);
+                    if matters && highest.get(&key).is_none_or(|&(other, _)| other < (draft.height, one.position)) {
+                        highest.insert(key, ((draft.height, one.position), after));
+                    }
+                }
+            }
+        }
         places.retain(|place| place.partition == partition);
         places.sort_unstable_by_key(|place| Reverse((key_of(place), place.height)));
         places.dedup_by_key(|place| key_of(place));
         request.after = Vec::from_iter((!places.is_empty()).then(|| After::Token(Token::new(network, places))));
+        request.after.extend(highest.into_values().map(|(_, certificate)| certificate));
     }
 
     /// Forgets the claims in a read's partition, and gives the read the tokens that remain.

@@ -11,7 +11,7 @@ pub fn behind() -> OpError {
 }
 
 pub fn lost_place() -> OpError {
-    let problem = "a recovery has lost a block that this read was to include; check which writes still stand";
+    let problem = "a recovery may have lost a block that this read was to include; check which writes still stand";
     OpError { code: ErrorCode::CursorPruned, ..OpError::invalid("after", problem) }
 }
 

@@ -87,6 +87,28 @@ async fn a_client_reports_once_that_a_recovery_was_itself_lost() {
     }
 }
 
+#[tokio::test]
+async fn a_client_reports_the_loss_of_an_old_releases_token_once() {
+    let refusal = Outcome { token: Some(token_after(1, 30)), ..error(ErrorCode::CursorPruned) };
+    let recovered = Gateway::start(move |_| Some(refusal.clone())).await;
+    let config = once(&recovered.url);
+    config.read_tokens.note(&token_at(40));
+    for (nth, token) in [token_at(40), token_after(1, 30)].into_iter().enumerate() {
+        send(&config, false, local_read()).await.unwrap();
+        assert_eq!(recovered.received()[nth].after, [After::Token(token)]);
+    }
+}
+
+#[tokio::test]
+async fn too_many_certificates_do_not_become_a_token_that_a_recovered_chain_would_refuse() {
+    let gateway = Gateway::start(honest).await;
+    let config = once(&gateway.url);
+    let booked = send(&config, false, booking()).await.unwrap();
+    let certificate: After = serde_json::from_value(serde_json::json!(booked.certificate)).unwrap();
+    send(&config, false, Request { after: vec![certificate.clone(); 64], ..local_read() }).await.unwrap();
+    assert_eq!(gateway.received()[1].after, [certificate, After::Token(token_at(40))]);
+}
+
 #[test]
 fn no_number_of_claimed_recoveries_swells_a_clients_token_or_displaces_its_highest_write() {
     let tokens = ReadTokens::new(FORGE.network.clone());

@@ -207,7 +207,7 @@ impl<'a> Intake<'a> {
         let lists_alone =
             matches!(request.op, Operation::ListBookings(_)) && self.router.route(partition).solo.load(Relaxed);
         let reader = self.ledger(request.op.operator_role())?;
-        let mut read = Read::new(request, partition, side, places);
+        let mut read = Read::new(request, &self.network, partition, side, places);
         read.lister = reader.filter(|_| lists_alone && !read.takes_any_ledger());
         let gates = self.router.gates(partition, read.ledger()).or_else(|error| {
             let mut ledgers = self.network.ledgers_of(partition).iter().filter(|_| read.takes_any_ledger());

@@ -9,7 +9,7 @@ use chimera_ops::{
     After, Assurance, Author, BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Place, Places,
     PoolRules, Request, Tally, Token, Units,
 };
-use chimera_types::{Height, LedgerId, PartitionId};
+use chimera_types::{Height, LedgerId, Network, PartitionId};
 
 use super::delivery::Delivery;
 use super::losses::{self, Cited};
@@ -85,12 +85,18 @@ fn operator(op: &Operation, view: ReadView) -> Option<LedgerId> {
 }
 
 impl Read {
-    pub fn new(request: Request, partition: PartitionId, side: Option<LedgerId>, after: Places) -> Read {
+    pub fn new(
+        request: Request,
+        network: &Network,
+        partition: PartitionId,
+        side: Option<LedgerId>,
+        after: Places,
+    ) -> Read {
         let deliveries = Vec::from_iter(request.after.iter().filter_map(|after| match after {
             After::Certificate(certificate) => Delivery::claimed(certificate, partition),
             After::Token(_) => None,
         }));
-        let cited = Cited::all(&request.after, partition);
+        let cited = Cited::all(&request.after, network, partition);
         let (consistency, assurance) = (request.consistency.unwrap_or_default(), request.assurance.unwrap_or_default());
         let subject = match request.op {
             Operation::ReadPool(read) => Subject::Pool { digest: PoolDigest::of(&read.pool), counts: read.counts },

@@ -70,7 +70,9 @@ impl Inventory {
 
     /// Whether the place is beyond a cut that came after it was named, or beyond a recovery that was itself lost.
     pub fn has_lost(&self, place: &Place) -> bool {
-        let &Place { partition, ledger, height, cuts: Some(named) } = place else { return false };
+        let &Place { partition, ledger, height, cuts } = place;
+        // No gateway of 0.2.0 can follow a chain that records cuts, so its tokens are older than all.
+        let named = cuts.unwrap_or_default();
         if partition != self.partition || named == self.known_cuts(ledger) {
             return false;
         }

@@ -166,9 +166,9 @@ fn only_places_from_before_a_recovery_and_beyond_its_last_kept_block_are_lost() 
     for app in [&chain.app, &restored] {
         for ledger in [None, Some(HOTEL), Some(RAIL)] {
             let [before, after] = [Cuts::default(), app.known_cuts(ledger)].map(Some);
-            let places = [(kept + 1, before), (kept, before), (kept + 1, after), (kept + 1, None)];
+            let places = [(kept + 1, before), (kept, before), (kept + 1, after), (kept + 1, None), (kept, None)];
             let lost = places.map(|(height, cuts)| app.has_lost(&Place { partition: chain.id, ledger, height, cuts }));
-            assert_eq!(lost, [ledger != Some(RAIL), false, false, false]);
+            assert_eq!(lost, [ledger != Some(RAIL), false, false, ledger != Some(RAIL), false]);
         }
     }
 }

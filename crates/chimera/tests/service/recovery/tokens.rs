@@ -2,7 +2,7 @@
 
 use chimera::recover::plan::PlanFile;
 use chimera_client::{Client, Config};
-use chimera_ops::{ErrorCode, Outcome, Request};
+use chimera_ops::{ErrorCode, Outcome, Place, Request, Token};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -56,8 +56,15 @@ fn a_read_after_a_lost_write_is_refused_however_long_the_chain_grows() {
     ["hotel", "rail"].iter().for_each(|ledger| _ = site.recover_ledger(ledger, &format!("{ledger}.plan"), &["a"]));
     site.await_ready(GATEWAY);
 
+    let network = chimera_node::read_network(&site.path("genesis.json")).unwrap();
     let check = |(partition, write, is_lost): &(&str, Outcome, bool)| {
-        for after in [json!(write.token), json!(write.certificate)] {
+        let places = write.token.as_ref().unwrap().places(&network).unwrap();
+        let of_old_release = Token::new(&network, places.into_iter().map(|place| Place { cuts: None, ..place }));
+        // A later write's token is refused in that form too.
+        let is_older = write.key.as_deref().is_some_and(|key| key == "kept") || *is_lost;
+        for after in
+            [json!(write.token), json!(write.certificate)].into_iter().chain(is_older.then(|| json!(of_old_release)))
+        {
             assert_eq!(Caller::new(&site, "account").is_refused(partition, &[after]), *is_lost, "{write:?}");
         }
     };
