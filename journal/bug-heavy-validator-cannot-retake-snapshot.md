@@ -18,6 +18,6 @@ That is the trust with which it would have started from the same snapshot in its
 
 **Cost.** One more quorum in each record of votes, with no further write or sync. It wasn't measured.
 
-**What is left.** It doesn't help if the peers have only a later snapshot, which the set before certified and this validator never had. That needs a recovery, as before. A tester (a model) showed it on real processes, with the known issues' script `heavy-newcomer-never-repairs`.
+**What is left.** It doesn't help if the peers have only a later snapshot, which the set before certified and this validator never had. That was [fixed later](bug-heavy-newcomer-never-repairs.md).
 
 **Test.** `a_validator_takes_its_lost_snapshot_again_although_the_others_are_too_light_to_vouch` in `consensus/tests/scenarios/disks.rs`.

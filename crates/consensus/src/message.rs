@@ -44,7 +44,8 @@ pub enum Message {
         /// The follower will renew it only rarely, since nothing is happening.
         dormant: bool,
     },
-    /// Asks for settled blocks above a height, or else for an unsettled block and its ancestors above it.
+    /// Asks for settled blocks above a height, or else for an unsettled block and its ancestors above it. The
+    /// greatest height asks for the block and its nearest ancestors, settled or not.
     Fetch {
         above: Height,
         block: Option<Hash>,

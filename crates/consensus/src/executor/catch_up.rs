@@ -48,7 +48,9 @@ impl Executor {
         let executed = self.sides.values().filter_map(|side| tree.get(&side.latest)).map(Node::height).min();
         let ballot = around.pacemaker.ballot(cx, cx.ledgers()[0]);
         let is_near = executed.is_some_and(|height| wanted[wanted.len() - 1].0 <= height + WINDOW);
+        let highest_hole = around.storage.stranded().holes().map(|(height, _)| height).max();
         let question = Question {
+            mends_log: highest_hole.is_some_and(|hole| wanted.iter().any(|&(at, hash)| hash == block && at <= hole)),
             feeders: if is_near { overlay.feeders(cx, &ballot) } else { Vec::new() },
             target,
             missing: self.orphans.walk(target, tree).missing(),

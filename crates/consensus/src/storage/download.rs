@@ -116,6 +116,9 @@ impl<D: Disk> Storage<D> {
             && cx.members.can_afford(quorum)
             && cx.sets().verify(quorum).is_ok()
             && self.is_vouched_for(around, quorum);
+        if for_blocks && !is_proven {
+            around.fetcher.note_refused_offer();
+        }
         is_proven.then_some(Purpose::Install)
     }
 

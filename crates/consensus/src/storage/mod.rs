@@ -29,8 +29,8 @@ use crate::safety::chain::Chain;
 use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
 use crate::sync::{
-    Ancestry, Archive, Claims, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX, Fetcher, Outlines, Snapshots, Taker, Vouchers,
-    WantedPieces,
+    Ancestry, Archive, BY_HASH, Claims, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX, Fetcher, Leftovers, Outlines, Snapshots,
+    Taker, Vouchers, WantedPieces,
 };
 use crate::wal::{Stranded, Survey, Wal};
 use crate::{Message, Record};
@@ -42,6 +42,7 @@ pub(crate) struct Storage<D> {
     replaying: Option<Position>,
     stranded: Stranded,
     archive: Archive,
+    leftovers: Leftovers,
     snapshots: Snapshots,
     outlines: Outlines,
     listing: Option<Listing>,
@@ -79,6 +80,7 @@ impl<D: Disk> Storage<D> {
             replaying: Some(0),
             stranded: Stranded::default(),
             archive: Archive::default(),
+            leftovers: Leftovers::of(survey),
             snapshots: Snapshots::new(survey.highest_snapshot(), !survey.gaps.is_empty()),
             outlines: Outlines::default(),
             listing: None,
@@ -178,8 +180,15 @@ impl<D: Disk> Storage<D> {
     }
 
     /// The answer for a peer that asks for the blocks `above` a height, on the way to `block`.
-    pub fn answer_fetch(&mut self, cx: &Context, tree: &Tree, above: Height, block: Option<Hash>) -> Message {
+    pub fn answer_fetch(&mut self, cx: &Context, tree: &Tree, mut above: Height, block: Option<Hash>) -> Message {
         let (mut blocks, mut quorums, mut bytes) = (Vec::new(), Vec::new(), 0);
+        if above == BY_HASH {
+            self.leftovers.read_on(&mut self.disk);
+            if let Some(top) = block.and_then(|block| self.find_logged(&block, Height::MAX)) {
+                return Message::Blocks { blocks: self.read_logged(top, 0), quorums, settled_to: 0 };
+            }
+            above = tree.root().height();
+        }
         // Damage may have kept this replica from restoring its snapshot, most of which it can still serve.
         let unrestored = Some(self.snapshots.certified_height()).filter(|&height| height > tree.root().height());
         if above < unrestored.unwrap_or(self.archive.floor()) {
@@ -187,7 +196,7 @@ impl<D: Disk> Storage<D> {
         } else if above < tree.root().height() {
             return self.archive.read_above(above, &mut self.disk);
         } else if let Some(top) = block.and_then(|block| self.stranded.find(&block)) {
-            return Message::Blocks { blocks: self.read_stranded(top, above), quorums, settled_to: 0 };
+            return Message::Blocks { blocks: self.read_logged(top, above), quorums, settled_to: 0 };
         }
         let nodes = block.map_or_else(Vec::new, |block| tree.ancestry([block], above));
         for node in nodes.into_iter().take(FETCH_BLOCKS_MAX) {
@@ -203,15 +212,21 @@ impl<D: Disk> Storage<D> {
         Message::Blocks { blocks, quorums, settled_to: 0 }
     }
 
-    /// A block that this replica can't execute, and its like ancestors `above` a height. These may be the last copies.
-    fn read_stranded(&mut self, top: (Height, Position), above: Height) -> Vec<Arc<Block>> {
+    /// The height and the position of a block that is in the log and not in the tree, if it is no higher than `most`.
+    fn find_logged(&self, block: &Hash, most: Height) -> Option<(Height, Position)> {
+        self.stranded.find(block).or_else(|| self.archive.find(block, most)).or_else(|| self.leftovers.find(block))
+    }
+
+    /// Such a block, and its like ancestors `above` a height. These may be the last copies.
+    fn read_logged(&mut self, top: (Height, Position), above: Height) -> Vec<Arc<Block>> {
         let (mut frontier, mut blocks, mut bytes) = (BTreeSet::from([top]), Vec::new(), 0);
-        while let Some((_, position)) = frontier.pop_last().filter(|&(height, _)| height > above)
+        while let Some((height, position)) = frontier.pop_last().filter(|&(height, _)| height > above)
             && blocks.len() < FETCH_BLOCKS_MAX
             && bytes < FETCH_BYTES_MAX
         {
             if let Some(Record::Block(block)) = Record::read(&mut self.disk, position) {
-                frontier.extend(block.header.draft.links.iter().filter_map(|link| self.stranded.find(&link.parent)));
+                let links = block.header.draft.links.iter();
+                frontier.extend(links.filter_map(|link| self.find_logged(&link.parent, height)));
                 bytes += block.size();
                 blocks.push(block);
             }

@@ -92,7 +92,9 @@ impl<D: Disk> Storage<D> {
             let (tree, root) = (around.chain.tree(), around.chain.tree().root().hash);
             let unsettled = tree.nodes().filter(|node| node.hash != root).map(|node| node.position);
             let needed = unsettled.chain(self.archive.positions_above(0)).chain(self.stranded.first_position());
-            self.wal.drop_before(needed.fold(restated, Position::min), &mut self.disk);
+            let first = needed.fold(restated, Position::min);
+            self.leftovers.drop_before(first);
+            self.wal.drop_before(first, &mut self.disk);
         }
         self.drop_unused_pieces(around);
     }

@@ -74,6 +74,12 @@ impl Archive {
         self.has_lost(block) || self.records.iter().any(|record| record.block == Some(*block))
     }
 
+    /// The height of a block that is no higher than `most`, and where it is.
+    pub fn find(&self, block: &Hash, most: Height) -> Option<(Height, Position)> {
+        let found = self.records.range(..self.first_above(most)).rfind(|record| record.block == Some(*block));
+        found.map(|record| (record.height, record.position))
+    }
+
     pub fn floor(&self) -> Height {
         self.floor
     }

@@ -19,6 +19,8 @@ use crate::outbox::Outbox;
 use crate::peers::FailureDetector;
 
 const FEED_LAG_MAX: Height = 16;
+/// In place of a height, it asks for a block and its nearest ancestors, even if a snapshot stands for them.
+pub(crate) const BY_HASH: Height = Height::MAX;
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
@@ -54,6 +56,10 @@ pub(crate) struct Fetcher {
     from_root: bool,
     /// It lacks a block that correct validators have decided, so some peer is sure to have an answer.
     is_behind: bool,
+    /// A snapshot was offered in place of blocks, and couldn't be trusted.
+    has_refused_offer: bool,
+    /// The last question was put [`BY_HASH`].
+    is_by_hash: bool,
     /// The feeders that have been asked since nothing was last missing.
     tried: Vec<Identity>,
     turn: u64,
@@ -69,6 +75,8 @@ pub(crate) struct Aim {
 /// What to ask for.
 pub(crate) struct Question {
     pub target: Hash,
+    /// The target is a hole in this replica's log, or lies below one.
+    pub mends_log: bool,
     /// The target's highest ancestor that isn't here.
     pub missing: Option<Hash>,
     /// The height up to which every chain is executed, if that is below all that is wanted.
@@ -126,7 +134,12 @@ impl Fetcher {
         }
     }
 
+    pub fn note_refused_offer(&mut self) {
+        self.has_refused_offer = true;
+    }
+
     pub fn finish(&mut self) {
+        (self.has_refused_offer, self.is_by_hash) = (false, false);
         (self.asked, self.helper, self.cursor, self.next_at, self.from_root) = (None, None, 0, None, false);
         self.tried.clear();
         (self.inquiry, self.slice_transfer, self.began_at, self.highest_fed) = Default::default();
@@ -276,7 +289,11 @@ impl Fetcher {
         // Many ask a feeder at once, so it is spared all that is decided. If the fork lies lower, the next peer is asked for that.
         let recent = question.executed.unwrap_or(question.decided).max(question.root);
         let above = self.cursor.max(if feeder == Some(peer) { recent } else { executed.unwrap_or(question.root) });
-        let now = cx.now.monotonic;
+        // The peers may be too light ever to vouch for their snapshot. But they may lack the blocks too, so this lasts
+        // only while it helps.
+        let goes_on = self.is_by_hash && self.helper.is_some();
+        self.is_by_hash = question.mends_log && (std::mem::take(&mut self.has_refused_offer) || goes_on);
+        let (above, now) = (if self.is_by_hash { BY_HASH } else { above }, cx.now.monotonic);
         if self.helper.is_none() {
             let spent = now - *self.began_at.get_or_insert(now);
             self.turn_ends_at = now + (spent / 2).clamp(SOURCE_TURN[0], SOURCE_TURN[1]);
@@ -322,8 +339,15 @@ mod tests {
     fn ask(fetcher: &mut Fetcher, cx: &Context) -> (Identity, Height) {
         let (mut outbox, block) = (Outbox::default(), Hash([1; 32]));
         let target = fetcher.aim(cx, &[(1_000, block)], &[None], &BTreeSet::new()).block;
-        let question =
-            Question { target, missing: Some(block), executed: Some(7), decided: 6, root: 5, feeders: Vec::new() };
+        let question = Question {
+            target,
+            mends_log: false,
+            missing: Some(block),
+            executed: Some(7),
+            decided: 6,
+            root: 5,
+            feeders: Vec::new(),
+        };
         fetcher.ask(cx, &mut outbox, &mut FailureDetector::default(), question, |_| false);
         match outbox.take_messages()[..] {
             [(_, Message::Ping { .. }), (peer, Message::Fetch { above, .. })] => (peer, above),
@@ -378,7 +402,15 @@ mod tests {
         for expected in [5, 2, 1] {
             let target = fetcher.aim(&cx, &[(9, block)], &[None], &BTreeSet::new()).block;
             let feeders = vec![peer(2), peer(1)];
-            let question = Question { target, missing: Some(block), executed: Some(7), decided: 6, root: 5, feeders };
+            let question = Question {
+                target,
+                mends_log: false,
+                missing: Some(block),
+                executed: Some(7),
+                decided: 6,
+                root: 5,
+                feeders,
+            };
             fetcher.ask(&cx, &mut Outbox::default(), &mut FailureDetector::default(), question, |_| false);
             assert!(fetcher.was_asked(&peer(expected)));
         }
@@ -391,8 +423,15 @@ mod tests {
         let peers: Vec<_> = cx.members.everyone().members().filter(|peer| *peer != cx.me).collect();
         detector.probe(&cx, &mut outbox, peers.iter().copied());
         cx.now.monotonic = peers.iter().filter_map(|peer| detector.suspected_at(&cx, peer)).max().unwrap();
-        let question =
-            Question { target: block, missing: Some(block), executed: None, decided: 0, root: 0, feeders: Vec::new() };
+        let question = Question {
+            target: block,
+            mends_log: false,
+            missing: Some(block),
+            executed: None,
+            decided: 0,
+            root: 0,
+            feeders: Vec::new(),
+        };
         fetcher.ask(&cx, &mut outbox, &mut detector, question, |_| false);
         assert!(detector.is_silent(&cx, &fetcher.asked.unwrap()));
         assert!(!fetcher.is_due(&cx, &detector, &[(1, block)]));
@@ -406,6 +445,7 @@ mod tests {
             fetcher.hint(&cx, crate::testing::secret(1).identity());
             let question = Question {
                 target: block,
+                mends_log: false,
                 missing: Some(block),
                 executed: None,
                 decided: 0,

@@ -1,5 +1,6 @@
 //! Old disks, damaged disks and wrong states.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use chimera_consensus::{Message, Note, OpenError, Output, Record, Repairs, Replica};
@@ -458,4 +459,55 @@ fn a_validator_takes_its_lost_snapshot_again_although_the_others_are_too_light_t
     let height = cluster.replica(GATEWAY).decided(A).0;
     cluster.load(100, |_, _| {});
     assert!(cluster.replica(GATEWAY).decided(A).0 > height);
+}
+
+const HEAVY: usize = 4;
+
+/// Snapshots come every 700 blocks, and [`HEAVY`] writes none before its next start.
+fn with_a_slow_writer(mut cluster: Cluster, height: Height) -> Cluster {
+    cluster.tape.snapshot_every = 700;
+    cluster.restart_with(cluster.timing);
+    cluster.replica(HEAVY).app_mut().snapshot_every = Height::MAX;
+    load_up_to(&mut cluster, height);
+    assert!(!cluster.disks[0].find(quorum_for_snapshot(height / 700 * 700)).is_empty());
+    cluster
+}
+
+/// It gets most of the weight, and votes. Then all restart, and it has lost these blocks.
+fn mend_as_the_heaviest(mut cluster: Cluster, holes: &[RangeInclusive<Height>]) {
+    let mut next = set(A, 1, [0, 1, HEAVY]);
+    Arc::make_mut(&mut next).validators[2].weight = 8;
+    cluster.submit(Command::NextSet(next));
+    cluster.run(5_000);
+    cluster.load(100, |_, _| {});
+
+    cluster.kill(HEAVY);
+    cluster.disks[HEAVY].lose_records(|record| match record {
+        Record::Block(block) => holes.iter().any(|hole| hole.contains(&block.header.draft.height)),
+        _ => false,
+    });
+    restart_all(&mut cluster);
+    cluster.run(40_000);
+    assert_eq!(cluster.replica(HEAVY).repairs(), Repairs::default(), "the log has holes");
+    assert!(!cluster.restored.contains(&HEAVY));
+    let height = cluster.replica(GATEWAY).decided(A).0;
+    cluster.load(100, |_, _| {});
+    assert!(cluster.replica(GATEWAY).decided(A).0 > height);
+}
+
+#[test]
+fn a_validator_that_can_trust_no_snapshot_gets_a_lost_block_from_below_it() {
+    mend_as_the_heaviest(with_a_slow_writer(four(), 800), &[100..=100]);
+}
+
+#[test]
+fn it_also_fills_several_holes_and_long_ones_and_one_that_spans_the_snapshot() {
+    mend_as_the_heaviest(with_a_slow_writer(four(), 800), &[1..=10, 100..=600, 680..=720, 760..=760]);
+}
+
+/// A known issue: nobody has the block, and the peers are too light to vouch for the state.
+#[test]
+#[should_panic(expected = "the log has holes")]
+fn it_even_fills_a_hole_below_two_snapshots_that_it_has_missed() {
+    mend_as_the_heaviest(with_a_slow_writer(Cluster::new(0..=HEAVY, 0..4), 1_500), &[100..=100]);
 }
