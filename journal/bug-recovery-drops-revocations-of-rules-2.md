@@ -9,7 +9,7 @@
 **Fix.** Before the recovery drops an outbox, it adds that outbox's unrecorded orders to the record.
 
 **What stays.** The base chain has no copy of an order from under rules 2 that a partition has acknowledged. If that partition then loses it, no recovery can repeat it.
-`a_revocation_from_under_rules_2_that_was_acknowledged_and_lost_is_carried_out_again` is expected to fail.
+See `bug-recovery-loses-revocation-of-rules-2.md`.
 
 **Cost.** One pass over each such outbox, in the recovery's block.
 

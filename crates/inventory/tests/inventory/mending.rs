@@ -250,3 +250,24 @@ fn a_revocation_from_under_rules_2_that_was_acknowledged_and_lost_is_carried_out
     (0..9).for_each(|_| _ = world.main().commit(Vec::new()));
     assert_eq!(world.main().state("trip"), BookingState::Revoked, "the revocation is lost");
 }
+
+#[test]
+fn only_under_rules_3_does_a_snapshot_have_an_order_that_a_partition_has_acknowledged_and_lost() {
+    const REASON: &str = "the cellar is flooded";
+    for rules in [Rules::V2, Rules::V3] {
+        let mut world = World::new(1);
+        world.set_rules(rules);
+        world.stock("hotel", "room", "0-9", "hotel+rail");
+        assert_eq!(world.send(with(on_rooms("revoke", &[0]), "reason", REASON)).reason, None);
+        for _ in 0..9 {
+            PARTITIONS.iter().for_each(|name| _ = world.chain(name).commit(Vec::new()));
+            world.carry();
+        }
+        let has_order = |name: &&str| {
+            let chain = world.chain(name);
+            let block = chain.commit(Vec::new());
+            chain.snapshots[&block].iter().any(|piece| piece.windows(REASON.len()).any(|at| at == REASON.as_bytes()))
+        };
+        assert_eq!(PARTITIONS.iter().filter(|name| **name != "hotel+rail").any(has_order), rules == Rules::V3);
+    }
+}
