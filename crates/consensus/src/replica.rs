@@ -54,9 +54,7 @@ use crate::storage::{Offer, Storage};
 use crate::sync::{Ancestry, Fetcher, ParkedFetches};
 use crate::verdicts::{Known, Verdicts};
 use crate::wal::Survey;
-use crate::{
-    Busiest, Config, LedgerStatus, Manifest, Message, Now, OpenError, Output, PartitionStatus, Repairs, salvage,
-};
+use crate::{Busiest, Config, LedgerStatus, Manifest, Message, Now, OpenError, Output, PartitionStatus, Repairs};
 
 /// One process's part in one partition: a validator while its key is in a set, and a follower otherwise.
 pub struct Replica<A, D> {
@@ -459,11 +457,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The sets that a newcomer needs first.
     pub fn anchor_sets(&self) -> Vec<SetId> {
         self.storage.anchor().map_or_else(|| self.cx.sets().first_ids(), |header| header.draft.sets())
-    }
-
-    /// Whether the log may lack votes for a ledger, so that this replica can't vote until others have decided without it.
-    pub fn is_lost(&self, ledger: LedgerId) -> bool {
-        salvage::is_lost(facts!(self), ledger)
     }
 
     /// Whether it has taken part in a recovery of the ledger's present epoch, and so votes only in a later one.

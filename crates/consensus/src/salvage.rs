@@ -176,11 +176,12 @@ pub(crate) fn decision(
     facts: Facts,
     planned: &Anchor,
     header: &Header,
+    is_lost: bool,
     abandon: bool,
 ) -> Result<(Statement, Ending), String> {
     let (set, height, block) = (planned.ballot.sets[0], header.draft.height, header.hash());
     let own = Some(anchor(facts, set.ledger)?).filter(|own| own.block == planned.block).ok_or(LOCKED)?;
-    let (highest, is_lost) = (facts.chain.polka(set.ledger), is_lost(facts, set.ledger));
+    let highest = facts.chain.polka(set.ledger);
     let ending = Ending { epoch: set.epoch, height, block, highest, decided: own.decided, is_lost, abandon };
     Ok((Statement { kind: Kind::TwoA, ballot: planned.ballot.clone(), height, block }, ending))
 }
@@ -194,9 +195,17 @@ pub(crate) fn has_signed_in_vain(voter: &Voter, handover: &Handover) -> bool {
 }
 
 /// Whether the log may lack votes for a ledger, so that this replica can't vote until others have decided without it.
-pub(crate) fn is_lost(facts: Facts, ledger: LedgerId) -> bool {
+pub(crate) fn may_lack_votes(facts: Facts, ledger: LedgerId) -> bool {
     facts.rejoin.standing(ledger) == Standing::Lost
         || facts.voter.record().ended_blindly(ledger, facts.cx.sets().latest(ledger).id.epoch)
+}
+
+/// Whether this validator has cast a 2a for a block that it doesn't have, and that may be the last one decided.
+pub(crate) fn lacks_locked_block(Facts { cx, chain, voter, .. }: Facts, ledger: LedgerId) -> bool {
+    let epoch = cx.sets().latest(ledger).id.epoch;
+    let lock = voter.votes(ledger).lock.filter(|_| voter.record().signed_end(ledger, epoch).is_none());
+    let is_open = |lock: &Mark| lock.rank.0 == epoch && lock.height > chain.decided(ledger).0;
+    lock >= chain.polka(ledger) && lock.filter(is_open).is_some_and(|lock| !chain.tree().contains(&lock.block))
 }
 
 #[cfg(test)]

@@ -59,6 +59,11 @@ impl Wal {
         self.open.len()
     }
 
+    /// Where the last gap begins, whether or not it counts as repaired.
+    pub fn last_gap(&self) -> Option<Position> {
+        self.repaired.iter().chain(&self.open).map(|gap| gap.start).max()
+    }
+
     pub fn begin_repair(&mut self) {
         self.repairing = true;
     }

@@ -2,6 +2,7 @@
 
 mod additions;
 mod backups;
+mod damage;
 mod mishaps;
 mod tokens;
 

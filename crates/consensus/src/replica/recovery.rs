@@ -23,6 +23,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         gossiping!(self).send_status(everyone.members(), true);
     }
 
+    /// Whether the log may lack votes for a ledger, or damage has taken the block that it is locked on. Either way this
+    /// replica is no witness, and depends on others to go on.
+    pub fn is_lost(&self, ledger: LedgerId) -> bool {
+        salvage::may_lack_votes(facts!(self), ledger)
+            || (self.storage.last_gap().is_some() && salvage::lacks_locked_block(facts!(self), ledger))
+    }
+
     /// The block of the ledger's highest polka, or why nothing can be built on it.
     pub fn anchor(&self, ledger: LedgerId) -> Result<Anchor, String> {
         self.check_nothing_is_stranded(ledger)?;
@@ -110,6 +117,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// From then on the log counts as intact: it refuses the old epoch, and no later one has begun. But a handover that
     /// was proposed before the loss may have been decided then, so a log that was lost stays so.
     pub fn sign_recovery(&mut self, anchor: &Anchor, header: &Header, abandon: bool) -> Result<Vote, String> {
-        rejoining!(self).sign_recovery(anchor, header, abandon)
+        let is_lost = self.is_lost(anchor.ballot.sets[0].ledger);
+        let (statement, ending) = salvage::decision(facts!(self), anchor, header, is_lost, abandon)?;
+        rejoining!(self).sign_recovery(anchor, statement, &ending)
     }
 }

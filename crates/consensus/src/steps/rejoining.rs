@@ -5,6 +5,7 @@ use chimera_types::{Disk, Header, Kind, LedgerId, Quorum, Statement, Vote};
 use super::gossiping::gossiping;
 use super::submitting::submitting;
 use super::voting::{sign, voting};
+use crate::acceptor::Ending;
 use crate::facts::facts;
 use crate::rejoin::{self, Step};
 use crate::{Anchor, Fit, Message, Note, Output, salvage};
@@ -117,10 +118,9 @@ impl<D: Disk> Rejoining<'_, D> {
         is_due
     }
 
-    pub fn sign_recovery(&mut self, anchor: &Anchor, header: &Header, abandon: bool) -> Result<Vote, String> {
-        let (statement, ending) = salvage::decision(facts!(self), anchor, header, abandon)?;
+    pub fn sign_recovery(&mut self, anchor: &Anchor, statement: Statement, ending: &Ending) -> Result<Vote, String> {
         let ledger = anchor.ballot.sets[0].ledger;
-        if !self.voter.end_epoch(ledger, &ending) {
+        if !self.voter.end_epoch(ledger, ending) {
             return Err(if self.voter.record().is_pledged(ledger) { salvage::PLEDGED } else { salvage::LOCKED }.into());
         }
         self.rejoin.on_epoch_ended(ledger, ending.is_lost && anchor.next_set.is_some());

@@ -133,7 +133,7 @@ impl<D: Disk> Replaying<'_, D> {
                 continue;
             }
             let is_own = |polka: &Quorum| polka.statement.ballot.rank(*ledger).is_some();
-            let polkas = self.storage.backups_authenticated(tree, survey);
+            let polkas = self.storage.logged_authenticated(tree, survey);
             let highest = polkas.filter(is_own).find_map(|polka| Verified::check(sets, &polka));
             highest.into_iter().for_each(|cert| deciding!(self).learn(cert));
         }

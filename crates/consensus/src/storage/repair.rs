@@ -31,6 +31,10 @@ impl<D: Disk> Storage<D> {
         Repairs { gaps, blocks, pieces: self.wanted_pieces.own(), diverged }
     }
 
+    pub fn last_gap(&self) -> Option<Position> {
+        self.wal.last_gap()
+    }
+
     /// Takes what the disk has found since the last look.
     pub fn look_for_damage(&mut self, around: &mut Surroundings) {
         let damage = self.disk.take_damage();

@@ -120,10 +120,9 @@ impl<D: Disk> Storage<D> {
         })
     }
 
-    /// A backup's authenticated polkas whose blocks are in the tree, latest first.
-    pub fn backups_authenticated(&mut self, tree: &Tree, survey: &Survey) -> impl Iterator<Item = Quorum> {
-        let logged = survey.authenticated_at.iter().rev();
-        let usable = logged.filter(|(position, block)| *position < survey.backup_end && tree.contains(block));
+    /// The log's authenticated polkas whose blocks are in the tree, latest first.
+    pub fn logged_authenticated(&mut self, tree: &Tree, survey: &Survey) -> impl Iterator<Item = Quorum> {
+        let usable = survey.authenticated_at.iter().rev().filter(|(_, block)| tree.contains(block));
         usable.filter_map(|&(position, _)| match Record::read(&mut self.disk, position)? {
             Record::Authenticated(polka) => Some(polka),
             _ => None,

@@ -56,7 +56,7 @@ fn a_backup_that_had_heard_of_a_decision_before_its_block_is_recovered_from() {
     site.run("account", "book hotel:home").exits(3);
 }
 
-fn flip_a_bit_of(text: &[u8], store: &Path) {
+pub fn flip_a_bit_of(text: &[u8], store: &Path) {
     let files = std::fs::read_dir(store).unwrap().map(|entry| entry.unwrap().path());
     let flipped = files.filter(|path| path.extension().is_some_and(|end| end == "log")).find_map(|path| {
         let mut bytes = std::fs::read(&path).unwrap();
