@@ -10,10 +10,7 @@
 
 **What stays.** The damaged last block itself is lost unless a running validator has it, as if the backup had been made a moment earlier. Only the log names that damage.
 
-**Still open.** A tester (a model) showed that this fix misses two cases, in each of which 0 of 20 bookings were left. Blocks that were fetched have no polkas, but only one quorum after the last, so nothing proves them once that block is gone.
-Before [a backup counted only for its blocks](bug-lagging-backup-bars-recovery.md), that plan was refused. That fix stays, since the bug that it mends needs no damage and costs the whole ledger.
-And a validator's own disk isn't covered, since it is locked on the damaged block. The plan should be refused, or name those blocks, when a gap follows executed blocks above its anchor; that was not built.
-The known issues' scripts `damaged-last-block-loses-fetched-blocks` and `damaged-last-block-of-own-disk-loses-tail` show them.
+**What it missed.** [Blocks that were fetched](bug-damaged-last-block-loses-fetched-blocks.md), and [a validator's own disk](bug-damaged-last-block-of-own-disk.md).
 
 **Cost.** A signature check for each ledger when such a log is opened.
 

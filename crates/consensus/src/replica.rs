@@ -1,6 +1,7 @@
 //! Routes each input to the modules that it concerns, or to the [`crate::steps`] over several of them. It has no rule of
 //! its own, and no other module sees it.
 
+mod damage;
 mod recovery;
 
 use std::collections::BTreeSet;

@@ -85,7 +85,8 @@ pub(crate) fn fit(facts: Facts, set: SetId, header: &Header) -> Fit {
     }
 }
 
-fn tip(facts: Facts, ledger: LedgerId) -> (Height, Hash) {
+/// The block of the ledger's highest polka, unless a later one is decided.
+pub(crate) fn tip(facts: Facts, ledger: LedgerId) -> (Height, Hash) {
     let decided = facts.chain.decided(ledger);
     let best = facts.chain.polka(ledger).filter(|best| best.height > decided.0);
     best.map_or(decided, |best| (best.height, best.block))

@@ -9,7 +9,7 @@ use crate::steps::deciding::deciding;
 use crate::steps::gossiping::gossiping;
 use crate::steps::rejoining::rejoining;
 use crate::witnesses::Stride;
-use crate::{Anchor, Fit, Message, Output, Repairs, salvage};
+use crate::{Anchor, Fit, Message, Output, salvage};
 
 impl<A: Application, D: Disk> Replica<A, D> {
     pub fn send_roll_call(&mut self, to: impl IntoIterator<Item = Identity>, bytes: bytes::Bytes) {
@@ -32,24 +32,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The block of the ledger's highest polka, or why nothing can be built on it.
     pub fn anchor(&self, ledger: LedgerId) -> Result<Anchor, String> {
-        self.check_nothing_is_stranded(ledger)?;
+        self.check_damage_hides_nothing(ledger)?;
         salvage::anchor(facts!(self), ledger)
-    }
-
-    /// Any block beyond damage may be decided, since a log can have a block long before its quorums.
-    fn check_nothing_is_stranded(&self, ledger: LedgerId) -> Result<(), String> {
-        let (Repairs { gaps, pieces, .. }, stranded) = (self.storage.repairs(), self.storage.stranded());
-        let decided = self.decided(ledger).0;
-        match stranded.highest() {
-            _ if gaps + pieces == 0 => Ok(()),
-            Some(highest) if highest > decided => Err(format!(
-                "this disk lacks blocks that damage has taken after height {decided}, and a plan would drop those that it \
-                 has beyond them, up to height {highest}. Start a validator whose disk or backup has the damaged blocks, or \
-                 restore another backup"
-            )),
-            _ if stranded.has_due() => Err("the log beyond this disk's damage is still being replayed".into()),
-            _ => Ok(()),
-        }
     }
 
     /// Keeps this run of the replica from rejoining, so that it adds no block to a chain that still has a quorum.
@@ -83,7 +67,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether this replica could go on after the block of `header` has ended the epoch of `set`.
     pub fn fit(&self, set: SetId, header: &Header) -> Fit {
         match salvage::fit(facts!(self), set, header) {
-            Fit::Fits if self.check_nothing_is_stranded(set.ledger).is_err() => Fit::Overtaken,
+            Fit::Fits if self.check_damage_hides_nothing(set.ledger).is_err() => Fit::Overtaken,
             fit => fit,
         }
     }
@@ -104,7 +88,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn build_recovery(&mut self, ledger: LedgerId, anchor: &Anchor, entry: Entry) -> Result<Header, String> {
         let me = self.cx.me;
         deciding!(self).on_quorums(me, &anchor.quorums);
-        self.check_nothing_is_stranded(ledger)?;
+        self.check_damage_hides_nothing(ledger)?;
         if anchor.next_set.is_some() {
             return Ok(salvage::confirm(facts!(self), ledger, anchor)?.block.header.clone());
         }

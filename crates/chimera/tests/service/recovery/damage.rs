@@ -4,6 +4,7 @@ use chimera_consensus::Record;
 use chimera_store::{Durability, Store};
 use chimera_types::{Disk, Kind, Statement, encode};
 
+use super::PLAN;
 use super::backups::flip_a_bit_of;
 use super::mishaps::started;
 use crate::common::eventually;
@@ -58,6 +59,12 @@ impl Site {
         flip_a_bit_of(&victim, &path);
     }
 
+    fn replace_by_backup(&self) {
+        self.local("validator backup --config a.validator.toml --to a.backup").ok();
+        std::fs::remove_dir_all(self.path("data/a")).unwrap();
+        std::fs::rename(self.path("a.backup"), self.path("data/a")).unwrap();
+    }
+
     fn start_hotel(&mut self) {
         for name in ["a", "b"] {
             self.start(name);
@@ -83,4 +90,25 @@ fn damage_to_the_block_that_a_follower_is_locked_on_costs_none_before_it() {
     site.await_ready(GATEWAY);
     assert_eq!(site.state("early", "hotel"), "cancelled");
     site.run("account", "book hotel:home").exits(3);
+}
+
+#[test]
+fn damage_to_the_last_of_some_fetched_blocks_drops_none_of_the_others() {
+    let mut site = stopped_after(&[]);
+    // They come with one quorum, on the last.
+    site.damage_last_block(|record, last| {
+        let stays = matches!(record, Record::Block(_)) || decided_by(&record) == Some(last);
+        Vec::from_iter(stays.then_some(record))
+    });
+    site.replace_by_backup();
+    site.start_hotel();
+    let damage = "hotel: this disk lacks blocks or quorums that damage has taken";
+    let refusal = site.without("a", &format!("{PLAN} --out own")).err;
+    assert!(refusal.contains(damage), "{refusal}");
+
+    // Nor does a plan get past it that was made on a disk without those blocks.
+    site.without("b", "recover plan --config b.validator.toml --ledger hotel --out short").ok();
+    site.approve("short", "hotel").ok();
+    let refusal = site.sign("a", "short").err;
+    assert!(refusal.contains(damage), "{refusal}");
 }
