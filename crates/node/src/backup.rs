@@ -4,10 +4,9 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use chimera_consensus::Record;
-use chimera_store::{Durability, Store};
 
 use crate::data_dir::{ADDITIONS, DataDir};
+use crate::label::Age;
 use crate::node::lock_validators_disk;
 use crate::{Config, files, read_key, read_network};
 
@@ -18,7 +17,7 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
     ensure!(config.data_dir.exists(), "there is no data directory {}", config.data_dir.display());
     let (source, _) = lock_validators_disk(config)?;
     ensure!(!source.is_empty()? && !source.is_unused()?, "{} holds nothing yet", config.data_dir.display());
-    source.claim()?;
+    let age = source.claim()?;
     ensure!(!to.exists(), "{} exists already", to.display());
     let partial = to.with_added_extension("partial");
     let inside = std::path::absolute(&partial)?.starts_with(std::path::absolute(&config.data_dir)?);
@@ -32,20 +31,16 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
         let (from, into) = (source.handovers_path(partition), copy.handovers_path(partition));
         copy_tree(&from, &into).with_context(|| format!("cannot copy {}", from.display()))?;
         // Damage to a log's last write can pass for a crash, which would undo it. So that is not the only mark.
-        for _ in 0..2 {
-            let mut store = Store::open(&copy.store(partition)?, Durability::Synced)?;
-            Record::Lost(network.ledgers_of(partition).to_vec()).append_to(&mut store);
-            store.close()?;
-        }
+        (0..2).try_for_each(|_| copy.mark_lost(partition))?;
+    }
+    // An older program would leave that file, and its disk would count as lost at the upgrade.
+    if age == Age::Current {
+        copy.mark_backup()?;
     }
     // The label comes last, so that no process starts on a copy that was interrupted.
     copy_files(&config.data_dir, &partial)?;
     // The validator may yet vote in partitions that the copy knows nothing of.
-    std::fs::remove_file(partial.join(ADDITIONS)).and_then(|()| files::sync_name(&partial.join(ADDITIONS))).or_else(
-        |error| {
-            if error.kind() == std::io::ErrorKind::NotFound { Ok(()) } else { Err(error) }
-        },
-    )?;
+    copy.remove(ADDITIONS)?;
     std::fs::rename(&partial, to).with_context(|| format!("cannot make {}", to.display()))?;
     Ok(files::sync_name(to)?)
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! node.toml           the format, the network and the identity that the directory belongs to
 //! unused              `init` has begun here, and no process has started since
+//! backup              empty: this is a backup, and no process has started on it
 //! additions           the last addition to the network that the process has taken on, and since when the key has this disk
 //! LEDGER.joined       empty: the validator has been in that ledger, so it runs the ledger's partitions
 //! PARTITION.store/    a partition's log and snapshot, and in `owner.toml` whose they are
@@ -28,6 +29,7 @@ use crate::label::{self, Age};
 use crate::owner;
 
 pub const ADDITIONS: &str = "additions";
+const BACKUP: &str = "backup";
 const JOINED_SUFFIX: &str = ".joined";
 const STORE_SUFFIX: &str = ".store";
 const PARTIES: &str = "parties";
@@ -177,8 +179,31 @@ impl DataDir {
 
     /// Must come before the first vote, after which `init` may never touch these logs again.
     pub fn mark_used(&self) -> Result<()> {
-        let path = self.path.join(UNUSED);
-        if self.is_unused()? {
+        self.remove(UNUSED)
+    }
+
+    /// Ends a partition's log by saying that it may lack votes.
+    pub fn mark_lost(&self, partition: PartitionId) -> Result<()> {
+        let mut store = Store::open(&self.store(partition)?, Durability::Synced)?;
+        Record::Lost(self.network().ledgers_of(partition).to_vec()).append_to(&mut store);
+        Ok(store.close()?)
+    }
+
+    pub fn mark_backup(&self) -> Result<()> {
+        files::write_file(&self.path.join(BACKUP), b"", PRIVATE, Existing::Replace)
+    }
+
+    /// Marks a backup's logs again before their first use, since they may have lost their ends while it was kept.
+    pub fn take_over_backup(&self) -> Result<()> {
+        if files::exists(&self.path.join(BACKUP))? {
+            self.partitions()?.into_iter().try_for_each(|partition| self.mark_lost(partition))?;
+        }
+        self.remove(BACKUP)
+    }
+
+    pub fn remove(&self, name: &str) -> Result<()> {
+        let path = self.path.join(name);
+        if files::exists(&path)? {
             let removed = std::fs::remove_file(&path).and_then(|()| files::sync_name(&path));
             removed.with_context(|| format!("cannot remove {}", path.display()))?;
         }

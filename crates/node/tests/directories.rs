@@ -181,3 +181,18 @@ fn a_backup_whose_last_write_looks_torn_still_says_that_it_may_lack_votes() {
     let end = *store.recovered().last().unwrap();
     assert!(matches!(Record::read(&mut store, end), Some(Record::Lost(ledgers)) if ledgers == [0]));
 }
+
+#[test]
+fn a_backup_whose_logs_have_lost_their_last_files_still_counts_as_lost() {
+    let (mut cluster, data) = stopped();
+    let backup = data.with_extension("backup");
+    chimera_node::back_up(&cluster.config(0), &backup).unwrap();
+    copy(&data.join("hotel.store"), &backup.join("hotel.store"));
+    copy(&backup, &data);
+    std::fs::remove_dir_all(data.with_added_extension("votes")).unwrap();
+    for _ in 0..2 {
+        cluster.start(0);
+        assert!(cluster.ask(0, HOTEL, |replica| replica.is_lost(0)).unwrap());
+        cluster.stop(0);
+    }
+}
