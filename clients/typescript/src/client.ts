@@ -54,7 +54,11 @@ export class Client {
    * still take effect.
    */
   async send(op: Operation): Promise<Outcome> {
-    const [session, text] = [this.#session, stringify(op)];
+    return this.#send(stringify(op));
+  }
+
+  async #send(text: string): Promise<Outcome> {
+    const session = this.#session;
     busy.set(session, (busy.get(session) ?? 0) + 1);
     try {
       return parse(await session.send(text));
@@ -76,13 +80,13 @@ export class Client {
     const window: Promise<Result>[] = [];
     try {
       for (const op of ops) {
-        const result = this.send(op).catch(asResult);
+        const result = this.#send(stringify(op)).catch(asResult);
         // Any other error is thrown at its turn, and must not count as unhandled until then.
         result.catch(() => {});
         if (window.push(result) === WINDOW) yield* window.splice(0, 1);
       }
     } catch (error) {
-      // What was sent before `ops` threw still has its results.
+      // What was sent before `ops` threw, or gave an operation that has no JSON, still has its results.
       yield* window;
       throw error;
     }

@@ -200,6 +200,20 @@ test("a number that is not finite is invalid, and never left out", async (contex
   assert.deepEqual(gateway.received, []);
 });
 
+test("nothing is sent after an operation that has no JSON", async (context) => {
+  let taken = 0;
+  function* ops() {
+    for (const op of [read(1), undefined as never, read(3)]) {
+      taken += 1;
+      yield op;
+    }
+  }
+  const results = client([await start(context, echo)]).sendAll(ops());
+  assert.deepEqual((await results.next()).value, echo(read(1)));
+  await assert.rejects(results.next(), TypeError);
+  assert.equal(taken, 2);
+});
+
 test("what was sent before the operations' source threw is yielded first", async (context) => {
   function* ops() {
     yield read(1);
