@@ -2,12 +2,11 @@
 
 mod common;
 
-use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 
 use common::*;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 fn cut_off_the_first_gateway(net: &Net) {
     let gateway = net.manifest().gateways.remove(0);
@@ -58,6 +57,10 @@ fn a_cancel_does_not_take_a_refused_read_for_no_booking() {
     });
     assert!(net.run("cancel order --partition rail --timeout 5", &[]).exits(4).err.contains("hotel+rail: "));
     (0..2).for_each(|_| drop(net.run("cancel seat --partition rail", &[]).ok()));
+
+    net.run("book --key pair", &[&format!("rail:{TRAIN}"), &format!("rail:{TRAIN}")]).ok();
+    let [_, again] = [(); 2].map(|()| net.run("cancel pair --legs 0 --partition rail", &[]).ok());
+    assert!(again.err.starts_with("Those legs of pair were released before in rail."), "{again:?}");
 }
 
 #[test]
@@ -90,27 +93,75 @@ fn the_rebalancer_works_at_a_gateway_that_started_while_a_partner_is_dark() {
     });
 }
 
-#[test]
-fn a_feed_does_not_end_on_the_word_of_a_gateway_that_is_behind() {
-    let net = Net::up(&[]);
+/// Answers each request by its body. Returns the URL.
+fn fake_gateway(answer: impl Fn(&str) -> (u16, Value) + Clone + Send + Sync + 'static) -> String {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let routes = axum::Router::new().fallback(move |body: String| {
+        let (code, answer) = answer(&body);
+        std::future::ready((axum::http::StatusCode::from_u16(code).unwrap(), answer.to_string()))
+    });
+    std::thread::spawn(move || runtime.block_on(async { axum::serve(listener, routes).await }));
+    url
+}
+
+fn error(code: &str) -> Value {
+    json!({"status": "error", "error": {"code": code, "message": "catching up"}})
+}
+
+/// Serves hotel's feed, but fails with `code` a request for the second page that has `word`.
+fn gateway_with_two_pages(net: &Net, word: &'static str, code: &'static str) -> String {
     let last_page = net.run("feed --json --partition hotel", &[]).ok().json();
     let mut first_page = last_page.clone();
     first_page["more"] = true.into();
-    let behind = json!({"status": "error", "error": {"code": "behind", "message": "catching up"}});
+    fake_gateway(move |request| match (request.contains("cursor"), request.contains(word)) {
+        (false, _) => (200, first_page.clone()),
+        (true, true) => (503, error(code)),
+        (true, false) => (200, last_page.clone()),
+    })
+}
 
+#[test]
+fn a_feed_does_not_end_on_the_word_of_a_gateway_that_is_behind() {
+    let net = Net::up(&[]);
     // A balancer that has an older replica serve all but the first page.
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    std::thread::spawn(move || {
-        for mut stream in listener.incoming().flatten() {
-            let request = String::from_utf8(BufReader::new(&stream).split(b'}').next().unwrap().unwrap()).unwrap();
-            let (code, answer) = match (request.contains("cursor"), request.contains("after")) {
-                (false, _) => (200, &first_page),
-                (true, true) => (503, &behind),
-                (true, false) => (200, &last_page),
-            };
-            write!(stream, "HTTP/1.1 {code} \r\nconnection: close\r\n\r\n{answer}").unwrap();
-        }
-    });
+    let url = gateway_with_two_pages(&net, "after", "behind");
     net.run("feed --partition hotel --timeout 1 --url", &[&url]).fails_with("behind: catching up");
+}
+
+#[test]
+fn a_feed_ends_only_on_a_page_that_a_quorum_has_confirmed() {
+    let net = Net::up(&[]);
+    let url = gateway_with_two_pages(&net, "latest", "partition_unavailable");
+    net.run("feed --partition hotel --timeout 1 --url", &[&url]).fails_with("partition unavailable");
+}
+
+#[test]
+fn a_repeat_that_is_turned_away_for_now_is_no_failure() {
+    let net = Net::up(&[]);
+    let url = fake_gateway(|_| (503, error("partition_unavailable")));
+    let run = |words: &str| net.run(&format!("{words} --timeout 0 --url"), &[&url]);
+    for words in ["book hotel:any", "cancel any --partition hotel", "withdraw any --ledger hotel --partition hotel"] {
+        run(words).exits(1);
+        assert!(run(&format!("{words} --key trip")).exits(4).err.contains("an earlier attempt"));
+    }
+    net.write("op.json", json!({"op": "cancel", "key": "undo", "partition": "hotel", "booking": "trip"}));
+    assert_eq!(run("send op.json --json").exits(4).json()["error"]["code"], "partition_unavailable");
+}
+
+#[test]
+fn a_booking_that_awaits_its_verdict_is_not_said_to_have_fallen() {
+    let net = Net::up(&[]);
+    net.write("order.json", net.bundle("order", "rail"));
+    let read = "booking order --json --partition hotel+rail --ledger hotel --account marketplace";
+    let mut answer = net.run(read, &[]).ok().json();
+    answer["booking"]["state"] = "pending".into();
+    let sets = net.run("validators history", &[]).ok().json();
+    let url = fake_gateway(move |body| (200, if body.is_empty() { &sets } else { &answer }.clone()));
+    let verdict = net.run("verify order.json --current --json --ledger hotel --url", &[&url]).exits(4).json();
+    assert_eq!(
+        (&verdict["current"]["state"], verdict["current"].get("stands")),
+        (&json!("pending"), Some(&Value::Null))
+    );
 }

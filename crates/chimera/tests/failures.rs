@@ -102,7 +102,7 @@ fn validators_join_and_leave() {
 
     net.run("validators set --ledger hotel --require-overlap", &[]).ok();
     let apart = net.run("book --json --timeout 0 --key apart", &[&format!("rail:{TRAIN}"), &format!("hotel:{ROOM}")]);
-    assert_eq!(apart.exits(1).json()["error"]["code"], "partition_unavailable");
+    assert_eq!(apart.exits(4).json()["error"]["code"], "partition_unavailable");
     assert_eq!(net.free_rooms(ROOM, "hotel+rail"), 38);
     assert_eq!(net.bundle("before", "rail")["holds"], before["holds"]);
     net.run("book", &[&format!("hotel:{ROOM}")]).ok();

@@ -84,6 +84,8 @@ fn a_ledger_joins_while_bookings_go_on() {
     });
     let outside = |words: &str| net.run(&format!("{words} --genesis outside/genesis.json"), &[]);
     outside("book ferry:cars").ok();
+    net.write("cabins.csv", "ledger,pool,units,partition\nhotel,cabin,0-9,ferry+hotel");
+    outside(&format!("stock import cabins.csv --dry-run --url {url}")).ok();
     net.write("old.json", &old);
     net.write("new.json", &new);
     net.write("sets.json", net.run("validators history", &[]).ok().out);

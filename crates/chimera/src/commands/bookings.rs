@@ -73,7 +73,7 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
     let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms };
     let connection = key.connect(&target).await?.accepting(accept);
     key.announce(&book.key);
-    show(&connection.send(Operation::Book(book)).await?, target.json)
+    connection.show(&connection.send(Operation::Book(book)).await?, target.json)
 }
 
 #[derive(clap::Args)]
@@ -115,8 +115,10 @@ pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amen
     let connection = key.connect(&of.target).await?.accepting(of.accept);
     let (partition, booking) = (connection.partition(&of.partition)?, of.booking);
     let amend = Amend { key: key.or_random()?, partition: partition.clone(), booking: booking.clone(), legs: None };
-    let outcome = connection.send(operation(amend)).await?;
-    let code = show(&outcome, of.target.json)?;
+    let operation = operation(amend);
+    let names_legs = matches!(operation, Operation::Cancel(Amend { legs: Some(_), .. }));
+    let outcome = connection.send(operation).await?;
+    let code = connection.show(&outcome, of.target.json)?;
     if matches!(outcome.effect, None | Some(Effect::Released | Effect::Confirmed | Effect::AlreadyConfirmed)) {
         return Ok(code);
     }
@@ -134,9 +136,11 @@ pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amen
             return Ok(EXIT_PENDING.into());
         }
         Ok(Err(_)) | Err(_) => {
-            eprintln!(
-                "{name} has ended in {partition}. Not all other partitions could be asked for a booking with that key."
-            )
+            let ended = match outcome.effect {
+                Some(Effect::AlreadyCancelled) if names_legs => format!("Those legs of {name} were released before"),
+                _ => format!("{name} has ended"),
+            };
+            eprintln!("{ended} in {partition}. Not all other partitions could be asked for a booking with that key.")
         }
         Ok(Ok(None)) if outcome.effect == Some(Effect::Preempted) => {
             eprintln!("No booking was cancelled: {partition} has no {name}. One that arrives there will be refused.")
@@ -232,7 +236,8 @@ pub async fn send(SendArgs { file, target }: SendArgs) -> Result<ExitCode> {
     let request = read_request(&file)?;
     // Most reads have no plain form of their own.
     let json = target.json || request.op.is_read();
-    show(&target.connect().await?.send(request).await?, json)
+    let connection = Key::of(&request).connect(&target).await?;
+    connection.show(&connection.send(request).await?, json)
 }
 
 pub fn read_request(path: &std::path::Path) -> Result<Request> {

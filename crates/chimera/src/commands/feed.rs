@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{Change, Feed, Lot, Movement, Operation};
+use chimera_ops::{Change, Consistency, Feed, Lot, Movement, Operation};
 
 use super::catalog::following;
 use super::output::{hold_line, pool_and_units, print_json, printable, pruned, succeeded, words};
@@ -32,12 +32,15 @@ pub async fn run(Args { partition, ledger, cursor, follow, accept, target }: Arg
     let connection = target.connect().await?.accepting(accept);
     let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
     let mut feed = Feed { partition: connection.partition(&partition)?, ledger, cursor, follow, limit: Some(PAGE_MAX) };
-    // Only the first page asks a quorum: the rest follow its token.
     let (mut first_token, mut pruned_ms) = (None, None);
     loop {
         // A failure must name a cursor from which nothing is skipped, and `now` is none.
         feed.follow = follow && feed.cursor.as_deref() != Some(Feed::NOW);
-        let request = following(first_token.as_ref(), Operation::Feed(feed.clone()));
+        let mut request = following(first_token.as_ref(), Operation::Feed(feed.clone()));
+        if !follow {
+            // Any page may be the last, and only a `latest` one vouches that no committed change comes after it.
+            request.consistency = Some(Consistency::Latest);
+        }
         let page = connection.send(request).await.and_then(succeeded).with_context(|| match &feed.cursor {
             Some(cursor) => format!("the feed stopped at --cursor {}", printable(cursor)),
             None => "the feed did not start".into(),

@@ -69,7 +69,7 @@ pub async fn run(Command::Import { file, dry_run, restock, target }: Command) ->
     let withdrawn = if restock { Withdrawn::Restock } else { Withdrawn::Report };
     let source = Source::read(&file)?;
     let summary = if dry_run {
-        Summary::of(&parse_inventory(&source, &*target.network()?)?)
+        Summary::of(&parse_inventory(&source, &*target.grown_network().await?)?)
     } else {
         let connection = target.connect().await?;
         load(&connection, &parse_inventory(&source, &connection.network)?, withdrawn).await

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,9 +14,9 @@ use chimera_ops::{Assurance, Outcome, Request};
 use chimera_types::{LedgerId, Network, Sets};
 use futures_util::future::select_ok;
 
-use super::ending::unanswered;
+use super::ending::{Undone, unanswered};
 use super::known_sets::KnownSets;
-use super::output::{printable, succeeded};
+use super::output::{failure, print_json, printable, show, succeeded};
 use crate::files;
 use crate::tables::{ledger_named, partition_named};
 
@@ -69,6 +70,11 @@ impl Target {
     /// For work that needs the genesis, and no gateway.
     pub fn network(&self) -> Result<Arc<Network>> {
         chimera_node::read_network(&self.genesis()?)
+    }
+
+    /// With the additions that a gateway knows of, if one is given.
+    pub async fn grown_network(&self) -> Result<Arc<Network>> {
+        if self.url.is_empty() { self.network() } else { Ok(self.connect().await?.network) }
     }
 
     pub fn genesis(&self) -> Result<PathBuf> {
@@ -168,6 +174,8 @@ pub struct Connection {
     config: Config,
     /// What a request accepts unless it says so itself.
     assurance: Option<Assurance>,
+    /// The command was given its key, so an earlier run may have sent the same write.
+    may_repeat: bool,
     _known: Option<Arc<KnownSets>>,
     /// On a localnet, a client with each ledger's operator token.
     operators: BTreeMap<String, Client>,
@@ -189,7 +197,8 @@ impl Connection {
             Ok((ledger, client))
         };
         let operators = operator_tokens.into_iter().map(operator).collect::<Result<_>>()?;
-        Ok(Connection { network: client.network().clone(), client, config, assurance: None, _known: None, operators })
+        let network = client.network().clone();
+        Ok(Connection { network, client, config, assurance: None, may_repeat: false, _known: None, operators })
     }
 
     pub fn to_localnet(manifest: &Manifest) -> Result<Connection> {
@@ -229,6 +238,18 @@ impl Connection {
             Some(key) => unanswered(error, repeat_advice(&key)),
             None => anyhow::Error::from(error).context("the read failed"),
         })
+    }
+
+    /// Shows a write's outcome. A passing error speaks only of this attempt, and leaves an earlier one's outcome unknown.
+    pub fn show(&self, outcome: &Outcome, json: bool) -> Result<ExitCode> {
+        if !(self.may_repeat && outcome.error.as_ref().is_some_and(|error| error.code.is_transient())) {
+            return show(outcome, json);
+        }
+        if json {
+            print_json(outcome)?;
+        }
+        let advice = "an earlier attempt with this key may have taken effect; to learn that, repeat the command";
+        Err(failure(outcome).context(Undone::Pending(advice.into())))
     }
 
     /// Reads where the ledger's operator writes, and fails unless the read is answered.
@@ -321,12 +342,17 @@ pub struct Key {
 }
 
 impl Key {
+    pub fn of(request: &Request) -> Key {
+        Key { key: request.op.key().map(String::from) }
+    }
+
     /// A key that is given may be that of a write which is under way, so finding no gateway doesn't make it a failure.
     pub async fn connect(&self, target: &Target) -> Result<Connection> {
-        target.connect().await.map_err(|error| match (&self.key, error.downcast_ref()) {
+        let connection = target.connect().await.map_err(|error| match (&self.key, error.downcast_ref()) {
             (Some(key), Some(cause)) if may_pass(cause) => unanswered(cause.clone(), repeat_advice(key)),
             _ => error,
-        })
+        })?;
+        Ok(Connection { may_repeat: self.key.is_some(), ..connection })
     }
 
     pub fn or_random(&self) -> Result<String> {

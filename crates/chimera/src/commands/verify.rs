@@ -158,7 +158,8 @@ impl Verified {
             _ => (format!("It still stands, and is {}.", words(state)), None),
         };
         self.text = format!("{}\n{news}", self.text);
-        self.json["current"] = json!({ "stands": code.is_none(), "state": state, "holds": holds });
+        let stands = (state != BookingState::Pending).then_some(code.is_none());
+        self.json["current"] = json!({ "stands": stands, "state": state, "holds": holds });
         Ok(code)
     }
 
