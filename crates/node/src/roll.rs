@@ -51,11 +51,12 @@ pub enum RollCall {
     /// gateway operates, and `None` for an account.
     Straggler {
         gateway: Identity,
+        region: String,
         parties: Vec<Option<LedgerId>>,
         partitions: Vec<PartitionId>,
     },
-    /// One of those answers that gateway, by the same way.
-    Relief(Identity),
+    /// One of those answers that gateway, by the same way, and names its own region.
+    Relief(Identity, String),
 }
 
 /// What one ledger had decided in a partition that is closed to the caller, at one moment after the inquiry with this `number`.

@@ -247,7 +247,7 @@ mod tests {
     use chimera_types::{Card, Genesis, Ledger, Secret, SetId, Validator, ValidatorSet};
 
     use super::*;
-    use crate::shared::{Authority, Findings, Vitals};
+    use crate::shared::{Authority, Fellow, Findings, Vitals};
 
     fn network(partitions: &[&[LedgerId]]) -> Arc<Network> {
         let secret = Secret::from_seed([1; 32]);
@@ -409,7 +409,9 @@ mod tests {
         });
         [0, 1].map(|own| {
             let (router, fellow, shared) = (&routers[own], &routers[1 - own], routers[own].shared());
-            shared.health.note_relief(router.needs_relief().is_some_and(|partitions| fellow.can_relieve(&partitions)));
+            if router.needs_relief().is_some_and(|partitions| fellow.can_relieve(&partitions)) {
+                shared.health.note_fellow(Fellow::ReadyNearby);
+            }
             let is_disabled = troubles::troubles(shared).iter().any(|trouble| troubles::disables(shared, trouble));
             router.awaited_among(&[0, 1, 2]).is_empty() && !is_disabled
         })
@@ -436,6 +438,18 @@ mod tests {
                 assert_eq!(readiness([excused, other]), [true; 2]);
             }
         }
+    }
+
+    #[test]
+    fn a_regions_gateways_that_are_behind_together_do_not_give_way_to_another_region() {
+        let router = gateway(&[0, 1, 2]);
+        router.shared.health.update(2, Some(behind_after_outage()));
+        let readiness = [Fellow::ReadyElsewhere, Fellow::BehindNearby, Fellow::ReadyNearby].map(|fellow| {
+            router.shared.health.forget_start();
+            router.shared.health.note_fellow(fellow);
+            router.awaited_among(&[0, 1, 2]).is_empty()
+        });
+        assert_eq!(readiness, [false, true, false]);
     }
 
     /// A known issue. No gateway could both say so and stay in service for the other partitions.

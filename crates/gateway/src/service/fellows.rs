@@ -8,6 +8,7 @@ use chimera_types::{Identity, LedgerId};
 
 use super::roll::{Roster, are_fellows};
 use crate::router::Router;
+use crate::shared::Fellow;
 use crate::view::Context;
 
 const INTERVAL_MS: u64 = 1_000;
@@ -29,10 +30,11 @@ impl Fellows {
         }
         self.due_ms = context.now_ms + INTERVAL_MS;
         let Some((gateway, partitions)) = context.shared.identity().zip(router.needs_relief()) else {
-            return context.shared.health.note_relief(false);
+            return context.shared.health.forget_relief();
         };
         let leaders = context.replica.status().ledgers.into_iter().map(|side| side.leader.identity);
-        let question = RollCall::Straggler { gateway, parties: own_parties(context), partitions };
+        let region = context.shared.authority.region.clone();
+        let question = RollCall::Straggler { gateway, region, parties: own_parties(context), partitions };
         context.replica.send_roll_call(leaders.take(1), question.encode());
     }
 }
@@ -42,18 +44,24 @@ pub(super) fn receive(from: Identity, bytes: &[u8], router: &Router, roster: &mu
     if !context.shared.authority.is_gateway() {
         let to = match message {
             RollCall::Straggler { gateway, .. } if gateway == from => roster.fellows_to_ask(from, context),
-            RollCall::Relief(straggler) if are_fellows(&from, &straggler, context) => vec![straggler],
+            RollCall::Relief(straggler, _) if are_fellows(&from, &straggler, context) => vec![straggler],
             _ => return,
         };
         context.replica.send_roll_call(to, message.encode());
     } else if context.replica.is_validator(&from) {
+        let (health, here) = (&context.shared.health, &context.shared.authority.region);
         match message {
-            RollCall::Straggler { gateway, parties, partitions }
-                if parties == own_parties(context) && router.can_relieve(&partitions) =>
-            {
-                context.replica.send_roll_call([from], RollCall::Relief(gateway).encode())
+            RollCall::Straggler { gateway, region, parties, partitions } if parties == own_parties(context) => {
+                if region == *here {
+                    health.note_fellow(Fellow::BehindNearby);
+                }
+                if router.can_relieve(&partitions) {
+                    context.replica.send_roll_call([from], RollCall::Relief(gateway, here.clone()).encode());
+                }
             }
-            RollCall::Relief(_) => context.shared.health.note_relief(true),
+            RollCall::Relief(_, region) => {
+                health.note_fellow(if region == *here { Fellow::ReadyNearby } else { Fellow::ReadyElsewhere })
+            }
             _ => {}
         }
     }

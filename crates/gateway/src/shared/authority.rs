@@ -15,6 +15,8 @@ pub struct Authority {
     /// A validator has none.
     pub signers: Signers,
     pub travelers: Option<TravelerKey>,
+    /// Where a gateway serves.
+    pub region: String,
 }
 
 /// Keys by operated ledger, and under `None` the account's. The list only grows, so looking one up takes no lock.
@@ -71,7 +73,8 @@ impl Authority {
     }
 
     pub fn of_gateway(config: &GatewayConfig, network: &Network) -> Result<Authority> {
-        let mut authority = Authority::default();
+        let mut authority =
+            Authority { region: config.node.region.clone().unwrap_or_default(), ..Authority::default() };
         authority.add_operators(config, network, 0)?;
         let Some(account_key) = &config.account_key else { return Ok(authority) };
         let secret = read_key(account_key)?;

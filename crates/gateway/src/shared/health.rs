@@ -129,27 +129,36 @@ impl Contact {
     }
 }
 
+/// How another gateway with the same keys fares, in this one's region or elsewhere.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fellow {
+    ReadyNearby,
+    ReadyElsewhere,
+    BehindNearby,
+}
+
 pub struct Health {
     /// Tells this process from another with its key.
     pub process: u64,
     probing_since: Mutex<Option<Instant>>,
     contact: Mutex<Contact>,
     twin_at: Mutex<Option<Instant>>,
-    relieved_at: Mutex<Option<Instant>>,
+    /// When each was last heard of.
+    fellows: Mutex<BTreeMap<Fellow, Instant>>,
     partitions: Mutex<BTreeMap<PartitionId, Vitals>>,
 }
 
 impl Health {
     pub fn new() -> Result<Health> {
         let random = chimera_node::random()?;
-        let (probing_since, twin_at, relieved_at, partitions) = Default::default();
+        let (probing_since, twin_at, fellows, partitions) = Default::default();
         let process = u64::from_le_bytes(std::array::from_fn(|i| random[i]));
         Ok(Health {
             process,
             probing_since,
             contact: Contact::since(Instant::now()).into(),
             twin_at,
-            relieved_at,
+            fellows,
             partitions,
         })
     }
@@ -232,13 +241,20 @@ impl Health {
         since.is_some_and(|since| since.elapsed() > BEHIND_MAX)
     }
 
-    pub fn note_relief(&self, is_relieved: bool) {
-        *self.relieved_at.lock() = is_relieved.then(Instant::now);
+    pub fn note_fellow(&self, fellow: Fellow) {
+        self.fellows.lock().insert(fellow, Instant::now());
     }
 
-    /// Another gateway has just said that it can serve in this one's place, so no outage excuses this one.
+    pub fn forget_relief(&self) {
+        self.fellows.lock().retain(|&fellow, _| fellow == Fellow::BehindNearby);
+    }
+
+    /// Another gateway has just said that it can serve in this one's place, so no outage excuses this one. A region's gateways
+    /// may have a load balancer of their own, so they don't all give way to another region.
     pub fn is_relieved(&self) -> bool {
-        self.relieved_at.lock().is_some_and(|at| at.elapsed() < RELIEF_LIFE)
+        let fellows = self.fellows.lock();
+        let has = |fellow| fellows.get(&fellow).is_some_and(|at| at.elapsed() < RELIEF_LIFE);
+        has(Fellow::ReadyNearby) || (has(Fellow::ReadyElsewhere) && !has(Fellow::BehindNearby))
     }
 
     pub fn follows_outage_in(&self, partition: PartitionId) -> bool {

@@ -21,7 +21,7 @@ pub use self::authority::Authority;
 pub use self::drain::{Drain, Phase};
 pub use self::exclusions::Closure;
 use self::exclusions::Exclusions;
-pub use self::health::{Findings, Health, SILENCE_MAX, Vitals, probe_disk};
+pub use self::health::{Fellow, Findings, Health, SILENCE_MAX, Vitals, probe_disk};
 use self::hearings::Hearings;
 pub use self::hearings::Origin;
 pub(crate) use self::signing::batch_signer;
