@@ -130,11 +130,16 @@ impl Cluster {
         conditions.write(&self.dir.path().join("conditions.json")).unwrap();
     }
 
-    /// Cuts these processes off from all others.
+    /// Cuts these processes off from all others. The round trips stay as they are.
     pub fn cut_off(&self, names: &[&str]) {
-        let process = |name: &str| (secret(name).identity(), Process { name: name.into(), region: "near".into() });
-        let (processes, cut) = names.iter().map(|&name| (process(name), name.to_owned())).unzip();
-        Conditions { processes, cut, ..Conditions::default() }.write(&self.dir.path().join("conditions.json")).unwrap();
+        let path = self.dir.path().join("conditions.json");
+        let mut conditions = Conditions::read(&path).unwrap();
+        for &name in names {
+            let process = Process { name: name.into(), region: "anywhere".into() };
+            conditions.processes.entry(secret(name).identity()).or_insert(process);
+        }
+        conditions.cut = names.iter().map(|&name| name.into()).collect();
+        conditions.write(&path).unwrap();
     }
 
     pub fn key(&self, name: &str) -> PathBuf {

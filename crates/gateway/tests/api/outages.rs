@@ -287,10 +287,12 @@ fn overlap_answers_first_and_readers_wait_for_the_verdict() {
 fn a_reader_who_accepts_overlap_sees_the_bundle_booked_while_rail_is_dark() {
     let mut cluster = Cluster::start();
     cluster.stock("0-9999");
-    cluster.set_round_trip_to_r(350.0);
+    cluster.set_round_trip_to_r(700.0);
     let accepting = |read: Value| with(read, json!({"assurance": "overlap"}));
     eventually("rail goes dark before it has decided the bundle", || {
         let (op, early) = book_on_overlap(&cluster);
+        // It may still vote while it stops.
+        cluster.cut_off(&["r"]);
         cluster.stop("r");
         let (room, key) = (early.holds[1].units[0], &op["key"]);
         let booking = json!({"op": "read_booking", "partition": SHARED, "booking": key});
@@ -298,6 +300,7 @@ fn a_reader_who_accepts_overlap_sees_the_bundle_booked_while_rail_is_dark() {
         let feed = json!({"op": "feed", "partition": SHARED});
         std::thread::sleep(std::time::Duration::from_secs(1));
         let strict = cluster.send(&with(booking.clone(), json!({"consistency": "local"})));
+        cluster.cut_off(&[]);
         if at(&strict, "/booking/state") != "pending" {
             cluster.start_validator("r");
             cluster.commit(ACCOUNT, &bundle(&format!("after-{room}")));
