@@ -46,10 +46,12 @@ impl<'a> ReadView<'a> {
         self.replica.app().peers(ledger).any(|peer| !self.network.partitions().contains(&peer))
     }
 
-    /// Whether this gateway has an account's key that the ledgers don't accept, as far as the replica knows.
+    /// Whether this gateway has an account's key that the ledgers don't accept, as far as the replica knows. It may never
+    /// be told that the block which removes its key was decided.
     pub fn refuses_account(self) -> bool {
-        let signer = self.shared.authority.signers.get(&None);
-        signer.is_some_and(|(author, secret)| !self.replica.app().may_sign(author, &secret.identity()))
+        let Some((author, secret)) = self.shared.authority.signers.get(&None) else { return false };
+        let (app, key) = (self.replica.app(), secret.identity());
+        !(app.may_sign(author, &key) && app.may_sign_next(author, &key))
     }
 
     /// Whether the replica has caught up with one ledger since it started, or for `None` with all.

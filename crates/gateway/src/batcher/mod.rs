@@ -178,13 +178,21 @@ impl Batcher {
         (gap_ms / BATCHES_PER_BLOCK).clamp(*SEAL_INTERVAL_MS.start(), *SEAL_INTERVAL_MS.end())
     }
 
+    /// Only validators can deny an account's key, and its next attempt asks them.
+    fn rejection(&self) -> OpError {
+        match self.operator() {
+            Some(_) => errors::key_not_accepted(),
+            None => errors::behind(),
+        }
+    }
+
     fn seal(&mut self, context: &mut Context) {
         let (mut rest, sealed_ms) = (std::mem::take(&mut self.queued), context.now_ms);
         if self.operator().is_some_and(|ledger| !context.replica.app().knows_operators_of(ledger)) {
             return fail(rest, &errors::not_joined(), context);
         }
         if !context.replica.app().may_sign(&self.author, &self.identity) {
-            return fail(rest, &errors::key_not_accepted(), context);
+            return fail(rest, &self.rejection(), context);
         }
         if self.operator().is_none() && !context.replica.is_joint() {
             return fail(rest, &errors::solo(), context);
@@ -217,7 +225,7 @@ impl Batcher {
                         .insert(hash, Batch { number, writes, era, sealed_ms, expires_ms, on_chains, abandoned });
                 }
                 Err(Refusal::Overloaded) => fail(writes, &errors::overloaded(), context),
-                Err(Refusal::Rejected(_)) => fail(writes, &errors::key_not_accepted(), context),
+                Err(Refusal::Rejected(_)) => fail(writes, &self.rejection(), context),
             }
         }
     }

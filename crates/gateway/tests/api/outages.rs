@@ -248,6 +248,39 @@ fn a_solo_partition_says_at_once_that_a_cancelled_room_awaits_its_verdict() {
     assert_eq!(at(&cluster.commit(HOTEL, &home), "/holds/0/units"), room);
 }
 
+#[test]
+fn a_gateway_that_missed_the_decision_to_remove_its_key_denies_no_later_admission() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    cluster.start_gateway("agency", |config| config.operator_keys.clear());
+    cluster.await_ready("agency");
+    let admit = |key: &str, identities: Value| json!({"op": "admit_account", "key": key, "ledger": "rail", "account": "market", "identities": identities});
+    let book = |key, wait_ms: u64| cluster.post("agency", ACCOUNT, &with(bundle(key), json!({"wait_ms": wait_ms})));
+    cluster.set_round_trip_to_r(700.0);
+    eventually("rail is slow", || {
+        let read = json!({"op": "read_pool", "partition": SHARED, "ledger": "rail", "pool": "seat", "wait_ms": 500});
+        cluster.post("h", ACCOUNT, &read).error.is_some()
+    });
+    eventually("the agency has the block that removes it", || {
+        cluster.post("gateway", RAIL, &with(admit("out", json!([])), json!({"wait_ms": 0})));
+        book("out", 20).error.is_some()
+    });
+    cluster.cut_off(&["agency"]);
+    let read = with(read_rooms("hotel"), json!({"wait_ms": 1_000}));
+    eventually("the cut holds", || cluster.post("agency", ACCOUNT, &read).error.is_some());
+    cluster.commit(RAIL, &admit("out", json!([])));
+    cluster.commit(RAIL, &admit("in", json!([secret("market").identity()])));
+
+    let status_within = |wait_ms| {
+        let outcome = book("in", wait_ms);
+        assert!(outcome.error.as_ref().is_none_or(|error| error.code.is_transient()), "{outcome:?}");
+        at(&outcome, "/status")
+    };
+    assert_ne!(status_within(500), "committed");
+    cluster.cut_off(&[]);
+    eventually("it books again", || status_within(5_000) == "committed");
+}
+
 /// Books until an answer comes that has only the hotel's quorum, which takes a slow rail.
 fn book_on_overlap(cluster: &Cluster) -> (Value, Outcome) {
     // A key of an earlier call would only repeat a booking that is committed by now.

@@ -101,6 +101,11 @@ impl Inventory {
         self.sides_allow(|side| &side.decided().summary, author, identity)
     }
 
+    /// The same in the last executed block, by which a new batch is screened.
+    pub fn may_sign_next(&self, author: &Author, identity: &Identity) -> bool {
+        self.sides_allow(|side| &side.state.summary, author, identity)
+    }
+
     pub fn validators(&self, ledger: LedgerId) -> Option<&Arc<ValidatorSet>> {
         self.side(ledger).map(|side| &side.decided().summary.set)
     }
