@@ -56,7 +56,9 @@ impl Reporter {
     }
 
     pub fn turn(&mut self, route: &Route, batchers: &[Batcher], roster: &mut Roster, context: &mut Context) {
-        if self.deadline_ms().is_none_or(|due_ms| context.now_ms < due_ms) {
+        // A finished roll call is used at once, before the validators can change again.
+        let is_calling = roster.deadline_ms().is_some();
+        if self.deadline_ms().is_none_or(|due_ms| is_calling && context.now_ms < due_ms) {
             return;
         }
         self.next_poll_ms = context.now_ms + ROLL_CALL_POLL_MS;

@@ -56,6 +56,29 @@ fn a_change_without_a_running_quorum_is_an_error_unless_it_is_a_repeat_or_forced
 }
 
 #[test]
+fn every_partition_reports_while_a_validator_is_silent_and_the_set_keeps_changing() {
+    let mut cluster = Cluster::start();
+    cluster.stop("h");
+    let reweigh = |n: u32| {
+        let op = change(&format!("change-{n}"), json!({"name": "s0", "weight": 2 + n % 2}));
+        assert_eq!(settle(&cluster, "gateway", &with(op, json!({"force": true}))).epoch, Some(n));
+    };
+    reweigh(1);
+    let mut epochs = 2..;
+    eventually("a status that was asked for amid changes is whole", || {
+        let status = std::thread::scope(|scope| {
+            let asked = scope.spawn(|| cluster.get::<Value>("gateway", "/v1/status"));
+            while !asked.is_finished() {
+                reweigh(epochs.next().unwrap());
+                std::thread::sleep(Duration::from_millis(200));
+            }
+            asked.join().unwrap()
+        });
+        status["partitions"].as_array().unwrap().len() == 3
+    });
+}
+
+#[test]
 fn a_rotation_undoes_no_change_that_came_first() {
     let cluster = Cluster::start();
     let card = Card::new("h".into(), "here".into(), "127.0.0.1:1".into(), &secret("next"));

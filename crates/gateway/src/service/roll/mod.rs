@@ -47,6 +47,9 @@ struct Round {
     answers: BTreeMap<Identity, Answer>,
     /// Those who have answered since they were last called.
     idle: BTreeSet<Identity>,
+    /// Since when each absence has been waited out. A round that replaces an unfinished one takes these over, or changes
+    /// of validators in quick succession would let none finish.
+    awaited_ms: BTreeMap<(Identity, Absence), u64>,
     called_twice: bool,
     finished: bool,
 }
@@ -202,7 +205,9 @@ impl Roster {
         if !self.round.as_ref().is_some_and(is_usable) {
             self.call(members(context).collect(), leaders(context).map(|(_, leader)| leader).collect(), context);
             let leaders = leaders(context).map(|(ledger, leader)| (ledger, vec![leader])).collect();
-            self.round = Some(Round { begun_ms: now_ms, sets, leaders, ..Round::default() });
+            let unfinished = self.round.take().filter(|round| !round.finished);
+            let awaited_ms = unfinished.map(|round| round.awaited_ms).unwrap_or_default();
+            self.round = Some(Round { begun_ms: now_ms, sets, leaders, awaited_ms, ..Round::default() });
         }
         self.round
             .as_ref()
@@ -234,10 +239,17 @@ impl Roster {
     fn advance(&mut self, round: &mut Round, context: &mut Context) {
         let (roll, age_ms) = (round.judge(context), context.now_ms - round.begun_ms);
         let absent = |why| roll.iter().filter(move |(_, absence)| **absence == Some(why)).map(|(seat, _)| *seat);
-        let awaits = |why, wait_ms| age_ms < wait_ms && absent(why).next().is_some();
+        let since_ms = |validator, why| round.awaited_ms.get(&(validator, why)).copied().unwrap_or(round.begun_ms);
+        let awaits =
+            |why, wait_ms| absent(why).any(|(_, validator)| context.now_ms < since_ms(validator, why) + wait_ms);
         if !awaits(Absence::Silent, SILENCE_WAIT_MS) && !awaits(Absence::CutOff, REACH_WAIT_MS) {
             round.finished = true;
             return self.conclude(round, &roll, context);
+        }
+        // A later set may have members that this round never called.
+        if round.sets == context.replica.sets().latest_ids() {
+            let absences = roll.iter().filter_map(|(&(_, validator), &why)| Some((validator, why?)));
+            round.awaited_ms = absences.map(|(validator, why)| ((validator, why), since_ms(validator, why))).collect();
         }
         let cut_off = absent(Absence::CutOff).map(|(_, validator)| validator);
         let mut again: Vec<_> = cut_off.filter(|validator| round.idle.remove(validator)).collect();
