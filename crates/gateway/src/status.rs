@@ -26,9 +26,12 @@ pub struct Status {
     pub peer_versions: BTreeMap<String, u32>,
     /// How many of them UDP doesn't reach, so that their messages go by TCP.
     pub peers_without_udp: usize,
-    /// Whether the node has caught up and should be sent requests, as `/readyz` says.
+    /// Whether the node has caught up and should be sent requests, as `/readyz` says, and all its partitions have reported.
     pub ready: bool,
     pub partitions: Vec<PartitionStatus>,
+    /// The partitions that run on this node and were too busy to report. The other fields leave them out.
+    #[serde(default)]
+    pub unreported: Vec<String>,
     pub ledgers: Vec<LedgerStatus>,
     pub moves: Vec<UnfinishedMoves>,
     pub handovers: Vec<UnfinishedHandover>,

@@ -221,7 +221,8 @@ impl Draft<'_> {
         for file in &how.sets {
             connection.client.verifier().adopt(&files::read_json(file)?).with_context(|| file.display().to_string())?;
         }
-        let (status, network, mut sets) = (connection.status().await?, &connection.network, Vec::new());
+        let status = connection.status_with(|partition| connection.is_base_chain(partition)).await?;
+        let (network, mut sets) = (&connection.network, Vec::new());
         for ledger in network.ledgers().iter().map(|ledger| ledger.set.id.ledger) {
             let given = connection.client.verifier().sets(network.base_chain(ledger));
             let seen = connection.sets_with(ledger, &status).await?;
@@ -294,7 +295,8 @@ async fn ensure_keys_are_live(connection: &Connection, addition: &Addition) -> R
     let Some(newcomer) = &addition.newcomer else { return Ok(()) };
     let is_present = |card: &&Card| addition.sets.iter().flat_map(|set| &set.validators).any(|v| v.card == **card);
     let strangers: Vec<_> = newcomer.set.validators.iter().map(|v| &v.card).filter(|card| !is_present(card)).collect();
-    let (network, status, mut stale) = (&connection.network, connection.status().await?, None);
+    let status = connection.status_with(|partition| connection.is_base_chain(partition)).await?;
+    let (network, mut stale) = (&connection.network, None);
     for present in &addition.sets {
         let (ledger, base) = (present.id.ledger, network.base_chain(present.id.ledger));
         let mut note = |set: &ValidatorSet| {

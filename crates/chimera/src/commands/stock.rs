@@ -292,7 +292,10 @@ impl Import<'_> {
                 break;
             }
             let status = connection.operator(name).get::<chimera_gateway::status::Status>("/v1/status").await;
-            has_looked_in_calm = status.is_ok_and(|status| status.moves.iter().all(|moves| moves.ledger != *name));
+            has_looked_in_calm = status.is_ok_and(|status| {
+                status.unseen_partitions(&connection.network, ledger).next().is_none()
+                    && status.moves.iter().all(|moves| moves.ledger != *name)
+            });
             rows = self.find_absent(ledger, rows).await;
             if !has_looked_in_calm && Instant::now() > deadline {
                 for (row, units) in rows.drain(..) {

@@ -281,6 +281,29 @@ impl Connection {
         Ok(Status { checks_changes, ..best.context("no gateway is given")?? })
     }
 
+    /// Like [`Connection::status`], for those who take a missing partition for one that the gateway doesn't follow.
+    pub async fn status_with(&self, is_needed: impl Fn(&str) -> bool) -> Result<Status> {
+        self.await_reports(is_needed, || self.status()).await
+    }
+
+    async fn await_reports<F: Future<Output = Result<Status>>>(
+        &self,
+        is_needed: impl Fn(&str) -> bool,
+        ask: impl Fn() -> F,
+    ) -> Result<Status> {
+        let deadline = Instant::now() + self.patience();
+        loop {
+            let status = ask().await?;
+            let Some(busy) = status.unreported.iter().find(|name| is_needed(name)) else { return Ok(status) };
+            ensure!(Instant::now() < deadline, "{} is too busy on this gateway to report; try again", printable(busy));
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    pub fn is_base_chain(&self, partition: &str) -> bool {
+        self.network.ledgers().iter().any(|ledger| ledger.name == partition)
+    }
+
     /// Verified sets from a partition that has the ledger's newest, if the gateway follows any of its partitions.
     /// An operator's own gateway doesn't follow its partners' base chains.
     pub async fn sets_with(&self, ledger: LedgerId, status: &Status) -> Result<Option<Sets>> {
@@ -306,7 +329,9 @@ impl Connection {
     /// Fails if the ledger, or else any, has opened a partition that the command doesn't know. It follows `latest` reads
     /// by the same client, whose gateway is then up to date.
     pub async fn ensure_knows_partitions(&self, client: &Client, ledger: Option<&str>) -> Result<()> {
-        let ledgers = patiently(self.patience(), || client.get::<Status>("/v1/status")).await?.ledgers;
+        let ask = || async { Ok(patiently(self.patience(), || client.get("/v1/status")).await?) };
+        let is_needed = |partition: &str| self.is_base_chain(partition) && ledger.is_none_or(|name| name == partition);
+        let ledgers = self.await_reports(is_needed, ask).await?.ledgers;
         // No chain opens a new ledger's base chain, so only the approvals tell that there may be one.
         let testimonies = Vec::from_iter(ledgers.iter().filter_map(|one| one.testimony.as_ref()));
         let may_have_grown = !testimonies.is_empty() && testimonies.iter().all(|said| said.approved.is_some());

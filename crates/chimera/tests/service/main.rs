@@ -16,3 +16,4 @@ mod processes;
 mod recovery;
 mod retiring;
 mod site;
+mod unreported;

@@ -9,7 +9,7 @@
  * @typedef {{name: string, mode: "joint" | "solo", height: number, leader: string | null, ready: boolean,
  *   margins: Margin[], sides: Side[], in_flight: number}} Partition
  * @typedef {{role: string, ready: boolean, partitions: Partition[], ledgers: Ledger[], warnings: string[],
- *   troubles: {kind: string}[]}} Status
+ *   unreported?: string[], troubles: {kind: string}[]}} Status
  * @typedef {{pool: string, free: number, booked: number, pending: number, closed?: number}} Pool
  * @typedef {{books: boolean, operates: string[]}} Me
  * @typedef {{block: string, operation: string, author: {account?: string},

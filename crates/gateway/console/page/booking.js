@@ -143,6 +143,8 @@ export class Booking {
     const order = earlier ?? { key: this.#key.value, legs };
     // Once it is sent, the form would stay locked for as long as the partition is out of reach.
     const partition = this.#status.partitions.find(({ name }) => name === partitionOf(order));
+    if (!earlier && this.#status.unreported?.includes(partitionOf(order)))
+      return showNotBooked("This gateway is too busy in the partition of these ledgers. Try again.");
     if (!earlier && !partition) return showNotBooked("This gateway follows no partition of exactly these ledgers.");
     if (!earlier && partition?.mode === "solo")
       return showNotBooked(explainError({ status: "error", error: { code: "partition_unavailable" } }));

@@ -49,8 +49,9 @@ export class Bookings {
   }
 
   /** @param {Status} status */
-  async refresh({ partitions }) {
+  async refresh({ partitions, unreported = [] }) {
     const names = this.#ledger ? partitionsOf(partitions, this.#ledger) : partitions.map(({ name }) => name);
+    names.push(...unreported.filter((name) => !this.#ledger || name.split("+").includes(this.#ledger)));
     offer(
       this.#partition,
       names.sort((a, b) => Number(b.includes("+")) - Number(a.includes("+"))),

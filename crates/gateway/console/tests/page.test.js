@@ -275,13 +275,14 @@ pageTest("a booking whose cancel is in doubt can only be given up again", async 
 /**
  * Has the status look like that of a gateway which doesn't follow the trips' partition.
  * @param {Page} page
+ * @param {string[]} unreported
  */
-async function unfollow(page) {
+async function unfollow(page, unreported = []) {
   await shows(page.locator("#partitions"), /(?<!\+)hotel\+rail/);
   const headers = { Authorization: `Bearer ${net.token}` };
   const status = await (await fetch(`${net.url}/v1/status`, { headers })).json();
   const partitions = status.partitions.filter((/** @type {{name: string}} */ { name }) => name !== "hotel+rail");
-  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, partitions } }));
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, partitions, unreported } }));
   await page.locator("#partitions", { hasNotText: /(?<!\+)hotel\+rail/ }).waitFor();
 }
 
@@ -292,6 +293,19 @@ pageTest("a booking for a partition that the gateway doesn't follow leaves the f
   await shows(page.locator("#outcome"), /^(not booked|refused)/);
   assert.match(await page.locator("#outcome").innerText(), /follows no partition/);
   assert.ok(await page.getByLabel("Booking key").isEnabled());
+});
+
+pageTest("a partition that is too busy to report is still searched for a key", async (page) => {
+  await fillTrip(page, "nowhere");
+  await unfollow(page, ["hotel+rail"]);
+  await submit(page);
+  await shows(page.locator("#outcome"), /too busy/);
+  await page.route("**/v1/ops", (route) =>
+    route.request().postData()?.includes("order-80") ? route.abort() : route.continue(),
+  );
+  await page.getByLabel("Key to find").fill("order-80");
+  await page.getByRole("button", { name: "Find" }).click();
+  await shows(page.locator("#found"), /no answer from.* hotel\+rail/);
 });
 
 pageTest("giving up never books, even if the status lacks the partition", async (page) => {

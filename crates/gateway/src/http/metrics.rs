@@ -94,6 +94,7 @@ pub fn exposition(registry: &Registry, status: &status::Status, shared: &Shared)
     let oldest = family("oldest_pending_seconds", "The age of the oldest write that awaits its outcome");
     let margin = family("margin_percent", "A ledger's margin toward another");
     let connected = family("connected", "1 if two ledgers overlap as much as both require");
+    status.unreported.iter().for_each(|name| ready(&[("partition", name)], 0.0));
     for partition in &status.partitions {
         let name = ("partition", partition.name.as_str());
         ready(&[name], partition.ready.into());
@@ -127,11 +128,11 @@ pub fn exposition(registry: &Registry, status: &status::Status, shared: &Shared)
             missing(&[("ledger", &ledger.name)], ledger.missing.len() as f64);
         }
     }
-    family("unfinished_moves", "Transfers that have not arrived")(
-        &[],
-        status.moves.iter().map(|m| m.unfinished as f64).sum(),
-    );
-    family("unfinished_handovers", "Sides still on an older validator set")(&[], status.handovers.len() as f64);
+    if status.unreported.is_empty() {
+        let moves = status.moves.iter().map(|m| m.unfinished as f64).sum();
+        family("unfinished_moves", "Transfers that have not arrived")(&[], moves);
+        family("unfinished_handovers", "Sides still on an older validator set")(&[], status.handovers.len() as f64);
+    }
 
     let mut text = String::new();
     encode_registry(&mut text, registry)?;

@@ -45,8 +45,9 @@ pub async fn gather(router: &Router, roll_call: bool) -> Status {
     }
     let is_cut_off = troubles.iter().any(|trouble| trouble.kind == TroubleKind::CutOff);
     let picture = Picture::new(&network, &reports, is_cut_off);
-    let caught_up =
-        !running.is_empty() && router.awaited().is_empty() && running.iter().all(|id| reports.contains_key(id));
+    let silent = running.iter().filter(|id| !reports.contains_key(id));
+    let unreported: Vec<String> = silent.map(|&id| network.partition_name(id).into()).collect();
+    let caught_up = !running.is_empty() && router.awaited().is_empty() && unreported.is_empty();
     let connected = router.connected();
     let mut status = Status {
         role: router.shared().role(),
@@ -57,7 +58,8 @@ pub async fn gather(router: &Router, roll_call: bool) -> Status {
         peers_without_udp: connected.without_udp(),
         ready: caught_up && !troubles.iter().any(|trouble| troubles::disables(router.shared(), trouble)),
         partitions: reports.iter().map(|(&id, report)| picture.partition(id, report, router)).collect(),
-        ledgers: picture.latest.values().map(|set| picture.ledger(set)).collect(),
+        ledgers: picture.latest.values().map(|set| picture.ledger(set, unreported.is_empty())).collect(),
+        unreported,
         moves: picture.moves(),
         handovers: picture.handovers(),
         unrecorded_handovers: picture.unrecorded_handovers(),
@@ -65,8 +67,7 @@ pub async fn gather(router: &Router, roll_call: bool) -> Status {
         troubles,
         warnings: Vec::new(),
     };
-    let silent = running.iter().filter(|id| !reports.contains_key(id));
-    let busy = silent.map(|&id| format!("{} is too busy on this node to report", network.partition_name(id)));
+    let busy = status.unreported.iter().map(|name| format!("{name} is too busy on this node to report"));
     status.warnings = busy.chain(warnings(&status)).collect();
     status
 }
@@ -160,14 +161,14 @@ impl<'a> Picture<'a> {
         }
     }
 
-    fn ledger(&self, set: &Arc<ValidatorSet>) -> LedgerStatus {
+    fn ledger(&self, set: &Arc<ValidatorSet>, has_all_reports: bool) -> LedgerStatus {
         let validator = |validator: &Validator| ValidatorStatus {
             name: validator.card.name.clone(),
             region: validator.card.region.clone(),
             weight: validator.weight,
             reachable: self.reaches(set, validator) == Some(true),
             absence: self.reachable.get(&(set.id.ledger, validator.card.identity)).copied().flatten(),
-            safe_to_stop: !self.needed.contains(&validator.card.identity),
+            safe_to_stop: has_all_reports && !self.needed.contains(&validator.card.identity),
         };
         let missing = set.validators.iter().filter(|v| self.reaches(set, v) == Some(false));
         let last_partitions = self.reports.values().filter_map(|report| report.last_partitions.get(&set.id.ledger));

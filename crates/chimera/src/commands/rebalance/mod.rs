@@ -90,7 +90,7 @@ pub async fn run(args: Args) -> Result<()> {
         ensure!(partitions.len() == chosen.len() && chosen.len() > 1, "name two or more partitions of {ledger}");
     }
     let limit = args.seconds.map_or(Duration::MAX, Duration::from_secs);
-    let (modes, idle) = watch::channel(idle_partitions(&connection, &ledger).await?);
+    let (modes, idle) = watch::channel(idle_partitions(&connection, &ledger, Vec::new()).await?);
     tokio::spawn(follow_modes(connection.clone(), ledger.clone(), modes));
     let (pools, selling, families, resting, immovable) = Default::default();
     let feeds = vec![Feed::NOW.into(); partitions.len()];
@@ -125,21 +125,25 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// The partitions that sell nothing now: those that are solo, and those with a ledger that the gateway hasn't heard
-/// since it started.
-async fn idle_partitions(connection: &Connection, ledger: &str) -> Result<Vec<String>> {
+/// since it started. Of those that the status leaves out, the `presumed` count too.
+async fn idle_partitions(connection: &Connection, ledger: &str, mut presumed: Vec<String>) -> Result<Vec<String>> {
     // A gateway that is cut off goes on answering `local` reads. This read takes the client to one that hears the ledger.
     let any = ReadPool { partition: ledger.into(), ledger: ledger.into(), pool: "any".into(), counts: true };
     let read = Request { wait_ms: Some(QUORUM_WAIT_MS), ..Operation::ReadPool(any).into() };
     connection.read_as(ledger, read).await?;
-    let partitions = connection.operator(ledger).get::<Status>("/v1/status").await?.partitions.into_iter();
-    Ok(partitions.filter(|one| one.mode == Mode::Solo || !one.ready).map(|one| one.name).collect())
+    let partitions = connection.operator(ledger).get::<Status>("/v1/status").await?.partitions;
+    presumed.retain(|name| partitions.iter().all(|one| one.name != *name));
+    let idle = partitions.into_iter().filter(|one| one.mode == Mode::Solo || !one.ready);
+    Ok(idle.map(|one| one.name).chain(presumed).collect())
 }
 
 /// Runs beside the rounds, because a status waits for missing validators.
 async fn follow_modes(connection: Connection, ledger: String, modes: watch::Sender<Vec<String>>) {
     while !modes.is_closed() {
         tokio::time::sleep(MODES_POLL_INTERVAL).await;
-        match idle_partitions(&connection, &ledger).await {
+        // An idle partition is emptied, so one that merely fails to report stays as it was.
+        let before = modes.borrow().clone();
+        match idle_partitions(&connection, &ledger, before).await {
             Ok(idle) => _ = modes.send_replace(idle),
             Err(error) => tracing::warn!("{error:#}"),
         }
@@ -184,7 +188,7 @@ impl Rebalancer {
         }
         // The move that has just emptied a partition may be what made it solo, so this is asked after the counts.
         if moves.iter().any(|planned| planned.to != self.ledger) {
-            let idle = idle_partitions(&self.connection, &self.ledger).await?;
+            let idle = idle_partitions(&self.connection, &self.ledger, self.partitions.clone()).await?;
             moves.retain(|planned| !idle.contains(&planned.to));
         }
         self.send(moves).await

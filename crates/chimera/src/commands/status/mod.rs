@@ -62,7 +62,8 @@ pub async fn run(Args { stop, retired, proposal, target }: Args) -> Result<ExitC
     };
     if !status.ready {
         let trouble = status.troubles.iter().find(|trouble| trouble.kind.disables());
-        let why = trouble.map_or("it is still catching up", |trouble| &trouble.text);
+        let lag = if status.unreported.is_empty() { "it is still catching up" } else { "it is too busy to report" };
+        let why = trouble.map_or(lag, |trouble| &trouble.text);
         objections.push(format!("the node that answered isn't ready: {}", printable(why)));
     }
     match (target.json, objections.is_empty()) {
@@ -90,7 +91,9 @@ fn print(status: &Status) {
             handover.epoch, handover.latest_epoch
         );
     }
-    if status.moves.is_empty() && status.handovers.is_empty() {
+    if !status.unreported.is_empty() {
+        println!("The moves and handovers of {} are unknown.", printable(&status.unreported.join(", ")));
+    } else if status.moves.is_empty() && status.handovers.is_empty() {
         println!("No unfinished moves or handovers.");
     }
     let peers = status.peer_versions.iter().map(|(version, count)| format!(", {count} of its peers {version}"));

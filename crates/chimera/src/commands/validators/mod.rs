@@ -107,7 +107,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         }
         Command::History(target) => {
             let (connection, mut history) = (target.connect().await?, SetHistory::default());
-            for partition in connection.status().await?.partitions {
+            for partition in connection.status_with(|_| true).await?.partitions {
                 let id = partition_named(&connection.network, &partition.name)?;
                 let handovers = history.partitions.entry(partition.name).or_default();
                 connection.client.read_history(id, |handover| handovers.push(handover)).await?;
