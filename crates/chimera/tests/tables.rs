@@ -194,6 +194,7 @@ fn a_rule_is_never_dropped_or_read_in_another_unit() {
     };
     let sound = rules("Max per account,Min-Pools,Sell until", "3,2,1815544800000");
     assert_eq!(sound.unwrap(), r#"{"min_pools":2,"sell_until_ms":1815544800000,"max_per_account":3}"#);
+    assert_eq!(rules("Minutes to pool,Maximum guests,Account", "5,2,x").unwrap(), "null");
     let noted = rules("Shared bathroom,Sell until (local),Sell until", "yes,noon,1815544800000");
     assert_eq!(noted.unwrap(), r#"{"sell_until_ms":1815544800000}"#);
     for (headings, cells, problem) in [
@@ -203,6 +204,13 @@ fn a_rule_is_never_dropped_or_read_in_another_unit() {
         ("Sell until (UTC)", "2027-07-14T08:00Z", "call it sell_until_ms"),
         ("Max hold minutes", "15", "call it max_hold_ms"),
         ("Shared (yes/no)", "yes", "call it shared"),
+        ("Maximum per account", "3", "call it max_per_account"),
+        ("Max. units/account", "3", "call it max_per_account"),
+        ("Minimum pools", "2", "call it min_pools"),
+        ("MinimumPools", "2", "call it min_pools"),
+        ("Pool count (min)", "2", "call it min_pools"),
+        ("Maximum hold", "15", "call it max_hold_ms"),
+        ("Cancellable until", "2027-07-14T08:00Z", "call it cancel_until_ms"),
         ("min_pools,Min pools", "2,3", "appears twice"),
     ] {
         assert!(rules(headings, cells).unwrap_err().contains(problem), "{headings}");

@@ -38,7 +38,7 @@ impl RuleColumns {
             // One word is too little to go by: "Shared bathroom" is no rule, though "Shared (yes/no)" is meant as one.
             let stem = letters(name.trim_end_matches("_ms"));
             let resembles = |heading: &&String| match name.contains('_') {
-                true => letters(heading).contains(&stem),
+                true => letters(&shortened(heading)).contains(&stem) || has_words_of(name, &shortened(heading)),
                 false => heading.split(['(', '[']).next().is_some_and(|words| letters(words) == stem),
             };
             if let Some(heading) = table.columns.iter().find(resembles) {
@@ -88,6 +88,22 @@ impl RuleCells {
             (min_pools.map(|least| least as u8), max_per_account.map(|most| most as u32));
         PoolRules { shared: shared == Some(1), min_pools, max_hold_ms, sell_until_ms, cancel_until_ms, max_per_account }
     }
+}
+
+fn shortened(heading: &str) -> String {
+    ["maximum", "maximal", "minimum", "minimal"]
+        .iter()
+        .fold(heading.into(), |text, word| text.replace(word, &word[..3]))
+}
+
+/// Whether a heading has the telling words of a rule's name, in any order. All but `min` and `max` may have other endings.
+fn has_words_of(name: &str, heading: &str) -> bool {
+    name.split('_').filter(|word| !["per", "ms"].contains(word)).all(|wanted| {
+        heading.split(|c: char| !c.is_alphabetic()).any(|word| match wanted {
+            "min" | "max" => word == wanted,
+            _ => word.starts_with(wanted.trim_end_matches('s')),
+        })
+    })
 }
 
 /// Spreadsheets write truth in their user's language.
