@@ -200,6 +200,8 @@ fn a_rule_is_never_dropped_or_read_in_another_unit() {
     for (headings, cells, problem) in [
         ("sell_until_ms", "1815544800", "write milliseconds since 1970"),
         ("cancel_until_ms", "46582", "write milliseconds since 1970"),
+        ("sell_until_ms", "20270714080000", "write milliseconds since 1970"),
+        ("cancel_until_ms", "202707140800", "write milliseconds since 1970"),
         ("Max hold", "15", "has no unit"),
         ("Sell until (UTC)", "2027-07-14T08:00Z", "call it sell_until_ms"),
         ("Max hold minutes", "15", "call it max_hold_ms"),
