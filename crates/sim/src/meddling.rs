@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use chimera_consensus::{Message, Proposal, Route};
 use chimera_ops::wire::Command;
-use chimera_ops::{Author, BatchSigner, Book, Leg, LegOption, Operation};
+use chimera_ops::{Author, Batch, BatchSigner, Book, Leg, LegOption, Operation};
 use chimera_types::*;
 
 use crate::adversary::Adversary;
@@ -291,8 +291,11 @@ impl World {
     pub fn note_offer(&mut self, seat: Seat, from: &Identity, entry: &Entry) {
         let Meddling { victims, offered, queues, .. } = &mut self.meddling;
         let is_relayed = || self.cast.cards.iter().any(|card| card.identity == *from);
-        if victims.contains(entry) {
-            queues.entry(seat).or_default().on_victim(is_relayed(), self.now);
+        if victims.contains(entry)
+            && let Entry::Application(bytes) = entry
+            && let Some(batch) = Batch::open(&self.network, seat.partition, bytes)
+        {
+            queues.entry(seat).or_default().on_victim(is_relayed(), batch.head.era.0, self.now);
         } else if offered.contains(entry) && !is_relayed() {
             queues.entry(seat).or_default().on_backlog(entry.hash(), self.now);
         }
@@ -300,11 +303,12 @@ impl World {
 
     /// A replica has executed a block. Its maker is the first to do so, before the block is recorded.
     pub fn note_ordered(&mut self, seat: Seat, hash: Hash, block: &Block) {
+        let era = self.host(seat).replica.app().era();
         let Some(queue) = self.meddling.queues.get_mut(&seat) else { return };
         block.entries.iter().for_each(|entry| queue.on_ordered(&entry.hash()));
         if !self.chains.blocks.contains_key(&hash) {
             let has_victim = block.entries.iter().any(|entry| self.meddling.victims.contains(entry));
-            queue.on_own_block(hash, has_victim, self.now);
+            queue.on_own_block(hash, has_victim, era, self.now);
         }
     }
 
@@ -352,9 +356,10 @@ impl World {
             let end = below.iter().rposition(|block| block.entries.iter().any(|entry| backlog.contains(entry)));
             let is_excused = |index: usize, hash: Hash| {
                 let absence = self.meddling.queues.values().find_map(|queue| queue.absence_in(&hash));
-                absence.zip(end).is_some_and(|(absence, end)| match absence {
-                    Absence::Expired => true,
-                    Absence::TurnedAway => victims.len() > 1 && index > end,
+                absence.is_some_and(|absence| match absence {
+                    Absence::Expired => end.is_some(),
+                    Absence::TurnedAway => victims.len() > 1 && end.is_some_and(|end| index > end),
+                    Absence::Stale => victims.len() > 1,
                 })
             };
             for (index, block) in below.into_iter().enumerate() {
@@ -381,7 +386,7 @@ impl World {
         Ok(())
     }
 
-    fn ancestors(&self, block: &Block) -> impl Iterator<Item = &Block> {
+    pub fn ancestors(&self, block: &Block) -> impl Iterator<Item = &Block> {
         let (mut found, mut links) = (BTreeMap::new(), Vec::from_iter(&block.header.draft.links));
         while let Some(link) = links.pop() {
             if let Some(known) = self.chains.blocks.get(&link.parent)

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::limits::ACCOUNT_BATCH_WORK_MAX;
-use chimera_types::Hash;
+use chimera_types::{Hash, Height};
 
 use crate::world::{Micros, SECOND};
 
@@ -20,6 +20,8 @@ pub enum Absence {
     TurnedAway,
     /// Its time in the queue ran out, and it hasn't been offered since.
     Expired,
+    /// The leader has decided a later era than that of any copy that it was offered, so none of them could book.
+    Stale,
 }
 
 /// One validator's queue, as far as the victim's gateway fills it.
@@ -36,6 +38,8 @@ pub struct Queue {
 struct Wait {
     since: Micros,
     found_room: bool,
+    /// The latest for which it came sealed.
+    era: Height,
 }
 
 impl Queue {
@@ -48,11 +52,12 @@ impl Queue {
     }
 
     /// What `is_relayed` uses a validator's room, and not the account's.
-    pub fn on_victim(&mut self, is_relayed: bool, now: Micros) {
+    pub fn on_victim(&mut self, is_relayed: bool, era: Height, now: Micros) {
         self.confirmed.append(&mut self.unconfirmed);
         self.backlog.retain(|_, at| now < *at + LIFETIME);
         self.victim.take_if(|wait| now >= wait.since + LIFETIME);
-        let wait = self.victim.get_or_insert(Wait { since: now, found_room: false });
+        let wait = self.victim.get_or_insert(Wait { since: now, found_room: false, era });
+        wait.era = wait.era.max(era);
         wait.found_room |= is_relayed || self.backlog.len() < ROOM_BATCHES;
     }
 
@@ -61,12 +66,14 @@ impl Queue {
         self.backlog.remove(batch);
     }
 
-    pub fn on_own_block(&mut self, block: Hash, has_victim: bool, now: Micros) {
+    pub fn on_own_block(&mut self, block: Hash, has_victim: bool, decided_era: Height, now: Micros) {
         let Some(wait) = &self.victim else { return };
         if has_victim {
             // So it has had the batch ever since the last offer.
             self.unconfirmed.clear();
             self.victim = None;
+        } else if wait.era < decided_era {
+            self.unconfirmed.insert(block, Absence::Stale);
         } else if now >= wait.since + LIFETIME {
             self.unconfirmed.insert(block, Absence::Expired);
         } else if !wait.found_room {
@@ -90,12 +97,12 @@ mod tests {
     fn behind(backlog: usize) -> Queue {
         let mut queue = Queue::default();
         (0..backlog as u64).for_each(|number| queue.on_backlog(hash(number), 0));
-        queue.on_victim(false, 0);
+        queue.on_victim(false, 0, 0);
         queue
     }
 
     fn pass_over(queue: &mut Queue, now: Micros) -> Option<Absence> {
-        queue.on_own_block(hash(now), false, now);
+        queue.on_own_block(hash(now), false, 0, now);
         queue.absence_in(&hash(now))
     }
 
@@ -108,7 +115,7 @@ mod tests {
                 queue.on_ordered(&hash(0));
             }
             assert_eq!(pass_over(&mut queue, 1), Some(Absence::TurnedAway));
-            queue.on_victim(is_relayed, 2);
+            queue.on_victim(is_relayed, 0, 2);
             assert_eq!(pass_over(&mut queue, 3), None);
         }
     }
@@ -116,10 +123,10 @@ mod tests {
     #[test]
     fn a_batch_counts_as_expired_only_from_the_end_of_its_time_to_the_next_offer() {
         let mut queue = behind(1);
-        queue.on_victim(false, SECOND);
+        queue.on_victim(false, 0, SECOND);
         assert_eq!(pass_over(&mut queue, LIFETIME - 1), None);
         assert_eq!(pass_over(&mut queue, LIFETIME), Some(Absence::Expired));
-        queue.on_victim(false, LIFETIME + 1);
+        queue.on_victim(false, 0, LIFETIME + 1);
         assert_eq!(pass_over(&mut queue, LIFETIME + 2), None);
     }
 
@@ -129,10 +136,34 @@ mod tests {
             let mut queue = behind(ROOM_BATCHES);
             pass_over(&mut queue, at);
             if is_offered_again {
-                queue.on_victim(false, at + 1);
+                queue.on_victim(false, 0, at + 1);
             }
-            queue.on_own_block(hash(0), true, at + 2);
+            queue.on_own_block(hash(0), true, 0, at + 2);
             assert_eq!(queue.absence_in(&hash(at)).is_some(), is_offered_again);
         }
+    }
+
+    #[test]
+    fn a_batch_counts_as_stale_only_from_the_leaders_new_era_until_it_comes_sealed_for_that() {
+        let mut queue = behind(0);
+        let pass_over_in = |queue: &mut Queue, era, now| {
+            queue.on_own_block(hash(now), false, era, now);
+            queue.absence_in(&hash(now))
+        };
+        assert_eq!(pass_over_in(&mut queue, 0, 1), None);
+        assert_eq!(pass_over_in(&mut queue, 7, 2), Some(Absence::Stale));
+        // The stale copy may be offered again, before the fresh one or after it.
+        for (now, era, absence) in [(3, 0, Some(Absence::Stale)), (4, 7, None), (5, 0, None)] {
+            queue.on_victim(false, era, now);
+            assert_eq!(pass_over_in(&mut queue, 7, now), absence);
+        }
+    }
+
+    #[test]
+    fn a_leader_that_kept_a_stale_batch_and_ordered_it_late_has_no_excuse() {
+        let mut queue = behind(0);
+        queue.on_own_block(hash(1), false, 7, 1);
+        queue.on_own_block(hash(2), true, 7, 2);
+        assert_eq!(queue.absence_in(&hash(1)), None);
     }
 }
