@@ -25,4 +25,4 @@ The excuse for a victim that was sealed again now needs each offer to have met e
 **Cost.** The product is unchanged, and so is each seed's run. The room is worked out from the offers, so it is an upper bound.
 
 **What is left.** One of 2,000 more such runs failed under both judges, with no backlog. A merge made both the victim and the flood stale, and the leader ordered the stale flood before the victim was sealed again.
-By the trace and the code, it had dropped the victim because it screens a complaint again, which it doesn't do for the rest of its queue. That looks like another false accusation, and the judge still makes it.
+By the trace and the code, it had dropped the victim because it screens a complaint again, which it doesn't do for the rest of its queue. That was another false accusation, which was [mended later](bug-judges-accuse-two-seeds.md).
