@@ -73,3 +73,15 @@ fn a_proposal_that_was_open_in_a_recovery_with_witnesses_needs_no_other() {
     let moved = site.run("hotel", "move --ledger hotel home --count 5 --from hotel --to ferry+hotel --timeout 15");
     assert_eq!(moved.code, 0, "the partition hasn't opened");
 }
+
+#[test]
+fn witnesses_with_under_a_third_of_the_weight_open_no_partition_for_a_new_disk() {
+    let mut site = with_a_proposal(&[("a", 1, 0), ("b", 3, 0), ("r", 0, 1)]);
+    site.kill("b");
+    site.replace_disk("b", None);
+    site.recover("first", &["a", "b"]);
+    site.await_ready("b");
+    install(&site, PROPOSAL).ok();
+    ["a", "b", GATEWAY].iter().for_each(|name| site.await_log(name, "ferry+hotel"));
+    site.await_command("status", 0, "b has lost its latest votes");
+}
