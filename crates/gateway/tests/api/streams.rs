@@ -102,7 +102,11 @@ fn a_gateway_that_is_cut_off_does_not_say_that_a_followed_feed_is_quiet() {
     let (cluster, feed) = (Cluster::start(), with(follow(), json!({"consistency": "local", "wait_ms": 50})));
     assert_eq!(cluster.send(&feed).changes, Some(Vec::new()));
     cluster.cut_off(&["gateway"]);
-    eventually("the gateway notices", || cluster.call("gateway", ACCOUNT, "/readyz", None).status() == 503);
+    // It is unready sooner if the cut leaves it behind in another partition.
+    eventually("the gateway notices", || {
+        let readiness = cluster.call("gateway", ACCOUNT, "/readyz", None);
+        readiness.status() == 503 && readiness.body().contains("cut off")
+    });
     assert_eq!(cluster.send(&feed).error.map(|error| error.code), Some(ErrorCode::Behind));
     assert_eq!(cluster.send(&with(feed, json!({"follow": false}))).changes, Some(Vec::new()));
 }
