@@ -259,7 +259,11 @@ fn a_rush_from_one_side_gets_every_room() {
     let rows = "hotel,last,0-66,hotel+rail\nhotel,last,67-133,air+hotel\nhotel,last,134-199,hotel";
     net.write("stock.csv", format!("ledger,pool,units,partition\n{rows}"));
     net.run("stock import stock.csv", &[]).ok();
-    let _rebalancer = Guard(net.command("rebalance --ledger hotel", &[]).stdout(Stdio::null()).spawn().unwrap());
+    let log = std::fs::File::create(net.path("rebalancer.log")).unwrap();
+    let mut rebalance = net.command("rebalance --ledger hotel", &[]);
+    let _rebalancer = Guard(rebalance.stdout(Stdio::null()).stderr(log).spawn().unwrap());
+    // It goes by the sales since its first round.
+    eventually("the rebalancer", || std::fs::read_to_string(net.path("rebalancer.log")).ok()?.find("Following demand"));
 
     let mut sold = Vec::new();
     for party in [10; 19].into_iter().chain([1; 10]) {
