@@ -6,8 +6,8 @@
 
 **Cause.** Any number of 12 to 14 digits passed for milliseconds.
 
-**Fix.** A number of 12 or 14 digits that begins with 20 is an error. It isn't read as a date, since it has no offset. Allowing only 13 digits was rejected, since a file may give a far year for "never".
+**Fix.** Milliseconds must have 13 digits. Another number isn't read as a date, since it has no offset. A first fix refused only numbers that begin with 20, and a tester got dates past it that begin with the day.
 
-**Cost.** A real time in the middle of 1976, or from 2603 to 2635, has to be written as a date.
+**Cost.** A real time before September 2001 or after 2286, such as a far year for "never", has to be written as a date.
 
 **Test.** `a_rule_is_never_dropped_or_read_in_another_unit` in `crates/chimera/tests/tables.rs`.

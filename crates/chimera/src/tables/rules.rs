@@ -9,11 +9,8 @@ use super::reader::{Row, Table};
 const COLUMNS: [&str; 6] =
     ["shared", "min_pools", "max_per_account", "max_hold_ms", "sell_until_ms", "cancel_until_ms"];
 
-/// From 1973 to 5138. Any other number is a time in another unit: seconds, microseconds, or a spreadsheet's days.
-const PLAUSIBLE_MS: std::ops::Range<u64> = 100_000_000_000..100_000_000_000_000;
-/// This century's dates as `YYYYMMDDhhmm` and `YYYYMMDDhhmmss`. As milliseconds they would be in 1976, or after 2600.
-const DATES_IN_DIGITS: [std::ops::Range<u64>; 2] =
-    [200_000_000_000..210_000_000_000, 20_000_000_000_000..21_000_000_000_000];
+/// From 2001 to 2286. Any other number is in another unit: seconds, microseconds, a spreadsheet's days, or a date's digits.
+const MS_DIGITS: usize = 13;
 
 /// Where a table has those columns.
 pub struct RuleColumns([Option<usize>; COLUMNS.len()]);
@@ -126,8 +123,7 @@ fn time_ms(cell: &str, name: &str) -> Result<u64> {
         )
     };
     match cell.parse() {
-        Ok(ms) if DATES_IN_DIGITS.iter().any(|dates| dates.contains(&ms)) => Err(unclear()),
-        Ok(ms) => Some(ms).filter(|ms| PLAUSIBLE_MS.contains(ms)).with_context(unclear),
+        Ok(ms) => Some(ms).filter(|_| cell.len() == MS_DIGITS).with_context(unclear),
         Err(_) => {
             cell.parse::<jiff::Timestamp>().map_err(|_| unclear())?.as_millisecond().try_into().with_context(unclear)
         }
