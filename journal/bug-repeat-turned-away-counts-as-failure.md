@@ -6,7 +6,7 @@
 
 **Cause.** A passing error speaks only of its own attempt, but the commands gave every error the code 1.
 
-**Fix.** A write whose key was given exits with 4 on a passing error, and says that an earlier attempt may have taken effect. With a random key it still exits with 1. Commands that take several operations are unchanged.
+**Fix.** A write whose key was given exits with 4 on a passing error, and says that an earlier attempt may have taken effect. With a random key it still exits with 1. A first fix did that where a single outcome is shown, and another tester found that it missed `revoke` and the commands with patterns or many pools. It is now done once, where the program ends.
 
 **Cost.** A first attempt with a given key also gets 4, since the command can't tell it from a repeat.
 

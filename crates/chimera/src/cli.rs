@@ -5,8 +5,10 @@ use std::process::{ExitCode, Termination};
 use anyhow::Result;
 use chimera_node::DiskFailure;
 use chimera_ops::Operation;
+use clap::{CommandFactory, FromArgMatches};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::commands::target::Key;
 use crate::commands::{
     accounts, bookings, control, directory, ending, feed, items, pools, rebalance, status, stock, validators, verify,
 };
@@ -127,12 +129,16 @@ enum Command {
 }
 
 impl Cli {
-    pub fn run(self) -> Result<ExitCode> {
-        let serves = matches!(self.command, Command::Validator(_) | Command::Gateway(_));
-        let log = logging::Output::start(self.log_format, serves)?;
-        let (code, last_words) = match self.dispatch() {
+    /// Does what the process's arguments say.
+    pub fn run() -> Result<ExitCode> {
+        let words = Cli::command().get_matches();
+        let cli = Cli::from_arg_matches(&words).unwrap_or_else(|error| error.exit());
+        let serves = matches!(cli.command, Command::Validator(_) | Command::Gateway(_));
+        let log = logging::Output::start(cli.log_format, serves)?;
+        let (code, last_words) = match cli.dispatch() {
             Ok(code) => (code, String::new()),
             Err(error) => {
+                let error = if Key::is_given(&words) { ending::of_repeat(error) } else { error };
                 let code = if error.is::<DiskFailure>() { EXIT_DISK_FAILED.into() } else { ending::exit_code(&error) };
                 (code, format!("error: {error:#}\n"))
             }

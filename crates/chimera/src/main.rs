@@ -1,7 +1,6 @@
 use std::process::ExitCode;
 
 use chimera::cli::Cli;
-use clap::Parser;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -12,7 +11,7 @@ const PURGE_DELAY_MS: std::ffi::c_long = 15_000;
 
 fn main() -> ExitCode {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-    Cli::parse().run().unwrap_or_else(|error| {
+    Cli::run().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })

@@ -142,7 +142,14 @@ fn a_repeat_that_is_turned_away_for_now_is_no_failure() {
     let net = Net::up(&[]);
     let url = fake_gateway(|_| (503, error("partition_unavailable")));
     let run = |words: &str| net.run(&format!("{words} --timeout 0 --url"), &[&url]);
-    for words in ["book hotel:any", "cancel any --partition hotel", "withdraw any --ledger hotel --partition hotel"] {
+    for words in [
+        "book hotel:any",
+        "cancel any --partition hotel",
+        "withdraw any --ledger hotel --partition hotel",
+        "close --prefix any --ledger hotel",
+        "revoke any --reason flood --ledger hotel",
+        "account suspend any --ledger hotel",
+    ] {
         run(words).exits(1);
         assert!(run(&format!("{words} --key trip")).exits(4).err.contains("an earlier attempt"));
     }

@@ -11,7 +11,7 @@ use chimera_ops::{
 use chimera_types::{Identity, Rules};
 
 use super::ending::Undone;
-use super::output::{print_json, print_table, succeeded};
+use super::output::{print_json, print_table, show, succeeded};
 use super::target::{Operator, Target};
 use crate::setup::keygen::PublicCard;
 
@@ -158,7 +158,7 @@ async fn change_account(command: Change) -> Result<ExitCode> {
             Operation::SuspendAccount(SuspendAccount { key, ledger, account, suspended: matches!(command, Suspend(_)) })
         }
     };
-    connection.show(&connection.send(op).await?, of.by.target.json)
+    show(&connection.send(op).await?, of.by.target.json)
 }
 
 pub async fn operator(command: OperatorCommand) -> Result<ExitCode> {
@@ -171,7 +171,7 @@ pub async fn operator(command: OperatorCommand) -> Result<ExitCode> {
         }
         OperatorCommand::Upgrade(_) => Operation::Upgrade(Upgrade { key, ledger, rules: Rules::LATEST.number() }),
     };
-    connection.show(&connection.send(op).await?, by.target.json)
+    show(&connection.send(op).await?, by.target.json)
 }
 
 /// A card of another holder would hand that holder this one's authority.

@@ -10,6 +10,7 @@ use chimera_ops::{Amend, Book, Effect, Leg, ListBookings, Listed, Operation, Rea
 use chimera_types::Hash;
 
 use super::catalog::following;
+use super::ending::of_repeat;
 use super::output::{EXIT_PENDING, EXIT_REFUSED, counted, hold_line, print_json, printable, show, succeeded, words};
 use super::target::{Accept, Connection, Key, Target};
 use super::whereabouts::stands_elsewhere;
@@ -73,7 +74,7 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
     let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms };
     let connection = key.connect(&target).await?.accepting(accept);
     key.announce(&book.key);
-    connection.show(&connection.send(Operation::Book(book)).await?, target.json)
+    show(&connection.send(Operation::Book(book)).await?, target.json)
 }
 
 #[derive(clap::Args)]
@@ -118,7 +119,7 @@ pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amen
     let operation = operation(amend);
     let names_legs = matches!(operation, Operation::Cancel(Amend { legs: Some(_), .. }));
     let outcome = connection.send(operation).await?;
-    let code = connection.show(&outcome, of.target.json)?;
+    let code = show(&outcome, of.target.json)?;
     if matches!(outcome.effect, None | Some(Effect::Released | Effect::Confirmed | Effect::AlreadyConfirmed)) {
         return Ok(code);
     }
@@ -237,7 +238,8 @@ pub async fn send(SendArgs { file, target }: SendArgs) -> Result<ExitCode> {
     // Most reads have no plain form of their own.
     let json = target.json || request.op.is_read();
     let connection = Key::of(&request).connect(&target).await?;
-    connection.show(&connection.send(request).await?, json)
+    let has_key = request.op.key().is_some();
+    show(&connection.send(request).await?, json).map_err(|error| if has_key { of_repeat(error) } else { error })
 }
 
 pub fn read_request(path: &std::path::Path) -> Result<Request> {

@@ -18,7 +18,7 @@ use serde_json::json;
 use super::bookings::print_bookings;
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
 use super::catalog;
-use super::output::{counted, failure, print_json, printable};
+use super::output::{counted, failure, print_json, printable, show};
 use super::target::{Connection, Operator};
 use crate::tables::{Source, parse_inventory};
 
@@ -75,7 +75,7 @@ impl Selected {
         let Selected { connection, ledger, key, pools, dry_run, .. } = self;
         let whole = operation(key.clone(), ledger.clone(), pools.clone());
         if self.is_listed && !dry_run && bulk::fits(&whole) {
-            return connection.show(&connection.send(whole).await?, self.json);
+            return show(&connection.send(whole).await?, self.json);
         }
         self.ensure_known().await?;
         if !dry_run {
@@ -95,7 +95,7 @@ impl Selected {
     /// For what the ledger doesn't judge as a whole: a dry run, or several operations.
     async fn ensure_known(&self) -> Result<()> {
         let listed = if self.is_listed { &self.pools[..] } else { &[] };
-        catalog::ensure_known(&self.connection, &self.ledger, listed).await.context("nothing was changed")
+        catalog::ensure_known(&self.connection, &self.ledger, listed).await.context("this run changed nothing")
     }
 
     /// A second run may find other pools, so a chunk's key comes from its contents and not from its position.
@@ -280,7 +280,7 @@ pub async fn revoke(args: RevokeArgs) -> Result<ExitCode> {
         let (connection, ledger, key) = selection.by.connect().await?;
         let partition = Some(connection.partition(&partition)?);
         let revoke = Revoke { key, ledger, reason, partition, account, booking, ..Revoke::default() };
-        return connection.show(&connection.send(Operation::Revoke(revoke)).await?, selection.by.target.json);
+        return show(&connection.send(Operation::Revoke(revoke)).await?, selection.by.target.json);
     }
     // The bookings on a retired pool stand until they are revoked.
     let selected = selection.resolve(true).await?;

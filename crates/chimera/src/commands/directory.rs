@@ -13,7 +13,7 @@ use chimera_ops::{Approve, Approved, Directory, Operation, Outcome, Proposal, Re
 use chimera_types::{Addition, Card, Ledger, LedgerId, MIN_MARGIN_DEFAULT, Network, SetId, Validator, ValidatorSet};
 use serde_json::json;
 
-use super::output::{print_json, printable};
+use super::output::{print_json, printable, show};
 use super::target::{Connection, Operator, Target, random_key};
 use super::validators::parse_weight;
 use crate::files::{self, PUBLIC};
@@ -142,7 +142,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
                     false => approve(&connection, &mut proposal, &ledger, key, replace).await?,
                 };
                 if let Some(outcome) = refused {
-                    return refusal(&connection, &outcome, json);
+                    return refusal(&outcome, json);
                 }
                 files::replace(&file, &files::json_text(&proposal)?, PUBLIC)?;
             }
@@ -250,7 +250,7 @@ impl Draft<'_> {
         // One party runs every ledger here, so an earlier proposal that got no further is its own to give up.
         for ledger in &approvers {
             if let Some(outcome) = approve(&self.connection, &mut proposal, ledger, random_key()?, true).await? {
-                return refusal(&self.connection, &outcome, json);
+                return refusal(&outcome, json);
             }
         }
         files::replace(&Layout(dir.clone()).proposal(), &files::json_text(&proposal)?, PUBLIC)?;
@@ -364,8 +364,8 @@ async fn approve(
     Ok(None)
 }
 
-fn refusal(connection: &Connection, outcome: &Outcome, json: bool) -> Result<ExitCode> {
-    let code = connection.show(outcome, json)?;
+fn refusal(outcome: &Outcome, json: bool) -> Result<ExitCode> {
+    let code = show(outcome, json)?;
     match outcome.reason.filter(|_| !json) {
         Some(Reason::ValidatorsChanged) => {
             println!(

@@ -36,6 +36,22 @@ impl fmt::Display for Unauthorized {
     }
 }
 
+/// An error that may pass, and that speaks only of this attempt.
+#[derive(Debug)]
+pub struct TurnedAway(pub String);
+
+impl fmt::Display for TurnedAway {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+/// For a command that was given its key, under which an earlier run may have written.
+pub fn of_repeat(error: Error) -> Error {
+    let advice = "an earlier attempt with this key may have taken effect; to learn that, repeat the command";
+    if error.is::<TurnedAway>() { error.context(Undone::Pending(advice.into())) } else { error }
+}
+
 pub fn is_pending(error: &Error) -> bool {
     matches!(error.downcast_ref(), Some(Undone::Pending(_)))
 }

@@ -2,19 +2,19 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Error, Result, anyhow, bail};
+use anyhow::{Error, Result, anyhow};
 use chimera_ops::{Assurance, ErrorCode, Hold, Outcome, Reason, Status, Units};
 use serde::Serialize;
 
 pub use super::ending::{EXIT_PENDING, EXIT_REFUSED};
-use super::ending::{Unauthorized, Undone};
+use super::ending::{TurnedAway, Unauthorized, Undone};
 
 pub const UNSETTLED: &str = "some free units can't leave until every ledger has decided the block that released them";
 
 pub fn show(outcome: &Outcome, json: bool) -> Result<ExitCode> {
     match (json, outcome.status) {
         (true, _) => print_json(outcome)?,
-        (false, Status::Error) => bail!("{}", headline(outcome)),
+        (false, Status::Error) => return Err(failure(outcome)),
         (false, _) => println!("{}", describe(outcome)),
     }
     if outcome.assurance == Some(Assurance::Overlap) && !json {
@@ -34,7 +34,7 @@ pub fn show(outcome: &Outcome, json: bool) -> Result<ExitCode> {
         Status::Committed | Status::Ok => ExitCode::SUCCESS,
         Status::Refused => EXIT_REFUSED.into(),
         Status::Pending => EXIT_PENDING.into(),
-        Status::Error => ExitCode::FAILURE,
+        Status::Error => return Err(failure(outcome)),
     })
 }
 
@@ -58,6 +58,9 @@ pub fn failure(outcome: &Outcome) -> Error {
         Status::Pending => Undone::Pending(headline(outcome)).into(),
         _ if outcome.error.as_ref().is_some_and(|error| error.code == ErrorCode::Unauthorized) => {
             anyhow!(Unauthorized(headline(outcome)))
+        }
+        _ if outcome.error.as_ref().is_some_and(|error| error.code.is_transient()) => {
+            anyhow!(TurnedAway(headline(outcome)))
         }
         _ => anyhow!(headline(outcome)),
     }

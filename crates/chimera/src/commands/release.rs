@@ -11,7 +11,7 @@ use serde_json::json;
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
 use super::catalog;
 use super::ending::Undone;
-use super::output::{UNSETTLED, counted, failure, print_json};
+use super::output::{UNSETTLED, counted, failure, print_json, show};
 use super::target::Connection;
 
 /// What several operations took together.
@@ -164,7 +164,7 @@ pub async fn release(
     if let [only] = &parts[..] {
         let outcome = connection.send(only.clone()).await?;
         if outcome.more != Some(true) && !is_filled(&outcome) {
-            let code = connection.show(&outcome, json)?;
+            let code = show(&outcome, json)?;
             if outcome.status == Status::Committed {
                 outcome.holds.iter().for_each(|hold| _ = untouched.remove(&hold.pool));
                 check(untouched).await?;
@@ -189,7 +189,7 @@ pub async fn release(
         *parts_of(&mut parts[0]).0 = format!("{key}+{round}");
     }
     if let Some(refusal) = refusals.first().filter(|_| total.units == 0) {
-        return connection.show(refusal, json);
+        return show(refusal, json);
     }
     let code = total.report(&whole, json)?;
     check(&untouched - &total.pools).await?;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,9 +13,9 @@ use chimera_ops::{Assurance, Outcome, Request};
 use chimera_types::{LedgerId, Network, Sets};
 use futures_util::future::select_ok;
 
-use super::ending::{Undone, unanswered};
+use super::ending::unanswered;
 use super::known_sets::KnownSets;
-use super::output::{failure, print_json, printable, show, succeeded};
+use super::output::{printable, succeeded};
 use crate::files;
 use crate::tables::{ledger_named, partition_named};
 
@@ -174,8 +173,6 @@ pub struct Connection {
     config: Config,
     /// What a request accepts unless it says so itself.
     assurance: Option<Assurance>,
-    /// The command was given its key, so an earlier run may have sent the same write.
-    may_repeat: bool,
     _known: Option<Arc<KnownSets>>,
     /// On a localnet, a client with each ledger's operator token.
     operators: BTreeMap<String, Client>,
@@ -198,7 +195,7 @@ impl Connection {
         };
         let operators = operator_tokens.into_iter().map(operator).collect::<Result<_>>()?;
         let network = client.network().clone();
-        Ok(Connection { network, client, config, assurance: None, may_repeat: false, _known: None, operators })
+        Ok(Connection { network, client, config, assurance: None, _known: None, operators })
     }
 
     pub fn to_localnet(manifest: &Manifest) -> Result<Connection> {
@@ -238,18 +235,6 @@ impl Connection {
             Some(key) => unanswered(error, repeat_advice(&key)),
             None => anyhow::Error::from(error).context("the read failed"),
         })
-    }
-
-    /// Shows a write's outcome. A passing error speaks only of this attempt, and leaves an earlier one's outcome unknown.
-    pub fn show(&self, outcome: &Outcome, json: bool) -> Result<ExitCode> {
-        if !(self.may_repeat && outcome.error.as_ref().is_some_and(|error| error.code.is_transient())) {
-            return show(outcome, json);
-        }
-        if json {
-            print_json(outcome)?;
-        }
-        let advice = "an earlier attempt with this key may have taken effect; to learn that, repeat the command";
-        Err(failure(outcome).context(Undone::Pending(advice.into())))
     }
 
     /// Reads where the ledger's operator writes, and fails unless the read is answered.
@@ -362,22 +347,27 @@ async fn status_of(probe: &Client) -> Result<Status> {
 #[derive(clap::Args)]
 pub struct Key {
     /// Repeating a command with the same key gives the first result [default: a random one]
-    #[arg(long, help_heading = None)]
+    #[arg(id = Key::ID, long = "key", value_name = "KEY", help_heading = None)]
     key: Option<String>,
 }
 
 impl Key {
+    const ID: &str = "idempotency_key";
+
+    pub fn is_given(words: &clap::ArgMatches) -> bool {
+        words.ids().any(|id| id == Key::ID) || words.subcommand().is_some_and(|(_, rest)| Key::is_given(rest))
+    }
+
     pub fn of(request: &Request) -> Key {
         Key { key: request.op.key().map(String::from) }
     }
 
     /// A key that is given may be that of a write which is under way, so finding no gateway doesn't make it a failure.
     pub async fn connect(&self, target: &Target) -> Result<Connection> {
-        let connection = target.connect().await.map_err(|error| match (&self.key, error.downcast_ref()) {
+        target.connect().await.map_err(|error| match (&self.key, error.downcast_ref()) {
             (Some(key), Some(cause)) if may_pass(cause) => unanswered(cause.clone(), repeat_advice(key)),
             _ => error,
-        })?;
-        Ok(Connection { may_repeat: self.key.is_some(), ..connection })
+        })
     }
 
     pub fn or_random(&self) -> Result<String> {

@@ -14,7 +14,7 @@ use chimera_types::{Validator, ValidatorSet};
 use serde_json::{Value, json};
 
 use super::{How, repeats};
-use crate::commands::output::{EXIT_REFUSED, print_json, printable};
+use crate::commands::output::{EXIT_REFUSED, print_json, printable, show};
 use crate::commands::target::{Connection, Operator, Target};
 use crate::margins::{self, Pair};
 
@@ -205,7 +205,7 @@ impl Draft {
                 return self.refuse(refusal, epoch, report, by.target.json);
             }
             if outcome.status != chimera_ops::Status::Committed {
-                return self.connection.show(&outcome, by.target.json);
+                return show(&outcome, by.target.json);
             }
             let epoch = epoch.unwrap_or(0);
             let adopted = self.await_handovers(&by.target, epoch).await;
