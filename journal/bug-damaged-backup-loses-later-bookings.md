@@ -8,6 +8,6 @@
 
 **Fix.** A backup's decision is ignored only if the log lacks its block, even beyond a hole. A start also learns each ledger's highest decision beyond a hole, since the polka alone would not do for a backup that is both damaged and lagging.
 
-**Cost.** As before that other fix, a plan is refused while no disk has the damaged block, so such a backup is of no use alone.
+**Cost.** As before that other fix, a plan is refused while no disk has the damaged block, unless [the operator gives it up](bug-plan-needs-block-that-nobody-has.md).
 
 **Test.** `a_plan_waits_for_a_damaged_block_of_a_backup_and_keeps_those_beyond_it` in `chimera/tests/service/recovery/backups.rs`.

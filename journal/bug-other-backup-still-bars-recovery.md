@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** None in the suites. The known issues' `plan-needs-block-that-nobody-has` shows the same refusal.
+**Tests.** None. [A missing block](bug-plan-needs-block-that-nobody-has.md) brings the same refusal.

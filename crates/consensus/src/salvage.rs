@@ -31,6 +31,8 @@ pub struct Anchor {
     pub time_ms: u64,
     /// The last block that is known to be decided.
     pub decided: Height,
+    /// The operator gives up blocks up to this height, which are missing or lie beyond such. No quorum need then prove this one.
+    pub given_up: Option<Height>,
     /// The block is an undecided handover to this set. Nothing can be built on it, so it is itself what is signed.
     pub next_set: Option<Arc<ValidatorSet>>,
     /// The number of the rules whose consents the chain lacks, or 0. Only the plan can tell.
@@ -55,9 +57,26 @@ pub enum Fit {
     Overtaken,
     /// Another handover has ended the epoch.
     Rivalled,
+    /// It is overtaken only by blocks that are missing, or lie beyond such.
+    UnlessMissing {
+        has_signed: bool,
+    },
 }
 
-pub(crate) fn fit(facts: Facts, set: SetId, header: &Header) -> Fit {
+impl Fit {
+    /// What it means for a plan that gives up missing blocks, or doesn't.
+    pub fn for_plan(self, gives_up: bool) -> Fit {
+        match self {
+            Fit::UnlessMissing { .. } if !gives_up => Fit::Overtaken,
+            Fit::UnlessMissing { has_signed: true } => Fit::Signed,
+            Fit::UnlessMissing { has_signed: false } => Fit::Fits,
+            fit => fit,
+        }
+    }
+}
+
+/// With `kept`, only the blocks up to that one count, since missing ones are given up.
+pub(crate) fn fit(facts: Facts, set: SetId, header: &Header, kept: Option<(Height, Hash)>) -> Fit {
     let (Facts { cx, chain, voter, .. }, ledger, block) = (facts, set.ledger, header.hash());
     if !cx.ledgers().contains(&ledger) {
         return Fit::Rivalled;
@@ -72,10 +91,13 @@ pub(crate) fn fit(facts: Facts, set: SetId, header: &Header) -> Fit {
     // A log that ended in a crash may lack the decision of its last polka.
     let lock = voter.votes(ledger).lock.filter(|_| voter.record().signed_end(ledger, set.epoch).is_none());
     let may_be_decided = |best: Mark| best.height >= header.draft.height && best.block != block;
-    if chain.decision(ledger).is_some_and(is_beyond)
-        || chain.polka(ledger).max(lock).is_some_and(may_be_decided)
-        || chain.decided(ledger).0 >= header.draft.height
-        || header.draft.link(ledger).is_some_and(is_beside)
+    let knows_more = match kept {
+        Some((height, kept)) => height >= header.draft.height && kept != block,
+        None => {
+            chain.decision(ledger).is_some_and(is_beyond) || chain.polka(ledger).max(lock).is_some_and(may_be_decided)
+        }
+    };
+    if knows_more || chain.decided(ledger).0 >= header.draft.height || header.draft.link(ledger).is_some_and(is_beside)
     {
         Fit::Overtaken
     } else if let Some(signed) = voter.record().signed_end(ledger, set.epoch) {
@@ -120,12 +142,17 @@ pub(crate) fn beyond(facts: Facts, (ledger, kept): (LedgerId, Hash), partner: Le
 
 /// The block of the ledger's highest polka, or why nothing can be built on it.
 pub(crate) fn anchor(facts: Facts, ledger: LedgerId) -> Result<Anchor, String> {
-    let Facts { cx, chain, .. } = facts;
-    let (set, decided) = (cx.sets().latest(ledger).id, chain.decided(ledger));
     let (height, block) = tip(facts, ledger);
-    let node = chain.tree().get(&block).filter(|_| facts.has_caught_up(ledger) && !facts.snapshots.has_diverged());
+    let node =
+        facts.chain.tree().get(&block).filter(|_| facts.has_caught_up(ledger) && !facts.snapshots.has_diverged());
     let node =
         node.ok_or_else(|| format!("this disk lacks blocks up to height {height}, which a quorum has signed"))?;
+    anchor_at(facts, ledger, node)
+}
+
+pub(crate) fn anchor_at(facts: Facts, ledger: LedgerId, node: &Node) -> Result<Anchor, String> {
+    let (Facts { cx, chain, .. }, height, block) = (facts, node.height(), node.hash);
+    let (set, decided) = (cx.sets().latest(ledger).id, chain.decided(ledger));
     if !chain.tree().extends(ledger, &block, &decided.1) || facts.is_on_dropped_fork(ledger) {
         return Err("the highest polka and the last decided block are on different forks".into());
     }
@@ -138,12 +165,11 @@ pub(crate) fn anchor(facts: Facts, ledger: LedgerId) -> Result<Anchor, String> {
     let round = if cx.ledgers().len() > 1 { round.max(1) } else { 0 };
     let (ballot, time_ms) = (Ballot { term, round, sets: vec![set] }, node.draft().time_ms);
     let quorums = chain.highest_quorums(ledger).cloned().collect();
-    Ok(Anchor { height, block, time_ms, decided: decided.0, next_set, consent: 0, ballot, quorums })
+    Ok(Anchor { height, block, time_ms, decided: decided.0, given_up: None, next_set, consent: 0, ballot, quorums })
 }
 
-/// The block of the plan's anchor, if that is this replica's too.
-pub(crate) fn confirm<'a>(facts: Facts<'a>, ledger: LedgerId, planned: &Anchor) -> Result<&'a Node, String> {
-    let own = anchor(facts, ledger)?;
+/// The block of the plan's anchor, if that is this replica's `own` too.
+pub(crate) fn confirm<'a>(facts: Facts<'a>, own: &Anchor, planned: &Anchor) -> Result<&'a Node, String> {
     if (own.block, &own.ballot.sets, &own.next_set) != (planned.block, &planned.ballot.sets, &planned.next_set) {
         let (planned, own) = (planned.height, own.height);
         return Err(format!("the plan keeps a block at height {planned}, and this validator one at {own}"));
@@ -156,10 +182,9 @@ pub(crate) fn build(
     facts: Facts,
     app: &mut dyn Application,
     ledger: LedgerId,
-    planned: &Anchor,
+    (planned, parent): (&Anchor, &Node),
     entry: Entry,
 ) -> Result<Built, String> {
-    let parent = confirm(facts, ledger, planned)?;
     let (links, entry_hashes) = (Vec::from_iter(parent.child_link(ledger)), vec![entry.hash()]);
     let (partition, height, settled) = (facts.cx.config.partition, parent.height() + 1, parent.draft().settled);
     let mut draft = Draft { partition, height, links, time_ms: parent.draft().time_ms, settled, body: Hash::ZERO };
@@ -175,13 +200,13 @@ pub(crate) fn build(
 /// The decision of a block from [`build`] or of the anchor itself, and what the voter must allow before it is signed.
 pub(crate) fn decision(
     facts: Facts,
-    planned: &Anchor,
+    (own, planned): (&Anchor, &Anchor),
     header: &Header,
     is_lost: bool,
     abandon: bool,
 ) -> Result<(Statement, Ending), String> {
     let (set, height, block) = (planned.ballot.sets[0], header.draft.height, header.hash());
-    let own = Some(anchor(facts, set.ledger)?).filter(|own| own.block == planned.block).ok_or(LOCKED)?;
+    let own = Some(own).filter(|own| own.block == planned.block).ok_or(LOCKED)?;
     let highest = facts.chain.polka(set.ledger);
     let ending = Ending { epoch: set.epoch, height, block, highest, decided: own.decided, is_lost, abandon };
     Ok((Statement { kind: Kind::TwoA, ballot: planned.ballot.clone(), height, block }, ending))
@@ -222,7 +247,7 @@ mod tests {
             (modules.cx.sets().latest(A).id, modules.chain.tree().get(&first).unwrap().block.header.clone());
         for (polka, expected) in [(one_b(1, first), Fit::Fits), (one_b(2, second), Fit::Overtaken)] {
             modules.chain.raise(&verified(polka, 0..8));
-            assert_eq!(fit(facts!(modules), set, &header), expected);
+            assert_eq!(fit(facts!(modules), set, &header, None), expected);
         }
     }
 

@@ -68,11 +68,11 @@ fn persist(mut round: impl FnMut() -> Result<Option<String>>) -> Result<()> {
 
 /// A handover can't be taken back, so none leaves that would fork the ledger or strand its validators. Returns whether
 /// it has left already.
-fn ensure_fits(network: &Network, partition: PartitionId, set: &Arc<ValidatorSet>, header: &Header) -> Result<bool> {
-    let mut has_left = false;
+fn ensure_fits(network: &Network, partition: PartitionId, part: &Part, header: &Header) -> Result<bool> {
+    let (set, gives_up, mut has_left) = (&part.set, part.anchor.given_up.is_some(), false);
     persist(|| {
         let question = (None, RollCall::Ending(set.id, header.clone().into()));
-        let read = |_, answer| if let RollCall::Fit(fit) = answer { Some(fit) } else { None };
+        let read = |_, answer| if let RollCall::Fit(fit) = answer { Some(fit.for_plan(gives_up)) } else { None };
         let fits = ask_from_outside((network, partition), &cards(set), question, CALL_WAIT_MAX, read)?;
         let (any, who) =
             (|fit| fits.values().any(|&own| own == fit), |fit| names([set], |v| fits.get(v) == Some(&fit)));
@@ -115,13 +115,14 @@ fn ensure_successors_have_signed(network: &Network, partition: PartitionId, next
 }
 
 /// Any two quorums share a validator, so only one plan gets past this, however its signers have changed their minds.
-fn gather_pledges(network: &Network, partition: PartitionId, set: &Arc<ValidatorSet>, to: &Handover) -> Result<()> {
+fn gather_pledges(network: &Network, partition: PartitionId, part: &Part, to: &Handover) -> Result<()> {
+    let set = &part.set;
     persist(|| {
         let question = (None, RollCall::Pledge((to.header.clone(), to.decision.clone()).into()));
         let read = |_, answer| matches!(answer, RollCall::Pledged).then_some(());
         let pledged = ask_from_outside((network, partition), &cards(set), question, CALL_WAIT_MAX, read)?;
         let has_pledged = |validator: &Identity| pledged.contains_key(validator);
-        let is_done = is_quorum(set, has_pledged) || ensure_fits(network, partition, set, &to.header)?;
+        let is_done = is_quorum(set, has_pledged) || ensure_fits(network, partition, part, &to.header)?;
         Ok((!is_done)
             .then(|| format!("only these have pledged themselves to it: {}. Repeat this", names([set], has_pledged))))
     })
@@ -154,7 +155,7 @@ pub fn settle_on(network: &Network, plan: &Plan, signatures: &[PathBuf]) -> Resu
     let add = |(&partition, part)| add_up(network, partition, part, &signed).with_context(place(network, partition));
     let (handovers, mut due) = (plan.parts.iter().map(add).collect::<Result<Vec<_>>>()?, Vec::new());
     for ((&partition, part), handover) in plan.parts.iter().zip(&handovers) {
-        if !ensure_fits(network, partition, &part.set, &handover.header).with_context(place(network, partition))? {
+        if !ensure_fits(network, partition, part, &handover.header).with_context(place(network, partition))? {
             due.push((partition, part, handover));
         }
     }
@@ -162,7 +163,7 @@ pub fn settle_on(network: &Network, plan: &Plan, signatures: &[PathBuf]) -> Resu
         ensure_successors_have_signed(network, partition, &part.next_set).with_context(place(network, partition))?;
     }
     for (partition, part, handover) in due {
-        gather_pledges(network, partition, &part.set, handover).with_context(place(network, partition))?;
+        gather_pledges(network, partition, part, handover).with_context(place(network, partition))?;
     }
     Ok(handovers)
 }

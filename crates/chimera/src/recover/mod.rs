@@ -27,6 +27,9 @@ pub enum Command {
         /// partner's own name allows a plan whose chain can never merge with that partner's
         #[arg(long, value_name = "VALIDATOR")]
         without: Vec<String>,
+        /// Gives up blocks that no running validator has whole, and all beyond them, with their bookings
+        #[arg(long)]
+        give_up_missing: bool,
         /// The units that would go off sale are listed beside it, in FILE.csv and FILE.closed.csv
         #[arg(long, default_value = "recovery.plan", value_name = "FILE")]
         out: PathBuf,
@@ -63,7 +66,9 @@ pub enum Command {
 pub fn run(command: Command) -> Result<()> {
     crate::serve::forbid_core_dumps()?;
     match command {
-        Command::Plan { config, ledger, without, out } => survey::plan(&config, &ledger, &without, &out),
+        Command::Plan { config, ledger, without, give_up_missing, out } => {
+            survey::plan(&config, &ledger, &without, give_up_missing, &out)
+        }
         Command::Approve { plan, genesis, key } => signing::approve(&plan, &genesis, key.as_deref()),
         Command::Sign { plan, config, out, abandon_earlier } => signing::sign(&plan, &config, &out, abandon_earlier),
         Command::Finish { plan, signatures, genesis } => finishing::finish(&plan, &signatures, &genesis),

@@ -75,6 +75,7 @@ impl PlanFile {
         let is_sound = |part: &Part| {
             part.set.id.ledger == plan.ledger
                 && (part.loss == Loss::Nothing) == (Loss::of(&part.set, &part.witnesses, &[]) == Loss::Nothing)
+                && (part.anchor.given_up.is_none() || part.witnesses.is_empty())
                 && part.anchor.consent == part.repair.amends.consent
                 && part.anchor.ballot.sets == [part.set.id]
                 && part.anchor.next_set.as_ref().is_none_or(|next| *next == part.next_set && plan.is_preliminary)
@@ -208,6 +209,15 @@ impl Plan {
                 "\n{name} keeps every block up to height {height}, of {time}. Those up to {} were decided.",
                 anchor.decided
             );
+            if let Some(last) = anchor.given_up {
+                let known = if last > height { format!(", which reach height {last} at least") } else { String::new() };
+                println!("  It gives up the missing blocks and all beyond them{known}.");
+                doubts.extend((height > anchor.decided).then(|| format!(
+                    "{name} may never have decided the blocks that it keeps after height {}. If a lost certificate names \
+                     a unit that one of their bookings has, that unit is booked twice.",
+                    anchor.decided
+                )));
+            }
             if anchor.consent > 0 {
                 println!("  It takes up rules {}, to which its ledgers have consented.", anchor.consent);
             }

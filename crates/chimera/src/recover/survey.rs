@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use chimera_consensus::witnesses::{Loss, Testimony, is_quorum};
+use chimera_consensus::witnesses::{Loss, Stride, Testimony, is_quorum};
 use chimera_inventory::{Audit, Census, Repair};
 use chimera_node::{Existing, Replica};
 use chimera_types::{
@@ -34,12 +34,20 @@ fn examine(
     canvasser: &Canvasser,
     (ledger, me): (LedgerId, Identity),
     without: &[String],
+    gives_up: bool,
 ) -> Result<Option<Finding>, String> {
     let set = replica.sets().latest(ledger).clone();
     if set.weight_of(&me) == 0 {
         return Ok(None);
     }
-    let anchor = replica.anchor(ledger)?;
+    let anchor = replica.anchor(ledger).or_else(|problem| match replica.anchor_despite_missing(ledger) {
+        Ok(rest) if gives_up => Ok(rest),
+        Ok(rest) => {
+            Err(format!("{problem}. As a last resort, --give-up-missing keeps the blocks up to height {}", rest.height))
+        }
+        Err(other) if gives_up && other != problem => Err(format!("{problem}. They can't be given up: {other}")),
+        Err(_) => Err(problem),
+    })?;
     // A validator's standing in a ledger that it doesn't serve says nothing of its disk.
     let is_lost = |validator: &Identity, ledger| match *validator == me {
         true => Some(replica.is_lost(ledger)),
@@ -53,6 +61,8 @@ fn examine(
     let has_left =
         |member| if member == me { replica.has_left_epoch(ledger) } else { canvasser.has_left(member, ledger) };
     let voters = witnesses.iter().copied().filter(|&member| !has_left(member)).collect();
+    // Nobody vouches for blocks that are given up.
+    let witnesses = if anchor.given_up.is_some() { BTreeSet::new() } else { witnesses };
     let partners = replica.sets().ledgers().iter().filter(|&&partner| partner != ledger);
     let partners = Vec::from_iter(partners.map(|&partner| replica.sets().latest(partner)));
     let name_of = |set: &ValidatorSet| replica.sets().network().ledger(set.id.ledger).name.clone();
@@ -70,6 +80,15 @@ fn examine(
         intact: members(set, Some(false), without),
         beyond: replica.beyond_anchor(ledger, &anchor, set.id.ledger),
     }));
+    // A missing block's decision hides the polkas below it, and those of bundles may be known only to a partner.
+    let has_bundles = |testimony: &&Testimony| testimony.beyond.iter().flatten().any(|&stride| stride == Stride::Joint);
+    if let Some(Testimony { set, .. }) = testimonies.iter().find(has_bundles).filter(|_| anchor.given_up.is_some()) {
+        return Err(format!(
+            "the missing blocks can't be given up, since {} has bundles that may lie below them. Stop all validators of \
+             this partition, restore the backup again, and start them",
+            name_of(set)
+        ));
+    }
     let loss = Loss::of(&set, &witnesses, &testimonies);
     for &set in partners.iter().filter(|_| loss == Loss::AnyBlock) {
         let (partner, silent) = (name_of(set), members(set, None, without));
@@ -152,13 +171,21 @@ fn audit(network: &Network, findings: Findings, base: PartitionId) -> Result<(BT
 }
 
 /// Runs the validator, and returns its findings, the partitions that it has none for, and the base chain's sets.
-fn survey(runner: Runner, ledger: LedgerId, without: &[String]) -> Result<(Findings, Vec<PartitionId>, Sets)> {
+fn survey(
+    runner: Runner,
+    ledger: LedgerId,
+    without: &[String],
+    may_give_up: bool,
+) -> Result<(Findings, Vec<PartitionId>, Sets)> {
     let (partitions, me) = (runner.partitions_of(ledger)?, runner.identity);
     runner.canvass(&partitions)?;
     let (mut findings, mut unseen) = (Findings::new(), Vec::new());
     for partition in partitions {
-        let without = without.to_vec();
-        let task = move |replica: &mut Replica, heard: &Canvasser| examine(replica, heard, (ledger, me), &without);
+        // Blocks that are on their way are waited for, as in any plan.
+        let has_all = move |replica: &mut Replica, _: &Canvasser| replica.anchor(ledger);
+        let (without, gives_up) = (without.to_vec(), may_give_up && runner.patiently(partition, has_all).is_err());
+        let task =
+            move |replica: &mut Replica, heard: &Canvasser| examine(replica, heard, (ledger, me), &without, gives_up);
         match runner.patiently(partition, task)? {
             Some(mut finding) => {
                 if finding.part.operators.is_empty() {
@@ -177,7 +204,7 @@ fn survey(runner: Runner, ledger: LedgerId, without: &[String]) -> Result<(Findi
     Ok((findings, unseen, base_sets))
 }
 
-pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result<()> {
+pub fn plan(config: &Path, name: &str, without: &[String], may_give_up: bool, out: &Path) -> Result<()> {
     let [list, closed, closed_twice] = list_paths(out);
     ensure!(
         !(out.exists() || list.exists() || closed.exists() || closed_twice.exists()),
@@ -187,7 +214,8 @@ pub fn plan(config: &Path, name: &str, without: &[String], out: &Path) -> Result
     let runner = Runner::start(config)?;
     let network = runner.network.clone();
     let ledger = network.ledger_named(name).with_context(|| format!("the network has no ledger {name:?}"))?;
-    let (base, (mut findings, unseen, base_sets)) = (network.base_chain(ledger), survey(runner, ledger, without)?);
+    let (base, (mut findings, unseen, base_sets)) =
+        (network.base_chain(ledger), survey(runner, ledger, without, may_give_up)?);
     if let Some(other) = without.iter().find(|other| findings.values().all(|finding| !finding.known.contains(*other))) {
         bail!("neither {name} nor its partners have a validator {other:?}");
     }

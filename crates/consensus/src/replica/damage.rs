@@ -3,12 +3,14 @@
 //! A quorum proves a block through its descendants, and a log can have a block long before any quorum. So damage can hide
 //! that whole blocks were decided, on either side of it.
 
-use chimera_types::{Application, Disk, LedgerId};
+use chimera_types::{Application, CLOCK_TOLERANCE_MS, Disk, Hash, Height, LedgerId, Rules, Statement};
 
 use super::Replica;
-use crate::facts::facts;
+use crate::acceptor::{Chains, Mark};
+use crate::facts::{distinct, facts};
+use crate::safety::settling::settles_truly;
 use crate::safety::tree::Node;
-use crate::{Repairs, salvage};
+use crate::{Anchor, Repairs, salvage};
 
 const ADVICE: &str = "Start a validator whose disk or backup has the damaged blocks, or restore another backup";
 
@@ -31,6 +33,88 @@ impl<A: Application, D: Disk> Replica<A, D> {
             )),
             None => Ok(()),
         }
+    }
+
+    /// The last block that can be kept once the operator gives up those that are missing.
+    pub fn anchor_despite_missing(&self, ledger: LedgerId) -> Result<Anchor, String> {
+        self.anchor_before_missing(ledger, None)
+    }
+
+    /// This replica's anchor on the terms of a plan.
+    pub(super) fn anchor_under(&self, ledger: LedgerId, planned: &Anchor) -> Result<Anchor, String> {
+        match planned.given_up {
+            Some(_) => self.anchor_before_missing(ledger, Some(planned.block)),
+            None => self.anchor(ledger),
+        }
+    }
+
+    /// No quorum may lead to the anchor of a plan that gives up blocks, so it is fetched like a hole in the log.
+    pub(super) fn fetch_unproven(&mut self, planned: &Anchor) {
+        if planned.given_up.is_some() && !self.chain.tree().contains(&planned.block) {
+            self.storage.await_block(planned.height, planned.block);
+            self.schedule.want_tick();
+        }
+    }
+
+    /// It goes as far as `planned`, if that drops nothing of what this replica would keep.
+    fn anchor_before_missing(&self, ledger: LedgerId, planned: Option<Hash>) -> Result<Anchor, String> {
+        self.check_replayed()?;
+        let (facts, tree) = (facts!(self), self.chain.tree());
+        let shown = tree.get(&salvage::tip(facts, ledger).1).or(tree.get(&self.decided(ledger).1));
+        let shown = shown.ok_or("the last decided block is gone")?;
+        let proven = self.highest_polka_here(ledger, shown).unwrap_or(shown);
+        let (missing, executed) =
+            (self.missing_heights(ledger, proven.height()), self.last_before_damage(ledger, proven));
+        // One that is as high as a missing block is on a fork that was abandoned.
+        let leads_there = |node: &&Node| missing.iter().all(|&height| node.height() < height);
+        let further = [executed.filter(leads_there), planned.and_then(|block| tree.get(&block))].into_iter().flatten();
+        let goal =
+            further.fold(proven, |last, next| if tree.extends(ledger, &next.hash, &last.hash) { next } else { last });
+        let path = Vec::from_iter(tree.chain(ledger, &goal.hash).take_while(|node| node.hash != shown.hash));
+        let kept = path.into_iter().rev().take_while(|node| self.needs_no_polka(node)).last().unwrap_or(shown);
+
+        let snapshot = self.storage.highest_snapshot();
+        if facts.snapshots.has_diverged() || snapshot > kept.height() {
+            return Err(format!("no recovery can go back beyond the snapshot at height {snapshot}"));
+        }
+        let known = missing.into_iter().chain(self.storage.stranded().highest()).chain(executed.map(Node::height));
+        let given_up = Some(known.fold(goal.height(), Height::max));
+        // The highest decisions may be those of missing blocks, which lead a signer nowhere.
+        let decided = self.cx.ledgers().iter().filter_map(|&ledger| tree.get(&self.decided(ledger).1));
+        let decisions = decided.flat_map(|node| &node.decisions).map(|decision| &decision.quorum);
+        let quorums = distinct(self.chain.highest_quorums(ledger).chain(decisions).chain(self.chain.unanimous()));
+        Ok(Anchor { given_up, quorums, ..salvage::anchor_at(facts, ledger, kept)? })
+    }
+
+    /// The decision of a missing block hides every lower polka from peers. A lock stands for one too.
+    fn highest_polka_here(&self, ledger: LedgerId, above: &Node) -> Option<&Node> {
+        let (tree, best, epoch) = (self.chain.tree(), self.chain.polka(ledger), self.sets().latest(ledger).id.epoch);
+        let lock = self.voter.votes(ledger).lock.filter(|_| self.voter.record().signed_end(ledger, epoch).is_none());
+        let is_buried = |mark: &Mark| best.is_some_and(|best| best > *mark && best.height <= mark.height);
+        let mut marks = Vec::from_iter(self.chain.polkas(ledger).chain(lock).filter(|mark| !is_buried(mark)));
+        marks.sort_unstable();
+        tree.get(&marks.into_iter().rfind(|mark| tree.extends(ledger, &mark.block, &above.hash))?.block)
+    }
+
+    /// Where a quorum or a child names a block that isn't executed.
+    fn missing_heights(&self, ledger: LedgerId, above: Height) -> Vec<Height> {
+        let (tree, stranded) = (self.chain.tree(), self.storage.stranded());
+        let named = self.chain.waiting().iter().map(|cert| cert.statement()).chain(stranded.hearsay());
+        let is_missing = |named: &&Statement| named.ballot.rank(ledger).is_some() && !tree.contains(&named.block);
+        let heights = named.filter(is_missing).map(|named| named.height);
+        heights.chain(stranded.holes().map(|(height, _)| height)).filter(|&height| height > above).collect()
+    }
+
+    /// Whether a voter would have had no doubt of a block, beyond executing it. A faulty leader's may be in any log.
+    fn needs_no_polka(&self, node: &Node) -> bool {
+        let draft = node.draft();
+        let is_plain = !draft.is_merge() && node.next_sets.is_empty() && !node.concerns.is_recovery;
+        let latest_ms = self.chain.tree().time_floor_ms(&draft.links).max(self.cx.now.wall_ms + CLOCK_TOLERANCE_MS);
+        // On a base chain the recovery itself makes every verdict true.
+        is_plain
+            && draft.time_ms <= latest_ms
+            && Rules::of(draft, &node.entry_hashes) == Rules::for_new_block(self.app.agreed_rules(draft))
+            && (self.cx.ledgers().len() == 1 || settles_truly(&self.chain, node))
     }
 
     fn is_damaged(&self) -> bool {

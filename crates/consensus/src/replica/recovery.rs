@@ -59,16 +59,24 @@ impl<A: Application, D: Disk> Replica<A, D> {
         to: Identity,
         answer: bytes::Bytes,
     ) {
-        if rejoining!(self).pledge(header, decision) {
+        // Only the caller knows whether its plan gives up missing blocks, and it has just asked about those.
+        let fit = decision.statement.ballot.sets.first().map(|&set| self.fit(set, header).for_plan(true));
+        if fit.is_some_and(|fit| rejoining!(self).pledge(header, decision, fit)) {
             self.outbox.emit(Output::Send { to: vec![to], message: Message::RollCall(answer), durable: true });
         }
     }
 
     /// Whether this replica could go on after the block of `header` has ended the epoch of `set`.
     pub fn fit(&self, set: SetId, header: &Header) -> Fit {
-        match salvage::fit(facts!(self), set, header) {
-            Fit::Fits if self.check_damage_hides_nothing(set.ledger).is_err() => Fit::Overtaken,
-            fit => fit,
+        match salvage::fit(facts!(self), set, header, None) {
+            Fit::Fits if self.check_damage_hides_nothing(set.ledger).is_err() => {}
+            Fit::Overtaken => {}
+            fit => return fit,
+        }
+        let rest = self.anchor_despite_missing(set.ledger);
+        match rest.map(|rest| salvage::fit(facts!(self), set, header, Some((rest.height, rest.block)))) {
+            Ok(Fit::Overtaken) | Err(_) => Fit::Overtaken,
+            Ok(fit) => Fit::UnlessMissing { has_signed: fit == Fit::Signed },
         }
     }
 
@@ -88,11 +96,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn build_recovery(&mut self, ledger: LedgerId, anchor: &Anchor, entry: Entry) -> Result<Header, String> {
         let me = self.cx.me;
         deciding!(self).on_quorums(me, &anchor.quorums);
-        self.check_damage_hides_nothing(ledger)?;
+        self.fetch_unproven(anchor);
+        let parent = salvage::confirm(facts!(self), &self.anchor_under(ledger, anchor)?, anchor)?;
         if anchor.next_set.is_some() {
-            return Ok(salvage::confirm(facts!(self), ledger, anchor)?.block.header.clone());
+            return Ok(parent.block.header.clone());
         }
-        let built = salvage::build(facts!(self), &mut *self.app, ledger, anchor, entry)?;
+        let built = salvage::build(facts!(self), &mut *self.app, ledger, (anchor, parent), entry)?;
         Ok(self.executor.adopt_own(&mut surroundings!(self), built).header.clone())
     }
 
@@ -101,8 +110,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// From then on the log counts as intact: it refuses the old epoch, and no later one has begun. But a handover that
     /// was proposed before the loss may have been decided then, so a log that was lost stays so.
     pub fn sign_recovery(&mut self, anchor: &Anchor, header: &Header, abandon: bool) -> Result<Vote, String> {
-        let is_lost = self.is_lost(anchor.ballot.sets[0].ledger);
-        let (statement, ending) = salvage::decision(facts!(self), anchor, header, is_lost, abandon)?;
+        let ledger = anchor.ballot.sets[0].ledger;
+        let (own, is_lost) = (self.anchor_under(ledger, anchor)?, self.is_lost(ledger) || anchor.given_up.is_some());
+        let (statement, ending) = salvage::decision(facts!(self), (&own, anchor), header, is_lost, abandon)?;
         rejoining!(self).sign_recovery(anchor, statement, &ending)
     }
 }

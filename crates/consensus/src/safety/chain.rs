@@ -132,6 +132,12 @@ impl Chain {
         self.known.keys().map(|statement| statement.block)
     }
 
+    /// Every polka of the ledger that has been seen above the root. A decision implies one.
+    pub fn polkas(&self, ledger: LedgerId) -> impl Iterator<Item = Mark> {
+        let own = self.known.iter().filter(move |(_, signers)| signers.iter().any(|ledgers| ledgers.contains(&ledger)));
+        own.filter_map(move |(statement, _)| Mark::of(statement, ledger))
+    }
+
     /// Whether a block lies under the ledger's best polka.
     pub fn has_polka(&self, ledger: LedgerId, block: &Hash) -> bool {
         self.polka(ledger).is_some_and(|best| self.tree.extends(ledger, &best.block, block))

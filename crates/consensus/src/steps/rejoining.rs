@@ -104,11 +104,11 @@ impl<D: Disk> Rejoining<'_, D> {
     }
 
     /// Returns whether this validator is pledged to that handover.
-    pub fn pledge(&mut self, header: &Header, decision: &Quorum) -> bool {
+    pub fn pledge(&mut self, header: &Header, decision: &Quorum, fit: Fit) -> bool {
         let Statement { kind, ballot, block, .. } = &decision.statement;
         let &[set] = &ballot.sets[..] else { return false };
         let is_due = (*kind, *block) == (Kind::TwoA, header.hash())
-            && salvage::fit(facts!(self), set, header) == Fit::Signed
+            && fit == Fit::Signed
             && decision.enclosed.is_empty()
             && self.cx.sets().verify(decision).is_ok_and(|ledgers| ledgers.contains(&set.ledger));
         if is_due && !self.voter.record().is_pledged(set.ledger) {

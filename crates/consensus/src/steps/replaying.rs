@@ -56,7 +56,8 @@ impl<D: Disk> Replaying<'_, D> {
             }
         }
         let mut polkas = survey.polkas.clone();
-        polkas.retain(|polka| !(survey.has_backups_polkas() && self.storage.is_hearsay(self.chain.tree(), polka)));
+        polkas
+            .retain(|polka| !(survey.has_backups_polkas() && self.storage.set_hearsay_aside(self.chain.tree(), polka)));
         polkas.iter().for_each(|polka| self.learn_logged(polka.clone()));
         self.learn_stranded_decisions(survey.backup_end);
         if !survey.gaps.is_empty() {
@@ -94,7 +95,8 @@ impl<D: Disk> Replaying<'_, D> {
                 deciding!(self).apply_waiting();
             }
             // Nobody may have that block any more, and a recovery would wait for it. Whoever has it tells of it again.
-            Some(Replayed::Quorum(quorum)) if is_of_backup && self.storage.is_hearsay(self.chain.tree(), &quorum) => {}
+            Some(Replayed::Quorum(quorum))
+                if is_of_backup && self.storage.set_hearsay_aside(self.chain.tree(), &quorum) => {}
             Some(Replayed::Quorum(quorum)) => self.learn_logged(quorum),
             Some(Replayed::Payer(block, payer)) => surroundings!(self).change_payer(block, payer),
             Some(Replayed::Irreproducible(height)) => storing!(self).diverge(height, height),

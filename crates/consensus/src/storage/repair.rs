@@ -35,6 +35,16 @@ impl<D: Disk> Storage<D> {
         self.wal.last_gap()
     }
 
+    /// The height of the newest snapshot that the log or a quorum has named.
+    pub fn highest_snapshot(&self) -> Height {
+        let quorums = self.snapshots.newest_quorum().into_iter().chain(&self.vouchers.once_held);
+        quorums.map(|quorum| quorum.statement.height).fold(self.snapshots.inherited(), Height::max)
+    }
+
+    pub fn await_block(&mut self, height: Height, block: Hash) {
+        self.stranded.add_hole(height, block);
+    }
+
     /// Takes what the disk has found since the last look.
     pub fn look_for_damage(&mut self, around: &mut Surroundings) {
         let damage = self.disk.take_damage();

@@ -104,11 +104,15 @@ impl<D: Disk> Storage<D> {
         })
     }
 
-    /// Whether this is the decision of a block that the replay hasn't met, not even beyond a hole.
-    pub fn is_hearsay(&self, tree: &Tree, Quorum { statement, .. }: &Quorum) -> bool {
-        statement.kind == Kind::TwoA
+    /// Sets aside the decision of a block that the replay hasn't met, not even beyond a hole. Returns whether this is one.
+    pub fn set_hearsay_aside(&mut self, tree: &Tree, Quorum { statement, .. }: &Quorum) -> bool {
+        let is_hearsay = statement.kind == Kind::TwoA
             && !tree.contains(&statement.block)
-            && self.stranded.find(&statement.block).is_none()
+            && self.stranded.find(&statement.block).is_none();
+        if is_hearsay {
+            self.stranded.keep_hearsay(statement.clone());
+        }
+        is_hearsay
     }
 
     /// The decisions before `end` whose blocks lie beyond a hole, highest first.

@@ -79,6 +79,10 @@ impl Snapshots {
         Snapshots { inherited, lists_may_be_lost, ..Snapshots::default() }
     }
 
+    pub fn inherited(&self) -> Height {
+        self.inherited
+    }
+
     pub fn on_caught_up(&mut self) {
         self.lists_may_be_lost = false;
     }

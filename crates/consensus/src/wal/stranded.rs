@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use chimera_types::{Hash, Height, LedgerId, Position, Quorum};
+use chimera_types::{Hash, Height, LedgerId, Position, Quorum, Statement};
 
 use crate::acceptor::Mark;
 
@@ -30,6 +30,8 @@ pub(crate) struct Stranded {
     votes: Vec<(LedgerId, Mark)>,
     /// Logged polkas that a lock rests on, and that don't count yet: damage has taken their blocks or their sets.
     polkas: Vec<Quorum>,
+    /// A backup's decisions of blocks that it lacks. They are told to nobody.
+    hearsay: Vec<Statement>,
 }
 
 impl Stranded {
@@ -102,6 +104,18 @@ impl Stranded {
         &self.polkas
     }
 
+    pub fn keep_hearsay(&mut self, decision: Statement) {
+        self.hearsay.push(decision);
+    }
+
+    pub fn hearsay(&self) -> &[Statement] {
+        &self.hearsay
+    }
+
+    pub fn add_hole(&mut self, height: Height, block: Hash) {
+        self.holes.insert(block, height);
+    }
+
     pub fn next_due(&mut self) -> Option<Position> {
         self.due.pop_front()
     }
@@ -127,6 +141,7 @@ impl Stranded {
         self.parents.retain(|_, (height, _)| *height > root);
         self.holes.retain(|_, height| *height > root);
         self.votes.retain(|(_, vote)| vote.height > root);
+        self.hearsay.retain(|decision| decision.height > root);
     }
 
     /// The log must be kept from here on.

@@ -10,6 +10,7 @@ mod forgeries;
 mod long_extracts;
 mod long_lists;
 mod long_solo;
+mod missing_blocks;
 mod old_rules;
 mod pacemaker;
 mod partner;

@@ -65,6 +65,23 @@ impl Site {
         std::fs::rename(self.path("a.backup"), self.path("data/a")).unwrap();
     }
 
+    /// Recovers the hotel, and checks that it has its first booking and goes on, after a restart too. Returns the plan in words.
+    fn give_up_missing(&mut self) -> String {
+        let shown = self.without("a", &format!("{PLAN} --give-up-missing --out plan")).ok().out;
+        assert!(shown.contains("It gives up the missing blocks"), "{shown}");
+        self.approve("plan", "hotel").ok();
+        ["a", "b"].iter().for_each(|name| drop(self.sign(name, "plan").ok()));
+        self.finish("plan", &["a", "b"]).ok();
+        ["a", "b"].iter().for_each(|name| self.stop(name));
+        self.start_hotel();
+        ["a", "b", GATEWAY].iter().for_each(|name| self.await_ready(name));
+        assert_eq!(self.state("early", "hotel"), "cancelled");
+        self.run("account", "book hotel:home").exits(3);
+        self.run("hotel", "stock import plan.csv --restock").ok();
+        self.run("account", "book hotel:room rail:seat").ok();
+        shown
+    }
+
     fn start_hotel(&mut self) {
         for name in ["a", "b"] {
             self.start(name);
@@ -111,4 +128,52 @@ fn damage_to_the_last_of_some_fetched_blocks_drops_none_of_the_others() {
     site.approve("short", "hotel").ok();
     let refusal = site.sign("a", "short").err;
     assert!(refusal.contains(damage), "{refusal}");
+
+    assert!(site.give_up_missing().contains("hotel may never have decided the blocks that it keeps"));
+}
+
+#[test]
+fn a_sole_backup_with_a_damaged_middle_block_is_recovered_from_at_the_operators_word() {
+    let mut site = stopped_after(&[&format!("cancel {DAMAGED} --partition hotel")]);
+    site.replace_by_backup();
+    flip_a_bit_of(DAMAGED.as_bytes(), &site.path("data/a/hotel.store"));
+    site.start_hotel();
+    let refusal = site.without("a", &format!("{PLAN} --out own")).err;
+    assert!(refusal.contains("beyond them") && refusal.contains("--give-up-missing"), "{refusal}");
+    site.give_up_missing();
+}
+
+#[test]
+fn a_damaged_last_block_whose_decision_everybody_has_heard_of_can_be_given_up() {
+    let mut site = stopped_after(&[]);
+    site.damage_last_block(|record, _| vec![record]);
+    site.start_hotel();
+    site.give_up_missing();
+}
+
+#[test]
+fn a_solo_block_of_which_a_partner_has_only_the_decision_can_be_given_up() {
+    let mut site = started(&[("a", 3, 0), ("b", 1, 0), ("r", 0, 1)]);
+    site.kill("b");
+    site.run("account", "book --key early hotel:home").ok();
+    site.run("account", "cancel early --partition hotel").ok();
+    site.back_up("a");
+    site.run("account", "book --key bundle hotel:room rail:seat").ok();
+    site.stop("r");
+    site.run("hotel", "move --ledger hotel room --count 1 --from hotel+rail --to hotel").ok();
+    site.stop("a");
+    let open =
+        |name: &str| Store::open(&site.path(&format!("data/{name}/hotel+rail.store")), Durability::Synced).unwrap();
+    let (mut own, mut partners) = (open("a"), open("r"));
+    let records = own.recovered().into_iter().filter_map(|at| Record::read(&mut own, at));
+    records.max_by_key(|record| decided_by(record).map(|decision| decision.height)).unwrap().append_to(&mut partners);
+    [own, partners].into_iter().for_each(|store| store.close().unwrap());
+    site.lose(&[GATEWAY]);
+    site.start("r");
+    for (name, backup) in [("a", Some("a.backup")), ("b", None)] {
+        site.replace_disk(name, backup);
+    }
+    ["a", "b", "r"].iter().for_each(|name| drop(eventually("its API", || site.get(name, "/healthz"))));
+    site.give_up_missing();
+    assert_eq!(site.state("bundle", "hotel+rail"), "booked");
 }
