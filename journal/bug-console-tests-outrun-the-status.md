@@ -6,7 +6,7 @@
 
 **Cause.** Both acted before the page had drawn the status that they depend on. The traffic's panel is drawn when the metrics fail, which can be before the status arrives. A new ledger can be in the form one refresh before its partition is. The page itself was right.
 
-**Fix.** Each waits for the status that it needs. The first also reloads the page, so that no refresh ever gets the metrics.
+**Fix.** Each waits for the status that it needs. The first withholds the metrics from a running page, and then from a reloaded one that has never had them.
 
 **Cost.** None.
 

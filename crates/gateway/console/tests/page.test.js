@@ -317,7 +317,9 @@ pageTest("giving up never books, even if the status lacks the partition", async 
 });
 
 pageTest("a proxy that withholds the metrics costs only the traffic's panel", async (page) => {
+  await shows(page.getByRole("status"), /^gateway ready$/);
   await page.route("**/metrics", (route) => route.fulfill({ status: 403 }));
+  await shows(page.locator("#traffic"), "traffic isn't shown");
   // Nothing may be left from a refresh that still got the metrics.
   await page.reload();
   await connect(page, net.token);
