@@ -12,6 +12,6 @@
 Bookings that can be served, and other pools, are unaffected, and nothing stored changes. At first pools with no units there were held up too, which was [fixed later](bug-dark-partner-bars-sold-out.md).
 
 **Large ledgers.** One with over 8,192 rules and closures, or over 65,536 pools, joins in several blocks. Its operators' keys came first and its accounts last, so in between it still counted as denying.
-Those keys now follow the accounts, and so mark their end. The operator waits for those blocks before it can write there. By reading, a change of operators' keys in just those blocks would still set the mark early.
+Those keys now follow the accounts, and so mark their end. The operator waits for those blocks before it can write there. A change of operators' keys in just those blocks still set the mark early, which was [fixed later](bug-rotation-while-joining-gives-sold-out.md).
 
 **Tests.** `a_ledger_that_has_yet_to_join_a_partition_denies_no_account` in `crates/inventory/tests/inventory/opening.rs`. Beside it is `a_ledger_that_has_yet_to_send_its_accounts_denies_none`.

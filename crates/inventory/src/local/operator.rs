@@ -107,7 +107,11 @@ impl Local<'_> {
                 self.edit_account(account, false, report, |account| account.suspended = *suspended)
             }
             Body::RotateOperator { identities } => {
-                self.broadcast(Item::Operators(identities.clone()), report);
+                for to in self.side.peers().into_iter().chain([self.partition]) {
+                    // Keys mark the end of a welcome, which sends the latest. Any that a recovery has sent ahead must go.
+                    let is_early = self.side.summary.newcomers.contains_key(&to);
+                    self.deliver(to, Item::Operators(if is_early { Vec::new() } else { identities.clone() }), report);
+                }
                 Ok(())
             }
             Body::SetValidators { changes, min_margin, require_overlap } => {

@@ -138,10 +138,10 @@ fn a_ledger_that_has_yet_to_join_a_partition_denies_no_account() {
     assert!(added.exclude_by(&[AIR], &home, "stranger", &[secret(9).identity()]));
 }
 
-#[test]
-fn a_ledger_that_has_yet_to_send_its_accounts_denies_none() {
+/// Air has so many pages of pools with rules, and has sent the partition the first eight.
+fn joining(pages: u32) -> World {
     let mut world = greeted();
-    for page in 0..9 {
+    for page in 0..pages {
         let pools = Vec::from_iter((0..1_024).map(|pool| format!("{page}/{pool}")));
         let (key, rules) = (page.to_string(), json!({"shared": true}));
         world.order(
@@ -150,7 +150,51 @@ fn a_ledger_that_has_yet_to_send_its_accounts_denies_none() {
     }
     carry(&mut world, ADDED, 0);
     carry(&mut world, 0, ADDED);
+    world
+}
+
+#[test]
+fn a_ledger_that_has_yet_to_send_its_accounts_denies_none() {
+    assert!(!denies_the_account(&joining(9)), "it is denied halfway");
+}
+
+/// Whether air's first key, and the one that replaces it, sign in the new partition.
+fn operators(world: &World) -> [bool; 2] {
+    [110, 120].map(|key| world.chains[6].app.may_sign(&Author::Operator(AIR), &secret(key).identity()))
+}
+
+fn rotate_and_finish_joining(mut world: World) {
+    world.order(json!({"op": "rotate_operator", "key": "r", "ledger": "air", "identities": [secret(120).identity()]}));
+    carry(&mut world, 0, ADDED);
+    assert!(!is_open(&world, ADDED, 3), "air has joined already");
     assert!(!denies_the_account(&world), "it is denied halfway");
+    assert!(!operators(&world)[0], "the old key still signs");
+    for _ in 0..4 {
+        carry(&mut world, ADDED, 0);
+        world.chain("air").commit(vec![]);
+        carry(&mut world, 0, ADDED);
+    }
+    assert_eq!(operators(&world), [false, true]);
+}
+
+#[test]
+fn nor_does_it_if_its_operator_changes_keys_meanwhile() {
+    rotate_and_finish_joining(joining(25));
+}
+
+#[test]
+fn a_key_that_a_recovery_has_sent_ahead_ends_with_its_rotation() {
+    let mut world = joining(33);
+    let chain = world.chain("air");
+    let set = chain.sets.latest(AIR);
+    let next_set = Arc::new(ValidatorSet { id: set.id.next(), ..ValidatorSet::clone(set) });
+    let parent = chain.tips[&AIR];
+    let recovery = Recovery { ledger: AIR, parent, plan: parent, repair: Repair::default(), next_set };
+    let signature = NETWORK.scheme().sign(secret(110), &recovery.digest(&NETWORK));
+    chain.commit(vec![Approved { recovery, operator: secret(110).identity(), signature }.entry()]);
+    (0..4).for_each(|_| carry(&mut world, 0, ADDED));
+    assert_eq!(operators(&world), [true, false]);
+    rotate_and_finish_joining(world);
 }
 
 #[test]
