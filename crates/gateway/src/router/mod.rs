@@ -123,11 +123,14 @@ impl Router {
     }
 
     /// If this gateway is behind or stalled anywhere: the partitions that another must serve to take its place.
-    pub fn needs_relief(&self) -> Option<Vec<PartitionId>> {
+    ///
+    /// That includes one that has never caught up, since its question tells its neighbors that they can't leave the region to it.
+    pub fn needs_relief(&self, running: &[PartitionId]) -> Option<Vec<PartitionId>> {
         let offered =
             Vec::from_iter(self.shared.health.vitals().into_keys().filter(|&partition| self.offers(partition)));
         let is_stalled = troubles::troubles(&self.shared).iter().any(|trouble| trouble.kind == TroubleKind::Stalled);
-        (is_stalled || offered.iter().any(|&partition| self.trails_in(partition))).then_some(offered)
+        let trails = offered.iter().any(|&partition| self.trails_in(partition));
+        (is_stalled || trails || !self.awaited_among(running).is_empty()).then_some(offered)
     }
 
     /// Whether this gateway serves those partitions, and is ready without any excuse.
@@ -409,7 +412,7 @@ mod tests {
         });
         [0, 1].map(|own| {
             let (router, fellow, shared) = (&routers[own], &routers[1 - own], routers[own].shared());
-            if router.needs_relief().is_some_and(|partitions| fellow.can_relieve(&partitions)) {
+            if router.needs_relief(&[0, 1, 2]).is_some_and(|partitions| fellow.can_relieve(&partitions)) {
                 shared.health.note_fellow(Fellow::ReadyNearby);
             }
             let is_disabled = troubles::troubles(shared).iter().any(|trouble| troubles::disables(shared, trouble));
@@ -450,6 +453,16 @@ mod tests {
             router.awaited_among(&[0, 1, 2]).is_empty()
         });
         assert_eq!(readiness, [false, true, false]);
+    }
+
+    #[test]
+    fn a_gateway_that_has_yet_to_catch_up_after_its_start_tells_its_fellows() {
+        let questions = [&[1][..], &[0, 1, 2]].map(|ready| {
+            let router = gateway(ready);
+            (0..3).for_each(|partition| router.shared.health.update(partition, Some(Vitals::sound())));
+            router.needs_relief(&[0, 1, 2])
+        });
+        assert_eq!(questions, [Some(vec![1]), None]);
     }
 
     /// A known issue. No gateway could both say so and stay in service for the other partitions.

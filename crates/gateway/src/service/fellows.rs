@@ -29,7 +29,7 @@ impl Fellows {
             return;
         }
         self.due_ms = context.now_ms + INTERVAL_MS;
-        let Some((gateway, partitions)) = context.shared.identity().zip(router.needs_relief()) else {
+        let Some((gateway, partitions)) = context.shared.identity().zip(router.needs_relief(&router.running())) else {
             return context.shared.health.forget_relief();
         };
         let leaders = context.replica.status().ledgers.into_iter().map(|side| side.leader.identity);
