@@ -33,12 +33,12 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
         // Damage to a log's last write can pass for a crash, which would undo it. So that is not the only mark.
         (0..2).try_for_each(|_| copy.mark_lost(partition))?;
     }
+    // The label comes last, so that no process starts on a copy that was interrupted.
+    copy_files(&config.data_dir, &partial)?;
     // An older program would leave that file, and its disk would count as lost at the upgrade.
     if age == Age::Current {
         copy.mark_backup()?;
     }
-    // The label comes last, so that no process starts on a copy that was interrupted.
-    copy_files(&config.data_dir, &partial)?;
     // The validator may yet vote in partitions that the copy knows nothing of.
     copy.remove(ADDITIONS)?;
     std::fs::rename(&partial, to).with_context(|| format!("cannot make {}", to.display()))?;

@@ -195,10 +195,19 @@ impl DataDir {
 
     /// Marks a backup's logs again before their first use, since they may have lost their ends while it was kept.
     pub fn take_over_backup(&self) -> Result<()> {
-        if files::exists(&self.path.join(BACKUP))? {
+        if self.is_backup()? {
             self.partitions()?.into_iter().try_for_each(|partition| self.mark_lost(partition))?;
+            self.remove(BACKUP)?;
         }
-        self.remove(BACKUP)
+        Ok(())
+    }
+
+    /// Only an empty file is the mark. Anything else of that name is the operator's.
+    fn is_backup(&self) -> Result<bool> {
+        let path = self.path.join(BACKUP);
+        let entry = files::exists(&path)?.then(|| path.metadata()).transpose();
+        let entry = entry.with_context(|| format!("cannot look at {}", path.display()))?;
+        Ok(entry.is_some_and(|entry| entry.is_file() && entry.len() == 0))
     }
 
     pub fn remove(&self, name: &str) -> Result<()> {

@@ -196,3 +196,17 @@ fn a_backup_whose_logs_have_lost_their_last_files_still_counts_as_lost() {
         cluster.stop(0);
     }
 }
+
+#[test]
+fn an_operators_own_folder_or_file_is_not_the_mark_of_a_backup() {
+    let (mut cluster, data) = stopped();
+    let (own, backup) = (data.join("backup"), data.with_extension("backup"));
+    std::fs::create_dir(&own).unwrap();
+    restart(&mut cluster);
+    std::fs::remove_dir(&own).unwrap();
+    std::fs::write(&own, "notes").unwrap();
+    restart(&mut cluster);
+    assert_eq!(std::fs::read(&own).unwrap(), b"notes");
+    chimera_node::back_up(&cluster.config(0), &backup).unwrap();
+    assert_eq!(std::fs::read(backup.join("backup")).unwrap(), b"");
+}
