@@ -12,6 +12,6 @@ The check needs no surviving quorum, since the damage may have taken that too.
 **What was not chosen.** Keeping every executed block by default would also decide the proposals of a leader that was cut off, and their units may have been sold in lost blocks.
 A header's `settled` would show which ancestors were decided, but leaders record it too seldom.
 
-**Cost.** A plan is also refused if those blocks were never decided, and the gap held something else.
+**Cost.** A plan is also refused if those blocks were never decided, and the gap held something else, unless [witnesses show that](bug-repaired-witness-bars-recovery.md).
 
 **Test.** `damage_to_the_last_of_some_fetched_blocks_drops_none_of_the_others` in `chimera/tests/service/recovery/damage.rs`.

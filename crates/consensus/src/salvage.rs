@@ -33,6 +33,8 @@ pub struct Anchor {
     pub decided: Height,
     /// The operator gives up blocks up to this height, which are missing or lie beyond such. No quorum need then prove this one.
     pub given_up: Option<Height>,
+    /// Every quorum has a witness that must sign the plan, and none does while it is locked on a later block.
+    pub is_witnessed: bool,
     /// The block is an undecided handover to this set. Nothing can be built on it, so it is itself what is signed.
     pub next_set: Option<Arc<ValidatorSet>>,
     /// The number of the rules whose consents the chain lacks, or 0. Only the plan can tell.
@@ -165,7 +167,18 @@ pub(crate) fn anchor_at(facts: Facts, ledger: LedgerId, node: &Node) -> Result<A
     let round = if cx.ledgers().len() > 1 { round.max(1) } else { 0 };
     let (ballot, time_ms) = (Ballot { term, round, sets: vec![set] }, node.draft().time_ms);
     let quorums = chain.highest_quorums(ledger).cloned().collect();
-    Ok(Anchor { height, block, time_ms, decided: decided.0, given_up: None, next_set, consent: 0, ballot, quorums })
+    Ok(Anchor {
+        height,
+        block,
+        time_ms,
+        decided: decided.0,
+        given_up: None,
+        is_witnessed: false,
+        next_set,
+        consent: 0,
+        ballot,
+        quorums,
+    })
 }
 
 /// The block of the plan's anchor, if that is this replica's `own` too.

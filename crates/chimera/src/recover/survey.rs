@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use chimera_consensus::witnesses::{Loss, Stride, Testimony, is_quorum};
+use chimera_consensus::witnesses::{Loss, Stride, Testimony, is_in_every_quorum, is_quorum};
 use chimera_inventory::{Audit, Census, Repair};
 use chimera_node::{Existing, Replica};
 use chimera_types::{
@@ -40,14 +40,6 @@ fn examine(
     if set.weight_of(&me) == 0 {
         return Ok(None);
     }
-    let anchor = replica.anchor(ledger).or_else(|problem| match replica.anchor_despite_missing(ledger) {
-        Ok(rest) if gives_up => Ok(rest),
-        Ok(rest) => {
-            Err(format!("{problem}. As a last resort, --give-up-missing keeps the blocks up to height {}", rest.height))
-        }
-        Err(other) if gives_up && other != problem => Err(format!("{problem}. They can't be given up: {other}")),
-        Err(_) => Err(problem),
-    })?;
     // A validator's standing in a ledger that it doesn't serve says nothing of its disk.
     let is_lost = |validator: &Identity, ledger| match *validator == me {
         true => Some(replica.is_lost(ledger)),
@@ -58,6 +50,16 @@ fn examine(
         cards.map(|card| card.identity).filter(|member| is_lost(member, set.id.ledger) == standing).collect()
     };
     let (witnesses, unheard) = (members(&set, Some(false), without), members(&set, None, &[]));
+    let is_witnessed = is_in_every_quorum(&set, |validator| witnesses.contains(validator));
+    let whole = replica.anchor_of_plan(ledger, is_witnessed);
+    let anchor = whole.or_else(|problem| match replica.anchor_despite_missing(ledger) {
+        Ok(rest) if gives_up => Ok(rest),
+        Ok(rest) => {
+            Err(format!("{problem}. As a last resort, --give-up-missing keeps the blocks up to height {}", rest.height))
+        }
+        Err(other) if gives_up && other != problem => Err(format!("{problem}. They can't be given up: {other}")),
+        Err(_) => Err(problem),
+    })?;
     let has_left =
         |member| if member == me { replica.has_left_epoch(ledger) } else { canvasser.has_left(member, ledger) };
     let voters = witnesses.iter().copied().filter(|&member| !has_left(member)).collect();

@@ -16,7 +16,9 @@ const ADVICE: &str = "Start a validator whose disk or backup has the damaged blo
 
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Fails if a plan would drop whole blocks of this log, and damage may be the only reason.
-    pub(super) fn check_damage_hides_nothing(&self, ledger: LedgerId) -> Result<(), String> {
+    ///
+    /// With a witness in every quorum, their locks show what a lost quorum could have, since each must sign the plan.
+    pub(super) fn check_damage_hides_nothing(&self, ledger: LedgerId, is_witnessed: bool) -> Result<(), String> {
         let (decided, (proven, tip)) = (self.decided(ledger).0, salvage::tip(facts!(self), ledger));
         let stranded = self.storage.stranded().highest().filter(|_| self.is_damaged());
         if let Some(highest) = stranded.filter(|&highest| highest > decided) {
@@ -27,11 +29,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         self.check_replayed()?;
         match self.chain.tree().get(&tip).and_then(|tip| self.last_before_damage(ledger, tip)).map(Node::height) {
-            Some(last) => Err(format!(
+            Some(last) if !is_witnessed => Err(format!(
                 "this disk lacks blocks or quorums that damage has taken after height {last}, and a plan would drop the \
                  whole blocks that they proved, after height {proven}. {ADVICE}"
             )),
-            None => Ok(()),
+            _ => Ok(()),
         }
     }
 
@@ -44,7 +46,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn anchor_under(&self, ledger: LedgerId, planned: &Anchor) -> Result<Anchor, String> {
         match planned.given_up {
             Some(_) => self.anchor_before_missing(ledger, Some(planned.block)),
-            None => self.anchor(ledger),
+            None => self.anchor_of_plan(ledger, planned.is_witnessed),
         }
     }
 

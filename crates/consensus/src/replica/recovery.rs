@@ -32,8 +32,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The block of the ledger's highest polka, or why nothing can be built on it.
     pub fn anchor(&self, ledger: LedgerId) -> Result<Anchor, String> {
-        self.check_damage_hides_nothing(ledger)?;
-        salvage::anchor(facts!(self), ledger)
+        self.anchor_of_plan(ledger, false)
+    }
+
+    /// The same for a plan that has a witness in every quorum, or doesn't.
+    pub fn anchor_of_plan(&self, ledger: LedgerId, is_witnessed: bool) -> Result<Anchor, String> {
+        self.check_damage_hides_nothing(ledger, is_witnessed)?;
+        Ok(Anchor { is_witnessed, ..salvage::anchor(facts!(self), ledger)? })
     }
 
     /// Keeps this run of the replica from rejoining, so that it adds no block to a chain that still has a quorum.
@@ -69,7 +74,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether this replica could go on after the block of `header` has ended the epoch of `set`.
     pub fn fit(&self, set: SetId, header: &Header) -> Fit {
         match salvage::fit(facts!(self), set, header, None) {
-            Fit::Fits if self.check_damage_hides_nothing(set.ledger).is_err() => {}
+            Fit::Fits if self.check_damage_hides_nothing(set.ledger, false).is_err() => {}
             Fit::Overtaken => {}
             fit => return fit,
         }

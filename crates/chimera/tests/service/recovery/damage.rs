@@ -11,6 +11,7 @@ use crate::common::eventually;
 use crate::site::*;
 
 const DAMAGED: &str = "damaged-order";
+const LOG: &str = "data/a/hotel.store";
 
 /// A hotel whose blocks `a` has decided alone, and whose validators are stopped after the last of these commands. `b` has lost its disk.
 fn stopped_after(commands: &[&str]) -> Site {
@@ -30,6 +31,10 @@ fn stopped_after(commands: &[&str]) -> Site {
     site
 }
 
+fn is_first_booking(record: &Record) -> bool {
+    String::from_utf8_lossy(&encode(record)).contains("early")
+}
+
 fn decided_by(record: &Record) -> Option<&Statement> {
     let Record::Quorum(quorum) = record else { return None };
     Some(&quorum.statement).filter(|statement| statement.kind == Kind::TwoA)
@@ -38,10 +43,7 @@ fn decided_by(record: &Record) -> Option<&Statement> {
 impl Site {
     /// Ends the base chain's log of `a` with its last decision, changes each record from the first booking on, and damages the last block.
     fn damage_last_block(&self, change: impl Fn(Record, &Statement) -> Vec<Record>) {
-        let path = self.path("data/a/hotel.store");
-        let mut old = Store::open(&path, Durability::Synced).unwrap();
-        let mut records = Vec::from_iter(old.recovered().into_iter().map(|at| Record::read(&mut old, at).unwrap()));
-        drop(old);
+        let mut records = self.records();
         let last = records.iter().filter_map(decided_by).max_by_key(|decision| decision.height).unwrap().clone();
         records.truncate(records.iter().position(|record| decided_by(record) == Some(&last)).unwrap() + 1);
         records.retain(|record| match record {
@@ -49,14 +51,23 @@ impl Site {
             _ => true,
         });
         let victim = encode(records.iter().rfind(|record| matches!(record, Record::Block(_))).unwrap());
-        let first = records.iter().position(|record| String::from_utf8_lossy(&encode(record)).contains("early"));
+        let first = records.iter().position(is_first_booking);
         let tail = records.split_off(first.unwrap()).into_iter().flat_map(|record| change(record, &last));
-        std::fs::remove_dir_all(&path).unwrap();
+        self.rewrite_log(records.into_iter().chain(tail));
+        flip_a_bit_of(&victim, &self.path(LOG));
+    }
+
+    fn records(&self) -> Vec<Record> {
+        let mut log = Store::open(&self.path(LOG), Durability::Synced).unwrap();
+        log.recovered().into_iter().map(|at| Record::read(&mut log, at).unwrap()).collect()
+    }
+
+    fn rewrite_log(&self, records: impl IntoIterator<Item = Record>) {
+        std::fs::remove_dir_all(self.path(LOG)).unwrap();
         std::fs::remove_file(self.path("data/a.votes/hotel")).unwrap();
-        let mut new = Store::open(&path, Durability::Synced).unwrap();
-        records.into_iter().chain(tail).for_each(|record| _ = record.append_to(&mut new));
+        let mut new = Store::open(&self.path(LOG), Durability::Synced).unwrap();
+        records.into_iter().for_each(|record| _ = record.append_to(&mut new));
         new.close().unwrap();
-        flip_a_bit_of(&victim, &path);
     }
 
     fn replace_by_backup(&self) {
@@ -136,7 +147,7 @@ fn damage_to_the_last_of_some_fetched_blocks_drops_none_of_the_others() {
 fn a_sole_backup_with_a_damaged_middle_block_is_recovered_from_at_the_operators_word() {
     let mut site = stopped_after(&[&format!("cancel {DAMAGED} --partition hotel")]);
     site.replace_by_backup();
-    flip_a_bit_of(DAMAGED.as_bytes(), &site.path("data/a/hotel.store"));
+    flip_a_bit_of(DAMAGED.as_bytes(), &site.path(LOG));
     site.start_hotel();
     let refusal = site.without("a", &format!("{PLAN} --out own")).err;
     assert!(refusal.contains("beyond them") && refusal.contains("--give-up-missing"), "{refusal}");
@@ -176,4 +187,28 @@ fn a_solo_block_of_which_a_partner_has_only_the_decision_can_be_given_up() {
     ["a", "b", "r"].iter().for_each(|name| drop(eventually("its API", || site.get(name, "/healthz"))));
     site.give_up_missing();
     assert_eq!(site.state("bundle", "hotel+rail"), "booked");
+}
+
+#[test]
+fn damage_after_proposals_that_the_witnesses_show_undecided_costs_nothing() {
+    let mut site = started(&[("a", 1, 0), ("b", 1, 0), ("r", 0, 1)]);
+    site.run("account", "book --key early hotel:home").ok();
+    site.run("account", "cancel early --partition hotel").ok();
+    site.stop("a");
+    site.kill("b");
+    std::fs::remove_dir_all(site.path("data/b")).unwrap();
+    site.lose(&[GATEWAY]);
+    // The log becomes that of an outage, in which those blocks were only proposed.
+    let mut records = site.records();
+    let tail = records.split_off(records.iter().position(is_first_booking).unwrap());
+    let votes = records.iter().rfind(|record| matches!(record, Record::Voter { .. })).unwrap().clone();
+    records.extend(tail.into_iter().filter(|record| matches!(record, Record::Block(_))));
+    let victim = records.last().unwrap().clone();
+    // The second copy is the one that a peer has supplied.
+    site.rewrite_log(records.into_iter().chain([victim.clone(), votes]));
+    flip_a_bit_of(&encode(&victim), &site.path(LOG));
+    site.start_hotel();
+    site.recover("plan", &["a", "b"]);
+    site.await_ready(GATEWAY);
+    site.run("account", "book hotel:home").ok();
 }
