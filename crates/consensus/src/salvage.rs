@@ -77,8 +77,9 @@ impl Fit {
     }
 }
 
-/// With `kept`, only the blocks up to that one count, since missing ones are given up.
-pub(crate) fn fit(facts: Facts, set: SetId, header: &Header, kept: Option<(Height, Hash)>) -> Fit {
+/// With `kept`, only the blocks up to that one count, since missing ones are given up. A lock whose block damage
+/// has taken doesn't count, just as when this validator signs.
+pub(crate) fn fit(facts: Facts, set: SetId, header: &Header, kept: Option<(Height, Hash)>, has_lost_lock: bool) -> Fit {
     let (Facts { cx, chain, voter, .. }, ledger, block) = (facts, set.ledger, header.hash());
     if !cx.ledgers().contains(&ledger) {
         return Fit::Rivalled;
@@ -91,7 +92,8 @@ pub(crate) fn fit(facts: Facts, set: SetId, header: &Header, kept: Option<(Heigh
         chain.tree().contains(parent) && !chain.tree().extends(ledger, parent, &chain.decided(ledger).1)
     };
     // A log that ended in a crash may lack the decision of its last polka.
-    let lock = voter.votes(ledger).lock.filter(|_| voter.record().signed_end(ledger, set.epoch).is_none());
+    let lock =
+        voter.votes(ledger).lock.filter(|_| !has_lost_lock && voter.record().signed_end(ledger, set.epoch).is_none());
     let may_be_decided = |best: Mark| best.height >= header.draft.height && best.block != block;
     let knows_more = match kept {
         Some((height, kept)) => height >= header.draft.height && kept != block,
@@ -260,7 +262,7 @@ mod tests {
             (modules.cx.sets().latest(A).id, modules.chain.tree().get(&first).unwrap().block.header.clone());
         for (polka, expected) in [(one_b(1, first), Fit::Fits), (one_b(2, second), Fit::Overtaken)] {
             modules.chain.raise(&verified(polka, 0..8));
-            assert_eq!(fit(facts!(modules), set, &header, None), expected);
+            assert_eq!(fit(facts!(modules), set, &header, None, false), expected);
         }
     }
 

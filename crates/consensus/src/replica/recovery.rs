@@ -26,8 +26,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether the log may lack votes for a ledger, or damage has taken the block that it is locked on. Either way this
     /// replica is no witness, and depends on others to go on.
     pub fn is_lost(&self, ledger: LedgerId) -> bool {
-        salvage::may_lack_votes(facts!(self), ledger)
-            || (self.storage.last_gap().is_some() && salvage::lacks_locked_block(facts!(self), ledger))
+        salvage::may_lack_votes(facts!(self), ledger) || self.has_lost_locked_block(ledger)
+    }
+
+    fn has_lost_locked_block(&self, ledger: LedgerId) -> bool {
+        self.storage.last_gap().is_some() && salvage::lacks_locked_block(facts!(self), ledger)
     }
 
     /// The block of the ledger's highest polka, or why nothing can be built on it.
@@ -73,13 +76,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether this replica could go on after the block of `header` has ended the epoch of `set`.
     pub fn fit(&self, set: SetId, header: &Header) -> Fit {
-        match salvage::fit(facts!(self), set, header, None) {
+        let has_lost_lock = self.has_lost_locked_block(set.ledger);
+        match salvage::fit(facts!(self), set, header, None, has_lost_lock) {
             Fit::Fits if self.check_damage_hides_nothing(set.ledger, false).is_err() => {}
             Fit::Overtaken => {}
             fit => return fit,
         }
         let rest = self.anchor_despite_missing(set.ledger);
-        match rest.map(|rest| salvage::fit(facts!(self), set, header, Some((rest.height, rest.block)))) {
+        match rest.map(|rest| salvage::fit(facts!(self), set, header, Some((rest.height, rest.block)), has_lost_lock)) {
             Ok(Fit::Overtaken) | Err(_) => Fit::Overtaken,
             Ok(fit) => Fit::UnlessMissing { has_signed: fit == Fit::Signed },
         }

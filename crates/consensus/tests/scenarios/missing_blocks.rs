@@ -1,6 +1,6 @@
 //! What a recovery keeps when it gives up missing blocks.
 
-use chimera_consensus::Record;
+use chimera_consensus::{Fit, Record};
 
 use crate::cluster::{A, Cluster, GATEWAY};
 use crate::fakes::{Command, Records};
@@ -29,4 +29,33 @@ fn an_abandoned_proposal_does_not_take_the_place_of_a_damaged_block() {
     cluster.start(leader);
     assert!(cluster.replica(leader).anchor(A).is_err());
     assert_eq!(cluster.replica(leader).anchor_despite_missing(A).unwrap().block, decided.1);
+}
+
+#[test]
+fn a_lock_whose_block_is_damaged_bars_only_a_plan_that_drops_whole_blocks() {
+    let mut cluster = Cluster::base_chain(0..4);
+    cluster.load(100, |_, _| {});
+    cluster.run(100);
+    let follower = (cluster.leader() + 1) % 4;
+    let last = cluster.replica(follower).decided(A).0;
+    (0..=GATEWAY).for_each(|index| cluster.kill(index));
+    cluster.disks[follower].lose_records(|record| match record {
+        Record::Block(block) => block.header.draft.height >= last,
+        Record::Quorum(quorum) => quorum.statement.height >= last,
+        _ => false,
+    });
+    // The lock's polka was only authenticated, so it counts for nothing without its block.
+    let disk = &mut cluster.disks[follower];
+    let position = *disk.find(|record| matches!(record, Record::Voter { .. })).last().unwrap();
+    let Some(Record::Voter { votes, lost, .. }) = Record::read(disk, position) else { unreachable!() };
+    Record::Voter { votes, lost, polkas: Vec::new(), authenticated: Vec::new() }.append_to(disk);
+    cluster.start(follower);
+    let replica = cluster.replica(follower);
+    assert!(replica.is_lost(A));
+    let (set, anchor) = (replica.sets().latest(A).id, replica.anchor(A).unwrap());
+    assert_eq!(anchor.height, last - 1);
+    let mut header = replica.build_recovery(A, &anchor, Command::Own(A, 1).entry()).unwrap();
+    assert_eq!(replica.fit(set, &header), Fit::Fits);
+    header.draft.height -= 1;
+    assert_eq!(replica.fit(set, &header), Fit::Overtaken);
 }
