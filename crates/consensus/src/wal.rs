@@ -7,7 +7,7 @@ mod survey;
 use std::ops::Range;
 use std::time::Duration;
 
-use chimera_types::{Disk, Position};
+use chimera_types::{Disk, Hash, Height, Position};
 
 use crate::durations::VOTES_BURIED_MAX;
 
@@ -15,6 +15,9 @@ pub use self::record::Record;
 pub(crate) use self::stranded::Stranded;
 pub use self::survey::OpenError;
 pub(crate) use self::survey::Survey;
+
+/// Every block and every quorum has a height, a hash and more.
+const BLOCK_NAME_BYTES: u64 = (size_of::<Height>() + size_of::<Hash>()) as u64;
 
 #[derive(Default)]
 pub(crate) struct Wal {
@@ -59,9 +62,10 @@ impl Wal {
         self.open.len()
     }
 
-    /// Where the last gap begins, whether or not it counts as repaired.
-    pub fn last_gap(&self) -> Option<Position> {
-        self.repaired.iter().chain(&self.open).map(|gap| gap.start).max()
+    /// Where the last gap begins that had room for a block or a quorum, whether or not it counts as repaired.
+    pub fn last_gap(&self, disk: &impl Disk) -> Option<Position> {
+        let has_room = |gap: &&Range<Position>| disk.bytes_lost_max(gap) > BLOCK_NAME_BYTES;
+        self.repaired.iter().chain(&self.open).filter(has_room).map(|gap| gap.start).max()
     }
 
     pub fn begin_repair(&mut self) {

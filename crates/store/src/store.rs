@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -285,6 +286,11 @@ impl Disk for Store {
             self.floor_is_unsure = self.floor > 0;
         }
         Damage { gaps, pieces: self.pieces.take_lost() }
+    }
+
+    fn bytes_lost_max(&self, gap: &Range<Position>) -> u64 {
+        // One that is shorter than a frame only says where the damage begins.
+        gap.end.saturating_sub(gap.start).checked_sub(FRAME_BYTES as u64).unwrap_or(u64::MAX)
     }
 
     /// Panics if the record exceeds [`RECORD_BYTES_MAX`], which is several times the largest block.

@@ -37,6 +37,11 @@ pub trait Disk {
         Damage::default()
     }
 
+    /// No record that a gap has taken was longer than this.
+    fn bytes_lost_max(&self, _gap: &Range<Position>) -> u64 {
+        u64::MAX
+    }
+
     fn append(&mut self, record: Bytes) -> Position;
 
     /// Whether a record that was appended in this life is synced. A replica only times its disk by this.

@@ -32,7 +32,7 @@ impl<D: Disk> Storage<D> {
     }
 
     pub fn last_gap(&self) -> Option<Position> {
-        self.wal.last_gap()
+        self.wal.last_gap(&self.disk)
     }
 
     /// The height of the newest snapshot that the log or a quorum has named.

@@ -1,5 +1,7 @@
 //! Recoveries when no disk has some block any more.
 
+use std::path::Path;
+
 use chimera_consensus::Record;
 use chimera_store::{Durability, Store};
 use chimera_types::{Disk, Kind, Statement, encode};
@@ -211,4 +213,38 @@ fn damage_after_proposals_that_the_witnesses_show_undecided_costs_nothing() {
     site.recover("plan", &["a", "b"]);
     site.await_ready(GATEWAY);
     site.run("account", "book hotel:home").ok();
+}
+
+/// Recovers from a backup that ends with a proposal, after damage to the files of its two marks.
+fn recover_despite(damage: impl Fn(&Path, &Path)) {
+    let mut site = stopped_after(&[]);
+    let mut records = site.records();
+    records.truncate(records.iter().position(is_first_booking).unwrap() + 1);
+    site.rewrite_log(records);
+    site.replace_by_backup();
+    let files = std::fs::read_dir(site.path(LOG)).unwrap().map(|entry| entry.unwrap().path());
+    let mut files = Vec::from_iter(files.filter(|path| path.extension().is_some_and(|end| end == "log")));
+    files.sort();
+    let [first, second] = files.last_chunk().unwrap();
+    damage(first, second);
+    site.start_hotel();
+    site.recover("plan", &["a", "b"]);
+    site.await_ready(GATEWAY);
+    site.run("account", "book hotel:home").exits(3);
+}
+
+#[test]
+fn damage_that_is_too_short_for_a_quorum_bars_no_recovery() {
+    recover_despite(|first, _| {
+        let (mut bytes, mark) = (std::fs::read(first).unwrap(), encode(&Record::Lost(vec![0])));
+        let at = bytes.windows(mark.len()).rposition(|window| *window == mark[..]).unwrap();
+        bytes[at] ^= 1;
+        std::fs::write(first, bytes).unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "--give-up-missing keeps the blocks")]
+fn the_loss_of_a_file_with_only_a_backups_mark_bars_no_recovery() {
+    recover_despite(|_, second| std::fs::remove_file(second).unwrap());
 }
