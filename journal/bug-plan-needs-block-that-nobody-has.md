@@ -21,6 +21,6 @@ That also serves a sole backup with a damaged middle block, and [one whose last 
 **What stays.** Blocks can't be given up below a snapshot or a handover, or while a partner has joint blocks beyond the last one kept. If damage has taken a whole fork and the start of what follows,
 the abandoned proposal before it is kept, and the plan names that doubt.
 
-**Cost.** A signer pledges itself even if it has heard of a missing block since `recover finish` last asked it.
+**Cost.** A signer pledges itself even if it has heard of a missing block since `recover finish` last asked it, also for a plan without the flag.
 
 **Tests.** `chimera/tests/service/recovery/damage.rs` and `consensus/tests/scenarios/missing_blocks.rs`. They replace a script that tried twelve times for a race of one in twelve, and so passed about one run in three.

@@ -91,6 +91,13 @@ fn examine(
             name_of(set)
         ));
     }
+    let unknown = testimonies.iter().filter(|testimony| testimony.beyond.is_none() && anchor.given_up.is_some());
+    if let Some(partner) = unknown.map(|testimony| name_of(testimony.set)).find(|partner| !without.contains(partner)) {
+        return Err(format!(
+            "the missing blocks can't be given up, since {partner} may have decided bundles in them or beyond them. To \
+             lose this ledger's half of those, and perhaps all new ones with that partner here, add --without {partner}"
+        ));
+    }
     let loss = Loss::of(&set, &witnesses, &testimonies);
     for &set in partners.iter().filter(|_| loss == Loss::AnyBlock) {
         let (partner, silent) = (name_of(set), members(set, None, without));

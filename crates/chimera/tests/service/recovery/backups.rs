@@ -56,7 +56,17 @@ fn a_backup_that_had_heard_of_a_decision_before_its_block_is_recovered_from() {
     site.run("account", "book hotel:home").exits(3);
 }
 
+/// A log also has the proposals of an operation that were abandoned, so this damages every block that has the key.
+pub fn damage_blocks_with(key: &str, store: &Path) {
+    flip_a_bit_of(key.as_bytes(), store);
+    while flip_first_copy(key.as_bytes(), store) {}
+}
+
 pub fn flip_a_bit_of(text: &[u8], store: &Path) {
+    assert!(flip_first_copy(text, store), "no log has the text");
+}
+
+fn flip_first_copy(text: &[u8], store: &Path) -> bool {
     let files = std::fs::read_dir(store).unwrap().map(|entry| entry.unwrap().path());
     let flipped = files.filter(|path| path.extension().is_some_and(|end| end == "log")).find_map(|path| {
         let mut bytes = std::fs::read(&path).unwrap();
@@ -64,7 +74,7 @@ pub fn flip_a_bit_of(text: &[u8], store: &Path) {
         bytes[at] ^= 1;
         Some(std::fs::write(path, bytes))
     });
-    flipped.expect("a log has the text").unwrap();
+    flipped.transpose().unwrap().is_some()
 }
 
 #[test]
@@ -85,7 +95,7 @@ fn a_plan_waits_for_a_damaged_block_of_a_backup_and_keeps_those_beyond_it() {
             site.back_up("a");
             site.kill("a");
         }
-        flip_a_bit_of(b"damaged-order", &site.path("a.backup/hotel.store"));
+        damage_blocks_with("damaged-order", &site.path("a.backup/hotel.store"));
         site.kill("b");
         site.lose(&[GATEWAY]);
         site.replace_disk("a", Some("a.backup"));
@@ -119,7 +129,7 @@ fn no_recovery_drops_blocks_beyond_damage_even_if_they_have_no_quorums() {
         bare.close().unwrap();
     }
     site.local("validator backup --config a.validator.toml --from bare --to a.backup").ok();
-    flip_a_bit_of(b"damaged-order", &site.path("a.backup/hotel.store"));
+    damage_blocks_with("damaged-order", &site.path("a.backup/hotel.store"));
     site.lose(&[GATEWAY]);
     for (name, backup) in [("a", Some("a.backup")), ("b", None)] {
         site.replace_disk(name, backup);
@@ -181,7 +191,7 @@ fn damage_to_the_last_block_of_a_followers_backup_costs_none_before_it() {
         follower.close().unwrap();
     }
     site.local("validator backup --config a.validator.toml --from follower --to a.backup").ok();
-    flip_a_bit_of(b"damaged-order", &site.path("a.backup/hotel.store"));
+    damage_blocks_with("damaged-order", &site.path("a.backup/hotel.store"));
     site.lose(&[GATEWAY]);
     site.replace_disk("a", Some("a.backup"));
     eventually("its API", || site.get("a", "/healthz"));

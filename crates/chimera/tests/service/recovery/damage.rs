@@ -7,7 +7,7 @@ use chimera_store::{Durability, Store};
 use chimera_types::{Disk, Kind, Statement, encode};
 
 use super::PLAN;
-use super::backups::flip_a_bit_of;
+use super::backups::{damage_blocks_with, flip_a_bit_of};
 use super::mishaps::started;
 use crate::common::eventually;
 use crate::site::*;
@@ -149,7 +149,7 @@ fn damage_to_the_last_of_some_fetched_blocks_drops_none_of_the_others() {
 fn a_sole_backup_with_a_damaged_middle_block_is_recovered_from_at_the_operators_word() {
     let mut site = stopped_after(&[&format!("cancel {DAMAGED} --partition hotel")]);
     site.replace_by_backup();
-    flip_a_bit_of(DAMAGED.as_bytes(), &site.path(LOG));
+    damage_blocks_with(DAMAGED, &site.path(LOG));
     site.start_hotel();
     let refusal = site.without("a", &format!("{PLAN} --out own")).err;
     assert!(refusal.contains("beyond them") && refusal.contains("--give-up-missing"), "{refusal}");
@@ -189,6 +189,22 @@ fn a_solo_block_of_which_a_partner_has_only_the_decision_can_be_given_up() {
     ["a", "b", "r"].iter().for_each(|name| drop(eventually("its API", || site.get(name, "/healthz"))));
     site.give_up_missing();
     assert_eq!(site.state("bundle", "hotel+rail"), "booked");
+}
+
+#[test]
+fn a_block_that_a_partner_has_decided_is_not_given_up_behind_its_back() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.back_up("a");
+    site.book(DAMAGED);
+    // The partner serves a block from its memory until that is old, and enough others follow.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    (0..80).for_each(|n| drop(site.book(&format!("later-{n}"))));
+    site.kill("a");
+    site.lose(&[GATEWAY]);
+    damage_blocks_with(DAMAGED, &site.path("data/r/hotel+rail.store"));
+    site.replace_disk("a", Some("a.backup"));
+    eventually("its API", || site.get("a", "/healthz"));
+    site.without("a", &format!("{PLAN} --give-up-missing --out plan")).fails_with("rail may have decided bundles");
 }
 
 #[test]
