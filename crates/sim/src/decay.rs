@@ -276,6 +276,19 @@ impl World {
                 break;
             }
         }
+        // Such a gateway has no damage left, but faulty peers can draw its download out.
+        let is_back = |world: &Self, &(seat, goal): &(Seat, Height)| {
+            world.processes[seat.process].validator.is_some()
+                || world.replica(seat).is_some_and(|replica| replica.status().committed >= goal)
+        };
+        if !goals.iter().all(|goal| is_back(self, goal)) {
+            self.demand("emptied gateways catch up", |world| {
+                let late = goals.iter().find(|goal| !is_back(world, goal));
+                ensure!(late.is_none(), "{late:?} is not reached");
+                Ok(())
+            })?;
+            self.run_for(SECOND)?;
+        }
         goals.into_iter().try_for_each(|(seat, goal)| self.check_disk_alone(seat, goal))
     }
 
