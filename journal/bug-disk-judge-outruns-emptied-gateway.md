@@ -6,7 +6,7 @@
 
 **Cause.** The last scrub had found damage, so the gateway had emptied that partition. It then had nothing to repair, and was judged four seconds later, while it still fetched the state from validators of which two were faulty.
 
-**Fix.** The judge first waits for such a gateway, with the patience of every other goal. In that seed it catches up ten seconds after its restart. Validators are judged as before.
+**Fix.** The judge waits for a gateway that has restarted during the scrubs, with the patience of every other goal. In that seed it catches up ten seconds after its restart. All other disks are judged before that wait.
 
 **Cost.** None.
 

@@ -264,6 +264,7 @@ impl World {
     pub fn await_whole_disks(&mut self, seats: &[Seat]) -> Verdict {
         let goals: Vec<_> = seats.iter().map(|&seat| (seat, self.host(seat).replica.status().committed)).collect();
         let mut unscrubbed = seats.to_vec();
+        let first_lives: Vec<_> = self.processes.iter().map(|process| process.life).collect();
         // A gateway that starts one partition afresh restarts the others, which forget what their scrubs had just found.
         for _ in 0..self.network.partitions().count() {
             let lives: Vec<_> = self.processes.iter().map(|process| process.life).collect();
@@ -277,19 +278,23 @@ impl World {
             }
         }
         // Such a gateway has no damage left, but faulty peers can draw its download out.
-        let is_back = |world: &Self, &(seat, goal): &(Seat, Height)| {
-            world.processes[seat.process].validator.is_some()
-                || world.replica(seat).is_some_and(|replica| replica.status().committed >= goal)
+        let is_behind = |world: &Self, &(seat, goal): &(Seat, Height)| {
+            world.replica(seat).is_none_or(|replica| replica.status().committed < goal)
         };
-        if !goals.iter().all(|goal| is_back(self, goal)) {
+        let (late, others): (Vec<_>, Vec<_>) = goals.into_iter().partition(|goal| {
+            let process = &self.processes[goal.0.process];
+            process.validator.is_none() && process.life != first_lives[goal.0.process] && is_behind(self, goal)
+        });
+        others.into_iter().try_for_each(|(seat, goal)| self.check_disk_alone(seat, goal))?;
+        for (seat, goal) in late {
             self.demand("emptied gateways catch up", |world| {
-                let late = goals.iter().find(|goal| !is_back(world, goal));
-                ensure!(late.is_none(), "{late:?} is not reached");
+                ensure!(!is_behind(world, &(seat, goal)), "{seat:?} is below height {goal}");
                 Ok(())
             })?;
             self.run_for(SECOND)?;
+            self.check_disk_alone(seat, goal)?;
         }
-        goals.into_iter().try_for_each(|(seat, goal)| self.check_disk_alone(seat, goal))
+        Ok(())
     }
 
     fn scrub_and_await_repairs(&mut self, unscrubbed: &[Seat], seats: &[Seat]) -> Verdict {
