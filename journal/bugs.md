@@ -262,10 +262,10 @@ The sweeps for 0.3.0 got few cores, and stayed far below the 20,000 and 2,000 se
 
 | Commit | Seeds | Failed |
 |---|---|---|
-| `fec3ed5`, with the mended judge of revocations | 1,000 each from 90,000,000, 90,002,000, 90,004,000 and 90,006,000 | 2: [a stall](bug-forgotten-gateway-misses-outage.md), and [the bound on charges](stricter-judges.md#a-second-pass) |
-| The same | 250 each from 2,200,003,000, 4,400,001,000 and 4,400,005,000 | 1: [a stall](bug-partner-silences-leaving-validators.md) |
-| `e22a5ff6` | 90,007,000 to 90,008,999 | 3: [a stall](bug-stale-offers-are-waited-out.md), and twice the first judge of overlapping floods |
-| Just before `592c7692` | 250 from 4,410,000,000 | 2: [an open stall](bug-gateway-stranded-on-rival-set.md) |
+| `fec3ed5`, with the mended judge of revocations | 1,000 each from 90,000,000, 90,002,000, 90,004,000 and 90,006,000 | 2: [a stall](bugs/forgotten-gateway-misses-outage.md), and [the bound on charges](stricter-judges.md#a-second-pass) |
+| The same | 250 each from 2,200,003,000, 4,400,001,000 and 4,400,005,000 | 1: [a stall](bugs/partner-silences-leaving-validators.md) |
+| `e22a5ff6` | 90,007,000 to 90,008,999 | 3: [a stall](bugs/stale-offers-are-waited-out.md), and twice the first judge of overlapping floods |
+| Just before `592c7692` | 250 from 4,410,000,000 | 2: [an open stall](bugs/gateway-stranded-on-rival-set.md) |
 | `592c7692` | 250 each from 91,000,000 and 4,400,009,000 | 0 |
 
 ## Known and not fixed

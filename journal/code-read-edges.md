@@ -21,7 +21,7 @@ None of these was tried.
 - Signers still take the planner's word that a partner's witnesses vouch for a shared partition, since those sign nothing. A signer that isn't in every partition's present set can't check the repairs.
 - A checkpoint doesn't name the directory, so retired keys of every ledger together could approve a false addition. That is beyond the fault bound.
 - A validator without `node.ledgers` serves any added ledger that names its card. The manual says so, and every ledger approves the addition, but the validator's own company isn't asked.
-- Any one validator can make a process report `shared_key`, and a leader can make a gateway report `not_admitted`. That was [fixed later](bug-one-validator-is-believed-about-keys.md).
+- Any one validator can make a process report `shared_key`, and a leader can make a gateway report `not_admitted`. That was [fixed later](bugs/one-validator-is-believed-about-keys.md).
 - Waiting feeds share one gate with a partition's other reads of bookings, so enough of them make those `overloaded`. All come from holders of that gateway's tokens.
 
 ## What was read

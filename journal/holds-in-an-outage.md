@@ -64,4 +64,4 @@ that every validator carries. A validator that waits for padding repeats its mar
 soon has its entries refused, and is replaced for omitting them.
 
 **Left open:** two failed blocks with a verdict still leave it to the merge, and one faulty leader can make both. A block doesn't name its proposer, and without a bound a
-partner that hides verdicts could fail every round. That was [fixed later](bug-leader-uses-up-verdicts.md).
+partner that hides verdicts could fail every round. That was [fixed later](bugs/leader-uses-up-verdicts.md).

@@ -1,7 +1,7 @@
 # Promises whose wording got weaker after 0.2.0
 
-A model compared the guarantees with those of 0.2.0, and asked of each weaker sentence whether a user can be worse off. That found two bugs: [pulls that never got their room back](bug-pulls-never-get-their-room-back.md), and
-[recalls that used up the solo quota](bug-recalls-use-up-solo-quota.md).
+A model compared the guarantees with those of 0.2.0, and asked of each weaker sentence whether a user can be worse off. That found two bugs: [pulls that never got their room back](bugs/pulls-never-get-their-room-back.md), and
+[recalls that used up the solo quota](bugs/recalls-use-up-solo-quota.md).
 
 ## A held replacement at a cap needn't get the lowest free units
 
@@ -23,7 +23,7 @@ So they can be later than in 0.2.0, by one gap for each 20,000 pools. That isn't
 ## Pulls end after about 30,000 solo blocks
 
 0.2.0 served them up to 50,000, and after that sold nothing of the partition and restricted the ledger. Now all that a pull could fetch has gone home from 20,000 on, so no sale is lost. The one other use of a pull is its count, for a refusal under a cap.
-[Recalls now bring that](bug-solo-partition-counts-nothing.md) up to about 37,000 blocks. From there to 50,000, a booking that 0.2.0 would have refused for its cap can be `pending`. It gets no unit either way.
+[Recalls now bring that](bugs/solo-partition-counts-nothing.md) up to about 37,000 blocks. From there to 50,000, a booking that 0.2.0 would have refused for its cap can be `pending`. It gets no unit either way.
 
 ## Pulls wait from 3.5 GiB on
 
@@ -34,12 +34,12 @@ That can't be won back in full. At 4 GiB the operator's own writes have no effec
 
 ## Validators with lost disks in a restricted ledger
 
-0.2.0 let none of them vote, and now about 100 can. [Some limit must stay](bug-restarts-shut-out-wiped-validators.md).
+0.2.0 let none of them vote, and now about 100 can. [Some limit must stay](bugs/restarts-shut-out-wiped-validators.md).
 
 ## A gateway that lags after an outage stays ready
 
-The manual of 0.2.0 promised 503 while catching up. That now holds after 4 s of any lag that no outage explains. After an outage it holds [as soon as another gateway with the same keys has caught up](bug-straggler-says-ready.md). Until then a 503 would only stop the other partitions too.
+The manual of 0.2.0 promised 503 while catching up. That now holds after 4 s of any lag that no outage explains. After an outage it holds [as soon as another gateway with the same keys has caught up](bugs/straggler-says-ready.md). Until then a 503 would only stop the other partitions too.
 
 ## A closed partition's partner must answer before a pool is sold out
 
-0.2.0 refused at once, and sometimes falsely. A pool with no free units in that partition [is refused again while the partner is dark](bug-dark-partner-bars-sold-out.md). One that has some stays `pending`, and no refusal of it could be known to be true.
+0.2.0 refused at once, and sometimes falsely. A pool with no free units in that partition [is refused again while the partner is dark](bugs/dark-partner-bars-sold-out.md). One that has some stays `pending`, and no refusal of it could be known to be true.

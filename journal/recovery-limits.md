@@ -21,7 +21,7 @@ Each flaw there needs an effect that 0.2.0 doesn't compute, and a partner or a g
 
 | Design | Why not |
 |---|---|
-| Make every recovery's block under rules 3. | It stops all bundles with a partner that hasn't upgraded, which was [a bug](bug-recovery-stops-old-partner.md), and takes away that partner's choice. It is done [where a consent survives](bug-recovery-forgets-consent.md). |
+| Make every recovery's block under rules 3. | It stops all bundles with a partner that hasn't upgraded, which was [a bug](bugs/recovery-stops-old-partner.md), and takes away that partner's choice. It is done [where a consent survives](bugs/recovery-forgets-consent.md). |
 | Put the operator's `close` into the recovery's block. | Rules 2 take that only on a base chain. It would mend that one flaw there, and none in shared partitions. |
 | Withhold every pool that has a taken unit. | Rules 2 never lift that. |
 

@@ -40,7 +40,7 @@ false pieces for a true block. The validator casts no vote for the other ledger 
 
 **What is left.** A header doesn't commit to the state, so a snapshot of a true block with false pieces still rests on the set that
 certified it. And a verifier that has seen no handover can be shown a rival one. Both need most of a retired set's keys.
-The first is taken up in `bug-retired-keys-sign-false-state.md`.
+The first is taken up in `bugs/retired-keys-sign-false-state.md`.
 
 ## Smaller decisions of the same kind
 

@@ -44,7 +44,7 @@ always spoke of epoch 0, so a set with several members never got its witnesses.
 | Retiring the pools | It can't be undone, and their bookings would be pruned. |
 | Withdrawing the free units, with a list for `stock import` | Chosen. It is exact to the unit, and the way to undo it exists. |
 
-In 0.2.0 ([since changed](bug-recovery-sells-again.md)) only a unit that is booked in two partitions could not be mended like that, since cancelling either booking would free it. Its pool
+In 0.2.0 ([since changed](bugs/recovery-sells-again.md)) only a unit that is booked in two partitions could not be mended like that, since cancelling either booking would free it. Its pool
 is barred from bookings. The check costs a booking one test of an empty set for each ledger.
 
 A receiver keeps only a count of transfers, and not their hash chain, so raising both ends' counts is enough to join a channel.

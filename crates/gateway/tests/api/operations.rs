@@ -40,7 +40,7 @@ fn a_bundle_is_certified_repeated_read_and_cancelled() {
     }
 }
 
-/// Partitions share no order, so none can know the keys of another. See journal/bug-keys-count-in-one-partition.md.
+/// Partitions share no order, so none can know the keys of another. See journal/bugs/keys-count-in-one-partition.md.
 #[test]
 #[should_panic(expected = "the booking still stands")]
 fn a_cancel_that_names_another_partition_ends_the_booking() {

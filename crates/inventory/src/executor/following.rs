@@ -2,7 +2,7 @@
 //!
 //! Under rules 2 a move or a pull counts as work every effect that unsettled blocks have had on its pools, and a snapshot
 //! lacks most of those. So the blocks that follow a snapshot, until it is settled, have *doubtful* work. That can decide
-//! two things, and in both a replica goes by the header. See journal/bug-restored-replica-differs.md.
+//! two things, and in both a replica goes by the header. See journal/bugs/restored-replica-differs.md.
 //!
 //! - Which block has the next snapshot. Any may that the work without the doubtful part leaves open.
 //! - Which operations are put off. A restored replica infers most of the effects from the records. If the results still

@@ -1,0 +1,22 @@
+# A lost write's token passed at the height of a handover that a plan had decided
+
+**Found by** a model, by reading the fix in `lost-writes-token-passes.md`.
+
+**How it showed.** Only in a test. A handover was proposed, a booking took its height, and that booking's block was lost. One plan decided the handover, and a second repaired the chain. The booking's token and certificate passed.
+
+**Cause.** The first plan leaves no record, and the second one's begins above the handover.
+
+**Fix.** A read also looks at the handovers, which every replica keeps with their headers. A certificate is refused if its epoch has ended at or below its height with another block. That needs no record, so it holds
+under rules 2 and between the plans too. A token has only a height, so it is refused if it names a handover right below a later recovery's block.
+
+**Cost.** If a backup ends exactly with a handover, a token of that block from before the recovery gets `cursor_pruned` though the block stands. So does one of the last kept block at a process that lacks the handover before it.
+A client reports that once. Nothing that is stored changes.
+
+**What stays.** Each has a test that is expected to fail.
+
+| Case | Why | Test |
+|---|---|---|
+| A token passes between the two plans. | The chain is then the same as after an ordinary handover, and the token the same as that handover's own. Refusing it would fail reads after every change of validators. | `a_place_that_a_handover_has_taken_is_refused_before_the_second_plan_too` |
+| A plan also keeps other blocks that have only a polka, and lost blocks may have replaced those too. | The recovery's block doesn't say which were known to be decided, and its format is fixed. Found by reading, and no fix was built. | `a_place_whose_height_a_plan_has_given_to_an_undecided_block_is_refused` |
+
+**Tests.** `a_place_whose_height_a_plan_has_given_to_a_handover_is_refused` and those after it in `inventory/tests/inventory/rewinding.rs`.
