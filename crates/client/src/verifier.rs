@@ -242,13 +242,8 @@ impl Verifier {
 
     /// Puts a failure down to the directory, if the outcome or its operation names a partition that this verifier doesn't know.
     fn explain(&self, outcome: &Outcome, expected: Expected, error: VerifyError) -> VerifyError {
-        let named = match expected.op {
-            Some(Operation::Move(op)) => Some(&op.to),
-            Some(Operation::Stock(op)) => Some(&op.partition),
-            Some(Operation::Revoke(op)) => op.partition.as_ref(),
-            _ => None,
-        };
-        let is_unknown = |name: &String| self.network().partition_named(name).is_none();
+        let named = expected.op.and_then(Operation::destination);
+        let is_unknown = |name: &str| self.network().partition_named(name).is_none();
         let is_ahead =
             outcome.is_ahead_of(self.network()) || (error == VerifyError::Operation && named.is_some_and(is_unknown));
         if is_ahead { VerifyError::UnknownPartition } else { error }

@@ -83,9 +83,9 @@ impl Class {
     pub fn of(op: &Operation) -> Class {
         match op {
             Operation::Book(_) => Class::Book,
-            Operation::Cancel(_) | Operation::Confirm(_) => Class::Amend,
             _ if op.is_read() => Class::Read,
-            _ => Class::Operator,
+            _ if op.operator().is_some() => Class::Operator,
+            _ => Class::Amend,
         }
     }
 }

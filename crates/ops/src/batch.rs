@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Var, append};
 use crate::limits::*;
-use crate::wire::{Body, Command, Key, PULL_TAG};
+use crate::operation::Tag;
+use crate::wire::{Body, Command, Key};
 
 /// The first byte of an entry that is a batch in this format.
 pub const BATCH_TAG: u8 = 1;
@@ -78,6 +79,7 @@ fn digest((network, partition): (Hash, PartitionId), signed: &[u8]) -> Hash {
 
 /// The ledger of the first command, if that is a pull.
 fn pulled_ledger(commands: &[u8]) -> Option<LedgerId> {
+    const PULL_TAG: u8 = Tag::Pull as u8;
     let (&first, rest) = commands.split_first()?;
     if let [PULL_TAG, ledger, ..] = rest.get(Key::payload_length(first)..)? { Some(*ledger) } else { None }
 }

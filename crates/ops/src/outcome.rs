@@ -101,30 +101,6 @@ words! {
         Own,
     }
 
-    /// The `op` of a write.
-    pub enum OpKind {
-        Book,
-        Cancel,
-        Confirm,
-        Stock,
-        Move,
-        Withdraw,
-        Retire,
-        AdmitAccount,
-        LimitAccount,
-        SuspendAccount,
-        RotateOperator,
-        SetValidators,
-        Upgrade,
-        Close,
-        Reopen,
-        SetRules,
-        Revoke,
-        /// A gateway's own, on behalf of a booking. It has no certificate.
-        Pull,
-        Approve,
-    }
-
     /// What a cancellation or a confirmation did.
     pub enum Effect {
         Released,

@@ -1,11 +1,11 @@
 //! What a gateway asks of validators on a booking's behalf, when the booking's own partition lacks something.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{LedgerId, Network, PartitionId};
+use chimera_types::{LedgerId, PartitionId, Rules};
 
 use crate::limits::*;
 use crate::wire::PoolDigest;
-use crate::{Reason, Units};
+use crate::{Form, Reason, Site, Units};
 
 /// Goes with a booking, and is no part of its digest. So one key can be sent with other advice, or with none.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -155,8 +155,12 @@ impl Need {
     }
 }
 
-impl Pull {
-    pub(crate) fn is_valid(&self, network: &Network, partition: PartitionId) -> bool {
+impl Form for Pull {
+    fn is_known_to(&self, rules: Rules) -> bool {
+        rules.proves_refusals() || !matches!(self.ask, Ask::Tally(_))
+    }
+
+    fn is_valid(&self, Site { network, partition, .. }: Site) -> bool {
         let is_in_bounds = match &self.ask {
             Ask::Units(needs) => self.to != partition && NEEDS.allows(needs.len()) && needs.iter().all(Need::is_valid),
             Ask::Quota(pools) => NEEDS.allows(pools.len()),
@@ -168,7 +172,7 @@ impl Pull {
             && self.work() <= BATCH_WORK_MAX as usize / 2
     }
 
-    pub(crate) fn work(&self) -> usize {
+    fn work(&self) -> usize {
         /// Looking a pool up, and sending one unit with its claim.
         const POOL: usize = 12;
         match &self.ask {

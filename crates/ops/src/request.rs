@@ -9,7 +9,7 @@ use serde_json::{Map, Value};
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use crate::limits::*;
-use crate::scan::{operation, scan};
+use crate::scan::scan;
 use crate::validate::within;
 use crate::{Certificate, ErrorCode, OpError, Operation, Place, Places, Token};
 
@@ -169,10 +169,10 @@ fn body(name: &str, fields: &Value) -> Result<Operation, OpError> {
     let explain = |_| {
         // Tracking the path allocates for every field, so only a failed parse pays for it.
         let mut track = serde_path_to_error::Track::new();
-        let tracked = operation(name, serde_path_to_error::Deserializer::new(fields, &mut track));
+        let tracked = Operation::named(name, serde_path_to_error::Deserializer::new(fields, &mut track));
         tracked.map_err(|error| fault(&track.path().to_string(), &error.to_string()))
     };
-    let op = operation(name, fields).or_else(explain)?;
+    let op = Operation::named(name, fields).or_else(explain)?;
     op.ok_or_else(|| OpError::invalid("op", format_args!("{name:.64} is no operation")))
 }
 

@@ -262,9 +262,7 @@ fn notes(outcome: &Outcome, certificate: &Certificate) -> Result<Option<Notes>, 
     match (certificate.scope, certificate.op) {
         (None, None) if time_ms.0 == 0 && remarks == Remarks::default() => Ok(None),
         (Some(Scope::Own), _) if by_account => Err("an account's outcome needs every ledger"),
-        (_, Some(op)) if by_account != matches!(op, OpKind::Book | OpKind::Cancel | OpKind::Confirm) => {
-            Err("its author can have no such outcome")
-        }
+        (_, Some(op)) if by_account != (op.sender() == Sender::Account) => Err("its author can have no such outcome"),
         (Some(scope), Some(op)) => Ok(Some(Notes { scope, op, time_ms, remarks, put_off: false })),
         _ => Err("it has fields that can't be proven"),
     }

@@ -52,3 +52,22 @@ fn a_token_names_places_of_its_own_network_only() {
         assert!(Token(token.0.replacen(from, to, 1)).places(&network).is_err(), "{to}");
     }
 }
+
+/// Each pair of lines in `operations.txt` is a write, and then its kind's number, partition, work and wire form.
+#[test]
+fn every_write_keeps_its_wire_form_and_its_work() {
+    let (network, lines) = (network(), Vec::from_iter(include_str!("operations.txt").lines()));
+    for [json, expected] in lines.as_chunks().0 {
+        let op = Request::parse(json.replace("HEX", &"11".repeat(32)).as_bytes()).unwrap().op;
+        let command = op.compile(&network, TravelerKey([7; 32]).salt(&op)).unwrap();
+        let (partition, body, bytes) = (op.partition(&network).unwrap(), &command.body, encode(&command));
+        let found = format!("{} {partition} {} {}", encode(&body.kind())[0], body.work(), hex::encode(&bytes));
+        assert_eq!(found, *expected, "{json}");
+        assert_eq!(borsh::from_slice::<wire::Command>(&bytes).unwrap(), command);
+        assert_eq!(serde_json::json!(body.kind()), serde_json::json!(op)["op"]);
+
+        let operator = op.operator().and_then(|name| network.ledger_named(name));
+        assert!(body.is_valid(&network, partition, operator), "{json}");
+        assert!(!body.is_valid(&network, partition, operator.xor(Some(1))), "the other party may not send {json}");
+    }
+}

@@ -123,9 +123,7 @@ impl Write {
     /// The [`chimera_ops::BatchHead::era`] that an operator's write needs.
     pub(super) fn operator_era(&self) -> Height {
         match self.command.body {
-            Body::SetValidators { .. } => {
-                self.vetted.as_ref().map_or(Height::MAX, |vetted| u64::from(vetted.epoch) + 1)
-            }
+            Body::SetValidators(_) => self.vetted.as_ref().map_or(Height::MAX, |vetted| u64::from(vetted.epoch) + 1),
             // A move waits for the units that were freed before it first came up, and not for a stream of later ones.
             _ => self.put_off.map_or(Height::MAX, |(height, _)| height),
         }
@@ -156,7 +154,7 @@ impl Write {
 #[cfg(test)]
 mod tests {
     use chimera_ops::wire::{Bundle, Key, PoolRef};
-    use chimera_ops::{Request, Status};
+    use chimera_ops::{MoveAllBody, Request, Status};
 
     use super::*;
     use crate::admission::Gate;
@@ -189,7 +187,7 @@ mod tests {
     #[test]
     fn a_write_that_was_put_off_and_cannot_be_sent_again_says_why_it_is_pending() {
         let answers = [None, Some((7, Reason::Unsettled))].map(|put_off| {
-            let write = Write { put_off, ..awaited(Body::MoveAll { page: 0, to: 0 }) };
+            let write = Write { put_off, ..awaited(Body::MoveAll(MoveAllBody { page: 0, to: 0 })) };
             let Some((_, Answer::Ready(outcome))) = write.fail(crate::errors::solo()) else { panic!("no outcome") };
             (outcome.status, outcome.reason)
         });

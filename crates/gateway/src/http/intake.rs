@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use chimera_ops::limits::{OPERATION_BYTES_MAX, PAGE_DEFAULT};
-use chimera_ops::{ErrorCode, Feed, ListBookings, OpError, Operation, PoolNames, Request, Search, ledger_named};
+use chimera_ops::limits::OPERATION_BYTES_MAX;
+use chimera_ops::{ErrorCode, OpError, Operation, PoolNames, Request, Role, ledger_named};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::api::Api;
@@ -179,26 +179,17 @@ impl<'a> Intake<'a> {
 
     fn read(&mut self, request: Request, bytes: u64, reply: Reply) -> Result<(), OpError> {
         let partition = request.op.partition(&self.network)?;
-        let (side, items) = match &request.op {
-            Operation::ReadPool(read) => (Some(&read.ledger), 1),
-            Operation::Search(Search { ledger, pools, limit, .. }) if !pools.is_empty() => {
-                (Some(ledger), limit.unwrap_or(u32::MAX).min(pools.len() as u32))
-            }
-            Operation::Search(search) => (Some(&search.ledger), search.limit.unwrap_or(PAGE_DEFAULT)),
-            Operation::Feed(Feed { limit, .. }) | Operation::ListBookings(ListBookings { limit, .. }) => {
-                (None, limit.unwrap_or(PAGE_DEFAULT))
-            }
-            _ => (None, 1),
-        };
-        let side = self.ledger(side.map(String::as_str))?;
-        match &request.op {
-            op if op.operator_role().is_some() => self.require(self.ledger(op.operator_role())?)?,
-            Operation::Feed(_) | Operation::ReadBooking(_) | Operation::ReadAccount(_) => {
+        let (side, items) = (self.ledger(request.op.side())?, request.op.items());
+        match request.op.role() {
+            Role::Operator(ledger) => self.require(self.ledger(Some(ledger))?)?,
+            Role::Account => {
                 self.require(None)?;
                 self.shared.authority.account.as_ref().ok_or_else(|| unauthorized("this node serves no account"))?;
             }
-            _ if *self.roles == Roles::default() => return Err(unauthorized("the token is no longer valid")),
-            _ => {}
+            Role::Anyone if *self.roles == Roles::default() => {
+                return Err(unauthorized("the token is no longer valid"));
+            }
+            Role::Anyone => {}
         }
         let mut places = request.places(&self.network)?;
         places.retain(|place| place.partition == partition);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_ops::wire::Body;
-use chimera_ops::{ErrorCode, OpError};
+use chimera_ops::{ErrorCode, OpError, SetValidatorsBody, UpgradeBody};
 use chimera_types::{Epoch, Identity, LedgerId, PartitionId, ValidatorSet};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -80,7 +80,9 @@ async fn check(
     let mut able = BTreeSet::new();
     loop {
         let verdict = match &write.command.body {
-            &Body::Upgrade { rules } => attempt_consent(router, ledger, rules, &mut able).await.map(|()| epoch),
+            &Body::Upgrade(UpgradeBody { rules }) => {
+                attempt_consent(router, ledger, rules, &mut able).await.map(|()| epoch)
+            }
             change => attempt(router, ledger, change, &mut able).await,
         };
         // The weights were compared with the recalled set alone.
@@ -96,7 +98,7 @@ async fn check(
 
 fn changes_weights(body: &Body, set: &ValidatorSet) -> bool {
     let weight_of = |name: &str| set.validators.iter().find(|own| own.card.name == name).map(|own| own.weight);
-    matches!(body, Body::SetValidators { changes, .. } if changes.iter().any(|new| weight_of(&new.name) != Some(new.weight)))
+    matches!(body, Body::SetValidators(SetValidatorsBody { changes, .. }) if changes.iter().any(|new| weight_of(&new.name) != Some(new.weight)))
 }
 
 async fn attempt_consent(
@@ -146,7 +148,9 @@ async fn attempt(
     let Status { ledgers, troubles, .. } = &mut status;
     let seen = ledgers.extract_if(.., |seen| seen.set.id.ledger == ledger).next();
     let is_cut_off = troubles.iter().any(|trouble| trouble.kind == TroubleKind::CutOff);
-    let (Some(mut seen), false, Body::SetValidators { changes, .. }) = (seen, is_cut_off, body.clone()) else {
+    let (Some(mut seen), false, Body::SetValidators(SetValidatorsBody { changes, .. })) =
+        (seen, is_cut_off, body.clone())
+    else {
         return Err(errors::behind());
     };
     for (validator, member) in seen.set.validators.iter().zip(&mut seen.validators) {

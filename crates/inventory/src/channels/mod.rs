@@ -16,7 +16,7 @@ use chimera_ops::limits::{
     CLOSED_RANGES, IDENTITIES_MAX, KEY_BYTES_MAX, POOL_NAME, POOL_NAME_BYTES_MAX, POOLS, REASON,
 };
 use chimera_ops::wire::{Body, PoolDigest};
-use chimera_ops::{Lot, PoolRules, Units};
+use chimera_ops::{Lot, PoolRules, Reach, Units};
 use chimera_types::{Epoch, Hash, Identity, LedgerId, PartitionId, Rules, Sets};
 
 use crate::channels::introduction::Introduction;
@@ -282,18 +282,12 @@ impl Channel {
 
     /// Whether an operator's operation must wait for this channel, which leads to a base chain or to another partition.
     pub fn holds_up(&self, body: &Body, to_base: bool) -> bool {
-        match body {
-            Body::SetValidators { .. } | Body::RevokeBooking { .. } => false,
-            Body::Stock { to, .. } | Body::Move { to, .. } | Body::MoveAll { to, .. } => {
-                *to == self.peer_sets.partition() && self.is_beyond(1)
-            }
-            Body::Withdraw { .. } => to_base && self.is_beyond(1),
-            Body::Retire { .. }
-            | Body::Close { .. }
-            | Body::SetRules { .. }
-            | Body::CreateWithRules { .. }
-            | Body::RevokePools { .. } => self.is_beyond(1),
-            _ => self.is_beyond(POLICY_HEADROOM),
+        match body.reach() {
+            Reach::Nowhere => false,
+            Reach::UnitsTo(to) => to == self.peer_sets.partition() && self.is_beyond(1),
+            Reach::UnitsHome => to_base && self.is_beyond(1),
+            Reach::Pools => self.is_beyond(1),
+            Reach::Policy => self.is_beyond(POLICY_HEADROOM),
         }
     }
 

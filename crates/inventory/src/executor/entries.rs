@@ -153,12 +153,7 @@ impl Inventory {
 
     /// Whether the batch just decoded has something that the programs of these rules can't read.
     pub(crate) fn needs_newer_rules(&self, rules: Rules) -> bool {
-        let is_new = |command: &Command| match &command.body {
-            Body::Book(bundle) => bundle.held_elsewhere().is_some(),
-            Body::Pull(pull) => matches!(pull.ask, chimera_ops::Ask::Tally(_)),
-            _ => false,
-        };
-        (!rules.proves_refusals() && self.commands.iter().any(is_new))
+        !self.commands.iter().all(|command| command.body.is_known_to(rules))
             || (self.commands.date_ms.is_some() && !rules.dates_batches())
     }
 
@@ -194,7 +189,7 @@ impl Inventory {
 
 /// An operation on retired pools alone loses its key, and moves nothing. A page of them is still on the way to the next.
 fn may_have_been_pruned(side: &Side, body: &Body) -> bool {
-    let pools = if matches!(body, Body::MoveAll { .. }) { Vec::new() } else { side.named_pools(body) };
+    let pools = if matches!(body, Body::MoveAll(_)) { Vec::new() } else { side.named_pools(body) };
     !pools.is_empty() && pools.iter().all(|&pool| pool != UNKNOWN_POOL && side.pools.retired_ms(pool).is_some())
 }
 

@@ -4,9 +4,9 @@
 //! leader's blocks stay within their budget. Execution counts the real amount, which bounds any other block too.
 //! See journal/work.md.
 
-use chimera_ops::Author;
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Command};
+use chimera_ops::{Author, StockBody};
 
 use crate::inventory::Inventory;
 use crate::joint::rivalry;
@@ -82,8 +82,8 @@ impl Inventory {
 impl Side {
     fn business_work(&self, body: &Body) -> u64 {
         let runs = match body {
-            Body::Stock { pools, units, .. } => pools.len() * units.runs().len(),
-            Body::Move { .. } | Body::MoveAll { .. } | Body::Withdraw { .. } => {
+            Body::Stock(StockBody { pools, units, .. }) => pools.len() * units.runs().len(),
+            Body::Move(_) | Body::MoveAll(_) | Body::Withdraw(_) => {
                 let known = self
                     .named_pools(body)
                     .into_iter()

@@ -2,7 +2,7 @@
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Bundle, Command, PoolRef};
-use chimera_ops::{BookingState, Held, Reason, Verdict};
+use chimera_ops::{BookingState, CancelLegsBody, Held, Reason, Verdict};
 
 use crate::joint::attempts::Replaced;
 use crate::joint::headroom::Headrooms;
@@ -160,7 +160,9 @@ impl Market<'_> {
         match (self.book.summary.usage_mut(permissions.account).room(permissions.basic_room, suspended), body) {
             (Room::Anything, _) | (Room::Amendments, Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_)) => true,
             (_, Body::Cancel(key)) => self.live(permissions.account, key).is_ok(),
-            (_, Body::CancelLegs(key, legs)) if self.book.summary.rules.full_accounts_release_legs() => {
+            (_, Body::CancelLegs(CancelLegsBody { booking: key, legs }))
+                if self.book.summary.rules.full_accounts_release_legs() =>
+            {
                 self.live(permissions.account, key).is_ok_and(|booking| self.would_release(&booking, *legs))
             }
             _ => false,

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Key, option_work};
-use chimera_ops::{BookingState, Effect, Reason, Verdict};
+use chimera_ops::{BookingState, CancelLegsBody, Effect, Reason, Verdict};
 
 use crate::joint::{Market, Permissions};
 use crate::policy::expiry::{Deadline, EXPIRY_POOLS_MAX};
@@ -115,7 +115,7 @@ impl Market<'_> {
         let ordinal = booking.as_ref().map_or_else(|(_, ordinal)| *ordinal, |live| Some(live.ordinal));
         let legs = match *body {
             Body::Cancel(_) => u8::MAX,
-            Body::CancelLegs(_, legs) => legs,
+            Body::CancelLegs(CancelLegsBody { legs, .. }) => legs,
             _ => 0,
         };
         let result = match (body, booking) {

@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use chimera_ops::codec::Var;
 use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
 use chimera_ops::wire::{Body, Command, PoolDigest};
-use chimera_ops::{Author, Lot, Reason, Sent, Units};
+use chimera_ops::{
+    AdmitAccountBody, Author, CloseBody, CreateWithRulesBody, LimitAccountBody, Lot, MoveAllBody, MoveBody, Pools,
+    Reason, RetireBody, RevokeBookingBody, RevokePoolsBody, RotateOperatorBody, Sent, SetRulesBody, SetValidatorsBody,
+    StockBody, SuspendAccountBody, Units, UpgradeBody, WithdrawBody,
+};
 use chimera_types::PartitionId;
 
 use crate::channels::Item;
@@ -54,7 +58,7 @@ impl Local<'_> {
         if self.side.unreached_by(body).is_some() || self.side.awaits_news_for(body) {
             return Err(Reason::Busy);
         }
-        if matches!(body, Body::SetValidators { .. }) && self.has_outrun_check() {
+        if matches!(body, Body::SetValidators(_)) && self.has_outrun_check() {
             return Err(Reason::ValidatorsChanged);
         }
         let mut answer = Answer { operation: abridged(&subject.operation), index, ..Answer::default() };
@@ -72,8 +76,8 @@ impl Local<'_> {
             answer.date(side.pools.time_ms, side.summary.v2.pruned);
         }
         let role = match *body {
-            Body::Move { to, .. } | Body::MoveAll { to, .. } => Role::Release(Some(to)),
-            Body::Withdraw { .. } => Role::Release(None),
+            Body::Move(MoveBody { to, .. }) | Body::MoveAll(MoveAllBody { to, .. }) => Role::Release(Some(to)),
+            Body::Withdraw(_) => Role::Release(None),
             _ => Role::Business,
         };
         let head = Head { name, height: Var(self.height), hold_until: Var(0), role };
@@ -89,24 +93,26 @@ impl Local<'_> {
 
     fn apply(&mut self, body: &Body, report: &mut Report) -> Result<(), Reason> {
         match body {
-            Body::Stock { pools, units, to } => self.stock(pools, units, *to, report),
-            Body::Move { pools, amount, to } => self.release_listed(pools, amount, (*to, Item::Units), report),
-            Body::MoveAll { page, to } => self.move_all(*page, *to, report),
-            Body::Withdraw { pools, amount } => {
+            Body::Stock(StockBody { pools, units, to }) => self.stock(pools, units, *to, report),
+            Body::Move(MoveBody { pools, amount, to }) => {
+                self.release_listed(pools, amount, (*to, Item::Units), report)
+            }
+            Body::MoveAll(MoveAllBody { page, to }) => self.move_all(*page, *to, report),
+            Body::Withdraw(WithdrawBody { pools, amount }) => {
                 self.release_listed(pools, amount, (self.network.base_chain(self.side.ledger), Item::Withdrawn), report)
             }
-            Body::Retire { pools } => self.retire(pools, report),
-            Body::AdmitAccount { account, identities } => {
+            Body::Retire(RetireBody { pools }) => self.retire(pools, report),
+            Body::AdmitAccount(AdmitAccountBody { account, identities }) => {
                 let may_create = !(identities.is_empty() && self.side.summary.rules.removes_only_known_accounts());
                 self.edit_account(account, may_create, report, |account| account.identities = identities.clone())
             }
-            Body::LimitAccount { account, max_units } => {
+            Body::LimitAccount(LimitAccountBody { account, max_units }) => {
                 self.edit_account(account, false, report, |account| account.max_units = *max_units)
             }
-            Body::SuspendAccount { account, suspended } => {
+            Body::SuspendAccount(SuspendAccountBody { account, suspended }) => {
                 self.edit_account(account, false, report, |account| account.suspended = *suspended)
             }
-            Body::RotateOperator { identities } => {
+            Body::RotateOperator(RotateOperatorBody { identities }) => {
                 for to in self.side.peers().into_iter().chain([self.partition]) {
                     // Keys mark the end of a welcome, which sends the latest. Any that a recovery has sent ahead must go.
                     let is_early = self.side.summary.newcomers.contains_key(&to);
@@ -114,7 +120,7 @@ impl Local<'_> {
                 }
                 Ok(())
             }
-            Body::SetValidators { changes, min_margin, require_overlap } => {
+            Body::SetValidators(SetValidatorsBody { changes, min_margin, require_overlap }) => {
                 let next = validators::successor(&self.side.summary.set, self.next_set);
                 let next = validators::changed(next, changes, *min_margin, *require_overlap, self.network.scheme());
                 let next = next.filter(|set| validators::is_allowed(set, self.side.summary.rules));
@@ -122,15 +128,21 @@ impl Local<'_> {
                 Ok(())
             }
             Body::Approve(approval) => self.side.approve(approval),
-            Body::Upgrade { rules } => {
+            Body::Upgrade(UpgradeBody { rules }) => {
                 self.broadcast(Item::Rules(*rules), report);
                 Ok(())
             }
-            Body::Close { pools, units, closes } => self.close(pools, units, *closes, report),
-            Body::SetRules { pools, rules } => self.set_rules(pools, *rules, report),
-            Body::CreateWithRules { pools, rules } => self.create_with_rules(pools, *rules, report),
-            Body::RevokeBooking { account, booking, reason } => self.revoke_booking(account, booking, reason, report),
-            Body::RevokePools { pools, units, reason } => self.revoke_pools(pools, units, reason, report),
+            Body::Close(CloseBody { pools, units, closes }) => self.close(pools, units, *closes, report),
+            Body::SetRules(SetRulesBody { pools, rules }) => self.set_rules(pools, *rules, report),
+            Body::CreateWithRules(CreateWithRulesBody { pools, rules }) => {
+                self.create_with_rules(pools, *rules, report)
+            }
+            Body::RevokeBooking(RevokeBookingBody { account, booking, reason }) => {
+                self.revoke_booking(account, booking, reason, report)
+            }
+            Body::RevokePools(RevokePoolsBody { pools, units, reason }) => {
+                self.revoke_pools(pools, units, reason, report)
+            }
             // No valid batch of an operator has these.
             Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) | Body::Pull(_) => {
                 Err(Reason::UnknownAccount)
@@ -239,23 +251,15 @@ impl Side {
     pub fn named_pools(&self, body: &Body) -> Vec<u32> {
         let lacking = |digest: &PoolDigest| if self.has_tombstone(digest) { PRUNED_POOL } else { UNKNOWN_POOL };
         let number = |digest: &PoolDigest| self.pools.find(digest).unwrap_or_else(|| lacking(digest));
-        match body {
-            Body::Stock { pools: names, .. } | Body::CreateWithRules { pools: names, .. } => {
-                names.iter().map(|name| number(&PoolDigest::of(name))).collect()
-            }
-            Body::Move { pools: digests, .. }
-            | Body::Withdraw { pools: digests, .. }
-            | Body::Close { pools: digests, .. }
-            | Body::SetRules { pools: digests, .. }
-            | Body::RevokePools { pools: digests, .. }
-            | Body::Retire { pools: digests } => digests.iter().map(number).collect(),
-            Body::MoveAll { page, .. } => {
-                let page = self.page(*page);
+        match body.pools() {
+            Pools::Names(names) => names.iter().map(|name| number(&PoolDigest::of(name))).collect(),
+            Pools::Digests(digests) => digests.iter().map(number).collect(),
+            Pools::Page(page) => {
+                let page = self.page(page);
                 let yet_to_come = (page.len() < POOLS_PER_OPERATION_MAX).then_some(UNKNOWN_POOL);
                 let first = page.start;
                 page.filter(|&pool| pool == first || !self.pools.is_pruned(pool)).chain(yet_to_come).collect()
             }
-            _ => Vec::new(),
         }
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use chimera_ops::codec::Var;
 use chimera_ops::limits::{POOLS_PER_OPERATION_MAX, UNITS_PER_POOL_MAX};
 use chimera_ops::wire::{Amount, Body, PoolDigest};
-use chimera_ops::{Held, Lot, Reason, Units};
+use chimera_ops::{Held, Lot, MoveBody, Reason, Units, WithdrawBody};
 use chimera_types::PartitionId;
 
 use crate::channels::Item;
@@ -24,7 +24,7 @@ const EVERY_UNIT: Amount = Amount::UpTo(UNITS_PER_POOL_MAX as u32);
 /// The most runs that a move or a withdrawal can take from pools with this many each.
 pub fn most_runs(body: &Body, fragments: impl Iterator<Item = usize>) -> usize {
     let (each, listed) = match body {
-        Body::Move { amount, .. } | Body::Withdraw { amount, .. } => {
+        Body::Move(MoveBody { amount, .. }) | Body::Withdraw(WithdrawBody { amount, .. }) => {
             let listed = if let Amount::Units(units) | Amount::Strict { among: units, .. } = amount {
                 units.runs().len()
             } else {
@@ -161,8 +161,8 @@ impl Side {
 
     /// Whether a solo block would put this operation off, if it settled nothing.
     pub fn would_put_off(&self, body: &Body) -> bool {
-        let (Body::Move { pools, amount, .. } | Body::Withdraw { pools, amount }) = body else {
-            return matches!(body, Body::RevokeBooking { .. });
+        let (Body::Move(MoveBody { pools, amount, .. }) | Body::Withdraw(WithdrawBody { pools, amount })) = body else {
+            return matches!(body, Body::RevokeBooking(_));
         };
         let Some(start) = self.summary.unsettled_above(0) else { return false };
         if let Amount::Strict { .. } = amount {

@@ -1,6 +1,7 @@
 //! What a ledger's sides tell each other [after a recovery](crate::policy::mending).
 
 use chimera_ops::wire::{Body, PoolDigest};
+use chimera_ops::{Pools, Reach};
 use chimera_types::{Hash, PartitionId};
 
 use crate::channels::Item;
@@ -11,15 +12,7 @@ use crate::state::side::Side;
 impl Side {
     /// Whether the operation depends on pools, units or closures that the base chain may have yet to hear of.
     pub fn awaits_news_for(&self, body: &Body) -> bool {
-        let changes_pools = matches!(
-            body,
-            Body::Stock { .. }
-                | Body::CreateWithRules { .. }
-                | Body::SetRules { .. }
-                | Body::Close { .. }
-                | Body::RevokePools { .. }
-                | Body::Retire { .. }
-        );
+        let changes_pools = body.reach() == Reach::Pools || matches!(body.pools(), Pools::Names(_));
         changes_pools && self.summary.mending.is_under_way()
     }
 

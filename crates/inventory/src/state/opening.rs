@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::wire::Body;
-use chimera_ops::{Approval, Reason};
+use chimera_ops::{Approval, Reach, Reason};
 use chimera_types::{Hash, PartitionId, Sets, ValidatorSet};
 
 use crate::channels::introduction::Introduction;
@@ -42,7 +42,7 @@ impl SideSummary {
 impl Side {
     /// The partition that an operation sends units to, if there is no open channel to it.
     pub fn unreached_by(&self, body: &Body) -> Option<PartitionId> {
-        let (Body::Stock { to, .. } | Body::Move { to, .. } | Body::MoveAll { to, .. }) = *body else { return None };
+        let Reach::UnitsTo(to) = body.reach() else { return None };
         Some(to).filter(|&to| to != self.partition && !self.summary.reaches(to))
     }
 

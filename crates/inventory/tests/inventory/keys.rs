@@ -100,9 +100,12 @@ fn a_key_of_small_order_is_never_admitted() {
     let weak_card = Some(Card { identity: ZERO, ..card(9) });
     let changes = vec![ValidatorChange { name: "v9".into(), weight: 1, card: weak_card }];
     for body in [
-        Body::AdmitAccount { account: ACCOUNT.into(), identities: vec![secret(ACCOUNT_SEED).identity(), ZERO] },
-        Body::RotateOperator { identities: vec![ZERO] },
-        Body::SetValidators { changes, min_margin: None, require_overlap: None },
+        Body::AdmitAccount(AdmitAccountBody {
+            account: ACCOUNT.into(),
+            identities: vec![secret(ACCOUNT_SEED).identity(), ZERO],
+        }),
+        Body::RotateOperator(RotateOperatorBody { identities: vec![ZERO] }),
+        Body::SetValidators(SetValidatorsBody { changes, min_margin: None, require_overlap: None }),
     ] {
         let batch = raw_batch(chain, body);
         assert_eq!(chain.app.admit(&batch), Err(Rejection::Invalid));
@@ -116,7 +119,7 @@ fn a_key_of_small_order_is_never_admitted() {
 fn a_key_of_small_order_that_the_old_rules_admitted_loses_its_say_at_the_upgrade() {
     let mut world = World::stocked_under(Rules::V1);
     let (chain, own) = (world.chain("hotel"), secret(110 + HOTEL).identity());
-    chain.commit(vec![raw_batch(chain, Body::RotateOperator { identities: vec![own, ZERO] })]);
+    chain.commit(vec![raw_batch(chain, Body::RotateOperator(RotateOperatorBody { identities: vec![own, ZERO] }))]);
     assert!(is_operator(chain, ZERO));
 
     // The news is still on its way to the shared partitions.

@@ -92,7 +92,7 @@ fn a_base_chain_approves_one_addition_in_each_place_and_only_with_its_present_va
 #[test]
 fn nothing_is_sent_to_a_partition_until_it_has_answered() {
     let mut world = greeted();
-    let body = Body::Stock { pools: vec!["seat".into()], units: "0-9".parse().unwrap(), to: ADDED };
+    let body = Body::Stock(StockBody { pools: vec!["seat".into()], units: "0-9".parse().unwrap(), to: ADDED });
     let stock = [Command { key: Key::new("s").unwrap(), body }];
     let batch = BatchSigner::new(NETWORK.clone(), 0, Author::Operator(AIR), secret(110).clone()).seal(0, &stock).0;
     assert_eq!(world.chain("air").app.admit(&batch), Err(Rejection::Early));
@@ -330,7 +330,7 @@ fn until_a_new_partition_has_the_whole_policy_nobody_books_there_and_no_unit_arr
     }
     world.order(json!({"op": "close", "key": "c", "ledger": "air", "pools": ["23/0"], "units": "0-4"}));
     carry(&mut world, ADDED, 0);
-    let body = Body::Stock { pools: vec!["23/0".into()], units: "0-9".parse().unwrap(), to: ADDED };
+    let body = Body::Stock(StockBody { pools: vec!["23/0".into()], units: "0-9".parse().unwrap(), to: ADDED });
     let stock = [Command { key: Key::new("s").unwrap(), body }];
     let batch = BatchSigner::new(NETWORK.clone(), 0, Author::Operator(AIR), secret(110).clone()).seal(0, &stock).0;
     for (entries, is_done) in [(vec![batch], false), (vec![], true)] {

@@ -116,7 +116,8 @@ fn validators_refuse_a_consent_to_rules_that_they_do_not_know() {
     let chain = world.chain("hotel");
     let unknown = Rules::LATEST.number() + 1;
     assert!(Request::from_value(json!({"op": "upgrade", "key": "u", "ledger": "hotel", "rules": unknown})).is_err());
-    let command = wire::Command { key: wire::Key::new("u").unwrap(), body: wire::Body::Upgrade { rules: unknown } };
+    let command =
+        wire::Command { key: wire::Key::new("u").unwrap(), body: wire::Body::Upgrade(UpgradeBody { rules: unknown }) };
     let mut signer = BatchSigner::new(NETWORK.clone(), chain.id, Author::Operator(HOTEL), secret(110 + HOTEL).clone());
     assert!(chain.try_extend(&[HOTEL], vec![signer.seal(0, [&command]).0]).is_err());
     assert_eq!(Rules::for_new_block(unknown), None);

@@ -1,0 +1,196 @@
+//! A booking on the wire. Every validator decodes each one, so an ordinary one is small and needs no allocation.
+
+use borsh::io::{self, Read, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::{Hash, LedgerId, Rules};
+
+use crate::codec::{List, Var, malformed};
+use crate::limits::*;
+use crate::operation::traits::{Form, RELEASE_WORK, Site};
+use crate::wire::{Key, PoolRef};
+use crate::{Advice, HeldElsewhere, Units};
+
+/// What an option takes from each of its pools.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Want {
+    Lowest(u8),
+    /// The lowest units that are free in all the pools.
+    Same(u8),
+    Units(Units),
+}
+
+impl Want {
+    pub fn count(&self) -> usize {
+        match self {
+            Want::Lowest(count) | Want::Same(count) => usize::from(*count),
+            Want::Units(units) => units.len(),
+        }
+    }
+}
+
+/// Each run of units is an effect of its own, and an option that fails is taken back.
+pub fn option_work(pools: usize, units: usize) -> usize {
+    pools * units.div_ceil(4)
+}
+
+/// One option of one leg.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Choice {
+    pub leg: u8,
+    pub ledger: LedgerId,
+    /// How many of [`Bundle::pools`] are this option's.
+    pub pools: u8,
+    pub want: Want,
+}
+
+impl Choice {
+    /// The work of trying it once.
+    #[inline]
+    pub fn work(&self) -> u64 {
+        option_work(self.pools.into(), self.want.count()) as u64
+    }
+}
+
+/// A booking, flattened so that an ordinary one needs no allocation.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Bundle {
+    pub traveler: Option<[u8; 16]>,
+    pub terms: Option<Box<Hash>>,
+    /// 0 for a booking that needs no confirmation.
+    pub hold_ms: Var,
+    pub replaces: Option<Box<Key>>,
+    pub choices: List<Choice, 4>,
+    /// The pools of the first choice, then those of the second, and so on.
+    pub pools: List<PoolRef, 16>,
+    pub advice: Option<Box<Advice>>,
+}
+
+/// The bits of a bundle's first byte. With no terms that is an `Option`'s tag, so older bookings keep their digests.
+const HAS_TRAVELER: u8 = 1;
+const HAS_TERMS: u8 = 2;
+const HAS_ADVICE: u8 = 4;
+const HAS_HELD: u8 = 8;
+const HAS_GROUNDS: u8 = 16;
+
+impl BorshSerialize for Bundle {
+    #[inline]
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Bundle { traveler, terms, hold_ms, replaces, choices, pools, advice } = self;
+        let parts = traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS);
+        let held = self.held_elsewhere();
+        let grounds = held.and(advice.as_ref()).and_then(|advice| advice.grounds.as_ref());
+        let parts = parts | grounds.map_or(0, |_| HAS_GROUNDS);
+        (parts | advice.as_ref().map_or(0, |_| HAS_ADVICE) | held.map_or(0, |_| HAS_HELD)).serialize(writer)?;
+        traveler.iter().try_for_each(|traveler| traveler.serialize(writer))?;
+        terms.iter().try_for_each(|terms| terms.serialize(writer))?;
+        (hold_ms, replaces, choices, pools).serialize(writer)?;
+        advice.iter().try_for_each(|advice| advice.serialize(writer))?;
+        held.iter().try_for_each(|held| held.serialize(writer))?;
+        grounds.iter().try_for_each(|grounds| grounds.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Bundle {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Bundle> {
+        let mut bundle = Bundle::default();
+        bundle.read_over(reader).map(|()| bundle)
+    }
+}
+
+impl Bundle {
+    #[inline]
+    pub(crate) fn read_over(&mut self, reader: &mut impl Read) -> io::Result<()> {
+        let parts = u8::deserialize_reader(reader)?;
+        // Each part of the advice needs those before it.
+        let forms = [0, HAS_ADVICE, HAS_ADVICE | HAS_HELD, HAS_ADVICE | HAS_HELD | HAS_GROUNDS];
+        if !forms.contains(&(parts & !(HAS_TRAVELER | HAS_TERMS))) {
+            return Err(malformed("a booking has unknown parts"));
+        }
+        self.traveler =
+            (parts & HAS_TRAVELER != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        self.terms = (parts & HAS_TERMS != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        self.hold_ms = Var::deserialize_reader(reader)?;
+        self.replaces = BorshDeserialize::deserialize_reader(reader)?;
+        self.choices.read_over(reader)?;
+        self.pools.read_over(reader)?;
+        self.advice = (parts & HAS_ADVICE != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        if let Some(advice) = self.advice.as_mut().filter(|_| parts & HAS_HELD != 0) {
+            advice.held = Some(BorshDeserialize::deserialize_reader(reader)?);
+            advice.grounds =
+                (parts & HAS_GROUNDS != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        }
+        Ok(())
+    }
+
+    /// See [`crate::Grounds::caps`].
+    pub fn assumed_rooms(&self) -> Option<&crate::CapRooms> {
+        self.advice.as_ref()?.grounds.as_ref()?.caps.as_ref()
+    }
+
+    pub fn held_elsewhere(&self) -> Option<&HeldElsewhere> {
+        self.advice.as_ref()?.held.as_ref()
+    }
+
+    /// Each option, and its pools.
+    pub fn options(&self) -> impl Iterator<Item = (&Choice, &[PoolRef])> {
+        let mut rest = &self.pools[..];
+        self.choices.iter().map_while(move |choice| Some((choice, rest.split_off(..choice.pools.into())?)))
+    }
+
+    /// The ledger and the pools of each option.
+    #[inline]
+    pub fn options_mut(&mut self) -> impl Iterator<Item = (LedgerId, &mut [PoolRef])> {
+        let mut rest = &mut self.pools[..];
+        self.choices.iter().map_while(move |choice| Some((choice.ledger, rest.split_off_mut(..choice.pools.into())?)))
+    }
+
+    /// The options of each leg.
+    #[inline]
+    pub fn legs(&self) -> impl Iterator<Item = &[Choice]> {
+        self.choices.chunk_by(|a, b| a.leg == b.leg)
+    }
+
+    /// Whether some leg has several options.
+    pub fn has_alternatives(&self) -> bool {
+        self.legs().any(|options| options.len() > 1)
+    }
+}
+
+impl Form for Bundle {
+    fn work(&self) -> usize {
+        self.choices.iter().map(Choice::work).sum::<u64>() as usize + self.replaces.as_ref().map_or(0, |_| RELEASE_WORK)
+    }
+
+    fn is_valid(&self, site: Site) -> bool {
+        let ledgers = site.ledgers();
+        // The legs so far, the ledger and the options of the last, and a bit for each ledger that has been named.
+        let (mut legs, mut ledger, mut options, mut named, mut pools) = (0, 0, 0, 0u32, 0);
+        for choice in self.choices.iter() {
+            if usize::from(choice.leg) == legs {
+                (legs, ledger, options) = (legs + 1, choice.ledger, 0);
+            }
+            (options, pools) = (options + 1, pools + usize::from(choice.pools));
+            let Some(slot) = ledgers.iter().position(|&known| known == choice.ledger) else { return false };
+            named |= 1 << slot;
+            if (usize::from(choice.leg) + 1, choice.ledger) != (legs, ledger)
+                || !(LEGS.allows(legs) && OPTIONS.allows(options))
+                || !(OPTION_POOLS.allows(choice.pools.into()) && OPTION_UNITS.allows(choice.want.count()))
+            {
+                return false;
+            }
+        }
+        (self.hold_ms.0 == 0 || HOLD.allows(self.hold_ms.0 as usize))
+            && self.advice.as_ref().is_none_or(|advice| advice.neighbours.len() <= self.choices.len())
+            && self.assumed_rooms().is_none_or(|rooms| rooms.len() <= self.pools.len())
+            && self.held_elsewhere().is_none_or(|held| held.len() <= self.pools.len())
+            && (pools, named + 1) == (self.pools.len(), 1 << ledgers.len())
+    }
+
+    fn is_known_to(&self, rules: Rules) -> bool {
+        rules.proves_refusals() || self.held_elsewhere().is_none()
+    }
+
+    fn booking(&self) -> Option<&Key> {
+        self.replaces.as_deref()
+    }
+}

@@ -1,0 +1,196 @@
+//! `book` takes every leg or none. This file has its JSON, and [`bundle`] its wire form.
+
+mod bundle;
+
+use chimera_types::{Hash, LedgerId};
+use serde_json::json;
+use smallvec::SmallVec;
+
+pub use self::bundle::*;
+use super::prelude::*;
+use crate::codec::{List, Var};
+use crate::wire::{PoolRef, short_digest};
+
+bodies! {
+    /// Takes every leg or none, in the partition of exactly the legs' ledgers.
+    pub struct Book {
+        pub key: String,
+        /// Reaches the ledgers only as a keyed digest.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub traveler: Option<String>,
+        pub legs: Vec<Leg>,
+        /// Releases the units after this long, unless the booking is confirmed.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub hold_ms: Option<u64>,
+        /// The key of a booking in the same partition, which ends if and only if this one succeeds.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub replaces: Option<String>,
+        /// 32 bytes, such as the hash of a quoted price. They are in the certificate, and in each ledger's feed.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+        pub terms: Option<Hash>,
+    }
+
+    /// Either `pools` with `count` or `units`, or `any_of`.
+    pub struct Leg {
+        pub ledger: String,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub pools: Vec<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub count: Option<u32>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub units: Option<Vec<u16>>,
+        /// Options, of which the first that is wholly available is taken.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub any_of: Vec<LegOption>,
+        /// Takes the same unit numbers from each pool of an option.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub same_units: bool,
+    }
+
+    /// The lowest `count` free units, or the listed `units`, of every one of `pools`.
+    pub struct LegOption {
+        pub pools: Vec<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub count: Option<u32>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub units: Option<Vec<u16>>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub same_units: bool,
+    }
+}
+
+/// One option of a leg, whichever way the leg was written.
+#[derive(Debug, Clone, Copy)]
+pub struct OptionView<'a> {
+    pub pools: &'a [String],
+    pub count: Option<u32>,
+    pub units: Option<&'a [u16]>,
+    pub same_units: bool,
+}
+
+impl Book {
+    /// The most work that its options can take; see [`crate::wire::Body::work`].
+    pub fn work(&self) -> u64 {
+        let count = |option: &OptionView| option.units.map_or(option.count.unwrap_or(0) as usize, <[u16]>::len);
+        let options = self.legs.iter().flat_map(Leg::options);
+        options.map(|option| option_work(option.pools.len(), count(&option)) as u64).sum()
+    }
+}
+
+impl Leg {
+    pub fn options(&self) -> impl Iterator<Item = OptionView<'_>> {
+        let Leg { pools, count, units, any_of, same_units, .. } = self;
+        let own = OptionView { pools, count: *count, units: units.as_deref(), same_units: *same_units };
+        let listed = any_of.iter().map(move |option| OptionView {
+            pools: &option.pools,
+            count: option.count,
+            units: option.units.as_deref(),
+            same_units: *same_units || option.same_units,
+        });
+        any_of.is_empty().then_some(own).into_iter().chain(listed)
+    }
+}
+
+impl Json for Book {
+    fn check(&self) -> Checked {
+        self.traveler.as_ref().map_or(Ok(()), |traveler| short_text("traveler", traveler))?;
+        self.replaces.as_ref().map_or(Ok(()), |old| other_key("replaces", old, &self.key))?;
+        self.hold_ms.map_or(Ok(()), |ms| within("hold_ms", ms as usize, HOLD))?;
+        within("legs", self.legs.len(), LEGS)?;
+        let check = |(index, leg)| check_leg(leg).map_err(|error| error.within(format_args!("legs[{index}]")));
+        self.legs.iter().enumerate().try_for_each(check)
+    }
+
+    fn constraints() -> Constraints {
+        let option = Constraints::default()
+            .field("pools", pools(OPTION_POOLS))
+            .field("count", between(OPTION_UNITS))
+            .field("units", with_type(["array", "null"], units(OPTION_UNITS)));
+        let leg = option.clone().field("any_of", json!({"maxItems": OPTIONS.most})).any_of([
+            given(&["any_of"], &["pools", "count", "units"]),
+            given(&["pools", "count"], &["units", "any_of"]),
+            given(&["pools", "units"], &["count", "any_of"]),
+        ]);
+        let option = option.any_of([given(&["pools", "count"], &["units"]), given(&["pools", "units"], &["count"])]);
+        Constraints::default().field("legs", items(LEGS)).part("Leg", leg).part("LegOption", option)
+    }
+
+    fn partition(&self, network: &Network) -> Result<PartitionId, OpError> {
+        let mut ledgers = leg_ledgers(self, network)?;
+        ledgers.sort_unstable();
+        ledgers.dedup();
+        network.partition_of(&ledgers).ok_or_else(|| OpError::invalid("legs", NO_SUCH_BUNDLES))
+    }
+
+    fn pool_names(&mut self) -> impl Iterator<Item = &mut String> {
+        self.legs
+            .iter_mut()
+            .flat_map(|leg| leg.pools.iter_mut().chain(leg.any_of.iter_mut().flat_map(|option| &mut option.pools)))
+    }
+}
+
+impl Write for Book {
+    fn compile(&self, network: &Network, salt: Option<Salt>) -> Result<Body, OpError> {
+        let traveler = match (&self.traveler, salt) {
+            (Some(traveler), Some(salt)) => Some(short_digest(&[b"chimera/1/traveler", &salt.0, traveler.as_bytes()])),
+            (None, None) => None,
+            _ => return Err(OpError::invalid("traveler", "a traveler and a salt go together")),
+        };
+        let (mut choices, mut pools) = (List::default(), List::default());
+        for ((leg, ledger), index) in self.legs.iter().zip(leg_ledgers(self, network)?).zip(0..) {
+            for option in leg.options() {
+                let count = option.count.unwrap_or(0) as u8;
+                let want = match option.units {
+                    Some(units) => Want::Units(units.iter().copied().collect()),
+                    None if option.same_units => Want::Same(count),
+                    None => Want::Lowest(count),
+                };
+                choices.push(Choice { leg: index, ledger, pools: option.pools.len() as u8, want });
+                pools.extend(option.pools.iter().map(|name| PoolRef::Digest(PoolDigest::of(&nfc(name)))));
+            }
+        }
+        let replaces = self.replaces.as_deref().map(wire_key).transpose()?.map(Box::new);
+        Ok(Body::Book(Bundle {
+            traveler,
+            terms: self.terms.map(Box::new),
+            hold_ms: Var(self.hold_ms.unwrap_or(0)),
+            replaces,
+            choices,
+            pools,
+            advice: None,
+        }))
+    }
+
+    fn holdable(&self) -> (&[Leg], &[String]) {
+        (&self.legs, &[])
+    }
+}
+
+fn check_leg(leg: &Leg) -> Checked {
+    if leg.any_of.is_empty() {
+        return leg.options().try_for_each(check_option);
+    }
+    if !leg.pools.is_empty() || leg.count.is_some() || leg.units.is_some() {
+        return Err(OpError::invalid("any_of", "can't go with pools, count or units"));
+    }
+    within("any_of", leg.any_of.len(), OPTIONS)?;
+    let check = |(index, option)| check_option(option).map_err(|error| error.within(format_args!("any_of[{index}]")));
+    leg.options().enumerate().try_for_each(check)
+}
+
+fn check_option(option: OptionView) -> Checked {
+    distinct_pools(option.pools, OPTION_POOLS)?;
+    match (option.count, option.units) {
+        (Some(count), None) => within("count", count as usize, OPTION_UNITS),
+        (None, Some(units)) => within("units", units.len(), OPTION_UNITS).and(listed(units).map(drop)),
+        _ => Err(count_or_units()),
+    }
+}
+
+fn leg_ledgers(book: &Book, network: &Network) -> Result<SmallVec<[LedgerId; LEGS_MAX]>, OpError> {
+    let ledger = |(index, leg): (usize, &crate::Leg)| {
+        ledger_named(network, "ledger", &leg.ledger).map_err(|error| error.within(format_args!("legs[{index}]")))
+    };
+    book.legs.iter().enumerate().map(ledger).collect()
+}

@@ -1,0 +1,111 @@
+//! `search` counts the units of many pools, which it finds by their names.
+
+use serde_json::json;
+
+use super::prelude::*;
+
+bodies! {
+    /// Counts the units of the listed `pools`, or of those whose names start with `prefix`, in order of name.
+    pub struct Search {
+        pub partition: String,
+        pub ledger: String,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub pools: Vec<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub prefix: Option<String>,
+        /// With `prefix`: only names that have this text. They come in the order in which they were stocked.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub containing: Option<String>,
+        /// With `prefix`: also the pools that are retired, until they are pruned.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub retired: bool,
+        /// With `pools`: the answer's `free` also says how many units are free in all of them.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub same_units: bool,
+        /// The `next` of the page before.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub cursor: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub limit: Option<u32>,
+    }
+}
+
+/// The texts that parse as a `u32`.
+const U32_PATTERN: &str = "^[+]?0*([0-3]?[0-9]{1,9}|4[01][0-9]{8}|42[0-8][0-9]{7}|429[0-3][0-9]{6}|4294[0-8][0-9]{5}\
+    |42949[0-5][0-9]{4}|429496[0-6][0-9]{3}|4294967[01][0-9]{2}|42949672[0-8][0-9]|429496729[0-5])$";
+
+impl Json for Search {
+    fn check(&self) -> Checked {
+        match &self.prefix {
+            Some(_) if !self.pools.is_empty() => Err(OpError::invalid("prefix", "can't go with pools")),
+            Some(_) if self.same_units => Err(OpError::invalid("same_units", "goes only with pools")),
+            Some(prefix) => within("prefix", prefix.len(), PREFIX),
+            None => pool_names(&self.pools, POOLS),
+        }?;
+        match (&self.containing, &self.cursor) {
+            (Some(_), _) if self.prefix.is_none() => Err(OpError::invalid("containing", "goes only with prefix")),
+            (Some(_), Some(cursor)) if cursor.parse::<u32>().is_err() => {
+                Err(OpError::invalid("cursor", "is not from a search with containing"))
+            }
+            (Some(text), _) => within("containing", text.len(), PREFIX),
+            (None, cursor) => cursor.as_ref().map_or(Ok(()), |cursor| pool_name("cursor", cursor)),
+        }?;
+        page_size(self.limit)
+    }
+
+    fn constraints() -> Constraints {
+        let mut scan = given(&["prefix", "containing"], &["pools", "same_units"]);
+        scan["properties"]["cursor"] = json!({"pattern": U32_PATTERN});
+        let mut listed = pools(POOLS);
+        listed["uniqueItems"] = false.into();
+        Constraints::default()
+            .field("pools", listed)
+            .field("cursor", text(POOL_NAME))
+            .field("prefix", text(PREFIX))
+            .field("containing", text(PREFIX))
+            .any_of([
+                given(&["pools"], &["prefix", "containing"]),
+                given(&["prefix"], &["pools", "same_units", "containing"]),
+                scan,
+            ])
+    }
+
+    fn partition(&self, network: &Network) -> Result<PartitionId, OpError> {
+        partition_named(network, "partition", &self.partition, Some(&self.ledger))
+    }
+
+    fn pool_names(&mut self) -> impl Iterator<Item = &mut String> {
+        self.prefix.iter_mut().chain(&mut self.containing).chain(&mut self.pools)
+    }
+}
+
+impl Read for Search {
+    fn role(&self) -> Role<'_> {
+        Role::Anyone
+    }
+
+    fn side(&self) -> Option<&str> {
+        Some(&self.ledger)
+    }
+
+    fn items(&self) -> u32 {
+        match self.pools.len() as u32 {
+            0 => self.limit.unwrap_or(PAGE_DEFAULT),
+            listed => self.limit.map_or(listed, |limit| limit.min(listed)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regex_automata::meta::Regex;
+
+    #[test]
+    fn a_search_with_containing_takes_just_the_cursors_that_its_schema_does() {
+        let (pattern, most) = (Regex::new(super::U32_PATTERN).unwrap(), u64::from(u32::MAX));
+        let numbers = (0..10).flat_map(|digit| [most - 10u64.pow(digit), most, most + 10u64.pow(digit)]);
+        for text in numbers.map(|number| number.to_string()).chain(["", "0", "+07", "Graz"].map(String::from)) {
+            assert_eq!(pattern.is_match(&text), text.parse::<u32>().is_ok(), "{text}");
+        }
+    }
+}
