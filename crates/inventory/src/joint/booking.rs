@@ -11,11 +11,12 @@ use crate::joint::{Market, Permissions, Refusal};
 use crate::policy::usage::Room;
 use crate::pools::change::{Change, UNKNOWN_POOL};
 use crate::pools::numbers::{for_each_option, number_of};
-use crate::records::format::{Answer, Head, Name, Ordinal, Role};
+use crate::records::format::{Answer, Name, Ordinal, Role};
 use crate::records::live::{Live, only_in, why_not_live};
 use crate::records::receipts::{Leaves, Subject, abridged, repeated};
 use crate::records::scratch::Scratch;
 use crate::state::book::Book;
+use crate::state::events::Event;
 use crate::storage::Probe;
 
 impl Market<'_> {
@@ -125,16 +126,14 @@ impl Market<'_> {
         }
         answer.is_told_refusal =
             role == Role::Booking && answer.verdict.reason.is_some() && rules.tells_ledgers_of_refusals();
-        let head =
-            Head { name, height: Var(self.height), hold_until: Var(answer.verdict.expires_ms.unwrap_or(0)), role };
-        let size = self.book.append(probe, &head, Some(answer));
+        let size = self.book.record(name, self.height, Event::Answered(probe, role, answer));
         if rules.meters_work() {
             self.book.summary.usage_mut(permissions.account).add(size, suspended);
         }
         if let Some(original) = original {
-            self.link(*original, head.name);
+            self.link(*original, Name { account: permissions.account, key: subject.key.clone() });
         }
-        Ok(head.height)
+        Ok(Var(self.height))
     }
 
     /// Whether a command that can't be carried out is to be sent again, in place of being refused.

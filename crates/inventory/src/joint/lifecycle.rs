@@ -12,8 +12,9 @@ use chimera_ops::{BookingState, CancelLegsBody, Effect, Reason, Verdict};
 
 use crate::joint::{Market, Permissions};
 use crate::policy::expiry::{Deadline, EXPIRY_POOLS_MAX};
-use crate::records::format::{Head, Link, Name, Ordinal, Revocation, Role};
+use crate::records::format::{Link, Name, Ordinal, Revocation, Role};
 use crate::records::live::{Live, NotLive, only_in, why_not_live};
+use crate::state::events::Event;
 use crate::state::holds::Turn;
 
 /// About as many records as the nearest cache holds.
@@ -87,8 +88,7 @@ impl Market<'_> {
 
     pub fn set_state(&mut self, booking: &Live, state: BookingState, why: Option<&Revocation>) {
         self.count_amendment(booking);
-        let (name, role) = (booking.name.clone(), Role::Status(state, Var(booking.ordinal)));
-        self.book.note(&Head { name, height: Var(self.height), hold_until: booking.hold_until, role }, why);
+        self.book.record(booking.name.clone(), self.height, Event::Entered(booking, state, why));
     }
 
     /// Its units come free, or every follower is told of their deadlines.
@@ -102,11 +102,7 @@ impl Market<'_> {
     /// Records that the booking just made under `name` is a held replacement of `original`.
     pub fn link(&mut self, original: Live, name: Name) {
         let link = Link { original: Var(original.ordinal), replacement: Var(self.book.records.len() - 1) };
-        [original.name, name].into_iter().for_each(|name| self.note(name, Role::Link(link)));
-    }
-
-    fn note(&mut self, name: Name, role: Role) {
-        self.book.note(&Head { name, height: Var(self.height), hold_until: Var(0), role }, None);
+        [original.name, name].into_iter().for_each(|name| _ = self.book.record(name, self.height, Event::Linked(link)));
     }
 
     pub fn amend(&mut self, permissions: &Permissions, body: &Body, verdict: &mut Verdict) -> Role {
@@ -182,7 +178,7 @@ impl Market<'_> {
             self.count_amendment(&booking);
             self.free(booking.holds());
             self.uncount(&booking, None);
-            self.note(booking.name, Role::Legs(Var(booking.ordinal), legs | booking.released));
+            self.book.record(booking.name.clone(), self.height, Event::Released(&booking, legs));
         }
         Ok(Effect::Released)
     }
@@ -201,7 +197,7 @@ impl Market<'_> {
             Err((_, Some(_))) => Err(Reason::UnknownBooking),
             Err((_, None)) => {
                 if !self.book.records.find(&name, Ordinal::MAX).preempted {
-                    self.note(name, Role::Preempted);
+                    self.book.record(name, self.height, Event::Preempted);
                 }
                 Ok(Effect::Preempted)
             }

@@ -304,13 +304,19 @@ impl Records {
     }
 
     /// Appends a record that has no answer, with its time.
-    pub fn append_dated_note(&mut self, probe: Probe, head: &Head, time_ms: u64, revocation: Option<&Revocation>) {
+    pub fn append_dated_note(
+        &mut self,
+        probe: Probe,
+        head: &Head,
+        time_ms: u64,
+        revocation: Option<&Revocation>,
+    ) -> usize {
         self.index.insert(probe, self.len());
         self.chunks.push(time_ms, |bytes| {
             head.write(bytes);
             Var(time_ms).push(bytes);
             revocation.into_iter().for_each(|revocation| append(bytes, revocation));
-        });
+        })
     }
 
     /// Takes over records from a validator's, in order of ordinal, and shows each new one to `visit`. All others up to

@@ -18,13 +18,13 @@ use crate::policy::recount::Recount;
 use crate::policy::replays::Replays;
 use crate::policy::retention::{BATCH_LIFE_MS, OwedSnapshots, Pass, Sweep};
 use crate::policy::usage::Usage;
-use crate::records::format::{Answer, Head, Ordinal, Pruned, Revocation, Role, head_of};
+use crate::records::format::{Head, Ordinal, Pruned, Role, head_of};
 use crate::records::{Records, RecordsMark, RecordsStash};
 use crate::state::deadlines::Deadlines;
 use crate::state::holds::Holds;
 use crate::state::mirrored::MirroredBook;
 use crate::state::track::Rewind;
-use crate::storage::{BlobReader, Digester, Probe};
+use crate::storage::{BlobReader, Digester};
 
 /// What the book has had since [`Rules::V2`]. It has its default value until then.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -145,28 +145,6 @@ impl Book {
             units_held.resize(accounts.len() * ledgers, 0);
         }
         Var(accounts[name].into())
-    }
-
-    /// Returns the size of the record.
-    pub fn append(&mut self, probe: Probe, head: &Head, answer: Option<&Answer>) -> usize {
-        self.holds.follow(self.records.len(), head, true);
-        self.records.append(probe, head, answer, self.summary.time_ms)
-    }
-
-    /// Appends a record that has no answer.
-    pub fn note(&mut self, head: &Head, revocation: Option<&Revocation>) {
-        let probe = self.records.probe(head.name.account, &head.name.key);
-        let is_dated = match head.role {
-            Role::Status(..) | Role::Legs(..) => self.summary.rules.dates_outcomes(),
-            Role::Link(_) => self.summary.rules.lapses_replacements(),
-            _ => false,
-        };
-        if is_dated {
-            self.holds.follow(self.records.len(), head, true);
-            self.records.append_dated_note(probe, head, self.summary.time_ms, revocation);
-        } else {
-            self.append(probe, head, None);
-        }
     }
 
     pub fn first_deadline_ms(&self) -> Option<u64> {

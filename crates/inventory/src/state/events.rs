@@ -1,0 +1,55 @@
+//! Everything that happens to a booking or to an account's key enters the book here, as one more record.
+//!
+//! Whatever must follow from all changes of bookings, as the open holds do, belongs in [`Book::record`].
+
+use chimera_ops::BookingState;
+use chimera_ops::codec::Var;
+use chimera_types::Height;
+
+use crate::records::format::{Answer, Head, Link, Name, Revocation, Role};
+use crate::records::live::Live;
+use crate::state::book::Book;
+use crate::storage::Probe;
+
+#[derive(Clone, Copy)]
+pub enum Event<'a> {
+    /// A key got its answer. For a booking that isn't refused, this is its beginning.
+    Answered(Probe, Role, &'a Answer),
+    /// A booking was confirmed, or has ended.
+    Entered(&'a Live, BookingState, Option<&'a Revocation>),
+    /// A booking has released these legs, as bits, and stands with the others.
+    Released(&'a Live, u8),
+    /// It is one of the two in a held replacement.
+    Linked(Link),
+    /// The key was cancelled before it arrived.
+    Preempted,
+}
+
+impl Book {
+    /// Appends the event's record under `name`, and returns its size. The caller moves the units.
+    #[inline]
+    pub fn record(&mut self, name: Name, height: Height, event: Event) -> usize {
+        let (rules, time_ms) = (self.summary.rules, self.summary.time_ms);
+        let (role, hold_until) = match event {
+            Event::Answered(_, role, answer) => (role, Var(answer.verdict.expires_ms.unwrap_or(0))),
+            Event::Entered(booking, state, _) => (Role::Status(state, Var(booking.ordinal)), booking.hold_until),
+            Event::Released(booking, legs) => (Role::Legs(Var(booking.ordinal), legs | booking.released), Var(0)),
+            Event::Linked(link) => (Role::Link(link), Var(0)),
+            Event::Preempted => (Role::Preempted, Var(0)),
+        };
+        let head = Head { name, height: Var(height), hold_until, role };
+        self.holds.follow(self.records.len(), &head, true);
+        let (is_dated, revocation) = match event {
+            Event::Answered(probe, _, answer) => return self.records.append(probe, &head, Some(answer), time_ms),
+            Event::Entered(_, _, revocation) => (rules.dates_outcomes(), revocation),
+            Event::Released(..) => (rules.dates_outcomes(), None),
+            Event::Linked(_) => (rules.lapses_replacements(), None),
+            Event::Preempted => (false, None),
+        };
+        let probe = self.records.probe(head.name.account, &head.name.key);
+        match is_dated {
+            true => self.records.append_dated_note(probe, &head, time_ms, revocation),
+            false => self.records.append(probe, &head, None, time_ms),
+        }
+    }
+}
