@@ -37,8 +37,6 @@ pub struct Anchor {
     pub is_witnessed: bool,
     /// The block is an undecided handover to this set. Nothing can be built on it, so it is itself what is signed.
     pub next_set: Option<Arc<ValidatorSet>>,
-    /// The number of the rules whose consents the chain lacks, or 0. Only the plan can tell.
-    pub consent: u32,
     /// The ballot in whose name the handover is signed.
     pub ballot: Ballot,
     /// The highest polka and decision, for a signer that hasn't seen them.
@@ -177,7 +175,6 @@ pub(crate) fn anchor_at(facts: Facts, ledger: LedgerId, node: &Node) -> Result<A
         given_up: None,
         is_witnessed: false,
         next_set,
-        consent: 0,
         ballot,
         quorums,
     })
@@ -197,14 +194,14 @@ pub(crate) fn build(
     facts: Facts,
     app: &mut dyn Application,
     ledger: LedgerId,
-    (planned, parent): (&Anchor, &Node),
+    parent: &Node,
     entry: Entry,
 ) -> Result<Built, String> {
     let (links, entry_hashes) = (Vec::from_iter(parent.child_link(ledger)), vec![entry.hash()]);
     let (partition, height, settled) = (facts.cx.config.partition, parent.height() + 1, parent.draft().settled);
     let mut draft = Draft { partition, height, links, time_ms: parent.draft().time_ms, settled, body: Hash::ZERO };
-    let rules = Rules::for_new_block(app.agreed_rules(&draft).max(planned.consent))
-        .ok_or("this program lacks the chain's rules")?;
+    let rules =
+        Rules::numbered(app.agreed_rules(&draft)).ok_or("this program lacks the chain's rules")?;
     draft.body = rules.body_digest(&entry_hashes);
     let entries = vec![entry];
     let execution = app.execute(&draft, &entries)?;

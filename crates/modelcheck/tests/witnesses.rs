@@ -169,7 +169,7 @@ fn recover(world: &mut World, doubtful: &BTreeSet<PartitionId>) -> Audit {
         let chain = world.chain(place);
         (chain.id, chain.app.census(HOTEL, chain.tips[&HOTEL], &chain.sets).unwrap())
     };
-    let audit = reconcile(&NETWORK, &mut BTreeMap::from(PLACES.map(census)), NETWORK.base_chain(HOTEL), doubtful);
+    let audit = reconcile(&NETWORK, &BTreeMap::from(PLACES.map(census)), NETWORK.base_chain(HOTEL), doubtful);
     for place in PLACES {
         let chain = world.chain(place);
         let (set, repair) = (chain.sets.latest(HOTEL), audit.repairs[&chain.id].clone());

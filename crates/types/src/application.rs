@@ -181,7 +181,7 @@ pub trait Application {
     fn due_ms(&self) -> Option<u64>;
 
     /// The number of the rules for a block on these parents, which may be newer than this program. They are the newest of
-    /// its parents' and the genesis's, or in a joint block any newer ones that every ledger has consented to.
+    /// its parents' and [`crate::Rules::FLOOR`], or in a joint block any newer ones that every ledger has consented to.
     fn agreed_rules(&self, _draft: &Draft) -> u32 {
         crate::Rules::LATEST.number()
     }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Identity, LedgerId, PartitionId, Rules, Scheme, SetId, ValidatorSet};
+use crate::{Identity, LedgerId, PartitionId, Scheme, SetId, ValidatorSet};
 
-/// Formats 1 and 2 have the same fields, and differ in [`Genesis::first_rules`].
+/// Formats 1 and 2 have the same fields and meaning.
 pub const GENESIS_FORMAT: u32 = 2;
 pub const LEDGERS_MAX: usize = 255;
 pub const LEDGERS_PER_PARTITION_MAX: usize = 8;
@@ -39,11 +39,6 @@ impl Genesis {
     /// Checks every key, and every card's signatures at a pairing each. Whoever is given a genesis does this once.
     pub fn check_cards(&self) -> Result<(), String> {
         check_cards(&self.ledgers, Scheme::Bls)
-    }
-
-    /// The rules that need no consent, since every program that reads this genesis knows them.
-    pub fn first_rules(&self) -> Rules {
-        if self.format == 1 { Rules::V1 } else { Rules::V3 }
     }
 
     pub(crate) fn check_shape(&self) -> Result<(), String> {

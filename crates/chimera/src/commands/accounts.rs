@@ -79,7 +79,7 @@ pub enum OperatorCommand {
         #[command(flatten)]
         by: Operator,
     },
-    /// Consents to this program's rules. Run it once every validator and gateway of the ledger runs this release
+    /// Consents to this program's rules, if they need that. Run it once every validator and gateway of the ledger runs this release
     Upgrade(Operator),
 }
 
@@ -168,6 +168,13 @@ pub async fn operator(command: OperatorCommand) -> Result<ExitCode> {
         OperatorCommand::Rotate { cards, .. } => {
             let identities = identities(cards, &format!("{ledger}.operator"))?;
             Operation::RotateOperator(RotateOperator { key, ledger, identities })
+        }
+        OperatorCommand::Upgrade(_) if Rules::LATEST == Rules::FLOOR => {
+            match by.target.json {
+                true => print_json(&serde_json::json!({"status": "ok"}))?,
+                false => println!("There is nothing to consent to: rules {} need no consent.", Rules::LATEST.number()),
+            }
+            return Ok(ExitCode::SUCCESS);
         }
         OperatorCommand::Upgrade(_) => Operation::Upgrade(Upgrade { key, ledger, rules: Rules::LATEST.number() }),
     };

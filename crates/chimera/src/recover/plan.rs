@@ -16,7 +16,7 @@ use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Sets, Signat
 use crate::commands::output::{pool_and_units, printable};
 use crate::tables::write_inventory;
 
-const HEADING: &[u8] = b"chimera recovery plan 2\n";
+const HEADING: &[u8] = b"chimera recovery plan 3\n";
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Part {
@@ -49,11 +49,7 @@ pub struct Plan {
     /// Those units as inventory files, from which the operator puts them back on sale. The third has the taken units
     /// that were closed already.
     pub lists: [Vec<u8>; 3],
-    /// The partitions whose rules are too old for a recovery to close units.
-    pub unclosing: BTreeSet<PartitionId>,
     pub booked_twice: Vec<Lot>,
-    /// See [`chimera_inventory::Audit::unamended`].
-    pub unamended: u64,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -76,7 +72,6 @@ impl PlanFile {
             part.set.id.ledger == plan.ledger
                 && (part.loss == Loss::Nothing) == (Loss::of(&part.set, &part.witnesses, &[]) == Loss::Nothing)
                 && (part.anchor.given_up.is_none() || part.witnesses.is_empty())
-                && part.anchor.consent == part.repair.amends.consent
                 && part.anchor.ballot.sets == [part.set.id]
                 && part.anchor.next_set.as_ref().is_none_or(|next| *next == part.next_set && plan.is_preliminary)
                 && (!plan.is_preliminary || part.repair == Repair::default())
@@ -120,9 +115,9 @@ pub fn compare(
     network: &Network,
     base: PartitionId,
     parts: &BTreeMap<PartitionId, Part>,
-    sides: &mut BTreeMap<PartitionId, Census>,
+    sides: &BTreeMap<PartitionId, Census>,
 ) -> Result<Audit> {
-    for (&partition, side) in &*sides {
+    for (&partition, side) in sides {
         ensure!(
             side.peers().all(|peer| sides.contains_key(&peer)),
             "{} has a channel to a partition that directory.json beside the genesis lacks. Install the latest directory",
@@ -218,9 +213,6 @@ impl Plan {
                     anchor.decided
                 )));
             }
-            if anchor.consent > 0 {
-                println!("  It takes up rules {}, to which its ledgers have consented.", anchor.consent);
-            }
             println!("  Epoch {} ends, which takes a quorum of {}.", set.id.epoch, names([set], |_| true));
             if *next_set != renewed(set) {
                 println!("  The next has the validators of the unfinished change: {}.", names([next_set], |_| true));
@@ -280,34 +272,11 @@ impl Plan {
         for Lot { pool, units } in &self.booked_twice {
             doubts.push(format!("{} may be booked in two partitions.", pool_and_units(pool, units)));
         }
-        for &partition in self.unclosing.iter().filter(|_| self.units_closed > 0) {
-            doubts.push(format!(
-                "{} is on rules before 3, and closes no unit. Run `chimera close --list` on the list of closed units before \
-                 any marketplace books again. A pool with a unit that is booked twice takes no more bookings there.",
-                network.partition_name(partition)
-            ));
-        }
-        for (&partition, _) in
-            self.parts.iter().filter(|(at, part)| part.repair.withdraw_all && self.unclosing.contains(at))
-        {
-            doubts.push(format!(
-                "{} is on rules before 3, and refuses no cursor or token of a lost block. Have its feeds read again with no \
-                 cursor, and restart the clients.",
-                network.partition_name(partition)
-            ));
-        }
         if self.parts.values().any(|part| part.repair.amends.retelling.is_some()) {
             doubts.push(
                 "The partitions differ in more pools than a block can list, so every unit of the ledger goes off sale."
                     .into(),
             );
-        }
-        if self.unamended > 0 {
-            doubts.push(format!(
-                "The partitions differ in {} more pools, retirements, rules, closures, accounts or revocations than a \
-                 block can list. Repeat the latest of those under new keys before any marketplace books again.",
-                self.unamended
-            ));
         }
         println!("\nFree units that go off sale: {}.", self.units_off_sale);
         println!("Units that are closed, so that they stay off sale when their bookings end: {}.", self.units_closed);

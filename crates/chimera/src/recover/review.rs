@@ -25,17 +25,6 @@ pub fn ensure_next_set_is_due(runner: &Runner, plan: &Plan, part: &Part) -> Resu
     })
 }
 
-/// Newer rules would stop the bundles of a partner that hasn't consented to them.
-pub fn ensure_partners_consent(runner: &Runner, partition: PartitionId, part: &Part) -> Result<()> {
-    let (network, ledger, rules) = (&runner.network, part.set.id.ledger, part.anchor.consent);
-    ensure!(
-        rules == 0 || partition == network.base_chain(ledger) || runner.partners_consent(ledger, partition)? >= rules,
-        "the partners in {} don't confirm their consent to rules {rules}. Start their validators, or else make a new plan",
-        network.partition_name(partition)
-    );
-    Ok(())
-}
-
 /// Compares the sides as the planner did. This validator must have executed the last block that each part keeps.
 pub fn ensure_repairs_are_due(runner: &Runner, plan: &Plan) -> Result<()> {
     let (network, ledger, mut sides) = (&runner.network, plan.ledger, BTreeMap::new());
@@ -45,23 +34,20 @@ pub fn ensure_repairs_are_due(runner: &Runner, plan: &Plan) -> Result<()> {
             let sets = replica.sets().clone();
             replica.app_mut().census(ledger, block, &sets).ok_or("the last block's state is gone".into())
         };
-        let mut census = runner.patiently(partition, census)?;
-        census.partners_consent = part.anchor.consent;
-        sides.insert(partition, census);
+        sides.insert(partition, runner.patiently(partition, census)?);
     }
-    let mut audit = compare(network, network.base_chain(ledger), &plan.parts, &mut sides)?;
+    let mut audit = compare(network, network.base_chain(ledger), &plan.parts, &sides)?;
     for (&partition, part) in &plan.parts {
         let (due, name) = (audit.repairs.remove(&partition).unwrap_or_default(), network.partition_name(partition));
         let is_due = essence(due, ledger) == essence(part.repair.clone(), ledger);
         ensure!(is_due, "the plan's repairs of {name} are not those that this validator's disk calls for; {ADVICE}");
     }
-    let is_true = (unit_count(&audit.off_sale), unit_count(&audit.closed), &audit.unclosing, &audit.booked_twice)
-        == (plan.units_off_sale, plan.units_closed, &plan.unclosing, &plan.booked_twice);
+    let is_true = (unit_count(&audit.off_sale), unit_count(&audit.closed), &audit.booked_twice)
+        == (plan.units_off_sale, plan.units_closed, &plan.booked_twice);
     ensure!(
         is_true && lists(network, ledger, &audit)? == plan.lists,
         "the plan misstates the units that go off sale or are booked twice; {ADVICE}"
     );
-    ensure!(audit.unamended == plan.unamended, "the plan misstates the differences that it leaves; {ADVICE}");
     Ok(())
 }
 

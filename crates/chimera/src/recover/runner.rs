@@ -7,11 +7,10 @@ use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use chimera_consensus::witnesses::is_in_every_quorum;
 use chimera_gateway::ValidatorConfig;
-use chimera_node::roll::{Call, Presence, RollCall, call_from_outside};
+use chimera_node::roll::{Call, Presence, RollCall};
 use chimera_node::{Hook, Node, Now, Output, Replica, Role};
-use chimera_types::{Identity, LedgerId, Network, PartitionId, Rules, ValidatorSet};
+use chimera_types::{Identity, LedgerId, Network, PartitionId};
 
 use crate::setup::first_start;
 
@@ -126,33 +125,6 @@ impl Runner {
             let block = replica.anchor(ledger).map_or(replica.decided(ledger).1, |anchor| anchor.block);
             replica.app().operators(ledger, block).ok_or("the last block's state is gone".into())
         })
-    }
-
-    /// The number of the newest rules to which all of a partition's other ledgers have consented, as far as they answer.
-    pub fn partners_consent(&self, ledger: LedgerId, partition: PartitionId) -> Result<u32> {
-        let sets = self.on(partition, |replica, _| replica.sets().clone())?;
-        let partners = sets.ledgers().iter().filter(|&&partner| partner != ledger);
-        let consents = partners.map(|&partner| self.consent_of(sets.latest(partner))).collect::<Result<Vec<_>>>()?;
-        Ok(consents.into_iter().min().unwrap_or(0))
-    }
-
-    /// From this disk's copy of the set's base chain, or from so many of its members that one is correct.
-    fn consent_of(&self, set: &ValidatorSet) -> Result<u32> {
-        let (ledger, base) = (set.id.ledger, self.network.base_chain(set.id.ledger));
-        let mut kept = 0;
-        if self.node.handle().running().contains(&base) {
-            self.canvass(&[base])?;
-            kept = self.on(base, move |replica, _| replica.app().consent(ledger))?;
-        }
-        // Otherwise the copy may be behind, as it is for good once its validator has left.
-        if kept >= Rules::LATEST.number() {
-            return Ok(kept);
-        }
-        let cards = Vec::from_iter(set.validators.iter().map(|validator| &validator.card));
-        let answers = call_from_outside(&self.network, base, &cards, None, CALL_WAIT_MAX)?;
-        let said = |member: &Identity| Some(answers.get(member)?.particulars.first()?.consent);
-        let is_sure = |&consent: &u32| is_in_every_quorum(set, |member| said(member) >= Some(consent));
-        Ok(answers.keys().filter_map(said).filter(is_sure).fold(kept, u32::max))
     }
 
     /// Runs `task` on a partition's thread.

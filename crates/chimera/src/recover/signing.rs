@@ -9,7 +9,7 @@ use chimera_types::{Hash, Header, Identity, PartitionId, Vote};
 use serde::{Deserialize, Serialize};
 
 use super::plan::{Part, Plan, PlanFile};
-use super::review::{ensure_next_set_is_due, ensure_partners_consent, ensure_repairs_are_due};
+use super::review::{ensure_next_set_is_due, ensure_repairs_are_due};
 use super::runner::{Canvasser, Runner};
 use crate::files::{self, PUBLIC};
 use crate::setup::genesis;
@@ -84,7 +84,6 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
         if part.anchor.next_set.is_none() {
             ensure_next_set_is_due(&runner, plan, part)?;
         }
-        ensure_partners_consent(&runner, partition, part)?;
         let Part { set, anchor, witnesses, .. } = part.clone();
         let is_known_to_base = base_operators.contains(&approved.operator);
         headers.push(runner.patiently(partition, move |replica: &mut Replica, _: &Canvasser| {

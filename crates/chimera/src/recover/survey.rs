@@ -8,7 +8,7 @@ use chimera_consensus::witnesses::{Loss, Stride, Testimony, is_in_every_quorum, 
 use chimera_inventory::{Audit, Census, Repair};
 use chimera_node::{Existing, Replica};
 use chimera_types::{
-    BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, Rules, SetId, Sets, ValidatorSet, encode,
+    BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
 };
 
 use super::plan::{Part, Plan, PlanFile, compare, due_after, list_paths, lists, names, renewed, unit_count};
@@ -166,10 +166,9 @@ fn audit(network: &Network, findings: Findings, base: PartitionId) -> Result<(BT
         parts.insert(partition, part);
         sides.insert(partition, census);
     }
-    let mut audit = compare(network, base, &parts, &mut sides)?;
+    let mut audit = compare(network, base, &parts, &sides)?;
     for (&partition, part) in &mut parts {
         part.repair = audit.repairs.remove(&partition).unwrap_or_default();
-        part.anchor.consent = part.repair.amends.consent;
         ensure!(
             encode(&(&part.repair, &part.next_set)).len() + APPROVAL_BYTES <= BLOCK_BYTES_MAX,
             "{} differs from the other partitions in more pools than one block can list",
@@ -199,9 +198,6 @@ fn survey(
             Some(mut finding) => {
                 if finding.part.operators.is_empty() {
                     finding.part.operators = runner.operators_on_base_chain(ledger)?;
-                }
-                if finding.census.rules < Rules::LATEST {
-                    finding.census.partners_consent = runner.partners_consent(ledger, partition)?;
                 }
                 findings.insert(partition, finding);
             }
@@ -267,9 +263,7 @@ pub fn plan(config: &Path, name: &str, without: &[String], may_give_up: bool, ou
         units_off_sale: unit_count(&audit.off_sale),
         units_closed: unit_count(&audit.closed),
         lists: lists(&network, ledger, &audit)?,
-        unclosing: audit.unclosing,
         booked_twice: audit.booked_twice,
-        unamended: audit.unamended,
     };
     plan.write_lists(out)?;
     plan.print(&network);

@@ -91,16 +91,3 @@ fn a_true_addition_is_taken_whether_it_was_approved_before_the_checkpoint_or_aft
         install(&site, "ferry.proposal.json --checkpoint checkpoint.json").ok();
     }
 }
-
-#[test]
-fn a_checkpoint_has_the_form_of_0_2_0_until_a_ledger_consents() {
-    let mut site = Site::generate(&["a"]);
-    let mut genesis: serde_json::Value = serde_json::from_str(&site.read("genesis.json")).unwrap();
-    genesis["format"] = 1.into();
-    site.write("genesis.json", genesis.to_string());
-    site.first_start();
-    let checkpoint = || site.run("account", "validators checkpoint").ok().json();
-    assert_eq!(Vec::from_iter(checkpoint().as_object().unwrap().keys()), ["network", "partitions"]);
-    site.run("hotel", "operator upgrade --ledger hotel").ok();
-    eventually("the additions to be named", || checkpoint().get("directory").map(drop));
-}

@@ -81,22 +81,6 @@ fn it_does_so_even_if_the_ledgers_had_gone_back_to_the_addition_before() {
 }
 
 #[test]
-fn it_does_so_even_if_they_went_back_under_rules_2_and_have_consented_since() {
-    let mut site = Site::generate(&["a", "b", "c", "d"]);
-    let mut genesis: serde_json::Value = serde_json::from_str(&site.read("genesis.json")).unwrap();
-    // A network of this format waits for the consent to rules 3.
-    genesis["format"] = 1.into();
-    site.write("genesis.json", genesis.to_string());
-    site.first_start();
-    approve_ferry_and_go_back(&site);
-    for ledger in ["hotel", "rail", "tram"] {
-        site.run(ledger, &format!("operator upgrade --ledger {ledger}")).ok();
-    }
-    replace_machine(&mut site);
-    assert_eq!(standing_in_ferry(&site), "Lost");
-}
-
-#[test]
 fn a_rival_proposal_that_was_approved_before_the_disk_began_does_not_count_against_it() {
     let mut site = Site::up(&["a", "b", "c", "d"]);
     for name in ["tram", "ferry"] {

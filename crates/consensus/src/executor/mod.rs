@@ -363,7 +363,7 @@ impl Executor {
         around.mempool.on_block(around.cx, hash, &entry_hashes, &execution.work);
         let links = draft.links.iter().map(|link| Link { parent: hash, ..*link }).collect();
         let next_rules = around.app.agreed_rules(&Draft { links, ..draft.clone() });
-        if Rules::for_new_block(next_rules).is_none() {
+        if Rules::numbered(next_rules).is_none() {
             around.outbox.note(Note::UnknownRules(next_rules));
         }
         let Execution { next_sets, frozen, footprint, concerns, .. } = execution;

@@ -173,7 +173,7 @@ impl Lead {
         let wanted = stale || early || is_owed;
         draft.settled = height_to_settle(facts, ballot, &draft, parent, wanted);
         // Under rules that this program lacks, execution fails and the lead is given up.
-        let rules = Rules::for_new_block(app.agreed_rules(&draft));
+        let rules = Rules::numbered(app.agreed_rules(&draft));
         draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
         let execution = app.execute_hashed(&draft, &picked.entries, &picked.hashes)?;
         self.on_built(cx, execution.work.iter().map(|served| served.work).sum(), early);

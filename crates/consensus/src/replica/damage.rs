@@ -115,7 +115,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         // On a base chain the recovery itself makes every verdict true.
         is_plain
             && draft.time_ms <= latest_ms
-            && Rules::of(draft, &node.entry_hashes) == Rules::for_new_block(self.app.agreed_rules(draft))
+            && Rules::of(draft, &node.entry_hashes) == Rules::numbered(self.app.agreed_rules(draft))
             && (self.cx.ledgers().len() == 1 || settles_truly(&self.chain, node))
     }
 

@@ -110,7 +110,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if anchor.next_set.is_some() {
             return Ok(parent.block.header.clone());
         }
-        let built = salvage::build(facts!(self), &mut *self.app, ledger, (anchor, parent), entry)?;
+        let built = salvage::build(facts!(self), &mut *self.app, ledger, parent, entry)?;
         Ok(self.executor.adopt_own(&mut surroundings!(self), built).header.clone())
     }
 

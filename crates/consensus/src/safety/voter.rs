@@ -160,7 +160,7 @@ impl Voter {
         self.unvouched(chain, ledger, node).try_for_each(|step| {
             require(!step.concerns.is_recovery, VoteRefusal::Recovery)?;
             self.timeliness.check(chain.tree(), step, cx.now.wall_ms)?;
-            let agreed = Rules::for_new_block(app.agreed_rules(step.draft()));
+            let agreed = Rules::numbered(app.agreed_rules(step.draft()));
             require(Rules::of(step.draft(), &step.entry_hashes) == agreed, VoteRefusal::WrongRules)
         })
     }

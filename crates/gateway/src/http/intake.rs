@@ -153,7 +153,7 @@ impl<'a> Intake<'a> {
                 let checks = Checks { quorum: !change.force, same_weights: change.same_weights };
                 tokio::spawn(vet(self.router.clone(), ledger, checks, Box::new(write)));
             }
-            (Operation::Upgrade(consent), Some(ledger)) if consent.rules > chimera_types::Rules::V2.number() => {
+            (Operation::Upgrade(consent), Some(ledger)) if consent.rules >= chimera_types::Rules::FLOOR.number() => {
                 let checks = Checks { quorum: true, same_weights: false };
                 tokio::spawn(vet(self.router.clone(), ledger, checks, Box::new(write)));
             }

@@ -7,7 +7,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use chimera_node::Handovers;
 use chimera_ops::{Directory, ErrorCode, OpError, Outcome, SetHistory};
-use chimera_types::{Approver, Checkpoint, Horizon, Network, PartitionId, Rules, SetId, Step};
+use chimera_types::{Approver, Checkpoint, Horizon, Network, PartitionId, SetId, Step};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use utoipa::IntoParams;
@@ -142,9 +142,7 @@ pub async fn get_step(
 pub async fn get_checkpoint(State(api): State<Arc<Api>>, _: Caller) -> Result<Json<Checkpoint>, Failure> {
     // The status leaves out the approvals of what is installed, so the network must be no older.
     let (status, network) = (gather(&api.router, true).await, api.router.shared().network());
-    // 0.2.0 can't read a horizon, and may run until the ledgers consent.
-    let has_consent = status.ledgers.iter().any(|ledger| ledger.rules > Rules::V2.number());
-    let directory = if has_consent { horizon(&network, &status) } else { Horizon::default() };
+    let directory = horizon(&network, &status);
     let mut checkpoint = Checkpoint { network: network.id(), partitions: Default::default(), directory };
     for partition in api.router.running() {
         let steps = read(&api, partition, |handovers| Ok(handovers.checkpoint())).await?;

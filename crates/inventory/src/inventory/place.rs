@@ -166,11 +166,16 @@ impl Inventory {
 impl Inventory {
     /// See [`chimera_types::Application::agreed_rules`].
     pub(crate) fn rules_after(&self, links: &[Link]) -> u32 {
+        self.consented_rules(links).max(Rules::FLOOR.number())
+    }
+
+    /// The number of the parents' rules, or in a joint block of any newer ones that every ledger has consented to.
+    pub fn consented_rules(&self, links: &[Link]) -> u32 {
         let parents = || links.iter().filter_map(|link| self.side(link.set.ledger)?.mark(&link.parent));
         let inherited = parents().map(|parent| parent.summary.rules.number()).max();
         // Every ledger's validators execute a solo block, so only a block that has all of their consents raises the rules.
         let is_joint = links.len() == self.sides.len();
         let consent = parents().map(|parent| parent.summary.v2.consent).min().filter(|_| is_joint);
-        inherited.max(consent).unwrap_or(0).max(self.network.genesis().first_rules().number())
+        inherited.max(consent).unwrap_or(0)
     }
 }

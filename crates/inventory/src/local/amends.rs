@@ -25,7 +25,7 @@ const FULL_FORM_TAG: u8 = 2;
 pub struct Amends {
     /// On a base chain that has forgotten approving it, the network's last addition. The next must follow that.
     pub approved: Option<(PartitionId, Hash)>,
-    /// If the side lacks the consents to them, the number of the rules that its recovery is made under.
+    /// Only 0.3.0 set it: the number of the rules whose consent the side had forgotten.
     pub consent: u32,
     /// On a base chain, the newest round of any cap in any partition.
     pub newest_round: Round,
@@ -40,7 +40,7 @@ pub struct Amends {
     /// On a base chain, if no block can list those: the partitions to which it sends them again, each with the count of
     /// transfers that it had received.
     pub reorders: Vec<(PartitionId, u64)>,
-    /// See [`crate::channels::Spread::older`].
+    /// Only 0.3.0 set it. See [`crate::channels::Spread::older`].
     pub older: Vec<PartitionId>,
     /// The partitions whose [news of the recovery](crate::policy::mending) the side awaits.
     pub awaited: Vec<PartitionId>,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::{Lot, Units};
-use chimera_types::{BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, Rules, encode};
+use chimera_types::{BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, encode};
 
 use crate::channels::Item;
 use crate::inventory::Inventory;
@@ -31,10 +31,6 @@ pub struct Audit {
     pub closed_twice: Vec<(PartitionId, Lot)>,
     /// Units that two partitions have booked.
     pub booked_twice: Vec<Lot>,
-    /// The partitions whose rules are too old to close units. Their operator must do that.
-    pub unclosing: BTreeSet<PartitionId>,
-    /// How many differences in pools, policies, accounts and orders to revoke are left, since no block could list them.
-    pub unamended: u64,
 }
 
 /// A pool's units that channels will still deliver.
@@ -59,46 +55,27 @@ fn lot(pool: &str, units: Units) -> Option<Lot> {
 /// `doubtful` are the partitions in which a lost block may have sold any unit, even one that is booked here.
 pub fn reconcile(
     network: &Network,
-    sides: &mut BTreeMap<PartitionId, Census>,
+    sides: &BTreeMap<PartitionId, Census>,
     base: PartitionId,
     doubtful: &BTreeSet<PartitionId>,
 ) -> Audit {
-    let consents = recall_consents(sides, base);
-    let (sides, policies) = (&*sides, PolicyAudit::new(sides, base));
-    let listing = |names_all| {
-        let mut audit = compare_units(sides, base, doubtful, policies.as_ref(), names_all);
-        if audit.longest_list() > AMENDED_BYTES_MAX {
-            audit.unamended += audit.repair(base).issue.extract_if(.., |lot| lot.units.is_empty()).count() as u64;
+    let policies = PolicyAudit::new(sides, base);
+    let (mut audit, mut retelling) = (compare_units(sides, base, doubtful, &policies), None);
+    let fits = audit.amend(&policies, base, true) && audit.longest_list() <= AMENDED_BYTES_MAX;
+    if sides[&base].mending.retelling.is_some() || !fits {
+        audit = compare_units(sides, base, &sides.keys().copied().collect(), &policies);
+        for repair in audit.repairs.values_mut() {
+            (repair.strike, repair.issue, repair.revoke, repair.retire) = Default::default();
         }
-        policies.iter().for_each(|policies| audit.amend(policies, base, true));
-        audit
-    };
-    let (mut audit, mut retelling) = (listing(false), None);
-    let is_retelling = sides.get(&base).is_some_and(|side| side.mending.retelling.is_some());
-    if is_retelling || audit.unamended > 0 || audit.longest_list() > AMENDED_BYTES_MAX {
-        if let Some(policies) = policies.as_ref().filter(|_| audit.unclosing.is_empty()) {
-            audit = compare_units(sides, base, &sides.keys().copied().collect(), Some(policies), false);
-            for repair in audit.repairs.values_mut() {
-                (repair.strike, repair.issue, repair.revoke, repair.retire) = Default::default();
-            }
-            audit.amend(policies, base, false);
-            // The accounts come first, and all of them fit.
-            if std::mem::take(&mut audit.unamended) > 0 {
-                audit.send_revocations_again(sides, base);
-            }
-            retelling = Some(Retelling { informant: policies.informant() });
-        } else {
-            // A policy tells the base chain of a pool that it has forgotten, but only if it fits.
-            audit = listing(true);
+        // The accounts come first, and all of them fit.
+        if !audit.amend(&policies, base, false) {
+            audit.send_revocations_again(sides, base);
         }
+        retelling = Some(Retelling { informant: policies.informant() });
     }
-    // A base chain's validators have consented to any rules that another of their partitions has.
-    let shared = sides.keys().copied().filter(|&at| at != base);
-    let (older, newer): (Vec<_>, Vec<_>) = shared.partition(|at| audit.unclosing.contains(at));
-    let leader = Vec::from_iter(Some(base).filter(|base| !audit.unclosing.contains(base)));
-    for (&at, Repair { amends, .. }) in audit.repairs.iter_mut().filter(|(at, _)| !audit.unclosing.contains(at)) {
-        let awaited = if at == base { newer.clone() } else { leader.clone() };
-        (amends.older, amends.awaited, amends.retelling) = (older.clone(), awaited, retelling);
+    for (&at, Repair { amends, .. }) in &mut audit.repairs {
+        amends.awaited = if at == base { sides.keys().copied().filter(|&at| at != base).collect() } else { vec![base] };
+        amends.retelling = retelling;
         amends.last_epoch = sides.values().map(|side| side.set.id.epoch).max().unwrap_or_default();
     }
     let last = network.additions().last().map(|addition| (addition.partition, addition.hash()));
@@ -107,54 +84,33 @@ pub fn reconcile(
         sides.get(&base).is_some_and(|side| side.approved.is_none_or(|own| own != *last && own.0 <= last.0))
     };
     audit.repair(base).amends.approved = last.filter(is_forgotten);
-    consents.into_iter().for_each(|(at, rules)| audit.repair(at).amends.consent = rules.number());
     audit
-}
-
-/// Gives each side the rules to which all of its ledgers have consented, so that it is recovered under those. Returns the
-/// sides that lacked them.
-fn recall_consents(sides: &mut BTreeMap<PartitionId, Census>, base: PartitionId) -> Vec<(PartitionId, Rules)> {
-    let own = sides.values().map(|side| side.consent).max().unwrap_or(0);
-    let raise = |(&at, side): (&PartitionId, &mut Census)| {
-        let agreed = if at == base { own } else { own.min(side.partners_consent) };
-        side.rules = Rules::numbered(agreed).filter(|&agreed| agreed > side.rules)?;
-        Some((at, side.rules))
-    };
-    sides.iter_mut().filter_map(raise).collect()
 }
 
 fn compare_units(
     sides: &BTreeMap<PartitionId, Census>,
     base: PartitionId,
     doubtful: &BTreeSet<PartitionId>,
-    policies: Option<&PolicyAudit>,
-    names_all: bool,
+    policies: &PolicyAudit,
 ) -> Audit {
     let repair = |&partition| (partition, Repair { withdraw_all: doubtful.contains(&partition), ..Repair::default() });
-    let unclosing = sides
-        .iter()
-        .filter(|(_, side)| !side.rules.recovery_closes_taken_units())
-        .map(|(&partition, _)| partition)
-        .collect();
-    let mut audit = Audit { repairs: sides.keys().map(repair).collect(), unclosing, ..Audit::default() };
+    let mut audit = Audit { repairs: sides.keys().map(repair).collect(), ..Audit::default() };
     let mut transits = audit.join_channels(sides, doubtful);
     let names: BTreeSet<_> =
         sides.values().flat_map(|side| side.pools.keys()).chain(transits.keys()).cloned().collect();
     for name in names {
         let holdings: Vec<_> = sides.iter().filter_map(|(&at, side)| Some((at, side.pools.get(&name)?))).collect();
-        let anywhere = || holdings.iter().fold(Units::default(), |all, (_, holding)| all.union(&holding.policy.closed));
-        let policy = policies.map(|policies| policies.policy(&name));
+        let policy = policies.policy(&name);
         // Its retirement or its policy makes the pool there too.
         let is_forgotten = holdings.iter().all(|(at, holding)| *at != base && !holding.retired);
-        if is_forgotten && (names_all || policy.as_ref().is_none_or(|policy| *policy == Policy::default())) {
+        if is_forgotten && policy == Policy::default() {
             audit.repair(base).issue.push(Lot { pool: name.clone(), units: Units::default() });
         }
-        let closed = policy.map_or_else(anywhere, |policy| policy.closed);
-        audit.place_units((&name, closed), holdings, transits.remove(&name).unwrap_or_default(), base, doubtful);
+        audit.place_units((&name, policy.closed), holdings, transits.remove(&name).unwrap_or_default(), base, doubtful);
     }
     // The operator may have kept those closed because of a lost booking.
     audit.closed_twice.retain_mut(|(_, lot)| {
-        lot.units = lot.units.without(&policies.map(|policies| policies.doubtful(&lot.pool)).unwrap_or_default());
+        lot.units = lot.units.without(&policies.doubtful(&lot.pool));
         !lot.units.is_empty()
     });
     audit
@@ -171,12 +127,13 @@ impl Audit {
         self.repairs.values().map(size).max().unwrap_or(0)
     }
 
-    fn amend(&mut self, policies: &PolicyAudit, base: PartitionId, lists_pools: bool) {
+    /// Returns whether all the amends fit.
+    fn amend(&mut self, policies: &PolicyAudit, base: PartitionId, lists_pools: bool) -> bool {
         let room = AMENDED_BYTES_MAX.saturating_sub(self.longest_list());
         let (all, left_out) =
             policies.amends(&self.repair(base).sent.iter().map(|&(to, _)| to).collect(), room, lists_pools);
         all.into_iter().for_each(|(partition, amends)| self.repair(partition).amends = amends);
-        self.unamended += left_out;
+        left_out == 0
     }
 
     fn send_revocations_again(&mut self, sides: &BTreeMap<PartitionId, Census>, base: PartitionId) {
@@ -285,9 +242,8 @@ impl Audit {
             if !transit.arriving.is_empty() {
                 open.extend(self.repairs.keys().filter(|&&at| holdings.iter().all(|&(known, _)| known != at)));
             }
-            // Under older rules a longer list could bar the recovery.
             let may_have_forgotten = doubtful.contains(&base) && holdings.iter().all(|&(known, _)| known != base);
-            if self.unclosing.is_empty() && may_have_forgotten {
+            if may_have_forgotten {
                 open.insert(base);
             }
             return open.into_iter().for_each(|partition| self.repair(partition).retire.push(name.into()));
@@ -311,12 +267,7 @@ impl Audit {
         // After the free copies have left, so that every side closes these.
         let mut closing = transit.withheld.intersection(&all_bound);
         add(&mut closing, &twice);
-        for (partition, repair) in &mut self.repairs {
-            match self.unclosing.contains(partition) {
-                true => repair.withhold.extend((!twice.is_empty()).then(|| name.into())),
-                false => repair.strike.extend(lot(name, closing.clone())),
-            }
-        }
+        self.repairs.values_mut().for_each(|repair| repair.strike.extend(lot(name, closing.clone())));
         let vanished = issued.without(&kept).without(&transit.withdrawn);
         self.off_sale.extend(lot(name, vanished.without(&transit.forgotten).without(&listed)).map(|lot| (base, lot)));
         self.repair(base).revoke.extend(lot(name, vanished));

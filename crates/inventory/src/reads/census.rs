@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chimera_ops::{Sent, Units};
-use chimera_types::{Hash, LedgerId, Link, PartitionId, Rules, SetId, Sets, ValidatorSet};
+use chimera_types::{Hash, LedgerId, PartitionId, SetId, Sets, ValidatorSet};
 
 use crate::channels::introduction::Introduction;
 use crate::channels::{Channel, Item};
@@ -19,11 +19,6 @@ use crate::policy::quotas::Round;
 /// One side's state at one block.
 pub struct Census {
     pub set: Arc<ValidatorSet>,
-    /// Those of its next block.
-    pub rules: Rules,
-    pub(super) consent: u32,
-    /// The number of the rules to which every partner's base chain has consented, if the caller has asked those.
-    pub partners_consent: u32,
     pub(super) time_ms: u64,
     pub(super) heard: Heard,
     pub(super) mending: Mending,
@@ -104,8 +99,6 @@ impl Inventory {
     /// The block must have been executed, and not pruned. `sets` are this partition's.
     pub fn census(&mut self, ledger: LedgerId, block: Hash, sets: &Sets) -> Option<Census> {
         let slot = self.slot(ledger)?;
-        let link = Link { set: self.sides[slot].mark(&block)?.summary.set.id, parent: block };
-        let rules = Rules::for_new_block(self.rules_after(&[link])).unwrap_or_default();
         let track = &mut self.sides[slot];
         let time_ms = track.mark(&block)?.time_ms;
         let census = track.seek(block).then(|| {
@@ -122,9 +115,6 @@ impl Inventory {
             };
             Census {
                 set: side.summary.set.clone(),
-                rules,
-                consent: side.summary.v2.consent,
-                partners_consent: 0,
                 time_ms,
                 heard: side.summary.heard,
                 mending: side.summary.mending.clone(),

@@ -25,9 +25,9 @@ pub struct PolicyAudit<'a> {
 }
 
 impl<'a> PolicyAudit<'a> {
-    /// There is none under rules that can't carry it out.
-    pub fn new(sides: &'a BTreeMap<PartitionId, Census>, base: PartitionId) -> Option<PolicyAudit<'a>> {
-        let own = sides.get(&base).filter(|side| side.rules.recovery_compares_policies())?;
+    /// The sides must include the base chain's.
+    pub fn new(sides: &'a BTreeMap<PartitionId, Census>, base: PartitionId) -> PolicyAudit<'a> {
+        let own = &sides[&base];
         let (mut ahead, mut withheld) = (Vec::new(), BTreeMap::<_, Units>::new());
         for (&at, side) in sides {
             // A new partition is told the accounts last.
@@ -45,7 +45,7 @@ impl<'a> PolicyAudit<'a> {
         let heard = Vec::from_iter(ahead.iter().map(|side| side.heard));
         let later_than = |side: &Census| heard.iter().filter(|&&other| side.heard.is_surely_before(other)).count();
         ahead.sort_by_key(|side| (later_than(side), Reverse((side.newest_round, side.time_ms))));
-        Some(PolicyAudit { sides, base, ahead, withheld })
+        PolicyAudit { sides, base, ahead, withheld }
     }
 
     /// The partition that has heard the most, if the base chain has forgotten any of that.
@@ -90,8 +90,7 @@ impl<'a> PolicyAudit<'a> {
         mut room: usize,
         lists_pools: bool,
     ) -> (BTreeMap<PartitionId, Amends>, u64) {
-        let able = self.sides.iter().filter(|(_, side)| side.rules.recovery_compares_policies());
-        let (mut all, mut left_out) = (BTreeMap::from_iter(able.map(|(&at, _)| (at, Amends::default()))), 0);
+        let (mut all, mut left_out) = (BTreeMap::from_iter(self.sides.keys().map(|&at| (at, Amends::default()))), 0);
         let mut fits = |bytes: usize| {
             let left = room.checked_sub(bytes);
             (room, left_out) = (left.unwrap_or(room), left_out + u64::from(left.is_none()));

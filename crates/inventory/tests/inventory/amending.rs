@@ -14,11 +14,11 @@ use crate::rewinding::repair;
 
 pub fn audit(world: &mut World, doubtful: &[&str]) -> Audit {
     let doubtful = BTreeSet::from_iter(doubtful.iter().map(|name| world.chain(name).id));
-    let mut sides = BTreeMap::from(PARTITIONS.map(|name| {
+    let sides = BTreeMap::from(PARTITIONS.map(|name| {
         let chain = world.chain(name);
         (chain.id, chain.app.census(HOTEL, chain.tips[&HOTEL], &chain.sets).unwrap())
     }));
-    reconcile(&NETWORK, &mut sides, NETWORK.base_chain(HOTEL), &doubtful)
+    reconcile(&NETWORK, &sides, NETWORK.base_chain(HOTEL), &doubtful)
 }
 
 /// No partition hears from another yet.
@@ -41,7 +41,7 @@ pub fn forgetting(before: impl Fn(&mut World), after: impl Fn(&mut World)) -> Wo
     world.chain("hotel").time_ms += 5_000;
     after(&mut world);
     std::mem::swap(world.chain("hotel"), backup.chain("hotel"));
-    assert_eq!(recover(&mut world, &["hotel"]).unamended, 0);
+    recover(&mut world, &["hotel"]);
     world
 }
 
@@ -181,12 +181,7 @@ fn a_pool_that_is_retired_after_a_recovery_sells_none_of_the_units_that_were_on_
 
 #[test]
 fn more_differences_than_a_block_can_list_do_not_bar_a_recovery() {
-    [false, true].into_iter().for_each(recover_many_rules);
-}
-
-fn recover_many_rules(has_older_chain: bool) {
     let mut world = World::new(u64::MAX);
-    world.chain("air+hotel").rules = if has_older_chain { Rules::V2 } else { Rules::V3 };
     for page in 0..13 {
         let pools = Vec::from_iter((0..1_000).map(|pool| format!("{page:064}{pool:064}")));
         let op =
@@ -195,24 +190,16 @@ fn recover_many_rules(has_older_chain: bool) {
     }
     std::mem::swap(world.chain("hotel"), World::new(u64::MAX).chain("hotel"));
     world.chain("hotel").commit(Vec::new());
-    let audit = recover(&mut world, &["hotel"]);
+    recover(&mut world, &["hotel"]);
     let last = format!("{:064}{:064}", 12, 999);
-    if has_older_chain {
-        let listed = audit.repairs[&NETWORK.base_chain(HOTEL)].amends.policies[0].1.len() as u64;
-        assert!(listed < 13_000);
-        // Each pool differs in its existence and in its rules.
-        return assert_eq!(listed + audit.unamended, 2 * 13_000);
-    }
-    assert!(audit.unamended == 0 && world.chain("hotel").app.read_pool(View::Decided, HOTEL, &last).rules.shared);
+    assert!(world.chain("hotel").app.read_pool(View::Decided, HOTEL, &last).rules.shared);
     // The base chain knows even the pools whose rules didn't fit.
     assert_eq!(world.send(with(on_rooms("close", &[0]), "pools", vec![last])).reason, None);
 }
 
 #[test]
 fn a_repair_under_rules_2_keeps_its_encoding() {
-    let mut world = World::stocked_under(Rules::V2);
-    cap(&mut world, "room", Some(4));
     // Eight empty lists, a flag and an empty option.
-    assert!(audit(&mut world, &[]).repairs.values().all(|repair| encode(repair) == [0; 34]));
+    assert_eq!(encode(&Repair::default()), [0; 34]);
     assert_eq!(borsh::from_slice::<Repair>(&[0; 34]).unwrap(), Repair::default());
 }

@@ -28,33 +28,6 @@ fn a_pool_that_the_base_chain_forgot_is_known_to_it_and_never_private() {
 }
 
 #[test]
-fn a_partition_under_rules_2_hears_of_closures_only_in_items_that_it_knows() {
-    let mut world = World::new(u64::MAX);
-    world.chain("air+hotel").rules = Rules::V2;
-    world.stock("hotel", "room", "0-9", "hotel+rail");
-    world.stock("hotel", "room", "10-19", "hotel");
-    world.stock("rail", "seat", "0-9", "hotel+rail");
-    PARTITIONS.iter().for_each(|name| _ = world.chain(name).commit(Vec::new()));
-    [trip("bundle", 1), room("single")].into_iter().for_each(|op| _ = world.send(op));
-    recover(&mut world, &PARTITIONS);
-
-    for (key, from) in [("bundle", "hotel+rail"), ("single", "hotel")] {
-        world.send(with(amend("cancel", "undo", key), "partition", from));
-        world.chain(from).commit(Vec::new());
-        assert_eq!(world.send(move_rooms(key, 1, from, "air+hotel")).reason, None);
-    }
-    assert_eq!(closed(&mut world, "air+hotel"), "0,10");
-    let has_new_item = |name| {
-        let blocks = Vec::from_iter(world.chain(name).blocks.values().map(encode)).concat();
-        ["0", "10"].map(|unit| {
-            let item = encode(&(16u8, Lot { pool: "room".into(), units: unit.parse().unwrap() }));
-            blocks.windows(item.len()).any(|bytes| bytes == item)
-        })
-    };
-    assert_eq!(["air+hotel", "air+hotel+rail"].map(has_new_item), [[false; 2], [true; 2]]);
-}
-
-#[test]
 fn units_that_differ_in_more_pools_than_a_block_can_list_all_go_off_sale_and_are_counted_anew() {
     let [mut backup, mut world] = [(); 2].map(|()| capped_world());
     [&mut backup, &mut world].into_iter().for_each(|world| _ = world.stock("hotel", "room", "40-41", "hotel"));
@@ -151,30 +124,18 @@ fn a_unit_that_is_booked_twice_is_named_although_its_pool_is_retired() {
     );
 }
 
-/// A booking's cancellation and its room's next sale may be lost. Returns the reason why the room isn't sold again.
-fn resale_after_a_backup_under_rules_2(has_consented_since: bool) -> Option<Reason> {
+/// A booking's cancellation and its room's next sale may be lost.
+#[test]
+fn a_recovery_from_a_backup_under_rules_2_closes_the_taken_units() {
     let [mut backup, mut world] = [(); 2].map(|()| {
         let mut world = World::stocked_under(Rules::V2);
         world.stock("hotel", "room", "50-50", "hotel");
         world.send(room("first"));
         world
     });
-    has_consented_since.then(|| world.send(json!({"op": "upgrade", "key": "upgrade", "ledger": "hotel", "rules": 3})));
     std::mem::swap(world.chain("hotel"), backup.chain("hotel"));
-    let consent = audit(&mut world, &["hotel"]).repairs[&NETWORK.base_chain(HOTEL)].amends.consent;
-    world.chain("hotel").rules = Rules::for_new_block(consent).unwrap();
+    world.set_rules(Rules::FLOOR);
     recover(&mut world, &["hotel"]);
     world.send(with(amend("cancel", "undo", "first"), "partition", "hotel"));
-    world.send(room("again")).reason
-}
-
-#[test]
-fn a_base_chain_is_recovered_under_the_rules_that_it_forgot_consenting_to() {
-    assert_eq!(resale_after_a_backup_under_rules_2(true), Some(Reason::SoldOut));
-}
-
-#[test]
-#[should_panic(expected = "the room is sold again")]
-fn a_recovery_under_rules_2_closes_the_taken_units() {
-    assert_eq!(resale_after_a_backup_under_rules_2(false), Some(Reason::SoldOut), "the room is sold again");
+    assert_eq!(world.send(room("again")).reason, Some(Reason::SoldOut));
 }

@@ -81,9 +81,8 @@ fn a_booking_that_cannot_be_decoded_is_never_taken_for_a_pruned_one() {
 fn a_partition_takes_up_newer_rules_once_every_ledger_has_consented() {
     let mut world = World::stocked_under(Rules::V1);
     let agreed = |chain: &mut Chain, ledgers: &[LedgerId]| {
-        let links = ledgers.iter().map(|l| Link { set: chain.sets.latest(*l).id, parent: chain.tips[l] }).collect();
-        let draft = Draft { links, ..chain.blocks[&chain.tips[&HOTEL]].header.draft.clone() };
-        chain.app.agreed_rules(&draft)
+        let link = |ledger: &LedgerId| Link { set: chain.sets.latest(*ledger).id, parent: chain.tips[ledger] };
+        chain.app.consented_rules(&Vec::from_iter(ledgers.iter().map(link)))
     };
     let consent = |ledger| json!({"op": "upgrade", "key": "u", "ledger": ledger, "rules": 2});
     world.send(consent("hotel"));
@@ -97,15 +96,15 @@ fn a_partition_takes_up_newer_rules_once_every_ledger_has_consented() {
 }
 
 #[test]
-fn a_new_network_needs_no_consent_to_the_latest_rules_and_an_older_one_does() {
-    for (format, rules) in [(1, Rules::V2), (GENESIS_FORMAT, Rules::LATEST)] {
+fn no_block_needs_a_consent_to_rules_4_under_any_genesis() {
+    for format in 1..=GENESIS_FORMAT {
         let network = Network::with_scheme(Genesis { format, ..NETWORK.genesis().clone() }, Scheme::Simulated).unwrap();
         let chain = Chain::at_origin(&network, 4, u64::MAX);
         for ledgers in [&[HOTEL][..], &[HOTEL, RAIL]] {
             let link = |ledger: &LedgerId| Link { set: chain.sets.latest(*ledger).id, parent: chain.tips[ledger] };
             let links = ledgers.iter().map(link).collect();
             let draft = Draft { partition: 4, height: 1, links, time_ms: 1, settled: 0, body: network.origin(4) };
-            assert_eq!(Rules::for_new_block(chain.app.agreed_rules(&draft)), Some(rules));
+            assert_eq!(Rules::numbered(chain.app.agreed_rules(&draft)), Some(Rules::V4));
         }
     }
 }
@@ -120,7 +119,6 @@ fn validators_refuse_a_consent_to_rules_that_they_do_not_know() {
         wire::Command { key: wire::Key::new("u").unwrap(), body: wire::Body::Upgrade(UpgradeBody { rules: unknown }) };
     let mut signer = BatchSigner::new(NETWORK.clone(), chain.id, Author::Operator(HOTEL), secret(110 + HOTEL).clone());
     assert!(chain.try_extend(&[HOTEL], vec![signer.seal(0, [&command]).0]).is_err());
-    assert_eq!(Rules::for_new_block(unknown), None);
 }
 
 #[test]

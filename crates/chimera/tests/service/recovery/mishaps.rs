@@ -419,54 +419,24 @@ fn a_second_plan_has_a_lost_sale_taken_out_of_the_first_ones_list() {
     assert_eq!(reopen_and_book(&site), json!([1]));
 }
 
+/// 0.3.0 kept a network of this format under rules 2 until all had consented, and those rules close no taken unit.
 #[test]
-fn a_shared_partition_is_recovered_under_new_rules_only_if_its_partner_has_consented() {
-    for has_consented in [true, false] {
-        let mut site = Site::generate_with(&[("a", 1, 0), ("r", 0, 1)]);
-        let mut genesis: serde_json::Value = serde_json::from_str(&site.read("genesis.json")).unwrap();
-        genesis["format"] = 1.into();
-        site.write("genesis.json", genesis.to_string());
-        site.first_start();
-        site.book("taken");
-        has_consented.then(|| site.run("rail", "operator upgrade --ledger rail").ok());
-        // So no joint block takes the rules up.
-        site.stop("r");
-        site.run("hotel", "operator upgrade --ledger hotel").ok();
-        site.stop("a");
-        site.local("validator backup --config a.validator.toml --to a.backup").ok();
-        site.kill(GATEWAY);
-        site.replace_disk("a", Some("a.backup"));
-        site.replace_disk(GATEWAY, None);
-        site.start("r");
-        eventually("its API", || site.get("r", "/healthz"));
-        assert_eq!(site.recover("plan", &["a"]).contains("refuses no cursor"), !has_consented);
-        site.await_ready(GATEWAY);
-        site.run("account", "cancel taken --partition hotel+rail").ok();
-        site.run("account", "book hotel:room rail:seat").exits(if has_consented { 3 } else { 0 });
-        site.run("hotel", "stock import plan.csv --restock").ok();
-        assert_eq!(site.book("later")["holds"][0]["units"], json!([1]));
-    }
-}
-
-#[test]
-fn a_validator_that_has_left_the_partner_learns_of_its_later_consent() {
-    let mut site = Site::generate_with(&[("a", 1, 1), ("r", 0, 9)]);
+fn a_shared_partition_is_recovered_under_the_latest_rules_though_nobody_has_consented() {
+    let mut site = Site::generate_with(&[("a", 1, 0), ("r", 0, 1)]);
     let mut genesis: serde_json::Value = serde_json::from_str(&site.read("genesis.json")).unwrap();
     genesis["format"] = 1.into();
     site.write("genesis.json", genesis.to_string());
     site.first_start();
-    site.run("rail", "validators set --ledger rail a=0").ok();
     site.book("taken");
-    site.run("rail", "operator upgrade --ledger rail").ok();
-    // So no joint block takes the rules up.
-    site.stop("r");
-    site.run("hotel", "operator upgrade --ledger hotel").ok();
+    assert!(site.run("hotel", "operator upgrade --ledger hotel").ok().out.contains("nothing to consent to"));
     site.stop("a");
     site.local("validator backup --config a.validator.toml --to a.backup").ok();
     site.lose(&[GATEWAY]);
     site.replace_disk("a", Some("a.backup"));
-    site.start("r");
-    eventually("its API", || site.get("r", "/healthz"));
-    let plan = site.recover("plan", &["a"]);
-    assert!(plan.contains("takes up rules 3"), "{plan}");
+    site.recover("plan", &["a"]);
+    site.await_ready(GATEWAY);
+    site.run("account", "cancel taken --partition hotel+rail").ok();
+    site.run("account", "book hotel:room rail:seat").exits(3);
+    site.run("hotel", "stock import plan.csv --restock").ok();
+    assert_eq!(site.book("later")["holds"][0]["units"], json!([1]));
 }
