@@ -200,8 +200,7 @@ pub(crate) fn build(
     let (links, entry_hashes) = (Vec::from_iter(parent.child_link(ledger)), vec![entry.hash()]);
     let (partition, height, settled) = (facts.cx.config.partition, parent.height() + 1, parent.draft().settled);
     let mut draft = Draft { partition, height, links, time_ms: parent.draft().time_ms, settled, body: Hash::ZERO };
-    let rules =
-        Rules::numbered(app.agreed_rules(&draft)).ok_or("this program lacks the chain's rules")?;
+    let rules = Rules::numbered(app.agreed_rules(&draft)).ok_or("this program lacks the chain's rules")?;
     draft.body = rules.body_digest(&entry_hashes);
     let entries = vec![entry];
     let execution = app.execute(&draft, &entries)?;

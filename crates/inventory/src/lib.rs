@@ -12,6 +12,7 @@ mod extracts;
 mod inventory;
 mod joint;
 mod local;
+mod older;
 mod policy;
 mod pools;
 mod reads;

@@ -23,6 +23,7 @@ mod request;
 mod scan;
 #[cfg(feature = "openapi")]
 mod schema;
+pub mod sections;
 mod token;
 mod units;
 mod validate;

@@ -1,11 +1,18 @@
-//! The rules of sale that an operator can give a pool.
+//! A pool's rules of sale. They have one encoding, in batches, transfers, extracts and snapshots.
+//!
+//! The first six have fixed places, and any later rule is tagged with its name. One that isn't set takes no bytes, so a
+//! new rule changes no stored block, and no digest of an earlier `set_rules`.
 
-use serde::{Deserialize, Serialize};
+use borsh::io::{self, Read, Write};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::sections::{Flagged, Layout};
+
+/// The tagged rules, each under its name in JSON.
+const TAGGED: Layout<PoolRules> = crate::sections! {};
 
 /// A booking that breaks one is refused with that rule's name as the reason.
-#[derive(
-    Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, borsh::BorshSerialize, borsh::BorshDeserialize,
-)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct PoolRules {
@@ -29,6 +36,24 @@ pub struct PoolRules {
     pub max_per_account: Option<u32>,
 }
 
+impl BorshSerialize for PoolRules {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        Flagged(self.shared, (TAGGED.save)(self)).serialize(writer)?;
+        (self.min_pools, self.max_hold_ms, self.sell_until_ms, self.cancel_until_ms, self.max_per_account)
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for PoolRules {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<PoolRules> {
+        let Flagged(shared, tagged) = Flagged::deserialize_reader(reader)?;
+        let mut rules = PoolRules { shared, ..PoolRules::default() };
+        (rules.min_pools, rules.max_hold_ms, rules.sell_until_ms, rules.cancel_until_ms, rules.max_per_account) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        (TAGGED.load)(&mut rules, tagged).map(|()| rules)
+    }
+}
+
 /// Serde would also take a list, and so read `[]` as lifting every rule.
 pub(crate) fn rules_by_name<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<PoolRules, D::Error> {
     struct Named;
@@ -41,8 +66,21 @@ pub(crate) fn rules_by_name<'de, D: serde::Deserializer<'de>>(deserializer: D) -
         }
 
         fn visit_map<A: serde::de::MapAccess<'de>>(self, rules: A) -> Result<PoolRules, A::Error> {
-            PoolRules::deserialize(serde::de::value::MapAccessDeserializer::new(rules))
+            serde::Deserialize::deserialize(serde::de::value::MapAccessDeserializer::new(rules))
         }
     }
     deserializer.deserialize_map(Named)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_six_rules_keep_the_bytes_of_0_3_0() {
+        let rules = PoolRules { shared: true, min_pools: Some(2), max_per_account: Some(4), ..PoolRules::default() };
+        let bytes = [1, 1, 2, 0, 0, 0, 1, 4, 0, 0, 0];
+        assert_eq!(chimera_types::encode(&rules), bytes);
+        assert_eq!(borsh::from_slice::<PoolRules>(&bytes).unwrap(), rules);
+    }
 }

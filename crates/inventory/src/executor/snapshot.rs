@@ -11,14 +11,15 @@ use chimera_types::{Frozen, Handover, Hash, Header, Height, REQUESTS_PER_SNAPSHO
 
 use crate::channels::{ChannelHead, Transfer};
 use crate::extracts::export::PublicState;
-use crate::extracts::frozen::{FrozenState, Part, Section, later, part};
+use crate::extracts::frozen::{Audience, FrozenState, Part, later, part, sections_later};
 use crate::extracts::shares::digests_of;
 use crate::inventory::Inventory;
 use crate::policy::authority::Authority;
 use crate::policy::retention::Sweep;
 use crate::pools::change::Change;
-use crate::state::book::Book;
+use crate::state::book::{Book, BookSummary};
 use crate::state::opening::Added;
+use crate::state::sections::{BOOK, SIDE};
 use crate::state::side::{Side, Unsettled};
 use crate::storage::{BlobReader, CHUNK_ITEMS, Digester, Tombstones};
 use crate::views::restore::MIRROR_FORMAT;
@@ -71,12 +72,15 @@ impl Inventory {
     pub(crate) fn freeze(&mut self, height: Height, extracts: Hash) -> Box<dyn Frozen> {
         (self.book.state.summary.work_since_snapshot, self.book.state.summary.doubtful_work) = (0, 0);
         self.sides.iter_mut().for_each(|side| side.state.summary.frozen_at = height);
-        let (book, private) = (&self.book.state, |part| (Section::Validators, part));
+        let (book, private) = (&self.book.state, |part| (Audience::Validators, part));
         let (records, chunks) = book.records.freeze_with(self.digester());
         let mut parts =
-            vec![private(later(book.summary.rules.number())), (Section::Public, self.public_state(extracts))];
+            vec![private(later(book.summary.rules.number())), (Audience::Public, self.public_state(extracts))];
         parts.extend([later(book.summary.clone()), later(book.summary.v2.clone())].map(private));
-        parts.extend((book.summary.rules >= Rules::V3).then(|| private(later(book.summary.v3.clone()))));
+        match book.summary.rules.names_sections() {
+            true => parts.push(private(sections_later(BOOK, &book.summary))),
+            false => parts.extend(book.summary.unnamed_parts().map(private)),
+        }
         parts.push(private(part(records)));
         self.sides.iter_mut().for_each(|side| side.state.freeze(&mut parts));
         Box::new(FrozenState { parts, assemble: Box::new(self.indexer(chunks)) })
@@ -98,11 +102,11 @@ impl Inventory {
         })?;
         let (mut book, mut sides) = Inventory::empty_state(&self.network, self.partition, &self.config);
         let mut public: Option<PublicState> = reader.rules.has_extracts().then(|| reader.value()).transpose()?;
-        let replacements = Book::restore(&mut book, &mut reader, Some(&self.digester()))?;
+        book.summary = BookSummary::restore(&mut reader)?;
+        let replacements = book.restore_records(&mut reader, Some(&self.digester()))?;
         book.restore_deadlines(public.as_mut().map(|public| std::mem::take(&mut public.deadlines)), replacements);
         sides.iter_mut().try_for_each(|side| side.restore(root, &book, &mut reader))?;
-        let rewinds = public.iter().flat_map(|public| public.rewinds.0.clone());
-        sides.iter_mut().zip(rewinds).for_each(|(side, rewinds)| side.summary.rewinds = rewinds);
+        public.iter().try_for_each(|public| public.load_sections(&mut book, &mut sides))?;
         // The indexes and the directory are read only when a follower asks.
         (0..2).take_while(|_| public.is_some()).try_for_each(|_| reader.blob().map(drop))?;
         let (network, config, place) = (self.network.clone(), self.config.clone(), (root.hash(), root.draft.height));
@@ -115,8 +119,20 @@ impl Inventory {
     }
 }
 
+impl BookSummary {
+    fn restore(reader: &mut BlobReader) -> Result<BookSummary, String> {
+        let mut summary: BookSummary = reader.value()?;
+        (summary.rules, summary.v2) = (reader.rules, reader.since(Rules::V2)?);
+        match reader.rules.names_sections() {
+            true => reader.sections(&BOOK, &mut summary)?,
+            false => summary.v3 = reader.since(Rules::V3)?,
+        }
+        Ok(summary)
+    }
+}
+
 impl Side {
-    fn freeze(&mut self, parts: &mut Vec<(Section, Part)>) {
+    fn freeze(&mut self, parts: &mut Vec<(Audience, Part)>) {
         let summary = &self.summary;
         let freed = |block: &Unsettled| {
             let effects = self.pools.effects(block.effects.clone()).filter(|effect| effect.change == Change::Free);
@@ -130,21 +146,16 @@ impl Side {
             channels: summary.channels.values().map(|channel| (channel.head, channel.outbox.clone())).collect(),
             sweep: summary.sweep.clone(),
         };
-        parts.push((Section::Public, Box::new(self.pools.freeze())));
-        parts.push((Section::Operator(self.ledger), part(self.keys.freeze())));
+        parts.push((Audience::Public, Box::new(self.pools.freeze())));
+        parts.push((Audience::Operator(self.ledger), part(self.keys.freeze())));
         let sets = summary.channels.values().map(|channel| later(channel.peer_sets.tail(usize::MAX)));
         let rest = [later(saved), later(summary.v2.clone()), later(self.added_channels())].into_iter().chain(sets);
         let rest = rest.chain([part(summary.tombstones.freeze())]);
-        let rest = rest.chain(summary.rules.welcomes_in_steps().then(|| later(summary.newcomers.clone())));
-        let rest = rest.chain(summary.rules.dates_batches().then(|| later(summary.replays.clone())));
-        let rest = rest.chain(summary.rules.recovery_compares_policies().then(|| later(summary.heard)));
-        let rest = rest.chain(summary.rules.recovery_compares_policies().then(|| later(summary.mending.clone())));
-        let rest =
-            rest.chain(summary.rules.recovery_compares_policies().then(|| later(summary.v2.orders.sent.clone())));
-        let rest = rest.chain(summary.rules.proves_refusals().then(|| later(summary.v2.quotas.counts.clone())));
-        let doubtful = summary.rules.recovery_closes_taken_units().then(|| later(summary.doubtful_units.clone()));
-        let approvals = summary.rules.forgets_abandoned_partners().then(|| later(summary.approvals.clone()));
-        parts.extend(rest.chain(doubtful).chain(approvals).map(|part| (Section::Validators, part)));
+        let rest = rest.chain(match summary.rules.names_sections() {
+            true => vec![sections_later(SIDE, summary)],
+            false => summary.unnamed_parts(),
+        });
+        parts.extend(rest.map(|part| (Audience::Validators, part)));
     }
 
     /// Fills a side that is still as the genesis made it.
@@ -184,14 +195,9 @@ impl Side {
         if reader.rules.prunes_pools() {
             self.summary.tombstones = Tombstones::restore(reader, self.cold.as_ref())?;
         }
-        self.summary.newcomers = reader.since(Rules::V3)?;
-        self.summary.replays = reader.since(Rules::V3)?;
-        self.summary.heard = reader.since(Rules::V3)?;
-        self.summary.mending = reader.since(Rules::V3)?;
-        self.summary.v2.orders.sent = reader.since(Rules::V3)?;
-        self.summary.v2.quotas.counts = reader.since(Rules::V3)?;
-        self.summary.doubtful_units = reader.since(Rules::V3)?;
-        self.summary.approvals = reader.since(Rules::V3)?;
-        Ok(())
+        match reader.rules.names_sections() {
+            true => reader.sections(&SIDE, &mut self.summary),
+            false => self.summary.restore_unnamed(reader),
+        }
     }
 }

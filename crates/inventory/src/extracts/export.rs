@@ -4,20 +4,24 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::Author;
-use chimera_types::{Hash, Height, PartitionId, Piece, Rules, ValidatorSet};
+use chimera_ops::sections::Flagged;
+use chimera_types::{Hash, Height, PartitionId, Piece, Rules, ValidatorSet, encode};
 
 use crate::channels::ChannelStatus;
 use crate::extracts::extract::{Holder, Keys};
-use crate::extracts::frozen::Section;
+use crate::extracts::frozen::Audience;
 use crate::policy::policies::Policies;
-use crate::policy::rewinds::AllRewinds;
 use crate::records::format::{Ordinal, Pruned};
+use crate::state::book::{Book, BookSummary};
 use crate::state::deadlines::Changes;
 use crate::state::mirrored::Listed;
-use crate::storage::{Blob, Pieces};
+use crate::state::sections::{PUBLIC_BOOK, PUBLIC_SIDE};
+use crate::state::side::{Side, SideSummary};
+use crate::storage::{Blob, Pieces, unreadable};
 
 /// The newest certified snapshot, and the one before.
 pub const SNAPSHOTS_CACHED: usize = 2;
@@ -26,7 +30,7 @@ pub const SNAPSHOTS_CACHED: usize = 2;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Directory {
     /// In order, each with its number of pieces.
-    sections: Vec<(Section, u32)>,
+    parts: Vec<(Audience, u32)>,
     pub indexes: Vec<Hash>,
 }
 
@@ -43,7 +47,52 @@ pub struct PublicState {
     pub deadlines: Changes,
     pub first_deadline_ms: Option<u64>,
     pub sides: Vec<PublicSide>,
-    pub rewinds: AllRewinds,
+    pub sections: PublicSections,
+}
+
+/// The rest of the blob: the book's public sections, and each side's. Older formats have each side's rewinds, if any has one.
+pub struct PublicSections(Vec<u8>);
+
+impl PublicSections {
+    pub fn of(book: &BookSummary, sides: &[&SideSummary]) -> PublicSections {
+        PublicSections(if book.rules.names_sections() {
+            encode(&((PUBLIC_BOOK.save)(book), Vec::from_iter(sides.iter().copied().map(PUBLIC_SIDE.save))))
+        } else if sides.iter().any(|side| !side.rewinds.is_empty()) {
+            encode(&Vec::from_iter(sides.iter().map(|side| &side.rewinds)))
+        } else {
+            Vec::new()
+        })
+    }
+}
+
+impl BorshSerialize for PublicSections {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.0)
+    }
+}
+
+impl BorshDeserialize for PublicSections {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<PublicSections> {
+        let mut rest = Vec::new();
+        reader.read_to_end(&mut rest).map(|_| PublicSections(rest))
+    }
+}
+
+impl PublicState {
+    pub fn load_sections(&self, book: &mut Book, sides: &mut [Side]) -> Result<(), String> {
+        let bytes = &self.sections.0;
+        if self.rules.names_sections() {
+            let (of_book, of_sides): (_, Vec<_>) = borsh::from_slice(bytes).map_err(unreadable)?;
+            (PUBLIC_BOOK.load)(&mut book.summary, of_book).map_err(unreadable)?;
+            for (side, sections) in sides.iter_mut().zip(of_sides) {
+                (PUBLIC_SIDE.load)(&mut side.summary, sections).map_err(unreadable)?;
+            }
+        } else if !bytes.is_empty() {
+            let all: Vec<_> = borsh::from_slice(bytes).map_err(unreadable)?;
+            sides.iter_mut().zip(all).for_each(|(side, rewinds)| side.summary.rewinds = rewinds);
+        }
+        Ok(())
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -64,7 +113,8 @@ pub struct PrivateState {
     pub author: Author,
     /// For an account itself, and for an operator every account.
     pub holders: Vec<Holder>,
-    pub is_full: bool,
+    /// Whether the account has no room, and the party's named sections, of which there is none yet.
+    pub is_full: Flagged,
     pub standings: Vec<Listed>,
     /// Of an operator's keys.
     pub pruned: Pruned,
@@ -102,16 +152,16 @@ pub struct Export {
 
 #[derive(Clone, Copy)]
 pub enum Origin {
-    Section(Section),
+    Audience(Audience),
     /// The positions of an index, and of one of its shares.
     Share(u32, u32),
 }
 
 impl Export {
     pub fn new(snapshot: &[Hash], last_piece: Bytes, directory: &Directory, indexes: Vec<Index>) -> Export {
-        let is_open = |(section, _): &(Section, _)| matches!(section, Section::Public | Section::Operator(_));
-        let open = directory.sections_of(snapshot).filter(is_open);
-        let mut origins = Vec::from_iter(open.map(|(section, piece)| (*piece, Origin::Section(section))));
+        let is_open = |(audience, _): &(Audience, _)| matches!(audience, Audience::Public | Audience::Operator(_));
+        let open = directory.audiences_of(snapshot).filter(is_open);
+        let mut origins = Vec::from_iter(open.map(|(audience, piece)| (*piece, Origin::Audience(audience))));
         for (index, Index { shares, .. }) in (0..).zip(&indexes) {
             for (share, IndexedShare { pieces, .. }) in (0..).zip(shares) {
                 origins.extend(pieces.iter().map(|&piece| (piece, Origin::Share(index, share))));
@@ -141,28 +191,28 @@ impl Directory {
         borsh::from_slice(last_piece.get(crate::storage::PREFIX_BYTES..)?).ok()
     }
 
-    /// The pieces of the chosen sections, in order.
+    /// The pieces for the chosen audiences, in order.
     pub fn pieces<'a>(
         &'a self,
         snapshot: &'a [Hash],
-        chosen: impl Fn(Section) -> bool + 'a,
+        chosen: impl Fn(Audience) -> bool + 'a,
     ) -> impl Iterator<Item = &'a Hash> {
-        self.sections_of(snapshot).filter(move |(section, _)| chosen(*section)).map(|(_, piece)| piece)
+        self.audiences_of(snapshot).filter(move |(audience, _)| chosen(*audience)).map(|(_, piece)| piece)
     }
 
-    fn sections_of<'a>(&'a self, snapshot: &'a [Hash]) -> impl Iterator<Item = (Section, &'a Hash)> {
-        let spans = self.sections.iter().scan(0, |end, &(section, count)| {
+    fn audiences_of<'a>(&'a self, snapshot: &'a [Hash]) -> impl Iterator<Item = (Audience, &'a Hash)> {
+        let spans = self.parts.iter().scan(0, |end, &(audience, count)| {
             *end += count as usize;
-            Some((section, Range { start: *end - count as usize, end: *end }))
+            Some((audience, Range { start: *end - count as usize, end: *end }))
         });
-        spans.flat_map(|(section, span)| std::iter::repeat(section).zip(snapshot.get(span).unwrap_or_default()))
+        spans.flat_map(|(audience, span)| std::iter::repeat(audience).zip(snapshot.get(span).unwrap_or_default()))
     }
 }
 
-/// Yields the pieces of all sections, and then the indexes and the directory, which follow from them.
+/// Yields the pieces of all parts, and then the indexes and the directory, which follow from them.
 pub struct Indexed {
-    pub sections: VecDeque<(Section, Pieces)>,
-    pub counts: Vec<(Section, u32)>,
+    pub parts: VecDeque<(Audience, Pieces)>,
+    pub counts: Vec<(Audience, u32)>,
     pub count: u32,
     /// Called once the chunks' pieces have gone by, which leaves their digests behind.
     pub index: Option<Box<dyn FnOnce() -> Vec<Index> + Send>>,
@@ -174,23 +224,22 @@ impl Iterator for Indexed {
 
     fn next(&mut self) -> Option<Piece> {
         loop {
-            let Some((section, pieces)) = self.sections.front_mut() else {
+            let Some((audience, pieces)) = self.parts.front_mut() else {
                 let Some(index) = self.index.take() else {
-                    let directory =
-                        Directory { sections: std::mem::take(&mut self.counts), indexes: self.hashes.take()? };
+                    let directory = Directory { parts: std::mem::take(&mut self.counts), indexes: self.hashes.take()? };
                     return Some(Bytes::copy_from_slice(Blob::of(&directory).whole()).into());
                 };
                 let indexes = index();
                 self.hashes = Some(indexes.iter().map(Index::hash).collect());
-                self.sections.push_back((Section::Indexes, Box::new(Blob::of(&indexes).pieces().map(Piece::from))));
+                self.parts.push_back((Audience::Indexes, Box::new(Blob::of(&indexes).pieces().map(Piece::from))));
                 continue;
             };
             if let Some(piece) = pieces.next() {
                 self.count += 1;
                 return Some(piece);
             }
-            self.counts.push((*section, std::mem::take(&mut self.count)));
-            self.sections.pop_front();
+            self.counts.push((*audience, std::mem::take(&mut self.count)));
+            self.parts.pop_front();
         }
     }
 }

@@ -156,13 +156,6 @@ impl Book {
     }
 
     /// Returns the open holds that were made as replacements.
-    pub fn restore(&mut self, reader: &mut BlobReader, digests: Option<&Digester>) -> Result<Vec<Ordinal>, String> {
-        self.summary = reader.value()?;
-        (self.summary.rules, self.summary.v2) = (reader.rules, reader.since(Rules::V2)?);
-        self.summary.v3 = reader.since(Rules::V3)?;
-        self.restore_records(reader, digests)
-    }
-
     pub fn restore_records(
         &mut self,
         reader: &mut BlobReader,

@@ -19,6 +19,7 @@ pub mod quiet;
 pub mod quotas;
 pub mod recalls;
 pub mod seals;
+pub mod sections;
 pub mod side;
 pub mod size;
 pub mod supply;

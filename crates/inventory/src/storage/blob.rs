@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::codec::append;
+use chimera_ops::sections::Layout;
 use chimera_types::{PIECE_BYTES_MAX, Piece, Rules, Workers};
 
 pub const PREFIX_BYTES: usize = 8;
@@ -54,6 +55,10 @@ impl Blob {
     }
 }
 
+pub fn unreadable(error: std::io::Error) -> String {
+    format!("the snapshot can't be read: {error}")
+}
+
 pub struct BlobReader<'a> {
     pub pieces: &'a mut dyn Iterator<Item = Bytes>,
     pub workers: Workers,
@@ -96,6 +101,11 @@ impl BlobReader<'_> {
 
     pub fn value<T: BorshDeserialize>(&mut self) -> Result<T, String> {
         borsh::from_slice(self.blob()?.contents()).map_err(|error| format!("the snapshot is malformed: {error}"))
+    }
+
+    /// Takes a blob of named sections into their fields.
+    pub fn sections<T>(&mut self, layout: &Layout<T>, whole: &mut T) -> Result<(), String> {
+        (layout.load)(whole, self.value()?).map_err(unreadable)
     }
 
     /// A value that snapshots have had since `rules`, or its default if this one is older.

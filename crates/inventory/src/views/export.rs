@@ -8,20 +8,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chimera_ops::Author;
+use chimera_ops::sections::{Flagged, Sections};
 use chimera_types::{Hash, Identity, PieceSource, Rules, Workers, encode};
 
 use crate::extracts::export::{
-    Directory, Export, Guide, Index, Indexed, IndexedShare, Origin, PrivateState, PublicSide, PublicState,
-    SNAPSHOTS_CACHED,
+    Directory, Export, Guide, Index, Indexed, IndexedShare, Origin, PrivateState, PublicSections, PublicSide,
+    PublicState, SNAPSHOTS_CACHED,
 };
 use crate::extracts::extract::{Holder, Keys, shown_to};
-use crate::extracts::frozen::{Part, Section, later};
+use crate::extracts::frozen::{Audience, Part, later};
 use crate::extracts::shares;
 use crate::extracts::shares::Reader;
 use crate::inventory::Inventory;
 use crate::policy::expiry::STEP_MS;
 use crate::policy::orders::Progress;
-use crate::policy::rewinds::AllRewinds;
 use crate::state::book::BookSummary;
 use crate::state::deadlines::Changes;
 use crate::state::mirrored::Listed;
@@ -63,7 +63,10 @@ impl Inventory {
             deadlines: Changes::default(),
             first_deadline_ms,
             sides: self.sides.iter().map(|track| &track.state).zip(book.summary.v2.revoking).map(side).collect(),
-            rewinds: AllRewinds(self.sides.iter().map(|track| track.state.summary.rewinds.clone()).collect()),
+            sections: PublicSections::of(
+                &book.summary,
+                &Vec::from_iter(self.sides.iter().map(|side| &side.state.summary)),
+            ),
         };
         Box::new(move || later(PublicState { deadlines: deadlines.all(), ..state })())
     }
@@ -80,13 +83,13 @@ impl Inventory {
             standings: shown_to(&author, standings),
             author,
             holders,
-            is_full,
+            is_full: Flagged(is_full, Sections::default()),
             pruned: side.map(|side| side.state.summary.v2.pruned).unwrap_or_default(),
         }
     }
 
-    /// Returns what turns a snapshot's sections into its pieces. `chunks` are the book's.
-    pub(crate) fn indexer(&self, chunks: Vec<Full>) -> impl FnOnce(Vec<(Section, Pieces)>) -> Pieces + Send + use<> {
+    /// Returns what turns a snapshot's parts into its pieces. `chunks` are the book's.
+    pub(crate) fn indexer(&self, chunks: Vec<Full>) -> impl FnOnce(Vec<(Audience, Pieces)>) -> Pieces + Send + use<> {
         let (first, standings) = (&self.sides[0].state.summary, self.standings(true));
         let index = |author: Author, reader: Option<Reader>| Index {
             salt: Hash::of("chimera/2/index-salt", &(first.v2.secret, &author)),
@@ -113,9 +116,9 @@ impl Inventory {
             }
             indexes
         };
-        move |sections| {
-            let (sections, index) = (sections.into(), Some(Box::new(fill) as Box<_>));
-            Box::new(Indexed { sections, counts: Vec::new(), count: 0, index, hashes: None })
+        move |parts| {
+            let (parts, index) = (parts.into(), Some(Box::new(fill) as Box<_>));
+            Box::new(Indexed { parts, counts: Vec::new(), count: 0, index, hashes: None })
         }
     }
 
@@ -127,7 +130,7 @@ impl Inventory {
         }
         let last_piece = disk(last)?;
         let directory = Directory::read(&last_piece)?;
-        let indexes = read_blob(directory.pieces(snapshot, |section| section == Section::Indexes), disk)?;
+        let indexes = read_blob(directory.pieces(snapshot, |audience| audience == Audience::Indexes), disk)?;
         let export =
             Arc::new(Export::new(snapshot, last_piece, &directory, borsh::from_slice(indexes.contents()).ok()?));
         self.exports.0.truncate(SNAPSHOTS_CACHED - 1);
@@ -150,8 +153,8 @@ impl Inventory {
     ) -> Option<Bytes> {
         let export = self.open_export(snapshot, disk)?;
         let is_open = |origin: &Origin| match *origin {
-            Origin::Section(Section::Operator(ledger)) => self.is_entitled(keys, &Author::Operator(ledger)),
-            Origin::Section(section) => section == Section::Public,
+            Origin::Audience(Audience::Operator(ledger)) => self.is_entitled(keys, &Author::Operator(ledger)),
+            Origin::Audience(audience) => audience == Audience::Public,
             Origin::Share(index, _) => self.is_entitled(keys, &export.indexes[index as usize].state.author),
         };
         let Origin::Share(index, share) = export.origins_of(piece).find(is_open)? else { return disk(piece) };

@@ -5,17 +5,18 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::Author;
+use chimera_ops::sections::Flagged;
 use chimera_types::{Frozen, Hash, Header, LedgerId};
 
 use crate::extracts::export::{Directory, Guide, PrivateState, PublicState};
-use crate::extracts::frozen::{FrozenState, Section, later, part};
+use crate::extracts::frozen::{Audience, FrozenState, later, part};
 use crate::extracts::mirror::Mirror;
 use crate::extracts::shares;
 use crate::inventory::Inventory;
 use crate::policy::orders::{Orders, Progress};
 use crate::state::book::Book;
 use crate::state::side::{Side, Unsettled};
-use crate::storage::{Blob, BlobReader};
+use crate::storage::{Blob, BlobReader, unreadable};
 
 /// In place of the number of the rules, with which a validator's snapshot begins.
 pub const MIRROR_FORMAT: u32 = 1 << 31 | 1;
@@ -43,9 +44,9 @@ impl Inventory {
             return None;
         }
         let with_keys: Vec<_> = indexes.iter().filter_map(|index| index.state.author.operator()).collect();
-        let is_wanted = |section| match section {
-            Section::Operator(ledger) => with_keys.contains(&ledger),
-            other => other == Section::Public,
+        let is_wanted = |audience| match audience {
+            Audience::Operator(ledger) => with_keys.contains(&ledger),
+            other => other == Audience::Public,
         };
         let mut hashes: Vec<_> = directory.pieces(snapshot, is_wanted).copied().collect();
         let shares = indexes.iter().flat_map(|index| index.shares.iter().map(|share| (share, &index.state.author)));
@@ -83,6 +84,8 @@ impl Inventory {
         let mut mirror = Mirror::new(self.mirror.as_ref().ok_or("the snapshot is a gateway's")?.roles.clone());
         let (Contents { parties, with_keys, shares }, public): (_, PublicState) = (reader.value()?, reader.value()?);
         let (mut book, mut sides) = Inventory::empty_state(&self.network, self.partition, &self.config);
+        reader.rules = public.rules;
+        public.load_sections(&mut book, &mut sides)?;
         for (slot, (side, saved)) in sides.iter_mut().zip(public.sides).enumerate() {
             side.pools.restore(reader)?;
             if with_keys.contains(&side.ledger) {
@@ -102,7 +105,6 @@ impl Inventory {
             let operator = parties.iter().find(|party| party.author == Author::Operator(*ledger));
             summary.v2.pruned = operator.map(|party| party.pruned).unwrap_or_default();
         }
-        sides.iter_mut().zip(public.rewinds.0).for_each(|(side, rewinds)| side.summary.rewinds = rewinds);
         match shares {
             Some(chunks) => book.restore_shares(reader, chunks, public.end)?,
             None => _ = book.restore_records(reader, None)?,
@@ -112,9 +114,11 @@ impl Inventory {
         (summary.v2.pruned, summary.mirrored.first_deadline_ms) = (public.pruned, public.first_deadline_ms);
         summary.deadlines.apply(&public.deadlines);
         for party in &parties {
+            let Flagged(is_full, sections) = party.is_full.clone();
+            sections.finish().map_err(unreadable)?;
             summary.mirrored.note(&party.standings);
             party.holders.iter().for_each(|holder| summary.mirror_holder(holder));
-            summary.mirrored.full.extend(party.holders.iter().filter(|_| party.is_full).map(|own| own.name.clone()));
+            summary.mirrored.full.extend(party.holders.iter().filter(|_| is_full).map(|own| own.name.clone()));
         }
         let exists = |author: &&Author| match author {
             Author::Account(name) => sides[0].summary.authority.accounts.contains_key(name),

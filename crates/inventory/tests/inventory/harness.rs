@@ -39,7 +39,6 @@ pub static NETWORK: LazyLock<Arc<Network>> = LazyLock::new(|| {
         }),
     };
     let genesis = Genesis {
-        // It leaves each test free to choose its blocks' rules.
         format: 1,
         name: "test".into(),
         ledgers: [("air", AIR), ("hotel", HOTEL), ("rail", RAIL)].map(ledger).into(),

@@ -1,0 +1,38 @@
+//! The named sections of a snapshot. To keep a new field of a summary, give it a line here.
+//!
+//! A name is part of the format, so it never changes, and nor does the encoding of its value. A snapshot of older rules
+//! has none of the newer fields, which must therefore keep their defaults until the rules that bring them.
+
+use chimera_ops::sections;
+use chimera_ops::sections::Layout;
+
+use crate::state::book::BookSummary;
+use crate::state::side::SideSummary;
+
+/// What only validators have of the book.
+pub const BOOK: Layout<BookSummary> = sections! {
+    "cessions" => v3.cessions,
+    "era_since_ms" => v3.era_since_ms,
+    "pruned_at_ms" => v3.pruned_at_ms,
+    "replays" => v3.replays,
+};
+
+/// What only validators have of a side.
+pub const SIDE: Layout<SideSummary> = sections! {
+    "approvals" => approvals,
+    "cap_counts" => v2.quotas.counts,
+    "doubtful_units" => doubtful_units,
+    "heard" => heard,
+    "mending" => mending,
+    "newcomers" => newcomers,
+    "replays" => replays,
+    "sent_orders" => v2.orders.sent,
+};
+
+/// What gateways have of the book too. Extracts must tell them of every change.
+pub const PUBLIC_BOOK: Layout<BookSummary> = sections! {};
+
+/// The same for a side.
+pub const PUBLIC_SIDE: Layout<SideSummary> = sections! {
+    "rewinds" => rewinds,
+};
