@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use chimera_types::{Block, Disk, EXTRACT_BYTES_MAX, Entry, Hash, Height, Identity, Quorum, Rules, Views};
+use chimera_types::{Block, Disk, EXTRACT_BYTES_MAX, Entry, Hash, Height, Identity, Quorum, Views};
 
 use crate::context::Context;
 use crate::durations::{EXTRACT_DISTRUST, EXTRACT_WAIT_MAX};
@@ -78,12 +78,6 @@ impl<D: Disk> Sources<'_, D> {
             self.snapshots.on_offer().find_map(|manifest| views.exported_piece(&manifest.pieces, piece, keys, disk));
         found.or_else(|| self.part_of_outline(piece, keys)).map(Message::ExportedPiece).or_else(|| self.export(keys))
     }
-
-    /// Whether a follower that can't take slices may still be sent this block, and a snapshot gets it past that.
-    fn is_better_skipped(&self, Block { header, entries }: &Block) -> bool {
-        let rules = || Rules::of(&header.draft, &Vec::from_iter(entries.iter().map(Entry::hash)));
-        self.snapshots.certified_height() >= header.draft.height && !rules().is_some_and(Rules::slices_extracts)
-    }
 }
 
 impl Extracts {
@@ -137,7 +131,7 @@ impl Extracts {
                     last = height - 1;
                     break;
                 }
-                Some(extracts) if !level.iter().any(|block| sources.is_better_skipped(block)) => {
+                Some(extracts) => {
                     let lengths = extracts.iter().map(|extract| extract.len() as u64);
                     let blocks = level.iter().map(|block| block.header.clone()).zip(lengths).collect();
                     let (quorums, settled_to) = cut_at(height, quorums, *settled_to);

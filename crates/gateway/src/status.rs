@@ -19,7 +19,7 @@ pub struct Status {
     pub validator: Option<OwnSeat>,
     /// The version of this node's program.
     pub version: String,
-    /// Whether it checks each change of validators. 0.2.0 doesn't.
+    /// Always true: it checks each change of validators.
     #[serde(default)]
     pub checks_changes: bool,
     /// How many of the peers that it is connected to run each version.

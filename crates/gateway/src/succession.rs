@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use chimera_node::roll::{Response, call_from_outside};
-use chimera_types::{Card, Identity, LedgerId, Network, Rules, ValidatorSet};
+use chimera_types::{Card, Identity, LedgerId, Network, ValidatorSet};
 
 use crate::status::{Absence, CLOCK_ERROR_MAX_MS, LedgerStatus, ValidatorStatus};
 
@@ -88,7 +88,7 @@ fn of_newcomers(
 
 fn flaw(Response { presence, particulars, lead_ms }: &Response, ledger: LedgerId, rules: u32) -> Option<&'static str> {
     let said = particulars.iter().find(|said| said.ledger == ledger);
-    if said.map_or(Rules::V2.number(), |said| said.newest_rules) < rules {
+    if said.is_some_and(|said| said.newest_rules < rules) {
         Some(Absence::OldRelease.words())
     } else if said.is_some_and(|said| said.is_on_dropped_fork) {
         Some(Absence::DroppedFork.words())

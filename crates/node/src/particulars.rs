@@ -12,8 +12,6 @@ pub struct Particulars {
     pub is_on_dropped_fork: bool,
     /// The number of the newest rules that its program knows.
     pub newest_rules: u32,
-    /// That of the newest to which the ledger has consented.
-    pub consent: u32,
     /// The ledger has decided a block here.
     pub has_begun: bool,
     pub has_all_handovers: bool,

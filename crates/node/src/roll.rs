@@ -27,10 +27,10 @@ pub enum RollCall {
     /// Asks whether the block of this header could end a set's epoch, before a recovery is finished with it.
     Ending(SetId, Box<Header>),
     Fit(Fit),
-    /// Goes just before the answer to the roll call that was sent at this time. 0.2.0 neither sends nor reads it.
+    /// Goes just before the answer to the roll call that was sent at this time.
     Particulars(u64, Vec<Particulars>),
     /// Asks which of the other partitions of this one's ledgers don't admit the caller's account, which seeks units of these
-    /// shared pools. 0.2.0 doesn't answer.
+    /// shared pools.
     Inquiry(u64, Vec<(LedgerId, PoolDigest)>),
     /// Answers the inquiry with this number.
     Exclusions(u64, Vec<PartitionId>),
@@ -38,7 +38,7 @@ pub enum RollCall {
     Pledge(Box<(Header, Quorum)>),
     Pledged,
     /// Asks whether every ledger here has admitted an account. A caller who names a key, and signs with it, asks about that
-    /// one, and needn't be known. 0.2.0 doesn't answer.
+    /// one, and needn't be known.
     Appeal(u64, String, Option<(Identity, Signature)>),
     /// Answers the appeal with this number.
     Ruling(u64, Vec<Finding>),
@@ -47,7 +47,7 @@ pub enum RollCall {
     /// Takes the place of a `Denial` while one of that partition's ledgers is silent, or has yet to join it.
     Survey(Survey),
     /// This gateway has fallen behind, and asks whether another with its keys serves these partitions. A validator passes
-    /// it on to those, unless it is of 0.2.0. It knows only the keys for its own partition, so `parties` lists the ledgers that the
+    /// it on to those. It knows only the keys for its own partition, so `parties` lists the ledgers that the
     /// gateway operates, and `None` for an account.
     Straggler {
         gateway: Identity,
@@ -146,7 +146,6 @@ impl Presence {
 /// A validator's answer to [`call_from_outside`].
 pub struct Response {
     pub presence: Presence,
-    /// Empty from 0.2.0.
     pub particulars: Vec<Particulars>,
     /// How far its clock is ahead of this one's.
     pub lead_ms: i64,

@@ -160,7 +160,7 @@ pub struct BatchSigner {
     author: Author,
     secret: Secret,
     previous: Hash,
-    /// That of the next batches. Only rules 3 allow one.
+    /// That of the next batches. Those of rules 1 and 2 had none.
     pub date_ms: Option<u64>,
 }
 

@@ -169,7 +169,7 @@ impl World {
         } else {
             author.operator()
         };
-        let date_ms = self.host(seat).replica.app().batch_date(owner);
+        let date_ms = Some(self.host(seat).replica.app().batch_date(owner));
         let signer = self.clients.signers.entry((seat, format!("{author:?}"), place)).or_insert_with(|| {
             BatchSigner::new(self.network.clone(), seat.partition, author.clone(), KEYS.ring(author)[place].clone())
         });

@@ -320,7 +320,7 @@ impl World {
 
     pub fn seal_at(&self, gateway: Seat, signer: &mut BatchSigner, commands: &[Command]) -> Entry {
         let app = self.gateway(gateway.partition);
-        signer.date_ms = app.batch_date(None);
+        signer.date_ms = Some(app.batch_date(None));
         signer.seal(app.era(), commands).0
     }
 

@@ -369,7 +369,7 @@ fn refusal(outcome: &Outcome, json: bool) -> Result<ExitCode> {
     match outcome.reason.filter(|_| !json) {
         Some(Reason::ValidatorsChanged) => {
             println!(
-                "The proposal names other validators than the ledger has now. Make it anew, or if it is installed, give --replace under rules 3."
+                "The proposal names other validators than the ledger has now. Make it anew, or if it is installed, give --replace."
             )
         }
         Some(Reason::RivalAddition) => println!(

@@ -260,10 +260,8 @@ impl Connection {
             (epochs, reachable, status.partitions.iter().map(|partition| partition.height).sum::<u64>())
         };
         let answers = asked.join_all().await;
-        // A write may go to any of them.
-        let checks_changes = answers.iter().all(|answer| answer.as_ref().is_ok_and(|status| status.checks_changes));
         let best = answers.into_iter().max_by_key(|answer| answer.as_ref().ok().map(sight));
-        Ok(Status { checks_changes, ..best.context("no gateway is given")?? })
+        best.context("no gateway is given")?
     }
 
     /// Like [`Connection::status`], for those who take a missing partition for one that the gateway doesn't follow.

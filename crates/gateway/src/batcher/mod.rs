@@ -206,7 +206,7 @@ impl Batcher {
         app.shorten(rest.iter_mut().map(|write| &mut write.command));
         rest.iter_mut().for_each(|write| write.sealed = sealed);
         let (is_operator, account_era) = (self.operator().is_some(), app.era());
-        self.signer.date_ms = app.batch_date(self.operator());
+        self.signer.date_ms = Some(app.batch_date(self.operator()));
         let era_of = |write: &Write| if is_operator { write.operator_era() } else { account_era };
         while let Some(era) = rest.first().map(|write| era_of(write)) {
             let alike = rest.iter().take_while(|write| era_of(write) == era);

@@ -187,7 +187,7 @@ mod tests {
         let validators = Vec::from_iter((0..4).map(|n| Validator { card: card(n), weight: 1 }));
         let set = ValidatorSet { id: SetId { ledger: 0, epoch: 0 }, validators, min_margin: 1, require_overlap: false };
         let seats = || set.validators.iter().map(|member| (0, member.card.identity));
-        // The last one runs 0.2.0, so the new rules need all the others.
+        // The last one lacks them, so the new rules need all the others.
         let statements =
             seats().take(3).map(|seat| (seat, Particulars { newest_rules: 3, ..Particulars::default() })).collect();
         let passes = |absence| {

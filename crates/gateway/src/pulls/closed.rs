@@ -38,7 +38,6 @@ impl PullTask {
         bases.retain(|&(base, ledger)| {
             !self.may_be_closed(ledger).is_empty()
                 && (base == self.home || self.round.followed.contains(&(base, ledger)))
-                && context.replica.app().committed_rules().proves_refusals()
         });
         for &(base, ledger) in &bases {
             let earlier = self.write.pulling.iter().flat_map(|pulling| &pulling.earlier);
@@ -58,7 +57,7 @@ impl PullTask {
 
     /// At a base chain: notes which of its recalls may be older than the round.
     pub(super) fn date_counts(&mut self, ledger: LedgerId, context: &mut Context) {
-        if !(self.is_up_to_date(ledger, context) && context.replica.app().committed_rules().proves_refusals()) {
+        if !self.is_up_to_date(ledger, context) {
             return;
         }
         for (partition, through) in self.may_be_closed(ledger) {

@@ -21,7 +21,7 @@ impl PullTask {
     ) -> Option<Plan> {
         let (app, account) = (context.replica.app(), context.shared.authority.account.as_deref().unwrap_or_default());
         let (attempt, counted) = (self.pulling().rounds - 1, self.pulling().forecast.clone());
-        let Some(mut counted) = counted.filter(|_| app.committed_rules().passes_over_capped_options()) else {
+        let Some(mut counted) = counted else {
             return Some(planned);
         };
         let limiting = app.limiting_caps(account, self.bundle(), &counted);
@@ -29,7 +29,7 @@ impl PullTask {
             // Only those were all counted in the last round.
             counted.retain(|pool, _| limiting.caps.contains_key(pool));
             self.pulling().forecast = None;
-            self.advise(true, context);
+            self.advise(true);
             self.bundle().advice.iter_mut().for_each(|advice| advice.held = Some(held_elsewhere(&counted)));
             return None;
         }

@@ -75,7 +75,6 @@ impl PullTask {
         let Some(heard) = heard else { return self.round.has_hope = true };
         let (app, here) = (context.replica.app(), context.partition);
         self.round.heard.insert((here, ledger));
-        self.round.is_uncounted |= !heard.is_counted;
         self.round.has_hope |= pools.iter().any(|pool| app.has_unsettled_releases(ledger, pool));
         for &(pool, all) in &heard.held {
             let older = self.round.watches.get(&(here, (ledger, pool))).map_or(0, |watch| watch.held_throughout(all));
@@ -90,17 +89,13 @@ impl PullTask {
         self.hear(ledger, heard, context);
     }
 
-    pub(super) fn advise_on_quota(&mut self, context: &Context) {
-        let (silent, proves) = (self.silent(), context.replica.app().committed_rules().proves_refusals());
-        // Under older rules all that can be known is that no partition has any quota to give.
-        let is_exhausted = (self.round.is_uncounted || !proves) && silent.is_empty() && !self.round.has_hope;
-        let holdings = std::mem::take(&mut self.round.holdings);
-        let held = (proves && !is_exhausted).then(|| held_elsewhere(&holdings));
-        self.pulling().holdings = if proves { holdings } else { Default::default() };
-        self.pulling().forecast = None;
-        self.advise(!is_exhausted, context);
-        self.bundle().advice.iter_mut().for_each(|advice| advice.held = held.clone());
-        self.pulling().closed = self.round.closed.iter().filter(|_| is_exhausted).map(|&(source, _)| source).collect();
+    pub(super) fn advise_on_quota(&mut self) {
+        let (silent, holdings) = (self.silent(), std::mem::take(&mut self.round.holdings));
+        self.advise(true);
+        self.bundle().advice.iter_mut().for_each(|advice| advice.held = Some(held_elsewhere(&holdings)));
+        let pulling = self.pulling();
+        (pulling.holdings, pulling.forecast) = (holdings, None);
+        pulling.closed.clear();
         let reason = if silent.is_empty() { Reason::Unsettled } else { Reason::Busy };
         self.doubt(reason, silent.into_iter().map(|(source, _)| source));
     }

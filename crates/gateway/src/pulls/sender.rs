@@ -26,8 +26,6 @@ pub struct Heard {
     pub height: Height,
     /// For a pull of quota: how many units of each pool the account holds there.
     pub held: Vec<(PoolDigest, u32)>,
-    /// The rules of its block count those.
-    pub is_counted: bool,
 }
 
 struct Awaited {
@@ -78,7 +76,7 @@ impl Sender {
             return;
         }
         self.next_seal_ms = context.now_ms + SEAL_INTERVAL_MS;
-        self.signer.date_ms = context.replica.app().batch_date(Some(self.ledger));
+        self.signer.date_ms = Some(context.replica.app().batch_date(Some(self.ledger)));
         while !self.queued.is_empty() {
             let (entry, count) = self.signer.seal(0, self.queued.iter().map(|(command, _)| command));
             let awaited = self.queued.drain(..count).map(|(_, awaited)| awaited).collect();
@@ -100,14 +98,14 @@ impl Sender {
         match output {
             _ if self.batches.is_empty() => {}
             Output::Executed { hash, block } if let Some(receipts) = app.receipts(hash) => {
-                let (height, is_counted) = (block.header.draft.height, app.latest_rules(self.ledger).proves_refusals());
+                let height = block.header.draft.height;
                 for (entry, id) in receipts.entries().enumerate() {
                     let Some(batch) = self.batches.get_mut(&id) else { continue };
                     let later = batch.blocks.entry(*hash).or_default();
                     for (command, awaited) in batch.awaited.iter().enumerate().filter(|_| receipts.had_effect(entry)) {
                         let result =
                             receipts.put_off(entry, command).map_or(Ok(app.sent_so_far(self.ledger, awaited.to)), Err);
-                        let mut heard = Heard { result, height, held: Vec::new(), is_counted };
+                        let mut heard = Heard { result, height, held: Vec::new() };
                         if awaited.is_for_quota {
                             let receipt = receipts.receipt(entry, command);
                             let holds = receipt.iter().flat_map(|receipt| receipt.leaf.holds.iter());
@@ -135,7 +133,7 @@ impl Sender {
 impl Batch {
     /// The fate of those that have no answer yet is unknown, and the source may be asked again.
     fn close(self) {
-        let lost = || Heard { result: Err(Reason::Busy), height: 0, held: Vec::new(), is_counted: true };
+        let lost = || Heard { result: Err(Reason::Busy), height: 0, held: Vec::new() };
         self.awaited.into_iter().for_each(|awaited| _ = awaited.ticket.set(lost()));
     }
 }

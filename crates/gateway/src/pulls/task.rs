@@ -64,8 +64,6 @@ pub(super) struct Round {
     /// What the closed partitions have counted of those, and how a later round can ask for what they count from now on.
     pub in_closed: BTreeMap<(LedgerId, PoolDigest), u32>,
     pub tallies: BTreeMap<(LedgerId, PoolDigest), Vec<CountQuery>>,
-    /// Some source's rules don't count those.
-    pub is_uncounted: bool,
     /// Some pull has brought something, or may if it is tried again.
     pub has_hope: bool,
 }
@@ -153,7 +151,7 @@ impl PullTask {
     /// Begins a round for these ledgers' sake, and returns the sources that the gateway follows.
     ///
     /// An account has no business in a partition with a ledger that doesn't admit it. Its gateway then follows nothing of
-    /// that ledger, or is turned away. Neither proves it, so it asks a quorum, unless older rules allow validators that can't say.
+    /// that ledger, or is turned away. Neither proves it, so it asks a quorum.
     pub(super) fn begin_round(
         &mut self,
         ledgers: impl Iterator<Item = LedgerId>,
@@ -169,10 +167,7 @@ impl PullTask {
                     || context.shared.health.is_turned_away_from(source))
         };
         let (app, begun) = (context.replica.app(), self.pulling().begun);
-        let is_proven = |source| {
-            !app.committed_rules().proves_refusals()
-                || context.shared.exclusions.inquire((source, needed), begun, self.home)
-        };
+        let is_proven = |source| context.shared.exclusions.inquire((source, needed), begun, self.home);
         for source @ (partition, ledger) in ledgers.flat_map(|ledger| app.peers(ledger).map(move |peer| (peer, ledger)))
         {
             let is_suspect = seems_closed(partition);
@@ -222,7 +217,7 @@ impl PullTask {
                 Step::FollowGrant(ledger) if self.round.has_hope => {
                     self.steps.push((self.home, Step::Await(context.replica.app().sent_so_far(ledger, self.home))))
                 }
-                Step::BookWithQuota => self.advise_on_quota(context),
+                Step::BookWithQuota => self.advise_on_quota(),
                 _ => {}
             }
         }
@@ -282,13 +277,11 @@ impl PullTask {
     }
 
     /// Has the booking sent, once no step is left.
-    pub(super) fn advise(&mut self, may_pull: bool, context: &Context) {
+    pub(super) fn advise(&mut self, may_pull: bool) {
         let seniority = Some(self.pulling().seniority);
         let advice = self.bundle().advice.get_or_insert_default();
         (advice.may_pull, advice.seniority, advice.grounds) = (may_pull, seniority, None);
-        if context.replica.app().committed_rules().proves_refusals() {
-            advice.held.get_or_insert_default();
-        }
+        advice.held.get_or_insert_default();
     }
 
     fn ask(&mut self, ledger: LedgerId, mut ask: Ask, senders: &mut Senders, context: &Context) {

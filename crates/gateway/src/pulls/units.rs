@@ -62,13 +62,13 @@ impl PullTask {
     pub(super) fn decide(&mut self, peers: Peers, context: &mut Context) {
         let account = context.shared.authority.account.as_deref().unwrap_or_default();
         if !context.replica.is_joint() || context.replica.app().is_foregone(account, &self.write.command.key) {
-            return self.advise(true, context);
+            return self.advise(true);
         }
         let own = context.replica.app().own_supply(account, self.bundle());
         let (attempt, pullable) = (self.pulling().rounds - 1, Vec::from_iter(std::mem::take(&mut self.round.pullable)));
         let headrooms = self.headrooms(context);
         match plan(self.bundle(), (&own, &headrooms), &pullable, attempt) {
-            Ok(plan) if plan.is_empty() => self.advise(true, context),
+            Ok(plan) if plan.is_empty() => self.advise(true),
             Ok(plan) => {
                 self.doubt(Reason::Busy, plan.keys().map(|&(source, _)| source));
                 let Some(plan) = self.heed_caps(plan, (&own, &pullable), peers, context) else { return };
@@ -115,8 +115,7 @@ impl PullTask {
                 && plan(self.bundle(), (&own, &Headrooms::default()), &possible, 0) != verdict;
             let account = context.shared.authority.account.as_deref().unwrap_or_default();
             let grounds = Some(app.grounds(account, self.bundle(), is_capped.then_some(&headrooms)));
-            // That search may find units, and older rules would then refuse the booking for a mere lack of quota.
-            self.advise(is_left_to_block && !app.committed_rules().proves_refusals(), context);
+            self.advise(false);
             return self.bundle().advice.iter_mut().for_each(|advice| advice.grounds = grounds.clone());
         }
         let unsettled = std::mem::take(&mut self.round.unsettled);

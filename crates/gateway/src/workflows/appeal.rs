@@ -18,12 +18,7 @@ pub struct Appeal {
 
 impl Appeal {
     pub(super) fn new(claim: Claim, key: Option<String>, error: Answer, view: ReadView) -> Box<Appeal> {
-        // Under older rules the validators may run 0.2.0, which doesn't answer.
-        let ruling = match view.replica.app().committed_rules().proves_refusals() {
-            true => view.shared.appeals.lodge(view.partition, claim),
-            false => Arc::new(false.into()),
-        };
-        Box::new(Appeal { ruling, key, error })
+        Box::new(Appeal { ruling: view.shared.appeals.lodge(view.partition, claim), key, error })
     }
 
     pub(super) fn step(self: Box<Self>) -> Step<Box<Appeal>> {

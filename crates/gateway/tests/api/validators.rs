@@ -172,35 +172,10 @@ fn objection_to_newcomer(cluster: &Cluster, rules: u32, wait_max: Duration) -> O
     objection(&cluster.network, (&set, &next), rules, &mut Default::default(), wait_max).unwrap()
 }
 
-/// While `ask` runs, answers the roll calls to `h` as 0.2.0 does: with no particulars.
-fn with_h_on_0_2_0<T: Send>(cluster: &Cluster, ask: impl FnOnce() -> T + Send) -> T {
-    let (network, set) = (&cluster.network, &cluster.network.ledger(0).set);
-    let transport = Transport::new(Settings::new(network.id(), secret("h"))).unwrap();
-    let mut endpoints = Vec::from_iter(network.partitions_of(0).map(|id| transport.endpoint(id).unwrap()));
-    let address = &set.validators.iter().find(|validator| validator.card.name == "h").unwrap().card.address;
-    let _listener = transport.listen(TcpListener::bind(address).unwrap(), drop).unwrap();
-    std::thread::scope(|scope| {
-        let (asking, mut events) = (scope.spawn(ask), Vec::new());
-        while !asking.is_finished() {
-            for endpoint in &mut endpoints {
-                endpoint.poll(Some(Duration::from_millis(5)), &mut events).unwrap();
-                for event in events.drain(..) {
-                    let Event::Frame(from, _) = event else { continue };
-                    let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-                    let sides = vec![Seat { set: set.id, votes: false, lost: false }];
-                    let answer = RollCall::Presence(Presence { wall_ms, sides, ..Presence::default() });
-                    endpoint.send(from, encode(&Message::RollCall(answer.encode())).into());
-                }
-            }
-        }
-        asking.join().unwrap()
-    })
-}
-
 #[test]
-fn a_newcomer_that_names_no_rules_counts_only_under_those_of_0_2_0() {
+fn a_newcomer_counts_only_under_rules_that_it_knows() {
     let mut cluster = Cluster::unstarted();
-    let rules = [Rules::V2.number(), Rules::LATEST.number(), Rules::LATEST.number() + 1];
+    let rules = [Rules::LATEST.number(), Rules::LATEST.number() + 1];
     for rules in rules {
         let silent = objection_to_newcomer(&cluster, rules, Duration::from_millis(100));
         assert!(silent.is_some_and(|why| why.contains("h doesn't answer")));
@@ -209,7 +184,6 @@ fn a_newcomer_that_names_no_rules_counts_only_under_those_of_0_2_0() {
         let objections = rules.map(|rules| objection_to_newcomer(cluster, rules, PATIENCE));
         objections.map(|why| why.map(|why| why.contains(Absence::OldRelease.words())))
     };
-    assert_eq!(with_h_on_0_2_0(&cluster, || is_too_old(&cluster)), [None, Some(true), Some(true)]);
     cluster.start_validator("h");
-    assert_eq!(is_too_old(&cluster), [None, None, Some(true)]);
+    assert_eq!(is_too_old(&cluster), [None, Some(true)]);
 }

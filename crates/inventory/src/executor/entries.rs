@@ -99,12 +99,6 @@ impl Inventory {
 
     fn screen_batch(&mut self, batch: &Batch) -> Result<u64, Rejection> {
         let head = &batch.head;
-        // A ledger's own business must not wait for a partner's decision, which only its gateway may have been shown.
-        let own = batch.owner.and_then(|ledger| self.side(ledger));
-        let rules = own.map_or(self.committed_rules(), |side| side.decided().summary.rules);
-        if batch.date_ms.is_some() && !rules.dates_batches() {
-            return Err(Rejection::Early);
-        }
         if !self.is_authorized(batch) {
             return Err(Rejection::Invalid);
         }
@@ -119,9 +113,6 @@ impl Inventory {
         }
         let work = batch.decode(&self.network, self.partition, &mut self.commands);
         let work = work.filter(|_| self.signatures.check(self.network.scheme(), batch)).ok_or(Rejection::Invalid)?;
-        if self.needs_newer_rules(rules) {
-            return Err(Rejection::Early);
-        }
         if let Author::Operator(ledger) = head.author {
             if self.names_weak_key() {
                 return Err(Rejection::Invalid);

@@ -6,10 +6,10 @@ use chimera_types::{Entry, Hash, LedgerId};
 use crate::inventory::Inventory;
 
 impl Inventory {
-    /// The date for a batch that is signed now, if the committed rules allow one. `owner` is its [`Batch::owner`].
-    pub fn batch_date(&self, owner: Option<LedgerId>) -> Option<u64> {
+    /// The date for a batch that is signed now. `owner` is its [`Batch::owner`].
+    pub fn batch_date(&self, owner: Option<LedgerId>) -> u64 {
         let (book, side) = (&self.book.decided().summary, owner.and_then(|ledger| self.side(ledger)));
-        book.rules.dates_batches().then(|| side.map_or(book.time_ms, |side| side.decided().time_ms))
+        side.map_or(book.time_ms, |side| side.decided().time_ms)
     }
 
     /// See [`chimera_types::Admission::may_be_replay`].

@@ -126,11 +126,6 @@ impl Inventory {
         self.side(ledger).is_some_and(|side| side.state.keys.find(&name, side.decided().keys.end).first.is_some())
     }
 
-    /// The number of the newest rules to which the ledger is known here to have consented. A mirror isn't told.
-    pub fn consent(&self, ledger: LedgerId) -> u32 {
-        self.side(ledger).map_or(0, |side| side.decided().summary.v2.consent)
-    }
-
     /// The partition and the hash of the last addition that a base chain has approved, and the sets that the partition
     /// starts with if the ledger shares it. A mirror isn't told.
     pub fn last_approval(&self, ledger: LedgerId) -> Option<(PartitionId, Hash, Vec<SetId>)> {

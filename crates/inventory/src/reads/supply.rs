@@ -110,8 +110,7 @@ impl Inventory {
 
     /// The caps that limit a booking's choice, as far as `holdings` tell.
     pub fn headrooms(&self, account: &str, bundle: &Bundle, holdings: &Holdings) -> Headrooms<PoolDigest> {
-        let has_choice = (bundle.has_alternatives() || is_held_replacement(bundle))
-            && self.committed_rules().passes_over_capped_options();
+        let has_choice = bundle.has_alternatives() || is_held_replacement(bundle);
         if has_choice { self.limiting_caps(account, bundle, holdings) } else { Headrooms::default() }
     }
 
@@ -323,11 +322,7 @@ impl Inventory {
         self.side(ledger).map_or(0, |side| side.state.pools.time_ms)
     }
 
-    pub fn latest_rules(&self, ledger: LedgerId) -> Rules {
-        self.side(ledger).map(|side| side.state.summary.rules).unwrap_or_default()
-    }
-
-    /// Those of the last committed block. No later booking is under older ones.
+    /// Those of the last committed block.
     pub fn committed_rules(&self) -> Rules {
         self.book.decided().summary.rules
     }

@@ -6,11 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
 use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_ops::codec::{Var, append};
-use chimera_types::{Draft, EXTRACT_BYTES_MAX, Hash, Identity, Rules, ValidatorSet, encode};
+use chimera_types::{Draft, Hash, Identity, ValidatorSet, encode};
 
 use crate::extracts::effects::BUFFER_BYTES_MAX;
 use crate::extracts::extract::{BookNews, Extract, Part, Party, Public, Sequel};
@@ -222,12 +221,6 @@ impl Inventory {
         let batches = parts.iter().flat_map(|(_, part)| &part.batches);
         let outcomes = receipts.as_ref().map(|receipts| receipts.prove(batches));
         let (public, leaf_count) = (source.public.clone(), crown.leaf_count());
-        let mut extract = Extract { public, leaf_count, parts, siblings, outcomes };
-        let whole = encode(&extract);
-        // Gateways of 0.2.0 take no slices, and do without the outcomes if that makes it fit.
-        let is_old = Rules::deserialize(&mut &source.public[..]).is_ok_and(|rules| !rules.slices_extracts());
-        let bare =
-            (is_old && whole.len() > EXTRACT_BYTES_MAX).then(|| extract.outcomes.take().map(|_| encode(&extract)));
-        Some(bare.flatten().filter(|bare| bare.len() <= EXTRACT_BYTES_MAX).unwrap_or(whole).into())
+        Some(encode(&Extract { public, leaf_count, parts, siblings, outcomes }).into())
     }
 }

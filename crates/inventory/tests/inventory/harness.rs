@@ -166,7 +166,7 @@ impl Chain {
         };
         let commands: Vec<_> = ops.iter().map(command).collect();
         let mut signer = BatchSigner::new(NETWORK.clone(), self.id, author.clone(), secret(seed).clone());
-        signer.date_ms = self.app.batch_date(author.operator()).filter(|_| self.rules.dates_batches());
+        signer.date_ms = self.rules.dates_batches().then(|| self.app.batch_date(author.operator()));
         let (entry, count) = signer.seal(self.app.era(), &commands);
         assert_eq!(count, ops.len());
         entry

@@ -122,14 +122,57 @@ fn validators_refuse_a_consent_to_rules_that_they_do_not_know() {
 }
 
 #[test]
-fn an_operators_dated_batch_is_admitted_once_its_own_ledger_has_decided_a_block_of_rules_3() {
-    let mut worlds = [(); 2].map(|()| World::stocked_under(Rules::V2));
-    let [ahead, behind] = worlds.each_mut().map(World::main);
-    (ahead.rules, behind.rules) = (Rules::V3, Rules::V3);
-    ahead.commit(Vec::new());
-    let (dated, first) = (ahead.batch(&[move_rooms("home", 1, "hotel+rail", "hotel")]), behind.joint(Vec::new()));
-    assert_eq!(behind.app.admit(&dated).err(), Some(chimera_types::Rejection::Early));
-    behind.decide(&[HOTEL], first);
-    assert_eq!(behind.app.admit(&dated).err(), None);
-    behind.solo(HOTEL, vec![dated]);
+fn a_ledger_whose_partner_is_dark_takes_up_rules_4_alone_and_the_book_follows_at_the_merge() {
+    for old in [Rules::V1, Rules::V2, Rules::V3] {
+        let mut world = World::stocked_under(old);
+        world.send(trip("paid", 1));
+        world.send(with(trip("held", 2), "hold_ms", 10_000));
+        world.main().commit(Vec::new());
+        world.main().solo(RAIL, Vec::new());
+        world.set_rules(Rules::FLOOR);
+
+        let (chain, order) = (world.main(), move_rooms("home", 9, "hotel+rail", "hotel"));
+        chain.time_ms += 3_600_000;
+        let dated = chain.batch(std::slice::from_ref(&order));
+        assert_eq!(chain.app.admit(&dated).err(), None);
+        let block = chain.solo(HOTEL, vec![dated]);
+        assert_eq!(chain.outcome(block, (0, 0), &order, &[HOTEL]).reason, None, "the hold has lapsed, after {old:?}");
+
+        chain.commit(Vec::new());
+        let first = chain.commit(Vec::new());
+        let mut restored = inventory(chain.id, 2, u64::MAX);
+        restored.restore(&chain.blocks[&first].header, &mut chain.snapshots[&first].iter().cloned()).unwrap();
+        chain.app = restored;
+        world.carry();
+        assert_eq!(world.chain("hotel").pool(HOTEL, "room")[0], "1-9");
+        assert_eq!(world.main().pool(RAIL, "seat")[..2], ["1-9", "0"]);
+        assert_eq!(["paid", "held"].map(|key| world.main().state(key)), [BookingState::Booked, BookingState::Expired]);
+    }
+}
+
+#[test]
+fn a_batch_that_an_old_gateway_signed_runs_under_rules_4_and_its_repeat_books_nothing_more() {
+    for old in [Rules::V1, Rules::V2, Rules::V3] {
+        let mut world = World::stocked_under(old);
+        let batch = world.main().batch(&[trip("trip", 2)]);
+        world.set_rules(Rules::FLOOR);
+        let (first, repeat) = (world.main().send_batch(batch, &trip("trip", 2)), world.send(trip("trip", 2)));
+        assert_eq!([units(&first), units(&repeat)], [[[0, 1]; 2]; 2]);
+        assert_eq!(world.main().pool(HOTEL, "room")[1], "0-1");
+    }
+}
+
+#[test]
+fn a_snapshot_with_an_unknown_section_is_refused_by_that_name() {
+    let mut world = World::new(1);
+    world.stock("hotel", "room", "0-9", "hotel+rail");
+    let chain = world.main();
+    let block = chain.commit(Vec::new());
+    let mut pieces = chain.snapshots[&block].iter().map(|piece| {
+        let mut bytes = piece.to_vec();
+        piece.windows(5).position(|text| text == b"heard").into_iter().for_each(|at| bytes[at + 4] = b't');
+        bytes.into()
+    });
+    let problem = inventory(chain.id, 2, 1).restore(&chain.blocks[&block].header, &mut pieces).unwrap_err();
+    assert!(problem.contains(r#"doesn't know its section "heart""#), "{problem}");
 }

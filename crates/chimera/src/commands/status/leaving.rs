@@ -186,9 +186,7 @@ impl Inquiry<'_> {
         }
         let successor = ledger.missing.contains(&old.name).then(|| format!("its new key doesn't vote in {name} yet"));
         let shortfall = lacks_quorum(ledger, None).or_else(|| match &ledger.testimony {
-            None => Some(format!(
-                "no quorum of {name} has said what it holds, which this node and they can't while they run 0.2.0"
-            )),
+            None => Some(format!("no quorum of {name} has said what it holds")),
             Some(said) if !said.has_handovers => Some(format!(
                 "too few of {name}'s validators have all its old handovers; {} have yet to copy them",
                 printable(&said.lacking_handovers.join(", "))

@@ -59,11 +59,6 @@ impl Draft {
         &self.sets[self.own]
     }
 
-    /// Those of 0.2.0 don't.
-    pub fn gateways_check_changes(&self) -> bool {
-        self.status.checks_changes
-    }
-
     pub fn no_member(&self, name: &str) -> String {
         format!("{} is not a validator of {}", printable(name), self.ledger)
     }
@@ -81,7 +76,7 @@ impl Draft {
 
     /// Whether the gateway's own check is all that the change needs. Unlike this machine, it surely reaches the validators.
     pub fn is_left_to_gateway(&self, change: &SetValidators) -> bool {
-        self.status.checks_changes && steps(change.clone()).len() == 1
+        steps(change.clone()).len() == 1
     }
 
     /// One roll call may miss members who are busy, or who are still taking up the last handover of any ledger. So while

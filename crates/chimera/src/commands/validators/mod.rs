@@ -99,8 +99,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             let weight = member(draft.set(), &card.name).with_context(|| draft.no_member(&card.name))?.weight;
             let validators = vec![ValidatorChange { name: card.name.clone(), weight, card: Some(card) }];
             // Another change may come first, and this one mustn't undo it.
-            let same_weights = draft.gateways_check_changes();
-            let change = SetValidators { validators, same_weights, force: how.force, ..draft.change() };
+            let change = SetValidators { validators, same_weights: true, force: how.force, ..draft.change() };
             how.await_members(&mut draft, &change, &[]).await?;
             let preview = draft.preview(&change, how.by.target.json)?;
             how.finish(&draft, change, &[], preview).await

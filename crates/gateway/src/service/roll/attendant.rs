@@ -75,7 +75,6 @@ fn particulars(context: &Context) -> Vec<Particulars> {
         has_left_epoch: replica.has_left_epoch(ledger),
         is_on_dropped_fork: replica.has_dropped_blocks(ledger),
         newest_rules: chimera_types::Rules::LATEST.number(),
-        consent: app.consent(ledger),
         has_begun: replica.decided(ledger).0 > 0,
         has_all_handovers: handovers.as_ref().is_some_and(|handovers| handovers.has_all_of(ledger)),
         oldest_trusted: app.peers(ledger).map(|peer| app.channel(ledger, peer).peer_epoch).min(),

@@ -165,9 +165,8 @@ impl Roster {
         let round = self.round.as_mut().filter(is_for);
         let particulars = self.particulars.remove(&from).filter(|(sent_ms, _)| *sent_ms == presence.sent_ms);
         let particulars = particulars.map(|(_, particulars)| particulars).unwrap_or_default();
-        // 0.2.0 sends no particulars, where later releases do.
-        let newest_rules = particulars.first().map(|said| said.newest_rules).or(presence.reaches.as_ref().map(|_| 2));
-        let lacks_rules = newest_rules.is_some_and(|newest| newest < context.replica.app().committed_rules().number());
+        let rules = context.replica.app().committed_rules().number();
+        let lacks_rules = particulars.first().is_some_and(|said| said.newest_rules < rules);
         let answer = Answer { presence, particulars, lacks_rules, lead_ms, doubt_ms };
         if let Some(round) = round {
             round.idle.insert(from);
