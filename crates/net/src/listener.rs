@@ -12,7 +12,7 @@ use mio::{Events, Interest, Poll, Token};
 
 use crate::mailbox::Mail;
 use crate::transport::Shared;
-use crate::wire::{self, PREAMBLE_BYTES, Preamble};
+use crate::wire::{self, PREAMBLE_BYTES, PROTOCOL, Preamble};
 use crate::{HANDSHAKE_TIME_MAX, HANDSHAKES_MAX, knocks};
 
 const STOP: Token = Token(0);
@@ -23,6 +23,7 @@ const BACKLOG: i32 = 4_096;
 const ACCEPTS_PER_TURN_MAX: usize = 32;
 /// The pause after `accept` fails, which it does when the process has no descriptor left.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+const WARNING_GAP: Duration = Duration::from_secs(10);
 
 type Dormant = Box<dyn Fn(PartitionId) + Send>;
 
@@ -48,7 +49,8 @@ impl Listener {
             .inspect_err(|error| tracing::warn!(%address, %error, "cannot listen for UDP, so peers will use TCP"))
             .ok();
         port.iter_mut().try_for_each(|port| poll.registry().register(port, KNOCKS, Interest::READABLE))?;
-        let lobby = Lobby { shared, dormant, poll, listener, port, waiting: BTreeMap::new(), last_token: LISTENER };
+        let (waiting, next_warning) = (BTreeMap::new(), Instant::now());
+        let lobby = Lobby { shared, dormant, poll, listener, port, waiting, last_token: LISTENER, next_warning };
         let thread = std::thread::Builder::new().name("acceptor".into()).spawn(|| lobby.run())?;
         Ok(Listener { stop, thread: Some(thread) })
     }
@@ -78,6 +80,7 @@ struct Lobby {
     /// Oldest first, since tokens only grow.
     waiting: BTreeMap<Token, Waiting>,
     last_token: Token,
+    next_warning: Instant,
 }
 
 impl Lobby {
@@ -128,6 +131,23 @@ impl Lobby {
         Ok(())
     }
 
+    /// Anybody can send a preamble, so the log tells of another release only now and then.
+    fn refuse(&mut self, Waiting { socket, preamble, .. }: &Waiting) {
+        let (from, now) = (socket.peer_addr().ok().map(tracing::field::display), Instant::now());
+        match wire::protocol_in(preamble, &self.shared.settings.network).filter(|_| self.next_warning <= now) {
+            Some(protocol) => {
+                self.next_warning = now + WARNING_GAP;
+                let (age, whom) = if protocol < PROTOCOL { ("an older", "it") } else { ("a newer", "this process") };
+                tracing::warn!(
+                    from,
+                    protocol,
+                    "refused a peer that runs {age} release, with another protocol; upgrade {whom}"
+                );
+            }
+            None => tracing::debug!(from, "refused another protocol, version or network"),
+        }
+    }
+
     fn read(&mut self, token: Token) {
         let Some(mut waiting) = self.waiting.remove(&token) else { return };
         while waiting.filled < PREAMBLE_BYTES {
@@ -141,8 +161,7 @@ impl Lobby {
             }
         }
         let Some(partition) = wire::partition_in(&waiting.preamble, &self.shared.settings.network) else {
-            tracing::debug!(from = ?waiting.socket.peer_addr().ok(), "refused another protocol, version or network");
-            return;
+            return self.refuse(&waiting);
         };
         let mailbox = || self.shared.state().mailboxes.get(&partition).cloned();
         if mailbox().is_none() {

@@ -59,6 +59,8 @@ pub(crate) struct Peer {
     pub sending_on: Option<Token>,
     pub resolving: bool,
     pub is_unresolved: bool,
+    /// How many dials in a row have reached its host, and failed in the handshake.
+    pub failed_handshakes: u64,
     /// Where the dial that is under way goes next if it fails, last first.
     pub candidates: Vec<SocketAddr>,
     pub dial_after: Time,

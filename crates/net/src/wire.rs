@@ -1,4 +1,4 @@
-//! The stream's format, version 2. Integers are little-endian.
+//! The stream's format, version 3. Integers are little-endian.
 //!
 //! ```text
 //! in the clear, from the dialer   preamble: "CHIMERA" | version: u8 | network: [u8; 32] | partition: u16
@@ -20,7 +20,9 @@ use chimera_types::{Hash, PartitionId};
 use crate::link::Record;
 use crate::{FRAME_BYTES_MAX, UNKNOWN_PEER_BYTES_MAX};
 
-const MAGIC: &[u8; 8] = b"CHIMERA\x02";
+const MAGIC: &[u8; 7] = b"CHIMERA";
+/// Programs that differ in this don't speak to each other. 0.1.0 has 1, and 0.2.0 and 0.3.0 have 2.
+pub(crate) const PROTOCOL: u8 = 3;
 pub(crate) const PREAMBLE_BYTES: usize = 42;
 const HEADER_BYTES: usize = 21;
 const VERSION_BYTES_MAX: usize = 32;
@@ -29,7 +31,8 @@ pub(crate) type Preamble = [u8; PREAMBLE_BYTES];
 
 pub(crate) fn preamble(network: &Hash, partition: PartitionId) -> Preamble {
     let mut bytes = [0; PREAMBLE_BYTES];
-    bytes[..8].copy_from_slice(MAGIC);
+    bytes[..7].copy_from_slice(MAGIC);
+    bytes[7] = PROTOCOL;
     bytes[8..40].copy_from_slice(&network.0);
     bytes[40..].copy_from_slice(&partition.to_le_bytes());
     bytes
@@ -39,6 +42,11 @@ pub(crate) fn preamble(network: &Hash, partition: PartitionId) -> Preamble {
 pub(crate) fn partition_in(bytes: &Preamble, network: &Hash) -> Option<PartitionId> {
     let partition = PartitionId::from_le_bytes([bytes[40], bytes[41]]);
     (*bytes == preamble(network, partition)).then_some(partition)
+}
+
+/// The version of the protocol that a preamble has, if it is of this network.
+pub(crate) fn protocol_in(bytes: &Preamble, network: &Hash) -> Option<u8> {
+    (bytes.starts_with(MAGIC) && bytes[8..40] == network.0).then_some(bytes[7])
 }
 
 /// On the wire it is the incarnation and then the version's text.

@@ -55,7 +55,7 @@ impl ServerCertVerifier for Trusting {
 }
 
 fn preamble(partition: u16) -> Vec<u8> {
-    [&b"CHIMERA\x02"[..], &NETWORK.0, &partition.to_le_bytes()].concat()
+    [&b"CHIMERA\x03"[..], &NETWORK.0, &partition.to_le_bytes()].concat()
 }
 
 fn header(length: usize) -> Vec<u8> {

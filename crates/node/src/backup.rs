@@ -35,8 +35,8 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
     }
     // The label comes last, so that no process starts on a copy that was interrupted.
     copy_files(&config.data_dir, &partial)?;
-    // An older program would leave that file, and its disk would count as lost at the upgrade.
-    if age == Age::Current {
+    // A program before 0.3.0 would leave that file, and its disk would count as lost at the upgrade.
+    if age != Age::Older(1) {
         copy.mark_backup()?;
     }
     // The validator may yet vote in partitions that the copy knows nothing of.

@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 use crate::files::{self, Existing, PRIVATE, Stored};
 
 pub const NAME: &str = "node.toml";
-/// Raise it in every release that writes anything which the one before would misread. 0.1.0 and 0.2.0 both wrote 1.
-const FORMAT: u32 = 2;
+/// Raise it in every release that writes anything which the one before would misread. 0.1.0 and 0.2.0 wrote 1, and 0.3.0 wrote 2.
+const FORMAT: u32 = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Age {
-    /// An older program would still open the directory, so nothing new may be written to it yet.
-    Older,
+    /// It has this format. An older program would still open the directory, so nothing new may be written to it yet.
+    Older(u32),
     Current,
 }
 
@@ -36,14 +36,19 @@ struct Label {
 }
 
 impl Label {
-    fn new(network: Hash, identity: Identity) -> Label {
-        let check = Some(Hash::of("chimera/3/label", &(FORMAT, network, identity)));
-        Label { format: FORMAT, network, identity, check }
+    fn new(format: u32, network: Hash, identity: Identity) -> Label {
+        let check = (format > 1).then(|| Hash::of("chimera/3/label", &(format, network, identity)));
+        Label { format, network, identity, check }
+    }
+
+    /// The known format that its check goes with.
+    fn checked_format(&self) -> Option<u32> {
+        (1..=FORMAT).find(|&format| self.check == Label::new(format, self.network, self.identity).check)
     }
 }
 
 pub(crate) fn write(folder: &Path, network: Hash, identity: Identity) -> Result<()> {
-    let text = toml::to_string(&Label::new(network, identity))?;
+    let text = toml::to_string(&Label::new(FORMAT, network, identity))?;
     files::write_file(&folder.join(NAME), text.as_bytes(), PRIVATE, Existing::Replace)
 }
 
@@ -57,11 +62,11 @@ pub(crate) fn check(folder: &Path, network: Hash, identity: Identity) -> Result<
     };
     let shown = folder.display();
     let (label, age) = match label {
-        Some(label @ Label { format: 1, check: None, .. }) => (label, Age::Older),
-        Some(label) if label == Label::new(label.network, label.identity) => (label, Age::Current),
+        Some(label) if label.checked_format() == Some(format) => {
+            (label, if format == FORMAT { Age::Current } else { Age::Older(format) })
+        }
         label => {
-            let has_wrong_digit =
-                label.is_some_and(|label| label.check == Label::new(label.network, label.identity).check);
+            let has_wrong_digit = label.is_some_and(|label| label.checked_format() > Some(1));
             ensure!(
                 format <= FORMAT || has_wrong_digit,
                 "{shown} has format {format}, and this program reads up to {FORMAT}"

@@ -156,7 +156,7 @@ impl<R: Send + 'static> Node<R> {
         let enter = Box::new(move |ledger| weak.upgrade().map_or(Ok(()), |launcher| launcher.enter(ledger)));
         let mut node = Node { handle: Handle(shared), acceptor: None, enter, join: Box::new(move || joined.join()) };
         launcher.warn_of_unserved_ledgers();
-        if age == Age::Older {
+        if age != Age::Current {
             launcher.begin_upgrade()?;
         }
         launcher.start_wanted()?;

@@ -100,8 +100,8 @@ fn the_format_is_raised_only_once_every_log_has_opened_and_before_any_is_written
 
     copy(&sound, &data);
     restart(&mut cluster);
-    // The released programs refuse every format but 1.
-    assert!(std::fs::read_to_string(&label).unwrap().starts_with("format = 2\n"));
+    // The released programs refuse every format above 2.
+    assert!(std::fs::read_to_string(&label).unwrap().starts_with("format = 3\n"));
 }
 
 #[test]
@@ -110,7 +110,13 @@ fn a_damaged_label_is_written_again_for_its_own_key_only() {
     let label = data.join("node.toml");
     let whole = std::fs::read_to_string(&label).unwrap();
     let wrong_network = whole.replace(&cluster.network.id().to_string(), &chimera_types::Hash::ZERO.to_string());
-    for damaged in [None, Some("\0".repeat(200)), Some(whole.replace("= 2", "= 3")), Some(wrong_network)] {
+    for damaged in [
+        None,
+        Some("\0".repeat(200)),
+        Some(whole.replace("= 3", "= 4")),
+        Some(whole.replace("= 3", "= 2")),
+        Some(wrong_network),
+    ] {
         damaged.map_or_else(|| std::fs::remove_file(&label), |text| std::fs::write(&label, text)).unwrap();
         let refusal = failure(&Config { key: cluster.config(1).key, ..cluster.config(0) });
         assert!(refusal.contains("another key"), "{refusal}");

@@ -17,6 +17,8 @@ use crate::poller::{self, Time, Watched};
 use crate::{Conditions, HANDSHAKES_MAX, UNKNOWN_PEERS_MAX};
 
 const CANDIDATES_MAX: usize = 8;
+/// More than a peer's restart causes.
+const FAILED_HANDSHAKES_TO_WARN: u64 = 8;
 /// Deadlines are checked no more often than this, since that visits every connection.
 const SWEEP_GAP_MIN: Duration = Duration::from_millis(50);
 
@@ -122,7 +124,7 @@ impl Endpoint {
         let current = self.connections.get(&token).and_then(|connection| connection.greeting.clone());
         self.supersede(identity, |other| other.greeting.is_some() && other.greeting != current);
         let peer = self.peer(identity);
-        (peer.backoff, peer.dial_after) = (Duration::ZERO, Time::ZERO);
+        (peer.backoff, peer.dial_after, peer.failed_handshakes) = (Duration::ZERO, Time::ZERO, 0);
     }
 
     fn supersede(&mut self, identity: Identity, dead: impl Fn(&Connection) -> bool) {
@@ -170,7 +172,22 @@ impl Endpoint {
         if connection.stage != Stage::Handshaking {
             self.disconnect(identity, reason);
         } else if self.peer(identity).connections.is_empty() {
+            if connection.connecting_to().is_none() {
+                self.note_failed_handshake(identity, reason);
+            }
             self.dial_next(identity, reason.to_string());
+        }
+    }
+
+    /// An older release closes the connection without a word, and never dials a gateway, which could learn of it no other way.
+    fn note_failed_handshake(&mut self, identity: Identity, reason: &dyn Display) {
+        let peer = self.peer(identity);
+        peer.failed_handshakes += 1;
+        if peer.failed_handshakes == FAILED_HANDSHAKES_TO_WARN {
+            tracing::warn!(
+                addresses = ?peer.addresses, %reason,
+                "every handshake with a peer fails; it may run a release before 0.4.0, have another key or network, or lack this partition"
+            );
         }
     }
 
