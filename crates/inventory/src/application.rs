@@ -133,6 +133,17 @@ impl Application for Inventory {
 }
 
 impl Inventory {
+    /// Keeps the block only if it has its header's results.
+    fn follow_block(
+        &mut self,
+        header: &Header,
+        entries: (&[Entry], &[Hash]),
+        checks: Checks,
+    ) -> Result<Execution, Failure> {
+        let first = self.execute_block(&header.draft, entries, checks, Some(&header.results));
+        self.guess_again(header, entries, checks, first)
+    }
+
     pub(crate) fn has_owners_to_find(&self) -> bool {
         let mut sides = self.sides.iter().zip(self.book.state.summary.v2.owners.passes);
         sides.any(|(side, pass)| pass.done < side.state.summary.v2.quotas.round_to_scan)

@@ -76,8 +76,6 @@ pub struct Served {
 /// What a faulty leader could abuse in a valid block.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Concerns {
-    /// An entry of this author was put off for the work of its others, under rules that can't tell whether those are replays.
-    pub crowds_out: Option<Party>,
     /// Validators sign it only by hand.
     pub is_recovery: bool,
     /// It drops records, which reads then miss although it isn't decided.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use chimera_inventory::Repair;
 use chimera_node::Replica;
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::LedgerId;
 
 use super::plan::{Part, Plan, compare, due_after, lists, unit_count};
 use super::runner::{Canvasser, Runner};

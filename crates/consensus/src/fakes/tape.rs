@@ -19,8 +19,6 @@ pub enum Command {
     Large(u64, Vec<u8>),
     /// The rival account's bundle, with its work.
     Rivals(u64, u64),
-    /// The rival's too, which is put off for the work of others.
-    CrowdedOut(u64),
     /// A handover that must be signed by hand.
     Recovery(Arc<ValidatorSet>),
     /// A bundle whose block drops old records.
@@ -109,7 +107,6 @@ impl Application for Tape {
                 (None, Party::account("account"), 1)
             }
             Command::Rivals(_, work) => (None, Party::account("rival"), work),
-            Command::CrowdedOut(_) => (None, Party::account("rival"), 1),
             Command::Recovery(_) => return Err(Rejection::Stale),
             Command::Own(ledger, _) => (Some(ledger), Party::Operator(ledger), 1),
             Command::NextSet(set) => (Some(set.id.ledger), Party::Operator(set.id.ledger), 1),
@@ -134,7 +131,6 @@ impl Application for Tape {
             self.spent_ms += if let Command::Slow(ms) = command { ms } else { 0 };
         }
         let concerns = Concerns {
-            crowds_out: has(|command| matches!(command, Command::CrowdedOut(_))).then(|| Party::account("rival")),
             is_recovery: has(|command| matches!(command, Command::Recovery(_))),
             prunes: has(|command| matches!(command, Command::Pruning)),
         };

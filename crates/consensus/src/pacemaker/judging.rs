@@ -8,7 +8,7 @@ use super::timeouts::{self, Address, Exit, PROBED_TOGETHER, SKIPS_MAX, Timeouts}
 use super::{Pace, Pacemaker, SHORT_VIEW_DEADLINES, STRIKES_MAX, STRIKES_PER_FAILURE, Situation};
 use crate::context::Context;
 use crate::durations::{
-    SETTLE_INTERVAL, SOLO_WORK_MAX, TENURE_MIN, TIMEOUT_REPEAT_MAX, VERDICT_QUESTION_LIFETIME, progress_deadline,
+    SETTLE_INTERVAL, SOLO_WORK_MAX, TIMEOUT_REPEAT_MAX, VERDICT_QUESTION_LIFETIME, progress_deadline,
 };
 use crate::outbox::Outbox;
 use crate::peers::FailureDetector;
@@ -109,8 +109,6 @@ impl Pacemaker {
                 }),
                 TimeoutReason::EntryOmitted,
             ),
-            // The author may be to blame, and so could depose every leader that had less time.
-            (pace.service.has_crowded_out && now >= pace.entered_at + TENURE_MIN, TimeoutReason::EntryOmitted),
             // The leader may have had to ask for it.
             (
                 pace.verdict.awaited_since().is_some_and(|since| expired(since + VERDICT_QUESTION_LIFETIME)),

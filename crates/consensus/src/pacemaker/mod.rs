@@ -372,11 +372,6 @@ impl Pacemaker {
         self.pace(ledger).service.needless_requests += 1;
     }
 
-    /// A ledger has decided a block that puts an entry off for the work of others, which its leader may have replayed.
-    pub fn on_crowding_out(&mut self, ledger: LedgerId) {
-        self.pace(ledger).service.has_crowded_out = true;
-    }
-
     pub fn on_polka(&mut self, cx: &Context, ledger: LedgerId) {
         self.pace(ledger).history.progressed_at = cx.now.monotonic;
     }

@@ -38,8 +38,6 @@ impl Evictions {
 pub(super) struct Service {
     /// When the first and the last block were decided since a pause that no leader could make under load.
     spell: Option<(Duration, Duration)>,
-    /// See [`chimera_types::Concerns::crowds_out`].
-    pub has_crowded_out: bool,
     pub needless_requests: u64,
     /// The height of the first block, and whether a joint one has left too many since then unsettled.
     first: Option<Height>,
@@ -70,7 +68,7 @@ impl Service {
     }
 
     pub fn is_blameless(&self) -> bool {
-        !self.has_crowded_out && self.objection().is_none()
+        self.objection().is_none()
     }
 }
 

@@ -282,15 +282,15 @@ fn so_is_one_that_pauses_after_each_block_but_not_one_that_has_little_to_do() {
 }
 
 #[test]
-fn a_leader_that_has_crowded_an_account_out_cannot_choose_its_successor() {
+fn a_leader_that_has_asked_for_needless_snapshots_cannot_choose_its_successor() {
     let mut bench = Bench::new();
     bench.run(TENURE_MIN.as_millis() as u64 * 19 / 20);
-    let mut steps = |has_crowded_out: bool| {
-        has_crowded_out.then(|| bench.pacemaker.on_crowding_out(A));
+    let mut steps = |requests: u64| {
+        (0..requests).for_each(|_| bench.pacemaker.on_needless_request(A));
         bench.pacemaker.on_heartbeat(&bench.cx, A, Some(3));
         bench.pacemaker.pace(A).handoff
     };
-    assert_eq!([steps(false), steps(true)], [Some(3), Some(1)]);
+    assert_eq!([steps(0), steps(3 * chimera_types::REQUESTS_PER_SNAPSHOT)], [Some(3), Some(1)]);
 }
 
 #[test]

@@ -140,9 +140,6 @@ impl<D: Disk> Deciding<'_, D> {
         self.mempool.on_decided(node, ledger);
         self.verdicts.on_decided(&block.header.draft);
         self.quota.on_decided(node);
-        if node.concerns.crowds_out.is_some() {
-            self.pacemaker.on_crowding_out(ledger);
-        }
         if block.entries.contains(&Entry::SnapshotRequest) && !self.quota.is_log_long() {
             self.pacemaker.on_needless_request(ledger);
         }

@@ -442,15 +442,3 @@ fn a_leader_cannot_propose_a_recovery() {
     assert_eq!(cluster.replica(GATEWAY).sets().latest(A).id.epoch, 0);
     assert!(cluster.notes.iter().any(|(_, note)| *note == Note::RefusedVote(height, VoteRefusal::Recovery)));
 }
-
-#[test]
-fn a_leader_whose_blocks_crowd_an_account_out_is_replaced_after_ten_seconds() {
-    let mut cluster = disjoint();
-    let first = cluster.leader();
-    cluster.submit(Command::CrowdedOut(0));
-    cluster.run(5_000);
-    assert_eq!(cluster.leader(), first);
-    cluster.run(6_000);
-    assert_ne!(cluster.leader(), first);
-    assert!(cluster.replica(GATEWAY).is_joint() && cluster.commits_within(500));
-}

@@ -1,15 +1,12 @@
 //! Changes of validators that could end a ledger. Hotel has four validators of equal weight.
 
 use std::net::TcpListener;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use chimera_consensus::Message;
 use chimera_gateway::status::Absence;
 use chimera_gateway::succession::{objection, yields_to_force};
-use chimera_net::{Event, Settings, Transport};
-use chimera_node::roll::{Presence, RollCall, Seat};
 use chimera_ops::{Outcome, Status};
-use chimera_types::{Card, Rules, ValidatorSet, encode};
+use chimera_types::{Card, Rules, ValidatorSet};
 use serde_json::{Value, json};
 
 use crate::cluster::*;

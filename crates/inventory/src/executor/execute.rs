@@ -119,7 +119,6 @@ impl Inventory {
             {
                 self.end_solo_block(&mut run);
             }
-            run.concerns.crowds_out = self.scratch.meter.crowded_out().find(|_| !rules.dates_batches());
             self.finish(run, hashes, batches, entries.contains(&Entry::SnapshotRequest), expected)
         });
         self.end_block(result.is_ok());

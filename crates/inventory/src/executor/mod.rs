@@ -3,7 +3,6 @@
 pub mod entries;
 pub mod execute;
 pub mod export;
-pub mod following;
 pub mod prepare;
 pub mod room;
 pub mod snapshot;

@@ -13,7 +13,6 @@ pub mod quotas;
 pub mod revoking;
 pub mod rivalry;
 pub mod search;
-pub mod search_v2;
 pub mod snug;
 pub mod sweep;
 pub mod taking;

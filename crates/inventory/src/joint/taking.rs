@@ -2,11 +2,10 @@
 
 use chimera_ops::Reason;
 use chimera_ops::wire::Bundle;
-use chimera_types::Rules;
 
 use crate::joint::headroom::Headrooms;
 use crate::joint::options::{Refused, Shelves, named, offers, take_option, telling};
-use crate::joint::{Market, rivalry, search, search_v2};
+use crate::joint::{Market, rivalry, search};
 use crate::pools::change::UNKNOWN_POOL;
 use crate::records::format::Answer;
 
@@ -21,8 +20,10 @@ impl Market<'_> {
         {
             return Err((Reason::Invalid, offer.choice.leg));
         }
-        let rules = self.book.summary.rules;
-        take(self, rules, bundle, numbers, answer)
+        match self.book.summary.rules.completes_searches() {
+            true => take(self, bundle, numbers, answer),
+            false => self.take_under_rules_2(bundle, numbers, answer),
+        }
     }
 }
 
@@ -31,12 +32,20 @@ impl Market<'_> {
 ///
 /// After a refusal the caller undoes the earlier legs.
 #[inline]
-pub fn take(
-    shelves: &mut impl Shelves,
-    rules: Rules,
+pub fn take(shelves: &mut impl Shelves, bundle: &Bundle, numbers: &[u32], answer: &mut Answer) -> Result<(), Refused> {
+    take_or(shelves, bundle, numbers, answer, |shelves, _, answer| {
+        search::search(shelves, bundle, numbers, &Headrooms::default(), answer)
+    })
+}
+
+/// The same with any `search`, which is told the leg that failed.
+#[inline]
+pub fn take_or<S: Shelves>(
+    shelves: &mut S,
     bundle: &Bundle,
     numbers: &[u32],
     answer: &mut Answer,
+    search: impl FnOnce(&mut S, u8, &mut Answer) -> Result<(), Refused>,
 ) -> Result<(), Refused> {
     let before = shelves.journals();
     match take_in_order(shelves, bundle, numbers, answer) {
@@ -44,10 +53,7 @@ pub fn take(
             shelves.undo_to(before);
             answer.holds.clear();
             answer.others.clear();
-            match rules.completes_searches() {
-                true => search::search(shelves, bundle, numbers, &Headrooms::default(), answer),
-                false => search_v2::search(shelves, bundle, numbers, leg, answer),
-            }
+            search(shelves, leg, answer)
         }
         result => result,
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use chimera_ops::wire::{Bundle, PoolDigest, PoolRef, Want};
 use chimera_ops::{Reason, Units};
-use chimera_types::{LedgerId, Rules};
+use chimera_types::LedgerId;
 
 use crate::joint::headroom::Headrooms;
 use crate::joint::options::{Journals, Shelves, offers};
@@ -66,7 +66,7 @@ pub fn choose(
         numbered.kept.extend(headrooms.kept.get(&(ledger, digest)).map(|units| ((ledger, number), units.clone())));
     }
     let taken = match headrooms.is_empty() {
-        true => take(&mut pools, Rules::LATEST, bundle, &numbers, &mut answer),
+        true => take(&mut pools, bundle, &numbers, &mut answer),
         false => search(&mut pools, bundle, &numbers, &numbered, &mut answer),
     };
     taken.map_err(|(reason, _)| reason)?;

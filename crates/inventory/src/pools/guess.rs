@@ -1,6 +1,6 @@
 //! Guesses at the work that a block of rules 2 counted, on a replica whose snapshot lacks some of the effects behind it.
 //!
-//! See [`crate::executor::following`].
+//! See `older/guessing.rs`.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;

@@ -1,7 +1,7 @@
 //! Counts the work that depends on the state, and not on an operation's size. See journal/work.md.
 
 use chimera_ops::Author;
-use chimera_types::{BLOCK_WORK_MAX, Party};
+use chimera_types::BLOCK_WORK_MAX;
 
 use crate::pools::guess::Guess;
 use crate::pools::unit_set::LISTED_RUNS_MAX;
@@ -28,8 +28,6 @@ pub struct Meter {
     shares: Vec<Share>,
     /// The share of the batch being executed.
     current: usize,
-    /// What that batch has paid for and not used, unless it has overrun.
-    batch_credit: Option<u64>,
     is_doubtful: bool,
     /// How many operations have asked whether they are put off since the first doubtful lookup.
     operations: usize,
@@ -43,7 +41,6 @@ struct Share {
     is_new: bool,
     paid: u64,
     extra: u64,
-    is_crowded_out: bool,
     doubtful_lookups: u64,
     /// The least rate for those at which the block would have put off one more operation.
     next_rate: Option<u64>,
@@ -65,7 +62,6 @@ impl Meter {
                         is_new,
                         paid: 0,
                         extra: 0,
-                        is_crowded_out: false,
                         doubtful_lookups: 0,
                         next_rate: None,
                     });
@@ -73,7 +69,6 @@ impl Meter {
                 },
             );
         self.shares[self.current].paid += paid;
-        self.batch_credit = Some(paid);
         self.next_cuts.push(None);
     }
 
@@ -81,15 +76,9 @@ impl Meter {
         self.extra
     }
 
-    /// The authors of operations that were put off although their own batches had not overrun.
-    pub fn crowded_out(&self) -> impl Iterator<Item = Party> {
-        self.shares.iter().filter(|share| share.is_crowded_out).map(|share| share.author.party())
-    }
-
     #[inline]
     pub fn count(&mut self, extra: u64) {
         self.extra += extra;
-        self.batch_credit = self.batch_credit.and_then(|credit| credit.checked_sub(extra));
         self.shares[self.current].extra += extra;
     }
 
@@ -101,7 +90,6 @@ impl Meter {
         let (in_block, in_share) =
             ((budget + 1).saturating_sub(self.extra), (share.paid + 1).saturating_sub(share.extra));
         let is_spent = in_block == 0 && in_share == 0;
-        self.shares[self.current].is_crowded_out |= is_spent && self.batch_credit.is_some();
         self.operations += usize::from(self.is_doubtful);
         is_spent || self.is_doubtful && self.is_guessed_spent(in_block, in_share)
     }

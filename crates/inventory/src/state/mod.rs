@@ -5,7 +5,6 @@ pub mod deadlines;
 pub mod events;
 pub mod fences;
 pub mod holds;
-pub mod inferring;
 pub mod items;
 pub mod mending;
 pub mod mirrored;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_inventory::{Audit, Repair, View, reconcile};
 use chimera_ops::{BookingState, Reason, Status};
-use chimera_types::{Rules, encode};
+use chimera_types::encode;
 use serde_json::{Value, json};
 
 use crate::capping::{PARTITIONS, admit_rival, book_as_rival, book_capped, capped_world, pull_as_rival, restore_all};

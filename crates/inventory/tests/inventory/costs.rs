@@ -78,14 +78,14 @@ fn costly_batch(chain: &mut Chain) -> Entry {
 }
 
 #[test]
-fn under_rules_2_a_leader_that_crowds_out_new_bookings_with_replays_shows_it() {
+fn in_a_block_of_rules_2_a_replay_puts_new_bookings_off() {
     let mut world = World::stocked_under(Rules::V2);
     let chain = world.main();
     let (old, new) = (costly_batch(chain), chain.batch(&[trip("new", 1)]));
     let block = chain.commit(vec![old, new.clone()]);
-    assert_eq!((put_off(chain, block, 1, 1), chain.concerns.crowds_out.is_some()), (1, true));
+    assert_eq!(put_off(chain, block, 1, 1), 1);
     let block = chain.commit(vec![new]);
-    assert_eq!((put_off(chain, block, 0, 1), chain.concerns.crowds_out.is_some()), (0, false));
+    assert_eq!(put_off(chain, block, 0, 1), 0);
 }
 
 #[test]
@@ -105,21 +105,21 @@ fn a_replay_of_any_age_puts_no_new_batch_off() {
 }
 
 #[test]
-fn an_author_that_sends_too_much_has_no_leader_blamed() {
+fn an_author_that_sends_too_much_has_its_own_new_batches_put_off() {
     let mut world = World::stocked();
     let chain = world.main();
     costly_batch(chain);
     let costly = chain.batch(&Vec::from_iter((1_000..2_000).map(|n| amend("cancel", "old", &n.to_string()))));
     chain.commit(Vec::new());
     let block = chain.commit(vec![costly, chain.batch(&[trip("new", 1)])]);
-    let by_account = (put_off(chain, block, 1, 1), chain.concerns.crowds_out.is_some());
+    let by_account = put_off(chain, block, 1, 1);
 
     let (chain, pools) = (world.chain("hotel"), Vec::from_iter((0..1_000).map(|pool| format!("p{pool}"))));
     let stock = |key: &str, pools: &[String]| json!({"op": "stock", "key": key, "ledger": "hotel", "pools": pools, "units": "0", "partition": "hotel"});
     chain.commit(vec![chain.batch(&[stock("large", &pools)])]);
     let costly = chain.batch(&vec![stock("large", &pools[..1]); 1_000]);
     let block = chain.commit(vec![costly.clone(), chain.batch(&[stock("new", &pools[..1])])]);
-    assert_eq!([(put_off(chain, block, 1, 1), chain.concerns.crowds_out.is_some()), by_account], [(1, false); 2]);
+    assert_eq!([put_off(chain, block, 1, 1), by_account], [1; 2]);
     let block = chain.commit(vec![costly, chain.batch(&[stock("new", &pools[..1])])]);
     assert_eq!(put_off(chain, block, 1, 1), 0, "it is a replay now");
 }

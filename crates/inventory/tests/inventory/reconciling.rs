@@ -5,8 +5,8 @@ use chimera_ops::{BookingState, Lot, Reason};
 use chimera_types::{Rules, encode};
 use serde_json::{Value, json};
 
-use crate::amending::{audit, closed, forgetting, on_rooms, recover};
-use crate::capping::{PARTITIONS, capped_world, restore_all};
+use crate::amending::{closed, forgetting, on_rooms, recover};
+use crate::capping::{capped_world, restore_all};
 use crate::harness::*;
 use crate::mending::rolled_back;
 

@@ -7,8 +7,10 @@ use chimera_ops::wire::{Bundle, Choice, Want};
 use chimera_ops::{Reason, Units};
 use smallvec::SmallVec;
 
+use crate::joint::Market;
 use crate::joint::options::{Offer, Refused, Shelves, named, offers, take_option, telling, want_of};
 use crate::joint::rivalry::{Legs, OutOfBudget, budget, members, rivals, spend};
+use crate::joint::taking::take_or;
 use crate::records::format::Answer;
 
 struct Search<'a, S> {
@@ -17,8 +19,16 @@ struct Search<'a, S> {
     budget: u64,
 }
 
+impl Market<'_> {
+    pub fn take_under_rules_2(&mut self, bundle: &Bundle, numbers: &[u32], answer: &mut Answer) -> Result<(), Refused> {
+        take_or(self, bundle, numbers, answer, |shelves, failed, answer| {
+            search(shelves, bundle, numbers, failed, answer)
+        })
+    }
+}
+
 /// Takes a bundle's units, trying every choice. `failed` is the leg at which taking them in order stopped.
-pub fn search(
+fn search(
     shelves: &mut impl Shelves,
     bundle: &Bundle,
     numbers: &[u32],

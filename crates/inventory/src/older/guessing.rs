@@ -1,4 +1,4 @@
-//! Executing a block that has its header already.
+//! Finding the execution that a header of rules 2 records, where those rules leave it open.
 //!
 //! Under rules 2 a move or a pull counts as work every effect that unsettled blocks have had on its pools, and a snapshot
 //! lacks most of those. So the blocks that follow a snapshot, until it is settled, have *doubtful* work. That can decide
@@ -54,26 +54,26 @@ impl Search {
 }
 
 impl Inventory {
-    /// Keeps the block only if it has its header's results.
-    pub(crate) fn follow_block(
+    /// Goes on from the `result` of a block's first execution, until one has its header's results or no guess is left.
+    pub(crate) fn guess_again(
         &mut self,
         header: &Header,
         entries: (&[Entry], &[Hash]),
         checks: Checks,
+        mut result: Result<Execution, Failure>,
     ) -> Result<Execution, Failure> {
         let (mut search, mut of_pruned) = (None, [false, true].map(Guess::of_pruned).into_iter());
-        let result = loop {
-            let result = self.execute_block(&header.draft, entries, checks, Some(&header.results));
+        while let Err(Failure::Differs(results)) = &result {
             let meter = &self.scratch.meter;
-            let Err(Failure::Differs(results)) = &result else { break result };
             let is_doubtful = meter.doubtful_work() > 0 && self.lacks_effects(header);
             let of_work = is_doubtful.then(|| search.get_or_insert_with(Search::new).after(meter, results.outcomes));
             let met_pruned = self.sides.iter().any(|side| side.state.pools.lookups.met_pruned);
             let Some(guess) = of_work.flatten().or_else(|| of_pruned.next().filter(|_| met_pruned)) else {
-                break result;
+                break;
             };
             self.scratch.meter.guess = guess;
-        };
+            result = self.execute_block(&header.draft, entries, checks, Some(&header.results));
+        }
         self.scratch.meter.guess = Guess::default();
         result
     }
