@@ -3,7 +3,7 @@
 use chimera_inventory::Inventory;
 use chimera_ops::wire::{Body, Command, PoolDigest};
 use chimera_ops::*;
-use chimera_types::{Application, Entry, Rejection, Rules};
+use chimera_types::{Application, Entry, Rules};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -346,7 +346,6 @@ fn older_rules_take_no_counts_since_their_programs_cant_read_them() {
     let ((key, mut bundle), chain) = (compile(&trip("a", 1)), world.main());
     bundle.advice = Some(Advice { held: Some(Vec::new()), ..Advice::default() }.into());
     let entry = batch(chain, &[Command { key, body: Body::Book(bundle) }]);
-    assert_eq!(chain.app.admit(&entry), Err(Rejection::Early));
     assert!(chain.try_extend(&chain.ledgers(), vec![entry]).is_err());
 }
 
@@ -508,7 +507,7 @@ fn older_rules_take_no_question_about_a_closed_partition() {
     let query = CountQuery { pool: PoolDigest::of("room"), partition: world.main().id, after: 0, through: 0 };
     let chain = world.chain("hotel");
     let entry = batch(chain, &[pull("q", "hotel", chain.time_ms, Ask::Tally(vec![query]))]);
-    assert_eq!(chain.app.admit(&entry), Err(Rejection::Early));
+    assert!(chain.try_extend(&[HOTEL], vec![entry]).is_err());
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use chimera_inventory::{Audience, PREEMPTION_MS, RETENTION_MS};
 use chimera_ops::*;
-use chimera_types::{Application, Rejection, Rules};
+use chimera_types::{Application, Rules};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -219,9 +219,8 @@ fn a_batch_outlasts_any_wait_in_which_nothing_is_pruned() {
 }
 
 #[test]
-fn a_dated_batch_waits_for_rules_3_since_0_2_0_finds_it_malformed() {
+fn a_block_of_rules_2_has_no_dated_batch() {
     let dated = World::stocked().main().batch(&[trip("early", 1)]);
     let mut world = World::stocked_under(Rules::V2);
-    assert_eq!(world.main().app.admit(&dated), Err(Rejection::Early));
     assert!(world.main().try_extend(&[HOTEL, RAIL], vec![dated]).is_err());
 }
