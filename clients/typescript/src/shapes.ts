@@ -1,221 +1,1270 @@
-// The JSON of operations and outcomes. The gateway's /openapi.json describes each field.
+// The JSON of operations and outcomes. Don't edit it: clients/generate makes it from the OpenAPI document.
 
 import type { Card, Proof } from "./chain.js";
 
+/**
+ * Units, as a list of numbers or as inclusive ranges such as `"0-99,120"`.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "UnitList".
+ */
+export type UnitList = number[] | string;
+/**
+ * Something that a read must include.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "After".
+ */
+export type After = Token | Certificate;
+/**
+ * Names the blocks that an answer came from. A read that carries it never answers from before them.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Token".
+ */
+export type Token = string;
+/**
+ * The `op` of a write.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "OpKind".
+ */
+export type OpKind =
+  | "book"
+  | "cancel"
+  | "confirm"
+  | "stock"
+  | "move"
+  | "withdraw"
+  | "retire"
+  | "admit_account"
+  | "limit_account"
+  | "suspend_account"
+  | "rotate_operator"
+  | "set_validators"
+  | "upgrade"
+  | "approve"
+  | "close"
+  | "reopen"
+  | "set_rules"
+  | "revoke"
+  | "pull";
+/**
+ * Whose decision makes an outcome final.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Scope".
+ */
+export type Scope = "all" | "own";
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Assurance".
+ */
 export type Assurance = "full" | "overlap";
-
-export interface LegOption {
-  pools: string[];
-  count?: number;
-  units?: number[];
-  same_units?: boolean;
-}
-
-export type Leg = { ledger: string } & (LegOption | { any_of: LegOption[]; same_units?: boolean });
-
-export interface Book {
-  op: "book";
-  legs: Leg[];
-  traveler?: string;
-  hold_ms?: number | bigint;
-  replaces?: string;
-  terms?: string;
-}
-
-export interface Amount {
-  pools: string[];
-  count?: number;
-  units?: number[] | string;
-  same_units?: boolean;
-  all_or_none?: boolean;
-}
-
-export interface PoolRules {
-  shared?: boolean;
-  min_pools?: number;
-  max_per_account?: number;
-  max_hold_ms?: number;
-  sell_until_ms?: number;
-  cancel_until_ms?: number;
-}
-
-export interface ValidatorChange {
-  name: string;
-  weight: number;
-  card?: Card;
-}
-
-export type MarketplaceWrite =
-  | Book
-  | { op: "cancel"; partition: string; booking: string; legs?: number[] }
-  | { op: "confirm"; partition: string; booking: string };
-
-export type OperatorWrite = { ledger: string } & (
-  | { op: "stock"; pool?: string; pools?: string[]; units: string; partition: string }
-  | ({ op: "move"; from: string; to: string } & ((Amount & { all?: false }) | { all: true; page?: number }))
-  | ({ op: "withdraw"; partition: string } & Amount)
-  | { op: "retire"; pools: string[] }
-  | { op: "close" | "reopen"; pools: string[]; units?: number[] | string }
-  | { op: "set_rules"; pools: string[]; rules: PoolRules; create?: boolean }
-  | { op: "revoke"; reason: string; partition: string; account: string; booking: string }
-  | { op: "revoke"; reason: string; pools: string[]; units?: number[] | string }
-  | { op: "admit_account"; account: string; identities: string[] }
-  | { op: "limit_account"; account: string; max_units?: number }
-  | { op: "suspend_account"; account: string; suspended: boolean }
-  | { op: "rotate_operator"; identities: string[] }
+/**
+ * Either `pools` with `count` or `units`, or `any_of`.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Leg".
+ */
+export type Leg =
   | {
-      op: "set_validators";
-      validators?: ValidatorChange[];
-      min_margin?: number;
-      require_overlap?: boolean;
-      same_weights?: boolean;
-      force?: boolean;
-    }
-  | { op: "upgrade"; rules: number }
-  | { op: "approve"; approval: Record<string, unknown> }
-);
-
-export type Write = { key: string } & (MarketplaceWrite | OperatorWrite);
-
-export interface ListBookings {
-  op: "list_bookings";
-  ledger: string;
-  pools: string[];
-  units?: number[] | string;
-  partition?: string;
-  cursor?: string;
-  limit?: number;
-}
-
-export type Read = { consistency?: "latest" | "local"; after?: (string | Certificate)[] } & (
-  | PartitionRead
-  | ListBookings
-);
-
-export type PartitionRead = { partition: string } & (
-  | { op: "read_pool"; ledger: string; pool: string; counts?: boolean }
-  | { op: "read_booking"; booking: string; ledger?: string; account?: string }
-  | { op: "read_account"; ledger: string; account?: string }
-  | {
-      op: "search";
+      /**
+       * Options, of which the first that is wholly available is taken.
+       */
+      any_of: LegOption[];
+      count?: never;
       ledger: string;
-      pools?: string[];
-      prefix?: string;
-      containing?: string;
-      retired?: boolean;
+      pools?: never;
+      /**
+       * Takes the same unit numbers from each pool of an option.
+       */
       same_units?: boolean;
-      cursor?: string;
-      limit?: number;
+      units?: never;
     }
-  | { op: "feed"; ledger?: string; follow?: boolean; cursor?: string; limit?: number }
-);
-
-export type Operation = (Write | Read) & { wait_ms?: number | bigint; assurance?: Assurance };
-
-export interface Hold {
-  leg: number;
-  ledger: string;
-  pool: string;
-  units: number[];
-}
-
-export interface Certificate {
-  format: number;
-  block: string;
-  proof: Proof;
-  author: { account?: string; operator?: number };
-  scope?: "all" | "own";
-  op?: string;
-  operation: string;
-  salt?: string;
-  sent?: { to: number; count: number }[];
-  position: number;
-  path: string[];
-}
-
+  | {
+      any_of?: never;
+      count: number;
+      ledger: string;
+      pools: string[];
+      /**
+       * Takes the same unit numbers from each pool of an option.
+       */
+      same_units?: boolean;
+      units?: never;
+    }
+  | {
+      any_of?: never;
+      count?: never;
+      ledger: string;
+      pools: string[];
+      /**
+       * Takes the same unit numbers from each pool of an option.
+       */
+      same_units?: boolean;
+      units: number[];
+    };
+/**
+ * The lowest `count` free units, or the listed `units`, of every one of `pools`.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "LegOption".
+ */
+export type LegOption =
+  | {
+      count: number;
+      pools: string[];
+      same_units?: boolean;
+      units?: never;
+    }
+  | {
+      count?: never;
+      pools: string[];
+      same_units?: boolean;
+      units: number[];
+    };
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "BookingState".
+ */
 export type BookingState =
   "booked" | "cancelled" | "refused" | "pending" | "unknown" | "held" | "expired" | "replaced" | "revoked";
-
-export interface Booking {
-  state: BookingState;
-  holds: Hold[];
-  expires_ms?: number;
-  cancel_until_ms?: number;
-  terms?: string;
-}
-
-export interface Change {
-  height: number;
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Consistency".
+ */
+export type Consistency = "latest" | "local";
+/**
+ * What a cancellation or a confirmation did.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Effect".
+ */
+export type Effect =
+  | "released"
+  | "already_cancelled"
+  | "was_refused"
+  | "preempted"
+  | "already_expired"
+  | "already_replaced"
+  | "confirmed"
+  | "already_confirmed"
+  | "already_revoked";
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "ErrorCode".
+ */
+export type ErrorCode =
+  | "invalid"
+  | "too_large"
+  | "unauthorized"
+  | "key_reused"
+  | "overloaded"
+  | "partition_unavailable"
+  | "behind"
+  | "cursor_pruned"
+  | "account_full";
+/**
+ * Why an operation was refused.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Reason".
+ */
+export type Reason =
+  | "sold_out"
+  | "unit_unavailable"
+  | "unknown_pool"
+  | "cancelled"
+  | "key_reused"
+  | "already_stocked"
+  | "insufficient_overlap"
+  | "unknown_booking"
+  | "expired"
+  | "replaced"
+  | "account_suspended"
+  | "account_limit"
+  | "unknown_account"
+  | "too_many_accounts"
+  | "invalid_validators"
+  | "retired"
+  | "replacement_open"
+  | "too_complex"
+  | "invalid"
+  | "unsettled"
+  | "busy"
+  | "account_full"
+  | "unknown_leg"
+  | "revoked"
+  | "min_pools"
+  | "max_hold_ms"
+  | "sell_until_ms"
+  | "cancel_until_ms"
+  | "max_per_account"
+  | "validators_changed"
+  | "rival_addition";
+/**
+ * One item of a list of bookings.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Listed".
+ */
+export type Listed = Booking & {
   account: string;
   booking: string;
-  state: BookingState;
-  holds: Hold[];
-  time_ms?: number;
-  released?: Hold[];
-  replaced_by?: string;
-  revoked_by?: string;
-  reason?: string;
-  terms?: string;
-}
-
-/** A write's last word. It is a refusal if it has a reason. */
-export interface FinalOutcome {
-  status: "committed" | "refused";
-  key: string;
   partition: string;
-  reason?: string;
-  leg?: number;
-  effect?: string;
-  height: number;
-  index: number;
-  time_ms?: number;
-  pruned_ms?: number;
-  unsettled?: boolean;
-  /** With `pending`: the partitions that a booking waits for. In a refusal: those that are closed to the account. */
-  passed_over?: string[];
-  more?: boolean;
+};
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "MarketplaceWrite".
+ */
+export type MarketplaceWrite = Book | Cancel | Confirm;
+/**
+ * Moves free units: `units` or up to `count` from each of `pools`, or one page of `all`.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Move".
+ */
+export type Move =
+  | {
+      all?: false;
+      /**
+       * Takes nothing unless all that was asked for is free.
+       */
+      all_or_none?: boolean;
+      count: number;
+      from: string;
+      ledger: string;
+      op: "move";
+      page?: never;
+      pools: string[];
+      /**
+       * Takes the same units from every pool: only those that are free in all.
+       */
+      same_units?: boolean;
+      to: string;
+      units?: never;
+    }
+  | {
+      all?: false;
+      /**
+       * Takes nothing unless all that was asked for is free.
+       */
+      all_or_none?: boolean;
+      count?: never;
+      from: string;
+      ledger: string;
+      op: "move";
+      page?: never;
+      pools: string[];
+      /**
+       * Takes the same units from every pool: only those that are free in all.
+       */
+      same_units?: boolean;
+      to: string;
+      units: UnitList;
+    }
+  | {
+      all: true;
+      all_or_none?: false;
+      count?: never;
+      from: string;
+      ledger: string;
+      op: "move";
+      /**
+       * With `all`: the page, from 0.
+       */
+      page?: number;
+      pools?: never;
+      same_units?: false;
+      to: string;
+      units?: never;
+    };
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Operation".
+ */
+export type Operation = (Write | Read) & {
   assurance?: Assurance;
-  holds?: Hold[];
-  expires_ms?: number;
-  terms?: string;
-  moved?: { pool: string; units: string }[];
-  pages?: number;
-  epoch?: number;
-  token?: string;
-  certificate: Certificate;
-}
-
-export interface ReadOutcome {
-  status: "ok";
-  height?: number;
-  pruned_ms?: number;
-  token?: string;
-  free?: number[] | number;
-  booked?: number[] | number;
-  pending?: number[] | number;
-  closed?: number[] | number;
-  rules?: PoolRules;
-  booking?: Booking;
-  bookings?: (Booking & { account: string; booking: string; partition: string })[];
-  account?: { name: string; admitted: boolean; suspended: boolean; max_units?: number; units: number };
-  pools?: {
-    pool: string;
-    free: number;
-    booked: number;
-    pending: number;
-    closed?: number;
-    shared?: boolean;
-    elsewhere?: Record<string, number>;
-  }[];
-  changes?: Change[];
-  /** Without `to`, a withdrawal. */
-  moves?: { height: number; key: string; to?: string; moved: { pool: string; units: string }[] }[];
-  next?: string;
-  more?: boolean;
-}
-
+  /**
+   * How long to wait for the answer, before it is `pending` or `behind`.
+   */
+  wait_ms?: number | bigint;
+};
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Write".
+ */
+export type Write = {
+  key: string;
+} & (MarketplaceWrite | OperatorWrite);
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "OperatorWrite".
+ */
+export type OperatorWrite =
+  | Stock
+  | Move
+  | Withdraw
+  | Retire
+  | AdmitAccount
+  | LimitAccount
+  | SuspendAccount
+  | RotateOperator
+  | SetValidators
+  | Upgrade
+  | Approve
+  | Close
+  | Reopen
+  | SetRules
+  | Revoke;
+/**
+ * Adds `units` to `pool`, or to each of `pools`. If the ledger already has any of them, all are refused.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Stock".
+ */
+export type Stock =
+  | {
+      ledger: string;
+      op: "stock";
+      /**
+       * Where the units will be sold.
+       */
+      partition: string;
+      pool: string;
+      pools?: never;
+      /**
+       * Inclusive ranges, such as `0-199`.
+       */
+      units: string;
+    }
+  | {
+      ledger: string;
+      op: "stock";
+      /**
+       * Where the units will be sold.
+       */
+      partition: string;
+      pool?: never;
+      pools: string[];
+      /**
+       * Inclusive ranges, such as `0-199`.
+       */
+      units: string;
+    };
+/**
+ * Takes free units out of sale. They can be stocked again.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Withdraw".
+ */
+export type Withdraw =
+  | {
+      /**
+       * Takes nothing unless all that was asked for is free.
+       */
+      all_or_none?: boolean;
+      count: number;
+      ledger: string;
+      op: "withdraw";
+      partition: string;
+      pools: string[];
+      /**
+       * Takes the same units from every pool: only those that are free in all.
+       */
+      same_units?: boolean;
+      units?: never;
+    }
+  | {
+      /**
+       * Takes nothing unless all that was asked for is free.
+       */
+      all_or_none?: boolean;
+      count?: never;
+      ledger: string;
+      op: "withdraw";
+      partition: string;
+      pools: string[];
+      /**
+       * Takes the same units from every pool: only those that are free in all.
+       */
+      same_units?: boolean;
+      units: UnitList;
+    };
+/**
+ * Makes the ledger's next validator set. What isn't named stays as it is.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "SetValidators".
+ */
+export type SetValidators =
+  | {
+      /**
+       * Skips the gateway's check that the new set has a running quorum. If it has none, the ledger ends.
+       */
+      force?: boolean;
+      ledger: string;
+      /**
+       * In hundredths of a percent.
+       */
+      min_margin?: number;
+      op: "set_validators";
+      require_overlap?: boolean;
+      /**
+       * Makes it an error unless each validator that it names has that weight already, as when only cards change.
+       */
+      same_weights?: boolean;
+      validators: ValidatorChange[];
+    }
+  | {
+      /**
+       * Skips the gateway's check that the new set has a running quorum. If it has none, the ledger ends.
+       */
+      force?: boolean;
+      ledger: string;
+      /**
+       * In hundredths of a percent.
+       */
+      min_margin: number;
+      op: "set_validators";
+      require_overlap?: boolean;
+      /**
+       * Makes it an error unless each validator that it names has that weight already, as when only cards change.
+       */
+      same_weights?: boolean;
+      validators?: ValidatorChange[];
+    }
+  | {
+      /**
+       * Skips the gateway's check that the new set has a running quorum. If it has none, the ledger ends.
+       */
+      force?: boolean;
+      ledger: string;
+      /**
+       * In hundredths of a percent.
+       */
+      min_margin?: number;
+      op: "set_validators";
+      require_overlap: boolean;
+      /**
+       * Makes it an error unless each validator that it names has that weight already, as when only cards change.
+       */
+      same_weights?: boolean;
+      validators?: ValidatorChange[];
+    };
+/**
+ * Ends bookings, with every leg on every ledger: one, given by `partition`, `account` and `booking`, or all on `pools`.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Revoke".
+ */
+export type Revoke =
+  | {
+      account: string;
+      booking: string;
+      ledger: string;
+      op: "revoke";
+      partition: string;
+      pools?: never;
+      /**
+       * Shown in the feeds.
+       */
+      reason: string;
+      units?: never;
+    }
+  | {
+      account?: never;
+      booking?: never;
+      ledger: string;
+      op: "revoke";
+      partition?: never;
+      pools: string[];
+      /**
+       * Shown in the feeds.
+       */
+      reason: string;
+      units?: UnitList;
+    };
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Read".
+ */
+export type Read = {
+  /**
+   * For reads only.
+   */
+  after?: After[];
+  consistency?: Consistency;
+} & (ReadPool | ReadBooking | ListBookings | ReadAccount | Search | Feed);
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "ReadBooking".
+ */
+export type ReadBooking =
+  | {
+      account: string;
+      booking: string;
+      /**
+       * For an operator, with `account`: that account's booking, with only this ledger's legs.
+       */
+      ledger: string;
+      op: "read_booking";
+      partition: string;
+    }
+  | {
+      account?: never;
+      booking: string;
+      ledger?: never;
+      op: "read_booking";
+      partition: string;
+    };
+/**
+ * Counts the units of the listed `pools`, or of those whose names start with `prefix`, in order of name.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Search".
+ */
+export type Search =
+  | {
+      containing?: never;
+      /**
+       * The `next` of the page before.
+       */
+      cursor?: string;
+      ledger: string;
+      limit?: number;
+      op: "search";
+      partition: string;
+      pools: string[];
+      prefix?: never;
+      /**
+       * With `prefix`: also the pools that are retired, until they are pruned.
+       */
+      retired?: boolean;
+      /**
+       * With `pools`: the answer's `free` also says how many units are free in all of them.
+       */
+      same_units?: boolean;
+    }
+  | {
+      containing?: never;
+      /**
+       * The `next` of the page before.
+       */
+      cursor?: string;
+      ledger: string;
+      limit?: number;
+      op: "search";
+      partition: string;
+      pools?: never;
+      prefix: string;
+      /**
+       * With `prefix`: also the pools that are retired, until they are pruned.
+       */
+      retired?: boolean;
+      same_units?: false;
+    }
+  | {
+      /**
+       * With `prefix`: only names that have this text. They come in the order in which they were stocked.
+       */
+      containing: string;
+      /**
+       * The `next` of the page before.
+       */
+      cursor?: string;
+      ledger: string;
+      limit?: number;
+      op: "search";
+      partition: string;
+      pools?: never;
+      prefix: string;
+      /**
+       * With `prefix`: also the pools that are retired, until they are pruned.
+       */
+      retired?: boolean;
+      same_units?: false;
+    };
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Outcome".
+ */
 export type Outcome =
   | FinalOutcome
   | ReadOutcome
-  | { status: "pending"; key?: string; partition?: string; reason?: string }
-  | { status: "error"; key?: string; error: { code: string; message: string; field?: string } };
+  | {
+      key?: string;
+      /**
+       * Where the operation was ordered: a move's source, and the base chain for stock.
+       */
+      partition?: string;
+      /**
+       * With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
+       * refusal: those that are closed to the account. It is only the gateway's word.
+       */
+      passed_over?: string[];
+      reason?: Reason;
+      status: "pending";
+    }
+  | {
+      error: OpError;
+      key?: string;
+      status: "error";
+    };
+/**
+ * Which units, or only how many.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Tally".
+ */
+export type Tally = number[] | number;
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "PartitionRead".
+ */
+export type PartitionRead = ReadPool | ReadBooking | ReadAccount | Search | Feed;
+
+export interface Amount {
+  /**
+   * Takes nothing unless all that was asked for is free.
+   */
+  all_or_none?: boolean;
+  count?: number;
+  pools: string[];
+  /**
+   * Takes the same units from every pool: only those that are free in all.
+   */
+  same_units?: boolean;
+  units?: UnitList;
+}
+/**
+ * What one ledger allows an account.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "AccountStanding".
+ */
+export interface AccountStanding {
+  /**
+   * Whether any key may sign for it.
+   */
+  admitted: boolean;
+  max_units?: number;
+  name: string;
+  suspended: boolean;
+  /**
+   * The ledger's units that count against `max_units` in this partition.
+   */
+  units: number;
+}
+/**
+ * Sets the keys that may sign for an account. The account keeps its bookings. With no keys it is shut out.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "AdmitAccount".
+ */
+export interface AdmitAccount {
+  account: string;
+  identities: string[];
+  ledger: string;
+  op: "admit_account";
+}
+/**
+ * Together with its outcome's other fields, all that is needed to rebuild a leaf and climb to a decided header.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Certificate".
+ */
+export interface Certificate {
+  author: Author;
+  /**
+   * The hash of the header.
+   */
+  block: string;
+  /**
+   * That of the leaf: 1 in a block that 0.1.0 made, and otherwise 2.
+   */
+  format: number;
+  op?: OpKind;
+  /**
+   * The operation's digest.
+   */
+  operation: string;
+  path: string[];
+  /**
+   * The leaf's position in this block. For a repeated key it differs from the outcome's `index`.
+   */
+  position: number;
+  proof: Proof;
+  salt?: string;
+  scope?: Scope;
+  sent?: Sent[];
+}
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Author".
+ */
+export interface Author {
+  account?: string;
+  /**
+   * The operator of the ledger at this position in the genesis.
+   */
+  operator?: number;
+}
+/**
+ * An operator's operation has reached partition `to` once that has received `count` transfers from this one.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Sent".
+ */
+export interface Sent {
+  count: number;
+  to: number;
+}
+/**
+ * What a base chain is told of an addition; see [`crate::Proposal`].
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Approval".
+ */
+export interface Approval {
+  /**
+   * The addition's hash.
+   */
+  addition: string;
+  /**
+   * The number of the new partition.
+   */
+  partition: number;
+  /**
+   * The sets of the ledgers that this one will share the partition with, if any. With its own among them, the
+   * ledger only returns to a partition that it had given up.
+   */
+  partners: {
+    [k: string]: unknown;
+  }[];
+  /**
+   * That of the addition before, or of the genesis.
+   */
+  previous: string;
+  /**
+   * Gives up the ledger's last approval, which was for an addition that others have not approved.
+   */
+  replace?: boolean;
+  /**
+   * The hash of this ledger's present validator set.
+   */
+  set: string;
+}
+/**
+ * Gives the ledger's approval to the network's next ledger or partition.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Approve".
+ */
+export interface Approve {
+  approval: Approval;
+  ledger: string;
+  op: "approve";
+}
+/**
+ * Takes every leg or none, in the partition of exactly the legs' ledgers.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Book".
+ */
+export interface Book {
+  /**
+   * Releases the units after this long, unless the booking is confirmed.
+   */
+  hold_ms?: number | bigint;
+  legs: Leg[];
+  op: "book";
+  /**
+   * The key of a booking in the same partition, which ends if and only if this one succeeds.
+   */
+  replaces?: string;
+  /**
+   * 32 bytes, such as the hash of a quoted price. They are in the certificate, and in each ledger's feed.
+   */
+  terms?: string;
+  /**
+   * Reaches the ledgers only as a keyed digest.
+   */
+  traveler?: string;
+}
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Booking".
+ */
+export interface Booking {
+  /**
+   * Until when all of it can be cancelled, if its pools had such a rule.
+   */
+  cancel_until_ms?: number;
+  expires_ms?: number;
+  /**
+   * What the booking holds now, so empty unless it is booked or held.
+   */
+  holds: Hold[];
+  state: BookingState;
+  terms?: string;
+}
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Hold".
+ */
+export interface Hold {
+  ledger: string;
+  /**
+   * Counts from 0, and is 0 for a move or a withdrawal.
+   */
+  leg: number;
+  pool: string;
+  units: number[];
+}
+/**
+ * Cancels a booking, or confirms a hold.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Cancel".
+ */
+export interface Cancel {
+  /**
+   * The booking's key.
+   */
+  booking: string;
+  /**
+   * For a cancel: releases only these legs, numbered from 0, and keeps the rest.
+   */
+  legs?: number[];
+  op: "cancel";
+  partition: string;
+}
+/**
+ * One item of a feed: a booking entered `state`, and took, kept or released `holds`.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Change".
+ */
+export interface Change {
+  account: string;
+  booking: string;
+  height: number;
+  holds: Hold[];
+  reason?: string;
+  /**
+   * After a cancel of some legs: what those held. The state is unchanged, and `holds` has what remains.
+   */
+  released?: Hold[];
+  /**
+   * The key of the booking that has replaced it.
+   */
+  replaced_by?: string;
+  /**
+   * The ledger whose operator has revoked it, and why.
+   */
+  revoked_by?: string;
+  state: BookingState;
+  terms?: string;
+  /**
+   * That of its block, unless 0.1.0 made that.
+   */
+  time_ms?: number;
+}
+/**
+ * Takes units out of sale in every partition, or puts them back. A booked unit stays booked, and closed.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Close".
+ */
+export interface Close {
+  ledger: string;
+  op: "close";
+  pools: string[];
+  units?: UnitList;
+}
+/**
+ * Cancels a booking, or confirms a hold.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Confirm".
+ */
+export interface Confirm {
+  /**
+   * The booking's key.
+   */
+  booking: string;
+  legs?: never;
+  op: "confirm";
+  partition: string;
+}
+/**
+ * Committed changes to the account's bookings, in order.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Feed".
+ */
+export interface Feed {
+  /**
+   * The `next` of the page before, from any replica, or `now` to skip every change so far.
+   */
+  cursor?: string;
+  /**
+   * Waits up to `wait_ms` for a change, in place of answering with an empty page.
+   */
+  follow?: boolean;
+  /**
+   * For an operator: every account's changes to this ledger's items instead.
+   */
+  ledger?: string;
+  limit?: number;
+  op: "feed";
+  partition: string;
+}
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "FinalOutcome".
+ */
+export interface FinalOutcome {
+  assurance?: Assurance;
+  certificate: Certificate;
+  effect?: Effect;
+  /**
+   * The number of the validator set that `set_validators` made.
+   */
+  epoch?: number;
+  /**
+   * When a hold ends, in the partition's time, as milliseconds since 1970.
+   */
+  expires_ms?: number;
+  height: number;
+  holds?: Hold[];
+  index: number;
+  key: string;
+  leg?: number;
+  /**
+   * Whether a feed has more to read now, or a move or a withdrawal stopped at its limit.
+   */
+  more?: boolean;
+  /**
+   * What a move of `all` moved.
+   */
+  moved?: Lot[];
+  /**
+   * For a move of `all`, a refused one too: how many pages the ledger's pools fill.
+   */
+  pages?: number;
+  /**
+   * Where the operation was ordered: a move's source, and the base chain for stock.
+   */
+  partition: string;
+  /**
+   * With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
+   * refusal: those that are closed to the account. It is only the gateway's word.
+   */
+  passed_over?: string[];
+  /**
+   * In an answer that rests on there being no record: records made up to this time may have been pruned.
+   */
+  pruned_ms?: number;
+  reason?: Reason;
+  status: "committed" | "refused";
+  /**
+   * Those of the booking that this answers.
+   */
+  terms?: string;
+  /**
+   * The time of the block at `height`, in milliseconds since 1970, unless 0.1.0 made that block.
+   */
+  time_ms?: number;
+  token?: Token;
+  /**
+   * A move or a withdrawal left free units whose release awaits a verdict.
+   */
+  unsettled?: boolean;
+}
+/**
+ * Units of one pool, as ranges.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Lot".
+ */
+export interface Lot {
+  pool: string;
+  units: string;
+}
+/**
+ * Caps the units of this ledger that an account holds in each partition.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "LimitAccount".
+ */
+export interface LimitAccount {
+  account: string;
+  ledger: string;
+  /**
+   * Left out, it lifts the limit.
+   */
+  max_units?: number;
+  op: "limit_account";
+}
+/**
+ * For an operator: the bookings that stand on these pools, one partition after another.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "ListBookings".
+ */
+export interface ListBookings {
+  /**
+   * The `next` of the page before.
+   */
+  cursor?: string;
+  ledger: string;
+  limit?: number;
+  op: "list_bookings";
+  /**
+   * Only those in this partition.
+   */
+  partition?: string;
+  pools: string[];
+  units?: UnitList;
+}
+/**
+ * In a ledger's feed: its operator took free units out of the partition.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Movement".
+ */
+export interface Movement {
+  height: number;
+  key: string;
+  moved: Lot[];
+  /**
+   * The partition that they go to. A withdrawal has none.
+   */
+  to?: string;
+}
+/**
+ * Why an attempt changed nothing.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "OpError".
+ */
+export interface OpError {
+  code: ErrorCode;
+  /**
+   * The path of the field at fault, such as `legs[1].count`.
+   */
+  field?: string;
+  message: string;
+}
+/**
+ * Closes pools for good, in every partition. Seven days later their bookings and keys may be pruned.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Retire".
+ */
+export interface Retire {
+  ledger: string;
+  op: "retire";
+  pools: string[];
+}
+/**
+ * A suspended account can cancel and read, but can't book or confirm.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "SuspendAccount".
+ */
+export interface SuspendAccount {
+  account: string;
+  ledger: string;
+  op: "suspend_account";
+  suspended: boolean;
+}
+/**
+ * Sets the keys that may sign for the ledger's operator.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "RotateOperator".
+ */
+export interface RotateOperator {
+  identities: string[];
+  ledger: string;
+  op: "rotate_operator";
+}
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "ValidatorChange".
+ */
+export interface ValidatorChange {
+  card?: Card;
+  name: string;
+  /**
+   * 0 removes the validator.
+   */
+  weight: number;
+}
+/**
+ * Gives the ledger's consent to newer rules. A partition takes them up once all of its ledgers have consented.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Upgrade".
+ */
+export interface Upgrade {
+  ledger: string;
+  op: "upgrade";
+  /**
+   * The number of the rules, which every validator of the ledger must know.
+   */
+  rules: number;
+}
+/**
+ * Takes units out of sale in every partition, or puts them back. A booked unit stays booked, and closed.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Reopen".
+ */
+export interface Reopen {
+  ledger: string;
+  op: "reopen";
+  pools: string[];
+  units?: UnitList;
+}
+/**
+ * Replaces the rules of these pools in every partition.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "SetRules".
+ */
+export interface SetRules {
+  /**
+   * Adds any pool that the ledger lacks, with no units, so that its first stock is sold under the rules.
+   */
+  create?: boolean;
+  ledger: string;
+  op: "set_rules";
+  pools: string[];
+  rules: PoolRules;
+}
+/**
+ * A booking that breaks one is refused with that rule's name as the reason.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "PoolRules".
+ */
+export interface PoolRules {
+  /**
+   * Until when a booking can be cancelled or replaced. It keeps the deadline that it was made under.
+   */
+  cancel_until_ms?: number;
+  /**
+   * The longest `hold_ms`.
+   */
+  max_hold_ms?: number;
+  /**
+   * The most units of the pool that one account may hold, in all partitions together.
+   */
+  max_per_account?: number;
+  /**
+   * The fewest pools in an option that has this one: a minimum stay.
+   */
+  min_pools?: number;
+  /**
+   * When sales end, in milliseconds since 1970.
+   */
+  sell_until_ms?: number;
+  /**
+   * A booking may take the pool's free units from any of the ledger's partitions.
+   */
+  shared?: boolean;
+}
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "ReadPool".
+ */
+export interface ReadPool {
+  /**
+   * Answers with how many units there are, instead of which.
+   */
+  counts?: boolean;
+  ledger: string;
+  op: "read_pool";
+  partition: string;
+  pool: string;
+}
+/**
+ * An account's standing with a ledger, and the units that count against its cap in a partition.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "ReadAccount".
+ */
+export interface ReadAccount {
+  /**
+   * For the ledger's operator. An account reads its own.
+   */
+  account?: string;
+  ledger: string;
+  op: "read_account";
+  partition: string;
+}
+/**
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "ReadOutcome".
+ */
+export interface ReadOutcome {
+  account?: AccountStanding;
+  booked?: Tally;
+  booking?: Booking;
+  bookings?: Listed[];
+  changes?: Change[];
+  closed?: Tally;
+  free?: Tally;
+  height?: number;
+  /**
+   * Whether a feed has more to read now, or a move or a withdrawal stopped at its limit.
+   */
+  more?: boolean;
+  /**
+   * In a ledger's feed, beside `changes`.
+   */
+  moves?: Movement[];
+  /**
+   * The `cursor` of the next page. A search has none on its last page, and a feed always has one.
+   */
+  next?: string;
+  pending?: Tally;
+  pools?: PoolCounts[];
+  /**
+   * In an answer that rests on there being no record: records made up to this time may have been pruned.
+   */
+  pruned_ms?: number;
+  rules?: PoolRules;
+  status: "ok";
+  token?: Token;
+}
+/**
+ * One pool of a search.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "PoolCounts".
+ */
+export interface PoolCounts {
+  booked: number;
+  /**
+   * Not booked, and not for sale.
+   */
+  closed?: number;
+  /**
+   * Free units in the ledger's other partitions, by name.
+   */
+  elsewhere?: {
+    [k: string]: number;
+  };
+  free: number;
+  pending: number;
+  pool: string;
+  /**
+   * A booking can take the units that are free `elsewhere` too.
+   */
+  shared?: boolean;
+}

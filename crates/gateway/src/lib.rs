@@ -36,6 +36,7 @@ mod process;
 
 pub use config::*;
 pub use http::lines;
+pub use http::routes::openapi_document;
 pub use http::tokens::Tokens;
 pub use log::Log;
 pub use process::*;

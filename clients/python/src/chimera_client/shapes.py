@@ -1,323 +1,287 @@
-"""The JSON of operations and outcomes. The gateway's /openapi.json describes each field."""
+"""The JSON of operations and outcomes. Don't edit it: clients/generate makes it from the OpenAPI document."""
 
-from typing import Any, Literal, NotRequired, Required, TypeAlias, TypedDict
-
-Json: TypeAlias = Any
-Assurance: TypeAlias = Literal["full", "overlap"]
-
-
-class Hold(TypedDict):
-    leg: int
-    ledger: str
-    pool: str
-    units: list[int]
-
-
-class LegOption(TypedDict, total=False):
-    pools: list[str]
-    count: int
-    units: list[int]
-    same_units: bool
-
-
-class Leg(LegOption):
-    ledger: str
-    any_of: NotRequired[list[LegOption]]
-
-
-class _Request(TypedDict, total=False):
-    wait_ms: int
-    assurance: Assurance
-
-
-class _Write(_Request):
-    key: str
-
-
-class _OperatorWrite(_Write):
-    ledger: str
-
-
-class _Read(_Request, total=False):
-    partition: Required[str]
-    consistency: Literal["latest", "local"]
-    after: list[str | dict[str, Json]]
-
-
-class Book(_Write):
-    op: Literal["book"]
-    legs: list[Leg]
-    traveler: NotRequired[str]
-    hold_ms: NotRequired[int]
-    replaces: NotRequired[str]
-    terms: NotRequired[str]
-
-
-class Amend(_Write):
-    op: Literal["cancel", "confirm"]
-    partition: str
-    booking: str
-    legs: NotRequired[list[int]]
-
-
-class Stock(_OperatorWrite):
-    op: Literal["stock"]
-    pool: NotRequired[str]
-    pools: NotRequired[list[str]]
-    units: str
-    partition: str
-
-
-class _Amount(_OperatorWrite, total=False):
-    pools: list[str]
-    count: int
-    units: list[int] | str
-    same_units: bool
-    all_or_none: bool
-
-
-_Route = TypedDict("_Route", {"from": str, "to": str})
-
-
-class Move(_Amount, _Route):
-    op: Literal["move"]
-    all: NotRequired[bool]
-    page: NotRequired[int]
-
-
-class Withdraw(_Amount):
-    op: Literal["withdraw"]
-    partition: str
-
-
-class Retire(_OperatorWrite):
-    op: Literal["retire"]
-    pools: list[str]
-
-
-class Close(_OperatorWrite):
-    op: Literal["close", "reopen"]
-    pools: list[str]
-    units: NotRequired[list[int] | str]
-
-
-class PoolRules(TypedDict, total=False):
-    shared: bool
-    min_pools: int
-    max_per_account: int
-    max_hold_ms: int
-    sell_until_ms: int
-    cancel_until_ms: int
-
-
-class SetRules(_OperatorWrite):
-    op: Literal["set_rules"]
-    pools: list[str]
-    rules: PoolRules
-    create: NotRequired[bool]
-
-
-class Revoke(_OperatorWrite, total=False):
-    """Either `partition`, `account` and `booking`, or `pools`."""
-
-    op: Required[Literal["revoke"]]
-    reason: Required[str]
-    partition: str
-    account: str
-    booking: str
-    pools: list[str]
-    units: list[int] | str
-
-
-class AdmitAccount(_OperatorWrite):
-    op: Literal["admit_account"]
-    account: str
-    identities: list[str]
-
-
-class LimitAccount(_OperatorWrite):
-    op: Literal["limit_account"]
-    account: str
-    max_units: NotRequired[int]
-
-
-class SuspendAccount(_OperatorWrite):
-    op: Literal["suspend_account"]
-    account: str
-    suspended: bool
-
-
-class RotateOperator(_OperatorWrite):
-    op: Literal["rotate_operator"]
-    identities: list[str]
-
-
-class ValidatorChange(TypedDict):
-    name: str
-    weight: int
-    card: NotRequired[dict[str, str]]
-
-
-class SetValidators(_OperatorWrite, total=False):
-    op: Required[Literal["set_validators"]]
-    validators: list[ValidatorChange]
-    min_margin: int
-    require_overlap: bool
-    same_weights: bool
-    force: bool
-
-
-class Upgrade(_OperatorWrite):
-    op: Literal["upgrade"]
-    rules: int
-
-
-class ReadPool(_Read):
-    op: Literal["read_pool"]
-    ledger: str
-    pool: str
-    counts: NotRequired[bool]
-
-
-class ReadBooking(_Read):
-    op: Literal["read_booking"]
-    booking: str
-    ledger: NotRequired[str]
-    account: NotRequired[str]
-
-
-class ReadAccount(_Read):
-    op: Literal["read_account"]
-    ledger: str
-    account: NotRequired[str]
-
-
-class ListBookings(_Request, total=False):
-    op: Required[Literal["list_bookings"]]
-    ledger: Required[str]
-    pools: Required[list[str]]
-    units: list[int] | str
-    partition: str
-    cursor: str
-    limit: int
-    consistency: Literal["latest", "local"]
-    after: list[str | dict[str, Json]]
-
-
-class _Paged(_Read, total=False):
-    cursor: str
-    limit: int
-
-
-class Search(_Paged):
-    op: Literal["search"]
-    ledger: str
-    pools: NotRequired[list[str]]
-    prefix: NotRequired[str]
-    containing: NotRequired[str]
-    retired: NotRequired[bool]
-    same_units: NotRequired[bool]
-
-
-class Feed(_Paged):
-    op: Literal["feed"]
-    follow: NotRequired[bool]
-    ledger: NotRequired[str]
-
-
-Operation: TypeAlias = (
-    Book
-    | Amend
-    | Stock
-    | Move
-    | Withdraw
-    | Retire
-    | Close
-    | SetRules
-    | Revoke
-    | AdmitAccount
-    | LimitAccount
-    | SuspendAccount
-    | RotateOperator
-    | SetValidators
-    | Upgrade
-    | ReadPool
-    | ReadBooking
-    | ReadAccount
-    | ListBookings
-    | Search
-    | Feed
-)
-
-BookingState: TypeAlias = Literal[
-    "booked", "cancelled", "refused", "pending", "unknown", "held", "expired", "replaced", "revoked"
-]
-
-
-class Error(TypedDict):
-    code: str
-    message: str
-    field: NotRequired[str]
-
-
-class Booking(TypedDict):
-    state: BookingState
-    holds: list[Hold]
-    expires_ms: NotRequired[int]
-    cancel_until_ms: NotRequired[int]
-    terms: NotRequired[str]
-
-
-class Listed(Booking):
-    account: str
-    booking: str
-    partition: str
+from typing import Any, Literal, NotRequired, TypeAlias, TypedDict
 
 
 class AccountStanding(TypedDict):
-    name: str
+    """
+    What one ledger allows an account.
+    """
+
     admitted: bool
-    suspended: bool
+    """Whether any key may sign for it."""
+
     max_units: NotRequired[int]
+    name: str
+    suspended: bool
     units: int
+    """The ledger's units that count against `max_units` in this partition."""
+
+
+class Approval(TypedDict):
+    """
+    What a base chain is told of an addition; see [`crate::Proposal`].
+    """
+
+    addition: str
+    """The addition's hash."""
+
+    partition: int
+    """The number of the new partition."""
+
+    partners: list[dict[str, Any]]
+    """
+    The sets of the ledgers that this one will share the partition with, if any. With its own among them, the
+    ledger only returns to a partition that it had given up.
+    """
+
+    previous: str
+    """That of the addition before, or of the genesis."""
+
+    replace: NotRequired[bool]
+    """Gives up the ledger's last approval, which was for an addition that others have not approved."""
+
+    set: str
+    """The hash of this ledger's present validator set."""
+
+
+Assurance: TypeAlias = Literal["full", "overlap"]
+
+
+class Author(TypedDict):
+    account: NotRequired[str]
+    operator: NotRequired[int]
+    """The operator of the ledger at this position in the genesis."""
+
+
+BookingState: TypeAlias = Literal[
+    "booked",
+    "cancelled",
+    "refused",
+    "pending",
+    "unknown",
+    "held",
+    "expired",
+    "replaced",
+    "revoked",
+]
+
+
+Consistency: TypeAlias = Literal["latest", "local"]
+
+
+Effect: TypeAlias = Literal[
+    "released",
+    "already_cancelled",
+    "was_refused",
+    "preempted",
+    "already_expired",
+    "already_replaced",
+    "confirmed",
+    "already_confirmed",
+    "already_revoked",
+]
+
+
+ErrorCode: TypeAlias = Literal[
+    "invalid",
+    "too_large",
+    "unauthorized",
+    "key_reused",
+    "overloaded",
+    "partition_unavailable",
+    "behind",
+    "cursor_pruned",
+    "account_full",
+]
+
+
+class Hold(TypedDict):
+    ledger: str
+    leg: int
+    """Counts from 0, and is 0 for a move or a withdrawal."""
+
+    pool: str
+    units: list[int]
+
+
+Json: TypeAlias = Any
+
+
+class LegOption(TypedDict):
+    """
+    The lowest `count` free units, or the listed `units`, of every one of `pools`.
+    """
+
+    count: NotRequired[int]
+    pools: list[str]
+    same_units: NotRequired[bool]
+    units: NotRequired[list[int]]
+
+
+class LimitAccount(TypedDict):
+    """
+    Caps the units of this ledger that an account holds in each partition.
+    """
+
+    account: str
+    assurance: NotRequired[Assurance]
+    key: str
+    ledger: str
+    max_units: NotRequired[int]
+    """Left out, it lifts the limit."""
+
+    op: Literal["limit_account"]
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
 
 
 class Lot(TypedDict):
+    """
+    Units of one pool, as ranges.
+    """
+
     pool: str
     units: str
 
 
-class PoolCounts(TypedDict):
-    pool: str
-    free: int
-    booked: int
-    pending: int
-    closed: NotRequired[int]
-    shared: NotRequired[bool]
-    elsewhere: NotRequired[dict[str, int]]
-
-
-class Change(TypedDict):
-    height: int
-    account: str
-    booking: str
-    state: BookingState
-    holds: list[Hold]
-    time_ms: NotRequired[int]
-    released: NotRequired[list[Hold]]
-    replaced_by: NotRequired[str]
-    revoked_by: NotRequired[str]
-    reason: NotRequired[str]
-    terms: NotRequired[str]
-
-
 class Movement(TypedDict):
-    """Without `to`, it is a withdrawal."""
+    """
+    In a ledger's feed: its operator took free units out of the partition.
+    """
 
     height: int
     key: str
-    to: NotRequired[str]
     moved: list[Lot]
+    to: NotRequired[str]
+    """The partition that they go to. A withdrawal has none."""
+
+
+class OpError(TypedDict):
+    """
+    Why an attempt changed nothing.
+    """
+
+    code: ErrorCode
+    field: NotRequired[str]
+    """The path of the field at fault, such as `legs[1].count`."""
+
+    message: str
+
+
+OpKind: TypeAlias = Literal[
+    "book",
+    "cancel",
+    "confirm",
+    "stock",
+    "move",
+    "withdraw",
+    "retire",
+    "admit_account",
+    "limit_account",
+    "suspend_account",
+    "rotate_operator",
+    "set_validators",
+    "upgrade",
+    "approve",
+    "close",
+    "reopen",
+    "set_rules",
+    "revoke",
+    "pull",
+]
+
+
+class PoolCounts(TypedDict):
+    """
+    One pool of a search.
+    """
+
+    booked: int
+    closed: NotRequired[int]
+    """Not booked, and not for sale."""
+
+    elsewhere: NotRequired[dict[str, int]]
+    """Free units in the ledger's other partitions, by name."""
+
+    free: int
+    pending: int
+    pool: str
+    shared: NotRequired[bool]
+    """A booking can take the units that are free `elsewhere` too."""
+
+
+class PoolRules(TypedDict):
+    """
+    A booking that breaks one is refused with that rule's name as the reason.
+    """
+
+    cancel_until_ms: NotRequired[int]
+    """Until when a booking can be cancelled or replaced. It keeps the deadline that it was made under."""
+
+    max_hold_ms: NotRequired[int]
+    """The longest `hold_ms`."""
+
+    max_per_account: NotRequired[int]
+    """The most units of the pool that one account may hold, in all partitions together."""
+
+    min_pools: NotRequired[int]
+    """The fewest pools in an option that has this one: a minimum stay."""
+
+    sell_until_ms: NotRequired[int]
+    """When sales end, in milliseconds since 1970."""
+
+    shared: NotRequired[bool]
+    """A booking may take the pool's free units from any of the ledger's partitions."""
+
+
+Reason: TypeAlias = Literal[
+    "sold_out",
+    "unit_unavailable",
+    "unknown_pool",
+    "cancelled",
+    "key_reused",
+    "already_stocked",
+    "insufficient_overlap",
+    "unknown_booking",
+    "expired",
+    "replaced",
+    "account_suspended",
+    "account_limit",
+    "unknown_account",
+    "too_many_accounts",
+    "invalid_validators",
+    "retired",
+    "replacement_open",
+    "too_complex",
+    "invalid",
+    "unsettled",
+    "busy",
+    "account_full",
+    "unknown_leg",
+    "revoked",
+    "min_pools",
+    "max_hold_ms",
+    "sell_until_ms",
+    "cancel_until_ms",
+    "max_per_account",
+    "validators_changed",
+    "rival_addition",
+]
+
+
+class Retire(TypedDict):
+    """
+    Closes pools for good, in every partition. Seven days later their bookings and keys may be pruned.
+    """
+
+    assurance: NotRequired[Assurance]
+    key: str
+    ledger: str
+    op: Literal["retire"]
+    pools: list[str]
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
 
 
 class RetiredSet(TypedDict):
@@ -325,41 +289,618 @@ class RetiredSet(TypedDict):
     epoch: int
 
 
-class Outcome(TypedDict, total=False):
-    """Which fields there are depends on the operation and on `status`."""
+class RotateOperator(TypedDict):
+    """
+    Sets the keys that may sign for the ledger's operator.
+    """
 
-    status: Required[Literal["committed", "refused", "pending", "error", "ok"]]
+    assurance: NotRequired[Assurance]
+    identities: list[str]
     key: str
-    partition: str
-    error: Error
-    reason: str
-    leg: int
-    effect: str
-    height: int
-    index: int
-    time_ms: int
-    pruned_ms: int
-    unsettled: bool
-    passed_over: list[str]
-    assurance: Assurance
-    holds: list[Hold]
-    expires_ms: int
-    moved: list[Lot]
-    pages: int
-    epoch: int
-    free: list[int] | int
-    booked: list[int] | int
-    pending: list[int] | int
-    closed: list[int] | int
+    ledger: str
+    op: Literal["rotate_operator"]
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+Scope: TypeAlias = Literal["all", "own"]
+
+
+class Sent(TypedDict):
+    """
+    An operator's operation has reached partition `to` once that has received `count` transfers from this one.
+    """
+
+    count: int
+    to: int
+
+
+class SetRules(TypedDict):
+    """
+    Replaces the rules of these pools in every partition.
+    """
+
+    assurance: NotRequired[Assurance]
+    create: NotRequired[bool]
+    """Adds any pool that the ledger lacks, with no units, so that its first stock is sold under the rules."""
+
+    key: str
+    ledger: str
+    op: Literal["set_rules"]
+    pools: list[str]
     rules: PoolRules
-    terms: str
-    booking: Booking
-    bookings: list[Listed]
-    account: AccountStanding
-    pools: list[PoolCounts]
-    changes: list[Change]
-    moves: list[Movement]
-    next: str
-    more: bool
-    token: str
-    certificate: dict[str, Json]
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+Status: TypeAlias = Literal["committed", "refused", "pending", "error", "ok"]
+
+
+class Stock(TypedDict):
+    """
+    Adds `units` to `pool`, or to each of `pools`. If the ledger already has any of them, all are refused.
+    """
+
+    assurance: NotRequired[Assurance]
+    key: str
+    ledger: str
+    op: Literal["stock"]
+    partition: str
+    """Where the units will be sold."""
+
+    pool: NotRequired[str]
+    pools: NotRequired[list[str]]
+    units: str
+    """Inclusive ranges, such as `0-199`."""
+
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class SuspendAccount(TypedDict):
+    """
+    A suspended account can cancel and read, but can't book or confirm.
+    """
+
+    account: str
+    assurance: NotRequired[Assurance]
+    key: str
+    ledger: str
+    op: Literal["suspend_account"]
+    suspended: bool
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+Tally: TypeAlias = list[int] | int
+
+
+Token: TypeAlias = str
+
+
+UnitList: TypeAlias = list[int] | str
+
+
+class Upgrade(TypedDict):
+    """
+    Gives the ledger's consent to newer rules. A partition takes them up once all of its ledgers have consented.
+    """
+
+    assurance: NotRequired[Assurance]
+    key: str
+    ledger: str
+    op: Literal["upgrade"]
+    rules: int
+    """The number of the rules, which every validator of the ledger must know."""
+
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class ValidatorChange(TypedDict):
+    card: NotRequired[dict[str, str]]
+    """Needed for a validator that joins the ledger, or changes its keys or address."""
+
+    name: str
+    weight: int
+    """0 removes the validator."""
+
+
+class Withdraw(TypedDict):
+    """
+    Takes free units out of sale. They can be stocked again.
+    """
+
+    all_or_none: NotRequired[bool]
+    """Takes nothing unless all that was asked for is free."""
+
+    assurance: NotRequired[Assurance]
+    count: NotRequired[int]
+    key: str
+    ledger: str
+    op: Literal["withdraw"]
+    partition: str
+    pools: list[str]
+    same_units: NotRequired[bool]
+    """Takes the same units from every pool: only those that are free in all."""
+
+    units: NotRequired[UnitList]
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class AdmitAccount(TypedDict):
+    """
+    Sets the keys that may sign for an account. The account keeps its bookings. With no keys it is shut out.
+    """
+
+    account: str
+    assurance: NotRequired[Assurance]
+    identities: list[str]
+    key: str
+    ledger: str
+    op: Literal["admit_account"]
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class Amend(TypedDict):
+    assurance: NotRequired[Assurance]
+    booking: str
+    """The booking's key."""
+
+    key: str
+    legs: NotRequired[list[int]]
+    """For a cancel: releases only these legs, numbered from 0, and keeps the rest."""
+
+    op: Literal["cancel", "confirm"]
+    partition: str
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class Approve(TypedDict):
+    """
+    Gives the ledger's approval to the network's next ledger or partition.
+    """
+
+    approval: Approval
+    assurance: NotRequired[Assurance]
+    key: str
+    ledger: str
+    op: Literal["approve"]
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class Booking(TypedDict):
+    cancel_until_ms: NotRequired[int]
+    """Until when all of it can be cancelled, if its pools had such a rule."""
+
+    expires_ms: NotRequired[int]
+    holds: list[Hold]
+    """What the booking holds now, so empty unless it is booked or held."""
+
+    state: BookingState
+    terms: NotRequired[str]
+
+
+class Certificate(TypedDict):
+    """
+    Together with its outcome's other fields, all that is needed to rebuild a leaf and climb to a decided header.
+    """
+
+    author: Author
+    block: str
+    """The hash of the header."""
+
+    format: int
+    """That of the leaf: 1 in a block that 0.1.0 made, and otherwise 2."""
+
+    op: NotRequired[OpKind]
+    operation: str
+    """The operation's digest."""
+
+    path: list[str]
+    position: int
+    """The leaf's position in this block. For a repeated key it differs from the outcome's `index`."""
+
+    proof: NotRequired[dict[str, Any]]
+    """Left out in a stream, if the last proof that the stream carried for `block` serves."""
+
+    salt: NotRequired[str]
+    scope: NotRequired[Scope]
+    sent: NotRequired[list[Sent]]
+
+
+class Change(TypedDict):
+    """
+    One item of a feed: a booking entered `state`, and took, kept or released `holds`.
+    """
+
+    account: str
+    booking: str
+    height: int
+    holds: list[Hold]
+    reason: NotRequired[str]
+    released: NotRequired[list[Hold]]
+    """After a cancel of some legs: what those held. The state is unchanged, and `holds` has what remains."""
+
+    replaced_by: NotRequired[str]
+    """The key of the booking that has replaced it."""
+
+    revoked_by: NotRequired[str]
+    """The ledger whose operator has revoked it, and why."""
+
+    state: BookingState
+    terms: NotRequired[str]
+    time_ms: NotRequired[int]
+    """That of its block, unless 0.1.0 made that."""
+
+
+class Close(TypedDict):
+    assurance: NotRequired[Assurance]
+    key: str
+    ledger: str
+    op: Literal["close", "reopen"]
+    pools: list[str]
+    units: NotRequired[UnitList]
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+Error: TypeAlias = OpError
+
+
+class Leg(TypedDict):
+    """
+    Either `pools` with `count` or `units`, or `any_of`.
+    """
+
+    any_of: NotRequired[list[LegOption]]
+    """Options, of which the first that is wholly available is taken."""
+
+    count: NotRequired[int]
+    ledger: str
+    pools: NotRequired[list[str]]
+    same_units: NotRequired[bool]
+    """Takes the same unit numbers from each pool of an option."""
+
+    units: NotRequired[list[int]]
+
+
+class Listed(Booking):
+    """
+    One item of a list of bookings.
+    """
+
+    account: str
+    booking: str
+    partition: str
+
+
+Move = TypedDict(
+    "Move",
+    {
+        "all": NotRequired[bool],
+        "all_or_none": NotRequired[bool],
+        "assurance": NotRequired[Assurance],
+        "count": NotRequired[int],
+        "from": str,
+        "key": str,
+        "ledger": str,
+        "op": Literal["move"],
+        "page": NotRequired[int],
+        "pools": NotRequired[list[str]],
+        "same_units": NotRequired[bool],
+        "to": str,
+        "units": NotRequired[UnitList],
+        "wait_ms": NotRequired[int],
+    },
+)
+
+
+class Outcome(TypedDict):
+    """
+    The answer to any operation. Which fields it has depends on the operation and on `status`.
+    """
+
+    account: NotRequired[AccountStanding]
+    assurance: NotRequired[Assurance]
+    booked: NotRequired[Tally]
+    booking: NotRequired[Booking]
+    bookings: NotRequired[list[Listed]]
+    certificate: NotRequired[Certificate]
+    changes: NotRequired[list[Change]]
+    closed: NotRequired[Tally]
+    effect: NotRequired[Effect]
+    epoch: NotRequired[int]
+    """The number of the validator set that `set_validators` made."""
+
+    error: NotRequired[OpError]
+    expires_ms: NotRequired[int]
+    """When a hold ends, in the partition's time, as milliseconds since 1970."""
+
+    free: NotRequired[Tally]
+    height: NotRequired[int]
+    holds: NotRequired[list[Hold]]
+    index: NotRequired[int]
+    key: NotRequired[str]
+    leg: NotRequired[int]
+    more: NotRequired[bool]
+    """Whether a feed has more to read now, or a move or a withdrawal stopped at its limit."""
+
+    moved: NotRequired[list[Lot]]
+    """What a move of `all` moved."""
+
+    moves: NotRequired[list[Movement]]
+    """In a ledger's feed, beside `changes`."""
+
+    next: NotRequired[str]
+    """The `cursor` of the next page. A search has none on its last page, and a feed always has one."""
+
+    pages: NotRequired[int]
+    """For a move of `all`, a refused one too: how many pages the ledger's pools fill."""
+
+    partition: NotRequired[str]
+    """Where the operation was ordered: a move's source, and the base chain for stock."""
+
+    passed_over: NotRequired[list[str]]
+    """
+    With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
+    refusal: those that are closed to the account. It is only the gateway's word.
+    """
+
+    pending: NotRequired[Tally]
+    pools: NotRequired[list[PoolCounts]]
+    pruned_ms: NotRequired[int]
+    """In an answer that rests on there being no record: records made up to this time may have been pruned."""
+
+    reason: NotRequired[Reason]
+    rules: NotRequired[PoolRules]
+    status: Status
+    terms: NotRequired[str]
+    """Those of the booking that this answers."""
+
+    time_ms: NotRequired[int]
+    """The time of the block at `height`, in milliseconds since 1970, unless 0.1.0 made that block."""
+
+    token: NotRequired[Token]
+    unsettled: NotRequired[bool]
+    """A move or a withdrawal left free units whose release awaits a verdict."""
+
+
+class Revoke(TypedDict):
+    """
+    Ends bookings, with every leg on every ledger: one, given by `partition`, `account` and `booking`, or all on `pools`.
+    """
+
+    account: NotRequired[str]
+    assurance: NotRequired[Assurance]
+    booking: NotRequired[str]
+    key: str
+    ledger: str
+    op: Literal["revoke"]
+    partition: NotRequired[str]
+    pools: NotRequired[list[str]]
+    reason: str
+    """Shown in the feeds."""
+
+    units: NotRequired[UnitList]
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class SetValidators(TypedDict):
+    """
+    Makes the ledger's next validator set. What isn't named stays as it is.
+    """
+
+    assurance: NotRequired[Assurance]
+    force: NotRequired[bool]
+    """Skips the gateway's check that the new set has a running quorum. If it has none, the ledger ends."""
+
+    key: str
+    ledger: str
+    min_margin: NotRequired[int]
+    """In hundredths of a percent."""
+
+    op: Literal["set_validators"]
+    require_overlap: NotRequired[bool]
+    same_weights: NotRequired[bool]
+    """Makes it an error unless each validator that it names has that weight already, as when only cards change."""
+
+    validators: NotRequired[list[ValidatorChange]]
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+After: TypeAlias = Token | Certificate
+
+
+class Book(TypedDict):
+    """
+    Takes every leg or none, in the partition of exactly the legs' ledgers.
+    """
+
+    assurance: NotRequired[Assurance]
+    hold_ms: NotRequired[int]
+    """Releases the units after this long, unless the booking is confirmed."""
+
+    key: str
+    legs: list[Leg]
+    op: Literal["book"]
+    replaces: NotRequired[str]
+    """The key of a booking in the same partition, which ends if and only if this one succeeds."""
+
+    terms: NotRequired[str]
+    """32 bytes, such as the hash of a quoted price. They are in the certificate, and in each ledger's feed."""
+
+    traveler: NotRequired[str]
+    """Reaches the ledgers only as a keyed digest."""
+
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class Feed(TypedDict):
+    """
+    Committed changes to the account's bookings, in order.
+    """
+
+    after: NotRequired[list[After]]
+    """For reads only."""
+
+    assurance: NotRequired[Assurance]
+    consistency: NotRequired[Consistency]
+    cursor: NotRequired[str]
+    """The `next` of the page before, from any replica, or `now` to skip every change so far."""
+
+    follow: NotRequired[bool]
+    """Waits up to `wait_ms` for a change, in place of answering with an empty page."""
+
+    ledger: NotRequired[str]
+    """For an operator: every account's changes to this ledger's items instead."""
+
+    limit: NotRequired[int]
+    op: Literal["feed"]
+    partition: str
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class ListBookings(TypedDict):
+    """
+    For an operator: the bookings that stand on these pools, one partition after another.
+    """
+
+    after: NotRequired[list[After]]
+    """For reads only."""
+
+    assurance: NotRequired[Assurance]
+    consistency: NotRequired[Consistency]
+    cursor: NotRequired[str]
+    """The `next` of the page before."""
+
+    ledger: str
+    limit: NotRequired[int]
+    op: Literal["list_bookings"]
+    partition: NotRequired[str]
+    """Only those in this partition."""
+
+    pools: list[str]
+    units: NotRequired[UnitList]
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class ReadAccount(TypedDict):
+    """
+    An account's standing with a ledger, and the units that count against its cap in a partition.
+    """
+
+    account: NotRequired[str]
+    """For the ledger's operator. An account reads its own."""
+
+    after: NotRequired[list[After]]
+    """For reads only."""
+
+    assurance: NotRequired[Assurance]
+    consistency: NotRequired[Consistency]
+    ledger: str
+    op: Literal["read_account"]
+    partition: str
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class ReadBooking(TypedDict):
+    account: NotRequired[str]
+    after: NotRequired[list[After]]
+    """For reads only."""
+
+    assurance: NotRequired[Assurance]
+    booking: str
+    consistency: NotRequired[Consistency]
+    ledger: NotRequired[str]
+    """For an operator, with `account`: that account's booking, with only this ledger's legs."""
+
+    op: Literal["read_booking"]
+    partition: str
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class ReadPool(TypedDict):
+    after: NotRequired[list[After]]
+    """For reads only."""
+
+    assurance: NotRequired[Assurance]
+    consistency: NotRequired[Consistency]
+    counts: NotRequired[bool]
+    """Answers with how many units there are, instead of which."""
+
+    ledger: str
+    op: Literal["read_pool"]
+    partition: str
+    pool: str
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class Search(TypedDict):
+    """
+    Counts the units of the listed `pools`, or of those whose names start with `prefix`, in order of name.
+    """
+
+    after: NotRequired[list[After]]
+    """For reads only."""
+
+    assurance: NotRequired[Assurance]
+    consistency: NotRequired[Consistency]
+    containing: NotRequired[str]
+    """With `prefix`: only names that have this text. They come in the order in which they were stocked."""
+
+    cursor: NotRequired[str]
+    """The `next` of the page before."""
+
+    ledger: str
+    limit: NotRequired[int]
+    op: Literal["search"]
+    partition: str
+    pools: NotRequired[list[str]]
+    prefix: NotRequired[str]
+    retired: NotRequired[bool]
+    """With `prefix`: also the pools that are retired, until they are pruned."""
+
+    same_units: NotRequired[bool]
+    """With `pools`: the answer's `free` also says how many units are free in all of them."""
+
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+Operation: TypeAlias = (
+    Book
+    | Stock
+    | Move
+    | Withdraw
+    | Retire
+    | AdmitAccount
+    | LimitAccount
+    | SuspendAccount
+    | RotateOperator
+    | SetValidators
+    | Upgrade
+    | Approve
+    | SetRules
+    | Revoke
+    | ReadPool
+    | ReadBooking
+    | ListBookings
+    | ReadAccount
+    | Search
+    | Feed
+    | Amend
+    | Close
+)

@@ -237,13 +237,18 @@ async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, Statu
 /// This document.
 #[utoipa::path(get, path = "/openapi.json", responses((status = 200, description = "The document", body = Object)))]
 async fn openapi() -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/json")], openapi_document())
+}
+
+/// The JSON that `/openapi.json` serves.
+pub fn openapi_document() -> &'static str {
     // Anybody may ask, and making it holds a worker up for milliseconds.
     static TEXT: LazyLock<String> = LazyLock::new(|| {
         let mut document = serde_json::json!(documented().into_openapi());
         chimera_ops::constrain(&mut document["components"]["schemas"]);
         document.to_string()
     });
-    ([(header::CONTENT_TYPE, "application/json")], TEXT.as_str())
+    &TEXT
 }
 
 #[cfg(test)]
