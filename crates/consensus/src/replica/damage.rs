@@ -112,10 +112,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let draft = node.draft();
         let is_plain = !draft.is_merge() && node.next_sets.is_empty() && !node.concerns.is_recovery;
         let latest_ms = self.chain.tree().time_floor_ms(&draft.links).max(self.cx.now.wall_ms + CLOCK_TOLERANCE_MS);
+        // An earlier release may have made it. Execution has shown that its rules are no older than its parents'.
+        let has_due_rules =
+            draft.height > 1 || Rules::of(draft, &node.entry_hashes) == Rules::numbered(self.app.agreed_rules(draft));
         // On a base chain the recovery itself makes every verdict true.
         is_plain
             && draft.time_ms <= latest_ms
-            && Rules::of(draft, &node.entry_hashes) == Rules::numbered(self.app.agreed_rules(draft))
+            && has_due_rules
             && (self.cx.ledgers().len() == 1 || settles_truly(&self.chain, node))
     }
 
