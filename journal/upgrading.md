@@ -16,7 +16,7 @@ validators also have different tails, some of them locked, and those blocks must
 | A tag in the first bytes of `body` | It could be read without the entries, but an old block can be ground to look new, and the hash gets shorter. |
 | **The number in the domain of the `body` hash** | Chosen. Verifiers treat that hash as opaque. Finding a block's rules costs hashing its entries again. |
 
-The old behaviour is a list of flags in `types/src/rules.rs`. New state goes into one struct for the book and one for each side,
+The old behaviour is a list of flags in `types/src/rules/older.rs`. New state goes into one struct for the book and one for each side,
 which a snapshot of format 1 leaves at its default.
 
 The first joint block under new rules forces a snapshot. At first it did so on a new network too, whose origin counts as rules 1,
