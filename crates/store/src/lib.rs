@@ -24,6 +24,7 @@ mod lock;
 mod memory;
 mod os;
 mod pieces;
+mod read_only;
 mod recovery;
 mod scrub;
 mod store;

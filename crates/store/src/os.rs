@@ -89,13 +89,17 @@ pub fn create_durably(path: &Path) -> io::Result<()> {
     fs::File::open(parent)?.sync_all()
 }
 
+pub(crate) fn names_in(path: &Path) -> io::Result<Vec<String>> {
+    fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
 impl Directory for OsDirectory {
     fn name(&self) -> String {
         self.path.display().to_string()
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        names_in(&self.path)
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {

@@ -14,6 +14,7 @@ use crate::directory::is_damage;
 use crate::format::{self, FRAME_BYTES, Frame, HEADER_BYTES, Header, HeaderCopy, Kind, SPARE_SUFFIX, SegmentNumber};
 use crate::os::OsDirectory;
 use crate::pieces::TEMPORARY_SUFFIX;
+use crate::read_only::ReadOnly;
 use crate::recovery::{Recovered, Segment};
 use crate::scrub::{Check, Gaps, Target};
 use crate::writer::{Append, Batch, Writer};
@@ -72,6 +73,11 @@ impl Store {
     /// Opens the store in a directory of its own, which is created if need be and locked against other processes.
     pub fn open(path: &Path, durability: Durability) -> Result<Store, StoreError> {
         Store::open_in(Arc::new(OsDirectory::open(path)?), durability)
+    }
+
+    /// Reads another process's store, or a copy, and changes nothing in it. Every job fails.
+    pub fn open_read_only(path: &Path) -> Result<Store, StoreError> {
+        Store::open_in(Arc::new(ReadOnly(path.into())), Durability::Lazy)
     }
 
     pub fn open_in(directory: Arc<dyn Directory>, durability: Durability) -> Result<Store, StoreError> {

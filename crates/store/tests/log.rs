@@ -495,3 +495,18 @@ proptest! {
         prop_assert!(found == written || store.damaged());
     }
 }
+
+#[test]
+fn a_store_in_use_can_be_read_and_is_left_as_it_was() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut owner = Store::open(folder.path(), Durability::Synced).unwrap();
+    let position = owner.append("a block".into());
+    owner.take_job().unwrap().run().unwrap();
+    let half_written = folder.path().join("0.tmp");
+    std::fs::write(&half_written, "a piece").unwrap();
+
+    let mut reader = Store::open_read_only(folder.path()).unwrap();
+    assert_eq!((reader.recovered(), reader.read(position)), (vec![position], Some("a block".into())));
+    reader.append("another".into());
+    assert!(reader.close().is_err() && half_written.exists());
+}
