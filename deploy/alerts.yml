@@ -1,4 +1,4 @@
-# Example Prometheus rules. Scrape /metrics of your validators and gateways under the job name "chimera".
+# Example Prometheus rules. Scrape /metrics of your validators, gateways and archives under the job name "chimera".
 groups:
   - name: chimera
     rules:
@@ -94,3 +94,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has the trouble {{ $labels.kind }}. `chimera status` there says more."
+      - alert: ChimeraArchiveBehind
+        expr: chimera_archive_lag_seconds > 60
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The archive of {{ $labels.ledger }} is behind in {{ $labels.partition }}, so lost disks would lose blocks. Its /readyz says why."

@@ -23,12 +23,14 @@ MARKETPLACES       how many accounts the gateways are dealt among, in turn (defa
                    The gateways of a single one act for the operators too. With more, each gets only its own key and
                    token, each operator has a gateway on the host of its ledger's first validator, and a host's
                    validators have a token of their own.
+ARCHIVES           REGION=HOST, where each ledger's archive runs. Choose a site that has none of the validators
 BLOCK_INTERVAL_MS  the least time between blocks
 TEXT
     exit 2
 }
 
 (($# >= 2)) || usage
+[[ ${ARCHIVES:-region=host} == ?*=?* ]] || usage
 network=$1 out=$2
 shift 2
 chimera=${CHIMERA:-chimera}
@@ -70,12 +72,13 @@ next_ports() {
 }
 
 # configure ROLE HOST NAME KEY TOKENS [FLAG...]
+# An archive has no tokens.
 configure() {
     local role=$1 host=$2 name=$3 key=$4 tokens=$5
     shift 5
-    cp "$tokens" "$out/$host"
+    [[ -z $tokens ]] || cp "$tokens" "$out/$host"
     "$chimera" configure "$role" --out "$out/$host/$name.$role.toml" --genesis genesis.json --key "$key" \
-        --data-dir "data/$name" --tokens "$(basename "$tokens")" --api "${API_LISTEN:-127.0.0.1}:$api_port" \
+        --data-dir "data/$name" ${tokens:+--tokens "$(basename "$tokens")"} --api "${API_LISTEN:-127.0.0.1}:$api_port" \
         ${BLOCK_INTERVAL_MS:+--block-interval-ms "$BLOCK_INTERVAL_MS"} "$@"
 }
 
@@ -154,6 +157,19 @@ if ((${#accounts[@]} > 1)); then
         make_gateway "operator-$ledger" "$ledger.operator"
         list operator "operator-$ledger"
     done
+fi
+if [[ -n ${ARCHIVES:-} ]]; then
+    IFS='=' read -r region host <<<"$ARCHIVES"
+    for ledger in "${ledgers[@]}"; do
+        next_ports "$host"
+        "$chimera" keygen archive "$ledger" --out "$out/$host" >/dev/null
+        "$chimera" archive permit "$out/$host/$ledger.archive.card.json" --ledger "$ledger" --genesis "$out/genesis.json" \
+            --key "$keys/$ledger.operator.key" --out "$out/$host/$ledger.permit.json" >/dev/null
+        configure archive "$host" "archive-$ledger" "$ledger.archive.key" "" --region "$region" --permit "$ledger.permit.json"
+        list archive "archive-$ledger"
+    done
+else
+    echo "No ledger has an archive, so one that loses most of its disks loses bookings. Set ARCHIVES to add them."
 fi
 for host in "${!taken[@]}"; do
     cp "$out/genesis.json" "$(dirname "$0")/start.sh" "$out/$host"

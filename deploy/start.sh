@@ -13,11 +13,12 @@ sync "$(basename "$0")"
 first=false
 if [[ ${1:-} == --first ]]; then first=true; shift; fi
 for name in "$@"; do
-    [[ -e $name.validator.toml || -e $name.gateway.toml ]] || { echo "there is no config for $name" >&2; exit 1; }
+    [[ -e $name.validator.toml || -e $name.gateway.toml || -e $name.archive.toml ]] ||
+        { echo "there is no config for $name" >&2; exit 1; }
 done
 
 declare -A started
-for role in validator gateway; do
+for role in validator gateway archive; do
     for config in *."$role".toml; do
         name=${config%."$role".toml}
         (($# == 0)) || [[ " $* " == *" $name "* ]] || continue

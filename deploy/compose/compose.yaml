@@ -1,4 +1,4 @@
-# A network for development: two ledgers, four validators and a gateway. All of its keys are in one volume.
+# A network for development: two ledgers with their archives, four validators and a gateway. All of its keys are in one volume.
 name: chimera
 
 x-process: &process
@@ -29,6 +29,12 @@ services:
   d:
     <<: *process
     command: [validator, --config, /var/lib/chimera/network/d/d.validator.toml]
+  archive-hotel:
+    <<: *process
+    command: [archive, --config, /var/lib/chimera/network/archives/archive-hotel.archive.toml]
+  archive-rail:
+    <<: *process
+    command: [archive, --config, /var/lib/chimera/network/archives/archive-rail.archive.toml]
   gateway:
     <<: *process
     command: [gateway, --config, /var/lib/chimera/network/gateway/gateway-local-8080.gateway.toml]

@@ -9,7 +9,8 @@ out=$1 here=$(dirname "$0")
 [[ ! -e $out ]] || exit 0
 # No key in here has ever run, so an interrupted attempt can be thrown away.
 rm -rf "$out.partial"
-LISTEN=0.0.0.0 API_LISTEN=0.0.0.0 API_PORT=8080 "$here/generate.sh" "$here/network.csv" "$out.partial" "local=$2" >/dev/null
+ARCHIVES=local=archives LISTEN=0.0.0.0 API_LISTEN=0.0.0.0 API_PORT=8080 \
+    "$here/generate.sh" "$here/network.csv" "$out.partial" "local=$2" >/dev/null
 for config in "$out.partial"/*/*.validator.toml; do
     "${CHIMERA:-chimera}" validator init --config "$config" >/dev/null
 done

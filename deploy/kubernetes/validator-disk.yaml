@@ -1,4 +1,4 @@
-# Choose a class of local SSDs that honour flushes. Never restore this volume from a snapshot: see docs/recovery.md.
+# Choose a class of local SSDs that honour flushes. Never restore this volume from a snapshot: see docs/backups.md.
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata:

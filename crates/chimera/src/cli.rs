@@ -13,7 +13,7 @@ use crate::commands::{
     accounts, bookings, control, directory, ending, feed, items, pools, rebalance, status, stock, validators, verify,
 };
 use crate::setup::{configure, genesis, keygen, tokens};
-use crate::{demo, localnet, logging, recover, serve};
+use crate::{archive, demo, localnet, logging, recover, serve};
 
 /// What a shell reports of a program that SIGPIPE ended.
 const EXIT_CLOSED_PIPE: i32 = 141;
@@ -116,6 +116,8 @@ enum Command {
     Validator(serve::ValidatorArgs),
     /// Runs a gateway
     Gateway(serve::ConfigFile),
+    /// Runs a ledger's archive, which keeps every decided block for a recovery
+    Archive(archive::Args),
     /// Brings a ledger back after a third or more of its weight has lost its disks
     #[command(subcommand)]
     Recover(recover::Command),
@@ -133,7 +135,7 @@ impl Cli {
     pub fn run() -> Result<ExitCode> {
         let words = Cli::command().get_matches();
         let cli = Cli::from_arg_matches(&words).unwrap_or_else(|error| error.exit());
-        let serves = matches!(cli.command, Command::Validator(_) | Command::Gateway(_));
+        let serves = matches!(cli.command, Command::Validator(_) | Command::Gateway(_) | Command::Archive(_));
         let log = logging::Output::start(cli.log_format, serves)?;
         let (code, last_words) = match cli.dispatch() {
             Ok(code) => (code, String::new()),
@@ -186,6 +188,7 @@ impl Cli {
             Command::Configure(args) => configure::run(args).map(Termination::report),
             Command::Validator(args) => serve::validator(args).map(Termination::report),
             Command::Gateway(file) => serve::gateway(file).map(Termination::report),
+            Command::Archive(args) => block_on(archive::run(args)),
             Command::Recover(command) => recover::run(command).map(Termination::report),
             Command::Bench(args) => chimera_bench::run(args),
             Command::Faults(args) => chimera_faults::run(args),

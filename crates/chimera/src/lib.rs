@@ -1,5 +1,6 @@
 //! The `chimera` program: set-up, the processes, a localnet, and commands for marketplaces and operators.
 
+mod archive;
 pub mod cli;
 pub mod commands;
 mod demo;

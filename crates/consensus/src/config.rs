@@ -6,6 +6,7 @@ use chimera_types::{
     HandoverArchive, Hash, Height, Identity, MemoryArchive, Network, PIECE_BYTES_MAX, PartitionId, Secret, Step,
 };
 
+use crate::Permit;
 use crate::placement::on_one_host;
 
 /// The usual, and the greatest, [`Timing::window`].
@@ -29,6 +30,8 @@ pub struct Config {
     /// A follower's right to follow: keys of admitted accounts or operators, which their processes may share. One that
     /// is still admitted is enough, and the last such counts.
     pub accounts: Vec<Secret>,
+    /// An archive's right to follow, and to be sent whole blocks.
+    pub permit: Option<Permit>,
     pub region: String,
     /// Random, and new at every start.
     pub nonce: Hash,

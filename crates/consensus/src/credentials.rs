@@ -1,34 +1,83 @@
-//! How a follower shows validators that an admitted account stands behind it.
+//! How a follower shows validators that an admitted account stands behind it, and an archive that a ledger's operator does.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use chimera_types::{Identity, Secret};
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::{Hash, Identity, Network, Secret, Signature};
 
 use crate::context::Context;
 use crate::followers::credential;
 use crate::{Message, Output};
 
+/// So many refusals in a row are no accident.
+const REFUSALS_MAX: u32 = 8;
+
+/// An operator's word that one process may be sent whole blocks. It counts for as long as that key is the operator's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Permit {
+    pub operator: Identity,
+    pub signature: Signature,
+}
+
+impl Permit {
+    pub fn sign(network: &Network, operator: &Secret, archive: &Identity) -> Permit {
+        let signature = network.scheme().sign(operator, &Permit::digest(network, archive));
+        Permit { operator: operator.identity(), signature }
+    }
+
+    pub fn is_for(&self, network: &Network, archive: &Identity) -> bool {
+        network.scheme().signed(&self.operator, &Permit::digest(network, archive), &self.signature)
+    }
+
+    fn digest(network: &Network, archive: &Identity) -> Hash {
+        Hash::of("chimera/4/archive", &(network.id(), archive))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Credentials {
     shown_to: BTreeSet<Identity>,
+    /// When a validator last told this archive how the chain stands, which it does only for those that it knows.
+    pub news_at: Option<Duration>,
+    /// How often validators have called it unknown since. Once or twice may only mean that one has restarted.
+    refusals: u32,
 }
 
 impl Credentials {
     /// What must go before a message to `peers`, for those that may not know this follower.
     pub fn introduce_to(&mut self, cx: &Context, peers: &[Identity]) -> Vec<Output> {
         let (keys, network) = (&cx.config.accounts, &cx.config.network);
-        if keys.is_empty() {
+        if keys.is_empty() && cx.config.permit.is_none() {
             return Vec::new();
         }
         let is_new = |peer: &Identity| cx.members.is_validator(peer) && self.shown_to.insert(*peer);
         let to: Vec<_> = peers.iter().copied().filter(is_new).collect();
         let introduce = |account: &Secret| {
             let signature = network.scheme().sign(account, &credential(network, &cx.me));
-            let message = Message::Introduce { account: account.identity(), signature };
-            Output::Send { to: to.clone(), message, durable: false }
+            Message::Introduce { account: account.identity(), signature }
         };
         // A validator keeps a key that it doesn't accept only once another has been, so the first ones go twice.
-        keys.iter().chain(&keys[..keys.len() - 1]).filter(|_| !to.is_empty()).map(introduce).collect()
+        let keys = keys.iter().chain(&keys[..keys.len().saturating_sub(1)]).filter(|_| !to.is_empty());
+        let permit = cx.config.permit.filter(|_| !to.is_empty()).map(Message::Permit);
+        let send = |message| Output::Send { to: to.clone(), message, durable: false };
+        keys.map(introduce).chain(permit).map(send).collect()
+    }
+
+    /// Notes what a message shows of whether validators accept this archive.
+    pub fn observe(&mut self, cx: &Context, from: &Identity, message: &Message) {
+        match message {
+            _ if cx.config.permit.is_none() || cx.members.everyone().committee.index_of(from).is_none() => {}
+            Message::Unknown => self.refusals = self.refusals.saturating_add(1),
+            Message::Proposal(_) | Message::Heartbeat(_) | Message::Status(_) => {
+                (self.news_at, self.refusals) = (Some(cx.now.monotonic), 0)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn are_refused(&self) -> bool {
+        self.refusals >= REFUSALS_MAX
     }
 
     /// A peer may have lost them.

@@ -100,7 +100,7 @@ impl Facts<'_> {
     }
 
     /// Its height, if it hasn't.
-    fn lacks(&self, ledger: LedgerId) -> Option<Height> {
+    pub fn lacks(&self, ledger: LedgerId) -> Option<Height> {
         let handed_over = self.cx.sets().last_handover(ledger).map(|handover| handover.header.draft.height);
         let highest = self.chain.decision(ledger).map(|decision| decision.statement.height).max(handed_over);
         highest.filter(|&height| height > self.chain.decided(ledger).0)

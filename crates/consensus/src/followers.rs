@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use chimera_types::{Application, Hash, Identity, LedgerId, Network, Party, Signature};
 
+use crate::Permit;
 use crate::context::Context;
 use crate::durations::{DORMANT_PROBE_INTERVAL, FOLLOWER_LEASE, READER_LEASE};
 use crate::mempool::Submitter;
@@ -26,6 +27,8 @@ struct Subscription {
 pub(crate) struct Followers {
     /// The keys that have vouched for each on its present connection, and whose the first was.
     sponsors: BTreeMap<Identity, (Vec<Identity>, Party)>,
+    /// Those of them that have shown a permit, with the key that signed it.
+    archives: BTreeMap<Identity, Identity>,
     subscriptions: BTreeMap<Identity, Subscription>,
     /// The ledgers of which each has shown a rival handover on its present connection, where that stopped no bundles.
     disputes: BTreeMap<Identity, BTreeSet<LedgerId>>,
@@ -34,6 +37,10 @@ pub(crate) struct Followers {
 /// What a party signs to let a process follow.
 pub(crate) fn credential(network: &Network, follower: &Identity) -> Hash {
     Hash::of("chimera/1/follower", &(network.id(), follower))
+}
+
+fn is_operator(app: &dyn Application, key: &Identity) -> bool {
+    matches!(app.party_of(key), Some(Party::Operator(_)))
 }
 
 impl Followers {
@@ -45,6 +52,11 @@ impl Followers {
     /// Whether `peer` is a validator here, or may follow.
     pub fn knows(&self, cx: &Context, app: &dyn Application, peer: &Identity) -> bool {
         *peer == cx.me || self.submitter_of(cx, app, peer).is_some()
+    }
+
+    /// Whether `peer` may be sent whole blocks, although it has no vote.
+    pub fn is_archive(&self, app: &dyn Application, peer: &Identity) -> bool {
+        self.archives.get(peer).is_some_and(|key| is_operator(app, key))
     }
 
     /// Some may not be accepted, or no longer.
@@ -70,6 +82,31 @@ impl Followers {
     ) -> Option<Identity> {
         let network = &cx.config.network;
         let is_signed = || network.scheme().signed(&key, &credential(network, &from), signature);
+        self.admit(app, (from, key), is_signed, heard_at)
+    }
+
+    /// The same for an archive.
+    pub fn on_permit(
+        &mut self,
+        cx: &Context,
+        app: &dyn Application,
+        (from, permit): (Identity, &Permit),
+        heard_at: impl Fn(&Identity) -> Option<Duration>,
+    ) -> Option<Identity> {
+        if !(is_operator(app, &permit.operator) && permit.is_for(&cx.config.network, &from)) {
+            return None;
+        }
+        self.archives.insert(from, permit.operator);
+        self.admit(app, (from, permit.operator), || true, heard_at)
+    }
+
+    fn admit(
+        &mut self,
+        app: &dyn Application,
+        (from, key): (Identity, Identity),
+        is_signed: impl Fn() -> bool,
+        heard_at: impl Fn(&Identity) -> Option<Duration>,
+    ) -> Option<Identity> {
         // A further key needn't be accepted now. The follower is still owed the blocks from when it was.
         if let Some((keys, _)) = self.sponsors.get_mut(&from) {
             if !keys.contains(&key) && is_signed() {
@@ -99,6 +136,7 @@ impl Followers {
     /// It must show its credentials again.
     pub fn dismiss(&mut self, peer: &Identity) {
         self.disputes.remove(peer);
+        self.archives.remove(peer);
         if self.sponsors.remove(peer).is_some() {
             self.unsubscribe(peer);
         }

@@ -57,6 +57,7 @@ mod wal;
 pub mod witnesses;
 
 pub use config::*;
+pub use credentials::Permit;
 pub use mempool::Refusal;
 pub use message::*;
 pub use output::*;
@@ -68,4 +69,4 @@ pub use salvage::{Anchor, Fit};
 pub use status::{LedgerStatus, PartitionStatus};
 pub use storage::Repairs;
 pub use sync::{Manifest, SnapshotJob};
-pub use wal::{OpenError, Record};
+pub use wal::{OpenError, Reach, Record, graft};

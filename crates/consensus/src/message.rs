@@ -9,8 +9,8 @@ use chimera_types::{
     SetId, Signature, Signers, Statement, Step, Vote,
 };
 
-use crate::Manifest;
 use crate::acceptor::Mark;
+use crate::{Manifest, Permit};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -142,6 +142,8 @@ pub enum Message {
         bytes: Bytes,
     },
     Outline(Box<Outline>),
+    /// An archive's credentials, in place of [`Message::Introduce`].
+    Permit(Permit),
 }
 
 /// Stands for a [`Message::Snapshot`] or [`Message::Export`] that no frame holds.

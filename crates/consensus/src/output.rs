@@ -57,6 +57,8 @@ pub enum Output {
 /// Rare events, for logs and for the simulator's coverage.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Note {
+    /// An archive has shown its permit, and may be sent whole blocks.
+    FeedsArchive(Identity),
     /// A 2a went out after the next ballot had begun, at its leader's request.
     LateTwoA,
     /// This validator began to vote for another view.

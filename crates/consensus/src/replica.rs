@@ -1,6 +1,7 @@
 //! Routes each input to the modules that it concerns, or to the [`crate::steps`] over several of them. It has no rule of
 //! its own, and no other module sees it.
 
+mod archive;
 mod damage;
 mod recovery;
 
@@ -102,6 +103,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let is_known = self.knows(&from);
         if is_known {
             self.detector.on_message(&self.cx, from);
+            self.credentials.observe(&self.cx, &from, &message);
         }
         self.schedule.want_tick_if(!is_known || !message.is_light());
         match message {
@@ -114,6 +116,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Steps { .. } => {}
             Message::Line { handover, line } => views!(self).on_line(from, &handover, line),
             Message::Introduce { account, signature } => contacts!(self).on_introduction(from, account, &signature),
+            Message::Permit(permit) => contacts!(self).on_permit(from, &permit),
             _ if !is_known => {
                 gossiping!(self).with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message))
             }

@@ -1,5 +1,6 @@
 //! The write-ahead log: its records, what a start learns from them, and what is known of its damage.
 
+mod graft;
 mod record;
 mod stranded;
 mod survey;
@@ -11,6 +12,7 @@ use chimera_types::{Disk, Hash, Height, Position};
 
 use crate::durations::VOTES_BURIED_MAX;
 
+pub use self::graft::{Reach, graft};
 pub use self::record::Record;
 pub(crate) use self::stranded::Stranded;
 pub use self::survey::OpenError;

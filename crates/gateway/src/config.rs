@@ -1,4 +1,4 @@
-//! The configuration files of gateways and validators. Relative paths start at the file's directory.
+//! The configuration files of gateways, validators and archives. Relative paths start at the file's directory.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -50,6 +50,23 @@ pub struct ApiConfig {
     pub workers: Option<NonZeroUsize>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveConfig {
+    /// The file that `chimera archive permit` wrote, which names the ledger.
+    pub permit: PathBuf,
+    pub node: chimera_node::Config,
+    pub api: StatusConfig,
+}
+
+/// Where an archive serves its status and metrics.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StatusConfig {
+    #[serde(default = "loopback")]
+    pub listen: SocketAddr,
+}
+
 /// PEM files for HTTPS.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -90,6 +107,18 @@ impl ValidatorConfig {
     pub fn read(path: &Path) -> anyhow::Result<ValidatorConfig> {
         let (config, dir) = (read_toml::<ValidatorConfig>(path)?, directory_of(path));
         Ok(ValidatorConfig { node: config.node.relative_to(dir), api: config.api.relative_to(dir) })
+    }
+}
+
+impl ArchiveConfig {
+    /// The files that it names, without which the process can't start again.
+    pub fn files(&self) -> impl Iterator<Item = &PathBuf> {
+        [&self.permit, &self.node.key, &self.node.genesis].into_iter()
+    }
+
+    pub fn read(path: &Path) -> anyhow::Result<ArchiveConfig> {
+        let (config, dir) = (read_toml::<ArchiveConfig>(path)?, directory_of(path));
+        Ok(ArchiveConfig { permit: dir.join(config.permit), node: config.node.relative_to(dir), api: config.api })
     }
 }
 

@@ -1,4 +1,4 @@
-//! Chimera's HTTP API, and the two processes that serve it: the gateway and the validator.
+//! Chimera's HTTP API, and the two processes that serve it: the gateway and the validator. An archive serves only its status.
 //!
 //! A request is parsed and admitted in `http`, and the `router` takes it to the `service` on its partition's thread.
 //! There the `batcher` signs writes in batches, and `queries` holds reads until they may be answered. Answers return
@@ -32,8 +32,10 @@ mod growth;
 mod http;
 mod service;
 
+mod archive;
 mod process;
 
+pub use archive::Archive;
 pub use config::*;
 pub use http::lines;
 pub use http::routes::openapi_document;

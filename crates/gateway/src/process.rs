@@ -109,9 +109,9 @@ impl Server {
     /// From now on, takes on what is added to the directory. `config` is the file that the process was started from.
     pub fn following_directory(self, config: PathBuf) -> Result<Server> {
         let (router, node) = (self.router.clone(), self.node.handle());
-        std::thread::Builder::new()
-            .name("directory".into())
-            .spawn(|| growth::follow_directory(router, node, config))?;
+        growth::follow_directory(node.clone(), config.clone(), move |network| {
+            growth::grow(&router, &node, &config, network)
+        })?;
         Ok(self)
     }
 

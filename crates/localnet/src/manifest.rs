@@ -23,6 +23,9 @@ pub struct Manifest {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub operator_gateways: BTreeMap<String, GatewayEntry>,
     pub validators: Vec<ValidatorEntry>,
+    /// By ledger.
+    #[serde(default)]
+    pub archives: BTreeMap<String, ArchiveEntry>,
     /// By ledger, the number of the validator set that the weights are from.
     pub epochs: BTreeMap<String, u32>,
     /// Where the supervisor takes [`crate::Request`]s.
@@ -54,6 +57,16 @@ pub struct ValidatorEntry {
     pub pid: u32,
     pub data_dir: PathBuf,
     /// Starts it again, from any directory.
+    pub command: Vec<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveEntry {
+    pub name: String,
+    pub url: String,
+    /// The process that the supervisor last started.
+    pub pid: u32,
+    pub data_dir: PathBuf,
     pub command: Vec<String>,
 }
 

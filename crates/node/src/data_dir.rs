@@ -52,6 +52,35 @@ fn names_in(folder: &Path) -> Result<BTreeSet<OsString>> {
     list().with_context(|| format!("cannot list {}", folder.display()))
 }
 
+pub(crate) fn store_in(folder: &Path, network: &Network, partition: PartitionId) -> PathBuf {
+    folder.join(format!("{}{STORE_SUFFIX}", network.partition_name(partition)))
+}
+
+pub(crate) fn handovers_in(folder: &Path, network: &Network, partition: PartitionId) -> PathBuf {
+    folder.join(format!("{}.handovers", network.partition_name(partition)))
+}
+
+/// Whether a partition's folder is a gateway's, which has extracts in place of blocks.
+pub(crate) fn is_mirror(store: &Path) -> Result<bool> {
+    files::exists(&store.join(PARTIES))
+}
+
+/// The names of the partitions that have a folder in a data directory, whether or not the network knows them.
+fn stores_in(folder: &Path) -> Result<Vec<String>> {
+    let partition = |name: &OsString| Some(name.to_str()?.strip_suffix(STORE_SUFFIX)?.to_owned());
+    Ok(names_in(folder)?.iter().filter_map(partition).collect())
+}
+
+/// Those partitions. It fails unless the network knows them all.
+pub(crate) fn partitions_in(folder: &Path, network: &Network) -> Result<Vec<PartitionId>> {
+    let known = |name: &String| {
+        let lacking =
+            || format!("{} has the partition {name}, which directory.json beside the genesis lacks", folder.display());
+        network.partition_named(name).with_context(lacking)
+    };
+    stores_in(folder)?.iter().map(known).collect()
+}
+
 /// Has `sets` adopt the handovers in a log. 0.1.0 kept them nowhere else.
 fn archive_handovers(folder: &Path, mut sets: Sets) -> Result<()> {
     let mut store = Store::open(folder, Durability::Lazy)?;
@@ -89,6 +118,10 @@ impl DataDir {
 
     pub fn set_network(&self, network: Arc<Network>) {
         *self.network.write() = network;
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.identity
     }
 
     pub fn path(&self) -> &Path {
@@ -153,7 +186,7 @@ impl DataDir {
     /// The partitions' folders say what the label did.
     fn check_owners(&self) -> Result<()> {
         let mut is_own = false;
-        for partition in self.stores()? {
+        for partition in stores_in(&self.path)? {
             let folder = self.path.join(format!("{partition}{STORE_SUFFIX}"));
             is_own |= owner::check(&folder, self.network().id(), &partition, Some(self.identity))?;
         }
@@ -227,7 +260,7 @@ impl DataDir {
     }
 
     pub fn store_path(&self, partition: PartitionId) -> PathBuf {
-        self.path.join(format!("{}{STORE_SUFFIX}", self.network().partition_name(partition)))
+        store_in(&self.path, &self.network(), partition)
     }
 
     /// The same for the folder of a partition's handovers, once it has one.
@@ -240,23 +273,12 @@ impl DataDir {
     }
 
     pub fn handovers_path(&self, partition: PartitionId) -> PathBuf {
-        self.path.join(format!("{}.handovers", self.network().partition_name(partition)))
-    }
-
-    /// The names of the partitions that have a folder here, whether or not the network knows them.
-    fn stores(&self) -> Result<Vec<String>> {
-        let partition = |name: &OsString| Some(name.to_str()?.strip_suffix(STORE_SUFFIX)?.to_owned());
-        Ok(names_in(&self.path)?.iter().filter_map(partition).collect())
+        handovers_in(&self.path, &self.network(), partition)
     }
 
     /// The partitions that have a folder here. It fails unless the network knows them all.
     pub fn partitions(&self) -> Result<Vec<PartitionId>> {
-        let known = |name: &String| {
-            let lacking =
-                || format!("the disk has the partition {name}, which directory.json beside the genesis lacks");
-            self.network().partition_named(name).with_context(lacking)
-        };
-        self.stores()?.iter().map(known).collect()
+        partitions_in(&self.path, &self.network())
     }
 
     /// A partition's folder at a gateway, which keeps only what concerns these parties. A folder that was filled for other keys, or by

@@ -21,8 +21,15 @@ impl Duties {
         let (mut allowed, validates) = (config.check(&network)?, matches!(role, Role::Validator));
         let is_founder = network.ledgers().iter().any(|ledger| ledger.set.weight_of(identity) > 0);
         // A follower doesn't sync its log, and a replica votes wherever its key has weight.
-        ensure!(validates || !is_founder, "{} is a validator's key; a gateway needs its own", config.key.display());
-        ensure!(validates || config.ledgers.is_empty(), "`ledgers` is for validators; a gateway follows its keys");
+        ensure!(
+            validates || !is_founder,
+            "{} is a validator's key; an archive or a gateway needs its own",
+            config.key.display()
+        );
+        ensure!(
+            validates || config.ledgers.is_empty(),
+            "`ledgers` is for validators; a gateway follows its keys, and an archive its permit"
+        );
         let served = if validates { config.served_ledgers(&network, identity)? } else { Vec::new() };
         if validates {
             allowed.retain(|&partition| network.ledgers_of(partition).iter().any(|ledger| served.contains(ledger)));

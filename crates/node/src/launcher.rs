@@ -60,10 +60,17 @@ impl<H: Hook> Launcher<H> {
         matches!(self.shared.duties().role, Role::Validator)
     }
 
-    /// A gateway runs the partitions that it has a key for, and a validator those of the ledgers that it is or was in.
+    /// Whether the process keeps only its own parties' share of each partition.
+    pub fn mirrors(&self) -> bool {
+        matches!(self.shared.duties().role, Role::Follower { .. })
+    }
+
+    /// A gateway runs the partitions that it has a key for, an archive its ledger's, and a validator those of the ledgers
+    /// that it is or was in.
     pub fn is_wanted(&self, partition: PartitionId) -> bool {
-        !self.shared.duties().role.accounts_in(partition).is_empty()
-            || self.shared.network().ledgers_of(partition).iter().any(|&ledger| self.data.has_joined(ledger))
+        let duties = self.shared.duties();
+        let is_own = |&ledger: &LedgerId| duties.role.archived() == Some(ledger) || self.data.has_joined(ledger);
+        !duties.role.accounts_in(partition).is_empty() || duties.network.ledgers_of(partition).iter().any(is_own)
     }
 
     /// Starts the wanted partitions, and opens them to requests.
@@ -128,7 +135,7 @@ impl<H: Hook> Launcher<H> {
     pub fn notice_membership(self: &Arc<Self>, sets: &Sets) -> Result<()> {
         for &ledger in sets.ledgers().iter().filter(|&&ledger| !self.data.has_joined(ledger)) {
             if sets.in_memory(ledger).any(|step| step.handover.set.weight_of(&self.shared.identity) > 0) {
-                ensure!(self.validates(), "this gateway's key was made a validator's; a gateway needs its own");
+                ensure!(self.validates(), "this key was made a validator's; this process needs its own");
                 tracing::info!(ledger = self.shared.network().ledger(ledger).name, "a ledger has named this validator");
                 self.enter(ledger)?;
             }

@@ -1,4 +1,4 @@
-//! Runs a validator's or a gateway's replicas on real threads, sockets and disks.
+//! Runs a validator's, a gateway's or an archive's replicas on real threads, sockets and disks.
 //!
 //! Each partition has a thread, which owns its [`Replica`], its connections and a [`Hook`] through which the HTTP API
 //! works, and a second thread that writes its log. `partition.rs` has the loop. Partitions exchange nothing but the
@@ -12,6 +12,7 @@ mod config;
 mod data_dir;
 mod directory;
 mod duties;
+mod evidence;
 mod files;
 mod frames;
 mod handle;
@@ -28,6 +29,7 @@ mod owner;
 pub mod particulars;
 mod partition;
 mod peers;
+mod permit;
 mod rate_limiter;
 mod relayer;
 mod report;
@@ -35,13 +37,14 @@ pub mod roll;
 mod shutdown;
 mod storage;
 
-pub use backup::back_up;
+pub use backup::{back_up, copy_archive};
 pub use census::Connected;
 pub use chimera_consensus::{Now, Output};
 pub use chimera_net::VERSION;
 pub use chimera_store::create_durably;
 pub use config::{Config, Seed};
 pub use directory::{directory_path, extend_network, read_checkpoint_for, read_directory, read_network};
+pub use evidence::take_evidence;
 pub use files::{
     Existing, PRIVATE, PUBLIC, check_private, random, read_checkpoint, read_genesis, read_key, read_toml, sync_name,
     sync_path, write_file, write_key,
@@ -52,5 +55,6 @@ pub use hook::{Hook, Replica, SharedReplica};
 pub use node::{Node, Role, initialize, is_initialized};
 pub use old_handovers::Handovers;
 pub use partition::must_start_afresh;
+pub use permit::PermitFile;
 pub use relayer::{Parcel, Relayer};
 pub use shutdown::DiskFailure;

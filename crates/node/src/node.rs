@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use chimera_consensus::Permit;
 use chimera_net::{Listener, Settings, Transport};
 use chimera_ops::Author;
 use chimera_types::{Card, Identity, LedgerId, Network, PartitionId, Secret};
@@ -18,18 +19,32 @@ use crate::launcher::Launcher;
 use crate::metrics::Metrics;
 use crate::{Config, Handle, Hook, Replica, last_votes, read_checkpoint_for, read_key, read_network};
 
+#[derive(Clone)]
 pub enum Role {
     Validator,
     /// Follows these partitions without voting, each with keys of accounts or operators, of which it must admit one.
     Follower {
         accounts: BTreeMap<PartitionId, Vec<(Author, Secret)>>,
     },
+    /// Follows all of a ledger's partitions without voting, and keeps their whole blocks.
+    Archive {
+        ledger: LedgerId,
+        permit: Permit,
+    },
 }
 
 impl Role {
+    pub fn archived(&self) -> Option<LedgerId> {
+        if let Role::Archive { ledger, .. } = self { Some(*ledger) } else { None }
+    }
+
+    pub(crate) fn permit(&self) -> Option<Permit> {
+        if let Role::Archive { permit, .. } = self { Some(*permit) } else { None }
+    }
+
     pub(crate) fn accounts_in(&self, partition: PartitionId) -> &[(Author, Secret)] {
         match self {
-            Role::Validator => &[],
+            Role::Validator | Role::Archive { .. } => &[],
             Role::Follower { accounts } => accounts.get(&partition).map_or(&[], Vec::as_slice),
         }
     }

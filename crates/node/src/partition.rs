@@ -76,12 +76,12 @@ fn open_replica<H: Hook>(
 ) -> Result<Replica> {
     let (duties, config) = (launcher.shared.duties(), &launcher.config);
     let network = duties.network.clone();
-    let durability = if launcher.validates() { Durability::Synced } else { Durability::Lazy };
+    let durability = if launcher.mirrors() { Durability::Lazy } else { Durability::Synced };
     let keys = duties.role.accounts_in(partition);
     let roles: Vec<_> = keys.iter().map(|(author, key)| (author.clone(), key.identity())).collect();
-    let path = match launcher.validates() {
-        true => launcher.data.store(partition)?,
-        false => launcher.data.mirror_store(partition, &roles, archive.clone())?,
+    let path = match launcher.mirrors() {
+        false => launcher.data.store(partition)?,
+        true => launcher.data.mirror_store(partition, &roles, archive.clone())?,
     };
     let timing = Timing::of(&network, partition, config.block_interval_ms.map(Duration::from_millis));
     let store = Store::open_in(Arc::new(OsDirectory::open(&path)?.with_zeros_ahead(!timing.on_one_host)), durability)?;
@@ -94,9 +94,9 @@ fn open_replica<H: Hook>(
         quota_bytes: chimera_types::QUOTA_BYTES,
         cold: Some(ColdStorage { piece_store: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT }),
     };
-    let app = match launcher.validates() {
-        true => Inventory::new(network.clone(), partition, inventory),
-        false => Inventory::mirror(network.clone(), partition, inventory, roles),
+    let app = match launcher.mirrors() {
+        false => Inventory::new(network.clone(), partition, inventory),
+        true => Inventory::mirror(network.clone(), partition, inventory, roles),
     };
     let mut checkpoint = archive.newest()?;
     checkpoint.extend(launcher.checkpoint.iter().flat_map(|given| given.steps(&network, partition)).cloned());
@@ -106,6 +106,7 @@ fn open_replica<H: Hook>(
         partition,
         secret: launcher.secret.clone(),
         accounts: keys.iter().map(|(_, key)| key.clone()).collect(),
+        permit: duties.role.permit(),
         region: config.region.clone().unwrap_or_default(),
         nonce: Hash(random()?),
         seeds: config.seeds.iter().map(|seed| seed.identity).collect(),

@@ -61,6 +61,7 @@ impl Report {
                 }
             }
             Output::Noted(Note::Rejoined(ledger)) => info!(ledger = name(*ledger), "votes again"),
+            Output::Noted(Note::FeedsArchive(archive)) => info!(%archive, "an operator has permitted an archive"),
             Output::Noted(Note::RolledBack) => warn!("the disk is older than a vote of this key; abstaining"),
             Output::Noted(Note::InvalidBlock(problem)) => warn!(problem, "refused a block"),
             Output::Noted(Note::UnknownRules(rules)) => {

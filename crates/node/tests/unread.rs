@@ -27,6 +27,7 @@ fn open(cluster: &Cluster, store: Store) -> Result<Replica, OpenError> {
         network: cluster.network.clone(),
         partition: BOTH,
         secret: secret(0),
+        permit: None,
         accounts: Vec::new(),
         region: "here".into(),
         nonce: Hash::ZERO,

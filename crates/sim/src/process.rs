@@ -284,6 +284,7 @@ impl World {
             network: self.network.clone(),
             partition,
             secret: process.secret.clone(),
+            permit: None,
             accounts: keys.iter().map(|(_, key)| Secret::clone(key)).collect(),
             region: process.region.clone(),
             nonce,

@@ -17,6 +17,7 @@
 //! # Ok::<(), chimera_store::StoreError>(())
 //! ```
 
+mod copy;
 mod directory;
 mod error;
 mod format;
@@ -30,6 +31,7 @@ mod scrub;
 mod store;
 mod writer;
 
+pub use copy::copy_in_use;
 pub use directory::{Access, Directory, File, is_damage};
 pub use error::StoreError;
 pub use format::{RECORD_BYTES_MAX, place_of};

@@ -13,7 +13,7 @@ use crate::directory::is_damage;
 use crate::{Access, Directory, File, StoreError, Ticket, lock};
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
-const PIECE_SUFFIX: &str = ".piece";
+pub(crate) const PIECE_SUFFIX: &str = ".piece";
 const WORKERS_MAX: usize = 8;
 
 /// A handle on a store's pieces, for the thread that writes snapshots and for the application.

@@ -78,7 +78,7 @@ impl Litter {
 }
 
 /// A file that was lost needn't be dropped.
-fn unless_missing(done: io::Result<()>) -> io::Result<()> {
+pub(crate) fn unless_missing(done: io::Result<()>) -> io::Result<()> {
     done.or_else(|cause| if cause.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(cause) })
 }
 

@@ -92,6 +92,7 @@ fn config(scenario: &Scenario, layout: &Layout, process: usize, partition: Parti
         network: network.clone(),
         partition,
         secret: process.secret.clone(),
+        permit: None,
         accounts: Vec::from_iter(process.is_gateway().then(|| ACCOUNT.clone())),
         region: layout.regions[process.region].clone(),
         nonce: Hash::of("nonce", &(scenario.seed, life)),

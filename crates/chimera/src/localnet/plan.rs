@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::ports::Ports;
 use crate::files::{self, PRIVATE};
 use crate::progress;
-use crate::setup::configure::{Common, Role};
+use crate::setup::configure::{self, Common, Role};
 use crate::setup::genesis::{self, Cards, Policy};
 use crate::setup::keygen::{self, Holder, PublicCard};
 use crate::setup::{directory, first_start, tokens};
@@ -80,6 +80,10 @@ impl Layout {
         keygen::paths(&self.keys(), file_stem).key
     }
 
+    fn permit(&self, ledger: &str) -> PathBuf {
+        self.keys().join(format!("{ledger}.permit.json"))
+    }
+
     fn keys(&self) -> PathBuf {
         self.0.join("keys")
     }
@@ -117,9 +121,21 @@ pub struct Member {
     /// For an operator's own gateway, its ledger.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub operator: Option<String>,
+    /// For an archive, its ledger.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<String>,
 }
 
 impl Member {
+    /// The command that runs it.
+    pub fn role(&self) -> &'static str {
+        match (self.peer, &self.archive) {
+            (Some(_), _) => "validator",
+            (None, Some(_)) => "archive",
+            (None, None) => "gateway",
+        }
+    }
+
     /// Whose gateway it is, as the stem of that party's files.
     pub fn party(&self) -> String {
         match &self.operator {
@@ -187,7 +203,7 @@ impl Site {
             ensure!(members.iter().all(|member| member.name != name), "{name} is the name of a localnet's gateway");
             let identity = keygen::generate(&Holder::Gateway { name: name.clone() }, &layout.keys())?.identity();
             let (region, api) = (region.into(), ports.take()?);
-            members.push(Member { name, region, identity, peer: None, api, account, operator });
+            members.push(Member { name, region, identity, peer: None, api, account, operator, archive: None });
         }
         keygen::generate(&Holder::Account { name: ACCOUNT.into() }, &layout.keys())?;
         for ledger in &topology.ledgers {
@@ -199,7 +215,11 @@ impl Site {
 
         ["config", "logs"].iter().try_for_each(|name| files::create_private_dir(&layout.0.join(name)))?;
         let plan = Plan { format: PLAN_FORMAT, tuning, members };
-        let site = Site { layout, network, plan, ports, cut: BTreeSet::new() };
+        let mut site = Site { layout, network, plan, ports, cut: BTreeSet::new() };
+        for ledger in &topology.ledgers {
+            let archive = site.make_archive(ledger)?;
+            site.plan.members.push(archive);
+        }
         for member in &site.plan.members {
             site.prepare(member)?;
             bar.inc(member.peer.is_some().into());
@@ -249,6 +269,19 @@ impl Site {
         self.enlist(member)
     }
 
+    /// Makes the key and the permit of a ledger's archive, in the least central region.
+    fn make_archive(&mut self, ledger: &str) -> Result<Member> {
+        let (name, layout, members) = (format!("archive-{ledger}"), &self.layout, &self.plan.members);
+        ensure!(members.iter().all(|member| member.name != name), "{name} is the name of a localnet's archive");
+        let remotest = members.iter().rfind(|member| member.role() == "gateway" && member.operator.is_none());
+        let region = remotest.context("the localnet has no gateway")?.region.clone();
+        let identity = keygen::generate(&Holder::Archive { name: ledger.into() }, &layout.keys())?.identity();
+        let operator = layout.key(&format!("{ledger}.operator"));
+        crate::archive::permit(&self.network, ledger, &operator, identity, &layout.permit(ledger))?;
+        let (api, archive) = (self.ports.take()?, Some(ledger.into()));
+        Ok(Member { name, region, identity, peer: None, api, account: None, operator: None, archive })
+    }
+
     fn enlist(&mut self, member: Member) -> Result<Member> {
         self.prepare(&member)?;
         self.plan.members.push(member.clone());
@@ -257,8 +290,8 @@ impl Site {
         Ok(member)
     }
 
-    /// Installs the layout's proposal. Returns the new operator's own gateway, if it gets one.
-    pub fn grow(&mut self) -> Result<Option<Member>> {
+    /// Installs the layout's proposal. Returns a new ledger's archive, and its operator's own gateway if it gets one.
+    pub fn grow(&mut self) -> Result<Vec<Member>> {
         let offered = directory::gather(&[self.layout.proposal()])?;
         let grown = offered.extend(&self.network).map_err(anyhow::Error::msg)?;
         let newcomer = grown.ledgers().get(self.network.ledgers().len()).map(|ledger| ledger.name.clone());
@@ -266,14 +299,17 @@ impl Site {
         newcomer.iter().try_for_each(|ledger| self.name_in_configs(ledger))?;
         self.network = directory::install(&self.layout.genesis(), offered, None)?;
         files::remove(&self.layout.proposal())?;
-        let Some(ledger) = newcomer else { return Ok(None) };
+        let Some(ledger) = newcomer else { return Ok(Vec::new()) };
+        let archive = self.make_archive(&ledger).and_then(|archive| self.enlist(archive))?;
         let token = tokens::add(&self.layout.tokens(), Some(&ledger))?;
-        let Some(other) = self.plan.members.iter().find(|member| member.operator.is_some()) else { return Ok(None) };
+        let Some(other) = self.plan.members.iter().find(|member| member.operator.is_some()) else {
+            return Ok(vec![archive]);
+        };
         let name = format!("operator-{ledger}");
         let identity = keygen::generate(&Holder::Gateway { name: name.clone() }, &self.layout.keys())?.identity();
         let member = Member { name, identity, api: self.ports.take()?, operator: Some(ledger), ..other.clone() };
         tokens::insert(&self.layout.tokens_of(&member.party()), member.operator.as_deref(), &token)?;
-        self.enlist(member).map(Some)
+        Ok(vec![archive, self.enlist(member)?])
     }
 
     /// Lets every validator serve a new ledger, and gives its operator's key to the gateways that act for all operators.
@@ -325,11 +361,21 @@ impl Site {
         let Site { layout, plan, network, .. } = self;
         let account = member.account.as_deref().unwrap_or(ACCOUNT);
         let has_rivals = plan.members.iter().any(|member| member.operator.is_some());
+        let key = match (member.peer, &member.archive) {
+            (Some(_), _) => member.name.clone(),
+            (None, Some(ledger)) => format!("{ledger}.archive"),
+            (None, None) => format!("{}.gateway", member.name),
+        };
         let common = Common {
-            genesis: layout.genesis(),
-            key: layout.key(&member.peer.map_or_else(|| format!("{}.gateway", member.name), |_| member.name.clone())),
-            data_dir: layout.data(&member.name),
-            api: member.api,
+            process: configure::Process {
+                genesis: layout.genesis(),
+                key: layout.key(&key),
+                data_dir: layout.data(&member.name),
+                checkpoint: None,
+                api: member.api,
+                block_interval_ms: Some(plan.tuning.block_interval_ms),
+                conditions: Some(layout.conditions()),
+            },
             tokens: if has_rivals && member.peer.is_none() {
                 layout.tokens_of(&member.party())
             } else {
@@ -338,17 +384,17 @@ impl Site {
             account: member.operator.is_none().then(|| account.into()),
             tls_certificate: None,
             tls_key: None,
-            block_interval_ms: Some(plan.tuning.block_interval_ms),
-            conditions: Some(layout.conditions()),
-            checkpoint: None,
         };
-        let role = match member.peer {
+        let role = match (member.peer, &member.archive) {
             // One party runs them all, so any ledger may take on any validator.
-            Some(listen) => {
+            (Some(listen), _) => {
                 let ledgers = network.ledgers().iter().map(|ledger| ledger.name.clone()).collect();
                 Role::Validator { common, listen, ledgers }
             }
-            None => {
+            (None, Some(ledger)) => {
+                Role::Archive { process: common.process, region: member.region.clone(), permit: layout.permit(ledger) }
+            }
+            (None, None) => {
                 let key = |ledger: &String| (ledger.clone(), layout.key(&format!("{ledger}.operator")));
                 let ledgers = network.ledgers().iter().map(|ledger| &ledger.name);
                 let operated = ledgers.filter(|ledger| !has_rivals || member.operator.as_ref() == Some(ledger));
@@ -391,6 +437,7 @@ fn make_validator_key(layout: &Layout, ports: &mut Ports, name: &str, region: &s
         api,
         account: None,
         operator: None,
+        archive: None,
     })
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use chimera_client::{Client, Connections};
-use chimera_localnet::{GatewayEntry, MANIFEST_FILE, Manifest, Request, ValidatorEntry};
+use chimera_localnet::{ArchiveEntry, GatewayEntry, MANIFEST_FILE, Manifest, Request, ValidatorEntry};
 use chimera_types::{Card, ValidatorSet};
 use rustix::process::Signal;
 use tokio::sync::mpsc;
@@ -53,6 +53,7 @@ impl Supervisor {
             other_gateways: Vec::new(),
             operator_gateways: BTreeMap::new(),
             validators: Vec::new(),
+            archives: BTreeMap::new(),
             epochs: BTreeMap::new(),
             control,
             supervisor_pid: std::process::id(),
@@ -80,8 +81,8 @@ impl Supervisor {
     pub async fn ready(&mut self) -> Result<()> {
         let bar = progress::bar("Starting processes", self.processes.len());
         let deadline = Instant::now() + READY_WAIT_MAX;
-        let (gateways, validators): (Vec<_>, Vec<_>) =
-            self.site.plan.members.iter().cloned().partition(|member| member.peer.is_none());
+        let serving = self.site.plan.members.iter().filter(|member| member.archive.is_none());
+        let (gateways, validators): (Vec<_>, Vec<_>) = serving.cloned().partition(|member| member.peer.is_none());
         for gateway in &gateways {
             self.wait_for(gateway, deadline, &bar).await?;
         }
@@ -211,23 +212,23 @@ impl Supervisor {
     }
 
     fn grow(&mut self) -> Result<()> {
-        let gateway = self.site.grow()?;
+        let newcomers = self.site.grow()?;
         self.sets.extend(self.site.network.ledgers()[self.sets.len()..].iter().map(|ledger| ledger.set.clone()));
         self.manifest.operator_tokens = operator_tokens(tokens::read(&self.site.layout.tokens())?);
-        gateway.iter().try_for_each(|gateway| self.launch(gateway))?;
+        newcomers.iter().try_for_each(|member| self.launch(member))?;
         self.manifest = self.current_manifest();
         self.publish()
     }
 
     fn launch(&mut self, member: &Member) -> Result<()> {
-        let role = if member.peer.is_some() { "validator" } else { "gateway" };
         let text = |path: std::path::PathBuf| path.to_str().map(String::from).context("paths must be UTF-8");
         let program = match self.processes.first() {
             // Asking again would name a deleted file once the binary is rebuilt.
             Some(process) => process.command[0].clone(),
             None => text(std::env::current_exe()?)?,
         };
-        let command = vec![program, role.into(), "--config".into(), text(self.site.layout.config(&member.name))?];
+        let command =
+            vec![program, member.role().into(), "--config".into(), text(self.site.layout.config(&member.name))?];
         self.processes.push_mut(Process::new(command, self.site.layout.log(&member.name))).start()
     }
 
@@ -239,7 +240,11 @@ impl Supervisor {
         for (member, process) in self.site.plan.members.iter().zip(&self.processes) {
             let (name, region, url) = (member.name.clone(), member.region.clone(), url(member));
             let (pid, command) = (process.pid, process.command.clone());
-            if member.peer.is_none() {
+            let data_dir = self.site.layout.data(&name);
+            if let Some(ledger) = &member.archive {
+                manifest.archives.insert(ledger.clone(), ArchiveEntry { name, url, pid, data_dir, command });
+                continue;
+            } else if member.peer.is_none() {
                 let token = member.account.as_ref().and_then(|account| self.other_tokens.get(account)).cloned();
                 let entry = GatewayEntry { name, region, url, token, pid, command };
                 match (&member.operator, &member.account) {
@@ -249,7 +254,7 @@ impl Supervisor {
                 }
                 continue;
             }
-            let (weights, data_dir) = (self.weights_of(&name), self.site.layout.data(&name));
+            let weights = self.weights_of(&name);
             manifest.validators.push(ValidatorEntry { name, region, weights, url, pid, data_dir, command });
         }
         manifest

@@ -1,10 +1,10 @@
-//! `chimera configure`: writes the config file of a validator or a gateway.
+//! `chimera configure`: writes the config file of a validator, a gateway or an archive.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use chimera_gateway::{ApiConfig, GatewayConfig, Tls, ValidatorConfig};
+use chimera_gateway::{ApiConfig, ArchiveConfig, GatewayConfig, StatusConfig, Tls, ValidatorConfig};
 
 use crate::files::{self, PRIVATE};
 
@@ -45,10 +45,21 @@ pub enum Role {
         #[arg(long, value_name = "LEDGER=FILE", value_parser = parse_operator_key)]
         operator_key: Vec<(String, PathBuf)>,
     },
+    Archive {
+        #[command(flatten)]
+        process: Process,
+        /// Where it runs, so that it follows the nearest validators
+        #[arg(long)]
+        region: String,
+        /// The file that `chimera archive permit` wrote
+        #[arg(long, value_name = "FILE")]
+        permit: PathBuf,
+    },
 }
 
+/// What every process needs.
 #[derive(clap::Args)]
-pub struct Common {
+pub struct Process {
     #[arg(long, value_name = "FILE")]
     pub genesis: PathBuf,
     /// This process's own key
@@ -62,6 +73,19 @@ pub struct Common {
     /// Where to serve HTTP
     #[arg(long, default_value = "127.0.0.1:8080", value_name = "IP:PORT")]
     pub api: SocketAddr,
+    /// The least time between blocks. Timeouts follow it, so give every process the same
+    #[arg(long, value_name = "MS")]
+    pub block_interval_ms: Option<u64>,
+    /// A localnet's delays and cuts.
+    #[arg(skip)]
+    pub conditions: Option<PathBuf>,
+}
+
+/// What those need that serve clients.
+#[derive(clap::Args)]
+pub struct Common {
+    #[command(flatten)]
+    pub process: Process,
     /// The file that `chimera token add` wrote
     #[arg(long, value_name = "FILE")]
     pub tokens: PathBuf,
@@ -73,12 +97,6 @@ pub struct Common {
     pub tls_certificate: Option<PathBuf>,
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     pub tls_key: Option<PathBuf>,
-    /// The least time between blocks. Timeouts follow it, so give every process the same
-    #[arg(long, value_name = "MS")]
-    pub block_interval_ms: Option<u64>,
-    /// A localnet's delays and cuts.
-    #[arg(skip)]
-    pub conditions: Option<PathBuf>,
 }
 
 fn parse_operator_key(text: &str) -> Result<(String, PathBuf)> {
@@ -110,18 +128,29 @@ impl Role {
                 let operator_keys = operator_key.into_iter().collect();
                 toml::to_string(&GatewayConfig { account_key, traveler_key, operator_keys, node, api })?
             }
+            Role::Archive { process, region, permit } => {
+                let (api, mut node) = (StatusConfig { listen: process.api }, process.node());
+                node.region = Some(region.to_lowercase());
+                toml::to_string(&ArchiveConfig { permit, node, api })?
+            }
         })
+    }
+}
+
+impl Process {
+    fn node(self) -> chimera_node::Config {
+        let mut node = chimera_node::Config::new(self.key, self.genesis, self.data_dir);
+        node.block_interval_ms = self.block_interval_ms;
+        (node.conditions, node.checkpoint) = (self.conditions, self.checkpoint);
+        node
     }
 }
 
 impl Common {
     fn split(self) -> (chimera_node::Config, ApiConfig) {
-        let mut node = chimera_node::Config::new(self.key, self.genesis, self.data_dir);
-        node.block_interval_ms = self.block_interval_ms;
-        (node.conditions, node.checkpoint) = (self.conditions, self.checkpoint);
-        let mut api = ApiConfig::new(self.api, self.tokens);
+        let mut api = ApiConfig::new(self.process.api, self.tokens);
         api.account = self.account;
         api.tls = self.tls_certificate.zip(self.tls_key).map(|(certificate, key)| Tls { certificate, key });
-        (node, api)
+        (self.process.node(), api)
     }
 }

@@ -41,6 +41,8 @@ pub enum Holder {
     Account { name: String },
     /// The key by which one gateway process is known to validators
     Gateway { name: String },
+    /// The key of a ledger's archive, whose card the operator then permits
+    Archive { name: String },
 }
 
 /// The contents of a card file.
@@ -51,6 +53,7 @@ pub enum PublicCard {
     Operator { ledger: String, identity: Identity },
     Account { name: String, identity: Identity },
     Gateway { name: String, identity: Identity },
+    Archive { name: String, identity: Identity },
 }
 
 pub struct KeyFiles {
@@ -77,6 +80,7 @@ pub fn generate(holder: &Holder, dir: &Path) -> Result<PublicCard> {
         Holder::Operator { ledger } => PublicCard::Operator { ledger: plain_name(&ledger.to_lowercase())?, identity },
         Holder::Account { name } => PublicCard::Account { name: plain_name(name)?, identity },
         Holder::Gateway { name } => PublicCard::Gateway { name: plain_name(name)?, identity },
+        Holder::Archive { name } => PublicCard::Archive { name: plain_name(name)?, identity },
     };
     card.check()?;
     let paths = paths(dir, &card.file_stem());
@@ -127,6 +131,7 @@ impl PublicCard {
             PublicCard::Operator { ledger, .. } => format!("{ledger}.operator"),
             PublicCard::Account { name, .. } => format!("{name}.account"),
             PublicCard::Gateway { name, .. } => format!("{name}.gateway"),
+            PublicCard::Archive { name, .. } => format!("{name}.archive"),
         }
     }
 
@@ -135,7 +140,8 @@ impl PublicCard {
             PublicCard::Validator(card) => card.identity,
             PublicCard::Operator { identity, .. }
             | PublicCard::Account { identity, .. }
-            | PublicCard::Gateway { identity, .. } => *identity,
+            | PublicCard::Gateway { identity, .. }
+            | PublicCard::Archive { identity, .. } => *identity,
         }
     }
 

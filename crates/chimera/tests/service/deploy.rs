@@ -101,9 +101,12 @@ fn every_command_works_behind_nginx_with_its_defaults() {
 #[ignore = "needs Prometheus"]
 fn every_query_of_the_dashboard_and_the_alerts_has_data() {
     let mut site = Site::up(&["a", "b"]);
-    let (address, validator) = (SocketAddr::from((site.host, 19_090)), site.api("b"));
-    let job =
-        format!("{{ job_name: chimera, static_configs: [{{ targets: ['{validator}', '{}'] }}] }}", site.api(GATEWAY));
+    site.add_archive("vault", "hotel");
+    let (address, validator, archive) = (SocketAddr::from((site.host, 19_090)), site.api("b"), site.api("vault"));
+    let job = format!(
+        "{{ job_name: chimera, static_configs: [{{ targets: ['{validator}', '{archive}', '{}'] }}] }}",
+        site.api(GATEWAY)
+    );
     let global = "global: { scrape_interval: 2s, evaluation_interval: 1s }";
     site.write("prometheus.yml", format!("{global}\nrule_files: ['{DEPLOY}/alerts.yml']\nscrape_configs: [{job}]"));
     let mut prometheus = Command::new("prometheus");
@@ -138,7 +141,8 @@ fn every_query_of_the_dashboard_and_the_alerts_has_data() {
     let metrics: BTreeSet<_> = words.filter(|word| word.starts_with("chimera_")).collect();
     assert!(metrics.len() > 10);
     for metric in metrics {
-        eventually(metric, || has_data(&format!("{metric}{{instance=\"{validator}\"}}")).then_some(()));
+        let instance = if metric.starts_with("chimera_archive_") { archive } else { validator };
+        eventually(metric, || has_data(&format!("{metric}{{instance=\"{instance}\"}}")).then_some(()));
     }
     site.kill("a");
     for alert in ["ChimeraLedgerWithoutQuorum", "ChimeraNodeUnfit"] {
@@ -159,7 +163,8 @@ fn the_compose_files_commands_make_a_network_that_books() {
     let names = ["a", "b", "c", "d", GATEWAY];
     let base = site.host.to_bits() ^ 0x0060_0000;
     let host = |name: &str| {
-        Ipv4Addr::from_bits(base + ((names.iter().position(|known| *known == name).unwrap() as u32) << 5)).to_string()
+        Ipv4Addr::from_bits(base + ((names.iter().position(|known| *known == name).unwrap_or(names.len()) as u32) << 5))
+            .to_string()
     };
     let table = names.iter().fold(site.read("image/network.csv"), |table, name| {
         table.replace(&format!("local,{name},"), &format!("local,{},", host(name)))
@@ -179,24 +184,30 @@ fn the_compose_files_commands_make_a_network_that_books() {
     let genesis = site.read("volume/network/genesis.json");
     set_up();
     assert_eq!(site.read("volume/network/genesis.json"), genesis);
-    for (name, words) in names.iter().zip(lists(&compose, "command")) {
+    for words in lists(&compose, "command") {
+        let name = words[2].rsplit('/').nth(1).unwrap();
         let words: Vec<_> = words.iter().map(here).collect();
         site.write(&words[2], site.read(&words[2]).replace("0.0.0.0", &host(name)));
-        site.spawn(name, command(&volume).args(words).stderr(Stdio::null()));
+        site.spawn(&words[2], command(&volume).args(&words).stderr(Stdio::null()));
     }
     site.write("volume/stock.csv", "ledger,pool,units,partition\nhotel,room,0-9,hotel");
     let at = format!("--url http://{}:8080 --genesis network/genesis.json --token-file network", host(GATEWAY));
     run(&volume, format!("stock import stock.csv {at}/hotel.token").split(' ')).ok();
     run(&volume, format!("book hotel:room {at}/account.token").split(' ')).ok();
+    let copy = "archive copy --config network/archives/archive-hotel.archive.toml --to copy";
+    eventually("the archive", || Some(run(&volume, copy.split(' '))).filter(|ran| ran.code == 0));
 }
 
 /// Folders stand in for the pods' mounts. As in a pod, secrets are links to files that only their group may read.
 #[test]
 fn the_kubernetes_configs_make_a_network_that_certifies() {
     let mut site = Site::generate(&["a"]);
+    site.add_archive("vault", "hotel");
+    site.kill("vault");
     for (name, role, key) in [
         ("a", "validator", ("validator.key", "a.key")),
         (GATEWAY, "gateway", ("account.key", "marketplace.account.key")),
+        ("vault", "archive", ("archive.key", "vault.archive.key")),
     ] {
         let root = site.path(&format!("{role}-pod")).display().to_string();
         let here = |text: &str| {
@@ -217,9 +228,11 @@ fn the_kubernetes_configs_make_a_network_that_certifies() {
         let config = here(&config.replace("0.0.0.0:7400", &format!("{}:17400", site.host)));
         site.write(&here(&format!("/etc/chimera/{role}.toml")), config);
         site.write(&here("/etc/chimera/genesis.json"), site.read("genesis.json"));
+        site.write(&here("/etc/chimera/permit.json"), site.read("vault.permit.json"));
         let manifest = deployed(&format!("kubernetes/{role}.yaml"));
         let first = match &lists(&manifest, "command")[..] {
             [keygen] => keygen[2].replace("chimera", PROGRAM),
+            _ if role == "archive" => String::new(),
             _ => format!(
                 "{PROGRAM} validator init --config {} --pass {}",
                 here("/etc/chimera/validator.toml"),
@@ -230,7 +243,7 @@ fn the_kubernetes_configs_make_a_network_that_certifies() {
         let args: Vec<_> = lists(&manifest, "args")[0].iter().map(|word| here(word)).collect();
         site.spawn(name, command(&site.path("")).args(args).stderr(Stdio::null()));
     }
-    site.await_ready(GATEWAY);
+    [GATEWAY, "vault"].iter().for_each(|name| site.await_ready(name));
     assert_eq!(site.run("account", "book --json hotel:room").exits(3).json()["reason"], "unknown_pool");
 
     // A volume that is restored from a snapshot must not take the last votes back with it.

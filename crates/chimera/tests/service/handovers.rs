@@ -8,9 +8,9 @@ use crate::common::*;
 use crate::site::*;
 
 /// Enough for two snapshots, and so for the first blocks to be gone.
-const CHANGES: u64 = 180;
+pub const CHANGES: u64 = 180;
 
-fn reweigh(site: &Site, number: u64) {
+pub fn reweigh(site: &Site, number: u64) {
     let change = json!([{ "name": "a", "weight": 1 + number % 2 }]);
     let op = json!({ "op": "set_validators", "key": format!("set-{number}"), "ledger": "hotel", "validators": change });
     let head =
@@ -22,7 +22,7 @@ fn reweigh(site: &Site, number: u64) {
     });
 }
 
-fn await_handovers(site: &Site) {
+pub fn await_handovers(site: &Site) {
     eventually("every partition to follow", || {
         let status: Value = serde_json::from_str(&site.get(GATEWAY, "/v1/status")?.1).ok()?;
         (status["handovers"] == json!([]) && status["unrecorded_handovers"] == json!([])).then_some(())

@@ -1,6 +1,7 @@
 //! Backups, and the way back for a ledger that has lost too many disks.
 
 mod additions;
+mod archives;
 mod backups;
 mod damage;
 mod mishaps;

@@ -104,6 +104,23 @@ impl Site {
         self.local(&format!("configure gateway --out {name}.gateway.toml --key {name}.gateway.key {files} {own}")).ok();
     }
 
+    /// Sets up a ledger's archive with the data directory `data/NAME`, and starts it.
+    pub fn add_archive(&mut self, name: &str, ledger: &str) {
+        let files = self.enrol(name).replace(" --tokens tokens.toml", "");
+        self.local(&format!("keygen archive {name}")).ok();
+        self.permit(name, ledger, &format!("{ledger}.operator.key")).ok();
+        let own = format!("--key {name}.archive.key --region eu --permit {name}.permit.json");
+        self.local(&format!("configure archive --out {name}.archive.toml {files} {own}")).ok();
+        self.start(name);
+    }
+
+    /// Replaces an archive's permit with one that `key` has signed.
+    pub fn permit(&self, name: &str, ledger: &str, key: &str) -> Ran {
+        std::fs::remove_file(self.path(&format!("{name}.permit.json"))).ok();
+        let files = format!("--genesis genesis.json --key {key} --out {name}.permit.json");
+        self.local(&format!("archive permit {name}.archive.card.json --ledger {ledger} {files}"))
+    }
+
     /// Returns the flags that every config needs.
     fn enrol(&mut self, name: &str) -> String {
         self.names.push(name.into());
@@ -224,7 +241,8 @@ impl Site {
     }
 
     fn role(&self, name: &str) -> &'static str {
-        if self.path(&format!("{name}.gateway.toml")).exists() { "gateway" } else { "validator" }
+        let has_config = |role: &&str| self.path(&format!("{name}.{role}.toml")).exists();
+        ["gateway", "archive"].into_iter().find(has_config).unwrap_or("validator")
     }
 
     /// A command that needs no gateway.

@@ -18,6 +18,7 @@ pub fn config(network: &Arc<Network>, partition: PartitionId, secret: &Secret, r
         network: network.clone(),
         partition,
         secret: secret.clone(),
+        permit: None,
         accounts: Vec::new(),
         region: region.into(),
         nonce: Hash(secret.identity().0),

@@ -3,10 +3,10 @@
 use chimera_types::{Disk, Identity, Signature};
 
 use super::gossiping::gossiping;
-use crate::Note;
 use crate::durations::{FOLLOWER_LEASE, RENEWAL_INTERVAL};
 use crate::facts::facts;
 use crate::gossip::{self, Gossip};
+use crate::{Note, Permit};
 
 steps! {
     Contacts<D>, built by contacts!;
@@ -53,6 +53,16 @@ impl<D: Disk> Contacts<'_, D> {
         let heard_at = |peer: &Identity| self.detector.heard_at(peer);
         let evicted = self.followers.on_introduction(self.cx, self.app, (from, key, signature), heard_at);
         evicted.iter().for_each(|peer| self.forget_unless_known(peer));
+    }
+
+    pub fn on_permit(&mut self, from: Identity, permit: &Permit) {
+        let (heard_at, was_archive) =
+            (|peer: &Identity| self.detector.heard_at(peer), self.followers.is_archive(self.app, &from));
+        let evicted = self.followers.on_permit(self.cx, self.app, (from, permit), heard_at);
+        evicted.iter().for_each(|peer| self.forget_unless_known(peer));
+        if !was_archive && self.followers.is_archive(self.app, &from) {
+            self.outbox.note(Note::FeedsArchive(from));
+        }
     }
 
     pub fn on_broken(&mut self, peer: Identity) {

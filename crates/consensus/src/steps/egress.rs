@@ -69,7 +69,7 @@ impl<D: Disk> Egress<'_, D> {
     }
 
     fn is_shown_extracts(&mut self, peer: &Identity) -> bool {
-        !self.is_member(peer) && self.app.views().is_some()
+        !self.is_member(peer) && !self.followers.is_archive(self.app, peer) && self.app.views().is_some()
     }
 
     /// Takes the followers out of those whom a message is for, and returns what they get in its place.

@@ -149,7 +149,8 @@ impl<D: Disk> Storage<D> {
         let cx = around.cx;
         let first = self.log_votes(cx, around.chain, around.voter, around.rejoin);
         let certified = self.snapshots.certified().cloned();
-        let snapshot = certified.map(|own| Record::of_snapshot(cx, &own.manifest).chain([Record::Quorum(own.quorum)]));
+        let snapshot = certified
+            .map(|own| Record::of_snapshot(&cx.config.timing, &own.manifest).chain([Record::Quorum(own.quorum)]));
         let mut records: Vec<_> = snapshot.into_iter().flatten().collect();
         records.extend(cx.members.records());
         let quorums = distinct(highest_quorums(cx, around.chain, around.pacemaker));

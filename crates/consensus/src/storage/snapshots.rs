@@ -35,7 +35,7 @@ impl<D: Disk> Storage<D> {
         let (cx, statement, is_newest) = (around.cx, manifest.statement(), self.snapshots.finish_job(&manifest));
         if is_newest {
             around.app.snapshot_stored(&manifest.pieces);
-            Record::of_snapshot(cx, &manifest).for_each(|record| _ = self.log(record));
+            Record::of_snapshot(&cx.config.timing, &manifest).for_each(|record| _ = self.log(record));
             if cx.mirrors {
                 self.certify(around, Certified::by_follower(manifest));
             }

@@ -54,7 +54,7 @@ impl Vouchers {
     /// Whether a correct validator has signed, offered or held the snapshot of this verified quorum.
     pub fn vouch_for(&self, cx: &Context, chain: &impl Chains, quorum: &Quorum) -> bool {
         // No correct peer serves a validator that is in no set, so this one has yet to hear of a handover.
-        if cx.mine().is_empty() && cx.config.accounts.is_empty() {
+        if cx.mine().is_empty() && cx.config.accounts.is_empty() && cx.config.permit.is_none() {
             return false;
         }
         if self.once_held.as_ref().is_some_and(|own| own.statement == quorum.statement) {

@@ -8,8 +8,7 @@ use chimera_types::{
 };
 
 use crate::acceptor::Acceptor;
-use crate::context::Context;
-use crate::{Manifest, Payer};
+use crate::{Manifest, Payer, Timing};
 
 /// One record of a partition's log, encoded with borsh.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,8 +55,8 @@ pub enum Record {
 }
 
 impl Record {
-    pub(crate) fn of_snapshot(cx: &Context, manifest: &Arc<Manifest>) -> impl Iterator<Item = Record> + use<> {
-        let most = cx.config.timing.list_bytes / size_of::<Hash>();
+    pub(crate) fn of_snapshot(timing: &Timing, manifest: &Arc<Manifest>) -> impl Iterator<Item = Record> + use<> {
+        let most = timing.list_bytes / size_of::<Hash>();
         if manifest.pieces.len() <= most {
             return vec![Record::Snapshot(manifest.clone())].into_iter();
         }

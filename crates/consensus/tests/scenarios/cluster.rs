@@ -193,6 +193,7 @@ impl Cluster {
 
     pub fn open(&self, index: usize, disk: MemoryDisk) -> Result<Replica<Tape, MemoryDisk>, OpenError> {
         let config = Config {
+            permit: None,
             accounts: Vec::from_iter((index == GATEWAY).then(|| ACCOUNT.clone())),
             nonce: Hash::of("nonce", &(index as u64, self.now.as_micros())),
             timing: self.timing,

@@ -34,7 +34,7 @@ const BODY_WAIT_MAX: Duration = Duration::from_secs(30);
 /// A stream's request that states a length up to this is received before any of it is answered.
 const WHOLE_STREAM_BYTES_MAX: usize = 16 << 20;
 const JSON_LINES: &str = "application/x-ndjson";
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(OpenApi)]
 #[openapi(info(title = "Chimera", description = "Books items on separate ledgers as one atomic bundle."))]

@@ -4,10 +4,10 @@ use super::PLAN;
 use crate::joining::{approve_by_all, install};
 use crate::site::*;
 
-const PROPOSAL: &str = "ferry+hotel.proposal.json";
+pub const PROPOSAL: &str = "ferry+hotel.proposal.json";
 
 /// The ferry has joined, and every ledger has approved its partition with the hotel.
-fn with_a_proposal(validators: &[(&str, u32, u32)]) -> Site {
+pub fn with_a_proposal(validators: &[(&str, u32, u32)]) -> Site {
     let mut site = Site::generate_with(validators);
     site.first_start();
     site.local("keygen operator ferry").ok();

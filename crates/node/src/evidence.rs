@@ -1,0 +1,107 @@
+//! Adds to a stopped validator's disk what another data directory has of its chains, for a recovery.
+//!
+//! Any directory can prove handovers. An archive's, and a validator's or its backup, also has whole blocks. The validator
+//! then serves all that to its peers as it would its own.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use chimera_consensus::{Reach, graft};
+use chimera_store::{Durability, Store};
+use chimera_types::{PartitionId, SetId, Sets};
+
+use crate::archive::{DiskArchive, FOREIGN_BYTES_MAX, read_in};
+use crate::data_dir::{self, DataDir};
+use crate::label::Age;
+use crate::node::lock_validators_disk;
+use crate::shutdown::Shutdown;
+use crate::{Config, owner, read_checkpoint_for};
+
+/// How much is written and synced at a time.
+const BUFFER_BYTES_MAX: usize = 16 << 20;
+
+/// Returns a line for each partition whose blocks `other` has. It changes nothing there.
+pub fn take_evidence(config: &Config, other: &Path) -> Result<Vec<String>> {
+    let (data, allowed) = lock_validators_disk(config).context("this validator must be stopped")?;
+    let network = data.network();
+    ensure!(data.claim()? == Age::Current, "start this validator once with this release, and stop it again");
+    data.take_over_backup()?;
+    let served = config.served_ledgers(&network, &data.identity())?;
+    let is_served = |partition: &PartitionId| network.ledgers_of(*partition).iter().any(|own| served.contains(own));
+    let mut lines = Vec::new();
+    for partition in data_dir::partitions_in(other, &network)?.into_iter().filter(is_served) {
+        let name = network.partition_name(partition);
+        let taken = allowed.contains(&partition).then(|| take_partition(config, &data, other, partition)).transpose();
+        let taken = taken.with_context(|| format!("cannot take {name} from {}", other.display()))?;
+        lines.extend(taken.flatten().map(|found| format!("{} has {name} {found}.", other.display())));
+    }
+    Ok(lines)
+}
+
+fn take_partition(config: &Config, data: &DataDir, other: &Path, partition: PartitionId) -> Result<Option<String>> {
+    let network = data.network();
+    let store = data_dir::store_in(other, &network, partition);
+    owner::check(&store, network.id(), network.partition_name(partition), None)?;
+    let handovers = data_dir::handovers_in(other, &network, partition);
+    let sets = take_handovers(config, data, &handovers, partition)?;
+    if is_on_another_line(&sets, &handovers)? {
+        return Ok(Some("on a chain that a recovery has dropped, so none of its blocks are kept".into()));
+    } else if data_dir::is_mirror(&store)? {
+        return Ok(None);
+    }
+    let mut own = Store::open(&data.store(partition)?, Durability::Synced)?;
+    let write = |own: &mut Store| {
+        let job = (own.buffered_bytes() >= BUFFER_BYTES_MAX).then(|| own.take_job()).flatten();
+        job.map_or(anyhow::Ok(()), |job| Ok(job.run().map(drop)?))
+    };
+    let Reach { whole, last } = graft(&mut own, &mut Store::open_read_only(&store)?, &sets, write)?;
+    own.close()?;
+    Ok(Some(match last > whole {
+        true => format!("up to height {whole}. Blocks are missing after that, so those up to {last} are of no use"),
+        false => format!("up to height {whole}"),
+    }))
+}
+
+/// Verifies and keeps those that follow the validator's own, and returns its sets with them.
+fn take_handovers(config: &Config, data: &DataDir, folder: &Path, partition: PartitionId) -> Result<Sets> {
+    let (network, shutdown) = (data.network(), Arc::<Shutdown>::default());
+    data.claim_handovers(partition)?;
+    let ledgers = network.ledgers_of(partition).iter().copied().collect();
+    let kept = DiskArchive::open(data.handovers_path(partition), ledgers, FOREIGN_BYTES_MAX, shutdown.clone())?;
+    let mut known = kept.newest()?;
+    if let Some(path) = &config.checkpoint {
+        known.extend(read_checkpoint_for(path, &network, &config.genesis)?.steps(&network, partition).iter().cloned());
+    }
+    let mut sets = Sets::new(network.as_of(partition), partition).with_archive(Arc::new(kept), 1);
+    sets.skip_to(&known);
+    // One ledger's handover may have been decided together with another's next set.
+    let mut before = Vec::new();
+    while std::mem::replace(&mut before, sets.latest_ids()) != before {
+        for id in before.iter().map(|id| id.next()) {
+            if let Some(step) = read_in(folder, id)?
+                && sets.adopt(&step.handover).is_ok()
+                && step.handover.set.weight_of(&data.identity()) > 0
+                && !data.has_joined(id.ledger)
+            {
+                data.mark_joined(id.ledger)?;
+            }
+        }
+    }
+    shutdown.end(Ok(()));
+    shutdown.wait()?;
+    data.claim_handovers(partition)?;
+    Ok(sets)
+}
+
+/// A line covers all before it, so the last handover that both have tells.
+fn is_on_another_line(sets: &Sets, folder: &Path) -> Result<bool> {
+    for (first, latest) in sets.first_ids().into_iter().zip(sets.latest_ids()) {
+        let mut ids = (first.epoch + 1..=latest.epoch).rev().map(|epoch| SetId { epoch, ..latest });
+        let last = ids.find_map(|id| read_in(folder, id).transpose()).transpose()?;
+        if last.is_some_and(|last| sets.line(last.id()).is_some_and(|own| own != last.line())) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
