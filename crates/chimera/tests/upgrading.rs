@@ -1,7 +1,8 @@
 //! A whole network that an earlier release ran, and that was killed under load, starts under this program.
 //!
 //! `fixtures/make-stopped` makes such a network. It has snapshots, open holds, a move on its way, operations without an
-//! answer, and validators that stopped at different blocks.
+//! answer, and validators that stopped at different blocks. Others were stopped while solo, amid a handover, with added
+//! ledgers, or with transfers between siblings and parts of a cap on their way.
 
 mod common;
 
@@ -12,21 +13,29 @@ use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
 use chimera_client::{Client, Config};
-use chimera_ops::{BookingState, Operation, Outcome, Request, Status};
+use chimera_ops::{BookingState, Change, Operation, Outcome, Reason, Request, Status};
 use chimera_types::Rules;
 use common::*;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-/// The genesis has this address, so only one such network can run at a time.
-const GATEWAY: &str = "http://127.77.0.2:8405";
-const SHARED: &str = "hotel+rail";
+/// The hotel's pool of which the account may hold so many units, in the networks that have three ledgers.
+const CAP: (&str, usize) = ("capped", 24);
 
 #[derive(Deserialize)]
 struct Attempt {
     op: Operation,
     /// Only if it was final.
     outcome: Option<Outcome>,
+}
+
+/// How far a reader had come in a feed.
+#[derive(Deserialize)]
+struct Reader {
+    op: Value,
+    cursor: String,
+    seen: Vec<Change>,
 }
 
 struct Running {
@@ -38,6 +47,16 @@ struct Running {
 
 fn text(path: PathBuf) -> String {
     std::fs::read_to_string(path).unwrap().trim().into()
+}
+
+fn lines<T: DeserializeOwned>(path: PathBuf) -> Vec<T> {
+    let lines = if path.exists() { text(path) } else { String::new() };
+    lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn gateway_address(home: &Path) -> String {
+    let config = text(home.join("gateway-eu-8405.gateway.toml"));
+    config.split('"').find(|value| value.ends_with(":8405")).unwrap().into()
 }
 
 fn time_ms(outcome: &Outcome) -> Option<u64> {
@@ -62,29 +81,78 @@ impl Running {
                 processes.push(Guard(process.args([role, "--config", &file]).stderr(log).spawn().unwrap()));
             }
         }
-        let network = chimera_node::read_genesis(&home.join("genesis.json")).unwrap();
+        let network = chimera_node::read_network(&home.join("genesis.json")).unwrap();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let client = Client::new(Config::new(network, vec![GATEWAY.into()], text(home.join("account.token")))).unwrap();
+        let urls = vec![format!("http://{}", gateway_address(home))];
+        let client = Client::new(Config::new(network, urls, text(home.join("account.token")))).unwrap();
         Running { home: home.into(), client, runtime, _processes: processes }
     }
 
     /// A verified, final answer.
-    fn send(&self, op: &Operation) -> Outcome {
-        let token = text(self.home.join(format!("{}.token", op.operator().unwrap_or("account"))));
+    fn send(&self, request: impl Into<Request>) -> Outcome {
+        let request @ Request { op, .. } = &request.into();
+        let operator = if let Operation::Feed(feed) = op { feed.ledger.as_deref() } else { op.operator() };
+        let token = text(self.home.join(format!("{}.token", operator.unwrap_or("account"))));
         let client = self.client.with_token(&token).unwrap();
-        let attempt = || self.runtime.block_on(client.send(op.clone())).ok();
+        let attempt = || self.runtime.block_on(client.send(request.clone()));
         eventually(&format!("an answer to {op:?}"), || {
-            attempt().filter(|got| got.is_final() || got.status == Status::Ok)
+            match attempt() {
+                Ok(got) if got.is_final() || got.status == Status::Ok => return Some(got),
+                other => println!("{:?}", other.map(|got| json!(got).to_string())),
+            }
+            None
         })
     }
 
     fn ask(&self, op: Value) -> Outcome {
-        self.send(&Request::from_value(op).unwrap().op)
+        self.send(Request::from_value(op).unwrap())
+    }
+
+    fn book(&self, key: &str, ledgers: [&str; 2], pool: &str) -> (Operation, Outcome) {
+        let legs = ledgers.map(|ledger| json!({"ledger": ledger, "pools": [pool], "count": 1}));
+        let op = Request::from_value(json!({"op": "book", "key": key, "legs": legs})).unwrap().op;
+        (op.clone(), self.send(op))
+    }
+
+    fn changes(&self, mut op: Value, cursor: Option<&str>) -> Vec<Change> {
+        let mut changes = Vec::new();
+        op["cursor"] = json!(cursor);
+        loop {
+            let page = json!(self.ask(op.clone()));
+            changes.extend(Vec::<Change>::deserialize(&page["changes"]).unwrap());
+            if page["more"] != true {
+                return changes;
+            }
+            op["cursor"] = page["next"].clone();
+        }
+    }
+
+    /// A reader that goes on from its old cursor misses nothing, and sees nothing twice.
+    fn resume(&self, Reader { op, cursor, seen }: &Reader) {
+        let before = self.changes(op.clone(), None);
+        let resumed = [seen.clone(), self.changes(op.clone(), Some(cursor))].concat();
+        let after = self.changes(op.clone(), None);
+        assert!(resumed.starts_with(&before) && after.starts_with(&resumed), "{op} from {cursor}");
+    }
+
+    /// No part of the cap was lost or doubled, so the account gets exactly the rest of it.
+    fn fill_the_cap(&self, answers: &mut Vec<(Operation, Outcome)>) {
+        let holds = answers.iter().filter(|(op, _)| matches!(op, Operation::Book(_))).flat_map(|(_, got)| &got.holds);
+        let held: usize = holds.filter(|h| h.ledger == "hotel" && h.pool == CAP.0).map(|h| h.units.len()).sum();
+        for number in (held..=CAP.1).filter(|_| held > 0) {
+            let (key, reason) = match number == CAP.1 {
+                true => ("cap-refused".into(), Some(Reason::MaxPerAccount)),
+                false => (format!("cap-{number}"), None),
+            };
+            let (op, outcome) = self.book(&key, ["hotel", ["air", "rail"][number / 4 % 2]], CAP.0);
+            assert_eq!(outcome.reason, reason, "{key}");
+            answers.push((op, outcome));
+        }
     }
 
     /// Every booking is as its key says, and every unit is free in one partition or has one booking.
     fn audit(&self, answers: &[(Operation, Outcome)], now_ms: u64) {
-        let mut taken = BTreeMap::<(String, String), Vec<u16>>::new();
+        let mut taken = BTreeMap::<(&str, &str), Vec<(&str, u16)>>::new();
         for (op, outcome) in answers {
             let Operation::Book(book) = op else { continue };
             let expected = match book.key.rsplit('-').next().unwrap() {
@@ -99,76 +167,114 @@ impl Running {
                     None => BookingState::Booked,
                 },
             };
-            let read = self.ask(json!({"op": "read_booking", "partition": SHARED, "booking": book.key}));
+            let partition = outcome.partition.as_deref().unwrap();
+            let read = self.ask(json!({"op": "read_booking", "partition": partition, "booking": book.key}));
             let booking = read.booking.unwrap();
             let is_live = matches!(expected, BookingState::Booked | BookingState::Held);
             let legs = if book.key.ends_with("halved") { 1 } else { outcome.holds.len() };
             let holds = if is_live { &outcome.holds[..legs] } else { &[] };
             assert_eq!((booking.state, &booking.holds[..]), (expected, holds), "{}", book.key);
-            holds.iter().for_each(|h| taken.entry((h.ledger.clone(), h.pool.clone())).or_default().extend(&h.units));
+            for hold in holds {
+                let units = hold.units.iter().map(|&unit| (partition, unit));
+                taken.entry((&hold.ledger, &hold.pool)).or_default().extend(units);
+            }
         }
-        for ((ledger, pool), mut units) in taken.into_iter().filter(|((_, pool), _)| pool != "gone") {
-            let [shared, home] = [SHARED, &ledger].map(|partition| {
-                json!(self.ask(json!({"op": "read_pool", "partition": partition, "ledger": ledger, "pool": pool})))
-            });
-            assert_eq!(shared["booked"], json!(BTreeSet::from_iter(&units)));
+        for ((ledger, pool), taken) in taken.into_iter().filter(|((_, pool), _)| *pool != "gone") {
             let closes = answers.iter().filter_map(|(op, _)| match op {
-                Operation::Close(close) if close.ledger == ledger && close.pools.contains(&pool) => {
+                Operation::Close(close) if close.ledger == ledger && close.pools.contains(&pool.into()) => {
                     close.units.as_ref()
                 }
                 _ => None,
             });
             let closed = BTreeSet::from_iter(closes.flat_map(|units| Vec::from_iter(units.parse().unwrap().iter())));
-            let shown = [&shared, &home].into_iter().filter_map(|read| read.get("closed"));
-            assert_eq!(BTreeSet::from_iter(shown.flat_map(|list| Vec::<u16>::deserialize(list).unwrap())), closed);
-            let lists = [&shared, &home].into_iter().flat_map(|read| [read.get("free"), read.get("closed")]).flatten();
-            units.extend(lists.flat_map(|list| Vec::<u16>::deserialize(list).unwrap()));
-            units.sort_unstable();
-            assert_eq!(units, Vec::from_iter(0..220), "{ledger}:{pool}");
+            // The idle units of a shared pool go home by themselves, perhaps between two reads.
+            eventually(&format!("each unit of {ledger}:{pool} to be in one place"), || {
+                let (units, is_shared) = self.census(ledger, pool, &taken, &closed);
+                assert!(is_shared || units == Vec::from_iter(0..220), "{ledger}:{pool} has {units:?}");
+                (units == Vec::from_iter(0..220)).then_some(())
+            });
         }
+    }
+
+    /// The pool's units in all partitions, and whether it is shared. Exactly these must be booked and closed.
+    fn census(&self, ledger: &str, pool: &str, taken: &[(&str, u16)], closed: &BTreeSet<u16>) -> (Vec<u16>, bool) {
+        let network = self.client.network();
+        let (mut units, mut shown, mut is_shared) = (Vec::new(), BTreeSet::new(), false);
+        for partition in network.partitions_of(network.ledger_named(ledger).unwrap()) {
+            let partition = network.partition_name(partition);
+            let op = json!({"op": "read_pool", "partition": partition, "ledger": ledger, "pool": pool});
+            let read = json!(self.ask(op));
+            let list = |name| read.get(name).map_or(Vec::new(), |list| Vec::<u16>::deserialize(list).unwrap());
+            let mut booked = Vec::from_iter(taken.iter().filter(|(at, _)| *at == partition).map(|&(_, unit)| unit));
+            booked.sort_unstable();
+            assert_eq!(list("booked"), booked, "{ledger}:{pool} in {partition}");
+            shown.extend(list("closed"));
+            units.extend([booked, list("free"), list("closed")].concat());
+            is_shared |= read["rules"]["shared"] == true;
+        }
+        assert_eq!(shown, *closed, "{ledger}:{pool}");
+        units.sort_unstable();
+        (units, is_shared)
+    }
+}
+
+fn starts_whole(archive: &str) {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{archive}"));
+    let home = tempfile::tempdir().unwrap();
+    finish(Command::new("tar").arg("-xf").arg(archive).current_dir(&home)).ok();
+    // The genesis has this address, so only one such network can run at a time.
+    let lock = format!("chimera-upgrading-{}.lock", gateway_address(home.path()));
+    let turn = File::create(std::env::temp_dir().join(lock)).unwrap();
+    turn.lock().unwrap();
+    let _room = chimera_turns::Turn::take();
+    let attempts: Vec<Attempt> = lines(home.path().join("history.jsonl"));
+    let readers: Vec<Reader> = lines(home.path().join("feeds.jsonl"));
+    let mut answers = Vec::new();
+    rewind(home.path(), &attempts);
+
+    // The first life takes up the latest rules, so a consent in the second changes nothing. Later ones start from a
+    // snapshot under those rules. By the fourth, the holds that the earlier release made have expired.
+    for (life, days) in [("first", 0), ("second", 0), ("third", 0), ("fourth", 2)] {
+        File::create(home.path().join("days-ahead")).unwrap().set_len(days).unwrap();
+        let net = Running::start(home.path());
+        for Attempt { op, outcome: before } in &attempts {
+            let after = net.send(op.clone());
+            if let Some(before) = before {
+                net.client.verifier().check(before, Some(op)).unwrap();
+                let gist = |o: &Outcome| (o.reason, o.effect, o.height, o.index, o.holds.clone(), o.expires_ms);
+                assert_eq!(gist(&after), gist(before), "{op:?}");
+            }
+            if let (Operation::Book(book), Some(before)) = (op, before) {
+                let (partition, after) = (&before.partition, json!([before.token, before.certificate]));
+                let read = json!({"op": "read_booking", "partition": partition, "booking": book.key, "after": after});
+                assert_ne!(net.ask(read).booking.unwrap().state, BookingState::Unknown);
+            }
+            answers.extend((life == "first").then(|| (op.clone(), after)));
+        }
+        for ledger in ["hotel", "rail"].into_iter().filter(|_| life == "second") {
+            let consent = json!({"op": "upgrade", "key": "up", "ledger": ledger, "rules": Rules::LATEST.number()});
+            assert_eq!(net.ask(consent).status, Status::Committed);
+        }
+        if life == "first" {
+            net.fill_the_cap(&mut answers);
+        }
+        let (op, new) = net.book(life, ["hotel", "rail"], "p");
+        let now_ms = time_ms(&new).unwrap();
+        answers.push((op, new));
+        net.audit(&answers, now_ms);
+        readers.iter().for_each(|reader| net.resume(reader));
     }
 }
 
 #[test]
 fn a_network_that_was_killed_under_an_earlier_release_starts_whole() {
-    let turn = File::create(std::env::temp_dir().join("chimera-upgrading.lock")).unwrap();
-    turn.lock().unwrap();
     let fixtures = std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")).unwrap();
-    let is_archive = |path: &PathBuf| path.to_string_lossy().ends_with("-stopped.tar.xz");
-    let archives: Vec<_> = fixtures.map(|entry| entry.unwrap().path()).filter(is_archive).collect();
+    let names = fixtures.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let archives = Vec::from_iter(names.filter(|name| name.ends_with("-stopped.tar.xz")));
     assert!(!archives.is_empty());
-    for archive in archives {
-        let home = tempfile::tempdir().unwrap();
-        finish(Command::new("tar").arg("-xf").arg(archive).current_dir(&home)).ok();
-        let history = text(home.path().join("history.jsonl"));
-        let attempts: Vec<Attempt> = history.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-        let legs = ["hotel", "rail"].map(|ledger| json!({"ledger": ledger, "pools": ["p"], "count": 1}));
-        let mut answers = Vec::new();
-        rewind(home.path(), &attempts);
-
-        // The ledgers consent to the latest rules in the second life, and the third starts from a snapshot under those.
-        // By the fourth, the holds that the earlier release made have expired.
-        for (life, days) in [("first", 0), ("second", 0), ("third", 0), ("fourth", 2)] {
-            File::create(home.path().join("days-ahead")).unwrap().set_len(days).unwrap();
-            let net = Running::start(home.path());
-            for Attempt { op, outcome: before } in &attempts {
-                let after = net.send(op);
-                if let Some(before) = before {
-                    net.client.verifier().check(before, Some(op)).unwrap();
-                    let gist = |o: &Outcome| (o.reason, o.effect, o.height, o.index, o.holds.clone(), o.expires_ms);
-                    assert_eq!(gist(&after), gist(before), "{op:?}");
-                }
-                answers.extend((life == "first").then(|| (op.clone(), after)));
-            }
-            for ledger in ["hotel", "rail"].into_iter().filter(|_| life == "second") {
-                let consent = json!({"op": "upgrade", "key": "up", "ledger": ledger, "rules": Rules::LATEST.number()});
-                assert_eq!(net.ask(consent).status, Status::Committed);
-            }
-            let op = Request::from_value(json!({"op": "book", "key": life, "legs": legs})).unwrap().op;
-            let new = net.send(&op);
-            let now_ms = time_ms(&new).unwrap();
-            answers.push((op, new));
-            net.audit(&answers, now_ms);
+    std::thread::scope(|scope| {
+        for archive in &archives {
+            std::thread::Builder::new().name(archive.clone()).spawn_scoped(scope, || starts_whole(archive)).unwrap();
         }
-    }
+    });
 }
