@@ -93,7 +93,8 @@ impl Application for Inventory {
         let welcomes = self.sides.iter().any(|side| side.state.summary.next_newcomer().is_some());
         let passing =
             (welcomes || self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
-        [self.pruning_due_ms(), now, passing, book.first_deadline_ms()].into_iter().flatten().min()
+        let idle = self.sides.iter().filter_map(|side| side.state.idle_units_due_ms()).min();
+        [self.pruning_due_ms(), now, passing, idle, book.first_deadline_ms()].into_iter().flatten().min()
     }
 
     fn agreed_rules(&self, draft: &Draft) -> u32 {
@@ -101,8 +102,8 @@ impl Application for Inventory {
     }
 
     fn solo_due_ms(&self, ledger: LedgerId) -> Option<u64> {
-        let summary = &self.side(ledger)?.state.summary;
-        summary.lapses.due_ms().into_iter().chain(summary.outage.due_ms).min()
+        let side = &self.side(ledger)?.state;
+        [side.summary.lapses.due_ms(), side.summary.outage.due_ms, side.idle_units_due_ms()].into_iter().flatten().min()
     }
 
     fn party_of(&self, key: &Identity) -> Option<Party> {

@@ -57,6 +57,8 @@ struct Revocation {
 pub struct Books {
     /// Where each unit is, or is on its way to.
     pub places: BTreeMap<Unit, PartitionId>,
+    /// Those that a pull has taken there, and no move.
+    pub pulled: BTreeSet<Unit>,
     /// The committed bookings that hold units, by key. No two operations of a run have the same key.
     pub bookings: BTreeMap<String, Booking>,
     /// When each key got its first outcome, and all that it has had. Only one that was pruned gets another.
@@ -155,6 +157,7 @@ impl Books {
     /// An operator takes units out of a partition. Returns whether some were those of a hold that had lapsed.
     pub fn take_out(&mut self, key: &str, units: &[Unit], partition: PartitionId) -> Result<bool, String> {
         let mut resold = false;
+        self.pulled.retain(|unit| !units.contains(unit));
         for booking in self.bookings.values_mut().filter(|booking| booking.partition == partition) {
             for unit in units.iter().filter(|unit| booking.units.contains(unit) && booking.lapsed.contains(&unit.0)) {
                 booking.resold.push(*unit);
@@ -241,7 +244,8 @@ impl World {
         for (_, pull) in self.chains.blocks[&hash].pulls.clone().iter().filter(|(owner, _)| *owner == ledger) {
             self.enter_pull(pull, ledger, draft, versions)?;
         }
-        self.enter_sent_home(&self.chains.blocks[&hash].sent_home.clone(), draft, versions)?;
+        let sent_home = self.chains.blocks[&hash].sent_home.iter().copied().filter(|unit| unit.0 == ledger);
+        self.enter_sent_home(&Vec::from_iter(sent_home), draft, versions)?;
         let Known { revoked_singly: shown, sweeping, .. } = &self.chains.blocks[&hash];
         let is_due = |order: &mut Revocation| {
             if !committed || draft.is_merge() || order.partition != draft.partition || order.height > draft.height {

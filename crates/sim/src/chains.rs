@@ -175,10 +175,12 @@ impl World {
             signers.push(Some(batch.head.signer));
             signers.resize(leaves.len(), None);
         }
-        let ledger = block.header.draft.links[0].set.ledger;
-        let units =
-            |(pool, run): (String, Run)| (run.first..=run.last).map(move |unit| (ledger, pool_named(&pool), unit));
-        let sent_home = self.host(seat).replica.app_mut().sent_home(ledger, hash).into_iter().flat_map(units).collect();
+        let mut sent_home = Vec::new();
+        for ledger in block.header.draft.links.iter().map(|link| link.set.ledger) {
+            let units =
+                |(pool, run): (String, Run)| (run.first..=run.last).map(move |unit| (ledger, pool_named(&pool), unit));
+            sent_home.extend(self.host(seat).replica.app_mut().sent_home(ledger, hash).into_iter().flat_map(units));
+        }
         let (deciders, swept, revoked_singly, sweeping) = Default::default();
         self.chains.blocks.insert(
             hash,

@@ -191,6 +191,8 @@ paths! {
     MergedRestricted,
     /// A ledger brought its units home and sold them while its partners were dark or Byzantine.
     SoldAlone,
+    /// Pulled units that nobody used went to the base chain.
+    IdleWentHome,
     /// A long outage sent shared units to the base chain. That takes small limits.
     SentHome,
 }

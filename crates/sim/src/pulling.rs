@@ -156,6 +156,7 @@ impl World {
         ensure!(self.pulls.served.insert(key.clone()), "{key} was served twice");
         ensure!(draft.time_ms < self.pulls.since_ms[&key] + PULL_LIFE_MS, "{key} was served after it had run out");
         self.send_shared_units(&key, (&units, to), draft, versions)?;
+        self.books.pulled.extend(&units);
         if self.pulls.of_quota.contains(&key) || units.iter().any(|unit| POOLS[unit.1] == RULED) {
             self.rules.note_shipment(ledger, draft, to);
         }
@@ -166,11 +167,25 @@ impl World {
         Ok(())
     }
 
-    /// P3: a long outage sends home only what a pull could take.
+    /// P3: a block sends home only what a pull could take, and only in an outage what the operator has placed.
     pub fn enter_sent_home(&mut self, units: &[Unit], draft: &Draft, versions: usize) -> Verdict {
         let Some(&(ledger, ..)) = units.first() else { return Ok(()) };
-        self.coverage.reach(Path::SentHome);
-        self.send_shared_units("an outage", (units, self.network.base_chain(ledger)), draft, versions)
+        let were_pulled = units.iter().all(|unit| self.books.pulled.contains(unit));
+        let is_solo = draft.links.len() < self.network.ledgers_of(draft.partition).len();
+        ensure!(were_pulled || is_solo, "{units:?} went home from {}, where the operator put some", draft.partition);
+        self.coverage.reach(if were_pulled { Path::IdleWentHome } else { Path::SentHome });
+        self.send_shared_units("a block", (units, self.network.base_chain(ledger)), draft, versions)
+    }
+
+    /// No account keeps units from others by pulling: those that nobody has booked end up on the base chain.
+    pub fn idle_units_are_home(&self, ledger: LedgerId) -> Verdict {
+        let is_stranded = |unit: &&Unit| {
+            let is_away = |&place: &PartitionId| place != self.network.base_chain(ledger) && self.is_sound(place);
+            (unit.0 == ledger && self.books.places.get(unit).is_some_and(is_away) && self.rules.is_shared(**unit))
+                && self.books.bookings.values().all(|booking| !booking.units.contains(unit))
+        };
+        let stranded = self.books.pulled.iter().find(is_stranded);
+        stranded.map_or(Ok(()), |unit| Err(format!("{unit:?} is idle in partition {}", self.books.places[unit])))
     }
 
     fn send_shared_units(

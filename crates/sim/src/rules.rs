@@ -50,6 +50,13 @@ impl Version {
         if let Author::Account(name) = author { self.accounts.get(name) } else { None }
     }
 
+    fn shares(&self, pool: usize, unit: u16) -> bool {
+        match POOLS[pool] {
+            SHARED => self.shares,
+            other => other == RULED && self.sale.shared && self.closed.iter().all(|closed| closed != unit),
+        }
+    }
+
     fn suspends(&self, author: &Author) -> bool {
         self.account(author).is_some_and(|account| account.suspended)
     }
@@ -212,11 +219,12 @@ impl Rules {
     pub fn may_be_shared(&self, draft: &Draft, known: usize, (ledger, pool, unit): Unit) -> bool {
         let versions = &self.versions[usize::from(ledger)];
         let oldest = (known - 1).min(versions.len() - self.since(draft.partition, ledger, draft.height).len());
-        let is_open = |rules: &Version| rules.closed.iter().all(|closed| closed != unit);
-        versions[oldest..].iter().any(|rules| match POOLS[pool] {
-            SHARED => rules.shares,
-            other => other == RULED && rules.sale.shared && is_open(rules),
-        })
+        versions[oldest..].iter().any(|rules| rules.shares(pool, unit))
+    }
+
+    /// Whether a pull could take the unit, once every partition has the latest rules.
+    pub fn is_shared(&self, (ledger, pool, unit): Unit) -> bool {
+        self.latest(ledger).shares(pool, unit) && self.retired_ms(ledger, pool).is_none()
     }
 
     /// The highest cap that any partition may have had since a side's block at `height`, unless one may have had none.

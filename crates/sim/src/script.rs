@@ -345,6 +345,8 @@ impl World {
             let sweeps = if rogue.is_none() { self.open_sweeps(ledger) } else { 0 };
             self.await_transfers("transfers arrive", ledger)?;
             self.await_sweeps(ledger, sweeps)?;
+            self.demand("idle units go home", |world| world.idle_units_are_home(ledger))?;
+            self.await_transfers("they arrive", ledger)?;
             self.demand("handovers are recorded", |world| world.handovers_have_arrived(ledger))?;
             for partition in self.partitions_of(ledger) {
                 self.await_witnesses(partition, ledger)?;

@@ -69,6 +69,12 @@ impl Rules {
 
     // Channels and pulls.
 
+    /// Whether pulled units go to the base chain once they are idle, and claims go with all units that go there. Before, they
+    /// stayed, out of the reach of accounts to which their partition is closed.
+    pub fn sends_idle_units_home(self) -> bool {
+        self >= Rules::V4
+    }
+
     // Reads and extracts.
 
     // Recovery.

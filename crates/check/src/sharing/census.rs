@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use roaring::RoaringBitmap;
 
 use super::{Uses, holds_of};
+use crate::expiry::CLOCK_SLACK_MS;
 use crate::history::{History, Read, View};
 use crate::json::Listing;
 use crate::name::Name;
@@ -15,6 +16,8 @@ use crate::stock::Pool;
 
 /// A pull counts for 30 s after its booking, and its units then have this much longer to arrive.
 const PULLS_OVER_MS: f64 = 40_000.0;
+/// A pulled unit leaves for the base chain within 11 s of coming free, and then has this much longer to arrive.
+const HOMING_OVER_MS: f64 = 20_000.0;
 
 /// A `latest` read of a pool, with the units or the number that it shows in any state but pending, and in all states.
 struct Sighting<'a> {
@@ -59,6 +62,21 @@ impl<'a> Uses<'a> {
         });
     }
 
+    /// By when the pulled units have gone home that may have been free before `read_ms`, if any may have been pulled.
+    fn home_by_ms(&self, pool: Pool, pulled_ms: f64, read_ms: f64) -> Option<f64> {
+        let away = self.bookings_of(pool).filter(|(_, write)| write.chain.partition != pool.0);
+        let free_ms = away.map(|(number, write)| {
+            let fate = self.fates.of[number];
+            if holds_of(write, pool).all(|hold| read_ms < held_until_ms(self.writes, write, fate, hold)) {
+                return pulled_ms;
+            }
+            let hold_ms = write.op.hold_ms.filter(|_| fate.overdue_ms.is_finite());
+            let expired_ms = hold_ms.map_or(f64::INFINITY, |hold_ms| write.done_ms + hold_ms as f64 + CLOCK_SLACK_MS);
+            self.ended_ms(number).min(expired_ms).max(pulled_ms)
+        });
+        free_ms.reduce(f64::max).map(|free_ms| free_ms + HOMING_OVER_MS)
+    }
+
     /// After the pool's last write, the last reads of its partitions show each unit once.
     fn check_all_found(&self, pool: Pool, sightings: &[Sighting], report: &mut Report) {
         let Some(mut missing) = self.origins.all_units(pool).filter(|_| self.is_whole(pool)) else { return };
@@ -75,16 +93,24 @@ impl<'a> Uses<'a> {
                 .filter_map(|one| if let Listing::Units(units) = &one.all { Some((one.read, units)) } else { None });
             lists.max_by(|a, b| a.0.sent_ms.total_cmp(&b.0.sent_ms))
         };
-        let partitions = partitions.iter().filter(|partition| !partition.as_str().is_empty());
-        let Some(reads) = partitions.map(last_read).collect::<Option<Vec<_>>>() else { return };
+        // A base chain has its ledger's name.
+        partitions.extend(last_read(&pool.0).map(|_| pool.0));
+        let named = partitions.iter().filter(|partition| !partition.as_str().is_empty());
+        let Some(reads) = named.map(last_read).collect::<Option<Vec<_>>>() else { return };
         let mut doubled = RoaringBitmap::new();
         for (_, units) in &reads {
             doubled |= *units - &missing;
             missing -= *units;
         }
         let is_whole = missing.is_empty() && doubled.is_empty();
-        if !is_whole && reads.iter().any(|(read, _)| read.sent_ms < quiet_ms + PULLS_OVER_MS) {
+        let read_ms = reads.iter().map(|(read, _)| read.done_ms).fold(f64::NEG_INFINITY, f64::max);
+        let home_ms = self.home_by_ms(pool, quiet_ms + PULLS_OVER_MS, read_ms);
+        if !is_whole && reads.iter().any(|(read, _)| read.sent_ms < home_ms.unwrap_or(quiet_ms + PULLS_OVER_MS)) {
             return report.cannot_judge("units of shared pools that a pull may still have had on their way");
+        }
+        if !is_whole && doubled.is_empty() && home_ms.is_some() && !partitions.contains(&pool.0) {
+            return report
+                .cannot_judge("units of shared pools that may have gone home to a base chain that wasn't read");
         }
         let line = reads.iter().map(|(read, _)| read.line).max().unwrap_or_default();
         report.require(Promise::UnitsConserved, is_whole, line, || {

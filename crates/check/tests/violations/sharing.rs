@@ -143,6 +143,17 @@ fn once_pulls_are_over_each_unit_is_in_one_partition() {
 }
 
 #[test]
+fn a_unit_may_be_on_its_way_home_only_for_a_while_after_its_hold() {
+    let census = |seconds, home: Value| {
+        let reads = [read(9, json!([1, 2, 3]), json!([])), read_home(9, home)].map(|read| after(seconds, read));
+        [&[rules(json!({"shared": true})), hold("a", 1, 100_000)], &reads[..]].concat()
+    };
+    passes(&census(110, json!([])));
+    passes(&census(200, json!([0])));
+    breaks(Promise::UnitsConserved, &census(200, json!([])));
+}
+
+#[test]
 fn a_search_counts_the_units_that_are_free_in_all() {
     let found = |in_all: u32| {
         let rows = ["next", "room"].map(|pool| json!({"pool": pool, "free": 4, "booked": 0, "pending": 0}));

@@ -81,6 +81,8 @@ pub enum Item {
     Restated(String, Policy),
     /// Follows all that the sender had to tell because of the recovery with this plan.
     EndOfNews(Hash),
+    /// Follows a unit that goes home unbooked. It keeps the unit for nobody, and only says who has pulled it in vain.
+    SpentClaim(PoolDigest, u16, Claim),
 }
 
 /// Where the news of a recovery's closure goes.
@@ -106,7 +108,7 @@ impl Item {
             Item::Policy(pool, policy) | Item::FirstPolicy(pool, policy) | Item::Restated(pool, policy) => {
                 POOL_NAME.allows(pool.len()) && CLOSED_RANGES.allows(policy.closed.runs().len())
             }
-            Item::Claim(.., claim) => claim.is_valid(),
+            Item::Claim(.., claim) | Item::SpentClaim(.., claim) => claim.is_valid(),
             Item::Quota(.., news) => news.is_valid(),
             Item::Kept(lot) => POOL_NAME.allows(lot.pool.len()),
             Item::Withheld(_, spread) if !spread.older.is_sorted_by(|a, b| a < b) => false,
@@ -125,7 +127,7 @@ impl Item {
         match self {
             Item::Quota(.., news) => !news.is_for_base(),
             Item::Units(_) | Item::Withdrawn(_) | Item::Claim(..) | Item::FirstPolicy(..) => false,
-            Item::Withheld(..) | Item::Kept(_) => false,
+            Item::Withheld(..) | Item::Kept(_) | Item::SpentClaim(..) => false,
             _ => true,
         }
     }

@@ -119,6 +119,7 @@ impl Inventory {
             {
                 self.end_solo_block(&mut run);
             }
+            self.see_to_idle_units(&mut run);
             self.finish(run, hashes, batches, entries.contains(&Entry::SnapshotRequest), expected)
         });
         self.end_block(result.is_ok());
@@ -211,6 +212,21 @@ impl Inventory {
             side.summary.solo_work +=
                 side.send_shared_units_home(has_settled, (&book.summary, run.place.parts[0].slot));
             run.footprint.released += side.extent().saturating_sub(before);
+        }
+    }
+
+    fn see_to_idle_units(&mut self, run: &mut Run) {
+        for part in &run.place.parts {
+            let track = &mut self.sides[part.slot];
+            let (start, settled) = (track.start().pools.journal, track.start().summary.settled);
+            let side = &mut track.state;
+            side.note_idle_units(start, run.place.trades || side.summary.settled != settled);
+            let is_due = side.idle_units_due_ms().is_some_and(|due_ms| due_ms <= run.draft.time_ms);
+            if is_due && !run.draft.is_merge() && !run.concerns.is_recovery {
+                let before = side.extent();
+                side.summary.solo_work += side.send_idle_units_home(run.place.trades);
+                run.footprint.released += side.extent().saturating_sub(before);
+            }
         }
     }
 

@@ -1,13 +1,16 @@
-//! In a long outage a side sends the free units of its shared pools to the base chain, and the unused parts of caps.
+//! Free units of shared pools go home to the base chain, where every account of the ledger can book or pull them.
 //!
-//! Each pull takes a solo block, and those are limited, since the partner must execute them all to merge. No bundle can
-//! use the units here meanwhile. From the base chain they can be sold or pulled for any length of time.
+//! Those that were [pulled](crate::policy::pulled) go once they have been idle for some seconds.
+//!
+//! In a long outage all go, and so do the unused parts of caps. Each pull would take a solo block, and those are limited,
+//! since the partner must execute them all to merge. No bundle can use the units here meanwhile.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use chimera_ops::Lot;
+use chimera_ops::{Lot, Run, Units};
 
 use crate::channels::Item;
+use crate::policy::pulled::{AT_VERDICT, Look, PulledUnits};
 use crate::pools::change::Change;
 use crate::pools::picking::RANGES_MAX;
 use crate::state::book::BookSummary;
@@ -16,7 +19,98 @@ use crate::state::side::Side;
 /// One block's share. Looking at a pool counts 1, and so does each run.
 const STEP_WORK: usize = RANGES_MAX;
 const POOL_WORK: usize = 16;
+/// Each pulled unit may take a claim along, which is an item of its own.
+const CLAIM_WORK: usize = 8;
 
+impl Side {
+    /// When a block should come for the sake of idle units. While the channel is slow, the block that brings its
+    /// acknowledgement will do.
+    pub fn idle_units_due_ms(&self) -> Option<u64> {
+        self.summary.pulled.next_look().map(|(due_ms, _)| due_ms).filter(|_| self.summary.serves_pulls_to(self.base))
+    }
+
+    /// At the end of every block, whose effects begin at `start` in the journal: plans or drops the looks at the pools
+    /// that it has changed.
+    pub fn note_idle_units(&mut self, start: u64, has_settled: bool) {
+        if self.summary.pulled.is_empty() {
+            return;
+        }
+        let (pulled, mut changed) = (&self.summary.pulled, BTreeMap::<u32, Vec<Run>>::new());
+        let ruled = self.summary.v2.policies.changes().into_iter().filter(|&(pool, _)| pulled.has(pool));
+        changed.extend(ruled.map(|(pool, _)| (pool, Vec::new())));
+        for effect in self.pools.effects(start..self.pools.mark().journal).filter(|effect| pulled.has(effect.pool)) {
+            changed.entry(effect.pool).or_default().push(effect.run);
+        }
+        for (pool, touched) in changed {
+            let PulledUnits { all, look } = self.summary.pulled.take(pool);
+            let look = look.map(|look| Look { idle: look.idle.without(&touched.into_iter().collect()), ..look });
+            self.keep_pulled(pool, &all, look);
+        }
+        if has_settled {
+            self.summary.pulled.note_verdict(self.pools.time_ms);
+        }
+    }
+
+    /// Takes one step of the looks that are due, and returns its work.
+    pub fn send_idle_units_home(&mut self, is_joint: bool) -> u64 {
+        let mut work = 0;
+        while work < STEP_WORK
+            && let Some((due_ms, pool)) = self.summary.pulled.next_look().filter(|first| first.0 <= self.pools.time_ms)
+        {
+            let PulledUnits { all, look } = self.summary.pulled.take(pool);
+            let free = self.free_among(pool, &all);
+            // None that this block has released is idle.
+            let released = self.released_above(pool, 0);
+            let idle = look.map(|look| look.idle.intersection(&free)).unwrap_or_default();
+            let ready = idle.without(&released);
+            let going = ready.lowest(STEP_WORK / CLAIM_WORK);
+            work += POOL_WORK + all.runs().len() + released.runs().len() + going.len() * CLAIM_WORK;
+            let next_ms = match going.len() < ready.len() {
+                true => Some(due_ms),
+                // Looking again and again would use up an outage's solo blocks.
+                false => (!is_joint && idle == free).then_some(AT_VERDICT),
+            };
+            let look = next_ms.map(|due_ms| Look { due_ms, idle: idle.without(&going) });
+            self.send_home(pool, going);
+            self.keep_pulled(pool, &all, look);
+        }
+        work as u64
+    }
+
+    /// Records those of a pool's `pulled` units that are still here. If some are free, a look stays or is planned.
+    fn keep_pulled(&mut self, pool: u32, pulled: &Units, look: Option<Look>) {
+        if !self.pools.has(pool) || self.pools.get(pool).is_retired() {
+            return;
+        }
+        let (all, free) = (self.pools.present(pool).intersection(pulled), self.free_among(pool, pulled));
+        let look = look.map(|look| Look { idle: look.idle.intersection(&free), ..look });
+        let look = look.filter(|look| !look.idle.is_empty() && (look.due_ms != AT_VERDICT || look.idle == free));
+        let look = look.or_else(|| (!free.is_empty()).then(|| Look::after(self.pools.time_ms, free)));
+        self.summary.pulled.put(pool, PulledUnits { all, look });
+    }
+
+    fn free_among(&self, pool: u32, units: &Units) -> Units {
+        if self.is_shared(pool) { self.for_sale(pool).intersection(units) } else { Units::default() }
+    }
+
+    /// Their claims go too, or an account could pull the same units in vain for ever. Returns how many those were.
+    fn send_home(&mut self, pool: u32, units: Units) -> usize {
+        if units.is_empty() {
+            return 0;
+        }
+        self.pools.change(pool, Change::Leave, &units);
+        self.summary.runs_sent_home += units.runs().len() as u64;
+        self.summary.v2.pulls.urgent_sends += 1;
+        let takes_claims = self.summary.rules.sends_idle_units_home();
+        let claims = if takes_claims { self.summary.v2.pulls.remove_all(pool, &units) } else { Vec::new() };
+        self.send(self.base, &Item::Units(Lot { pool: self.pools.name_text(pool), units }));
+        let (count, digest) = (claims.len(), self.pools.digest(pool));
+        claims.into_iter().for_each(|(unit, claim)| _ = self.send(self.base, &Item::SpentClaim(digest, unit, claim)));
+        count
+    }
+}
+
+/// In a long outage.
 impl Side {
     /// Takes one step, at the end of a solo block, and returns its work. `has_settled` says that the block has recorded a
     /// verdict, which lets released units leave.
@@ -26,16 +120,15 @@ impl Side {
             (self.summary.outage.next_pool, self.summary.outage.changed) = Default::default();
         }
         self.note_changed_pools();
-        let (mut work, start) = (0, self.pools.mark().journal);
+        let mut work = 0;
         let can_send = self.summary.serves_pulls_to(self.base);
         while can_send
             && work < STEP_WORK
             && let Some(pool) = self.next_to_go_home()
         {
-            work += 1 + self.send_home(pool);
+            work += 1 + self.send_pool_home(pool);
             work += self.cap_of(pool).map_or(0, |_| POOL_WORK + self.yield_quotas(pool, (book, slot)));
         }
-        self.summary.outage.runs_sent = self.pools.mark().journal - start;
         let outage = &self.summary.outage;
         let has_more = !outage.changed.is_empty() || outage.next_pool < self.pools.mark().count;
         // The block that brings the base chain's acknowledgement takes the next step.
@@ -66,15 +159,10 @@ impl Side {
     }
 
     /// Sends all that a pull could take, and returns the work.
-    fn send_home(&mut self, pool: u32) -> usize {
+    fn send_pool_home(&mut self, pool: u32) -> usize {
         let Some(free) = self.shared_units(pool).filter(|free| !free.is_empty()) else { return 0 };
         let released = self.released_above(pool, 0);
-        let units = free.without(&released);
-        if !units.is_empty() {
-            self.pools.change(pool, Change::Leave, &units);
-            self.send(self.base, &Item::Units(Lot { pool: self.pools.name_text(pool), units }));
-            self.summary.v2.pulls.urgent_sends += 1;
-        }
-        POOL_WORK + free.runs().len() + released.runs().len()
+        let claims = self.send_home(pool, free.without(&released));
+        POOL_WORK + free.runs().len() + released.runs().len() + claims * CLAIM_WORK
     }
 }

@@ -113,6 +113,18 @@ impl Pulls {
         self.generations[0].claims.insert_mut(place, (claim, now_ms));
     }
 
+    /// The unit waits for no booking, as if it had arrived long ago.
+    pub fn note_spent(&mut self, place: (u32, u16), claim: Claim) {
+        self.note_arrival(place, claim, 0);
+    }
+
+    /// Removes the claims on these units of a pool.
+    pub fn remove_all(&mut self, pool: u32, units: &Units) -> Vec<(u16, Claim)> {
+        let all = self.generations.iter().flat_map(|own| own.claims.range((pool, 0)..=(pool, u16::MAX)));
+        let claimed = Units::from_iter(all.map(|(&(_, unit), _)| unit)).intersection(units);
+        claimed.iter().filter_map(|unit| Some((unit, self.remove((pool, unit))?))).collect()
+    }
+
     pub fn has_claims(&self) -> bool {
         self.generations.iter().any(|generation| !generation.claims.is_empty())
     }

@@ -15,6 +15,7 @@ pub mod orders;
 pub mod outage;
 pub mod owners;
 pub mod policies;
+pub mod pulled;
 pub mod quotas;
 pub mod recount;
 pub mod replays;

@@ -20,8 +20,6 @@ pub struct Outage {
     pub changed: Tree<u32, ()>,
     /// The owners of some capped pool's units were unknown at the last step.
     pub sought_owners: bool,
-    /// How many runs the last block has sent. They are its last effects.
-    pub runs_sent: u64,
     /// When another block should come, to send more.
     pub due_ms: Option<u64>,
     /// For how long a recall or a grant is to be the last.

@@ -276,10 +276,10 @@ impl Audit {
 }
 
 impl Inventory {
-    /// What an executed solo block has sent to the base chain by itself, in a long outage. No outcome shows that.
+    /// What an executed block has sent to the base chain by itself. No outcome shows that.
     pub fn sent_home(&mut self, ledger: LedgerId, block: Hash) -> Vec<(String, chimera_ops::Run)> {
         let Some(side) = self.slot(ledger).map(|slot| &mut self.sides[slot]) else { return Vec::new() };
-        let count = side.mark(&block).map_or(0, |mark| mark.summary.outage.runs_sent);
+        let count = side.mark(&block).map_or(0, |mark| mark.summary.runs_sent_home);
         if count == 0 || !side.seek(block) {
             return Vec::new();
         }

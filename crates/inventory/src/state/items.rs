@@ -24,6 +24,8 @@ impl Side {
                 if !(self.summary.rules.meters_work() && pools.present(pool).intersects(&lot.units)) {
                     let new = lot.units.without(&pools.present(pool).intersection(&lot.units));
                     pools.change(pool, Change::Arrive, &new);
+                    // They count as placed here, unless claims follow.
+                    self.summary.pulled.edit(pool, |pulled| pulled.all = pulled.all.without(&new));
                 }
             }
             Item::Withdrawn(lot) => {
@@ -52,8 +54,16 @@ impl Side {
             Item::PoolRules(pool, rules) => self.set_rules(&pool, rules),
             Item::Revoke(pools, units, reason) => self.order_revocation(&pools, units, reason),
             Item::Claim(digest, unit, claim) => {
-                let pool = pools.find(&digest).into_iter();
-                pool.for_each(|pool| self.summary.v2.pulls.note_arrival((pool, unit), claim.clone(), pools.time_ms));
+                let Some(pool) = pools.find(&digest) else { return };
+                self.summary.v2.pulls.note_arrival((pool, unit), claim, pools.time_ms);
+                let is_away = self.partition != self.base && !pools.get(pool).is_retired();
+                if is_away && self.summary.rules.sends_idle_units_home() {
+                    self.summary.pulled.note_arrival(pool, unit, pools.time_ms);
+                }
+            }
+            Item::SpentClaim(digest, unit, claim) => {
+                let Some(pool) = pools.find(&digest) else { return };
+                self.summary.v2.pulls.note_spent((pool, unit), claim);
             }
             Item::Quota(digest, round, news) => self.hear_of_cap(&digest, round, news),
             Item::Open(introduction) => self.meet(*introduction),

@@ -25,6 +25,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "heard" => heard,
     "mending" => mending,
     "newcomers" => newcomers,
+    "pulled" => pulled,
     "replays" => replays,
     "sent_orders" => v2.orders.sent,
 };

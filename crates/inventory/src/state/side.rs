@@ -22,6 +22,7 @@ use crate::policy::orders::Orders;
 use crate::policy::outage::Outage;
 use crate::policy::owners::Owners;
 use crate::policy::policies::Policies;
+use crate::policy::pulled::Pulled;
 use crate::policy::quotas::Quotas;
 use crate::policy::replays::Replays;
 use crate::policy::retention::{Clearing, Pass, Sweep};
@@ -95,6 +96,9 @@ pub struct SideSummary {
     pub frozen_at: Height,
     pub lapses: Lapses,
     pub outage: Outage,
+    pub pulled: Pulled,
+    /// How many runs of units the last block has [sent home](crate::local::homing). They are its last effects.
+    pub runs_sent_home: u64,
     /// On a base chain, of the pools that are pruned.
     pub tombstones: Tombstones,
     /// What the solo blocks since the last joint one have found of the book's owners, so no snapshot has it.
@@ -186,6 +190,8 @@ impl Side {
             frozen_at: 0,
             lapses: Lapses::default(),
             outage: Outage::default(),
+            pulled: Pulled::default(),
+            runs_sent_home: 0,
             tombstones: Tombstones::default(),
             solo_owners: None,
             rewinds: Rewinds::default(),

@@ -15,6 +15,7 @@ mod counting;
 mod disclosing;
 mod harness;
 mod holds;
+mod homing;
 mod introducing;
 mod keys;
 mod lapsing;

@@ -39,7 +39,7 @@ pub fn refusal(chain: &Chain, block: Hash) -> Option<Reason> {
 }
 
 /// Commits a pull and carries what it sent. Returns why it brought nothing.
-fn send(world: &mut World, from: &str, command: Command) -> Option<Reason> {
+pub fn send(world: &mut World, from: &str, command: Command) -> Option<Reason> {
     let chain = world.chain(from);
     let entry = batch(chain, &[command]);
     let admission = chain.app.admit(&entry).unwrap();
@@ -54,7 +54,7 @@ fn now(world: &mut World) -> u64 {
     world.main().time_ms
 }
 
-fn shared_world() -> World {
+pub fn shared_world() -> World {
     let mut world = World::stocked();
     world.stock("air", "flight", "0-99", "air+hotel");
     set_rules(&mut world, &["room"], json!({"shared": true}));
@@ -77,7 +77,7 @@ pub fn compile(op: &Value) -> (Key, Bundle) {
 }
 
 /// Books as a gateway does, after the pulls that its plan has. Returns their number too.
-fn book(world: &mut World, op: Value) -> (Outcome, usize) {
+pub fn book(world: &mut World, op: Value) -> (Outcome, usize) {
     let ((key, mut bundle), home) = (compile(&op), operation(op.clone()).partition(&NETWORK).unwrap());
     let (app, name, now_ms) =
         (|at: PartitionId| &world.chains[usize::from(at)].app, NETWORK.partition_name(home), 1_000_000);
