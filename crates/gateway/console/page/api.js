@@ -19,7 +19,7 @@
  * @typedef {{account: string, booking: string, state: string, holds: Hold[]}} Change
  * @typedef {{status: "committed" | "refused" | "pending" | "ok" | "error", key?: string, partition?: string,
  *   error?: {code: string, field?: string}, reason?: string, leg?: number, effect?: string, height?: number,
- *   index?: number, assurance?: string, holds?: Hold[], certificate?: Certificate, pools?: Pool[],
+ *   index?: number, assurance?: string, holds?: Hold[], certificate?: Certificate, pools?: Pool[], time_ms?: number,
  *   booking?: BookingState, changes?: Change[], next?: string, more?: boolean}} Outcome
  */
 

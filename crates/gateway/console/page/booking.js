@@ -38,6 +38,8 @@ export class Booking {
   #submit = find("#booking [type=submit]", HTMLButtonElement);
   /** @type {Order | undefined} One that was sent, and may yet take effect. */
   #undecided;
+  /** The last key that this page made up. Nobody has used that before. */
+  #freshKey = "";
 
   /**
    * @param {Api} api
@@ -49,7 +51,7 @@ export class Booking {
     this.#status = status;
     this.#booked = booked;
     this.#add.onclick = () => this.#addLeg();
-    this.#giveUp.onclick = () => this.#cancel();
+    this.#giveUp.onclick = () => this.#abandon();
     find("#booking", HTMLFormElement).onsubmit = (event) => {
       event.preventDefault();
       void this.#book();
@@ -71,10 +73,11 @@ export class Booking {
     for (const row of this.#legs.children) offer(fieldsOf(row).ledger, this.#ledgers);
     const order = this.#undecided;
     if (!order || order.cancelKey || this.#fields.disabled) return;
+    const { state = "pending" } = (await this.#api.booking(partitionOf(order), order.key)) ?? {};
+    if (state === "pending" || order !== this.#undecided || this.#fields.disabled) return;
     // Only a booking that has been ordered is sent again unasked, to get its certificate.
-    const { state = "unknown" } = (await this.#api.booking(partitionOf(order), order.key)) ?? {};
-    if (state !== "unknown" && state !== "pending" && order === this.#undecided && !this.#fields.disabled)
-      await this.#book();
+    if (state === "unknown") showPending(`The ledgers answer, and this booking has not reached them. ${REPEAT}`);
+    else await this.#book();
   }
 
   /**
@@ -92,12 +95,14 @@ export class Booking {
   }
 
   /**
-   * Puts the pool in the first empty leg, or in a new one.
+   * Puts the pool in the first empty leg, or in a new one, unless a leg has it already.
    * @type {(ledger: string, pool: string) => void}
    */
   pick(ledger, pool) {
     if (this.#fields.disabled || this.#undecided) return;
-    const leg = [...this.#legs.children].map(fieldsOf).find((leg) => leg.pool.value === "") ?? this.#addLeg();
+    const legs = [...this.#legs.children].map(fieldsOf);
+    if (legs.some((leg) => leg.ledger.value === ledger && leg.pool.value === pool)) return;
+    const leg = legs.find((leg) => leg.pool.value === "") ?? this.#addLeg();
     if (!leg) return;
     leg.ledger.value = ledger;
     leg.pool.value = pool;
@@ -120,8 +125,9 @@ export class Booking {
   }
 
   /** @param {{key?: string, legs?: (Leg | undefined)[]}} booking */
-  #fill({ key = freshKey(), legs = [undefined, undefined] }) {
-    this.#key.value = key;
+  #fill({ key, legs = [undefined, undefined] }) {
+    this.#freshKey = freshKey();
+    this.#key.value = key ?? this.#freshKey;
     this.#legs.replaceChildren();
     for (const leg of legs) {
       const fields = this.#addLeg();
@@ -154,12 +160,9 @@ export class Booking {
     try {
       const { outcome, text } = await this.#api.write({ op: "book", ...order });
       if (outcome.certificate) {
-        const verdict = this.#verdict(outcome, order.legs, performance.now() - start);
-        const parts = await Promise.all([verdict, certificateView(this.#api, outcome, outcome.certificate, text)]);
-        show("#outcome", ...parts.flat());
-        this.#fill(outcome.reason ? { legs: order.legs } : {});
-        this.#await(undefined);
-        this.#booked(outcome.partition ?? "");
+        const isOwn = Boolean(earlier) || order.key === this.#freshKey;
+        const note = isRepeat(outcome) ? explainRepeat(outcome, isOwn) : undefined;
+        await this.#conclude(order, { outcome, text }, performance.now() - start, note);
       } else if (canNeverAct(outcome, !earlier)) {
         showNotBooked(explainError(outcome));
         this.#await(undefined);
@@ -171,43 +174,68 @@ export class Booking {
     }
   }
 
-  /** Cancels the undecided booking's key, whether the booking has arrived or not. */
-  async #cancel() {
-    const order = this.#undecided;
-    if (!order) return;
-    const partition = partitionOf(order);
-    if (!confirm(`Cancel whatever booking has the key ${order.key} in ${partition}?`)) return;
-    const { key, legs, cancelKey = freshKey() } = order;
+  /** Keeps the undecided booking from being made, or cancels it if it has been. */
+  async #abandon() {
+    if (!this.#undecided) return;
+    const { key, legs, cancelKey = freshKey() } = this.#undecided;
+    if (!confirm(`Give up the booking ${key}, and cancel it if it has been made?`)) return;
     this.#await({ key, legs, cancelKey });
     this.#fields.disabled = true;
-    show("#outcome", muted("Cancelling…"));
-    const { outcome } = await this.#api.write({ op: "cancel", key: cancelKey, partition, booking: key });
-    this.#fields.disabled = false;
-    // It stands and can't be cancelled, or could never have been made.
-    if (outcome.status === "refused" || outcome.error?.code === "invalid") {
-      this.#await({ key, legs });
-      return this.#book();
+    show("#outcome", muted("Giving up…"));
+    try {
+      const start = performance.now();
+      const booking = await this.#api.write({ op: "book", key, legs, give_up: true });
+      const cancel = { op: "cancel", key: cancelKey, partition: booking.outcome.partition, booking: key };
+      const ending = booking.outcome.status === "committed" ? (await this.#api.write(cancel)).outcome : undefined;
+      if (booking.outcome.status === "refused" || ending?.status === "committed") {
+        show("#outcome", stateBadge("cancelled"), element("p", "", "That booking holds nothing, and never will."));
+        this.#fill({ legs });
+        this.#await(undefined);
+      } else if (ending?.status === "refused") {
+        const why = `This booking had gone through, and it was not cancelled: ${explainRefusal(ending)}.`;
+        await this.#conclude({ key, legs }, booking, performance.now() - start, element("p", "problem", why));
+      } else if (canNeverAct(booking.outcome, false)) {
+        showNotBooked(explainError(booking.outcome));
+        this.#await(undefined);
+      } else {
+        showPending(GIVE_UP_AGAIN);
+      }
+    } finally {
+      this.#fields.disabled = false;
     }
-    if (outcome.status !== "committed") return showPending(GIVE_UP_AGAIN);
-    show("#outcome", stateBadge("cancelled"), element("p", "", "That booking holds nothing, and never will."));
-    this.#fill({ legs: order.legs });
-    this.#await(undefined);
   }
 
-  /** @type {(outcome: Outcome, legs: Leg[], waitMs: number) => Promise<HTMLElement[]>} */
-  async #verdict(outcome, legs, waitMs) {
-    const { key = "", partition = "", height, certificate, holds = [] } = outcome;
-    /** @type {(state: HTMLElement) => HTMLElement} */
-    const heading = (state) =>
-      element("div", "spread", state, element("code", "", visible(key)), muted(`in ${figure(waitMs)} ms`));
-    const isRepeat = height !== certificate?.proof.header.draft.height;
-    const repeat = "This key was used before, so nothing new was booked. The certificate is of its first outcome.";
-    const notes = isRepeat ? [element("p", "", repeat)] : [];
-    if (outcome.reason) return [heading(badge("bad", "refused")), ...notes, ...(await this.#refusal(outcome, legs))];
-    if (!isRepeat) return [heading(badge("good", "committed")), holdsTable(holds)];
+  /**
+   * Shows a booking's certified outcome, and opens the form for the next.
+   * @type {(order: Order, answer: {outcome: Outcome, text: string}, waitMs: number, note?: HTMLElement) => Promise<void>}
+   */
+  async #conclude({ key, legs }, { outcome, text }, waitMs, note) {
+    const certificate = outcome.certificate ? certificateView(this.#api, outcome, outcome.certificate, text) : [];
+    const [[state, ...details], proof] = await Promise.all([this.#verdict(outcome, legs), certificate]);
+    const heading = element(
+      "div",
+      "spread",
+      state,
+      element("code", "", visible(key)),
+      muted(`in ${figure(waitMs)} ms`),
+    );
+    show("#outcome", heading, ...(note ? [note] : []), ...details, ...proof);
+    this.#fill(outcome.reason ? { legs } : {});
+    this.#await(undefined);
+    this.#booked(outcome.partition ?? "");
+  }
+
+  /**
+   * A badge and its details. A booking that was made in an earlier block may have ended since.
+   * @type {(outcome: Outcome, legs: Leg[]) => Promise<[HTMLElement, ...HTMLElement[]]>}
+   */
+  async #verdict(outcome, legs) {
+    const { key = "", partition = "", holds = [] } = outcome;
+    if (outcome.reason) return [badge("bad", "refused"), ...(await this.#refusal(outcome, legs))];
+    if (!isRepeat(outcome)) return [badge("good", "committed"), holdsTable(holds)];
     const now = await this.#api.booking(partition, key);
-    if (!now) return [heading(badge("warn", "present state unknown")), ...notes];
-    return [heading(stateBadge(now.state)), ...notes, ...(stands(now.state) ? [holdsTable(now.holds)] : [])];
+    if (!now) return [badge("warn", "present state unknown")];
+    return [stateBadge(now.state), ...(stands(now.state) ? [holdsTable(now.holds)] : [])];
   }
 
   /** @type {(outcome: Outcome, legs: Leg[]) => Promise<HTMLElement[]>} */
@@ -227,6 +255,20 @@ export class Booking {
     const left = table(["Partition", "Free now"], await Promise.all(rows));
     return [element("p", "", `Nothing was booked. ${wanted}, and ${explainRefusal(outcome)}.`), left];
   }
+}
+
+/** @type {(outcome: Outcome) => boolean} */
+const isRepeat = ({ height, certificate }) => height !== certificate?.proof.header.draft.height;
+
+/**
+ * If the earlier attempt was the page's own, its outcome is news to the user, who must not be led to book again.
+ * @type {(outcome: Outcome, isOwn: boolean) => HTMLElement | undefined}
+ */
+function explainRepeat({ reason, time_ms }, isOwn) {
+  const usedBefore = "This key was used before, so nothing new was booked. The certificate is of its first outcome.";
+  if (!isOwn) return element("p", "", usedBefore);
+  const when = time_ms ? ` on ${new Date(time_ms).toLocaleString()}` : "";
+  return reason ? undefined : element("p", "", `This booking went through${when}.`);
 }
 
 /** @type {(why: string) => void} */

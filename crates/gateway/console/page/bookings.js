@@ -1,6 +1,6 @@
 // Lists a partition's latest bookings from its feed, finds one by its key, and cancels it.
 
-/** @import {Api, BookingState, Change, Me, Status} from "./api.js" */
+/** @import {Api, BookingState, Change, Me, Outcome, Status} from "./api.js" */
 import { freshKey, partitionsOf } from "./api.js";
 import { element, find, muted, offer, show, table } from "./dom.js";
 import { explainError, explainRefusal, holdsTable, NO_ANSWER, stands, stateBadge, visible } from "./words.js";
@@ -11,6 +11,7 @@ const PAGE_CHANGES = 1_024;
 const PAGES_MAX = 4;
 
 /** @typedef {{cursor?: string, hasGaps: boolean, latest: Map<string, Change>}} Feed */
+/** @typedef {{key?: string, isOpen?: boolean, note?: string}} Cancel It keeps its key until it has an outcome. */
 
 export class Bookings {
   #api;
@@ -24,8 +25,10 @@ export class Bookings {
   #listing = Promise.resolve();
   /** The key whose state is shown. */
   #shown = "";
-  /** What was last shown for it, as JSON. */
-  #states = "";
+  /** @type {[string, BookingState | undefined][] | undefined} Each partition, and what it last said of that key. */
+  #states;
+  /** @type {Map<string, Cancel>} By partition and booking. A cancel outlasts the card that it was begun on. */
+  #cancels = new Map();
   /** Counts the look-ups, so that a late answer to an earlier one is dropped. */
   #lookups = 0;
   #open = 0;
@@ -116,8 +119,8 @@ export class Bookings {
 
   /** @param {string} key */
   async #find(key) {
-    [this.#key.value, this.#shown, this.#states] = [key, key, ""];
-    show("#found", muted("Looking…"));
+    [this.#key.value, this.#shown, this.#states] = [key, key, undefined];
+    this.#draw();
     await this.#lookUp();
   }
 
@@ -128,19 +131,29 @@ export class Bookings {
     this.#open += 1;
     const states = await Promise.all(partitions.map((partition) => this.#api.booking(partition, key)));
     this.#open -= 1;
-    if (lookup !== this.#lookups || JSON.stringify(states) === this.#states) return;
-    this.#states = JSON.stringify(states);
-    const found = partitions.flatMap((partition, at) => {
-      const booking = states[at];
-      return booking && booking.state !== "unknown" ? this.#booking(partition, key, booking) : [];
+    if (lookup !== this.#lookups) return;
+    this.#states = partitions.map((partition, at) => [partition, states[at]]);
+    this.#draw();
+  }
+
+  #draw() {
+    const [key, states] = [this.#shown, this.#states];
+    if (!states) return show("#found", muted("Looking…"));
+    const found = states.flatMap(([partition, booking]) =>
+      booking && booking.state !== "unknown" ? this.#booking(partition, key, booking) : [],
+    );
+    // Once a booking has ended, its state says more than the answer to a cancel does.
+    const answers = states.flatMap(([partition, { state = "pending" } = {}]) => {
+      const { note } = this.#cancelOf(partition, key);
+      return note && (stands(state) || state === "pending") ? [element("p", "problem", note)] : [];
     });
-    const silent = partitions.filter((_, at) => !states[at]);
+    const silent = states.filter(([, booking]) => !booking).map(([partition]) => partition);
     const none = `${silent.length > 0 ? "No other" : "No"} partition has a booking with that key.`;
     const notes = [
       ...(silent.length > 0 ? [`There is no answer from ${silent.join(", ")}.`] : []),
       ...(found.length > 0 ? [] : [none]),
     ];
-    show("#found", ...found, ...notes.map((note) => element("p", "muted", note)));
+    show("#found", ...found, ...answers, ...notes.map((note) => element("p", "muted", note)));
   }
 
   /** @type {(partition: string, key: string, booking: BookingState) => HTMLElement[]} */
@@ -154,21 +167,38 @@ export class Bookings {
       muted(`in ${partition}${until}`),
     );
     if (!stands(state)) return [heading];
-    const [cancel, problem] = [element("button", "", "Cancel booking"), element("span", "problem")];
-    const op = { op: "cancel", key: freshKey(), partition, booking: key };
-    cancel.onclick = async () => {
-      if (!confirm(`Cancel ${key}, and release all its units?`)) return;
-      cancel.disabled = true;
-      const { outcome } = await this.#api.write(op);
-      cancel.disabled = false;
-      if (outcome.status === "committed") return void (await Promise.all([this.#lookUp(), this.#list()]));
-      if (outcome.status === "refused") {
-        // The same key would get the same refusal for good.
-        op.key = freshKey();
-        problem.textContent = `It was not cancelled: ${explainRefusal(outcome)}.`;
-      } else if (outcome.error) problem.textContent = explainError(outcome);
-      else problem.textContent = "There was no answer in time. Press again to learn the outcome.";
-    };
-    return [heading, holdsTable(holds), element("p", "", cancel, " ", problem)];
+    const cancel = element("button", "", "Cancel booking");
+    cancel.disabled = Boolean(this.#cancelOf(partition, key).isOpen);
+    cancel.onclick = () => this.#cancel(partition, key);
+    return [heading, holdsTable(holds), element("p", "", cancel)];
   }
+
+  /** @type {(partition: string, booking: string) => Cancel} */
+  #cancelOf(partition, booking) {
+    return this.#cancels.get(JSON.stringify([partition, booking])) ?? {};
+  }
+
+  /** @type {(partition: string, booking: string) => Promise<void>} */
+  async #cancel(partition, booking) {
+    if (!confirm(`Cancel ${booking}, and release all its units?`)) return;
+    /** @param {Cancel} cancel */
+    const keep = (cancel) => {
+      this.#cancels.set(JSON.stringify([partition, booking]), cancel);
+      this.#draw();
+    };
+    const { key = freshKey() } = this.#cancelOf(partition, booking);
+    keep({ key, isOpen: true });
+    const { outcome } = await this.#api.write({ op: "cancel", key, partition, booking });
+    // The same key would get the same refusal for good.
+    keep({ key: outcome.certificate ? undefined : key, note: explainCancel(outcome) });
+    if (outcome.status === "committed") await Promise.all([this.#lookUp(), this.#list()]);
+  }
+}
+
+/** @param {Outcome} outcome */
+function explainCancel(outcome) {
+  if (outcome.status === "committed") return "The cancel went through.";
+  if (outcome.status === "refused") return `It was not cancelled: ${explainRefusal(outcome)}.`;
+  const why = outcome.error ? explainError(outcome) : "There was no answer in time.";
+  return `It is not known to be cancelled. ${why} Cancel it again to learn the outcome.`;
 }

@@ -13,8 +13,19 @@ const SCAN_PAGES_MAX = 256;
 
 /** @typedef {{prefix: string, cursor?: string, skip: number}} Position A page of the API's search, and a pool on it. */
 
-/** @type {(text: string) => string} */
-const fold = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+/** Unicode doesn't split these letters into a plain one and an accent. */
+const PLAIN = new Map(Object.entries({ Ł: "L", Ø: "O", Đ: "D", Ð: "D", Ħ: "H", Ŧ: "T", Æ: "AE", Œ: "OE", Þ: "TH" }));
+
+/**
+ * A name as a plain keyboard spells it. Capitals also make one spelling of ß and ss, of ı and i, and of ς and σ.
+ * @type {(text: string) => string}
+ */
+const fold = (text) =>
+  text
+    .normalize("NFKD")
+    .toUpperCase()
+    .replace(/\p{M}/gu, "")
+    .replace(/[^ -~]/g, (letter) => PLAIN.get(letter) ?? letter);
 
 export class Inventory {
   #api;

@@ -30,6 +30,11 @@ const REASONS = new Map([
   ["unit_unavailable", "those units are not free"],
   ["unknown_pool", "the partition has no such pool, or it is retired"],
   ["cancelled", "this key was cancelled before the booking arrived"],
+  ["given_up", "the booking with this key was given up"],
+  ["preempted", "the partition has no booking with that key"],
+  ["min_pools", "that pool is sold only as part of a longer stay"],
+  ["sell_until_ms", "its sales have ended"],
+  ["max_per_account", "that is more of it than one account may hold"],
   ["account_suspended", "a ledger has suspended this account"],
   ["account_limit", "this account has reached a ledger's cap"],
   ["insufficient_overlap", "the ledgers share too few validators at the moment"],
@@ -51,7 +56,7 @@ export function explainError({ error }) {
 }
 
 /** @type {(outcome: Outcome) => string} */
-export const explainRefusal = ({ reason = "" }) => REASONS.get(reason) ?? reason.replaceAll("_", " ");
+export const explainRefusal = ({ reason = "" }) => REASONS.get(reason) ?? `the ledgers gave the reason “${reason}”`;
 
 /**
  * Spaces are part of a name, and a page would hide them at its ends or in a row.

@@ -15,7 +15,9 @@ const INVENTORY = [
   "hotel,room,0-9,hotel+rail",
   "hotel,room,10-14,hotel",
   "hotel,suite,0-0,hotel+rail",
-  ...["twin", "firm", "shut", "annex"].map((pool) => `hotel,zone/${pool},0-3,hotel+rail`),
+  ...["twin", "firm", "shut", "annex", "fixed", "ruled", "Łódź", "Tromsø", "Gießen"].map(
+    (pool) => `hotel,zone/${pool},0-3,hotel+rail`,
+  ),
   "hotel,zone/loft,0-0,hotel+rail",
   "hotel,single,0-9,hotel+rail",
   "hotel,zone/Graz/Harborline/Double/2027-07-14,0-39,air+hotel+rail",
@@ -195,7 +197,7 @@ pageTest("after a lost answer and a reload, the form is locked until the page ha
   assert.deepEqual(await Promise.all(fields.map((field) => field.isDisabled())), Array(10).fill(true));
   await heal();
   // There is only one suite, so a second booking would be refused.
-  await shows(page.locator("#outcome"), /^booked.*nothing new.*hotelsuite0/);
+  await shows(page.locator("#outcome"), /^booked.*This booking went through.*hotelsuite0/);
   assert.ok(await page.getByLabel("Booking key").isEnabled());
 });
 
@@ -210,7 +212,7 @@ pageTest("after a lost answer and a reload, booking again takes nothing more", a
   });
   // There is only one loft, so a second booking would be refused.
   await submit(page);
-  await shows(page.locator("#outcome"), /^present state unknown.*nothing new/);
+  await shows(page.locator("#outcome"), /^present state unknown.*This booking went through/);
 });
 
 /**
@@ -254,7 +256,7 @@ pageTest("a booking that is given up can't arrive later, and the form gets a new
   assert.notEqual(await page.getByLabel("Booking key").inputValue(), key);
   await page.getByLabel("Booking key").fill(key);
   await submit(page);
-  await shows(page.locator("#outcome"), /^refused.*cancelled before the booking arrived/);
+  await shows(page.locator("#outcome"), /^refused.*was given up/);
 });
 
 pageTest("a booking whose cancel is in doubt can only be given up again", async (page) => {
@@ -348,6 +350,71 @@ pageTest(
   },
 );
 
+pageTest("giving up cancels a booking that has arrived, or says that it stands and why", async (page) => {
+  await operate("rules", "zone/fixed", "--cancel-until", "2020-01-01T00:00:00Z");
+  for (const [pool, answer, kept] of /** @type {const} */ ([
+    ["zone/fixed", /had gone through, and it was not cancelled: the time for cancelling it has passed/, 1],
+    ["zone/Tromsø", /^cancelled/, 0],
+  ])) {
+    await bookInDoubt(page, pool, true);
+    await page.route("**/v1/ops", (route) =>
+      route.request().postDataJSON().op === "book" ? route.continue() : route.fallback(),
+    );
+    await page.getByRole("button", { name: "Give up" }).click();
+    await shows(page.locator("#outcome"), answer);
+    assert.doesNotMatch(await page.locator("#outcome").innerText(), /nothing new/);
+    assert.equal(await booked(pool), kept);
+  }
+});
+
+pageTest("a cancel keeps its answer through an outage", async (page) => {
+  await chimera("book", "--dir", net.dir, "--key", "order-78", "hotel:zone/fixed", "rail:train");
+  await page.getByLabel("Key to find").fill("order-78");
+  await page.getByRole("button", { name: "Find" }).click();
+  await shows(page.locator("#found"), /^booked/);
+  let isDark = false;
+  await page.route("**/v1/ops", async (route) => {
+    if (route.request().postDataJSON().op !== "cancel") return isDark ? route.abort() : route.continue();
+    isDark = true;
+    await shows(page.locator("#found"), "no answer from");
+    await route.continue();
+  });
+  await page.getByRole("button", { name: "Cancel booking" }).click();
+  await shows(page.locator("#found"), /^It was not cancelled: the time for cancelling/);
+  isDark = false;
+  await shows(page.locator("#found"), /^booked.*It was not cancelled/);
+});
+
+pageTest("a pending booking stops blaming an outage that has ended", async (page) => {
+  await fillTrip(page, "zone/twin");
+  const outage = { status: 503, json: { status: "error", error: { code: "partition_unavailable" } } };
+  await page.route("**/v1/ops", (route) => route.fulfill(outage));
+  await submit(page);
+  await shows(page.locator("#outcome"), /^pending.*out of reach/);
+  await page.unrouteAll({ behavior: "wait" });
+  await shows(page.locator("#outcome"), /^pendingThe ledgers answer, and this booking has not reached them/);
+});
+
+pageTest("a rule that refuses a booking is explained in words", async (page) => {
+  await fillTrip(page, "zone/ruled", 2);
+  for (const [rule, words] of Object.entries({
+    "--max-per-account=1": "more of it than one account may hold",
+    "--min-pools=2": "only as part of a longer stay",
+    "--sell-until=2020-01-01T00:00:00Z": "its sales have ended",
+  })) {
+    await operate("rules", "zone/ruled", rule);
+    await submit(page);
+    await shows(page.locator("#outcome"), words);
+  }
+});
+
+pageTest("a double click on a pool fills one leg", async (page) => {
+  await page.locator("#inventory-ledger").selectOption("rail");
+  await page.locator("#inventory").getByRole("button", { name: "train" }).dblclick();
+  const pools = await page.locator(".leg .pool").all();
+  assert.deepEqual(await Promise.all(pools.map((pool) => pool.inputValue())), ["train", ""]);
+});
+
 pageTest("closed units don't look sold out", async (page) => {
   await operate("close", "zone/shut");
   await fillTrip(page, "zone/shut");
@@ -389,6 +456,9 @@ pageTest("search finds any part of a name, in any case", async (page) => {
   for (const [words, pool] of Object.entries({
     graz: "Graz/",
     zurich: MARKUP,
+    lodz: "Łódź",
+    tromso: "Tromsø",
+    giessen: "Gießen",
     "double Harborline": "Graz/",
     "bern/29": "Bern/29",
   })) {
