@@ -179,7 +179,7 @@ impl<'a> Stories<'a> {
             else {
                 return f64::NEG_INFINITY;
             };
-            let hold_ms = write.op.hold_ms.filter(|_| !story.is_confirmed);
+            let hold_ms = write.hold_ms().filter(|_| !story.is_confirmed);
             story
                 .doubt_ms
                 .min(write.revoked_ms[0])
@@ -245,6 +245,7 @@ impl<'a> Stories<'a> {
                 Kind::Confirm if is_committed => self.confirm(partition, key, by),
                 Kind::Book if is_committed && op.hold_ms.is_some() => self.stand_beside(write, key),
                 Kind::Cancel if is_committed && !write.is_partial => self.end(partition, key, "cancelled", by),
+                Kind::Cancel if outcome.reason() == "preempted" => self.end(partition, key, "cancelled", by),
                 Kind::Book if is_committed => self.end(partition, key, "replaced", by),
                 _ => {}
             }
@@ -469,7 +470,8 @@ fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
             "already_cancelled" | "already_expired" | "already_replaced" | "already_revoked",
         ) => Claim::Ended,
         (Kind::Cancel, Status::Committed, "was_refused") => Claim::Refused,
-        (Kind::Cancel, Status::Committed, "preempted") => Claim::Absent,
+        // It was an effect before it became a reason, and a key keeps its outcome.
+        (Kind::Cancel, _, "preempted") => Claim::Absent,
         (_, Status::Refused, "expired" | "replaced" | "revoked") => Claim::Ended,
         (Kind::Confirm, Status::Refused, "cancelled") | (_, Status::Refused, "unknown_booking") => Claim::NotLive,
         _ => return None,

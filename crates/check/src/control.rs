@@ -9,6 +9,7 @@ use crate::name::Name;
 use crate::placement::held_until_ms;
 use crate::report::{Promise, Report};
 use crate::rulebook::{Rulebook, by_pool, in_force};
+use crate::stays;
 use crate::stock::{Origins, Pool};
 
 fn covers(order: &Request, unit: u16) -> bool {
@@ -56,14 +57,14 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         let is_past =
             |until_ms: Option<u64>| until_ms.zip(outcome.time_ms).map(|(until_ms, now_ms)| until_ms <= now_ms);
         for hold in outcome.holds.iter().filter(|_| !closures.is_empty() || !rules.is_empty()) {
-            let (pool, pools) =
-                ((hold.ledger, hold.pool), outcome.holds.iter().filter(|other| other.leg == hold.leg).count());
+            let pool = (hold.ledger, hold.pool);
+            let pools = || Vec::from_iter(outcome.holds.iter().filter(|other| other.leg == hold.leg).map(|other| other.pool));
             let is_open = |unit: &u16| {
                 let orders = closures.get(&pool).into_iter().flatten().copied().filter(|order| covers(order.op, *unit));
                 in_force(orders, write.span()).any(|order| order.is_none_or(|order| order.op == Kind::Reopen))
             };
             let allows = |rules: &Rules| {
-                rules.min_pools.is_none_or(|least| pools >= least)
+                rules.min_pools.is_none_or(|least| stays::length(hold.pool, &pools()) >= least)
                     && rules.max_hold_ms.is_none_or(|most| write.op.hold_ms.unwrap_or(0) <= most)
                     && is_past(rules.sell_until_ms) != Some(true)
             };
@@ -74,8 +75,8 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
                 format!("{:?} takes a closed unit of {}, or breaks its rules", write.op.key, hold.pool)
             });
         }
-        let bars: &dyn Fn(&Wanted, &Rules) -> bool = match outcome.reason() {
-            "min_pools" => &|option, rules| rules.min_pools > Some(option.pools.len()),
+        let bars: &dyn Fn((&Wanted, Name), &Rules) -> bool = match outcome.reason() {
+            "min_pools" => &|(option, pool), rules| rules.min_pools > Some(stays::length(pool, &option.pools)),
             "max_hold_ms" => &|_, rules| rules.max_hold_ms.is_some_and(|most| write.op.hold_ms > Some(most)),
             "sell_until_ms" => &|_, rules| rules.sell_until_ms.is_some() && is_past(rules.sell_until_ms) != Some(false),
             "max_per_account" => &|_, rules| rules.max_per_account.is_some(),
@@ -83,7 +84,7 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         };
         let is_just = outcome.leg.and_then(|leg| write.op.legs.get(leg)).is_some_and(|leg| {
             let mut pools = leg.options.iter().flat_map(|option| option.pools.iter().map(move |pool| (option, *pool)));
-            pools.any(|(option, pool)| rules.between((leg.ledger, pool), write.span()).any(|rules| bars(option, rules)))
+            pools.any(|(option, pool)| rules.between((leg.ledger, pool), write.span()).any(|rules| bars((option, pool), rules)))
         });
         report.require(Promise::OperatorControl, is_just, write.line, || {
             format!("{:?} is refused for {}, but no pool of that leg has such a rule", write.op.key, outcome.reason())
@@ -103,7 +104,8 @@ fn check_deadlines(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         let booking =
             booking.and_then(|key| bookings.get(&(write.chain, key))).filter(|_| write.op.op != Kind::Confirm);
         let Some((booking, outcome)) = booking.zip(write.outcome) else { continue };
-        let Some(now_ms) = outcome.time_ms else { continue };
+        // A held replacement can be confirmed until it expires.
+        let Some(now_ms) = outcome.expires_ms.map(|end_ms| end_ms.saturating_sub(1)).or(outcome.time_ms) else { continue };
         let is_partial = write.op.op == Kind::Cancel && !write.op.legs.is_empty();
         let (named, lost) = (Legs::named_by(write.op), booking.losses.as_ref());
         let holds = booking.outcome.iter().flat_map(|outcome| &outcome.holds);

@@ -12,6 +12,7 @@ use crate::json::Kind;
 use crate::keys::Write;
 use crate::name::Name;
 use crate::report::{Promise, Report};
+use crate::rulebook::Rulebook;
 
 /// How far the clocks that time a hold may be from the client's.
 pub const CLOCK_SLACK_MS: f64 = 1_000.0;
@@ -35,7 +36,7 @@ pub fn mark_overdue(history: &History, writes: &mut [Write]) {
         }
     }
     for write in writes {
-        let Some(hold_ms) = write.op.hold_ms else { continue };
+        let Some(hold_ms) = write.hold_ms() else { continue };
         let made_ms = block_time_ms(write).map_or(write.sent_ms, |time_ms| time_ms as f64 - most_ahead_ms);
         let overdue_ms = made_ms + hold_ms as f64 + SOLO_RELEASE_MS - CLOCK_SLACK_MS;
         let held_at_ms = held_at_ms.get(&(write.chain.partition, &*write.op.key));
@@ -45,7 +46,7 @@ pub fn mark_overdue(history: &History, writes: &mut [Write]) {
 
 /// The time of the block that made a hold.
 fn block_time_ms(write: &Write) -> Option<u64> {
-    Some(write.committed()?.expires_ms?.saturating_sub(write.op.hold_ms?))
+    Some(write.committed()?.expires_ms?.saturating_sub(write.hold_ms()?))
 }
 
 /// An answer shows that a hold had expired at a height, or that it still stood unconfirmed.
@@ -105,7 +106,7 @@ pub fn check(writes: &[Write], glimpses: &[Glimpse], report: &mut Report) {
     // The bounds on how far the partitions' clocks are ahead of the client's.
     let (mut least_ms, mut most_ms) = (f64::NEG_INFINITY, f64::INFINITY);
     for write in writes.iter().filter(|write| write.op.op == Kind::Book) {
-        let Some((time_ms, hold_ms)) = block_time_ms(write).zip(write.op.hold_ms) else { continue };
+        let Some((time_ms, hold_ms)) = block_time_ms(write).zip(write.hold_ms()) else { continue };
         let expires_ms = time_ms + hold_ms;
         deadlines.insert((write.chain.partition, &write.op.key), expires_ms);
         originals.extend(write.op.original().map(|original| ((write.chain.partition, &*write.op.key), original)));
@@ -133,5 +134,36 @@ pub fn check(writes: &[Write], glimpses: &[Glimpse], report: &mut Report) {
                 "{key:?} lasts until {expires_ms} and is {state} at height {height}, but height {at} is at {time_ms}"
             )
         });
+    }
+}
+
+/// A held replacement is cut short by its original's expiry or deadline for cancelling, and by nothing else.
+pub fn check_replacements(writes: &[Write], rules: &Rulebook, report: &mut Report) {
+    let mut replacements = HashMap::<_, Vec<&Write>>::default();
+    for write in writes.iter().filter(|write| write.committed().is_some()) {
+        write.op.original().into_iter().for_each(|key| replacements.entry((write.chain, key)).or_default().push(write));
+    }
+    let mut confirms = HashMap::<_, Vec<&Write>>::default();
+    for write in writes.iter().filter(|write| write.op.op == Kind::Confirm && write.may_count()) {
+        let named = write.op.booking.as_deref().map(|key| (write.chain, key));
+        named.filter(|key| replacements.contains_key(key)).into_iter().for_each(|key| confirms.entry(key).or_default().push(write));
+    }
+    for (original, made) in writes.iter().filter_map(|write| Some((write, write.committed()?))) {
+        let key = (original.chain, &*original.op.key);
+        for write in replacements.get(&key).into_iter().flatten() {
+            let expires_ms = write.outcome.and_then(|outcome| outcome.expires_ms);
+            let precedes = |confirm: &&Write| {
+                if confirm.is_unresolved { confirm.sent_ms <= write.known_ms } else { confirm.place < write.place }
+            };
+            let is_held = made.expires_ms.is_some() && !confirms.get(&key).into_iter().flatten().any(precedes);
+            let mut bound_by = made.holds.iter().flat_map(|hold| rules.between((hold.ledger, hold.pool), original.span()));
+            let is_right = match write.hold_ms() == write.op.hold_ms {
+                true => !is_held || expires_ms <= made.expires_ms,
+                false => expires_ms == made.expires_ms || (!is_held && bound_by.any(|rules| rules.cancel_until_ms == expires_ms)),
+            };
+            report.require(Promise::ExactExpiry, is_right, write.line, || {
+                format!("the expires_ms of {:?} doesn't fit the deadlines of {:?}", write.op.key, original.op.key)
+            });
+        }
     }
 }

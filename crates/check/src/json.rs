@@ -72,6 +72,8 @@ pub struct Request {
     pub legs: Box<[Leg]>,
     pub hold_ms: Option<u64>,
     pub replaces: Option<Box<str>>,
+    #[serde(default)]
+    pub give_up: bool,
     pub booking: Option<Box<str>>,
     #[serde(default)]
     pub partition: Name,

@@ -80,6 +80,9 @@ pub struct Write<'h> {
     pub is_unresolved: bool,
     /// Whether an attempt was told that another body has its key.
     pub was_called_reused: bool,
+    /// For a booking: when the first attempt that may have taken effect was sent without `give_up`, and with it.
+    pub wanted_ms: f64,
+    pub given_up_ms: f64,
     /// When its first attempt was sent, and when it was last seen open.
     pub attempted_ms: [f64; 2],
     /// When it may first have been put in a block, even one that ended void.
@@ -112,6 +115,12 @@ impl<'h> Write<'h> {
     /// Whether it has taken effect, or may have.
     pub fn may_count(&self) -> bool {
         self.is_unresolved || self.committed().is_some()
+    }
+
+    /// How long a hold lasts. A held replacement may have been given less than it asked for.
+    pub fn hold_ms(&self) -> Option<u64> {
+        let given = |outcome: &Outcome| outcome.expires_ms?.checked_sub(outcome.time_ms?);
+        self.op.original().and(self.committed()).and_then(given).into_iter().chain(self.op.hold_ms).min()
     }
 
     pub fn committed(&self) -> Option<&'h Outcome> {
@@ -185,6 +194,10 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
     };
     let last_seen = |attempt: &&Attempt| if attempt.done_ms.is_finite() { attempt.done_ms } else { attempt.sent_ms };
     let mut effective = attempts.iter().filter(|attempt| !matches!(attempt.reply, Reply::Error(_)));
+    let [wanted_ms, given_up_ms] = [false, true].map(|give_up| {
+        let alike = effective.clone().filter(|attempt| attempt.op.give_up == give_up);
+        alike.map(|attempt| attempt.sent_ms).fold(f64::INFINITY, f64::min)
+    });
     Write {
         line: first.line,
         op: &first.op,
@@ -193,6 +206,8 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
         place: Place::NEVER,
         is_unresolved: false,
         was_called_reused: attempts.iter().any(|attempt| matches!(attempt.reply, Reply::Error("key_reused"))),
+        wanted_ms,
+        given_up_ms,
         attempted_ms: [first_sent(|_| true), attempts.iter().map(last_seen).fold(f64::NEG_INFINITY, f64::max)],
         tried_ms: first_sent(|reply| !matches!(reply, Reply::Error(code) if *code != "partition_unavailable")),
         sent_ms: first_sent(|reply| !matches!(reply, Reply::Error(_))),

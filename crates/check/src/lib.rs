@@ -27,6 +27,7 @@ mod sequels;
 mod sharing;
 mod side;
 mod standing;
+mod stays;
 mod stock;
 
 pub use command::{Args, run};
@@ -48,6 +49,7 @@ pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     let expiries = feed::check(history, &writes, &origins, &glimpses, &mut report);
     glimpses.extend(&expiries);
     expiry::check(&writes, &glimpses, &mut report);
+    expiry::check_replacements(&writes, &rules, &mut report);
     let fates = bookings::follow(history, &writes, &expiries, &mut report);
     refusals::check(&writes, &mut report);
     control::check_across_partitions(&writes, &fates, &origins, &rules, &mut report);

@@ -6,6 +6,11 @@ use crate::report::{Promise, Report};
 
 pub fn check(writes: &[Write], report: &mut Report) {
     for write in writes {
+        if let Some(outcome) = write.outcome.filter(|_| write.known_ms < write.wanted_ms) {
+            report.require(Promise::BookingLifecycle, outcome.reason() == "given_up", write.line, || {
+                format!("{:?} was only sent to be given up, but has another outcome", write.op.key)
+            });
+        }
         let Some(outcome) = write.outcome.filter(|outcome| outcome.reason.is_some()) else { continue };
         report.require(Promise::JustifiedRefusals, is_possible(write, outcome), write.line, || {
             format!("{:?} is refused as {}, which such an operation can't be", write.op.key, outcome.reason())
@@ -13,7 +18,7 @@ pub fn check(writes: &[Write], report: &mut Report) {
     }
 }
 
-fn is_possible(Write { op, chain, .. }: &Write, outcome: &Outcome) -> bool {
+fn is_possible(Write { op, chain, given_up_ms, known_ms, .. }: &Write, outcome: &Outcome) -> bool {
     let is_bundle = op.op == Kind::Book;
     let is_partial = op.op == Kind::Cancel && !op.legs.is_empty();
     let leg = outcome.leg.and_then(|leg| op.legs.get(leg));
@@ -25,6 +30,8 @@ fn is_possible(Write { op, chain, .. }: &Write, outcome: &Outcome) -> bool {
         "max_per_account" => is_bundle,
         "expired" | "replaced" | "revoked" | "unknown_booking" => names_a_booking,
         "replacement_open" => op.replaces.is_some() || is_partial,
+        "preempted" => op.op == Kind::Cancel,
+        "given_up" => given_up_ms <= known_ms,
         "unknown_leg" => is_partial,
         "cancelled" => is_bundle || names_a_booking,
         "insufficient_overlap" => chain.ledger.is_none() && chain.partition.ledgers().count() > 1,

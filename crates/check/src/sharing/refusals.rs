@@ -11,6 +11,7 @@ use crate::keys::Write;
 use crate::legs::demand;
 use crate::name::Name;
 use crate::report::{Promise, Report};
+use crate::stays;
 use crate::stock::Pool;
 
 /// What other bookings may have had of a pool at some time in a span.
@@ -47,7 +48,7 @@ impl Uses<'_> {
         };
         report.require(Promise::JustifiedRefusals, is_just, write.line, || {
             format!(
-                "{:?} is refused as {}, but all partitions together had room for it",
+                "{:?} is refused as {}, but all partitions together had room for what it blames",
                 write.op.key,
                 outcome.reason()
             )
@@ -89,9 +90,12 @@ impl Uses<'_> {
     }
 
     fn is_surely_served(&self, write: &Write, outcome: &Outcome) -> bool {
-        // The leg that the refusal names is the likeliest to lack something.
+        // The leg that the refusal names is the likeliest to lack something. If that is units, no other will do.
         let mut order = Vec::from_iter(0..write.op.legs.len());
         order.sort_by_key(|&at| Some(at) != outcome.leg);
+        if matches!(outcome.reason(), "sold_out" | "unit_unavailable") && !write.op.has_rival_legs() {
+            order.truncate(1);
+        }
         let offers = |at: usize| {
             let leg = &write.op.legs[at];
             let sure = |minds_caps| {
@@ -118,13 +122,13 @@ impl Uses<'_> {
         wanted: &'w Wanted,
         minds_caps: bool,
     ) -> Option<Offer<'w>> {
-        let allows = |rules: &Rules| {
-            rules.min_pools.is_none_or(|least| wanted.pools.len() >= least)
+        let allows = |name, rules: &Rules| {
+            rules.min_pools.is_none_or(|least| stays::length(name, &wanted.pools) >= least)
                 && rules.max_hold_ms.is_none_or(|most| write.op.hold_ms.unwrap_or(0) <= most)
                 && rules.sell_until_ms.is_none_or(|until_ms| outcome.time_ms.is_some_and(|now_ms| now_ms < until_ms))
         };
         let spare = |&name: &Name| {
-            let pool = Some((leg.ledger, name)).filter(|&pool| self.rules.between(pool, write.span()).all(allows))?;
+            let pool = Some((leg.ledger, name)).filter(|&pool| self.rules.between(pool, write.span()).all(|rules| allows(name, rules)))?;
             let stock = self.within_reach(write, pool)?;
             let Taken { units, unseen, .. } = self.taken(write, pool, |_| true);
             let room = if minds_caps { self.room_under_cap(write, pool) } else { u64::MAX };

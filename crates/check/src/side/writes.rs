@@ -119,7 +119,7 @@ impl Side<'_> {
 
     fn refuse(&mut self, op: &Request, outcome: &Outcome) {
         let Some(failed) = outcome.leg.filter(|leg| is_for_want_of_units(outcome) && *leg < op.legs.len()) else {
-            if !matches!(outcome.reason(), "cancelled" | "account_suspended" | "account_limit")
+            if !matches!(outcome.reason(), "cancelled" | "given_up" | "account_suspended" | "account_limit")
                 && op.replaces.is_none()
                 && self.partition.ledgers().next() == Some(self.ledger)
             {

@@ -30,6 +30,22 @@ fn rules_bind_and_only_they() {
 }
 
 #[test]
+fn only_adjoining_nights_make_a_minimum_stay() {
+    const NIGHT: &str = "Graz/2027-12-31";
+    for (other, counts) in [("Graz/2028-01-01", true), ("Graz/2028-01-02", false), ("Wien/2028-01-01", false)] {
+        let holds = [NIGHT, other].map(|pool| json!({"leg": 0, "ledger": "hotel", "pool": pool, "units": [0]}));
+        let mut stay = book("a", 1, &[0], &[0]);
+        stay["op"]["legs"][0]["pools"] = json!([NIGHT, other]);
+        stay["outcome"]["holds"].as_array_mut().unwrap().splice(..1, holds);
+        let rule = order("set_rules", 4, json!({"pools": [NIGHT], "rules": {"min_pools": 2}}));
+        let after = |line| [stock("n", "hotel", NIGHT, "0-0", 2), stock("o", "hotel", other, "0-0", 3), rule.clone(), line];
+        let answers = [refused(stay.clone(), "min_pools"), stay];
+        passes(&after(answers[usize::from(counts)].clone()));
+        breaks(Promise::OperatorControl, &after(answers[usize::from(!counts)].clone()));
+    }
+}
+
+#[test]
 fn sales_and_cancels_end_at_their_times() {
     let at = |time_ms: u64, line| with(line, json!({"outcome": {"time_ms": time_ms}}));
     let rules = order("set_rules", 2, json!({"rules": {"sell_until_ms": 100, "cancel_until_ms": 200}}));

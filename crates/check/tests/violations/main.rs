@@ -233,6 +233,40 @@ fn cancels_tell_the_truth() {
 }
 
 #[test]
+fn a_cancel_that_is_refused_as_preempted_found_nothing_and_bars_the_key() {
+    let booked = book("a", 2, &[0], &[0]);
+    let preempted = |height| with(refused(about("cancel", "a", height, ""), "preempted"), json!({"outcome": {"effect": null}}));
+    passes(&[preempted(1), refused(booked.clone(), "cancelled")]);
+    breaks(Promise::BookingLifecycle, &[preempted(1), booked.clone()]);
+    breaks(Promise::BookingLifecycle, &[booked, preempted(3)]);
+}
+
+#[test]
+fn giving_up_books_nothing_and_ends_nothing() {
+    let (booked, giving_up) = (book("a", 1, &[0], &[0]), |line| with(line, json!({"op": {"give_up": true}})));
+    let given_up = refused(booked.clone(), "given_up");
+    passes(&[pending(booked.clone()), giving_up(given_up.clone()), given_up.clone()]);
+    passes(&[pending(booked.clone()), giving_up(booked.clone())]);
+    breaks(Promise::BookingLifecycle, &[error(booked.clone(), "overloaded"), giving_up(booked.clone())]);
+    breaks(Promise::IdempotentKeys, &[booked, giving_up(given_up.clone())]);
+    breaks(Promise::JustifiedRefusals, &[given_up]);
+}
+
+#[test]
+fn a_held_replacement_lasts_no_longer_than_its_original_allows() {
+    let change = |expires_ms: u64| {
+        with(hold("b", 3, 60_000), json!({"op": {"replaces": "a"}, "outcome": {"time_ms": 1_000_000, "expires_ms": expires_ms}}))
+    };
+    passes(&[hold("a", 1, 5_000), change(1_005_000)]);
+    passes(&[hold("a", 1, 5_000), about("confirm", "a", 2, "confirmed"), change(1_060_000)]);
+    breaks(Promise::ExactExpiry, &[hold("a", 1, 5_000), change(1_060_000)]);
+    breaks(Promise::ExactExpiry, &[hold("a", 1, 5_000), change(1_004_000)]);
+    let bound = control::order("set_rules", 2, json!({"rules": {"cancel_until_ms": 1_007_000}}));
+    passes(&[bound.clone(), book("a", 1, &[0], &[0]), change(1_007_000)]);
+    breaks(Promise::OperatorControl, &[bound, book("a", 1, &[0], &[0]), change(1_060_000)]);
+}
+
+#[test]
 fn a_hold_ends_once_and_on_all_ledgers() {
     let reuse = during(9_000, 9_005, book("b", 3, &[0], &[0]));
     passes(&[hold("a", 1, 5_000), reuse.clone()]);

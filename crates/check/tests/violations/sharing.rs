@@ -50,8 +50,10 @@ fn legs_that_compete_are_refused_only_if_no_choice_serves_them_all() {
 }
 
 #[test]
-fn a_bundle_may_be_refused_for_its_shared_leg_if_another_cant_be_had() {
+fn a_refusal_names_a_leg_that_no_partition_could_serve() {
     let (shared, late) = (rules(json!({"shared": true})), after(60, refused(book("b", 2, &[1], &[1]), "sold_out")));
+    breaks(Promise::JustifiedRefusals, &[shared.clone(), book("a", 1, &[0], &[0, 1, 2, 3]), late.clone()]);
+    let late = with(late, json!({"outcome": {"leg": 1}}));
     passes(&[shared.clone(), book("a", 1, &[0], &[0, 1, 2, 3]), late.clone()]);
     breaks(Promise::JustifiedRefusals, &[shared, book("a", 1, &[0], &[0]), late]);
 }
