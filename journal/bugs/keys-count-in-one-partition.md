@@ -14,4 +14,4 @@ then preempt it, and the gateway can't tell that from a slip.
 
 **What is done.** Each certificate names its partition, so the answer is true of what was asked. `chimera cancel` looks in the other partitions and exits with 3 if the booking stands there. The console locks the legs of an undecided booking.
 
-**Test.** `a_cancel_that_names_another_partition_ends_the_booking` in the gateway's suite is expected to fail.
+**Since then** such a cancel is refused; see [cancel-in-wrong-partition.md](cancel-in-wrong-partition.md). The same key with other ledgers still books again.

@@ -13,4 +13,4 @@ then for the cap, and only then as sold out.
 
 **Cost.** 33 bytes and two hashes for such a refusal.
 
-**Tests.** `a_gateways_word_that_no_pull_can_help_holds_only_under_the_rules_that_it_saw` in `inventory/tests/inventory/pulling.rs`, and `a_rule_that_a_later_leg_breaks_is_not_reported_as_an_earlier_leg_being_sold_out` in `gateway/tests/api/pulls.rs`.
+**Tests.** `a_gateways_word_that_no_pull_can_help_holds_only_under_the_rules_that_it_saw` in `inventory/tests/inventory/pulling.rs`, and `what_a_later_leg_lacks_or_breaks_is_not_reported_as_an_earlier_leg_being_sold_out` in `gateway/tests/api/pulls.rs`.

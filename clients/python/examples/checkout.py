@@ -98,6 +98,13 @@ class Checkout:
 
     async def cancel(self, request: web.Request) -> web.Response:
         key = request.match_info["key"]
+        row = self.database.execute("SELECT op, outcome FROM writes WHERE key = ?", [ORDER + key]).fetchone()
+        if row is None:
+            return web.json_response({"error": "there is no such order yet"}, status=404)
+        # A pending order is given up, which tells whether it had been made. That needn't be stored: a hold expires.
+        held = json.loads(row[1]) if row[1] else await self.send(json.loads(row[0]) | {"give_up": True})
+        if held["status"] != "committed":
+            return answer({"status": "committed"} if held["status"] == "refused" else {"status": "pending"})
         return await self.write({"op": "cancel", "key": f"undo/{key}", "partition": PARTITION, "booking": ORDER + key})
 
     async def order(self, request: web.Request) -> web.Response:

@@ -101,5 +101,11 @@ def test_search_hold_pay_change_cancel_and_reconcile(tmp_path: Path) -> None:
 
     with shop(database, 600_000) as last:
         assert last.call("DELETE", f"/orders/{RUN}b")[0] == 200
+        # This order is stored, and may or may not have been sent by the time that it is given up.
+        legs = [{"ledger": ledger, "pools": [pool], "count": 1} for ledger, pool in (("rail", TRAIN), ("hotel", FIRST))]
+        pending = {"op": "book", "key": f"order/{RUN}e", "legs": legs}
+        with closing(sqlite3.connect(database)) as stored, stored:
+            stored.execute("INSERT INTO writes VALUES (?, ?, NULL)", [pending["key"], json.dumps(pending)])
+        assert [last.call("DELETE", f"/orders/{RUN}{key}")[0] for key in ("e", "big", "none")] == [200, 200, 404]
         last.wait_for(a="replaced", b="cancelled", c="expired", d="cancelled")
         assert last.free() == {FIRST: 2, SECOND: 2}

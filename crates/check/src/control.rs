@@ -58,7 +58,8 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
             |until_ms: Option<u64>| until_ms.zip(outcome.time_ms).map(|(until_ms, now_ms)| until_ms <= now_ms);
         for hold in outcome.holds.iter().filter(|_| !closures.is_empty() || !rules.is_empty()) {
             let pool = (hold.ledger, hold.pool);
-            let pools = || Vec::from_iter(outcome.holds.iter().filter(|other| other.leg == hold.leg).map(|other| other.pool));
+            let pools =
+                || Vec::from_iter(outcome.holds.iter().filter(|other| other.leg == hold.leg).map(|other| other.pool));
             let is_open = |unit: &u16| {
                 let orders = closures.get(&pool).into_iter().flatten().copied().filter(|order| covers(order.op, *unit));
                 in_force(orders, write.span()).any(|order| order.is_none_or(|order| order.op == Kind::Reopen))
@@ -84,7 +85,9 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         };
         let is_just = outcome.leg.and_then(|leg| write.op.legs.get(leg)).is_some_and(|leg| {
             let mut pools = leg.options.iter().flat_map(|option| option.pools.iter().map(move |pool| (option, *pool)));
-            pools.any(|(option, pool)| rules.between((leg.ledger, pool), write.span()).any(|rules| bars((option, pool), rules)))
+            pools.any(|(option, pool)| {
+                rules.between((leg.ledger, pool), write.span()).any(|rules| bars((option, pool), rules))
+            })
         });
         report.require(Promise::OperatorControl, is_just, write.line, || {
             format!("{:?} is refused for {}, but no pool of that leg has such a rule", write.op.key, outcome.reason())
@@ -105,7 +108,9 @@ fn check_deadlines(writes: &[Write], rules: &Rulebook, report: &mut Report) {
             booking.and_then(|key| bookings.get(&(write.chain, key))).filter(|_| write.op.op != Kind::Confirm);
         let Some((booking, outcome)) = booking.zip(write.outcome) else { continue };
         // A held replacement can be confirmed until it expires.
-        let Some(now_ms) = outcome.expires_ms.map(|end_ms| end_ms.saturating_sub(1)).or(outcome.time_ms) else { continue };
+        let Some(now_ms) = outcome.expires_ms.map(|end_ms| end_ms.saturating_sub(1)).or(outcome.time_ms) else {
+            continue;
+        };
         let is_partial = write.op.op == Kind::Cancel && !write.op.legs.is_empty();
         let (named, lost) = (Legs::named_by(write.op), booking.losses.as_ref());
         let holds = booking.outcome.iter().flat_map(|outcome| &outcome.holds);

@@ -146,7 +146,10 @@ pub fn check_replacements(writes: &[Write], rules: &Rulebook, report: &mut Repor
     let mut confirms = HashMap::<_, Vec<&Write>>::default();
     for write in writes.iter().filter(|write| write.op.op == Kind::Confirm && write.may_count()) {
         let named = write.op.booking.as_deref().map(|key| (write.chain, key));
-        named.filter(|key| replacements.contains_key(key)).into_iter().for_each(|key| confirms.entry(key).or_default().push(write));
+        named
+            .filter(|key| replacements.contains_key(key))
+            .into_iter()
+            .for_each(|key| confirms.entry(key).or_default().push(write));
     }
     for (original, made) in writes.iter().filter_map(|write| Some((write, write.committed()?))) {
         let key = (original.chain, &*original.op.key);
@@ -156,10 +159,14 @@ pub fn check_replacements(writes: &[Write], rules: &Rulebook, report: &mut Repor
                 if confirm.is_unresolved { confirm.sent_ms <= write.known_ms } else { confirm.place < write.place }
             };
             let is_held = made.expires_ms.is_some() && !confirms.get(&key).into_iter().flatten().any(precedes);
-            let mut bound_by = made.holds.iter().flat_map(|hold| rules.between((hold.ledger, hold.pool), original.span()));
+            let mut bound_by =
+                made.holds.iter().flat_map(|hold| rules.between((hold.ledger, hold.pool), original.span()));
             let is_right = match write.hold_ms() == write.op.hold_ms {
                 true => !is_held || expires_ms <= made.expires_ms,
-                false => expires_ms == made.expires_ms || (!is_held && bound_by.any(|rules| rules.cancel_until_ms == expires_ms)),
+                false => {
+                    expires_ms == made.expires_ms
+                        || (!is_held && bound_by.any(|rules| rules.cancel_until_ms == expires_ms))
+                }
             };
             report.require(Promise::ExactExpiry, is_right, write.line, || {
                 format!("the expires_ms of {:?} doesn't fit the deadlines of {:?}", write.op.key, original.op.key)

@@ -50,7 +50,12 @@ fn every_workload_runs_on_one_localnet_with_one_seed() {
         for (tag, figures) in tags {
             assert_eq!(figures["attempts"], history.iter().filter(|line| line["tag"] == **tag).count(), "{tag}");
             assert!(
-                tag == "hot" || figures["refused_by_reason"].as_object().unwrap().keys().all(|why| why == "cancelled")
+                tag == "hot"
+                    || figures["refused_by_reason"]
+                        .as_object()
+                        .unwrap()
+                        .keys()
+                        .all(|why| why == "cancelled" || why == "preempted")
             );
         }
         let audited = history.iter().filter(|line| line["tag"] == "audit");

@@ -112,7 +112,11 @@ fn bookings_are_held_confirmed_replaced_and_cancelled() {
     for _ in 0..2 {
         assert!(net.run("cancel shorter --partition rail", &[]).exits(3).err.contains("shorter stands in hotel."));
     }
-    assert!(net.run("cancel nothing --partition rail", &[]).ok().err.contains("No booking was cancelled"));
+    assert!(net.run("cancel nothing --partition rail", &[]).exits(3).err.contains("No booking was cancelled"));
+    let too_late = net.run("book --key shorter --replaces stay --give-up", &nights[..1]);
+    assert!(too_late.exits(3).err.contains("--partition hotel"));
+    net.run("book --key unsure --give-up", &nights).ok();
+    assert_eq!(net.run("book --key unsure --json", &nights).exits(3).json()["reason"], "given_up");
     assert!(net.run("cancel shorter --partition hotel", &[]).ok().out.contains("released"));
 
     net.run("move --ledger hotel --from hotel --to rail+hotel --count 5", &[ROOM]).ok();

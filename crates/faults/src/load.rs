@@ -195,12 +195,21 @@ impl Story {
         self.amend("cancel", &new).await;
     }
 
-    /// A cancel races its own booking.
+    /// A cancel races its own booking. Then another booking races its `give_up`, and is cancelled if it wins.
     async fn give_up(&mut self) {
         let op = self.scarce_booking();
         let (session, gateway) = (self.session.clone(), self.session.any_gateway(&mut self.rng));
         let (_, cancelled) = tokio::join!(session.attempt(&gateway, &op, "load"), self.amend("cancel", &op));
         self.read_booking(&op, &cancelled).await;
+
+        let op = self.scarce_booking();
+        let mut giving_up = op.clone();
+        giving_up["give_up"] = true.into();
+        let (_, outcome) = tokio::join!(session.attempt(&gateway, &op, "load"), self.insist(&giving_up));
+        self.read_booking(&op, &outcome).await;
+        if outcome["status"] != "refused" {
+            self.amend("cancel", &op).await;
+        }
     }
 
     async fn move_units(&mut self) {

@@ -91,6 +91,10 @@ words! {
         ValidatorsChanged,
         /// The ledger has approved another addition in its place.
         RivalAddition,
+        /// A cancel found no booking in its partition. One that arrives there later is refused.
+        Preempted,
+        /// The booking was sent with `give_up` before it had an outcome.
+        GivenUp,
     }
 
     /// Whose decision makes an outcome final.
@@ -106,6 +110,7 @@ words! {
         Released,
         AlreadyCancelled,
         WasRefused,
+        /// Only in outcomes from before 0.4.0. It is a reason now.
         Preempted,
         AlreadyExpired,
         AlreadyReplaced,

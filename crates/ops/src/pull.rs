@@ -33,6 +33,9 @@ pub struct Grounds {
     pub rules: chimera_types::Hash,
     /// There may be units, but only for choices that pass a limit or one of these. With more room it may pull after all.
     pub caps: Option<CapRooms>,
+    /// The leg that the units of all partitions together can't serve. The bundle encodes it.
+    #[borsh(skip)]
+    pub short_leg: Option<u8>,
 }
 
 /// How many more units of some capped pools a booking may have, in ascending order.

@@ -470,6 +470,11 @@ impl World {
             self.books.live(old, &leaf.author).is_some_and(|old| old.original.is_some())
                 || (book.hold_ms.is_some() && self.books.is_changing(old))
         };
+        let is_given_up = leaf.verdict.reason == Some(Reason::GivenUp);
+        ensure!(
+            self.clients.intents.contains(&(key.clone(), is_given_up)),
+            "{key} was given up: {is_given_up}, unasked"
+        );
         let meets_open_change = book.replaces.as_ref().is_some_and(is_open);
         if let Some(reason) = leaf.verdict.reason {
             ensure!(reason != Reason::ReplacementOpen || meets_open_change, "{key} met no open replacement");
@@ -478,11 +483,14 @@ impl World {
             let live = book.replaces.as_ref().is_some_and(|old| self.is_surely_live(old, leaf, draft));
             ensure!(!(denied && live), "{key} was refused as {reason:?}, and what it replaces is live");
             self.check_lack(book, leaf, draft)?;
-            return Ok(None);
+            return Ok(is_given_up.then_some(Path::GivenUp));
         }
         let wanted: u32 = book.legs.iter().filter_map(|leg| Some(leg.count? * leg.pools.len() as u32)).sum();
         ensure!(units.len() == wanted as usize, "P2: {key} wanted {wanted} units, and got {units:?}");
-        let expires_ms = book.hold_ms.map(|hold| draft.time_ms + hold);
+        // The workload's deadlines for cancelling are all past, so only a hold can cut its replacement short.
+        let inherited_ms = book.replaces.as_ref().and_then(|old| self.books.bookings.get(old)?.expires_ms);
+        let inherited_ms = inherited_ms.unwrap_or(u64::MAX);
+        let expires_ms = book.hold_ms.map(|hold| inherited_ms.min(draft.time_ms + hold));
         ensure!(leaf.verdict.expires_ms == expires_ms, "{key} expires at {:?}", leaf.verdict.expires_ms);
         ensure!(!meets_open_change, "{key} replaced a booking that is part of an open replacement");
         let original = book.replaces.clone().filter(|_| expires_ms.is_some());
@@ -522,6 +530,12 @@ impl World {
             ensure!(self.books.may_be_bound(booking), "{key} came too late for {booking}, which has no deadline");
             return Ok(Some(Path::RefusedByRule));
         }
+        if leaf.verdict.reason == Some(Reason::Preempted) {
+            let is_known = self.books.outcomes(booking).last().is_some_and(|found| found.author == leaf.author);
+            ensure!(!is_known || self.may_be_pruned(booking, draft.time_ms), "{key} didn't find {booking}");
+            return Ok(None);
+        }
+        ensure!(leaf.verdict.effect != Some(Effect::Preempted), "{key} found nothing, and is committed");
         // Only a booking that was pruned can be live in the books and not found.
         let is_found = leaf.verdict.reason.is_some()
             || self.is_surely_live(booking, leaf, draft)

@@ -1,6 +1,6 @@
 //! Sends operations through the gateways until each has a verified answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use chimera_inventory::Receipts;
@@ -27,12 +27,16 @@ pub struct Order {
     pub is_unsettled: bool,
     /// The validator set that it would make.
     pub weights: Option<Weights>,
+    /// A booking whose later attempts give it up.
+    pub is_impatient: bool,
     send_at: Micros,
 }
 
 #[derive(Default)]
 pub struct Clients {
     pub orders: BTreeMap<String, Order>,
+    /// Each booking's key, with every value of `give_up` that it has been sent with.
+    pub intents: BTreeSet<(String, bool)>,
     /// By the place of the key in its author's ring.
     signers: BTreeMap<(Seat, String, usize), BatchSigner>,
     /// For each partition, the key that was answered last and the place in its token.
@@ -83,6 +87,7 @@ impl World {
             answered: false,
             is_unsettled: false,
             weights: None,
+            is_impatient: false,
             send_at: self.now,
             operation,
         };
@@ -136,6 +141,9 @@ impl World {
                     let advice = self.processes[seat.process].hosts[&seat.partition].replica.app().advice_for(bundle);
                     bundle.advice = advice.map(|advice| Advice { may_pull: self.dice.percent(50), ..advice }.into());
                     self.pulls.note_advice(&command.key, bundle);
+                    let key = command.key.to_string();
+                    bundle.gives_up = order.is_impatient && self.clients.intents.contains(&(key.clone(), false));
+                    self.clients.intents.insert((key, bundle.gives_up));
                 }
                 match batches.iter_mut().find(|(at, author, _)| *at == seat && *author == order.author) {
                     Some((.., commands)) => commands.push(command),

@@ -19,6 +19,7 @@ paths! {
     Booked,
     Refused,
     Cancelled,
+    GivenUp,
     /// A booking released some of its legs, and kept the rest.
     LegsCancelled,
     Replaced,

@@ -107,7 +107,9 @@ impl World {
                 (Operation::Book(Book { hold_ms, ..self.bundle(partition) }), anyone.clone())
             }
         };
-        self.order(operation).author = if self.dice.percent(95) { owner } else { anyone };
+        let author = if self.dice.percent(95) { owner } else { anyone };
+        let order = self.order(operation);
+        (order.author, order.is_impatient) = (author, draw.is_multiple_of(8));
     }
 
     fn order_a_revocation(&mut self, ledger: LedgerId, partition: PartitionId) {

@@ -65,6 +65,28 @@ impl Rules {
 
     // Bookings and their answers.
 
+    /// A held replacement expires when its original does, or can no longer be replaced. Under `V3` it was certified for
+    /// all the time that it asked for.
+    pub fn shortens_held_replacements(self) -> bool {
+        self >= Rules::V4
+    }
+
+    /// A cancel that finds no booking is refused, and a booking can be given up under its own key. Under `V3` such a cancel
+    /// was committed, although the booking might stand in another partition.
+    pub fn gives_up_bookings(self) -> bool {
+        self >= Rules::V4
+    }
+
+    /// A refusal names a leg that no pull could serve. `V3` named the first that its own partition lacked.
+    pub fn blames_short_legs(self) -> bool {
+        self >= Rules::V4
+    }
+
+    /// Only adjoining nights count toward the `min_pools` of a night. `V3` counted all of an option's pools.
+    pub fn counts_adjoining_nights(self) -> bool {
+        self >= Rules::V4
+    }
+
     // Operations after the sale.
 
     // Channels and pulls.

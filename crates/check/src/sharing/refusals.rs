@@ -128,7 +128,8 @@ impl Uses<'_> {
                 && rules.sell_until_ms.is_none_or(|until_ms| outcome.time_ms.is_some_and(|now_ms| now_ms < until_ms))
         };
         let spare = |&name: &Name| {
-            let pool = Some((leg.ledger, name)).filter(|&pool| self.rules.between(pool, write.span()).all(|rules| allows(name, rules)))?;
+            let pool = Some((leg.ledger, name))
+                .filter(|&pool| self.rules.between(pool, write.span()).all(|rules| allows(name, rules)))?;
             let stock = self.within_reach(write, pool)?;
             let Taken { units, unseen, .. } = self.taken(write, pool, |_| true);
             let room = if minds_caps { self.room_under_cap(write, pool) } else { u64::MAX };

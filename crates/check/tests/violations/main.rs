@@ -235,7 +235,8 @@ fn cancels_tell_the_truth() {
 #[test]
 fn a_cancel_that_is_refused_as_preempted_found_nothing_and_bars_the_key() {
     let booked = book("a", 2, &[0], &[0]);
-    let preempted = |height| with(refused(about("cancel", "a", height, ""), "preempted"), json!({"outcome": {"effect": null}}));
+    let preempted =
+        |height| with(refused(about("cancel", "a", height, ""), "preempted"), json!({"outcome": {"effect": null}}));
     passes(&[preempted(1), refused(booked.clone(), "cancelled")]);
     breaks(Promise::BookingLifecycle, &[preempted(1), booked.clone()]);
     breaks(Promise::BookingLifecycle, &[booked, preempted(3)]);
@@ -255,7 +256,10 @@ fn giving_up_books_nothing_and_ends_nothing() {
 #[test]
 fn a_held_replacement_lasts_no_longer_than_its_original_allows() {
     let change = |expires_ms: u64| {
-        with(hold("b", 3, 60_000), json!({"op": {"replaces": "a"}, "outcome": {"time_ms": 1_000_000, "expires_ms": expires_ms}}))
+        with(
+            hold("b", 3, 60_000),
+            json!({"op": {"replaces": "a"}, "outcome": {"time_ms": 1_000_000, "expires_ms": expires_ms}}),
+        )
     };
     passes(&[hold("a", 1, 5_000), change(1_005_000)]);
     passes(&[hold("a", 1, 5_000), about("confirm", "a", 2, "confirmed"), change(1_060_000)]);

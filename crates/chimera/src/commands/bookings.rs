@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{Amend, Book, Effect, Leg, ListBookings, Listed, Operation, ReadBooking, Request, UnitList, Units};
+use chimera_ops::{
+    Amend, Book, Effect, Leg, ListBookings, Listed, Operation, ReadBooking, Reason, Request, Status, UnitList, Units,
+};
 use chimera_types::Hash;
 
 use super::catalog::following;
@@ -39,6 +41,9 @@ pub struct BookArgs {
     /// Takes the same unit numbers from each pool of a leg, such as one room for every night
     #[arg(long)]
     same_units: bool,
+    /// Gives up the pending booking that has this --key and these arguments. If it has been made, shows it and exits with 3
+    #[arg(long, requires = Key::ID)]
+    give_up: bool,
     #[command(flatten)]
     key: Key,
     #[command(flatten)]
@@ -59,7 +64,7 @@ pub fn parse_leg(text: &str) -> Result<Leg> {
 }
 
 pub async fn book(args: BookArgs) -> Result<ExitCode> {
-    let BookArgs { legs, traveler, hold_ms, replaces, terms, same_units, key, accept, target } = args;
+    let BookArgs { legs, traveler, hold_ms, replaces, terms, same_units, give_up, key, accept, target } = args;
     let mut merged: Vec<Leg> = Vec::new();
     for leg in legs {
         let continues = |last: &&mut Leg| {
@@ -71,10 +76,22 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
             None => merged.push(Leg { same_units, ..leg }),
         }
     }
-    let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms };
+    let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms, give_up };
     let connection = key.connect(&target).await?.accepting(accept);
     key.announce(&book.key);
-    show(&connection.send(Operation::Book(book)).await?, target.json)
+    let outcome = connection.send(Operation::Book(book)).await?;
+    let code = show(&outcome, target.json)?;
+    Ok(match outcome.status {
+        Status::Refused if give_up => ExitCode::SUCCESS,
+        Status::Committed if give_up => {
+            let partition = outcome.partition.unwrap_or_default();
+            eprintln!(
+                "It was not given up, since it had been made. `chimera cancel` with --partition {partition} ends it."
+            );
+            EXIT_REFUSED.into()
+        }
+        _ => code,
+    })
 }
 
 #[derive(clap::Args)]
@@ -120,11 +137,13 @@ pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amen
     let names_legs = matches!(operation, Operation::Cancel(Amend { legs: Some(_), .. }));
     let outcome = connection.send(operation).await?;
     let code = show(&outcome, of.target.json)?;
-    if matches!(outcome.effect, None | Some(Effect::Released | Effect::Confirmed | Effect::AlreadyConfirmed)) {
+    let found_nothing = outcome.reason == Some(Reason::Preempted) || outcome.effect == Some(Effect::Preempted);
+    if !found_nothing
+        && matches!(outcome.effect, None | Some(Effect::Released | Effect::Confirmed | Effect::AlreadyConfirmed))
+    {
         return Ok(code);
     }
-    let (name, was_here) =
-        (printable(&booking), !matches!(outcome.effect, Some(Effect::Preempted | Effect::WasRefused)));
+    let (name, was_here) = (printable(&booking), !found_nothing && outcome.effect != Some(Effect::WasRefused));
     let limit = if was_here { NAMESAKE_WAIT_MAX } else { Duration::MAX };
     let found = tokio::time::timeout(limit, stands_elsewhere(&connection, &partition, &booking)).await;
     match found {
@@ -143,7 +162,7 @@ pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amen
             };
             eprintln!("{ended} in {partition}. Not all other partitions could be asked for a booking with that key.")
         }
-        Ok(Ok(None)) if outcome.effect == Some(Effect::Preempted) => {
+        Ok(Ok(None)) if found_nothing => {
             eprintln!("No booking was cancelled: {partition} has no {name}. One that arrives there will be refused.")
         }
         Ok(Ok(None)) => {}

@@ -350,7 +350,7 @@ pub struct Key {
 }
 
 impl Key {
-    const ID: &str = "idempotency_key";
+    pub const ID: &str = "idempotency_key";
 
     pub fn is_given(words: &clap::ArgMatches) -> bool {
         words.ids().any(|id| id == Key::ID) || words.subcommand().is_some_and(|(_, rest)| Key::is_given(rest))

@@ -279,9 +279,9 @@ fn a_cancel_allows_for_a_ledger_that_may_have_joined_unknown_to_the_gateway() {
     site.run("account", "ledger add ferry a=1 --cards ferry.operator.card.json").ok();
     let cancel = || site.run("account", "cancel order --partition hotel");
     approve_by_all(&site, "ferry.proposal.json", &["hotel"], "");
-    cancel().ok();
+    cancel().exits(3);
     approve_by_all(&site, "ferry.proposal.json", &["rail"], "");
-    let ran = eventually("the validator's word of the approvals", || Some(cancel()).filter(|ran| ran.code != 0));
+    let ran = eventually("the validator's word of the approvals", || Some(cancel()).filter(|ran| ran.code != 3));
     ran.exits(4).fails_with("install the directory");
 }
 

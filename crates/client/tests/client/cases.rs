@@ -75,6 +75,10 @@ fn marketplace(cases: &mut Cases) {
         record.verdict.effect = Some(effect);
         cases.certified(op, &record);
     }
+    let cancel = Record::of(json!({"op": "cancel", "key": "k", "partition": "hotel+rail", "booking": "none"}));
+    cases.certified("preempted", &Record { verdict: Verdict::refused(Reason::Preempted), ..cancel });
+    let given_up = Record { verdict: Verdict::refused(Reason::GivenUp), holds: Vec::new(), ..Record::bundle("unsure") };
+    cases.certified("given up", &given_up)["op"]["give_up"] = true.into();
 }
 
 fn operators(cases: &mut Cases) {

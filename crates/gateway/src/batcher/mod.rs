@@ -130,8 +130,10 @@ impl Batcher {
     }
 
     fn is_new_booking(&self, write: &Write, context: &Context) -> bool {
-        let (Body::Book(_), Author::Account(account)) = (&write.command.body, &self.author) else { return false };
-        context.replica.app().read_booking(account, &write.command.key.to_string()).state == BookingState::Unknown
+        let (Body::Book(bundle), Author::Account(account)) = (&write.command.body, &self.author) else { return false };
+        !bundle.gives_up
+            && context.replica.app().read_booking(account, &write.command.key.to_string()).state
+                == BookingState::Unknown
     }
 
     pub fn turn(&mut self, context: &mut Context) {

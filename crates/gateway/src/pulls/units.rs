@@ -4,9 +4,9 @@
 //! that may be dropped or voided, those on their way, and all of a source whose present state the gateway hasn't seen.
 //! It can't see a source that is closed to the account, so the ledger's validators look at that in its place.
 
-use chimera_inventory::{Headrooms, Sight, Supply, Transit, plan};
+use chimera_inventory::{Headrooms, Sight, Supply, Transit, plan, short_leg};
 use chimera_ops::wire::PoolRef;
-use chimera_ops::{Ask, Reason, Units};
+use chimera_ops::{Ask, Grounds, Reason, Units};
 use chimera_types::{LedgerId, PartitionId};
 
 use super::task::{Peers, PullTask, Step};
@@ -114,7 +114,10 @@ impl PullTask {
             let is_capped = !(is_left_to_block || headrooms.is_empty())
                 && plan(self.bundle(), (&own, &Headrooms::default()), &possible, 0) != verdict;
             let account = context.shared.authority.account.as_deref().unwrap_or_default();
-            let grounds = Some(app.grounds(account, self.bundle(), is_capped.then_some(&headrooms)));
+            let short_leg =
+                if is_left_to_block || is_capped { None } else { short_leg(self.bundle(), &own, &possible) };
+            let grounds =
+                Some(Grounds { short_leg, ..app.grounds(account, self.bundle(), is_capped.then_some(&headrooms)) });
             self.advise(false);
             return self.bundle().advice.iter_mut().for_each(|advice| advice.grounds = grounds.clone());
         }

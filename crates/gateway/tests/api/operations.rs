@@ -40,15 +40,19 @@ fn a_bundle_is_certified_repeated_read_and_cancelled() {
     }
 }
 
-/// Partitions share no order, so none can know the keys of another. See journal/bugs/keys-count-in-one-partition.md.
 #[test]
-#[should_panic(expected = "the booking still stands")]
-fn a_cancel_that_names_another_partition_ends_the_booking() {
+fn a_cancel_in_another_partition_is_refused_and_giving_up_finds_the_booking() {
     let cluster = Cluster::start();
     cluster.stock("0-9");
-    cluster.commit(ACCOUNT, &bundle("trip"));
-    cluster.commit(ACCOUNT, &with(amend("cancel", "undo", "trip"), json!({"partition": "hotel"})));
-    assert_eq!(state(&cluster, "gateway", "trip"), "cancelled", "the booking still stands");
+    let booked = cluster.commit(ACCOUNT, &bundle("trip"));
+    let astray = cluster.send(&with(amend("cancel", "undo", "trip"), json!({"partition": "hotel"})));
+    assert_eq!([at(&astray, "/status"), at(&astray, "/reason")], ["refused", "preempted"]);
+    let give_up = |key| cluster.send(&with(bundle(key), json!({"give_up": true})));
+    assert_eq!(give_up("trip").holds, booked.holds);
+    assert_eq!(
+        [give_up("late"), cluster.send(&bundle("late"))].map(|outcome| at(&outcome, "/reason")),
+        ["given_up"; 2]
+    );
 }
 
 #[test]

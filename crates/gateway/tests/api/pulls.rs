@@ -234,8 +234,12 @@ fn a_booking_that_no_units_would_help_pulls_none() {
 }
 
 #[test]
-fn a_rule_that_a_later_leg_breaks_is_not_reported_as_an_earlier_leg_being_sold_out() {
+fn what_a_later_leg_lacks_or_breaks_is_not_reported_as_an_earlier_leg_being_sold_out() {
     let cluster = with_rooms_at_home("0-9", json!({"shared": true}));
+    let legs = json!([{"ledger": "hotel", "pools": ["room"], "count": 1}, {"ledger": "rail", "pools": ["seat"], "units": [1_000]}]);
+    let refusal =
+        cluster.send(&json!({"op": "book", "key": "j", "legs": legs, "wait_ms": PATIENCE.as_millis() as u64}));
+    assert_eq!((refusal.reason, refusal.leg), (Some(Reason::UnitUnavailable), Some(1)));
     let rules = json!({"min_pools": 2});
     cluster.commit(RAIL, &json!({"op": "set_rules", "key": "r", "ledger": "rail", "pools": ["seat"], "rules": rules}));
     let legs =

@@ -46,7 +46,11 @@ impl Market<'_> {
                 return Err(self.refusal_with_any_units(permissions, (bundle, numbers), replaced).unwrap_or(first));
             }
             Reason::SoldOut | Reason::UnitUnavailable if may_pull == Some(false) => {
-                return Err(self.why_nothing_was_pulled(permissions, (bundle, numbers), replaced).unwrap_or(first));
+                let barred = self.why_nothing_was_pulled(permissions, (bundle, numbers), replaced);
+                let short = bundle.short_leg().filter(|&leg| Some(leg) != first.1);
+                return Err(barred
+                    .or_else(|| Some(self.blame((bundle, numbers), short?, replaced.holds)))
+                    .unwrap_or(first));
             }
             Reason::MaxPerAccount | Reason::AccountLimit if replaced.stands || bundle.has_alternatives() => {}
             _ => return Err(first),
@@ -75,10 +79,12 @@ impl Market<'_> {
     }
 
     pub fn names_shared_pool(&self, bundle: &Bundle, numbers: &[u32]) -> bool {
-        offers(bundle, numbers).any(|offer| {
-            let side = &self.sides[self.slot(offer.choice.ledger)].state;
-            offer.numbers.iter().any(|&pool| side.is_shared(pool))
-        })
+        offers(bundle, numbers).any(|offer| self.has_shared_pool(offer))
+    }
+
+    pub fn has_shared_pool(&self, offer: Offer) -> bool {
+        let side = &self.sides[self.slot(offer.choice.ledger)].state;
+        offer.numbers.iter().any(|&pool| side.is_shared(pool))
     }
 
     /// Whether a cap that kept its gateway from pulling leaves more room than that thought, as it does after a cancel.

@@ -148,6 +148,7 @@ impl Market<'_> {
         }
         match reason {
             Reason::MaxPerAccount => verdict.leg.is_none(),
+            Reason::SoldOut if verdict.leg.is_none() => true,
             // No pull helps with a pool that is withheld, and that refusal names no leg. A gateway that gives no advice may
             // not have heard yet that the pool is shared.
             _ => verdict.leg.is_some() && may_pull.unwrap_or_else(|| self.names_shared_pool(bundle, numbers)),
@@ -158,6 +159,7 @@ impl Market<'_> {
     fn has_room(&mut self, permissions: &Permissions, suspended: bool, body: &Body) -> bool {
         match (self.book.summary.usage_mut(permissions.account).room(permissions.basic_room, suspended), body) {
             (Room::Anything, _) | (Room::Amendments, Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_)) => true,
+            (Room::Amendments, Body::Book(bundle)) => bundle.gives_up,
             (_, Body::Cancel(key)) => self.live(permissions.account, key).is_ok(),
             (_, Body::CancelLegs(CancelLegsBody { booking: key, legs }))
                 if self.book.summary.rules.full_accounts_release_legs() =>
@@ -203,6 +205,7 @@ impl Market<'_> {
     ) -> Option<Box<Live>> {
         let barred = if preempted { Some(Reason::Cancelled) } else { permissions.barred };
         let result = match barred {
+            _ if bundle.gives_up => Err((Reason::GivenUp, None)),
             None if self.names_withheld_pool(bundle, numbers) => Err((Reason::UnitUnavailable, None)),
             Some(reason) => Err((reason, None)),
             None => self.replace_and_take(permissions, bundle, numbers, answer),
@@ -215,7 +218,11 @@ impl Market<'_> {
             answer.others.clear();
             answer.others.extend(offers(bundle, numbers).flat_map(|offer| named(offer.choice.ledger, offer.numbers)));
         } else if bundle.hold_ms.0 > 0 {
-            answer.verdict.expires_ms = Some(self.book.summary.time_ms.saturating_add(bundle.hold_ms.0));
+            let Book { summary, .. } = &*self.book;
+            let original = result.iter().flatten().filter(|_| summary.rules.shortens_held_replacements());
+            let asked_ms = summary.time_ms.saturating_add(bundle.hold_ms.0);
+            answer.verdict.expires_ms = original.filter_map(|old| old.replaceable_until_ms()).chain([asked_ms]).min();
+            debug_assert!(answer.verdict.expires_ms > Some(summary.time_ms), "a hold is made before its deadline");
         }
         result.ok().flatten()
     }

@@ -199,7 +199,8 @@ impl Market<'_> {
                 if !self.book.records.find(&name, Ordinal::MAX).preempted {
                     self.book.record(name, self.height, Event::Preempted);
                 }
-                Ok(Effect::Preempted)
+                // The booking may stand in another partition. If it is on its way to this one, the note still bars it.
+                if self.book.summary.rules.gives_up_bookings() { Err(Reason::Preempted) } else { Ok(Effect::Preempted) }
             }
         }
     }

@@ -1,6 +1,7 @@
 //! What only joint blocks do, and a merge may void: booking, confirming, ending and pruning bookings.
 
 pub mod attempts;
+pub mod blame;
 pub mod booking;
 pub mod caps;
 pub mod headroom;
@@ -14,6 +15,7 @@ pub mod revoking;
 pub mod rivalry;
 pub mod search;
 pub mod snug;
+pub mod stays;
 pub mod sweep;
 pub mod taking;
 pub mod trial;

@@ -22,10 +22,8 @@ impl Market<'_> {
         self.sides[self.slot(ledger)].state.summary.v2.policies.get(pool)
     }
 
-    /// The first rule that an option breaks.
     fn broken_rule(&self, bundle: &Bundle, Offer { choice, numbers }: Offer) -> Option<Reason> {
-        let mut policies = numbers.iter().filter_map(|&pool| self.policy(choice.ledger, pool));
-        policies.find_map(|policy| policy.broken_rule(bundle, choice, self.book.summary.time_ms))
+        self.sides[self.slot(choice.ledger)].state.broken_rule(bundle, numbers, self.book.summary.time_ms)
     }
 
     /// What the booking's gateway says, if anything. Its word that no pull can help holds only under the rules and limits that it saw.
@@ -33,7 +31,7 @@ impl Market<'_> {
         let advice = bundle.advice.as_ref()?;
         let policies = offers(bundle, numbers)
             .flat_map(|offer| offer.numbers.iter().map(move |&pool| self.policy(offer.choice.ledger, pool)));
-        let is_outdated = |Grounds { rules, caps }: &Grounds| {
+        let is_outdated = |Grounds { rules, caps, .. }: &Grounds| {
             *rules != rules_digest(policies, &limits(bundle, self.rooms(permissions).filter(|_| caps.is_some())))
         };
         Some(advice.may_pull || advice.grounds.as_ref().is_some_and(is_outdated))

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use chimera_ops::Units;
 use chimera_ops::wire::{Bundle, PoolDigest, PoolRef, Want};
-use chimera_ops::{Reason, Units};
 use chimera_types::LedgerId;
 
 use crate::joint::headroom::Headrooms;
-use crate::joint::options::{Journals, Shelves, offers};
+use crate::joint::options::{Journals, Refused, Shelves, offers};
 use crate::joint::search::search;
 use crate::joint::taking::take;
 use crate::pools::Pools;
@@ -51,7 +51,7 @@ pub fn choose(
     bundle: &Bundle,
     supply: &[Option<Units>],
     headrooms: &Headrooms<PoolDigest>,
-) -> Result<Vec<Chosen>, Reason> {
+) -> Result<Vec<Chosen>, Refused> {
     let (numbers, mut pools, mut answer) = (numbers(bundle, supply), Pools::new(&[0; _], false), Answer::default());
     for (&number, units) in numbers.iter().zip(supply) {
         if let Some(units) = units.as_ref().filter(|_| number == pools.mark().count) {
@@ -69,7 +69,7 @@ pub fn choose(
         true => take(&mut pools, bundle, &numbers, &mut answer),
         false => search(&mut pools, bundle, &numbers, &numbered, &mut answer),
     };
-    taken.map_err(|(reason, _)| reason)?;
+    taken?;
     let chosen = answer.holds.chunk_by(|one, other| one.leg == other.leg).map(|holds| {
         let gives = offers(bundle, &numbers).position(|offer| {
             offer.choice.leg == holds[0].leg

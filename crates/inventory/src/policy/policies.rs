@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::limits::CLOSED_RANGES;
-use chimera_ops::wire::{Bundle, Choice};
+use chimera_ops::wire::Bundle;
 use chimera_ops::{PoolRules, Reason, Units};
 use chimera_types::{Hash, LedgerId};
 use rpds::HashTrieMapSync;
@@ -45,10 +45,10 @@ impl Policy {
     }
 
     /// The first of its rules that an option breaks, at this time.
-    pub fn broken_rule(&self, bundle: &Bundle, choice: &Choice, now_ms: u64) -> Option<Reason> {
+    pub fn broken_rule(&self, bundle: &Bundle, stay: impl FnOnce() -> usize, now_ms: u64) -> Option<Reason> {
         let verdicts = [
             (self.rules.sell_until_ms.is_some_and(|until_ms| until_ms <= now_ms), Reason::SellUntilMs),
-            (self.rules.min_pools.is_some_and(|least| choice.pools < least), Reason::MinPools),
+            (self.rules.min_pools.is_some_and(|least| stay() < least.into()), Reason::MinPools),
             (self.rules.max_hold_ms.is_some_and(|most| bundle.hold_ms.0 > most), Reason::MaxHoldMs),
         ];
         verdicts.into_iter().find_map(|(is_broken, reason)| is_broken.then_some(reason))

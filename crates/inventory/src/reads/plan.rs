@@ -58,7 +58,7 @@ pub fn plan(
     if trial::choose(bundle, own, headrooms).is_ok() {
         return Ok(Plan::new());
     }
-    let mut chosen = trial::choose(bundle, &pooled(own, others), headrooms).map_err(|reason| match reason {
+    let mut chosen = trial::choose(bundle, &pooled(own, others), headrooms).map_err(|(reason, _)| match reason {
         Reason::TooComplex => reason,
         _ => Reason::SoldOut,
     })?;
@@ -79,6 +79,12 @@ pub fn plan(
     // Which units it gets matters to a cap if it can keep some.
     let mut ways = [false, true].into_iter().filter(|&is_listed| is_listed || headrooms.kept.is_empty());
     ways.find_map(|is_listed| planner.serve(wants(is_listed).chunks(1))).ok_or(Reason::TooComplex)
+}
+
+/// The leg for which a block would refuse a booking that had pulled everything. A lone leg needs no naming.
+pub fn short_leg(bundle: &Bundle, own: &[Option<Units>], others: &[(PartitionId, Supply)]) -> Option<u8> {
+    bundle.legs().nth(1)?;
+    trial::choose(bundle, &pooled(own, others), &Headrooms::default()).err().map(|(_, leg)| leg)
 }
 
 /// Whether its legs name a common pool in a way that can take a search, whatever is free.

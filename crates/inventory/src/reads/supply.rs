@@ -7,6 +7,7 @@ use chimera_ops::codec::Var;
 use chimera_ops::wire::{Bundle, Key, PoolDigest, PoolRef, Want};
 use chimera_ops::{Advice, Grounds, Held, Holding, Neighbours, Units};
 use chimera_types::{Height, LedgerId, PartitionId, Rules};
+use smallvec::SmallVec;
 
 use crate::inventory::Inventory;
 use crate::joint::headroom::{
@@ -49,7 +50,7 @@ impl Inventory {
 
     /// What a booking should be sent with. There is nothing unless some of its pools are shared or have a cap.
     pub fn advice_for(&self, bundle: &Bundle) -> Option<Advice> {
-        if self.sides.iter().all(|side| side.state.summary.v2.policies.bytes() == 0) {
+        if bundle.gives_up || self.sides.iter().all(|side| side.state.summary.v2.policies.bytes() == 0) {
             return None;
         }
         let mut policies =
@@ -66,7 +67,11 @@ impl Inventory {
     pub fn grounds(&self, account: &str, bundle: &Bundle, limiting: Option<&Headrooms<PoolDigest>>) -> Grounds {
         let policies = self.find_pools(bundle).flatten().map(|(side, pool)| side.summary.v2.policies.get(pool));
         let caps = limiting.map(|own| own.caps.iter().map(|(&pool, &room)| (pool, room as u32)).collect());
-        Grounds { rules: rules_digest(policies, &limits(bundle, self.rooms(account).filter(|_| caps.is_some()))), caps }
+        Grounds {
+            rules: rules_digest(policies, &limits(bundle, self.rooms(account).filter(|_| caps.is_some()))),
+            caps,
+            short_leg: None,
+        }
     }
 
     /// The pools before and after these in order of name, if these are shared.
@@ -84,19 +89,20 @@ impl Inventory {
         let replaced = self.replaced_units(account, bundle);
         let (mut pools, mut supply) = (self.find_pools(bundle), Vec::with_capacity(bundle.pools.len()));
         for choice in bundle.choices.iter() {
-            let start = supply.len();
-            let mut is_allowed = true;
+            let (start, mut numbers) = (supply.len(), SmallVec::<[u32; 16]>::new());
             for (side, pool) in pools.by_ref().take(choice.pools.into()).flatten() {
                 let (mut units, policy) = (side.units_for_sale(pool), side.summary.v2.policies.get(pool));
                 if let Some(old) = replaced.get(&(side.ledger, pool)).filter(|_| !side.pools.get(pool).is_retired()) {
                     let open = policy.map_or(old.clone(), |policy| old.without(&policy.closed));
                     open.runs().iter().for_each(|&run| units.insert(run));
                 }
-                is_allowed &=
-                    policy.is_none_or(|policy| policy.broken_rule(bundle, choice, side.pools.time_ms).is_none());
+                numbers.push(pool);
                 supply.push(Some(units));
             }
-            supply[start..].iter_mut().filter(|_| !is_allowed).for_each(|units| *units = None);
+            let side = self.side(choice.ledger).map(|side| &side.state);
+            if side.is_some_and(|side| side.broken_rule(bundle, &numbers, side.pools.time_ms).is_some()) {
+                supply[start..].fill(None);
+            }
         }
         supply
     }

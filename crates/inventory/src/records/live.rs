@@ -47,6 +47,12 @@ impl Live {
         self.answer.trailer.cancel_until.iter().find(is_late).filter(|_| self.hold_until.0 == 0).map(|&(leg, _)| leg)
     }
 
+    /// When it expires, or else when the first of its legs can no longer be released.
+    pub fn replaceable_until_ms(&self) -> Option<u64> {
+        let deadlines = self.answer.trailer.cancel_until.iter().filter(|(leg, _)| self.released >> leg & 1 == 0);
+        if self.hold_until.0 > 0 { Some(self.hold_until.0) } else { deadlines.map(|(_, until_ms)| until_ms.0).min() }
+    }
+
     /// Why its other replacements allow none now. It `stands` on beside one that is held.
     pub fn why_not_replaceable(&self, partner: Option<&Live>, stands: bool) -> Option<Reason> {
         match partner {

@@ -97,7 +97,7 @@ fn an_account_needs_every_ledgers_admission_and_has_keys_of_its_own() {
     assert!(world.main().app.party_of(&secret(101).identity()).is_none());
     admit(&mut world, "rail", "rival", &[101]);
     assert!(world.main().app.party_of(&secret(101).identity()).is_some());
-    assert_eq!(send_as(&mut world, account("rival"), 101, amend("cancel", "c", "a")).effect, Some(Effect::Preempted));
+    assert_eq!(send_as(&mut world, account("rival"), 101, amend("cancel", "c", "a")).reason, Some(Reason::Preempted));
     assert_eq!(world.main().state("a"), BookingState::Booked);
 }
 

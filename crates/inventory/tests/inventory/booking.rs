@@ -1,4 +1,5 @@
 use chimera_ops::*;
+use chimera_types::Rules;
 use chimera_types::{Application, Rejection};
 use serde_json::{Value, json};
 
@@ -97,16 +98,44 @@ fn a_cancellation_says_what_it_found() {
         ("c1", "a", Effect::Released),
         ("c2", "a", Effect::AlreadyCancelled),
         ("c3", "big", Effect::WasRefused),
-        ("c4", "late", Effect::Preempted),
         ("c1", "a", Effect::Released),
     ] {
         assert_eq!(world.send(amend("cancel", key, booking)).effect, Some(effect), "{key}");
     }
+    assert_eq!(world.send(amend("cancel", "c4", "late")).reason, Some(Reason::Preempted));
     assert_eq!(world.send(amend("cancel", "c5", "c1")).reason, Some(Reason::UnknownBooking));
     assert_eq!(world.send(trip("late", 1)).reason, Some(Reason::Cancelled));
     assert_eq!(world.main().pool(HOTEL, "room"), ["0-9", "", ""]);
     let states = ["a", "big", "late", "never"].map(|key| world.main().state(key));
     assert_eq!(states, [BookingState::Cancelled, BookingState::Refused, BookingState::Refused, BookingState::Unknown]);
+}
+
+#[test]
+fn a_cancel_that_finds_nothing_is_refused_unless_its_key_has_an_older_answer() {
+    let mut world = World::stocked_under(Rules::V3);
+    let first = world.send(amend("cancel", "old", "late"));
+    world.set_rules(Rules::LATEST);
+    let again = world.send(amend("cancel", "old", "late"));
+    assert_eq!((again.status, again.effect, again.height), (Status::Committed, Some(Effect::Preempted), first.height));
+    for op in [amend("cancel", "new", "late"), with(amend("cancel", "leg", "other"), "legs", [0])] {
+        let refusal = world.send(op);
+        assert_eq!((refusal.status, refusal.reason, refusal.effect), (Status::Refused, Some(Reason::Preempted), None));
+    }
+    assert_eq!(["late", "other"].map(|key| world.send(trip(key, 1)).reason), [Some(Reason::Cancelled); 2]);
+}
+
+#[test]
+fn giving_up_refuses_a_key_that_has_no_outcome_and_changes_no_other() {
+    let (mut world, give_up) = (World::stocked(), |op| with(op, "give_up", true));
+    let made = world.send(trip("made", 1));
+    let again = world.send(give_up(trip("made", 1)));
+    assert_eq!((again.status, again.height, again.holds), (Status::Committed, made.height, made.holds));
+    assert_eq!(world.send(give_up(trip("made", 2))).error.unwrap().code, ErrorCode::KeyReused);
+    for op in [trip("late", 1), with(trip("change", 2), "replaces", "made")] {
+        assert_eq!([give_up(op.clone()), op].map(|op| world.send(op).reason), [Some(Reason::GivenUp); 2]);
+    }
+    assert_eq!(["made", "late"].map(|key| world.main().state(key)), [BookingState::Booked, BookingState::Refused]);
+    assert_eq!(world.main().pool(HOTEL, "room"), ["1-9", "0", ""]);
 }
 
 #[test]

@@ -253,9 +253,10 @@ fn a_gateway_knows_that_units_are_on_their_way_though_their_pool_was_shared_only
     assert!(moved.count > 0 && gateway.app.sight(&bundle, HOTEL, 0).transits.contains(&(1, moved)));
 }
 
+/// Only one from before rules 4 can have a later deadline of its own.
 #[test]
 fn a_gateway_is_told_that_a_held_replacements_units_have_its_originals_deadline() {
-    let mut world = World::stocked();
+    let mut world = World::stocked_under(chimera_types::Rules::V3);
     let chain = world.main();
     let mut gateway = Gateway::new(&[operator(RAIL)]);
     let (old, new) = (with(stay("old", &[0]), "hold_ms", 5_000), change("new", &[1], "old", 3_600_000));
@@ -281,7 +282,7 @@ fn so_it_is_of_one_that_was_made_under_rules_2() {
 
 #[test]
 fn an_operators_gateway_reads_a_held_replacement_as_pending_once_its_original_is_overdue() {
-    let mut world = World::stocked();
+    let mut world = World::stocked_under(chimera_types::Rules::V3);
     let (chain, mut gateway) = (world.main(), Gateway::new(&[operator(HOTEL)]));
     order(chain, acme(), with(stay("old", &[0]), "hold_ms", 5_000));
     order(chain, acme(), change("new", &[1], "old", 3_600_000));
@@ -290,6 +291,7 @@ fn an_operators_gateway_reads_a_held_replacement_as_pending_once_its_original_is
     let state = |gateway: &Gateway, now_ms| gateway.app.read_legs(HOTEL, ACCOUNT, "new", now_ms).state;
     assert_eq!([due_ms - 1, due_ms].map(|now_ms| state(&gateway, now_ms)), [BookingState::Held, BookingState::Pending]);
 
+    chain.rules = chimera_types::Rules::LATEST;
     order(chain, acme(), amend("confirm", "y", "old"));
     gateway.follow(chain, tip(chain));
     assert_eq!(state(&gateway, due_ms), BookingState::Held);

@@ -81,7 +81,7 @@ fn an_answer_that_rests_on_there_being_no_record_says_what_was_pruned() {
         [trip("0-0", 1), amend("cancel", "c1", "0-0"), amend("cancel", "c2", "0-2"), amend("confirm", "c3", "0-3")];
     let answers = answers.map(|op| world.send(op));
     assert_eq!((answers[0].reason, answers[1].effect), (Some(Reason::UnknownPool), Some(Effect::WasRefused)));
-    assert_eq!((answers[2].effect, answers[3].reason), (Some(Effect::Preempted), Some(Reason::UnknownBooking)));
+    assert_eq!((answers[2].reason, answers[3].reason), (Some(Reason::Preempted), Some(Reason::UnknownBooking)));
     for answer in answers {
         assert!(sale.time_ms.is_some() && answer.pruned_ms >= sale.time_ms);
         assert!(verify(&Outcome { pruned_ms: None, ..answer }, None, &world.main().sets).is_err());

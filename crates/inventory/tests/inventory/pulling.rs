@@ -1,6 +1,6 @@
 //! Pulls of shared units. The test plays the gateway.
 
-use chimera_inventory::plan;
+use chimera_inventory::{plan, short_leg};
 use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
 use chimera_ops::*;
 use chimera_types::{Application, Entry, Hash, PartitionId, Rejection};
@@ -302,7 +302,7 @@ fn a_gateways_word_that_no_pull_can_help_holds_only_under_the_rules_that_it_saw(
     for (rules, status) in
         [(before, Status::Pending), (chain.app.grounds(ACCOUNT, &bundle, None).rules, Status::Refused)]
     {
-        let (held, grounds) = (Some(Vec::new()), Some(Grounds { rules, caps: None }));
+        let (held, grounds) = (Some(Vec::new()), Some(Grounds { rules, caps: None, short_leg: None }));
         bundle.advice = Some(Advice { held, grounds, ..Advice::default() }.into());
         let entry = batch(chain, &[Command { key: key.clone(), body: Body::Book(bundle.clone()) }]);
         assert_eq!(chain.send_batch(entry, &op).status, status);
@@ -327,4 +327,52 @@ fn its_word_that_a_cap_is_in_the_way_holds_only_while_the_account_has_no_more_ro
         let outcome = chain.send_batch(batch(chain, &[Command { key, body: Body::Book(bundle) }]), &op);
         assert_eq!((outcome.status, outcome.reason), (status, Some(Reason::MaxPerAccount)));
     }
+}
+
+/// Books rooms, which are all in another partition, and then other legs. Its gateway finds that no pull can help.
+fn refuse(world: &mut World, key: &str, legs: Value, meanwhile: impl FnOnce(&mut World)) -> Outcome {
+    let op = json!({"op": "book", "key": key, "legs": legs});
+    let ((key, mut bundle), now_ms) = (compile(&op), now(world));
+    let others = [(id("hotel+rail"), world.main().app.sight(&bundle, HOTEL, now_ms).possible)];
+    let app = &world.chain("air+hotel").app;
+    let short_leg = short_leg(&bundle, &app.own_supply(ACCOUNT, &bundle), &others);
+    let grounds = Some(Grounds { short_leg, ..app.grounds(ACCOUNT, &bundle, None) });
+    bundle.advice = Some(Advice { held: Some(Vec::new()), grounds, ..Advice::default() }.into());
+    meanwhile(world);
+    let chain = world.chain("air+hotel");
+    chain.send_batch(batch(chain, &[Command { key, body: Body::Book(bundle) }]), &op)
+}
+
+fn leg(ledger: &str, pool: &str, count: u32) -> Value {
+    json!({"ledger": ledger, "pools": [pool], "count": count})
+}
+
+#[test]
+fn a_refusal_names_the_leg_that_no_pull_could_serve() {
+    let mut world = shared_world();
+    world.stock("air", "jet", "0-0", "air+hotel");
+    let (rooms, jet) = (|count| leg("hotel", "room", count), |count| leg("air", "jet", count));
+    let no_such_room = json!({"ledger": "hotel", "pools": ["room"], "units": [77]});
+    for (key, legs, reason, short) in [
+        ("later", json!([rooms(1), jet(2)]), Reason::SoldOut, 1),
+        ("earlier", json!([jet(2), rooms(1)]), Reason::SoldOut, 0),
+        ("shared", json!([jet(1), rooms(11)]), Reason::SoldOut, 1),
+        ("together", json!([rooms(1), jet(1), jet(1)]), Reason::SoldOut, 2),
+        ("rivals", json!([rooms(6), jet(1), rooms(5)]), Reason::SoldOut, 2),
+        ("listed", json!([rooms(1), jet(1), no_such_room]), Reason::UnitUnavailable, 2),
+    ] {
+        let refusal = refuse(&mut world, key, legs, |_| {});
+        assert_eq!((refusal.reason, refusal.leg), (Some(reason), Some(short)), "{key}");
+    }
+    assert_eq!(world.chain("air+hotel").pool(AIR, "jet"), ["0", "", ""]);
+}
+
+#[test]
+fn a_leg_that_can_be_had_by_now_is_not_blamed_and_the_booking_goes_on() {
+    let mut world = shared_world();
+    world.stock("air", "jet", "0-0", "air+hotel");
+    let legs = json!([leg("hotel", "room", 1), leg("air", "jet", 2)]);
+    let put_off = refuse(&mut world, "a", legs.clone(), |world| _ = world.stock("air", "jet", "1-1", "air+hotel"));
+    assert_eq!((put_off.status, put_off.reason), (Status::Pending, Some(Reason::SoldOut)));
+    assert_eq!(book(&mut world, json!({"op": "book", "key": "a", "legs": legs})).0.status, Status::Committed);
 }

@@ -130,3 +130,31 @@ fn a_booking_has_at_most_32_held_replacements() {
     assert_eq!(reasons, [vec![None; 32], vec![Some(Reason::TooComplex)]].concat());
     assert_eq!(world.send(with(stay("c", &[1]), "replaces", "a")).status, Status::Committed);
 }
+
+#[test]
+fn a_held_replacement_is_certified_only_until_its_original_expires() {
+    for (rules, first_ms, is_cut_short) in
+        [(Rules::LATEST, 100, true), (Rules::LATEST, 900, false), (Rules::V3, 100, false)]
+    {
+        let mut world = World::stocked_under(rules);
+        let first = world.send(with(stay("a", &[0]), "hold_ms", first_ms));
+        let second = world.send(change("b", &[1], "a", 500));
+        let expires_ms = if is_cut_short { first.expires_ms } else { second.time_ms.map(|time_ms| time_ms + 500) };
+        assert_eq!([second.expires_ms, world.main().app.read_booking(ACCOUNT, "b").expires_ms], [expires_ms; 2]);
+    }
+}
+
+#[test]
+fn a_held_replacement_can_be_confirmed_until_it_expires_though_its_original_has_a_deadline() {
+    for (released, is_cut_short) in [(1, true), (0, false)] {
+        let mut world = World::stocked();
+        let deadline = world.main().time_ms + 100;
+        crate::pulling::set_rules(&mut world, &["room"], json!({"cancel_until_ms": deadline}));
+        world.send(stay("a", &[0]));
+        world.send(with(amend("cancel", "leg", "a"), "legs", [released]));
+        let expires_ms = world.send(change("b", &[1], "a", 500)).expires_ms.unwrap();
+        assert_eq!(expires_ms == deadline, is_cut_short);
+        world.main().time_ms = expires_ms - 2;
+        assert_eq!(world.send(amend("confirm", "y", "b")).effect, Some(Effect::Confirmed));
+    }
+}

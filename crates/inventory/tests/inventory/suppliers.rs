@@ -83,6 +83,30 @@ fn an_option_that_breaks_a_rule_is_passed_over_and_a_refusal_names_the_rule() {
 }
 
 #[test]
+fn only_the_adjoining_nights_of_one_room_make_a_minimum_stay() {
+    const EVE: &str = "Graz/2027-12-31";
+    let mut world = World::stocked();
+    for pool in [EVE, "Graz/2027-12-30", "Graz/2028-01-01", "Graz/2028-01-02", "Graz/2027-12-32", "Wien/2028-01-01"] {
+        world.stock("hotel", pool, "0-9", "hotel+rail");
+    }
+    crate::pulling::set_rules(&mut world, &[EVE], json!({"min_pools": 3}));
+    for (others, reason) in [
+        (&["Graz/2028-01-02", "Graz/2028-01-01"][..], None),
+        (&["Graz/2028-01-01", "room", "Graz/2027-12-30"], None),
+        (&["Graz/2027-12-30", "Graz/2028-01-02"], Some(Reason::MinPools)),
+        (&["Graz/2027-12-30", "Wien/2028-01-01"], Some(Reason::MinPools)),
+        (&["Graz/2027-12-30", "Graz/2027-12-32", "room"], Some(Reason::MinPools)),
+        (&["Graz/2027-12-30", "Graz/2027-12-29"], Some(Reason::UnknownPool)),
+    ] {
+        let mut op = trip(&others.concat(), 1);
+        op["legs"][0]["pools"] = json!([&[EVE], others].concat());
+        let supply = world.main().app.own_supply(ACCOUNT, &crate::pulling::compile(&op).1);
+        assert_eq!(world.send(op).reason, reason, "{others:?}");
+        assert_eq!(supply[0].is_none(), reason == Some(Reason::MinPools), "a gateway goes by the same rule");
+    }
+}
+
+#[test]
 fn a_booking_keeps_the_cancellation_deadline_that_it_was_made_under() {
     let mut world = World::stocked();
     world.send(stay("before", &[0]));
@@ -101,10 +125,11 @@ fn a_booking_keeps_the_cancellation_deadline_that_it_was_made_under() {
     assert_eq!(world.send(amend("cancel", "n0", "early")).effect, Some(Effect::Released));
 
     world.main().time_ms = deadline;
-    for op in [amend("cancel", "n1", "a"), amend("confirm", "y", "b"), with(stay("c", &[5]), "replaces", "a")] {
+    for op in [amend("cancel", "n1", "a"), with(stay("c", &[5]), "replaces", "a")] {
         assert_eq!(world.send(op).reason, Some(Reason::CancelUntilMs));
     }
-    for op in [amend("cancel", "n2", "before"), amend("cancel", "n3", "held"), amend("cancel", "n4", "b")] {
+    assert_eq!(world.send(amend("confirm", "y", "b")).reason, Some(Reason::Expired));
+    for op in [amend("cancel", "n2", "before"), amend("cancel", "n3", "held")] {
         assert_eq!(world.send(op).effect, Some(Effect::Released));
     }
     assert_eq!(world.send(with(amend("cancel", "seat", "a"), "legs", [1])).effect, Some(Effect::Released));

@@ -98,8 +98,8 @@ impl Body {
     #[inline]
     fn append_digested(&self, bytes: &mut Vec<u8>) {
         match self {
-            Body::Book(bundle) if bundle.advice.is_some() => {
-                append(bytes, &Body::Book(Bundle { advice: None, ..bundle.clone() }))
+            Body::Book(bundle) if bundle.advice.is_some() || bundle.gives_up => {
+                append(bytes, &Body::Book(Bundle { advice: None, gives_up: false, ..bundle.clone() }))
             }
             _ => append(bytes, self),
         }

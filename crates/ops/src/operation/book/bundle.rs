@@ -63,6 +63,8 @@ pub struct Bundle {
     /// The pools of the first choice, then those of the second, and so on.
     pub pools: List<PoolRef, 16>,
     pub advice: Option<Box<Advice>>,
+    /// See [`crate::Book::give_up`]. Like the advice, it is no part of the digest.
+    pub gives_up: bool,
 }
 
 /// The bits of a bundle's first byte. With no terms that is an `Option`'s tag, so older bookings keep their digests.
@@ -71,22 +73,27 @@ const HAS_TERMS: u8 = 2;
 const HAS_ADVICE: u8 = 4;
 const HAS_HELD: u8 = 8;
 const HAS_GROUNDS: u8 = 16;
+const HAS_SHORT_LEG: u8 = 32;
+const GIVES_UP: u8 = 64;
 
 impl BorshSerialize for Bundle {
     #[inline]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Bundle { traveler, terms, hold_ms, replaces, choices, pools, advice } = self;
+        let Bundle { traveler, terms, hold_ms, replaces, choices, pools, advice, gives_up } = self;
         let parts = traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS);
         let held = self.held_elsewhere();
         let grounds = held.and(advice.as_ref()).and_then(|advice| advice.grounds.as_ref());
-        let parts = parts | grounds.map_or(0, |_| HAS_GROUNDS);
+        let parts = parts | grounds.map_or(0, |_| HAS_GROUNDS) | if *gives_up { GIVES_UP } else { 0 };
+        let short_leg = grounds.and_then(|grounds| grounds.short_leg);
+        let parts = parts | short_leg.map_or(0, |_| HAS_SHORT_LEG);
         (parts | advice.as_ref().map_or(0, |_| HAS_ADVICE) | held.map_or(0, |_| HAS_HELD)).serialize(writer)?;
         traveler.iter().try_for_each(|traveler| traveler.serialize(writer))?;
         terms.iter().try_for_each(|terms| terms.serialize(writer))?;
         (hold_ms, replaces, choices, pools).serialize(writer)?;
         advice.iter().try_for_each(|advice| advice.serialize(writer))?;
         held.iter().try_for_each(|held| held.serialize(writer))?;
-        grounds.iter().try_for_each(|grounds| grounds.serialize(writer))
+        grounds.iter().try_for_each(|grounds| grounds.serialize(writer))?;
+        short_leg.iter().try_for_each(|leg| leg.serialize(writer))
     }
 }
 
@@ -102,10 +109,12 @@ impl Bundle {
     pub(crate) fn read_over(&mut self, reader: &mut impl Read) -> io::Result<()> {
         let parts = u8::deserialize_reader(reader)?;
         // Each part of the advice needs those before it.
-        let forms = [0, HAS_ADVICE, HAS_ADVICE | HAS_HELD, HAS_ADVICE | HAS_HELD | HAS_GROUNDS];
-        if !forms.contains(&(parts & !(HAS_TRAVELER | HAS_TERMS))) {
+        const GROUNDED: u8 = HAS_ADVICE | HAS_HELD | HAS_GROUNDS;
+        let forms = [0, HAS_ADVICE, HAS_ADVICE | HAS_HELD, GROUNDED, GROUNDED | HAS_SHORT_LEG];
+        if !forms.contains(&(parts & !(HAS_TRAVELER | HAS_TERMS | GIVES_UP))) {
             return Err(malformed("a booking has unknown parts"));
         }
+        self.gives_up = parts & GIVES_UP != 0;
         self.traveler =
             (parts & HAS_TRAVELER != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
         self.terms = (parts & HAS_TERMS != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
@@ -118,8 +127,16 @@ impl Bundle {
             advice.held = Some(BorshDeserialize::deserialize_reader(reader)?);
             advice.grounds =
                 (parts & HAS_GROUNDS != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+            if let Some(grounds) = advice.grounds.as_mut().filter(|_| parts & HAS_SHORT_LEG != 0) {
+                grounds.short_leg = Some(u8::deserialize_reader(reader)?);
+            }
         }
         Ok(())
+    }
+
+    /// See [`crate::Grounds::short_leg`].
+    pub fn short_leg(&self) -> Option<u8> {
+        self.advice.as_ref()?.grounds.as_ref()?.short_leg
     }
 
     /// See [`crate::Grounds::caps`].
@@ -183,11 +200,14 @@ impl Form for Bundle {
             && self.advice.as_ref().is_none_or(|advice| advice.neighbours.len() <= self.choices.len())
             && self.assumed_rooms().is_none_or(|rooms| rooms.len() <= self.pools.len())
             && self.held_elsewhere().is_none_or(|held| held.len() <= self.pools.len())
+            && self.short_leg().is_none_or(|leg| usize::from(leg) < legs)
             && (pools, named + 1) == (self.pools.len(), 1 << ledgers.len())
     }
 
     fn is_known_to(&self, rules: Rules) -> bool {
-        rules.proves_refusals() || self.held_elsewhere().is_none()
+        (rules.proves_refusals() || self.held_elsewhere().is_none())
+            && (rules.blames_short_legs() || self.short_leg().is_none())
+            && (rules.gives_up_bookings() || !self.gives_up)
     }
 
     fn booking(&self) -> Option<&Key> {

@@ -29,6 +29,9 @@ bodies! {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
         pub terms: Option<Hash>,
+        /// Books nothing: a key that has no outcome yet is refused as `given_up`. It is no part of the body that is compared.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub give_up: bool,
     }
 
     /// Either `pools` with `count` or `units`, or `any_of`.
@@ -154,6 +157,7 @@ impl Write for Book {
         Ok(Body::Book(Bundle {
             traveler,
             terms: self.terms.map(Box::new),
+            gives_up: self.give_up,
             hold_ms: Var(self.hold_ms.unwrap_or(0)),
             replaces,
             choices,

@@ -1,0 +1,54 @@
+//! What counts toward a pool's `min_pools`.
+//!
+//! A pool whose name ends with a date, such as `Graz/Double/2027-07-14`, is a *night*. Its *stay* is the unbroken run of
+//! nights around it in the option, whose names differ only in that date. For any other pool, all of the option's count.
+
+use chimera_ops::Reason;
+use chimera_ops::wire::Bundle;
+use jiff::civil::Date;
+use smallvec::{SmallVec, smallvec};
+
+use crate::pools::Pools;
+use crate::pools::change::UNKNOWN_POOL;
+use crate::state::side::Side;
+
+type Short<T> = SmallVec<[T; 8]>;
+
+impl Side {
+    /// The first rule that an option with these pools breaks.
+    pub fn broken_rule(&self, bundle: &Bundle, numbers: &[u32], now_ms: u64) -> Option<Reason> {
+        let mut lengths = None;
+        numbers.iter().enumerate().find_map(|(at, &pool)| {
+            let stay = || match self.summary.rules.counts_adjoining_nights() {
+                true => lengths.get_or_insert_with(|| stays(&self.pools, numbers))[at],
+                false => numbers.len(),
+            };
+            self.summary.v2.policies.get(pool)?.broken_rule(bundle, stay, now_ms)
+        })
+    }
+}
+
+/// For each of an option's pools, how many count.
+fn stays(pools: &Pools, numbers: &[u32]) -> Short<usize> {
+    let mut lengths = smallvec![numbers.len(); numbers.len()];
+    // Such a pool may have no name here, and is itself what the option fails for.
+    if numbers.iter().any(|&pool| pool == UNKNOWN_POOL || pools.get(pool).is_retired()) {
+        return lengths;
+    }
+    let names = Short::from_iter(numbers.iter().map(|&pool| pools.name(pool)));
+    let mut nights = Short::from_iter(names.iter().enumerate().filter_map(|(at, name)| Some((night(name)?, at))));
+    nights.sort_unstable();
+    for stay in nights.chunk_by(|((room, date), _), (next, _)| date.tomorrow().is_ok_and(|day| *next == (room, day))) {
+        stay.iter().for_each(|&(_, at)| lengths[at] = stay.len());
+    }
+    lengths
+}
+
+/// Splits off the date. Every release must read the same names as dates, which a library's parser doesn't promise.
+fn night(name: &[u8]) -> Option<(&[u8], Date)> {
+    let (room, date @ [_, _, _, _, b'-', _, _, b'-', _, _]) = name.split_last_chunk::<10>()? else { return None };
+    let number = |digits: &[u8]| {
+        digits.iter().try_fold(0, |sum, digit| digit.is_ascii_digit().then(|| 10 * sum + i16::from(digit - b'0')))
+    };
+    Some((room, Date::new(number(&date[..4])?, number(&date[5..7])? as i8, number(&date[8..])? as i8).ok()?))
+}
