@@ -4,13 +4,14 @@ use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_types::{
     Admission, Application, Draft, Entry, Execution, Hash, Header, Height, Identity, LedgerId, PartitionId, Party,
-    Rejection, Views,
+    Rejection, SetId, Views,
 };
 
 use crate::config::HOT_CHUNKS_DEFAULT;
 use crate::executor::execute::Failure;
 use crate::inventory::Inventory;
 use crate::local::import::Checks;
+use crate::policy::restoring::Page;
 use crate::state::track::Track;
 
 impl Application for Inventory {
@@ -90,6 +91,11 @@ impl Application for Inventory {
         // Gateways can follow a chain that 0.1.0 made only from its first snapshot under newer rules.
         let awaits_upgrade = !book.summary.rules.has_extracts() && book.summary.time_ms > 0;
         let now = (self.after_merge || awaits_upgrade || book.summary.next_lapsed.is_some()).then_some(0);
+        let lists = || self.sides.iter().filter_map(|side| side.state.summary.restoring.as_ref());
+        if lists().next().is_some() {
+            // All else waits for the lists.
+            return now.or(lists().all(|list| list.awaited.is_none()).then_some(book.summary.time_ms));
+        }
         let welcomes = self.sides.iter().any(|side| side.state.summary.next_newcomer().is_some());
         let passing =
             (welcomes || self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
@@ -102,7 +108,7 @@ impl Application for Inventory {
     }
 
     fn solo_due_ms(&self, ledger: LedgerId) -> Option<u64> {
-        let side = &self.side(ledger)?.state;
+        let side = Some(&self.side(ledger)?.state).filter(|side| side.summary.restoring.is_none())?;
         [side.summary.lapses.due_ms(), side.summary.outage.due_ms, side.idle_units_due_ms()].into_iter().flatten().min()
     }
 
@@ -166,6 +172,22 @@ impl Inventory {
             .decided_line()
             .take_while(|(at, mark)| *at >= height && mark.summary.has_received(source, count));
         line.last().map(|(_, mark)| mark.summary.v2.orders.count())
+    }
+
+    /// Whether the ledger's decided blocks await this page of a recovery.
+    pub fn awaits_page(&self, page: &Page) -> bool {
+        self.side(page.ledger).is_some_and(|side| side.decided().summary.awaits_page(page))
+    }
+
+    /// How many pages of a recovery the ledger has received, plus how many are carried out. It is `u64::MAX` at the end.
+    pub fn pages_restored(&self, ledger: LedgerId) -> Option<(SetId, u64)> {
+        let (slot, book) = (self.slot(ledger)?, &self.book.decided().summary);
+        let side = &self.sides[slot].decided().summary;
+        let steps = side
+            .restoring
+            .as_ref()
+            .map(|list| list.stories.size() as u64 + u64::from(list.place_of(book.restored[slot]).page));
+        Some((side.set.id, steps.unwrap_or(u64::MAX)))
     }
 
     pub(crate) fn has_orders_to_carry_out(&self) -> bool {

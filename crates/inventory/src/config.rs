@@ -26,6 +26,12 @@ pub struct Config {
 }
 
 impl Config {
+    /// For a state that is only read, by a command.
+    pub(crate) fn in_memory() -> Config {
+        let (snapshot_work, side_bytes_max, quota_bytes) = (u64::MAX, u64::MAX, u64::MAX);
+        Config { seed: [0; 16], keep_receipts: false, snapshot_work, side_bytes_max, quota_bytes, cold: None }
+    }
+
     pub fn workers(&self) -> Workers {
         self.cold.as_ref().map_or(Workers::ALONE, |cold| cold.piece_store.workers())
     }

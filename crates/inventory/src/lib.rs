@@ -7,6 +7,7 @@
 mod application;
 mod channels;
 mod config;
+mod evidence;
 mod executor;
 mod extracts;
 mod inventory;
@@ -22,6 +23,11 @@ mod storage;
 mod views;
 
 pub use crate::config::{Config, HOT_CHUNKS_DEFAULT, SNAPSHOT_WORK_DEFAULT};
+pub use crate::evidence::dossier::{Dossier, Endorsement};
+pub use crate::evidence::examining::{Appraisal, Edge, Flaw};
+pub use crate::evidence::facts::Facts;
+pub use crate::evidence::gateway::GatewayLog;
+pub use crate::evidence::weighing::{Restoration, Restored, weigh};
 pub use crate::executor::export::Export;
 pub use crate::inventory::Inventory;
 pub use crate::joint::headroom::Headrooms;
@@ -32,6 +38,7 @@ pub use crate::local::validators::changed as changed_set;
 pub use crate::policy::claims::PULL_LIFE_MS;
 pub use crate::policy::departures::Transit;
 pub use crate::policy::expiry::LAPSE_WAIT_MS;
+pub use crate::policy::restoring::Page;
 pub use crate::policy::retention::{PREEMPTION_MS, RETENTION_MS};
 pub use crate::pools::PoolView;
 pub use crate::reads::admissions::Admissions;

@@ -61,7 +61,7 @@ pub(crate) fn handovers_in(folder: &Path, network: &Network, partition: Partitio
 }
 
 /// Whether a partition's folder is a gateway's, which has extracts in place of blocks.
-pub(crate) fn is_mirror(store: &Path) -> Result<bool> {
+pub fn is_mirror(store: &Path) -> Result<bool> {
     files::exists(&store.join(PARTIES))
 }
 

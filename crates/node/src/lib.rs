@@ -15,6 +15,7 @@ mod duties;
 mod evidence;
 mod files;
 mod frames;
+mod gateway_log;
 mod handle;
 mod hearsay;
 mod hook;
@@ -43,12 +44,14 @@ pub use chimera_consensus::{Now, Output};
 pub use chimera_net::VERSION;
 pub use chimera_store::create_durably;
 pub use config::{Config, Seed};
+pub use data_dir::is_mirror;
 pub use directory::{directory_path, extend_network, read_checkpoint_for, read_directory, read_network};
 pub use evidence::take_evidence;
 pub use files::{
     Existing, PRIVATE, PUBLIC, check_private, random, read_checkpoint, read_genesis, read_key, read_toml, sync_name,
     sync_path, write_file, write_key,
 };
+pub use gateway_log::read_gateways_store;
 pub use handle::{Handle, REQUESTS_QUEUED_MAX, Refused};
 pub use hearsay::{Hearsay, Heeded};
 pub use hook::{Hook, Replica, SharedReplica};

@@ -8,13 +8,14 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_consensus::{Fit, Message};
-use chimera_net::{Event, Settings, Transport};
+use chimera_inventory::Page;
+use chimera_net::{Endpoint, Event, Settings, Transport};
 use chimera_ops::wire::PoolDigest;
 use chimera_types::{Card, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, Signature, encode};
 
 use crate::particulars::Particulars;
 
-/// Longer ones are ignored.
+/// Longer ones are ignored, unless they bring a page.
 const BYTES_MAX: usize = 2_048;
 /// So many fit in an inquiry.
 pub const INQUIRY_POOLS_MAX: usize = 100;
@@ -57,6 +58,14 @@ pub enum RollCall {
     },
     /// One of those answers that gateway, by the same way, and names its own region.
     Relief(Identity, String),
+    /// Asks how far a ledger has come with restoring bookings after a recovery, and may bring the page that it awaits.
+    Restore(LedgerId, Option<Box<Page>>),
+    /// See [`chimera_inventory::Inventory::pages_restored`].
+    Restored {
+        set: SetId,
+        steps: u64,
+        is_joint: bool,
+    },
 }
 
 /// What one ledger had decided in a partition that is closed to the caller, at one moment after the inquiry with this `number`.
@@ -133,7 +142,8 @@ impl RollCall {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<RollCall> {
-        borsh::from_slice(bytes.get(..BYTES_MAX).unwrap_or(bytes)).ok()
+        let has_page = || bytes.first() == RollCall::Restore(0, None).encode().first();
+        (bytes.len() <= BYTES_MAX || has_page()).then(|| borsh::from_slice(bytes).ok())?
     }
 }
 
@@ -177,33 +187,55 @@ pub fn call_from_outside(
 pub fn ask_from_outside<T>(
     (network, partition): (&Network, PartitionId),
     cards: &[&Card],
-    (news, question): (Option<&Message>, RollCall),
+    question: (Option<&Message>, RollCall),
     wait_max: Duration,
-    mut read: impl FnMut(Identity, RollCall) -> Option<T>,
+    read: impl FnMut(Identity, RollCall) -> Option<T>,
 ) -> Result<BTreeMap<Identity, T>> {
-    let transport = Transport::new(Settings::new(network.id(), Secret::from_seed(crate::random()?)))?;
-    let mut endpoint = transport.endpoint(partition)?;
-    cards.iter().for_each(|card| endpoint.know(card.identity, vec![card.address.clone()]));
-    let call = Bytes::from(encode(&Message::RollCall(question.encode())));
-    let (start, mut due, mut answers, mut events) = (Instant::now(), Duration::ZERO, BTreeMap::new(), Vec::new());
-    while start.elapsed() < wait_max && cards.iter().any(|card| !answers.contains_key(&card.identity)) {
-        if start.elapsed() >= due {
-            due += REPEAT_INTERVAL;
-            let silent = cards.iter().filter(|card| !answers.contains_key(&card.identity));
-            for card in silent {
-                news.iter().for_each(|news| endpoint.send(card.identity, encode(news).into()));
-                endpoint.send(card.identity, call.clone());
-            }
-        }
-        endpoint.poll(Some(due.saturating_sub(start.elapsed())), &mut events)?;
-        for event in events.drain(..) {
-            if let Event::Frame(from, frame) = event
-                && let Ok(Message::RollCall(bytes)) = borsh::from_slice(&frame)
-                && let Some(answer) = RollCall::decode(&bytes).and_then(|answer| read(from, answer))
-            {
-                answers.insert(from, answer);
-            }
-        }
+    Outsider::new(network, partition)?.ask(cards, question, wait_max, read)
+}
+
+/// Keeps its connections from one such question to the next.
+pub struct Outsider {
+    endpoint: Endpoint,
+    _transport: Transport,
+}
+
+impl Outsider {
+    pub fn new(network: &Network, partition: PartitionId) -> Result<Outsider> {
+        let transport = Transport::new(Settings::new(network.id(), Secret::from_seed(crate::random()?)))?;
+        Ok(Outsider { endpoint: transport.endpoint(partition)?, _transport: transport })
     }
-    Ok(answers)
+
+    pub fn ask<T>(
+        &mut self,
+        cards: &[&Card],
+        (news, question): (Option<&Message>, RollCall),
+        wait_max: Duration,
+        mut read: impl FnMut(Identity, RollCall) -> Option<T>,
+    ) -> Result<BTreeMap<Identity, T>> {
+        let endpoint = &mut self.endpoint;
+        cards.iter().for_each(|card| endpoint.know(card.identity, vec![card.address.clone()]));
+        let call = Bytes::from(encode(&Message::RollCall(question.encode())));
+        let (start, mut due, mut answers, mut events) = (Instant::now(), Duration::ZERO, BTreeMap::new(), Vec::new());
+        while start.elapsed() < wait_max && cards.iter().any(|card| !answers.contains_key(&card.identity)) {
+            if start.elapsed() >= due {
+                due += REPEAT_INTERVAL;
+                let silent = cards.iter().filter(|card| !answers.contains_key(&card.identity));
+                for card in silent {
+                    news.iter().for_each(|news| endpoint.send(card.identity, encode(news).into()));
+                    endpoint.send(card.identity, call.clone());
+                }
+            }
+            endpoint.poll(Some(due.saturating_sub(start.elapsed())), &mut events)?;
+            for event in events.drain(..) {
+                if let Event::Frame(from, frame) = event
+                    && let Ok(Message::RollCall(bytes)) = borsh::from_slice(&frame)
+                    && let Some(answer) = RollCall::decode(&bytes).and_then(|answer| read(from, answer))
+                {
+                    answers.insert(from, answer);
+                }
+            }
+        }
+        Ok(answers)
+    }
 }

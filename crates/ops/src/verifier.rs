@@ -4,7 +4,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use chimera_types::merkle::Climber;
 use chimera_types::{
-    Hash, Height, LedgerId, Network, PROOF_QUORUMS_MAX, PartitionId, Proof, ProofError, Proven, SetId, Sets, merkle,
+    Hash, Header, Height, LedgerId, Network, PROOF_QUORUMS_MAX, PartitionId, Proof, ProofError, Proven, SetId, Sets,
+    merkle,
 };
 
 use crate::codec::{List, Var};
@@ -149,7 +150,8 @@ impl ProvenBlock {
     pub fn check_in(&self, network: &Network, outcome: &Outcome, expected: Expected) -> Result<(), VerifyError> {
         let Expected { op, assurance, account } = expected;
         let certificate = outcome.certificate.as_ref().ok_or(VerifyError::Missing)?;
-        let leaf = self.leaf(network, outcome, certificate).map_err(VerifyError::Outcome)?;
+        let leaf = leaf_in((self.hash, self.partition, self.height), network, outcome, certificate)
+            .map_err(VerifyError::Outcome)?;
         let mut bytes = Vec::with_capacity(512);
         leaf.write(&mut bytes);
         let (hash, climber) = (merkle::leaf(&bytes), || self.climber.lock().unwrap_or_else(PoisonError::into_inner));
@@ -181,72 +183,76 @@ impl ProvenBlock {
         };
         if op.is_none_or(answers) { Ok(()) } else { Err(VerifyError::Operation) }
     }
+}
 
-    /// The leaf that the outcome claims. Every field goes into it, or is checked here as far as it can be.
-    fn leaf(&self, network: &Network, outcome: &Outcome, certificate: &Certificate) -> Result<Leaf, &'static str> {
-        let Outcome { key, partition, status, reason, leg, effect, holds, expires_ms, moved, pages, epoch, .. } =
-            outcome;
-        let Certificate { format, block, author, operation, sent, .. } = certificate;
-        let require = |holds: bool, problem| if holds { Ok(()) } else { Err(problem) };
-        let notes = notes(outcome, certificate)?;
-        require(*block == self.hash, "the proof is of another block")?;
-        require(partition.as_deref() == Some(network.partition_name(self.partition)), "the partition differs")?;
-        require(*status == if reason.is_some() { Status::Refused } else { Status::Committed }, "the status differs")?;
-        require(*reason != Some(Reason::KeyReused) && is_plain_write(outcome), "it has fields that can't be proven")?;
-        let may_have_pulled = reason.is_some_and(Reason::can_be_pulled_for);
-        require(outcome.passed_over.is_empty() || may_have_pulled, "it has fields that can't be proven")?;
+/// The leaf that an outcome claims in the block of this header. Nothing is verified yet.
+pub fn claimed_leaf(network: &Network, outcome: &Outcome, header: &Header) -> Result<Leaf, &'static str> {
+    let certificate = outcome.certificate.as_ref().ok_or("it has no certificate")?;
+    leaf_in((header.hash(), header.draft.partition, header.draft.height), network, outcome, certificate)
+}
 
-        let (height, index) = outcome.height.zip(outcome.index).ok_or("it has no height and index")?;
-        let place = Place::new(self.partition, certificate.scope(), height);
-        require(height <= self.height && place.fits(network), "its place is not in this block's past")?;
-        // Further places say where an operator's transfers arrived. Their heights are only the gateway's word.
-        let is_arrival = |at: &Place| at.ledger == author.operator() && sent.iter().any(|sent| sent.to == at.partition);
-        let names_place = |token: &Token| {
-            token
-                .places(network)
-                .is_ok_and(|places| place == Place { cuts: None, ..places[0] } && places[1..].iter().all(is_arrival))
-        };
-        require(outcome.token.as_ref().is_none_or(names_place), "the token names another block")?;
+/// The leaf that the outcome claims. Every field goes into it, or is checked here as far as it can be.
+fn leaf_in(
+    (hash, partition_id, block_height): (Hash, PartitionId, Height),
+    network: &Network,
+    outcome: &Outcome,
+    certificate: &Certificate,
+) -> Result<Leaf, &'static str> {
+    let Outcome { key, partition, status, reason, leg, effect, holds, expires_ms, moved, pages, epoch, .. } = outcome;
+    let Certificate { format, block, author, operation, sent, .. } = certificate;
+    let require = |holds: bool, problem| if holds { Ok(()) } else { Err(problem) };
+    let notes = notes(outcome, certificate)?;
+    require(*block == hash, "the proof is of another block")?;
+    require(partition.as_deref() == Some(network.partition_name(partition_id)), "the partition differs")?;
+    require(*status == if reason.is_some() { Status::Refused } else { Status::Committed }, "the status differs")?;
+    require(*reason != Some(Reason::KeyReused) && is_plain_write(outcome), "it has fields that can't be proven")?;
+    let may_have_pulled = reason.is_some_and(Reason::can_be_pulled_for);
+    require(outcome.passed_over.is_empty() || may_have_pulled, "it has fields that can't be proven")?;
 
-        let business = Business { moved: moved.clone(), pages: *pages, epoch: *epoch, sent: sent.clone() };
-        let fits_author = match author {
-            Author::Account(_) => business == Business::default(),
-            Author::Operator(_) => effect.is_none() && expires_ms.is_none(),
-        };
-        require(fits_author, "its author can have no such outcome")?;
-        let holds: List<_> = holds
-            .iter()
-            .map(|hold| ProvenBlock::held(network, hold))
-            .collect::<Option<_>>()
-            .ok_or("a hold is malformed")?;
-        let has_agreed = |ledger: LedgerId| match certificate.scope() {
-            Some(own) => ledger == own,
-            None => network.ledgers_of(self.partition).contains(&ledger),
-        };
-        require(holds.iter().all(|held| has_agreed(held.ledger)), "it holds units of a ledger that had no say")?;
-        let business = author.operator().map(|_| Box::new(business));
-        let leaf = Leaf {
-            author: author.clone(),
-            key: key.as_deref().and_then(Key::new).ok_or("it has no valid key")?,
-            operation: *operation,
-            height: Var(height),
-            index: Var(index.into()),
-            verdict: Verdict { reason: *reason, leg: *leg, effect: *effect, expires_ms: *expires_ms, business },
-            holds,
-            notes,
-        };
-        require(
-            *format == u32::from(leaf.format()),
-            "the certificate's format is unknown, or its fields are another's",
-        )?;
-        Ok(leaf)
-    }
+    let (height, index) = outcome.height.zip(outcome.index).ok_or("it has no height and index")?;
+    let place = Place::new(partition_id, certificate.scope(), height);
+    require(height <= block_height && place.fits(network), "its place is not in this block's past")?;
+    // Further places say where an operator's transfers arrived. Their heights are only the gateway's word.
+    let is_arrival = |at: &Place| at.ledger == author.operator() && sent.iter().any(|sent| sent.to == at.partition);
+    let names_place = |token: &Token| {
+        token
+            .places(network)
+            .is_ok_and(|places| place == Place { cuts: None, ..places[0] } && places[1..].iter().all(is_arrival))
+    };
+    require(outcome.token.as_ref().is_none_or(names_place), "the token names another block")?;
 
-    fn held(network: &Network, hold: &Hold) -> Option<Held<PoolDigest>> {
-        let ledger = network.ledger_named(&hold.ledger)?;
-        let units = hold.units.is_sorted_by(|a, b| a < b).then(|| hold.units.iter().copied().collect())?;
-        Some(Held { leg: hold.leg, ledger, pool: PoolDigest::of(&hold.pool), units })
-    }
+    let business = Business { moved: moved.clone(), pages: *pages, epoch: *epoch, sent: sent.clone() };
+    let fits_author = match author {
+        Author::Account(_) => business == Business::default(),
+        Author::Operator(_) => effect.is_none() && expires_ms.is_none(),
+    };
+    require(fits_author, "its author can have no such outcome")?;
+    let holds: List<_> =
+        holds.iter().map(|hold| held(network, hold)).collect::<Option<_>>().ok_or("a hold is malformed")?;
+    let has_agreed = |ledger: LedgerId| match certificate.scope() {
+        Some(own) => ledger == own,
+        None => network.ledgers_of(partition_id).contains(&ledger),
+    };
+    require(holds.iter().all(|held| has_agreed(held.ledger)), "it holds units of a ledger that had no say")?;
+    let business = author.operator().map(|_| Box::new(business));
+    let leaf = Leaf {
+        author: author.clone(),
+        key: key.as_deref().and_then(Key::new).ok_or("it has no valid key")?,
+        operation: *operation,
+        height: Var(height),
+        index: Var(index.into()),
+        verdict: Verdict { reason: *reason, leg: *leg, effect: *effect, expires_ms: *expires_ms, business },
+        holds,
+        notes,
+    };
+    require(*format == u32::from(leaf.format()), "the certificate's format is unknown, or its fields are another's")?;
+    Ok(leaf)
+}
+
+fn held(network: &Network, hold: &Hold) -> Option<Held<PoolDigest>> {
+    let ledger = network.ledger_named(&hold.ledger)?;
+    let units = hold.units.is_sorted_by(|a, b| a < b).then(|| hold.units.iter().copied().collect())?;
+    Some(Held { leg: hold.leg, ledger, pool: PoolDigest::of(&hold.pool), units })
 }
 
 /// What the outcome claims of the part of a leaf that format 1 lacks.

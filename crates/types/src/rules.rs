@@ -100,4 +100,9 @@ impl Rules {
     // Reads and extracts.
 
     // Recovery.
+
+    /// Whether a recovery can restore the bookings that evidence proves. Before, those of lost blocks stayed lost.
+    pub fn restores_bookings(self) -> bool {
+        self >= Rules::V4
+    }
 }

@@ -14,6 +14,7 @@ use chimera_types::{
 };
 
 use super::plan::{Part, Plan, PlanFile, names, renewed};
+use super::restoring::deliver;
 use super::runner::CALL_WAIT_MAX;
 use super::signing::SignatureFile;
 use crate::files;
@@ -174,7 +175,7 @@ fn place(network: &Network, partition: PartitionId) -> impl Fn() -> String {
 
 pub fn finish(path: &Path, signatures: &[PathBuf], genesis: &Path) -> Result<()> {
     let network = &*genesis::read_checked(genesis)?;
-    let plan = PlanFile::read(path, network)?.plan;
+    let PlanFile { plan, pages, .. } = PlanFile::read(path, network)?;
     let handovers = settle_on(network, &plan, signatures)?;
     // The set that signed a handover tells its successors.
     for ((&partition, Part { set, .. }), handover) in plan.parts.iter().zip(handovers) {
@@ -193,5 +194,20 @@ pub fn finish(path: &Path, signatures: &[PathBuf], genesis: &Path) -> Result<()>
             .with_context(|| place(network, partition)() + advice)?;
     }
     println!("A quorum votes in the new epoch, in each of the ledger's partitions.");
+    // The base chain counts the caps anew once it is done, so the others must know their bookings before.
+    let mut lists = Vec::from_iter(&pages);
+    lists.sort_by_key(|&(&partition, _)| partition == network.base_chain(plan.ledger));
+    for to_the_end in [false, true] {
+        for &(&partition, pages) in &lists {
+            let is_done = deliver((network, partition), &plan.parts[&partition], pages, to_the_end);
+            match (is_done.with_context(place(network, partition))?, network.partition_name(partition)) {
+                _ if !to_the_end => {}
+                (true, name) => println!("The proven bookings of {name} are restored."),
+                (false, name) => println!(
+                    "The validators have the proven bundles of {name}, and restore them once its other ledgers are back."
+                ),
+            }
+        }
+    }
     Ok(())
 }

@@ -4,8 +4,11 @@
 //! signatures are the decision of one handover block in each of the ledger's partitions. Amid a change of validators a
 //! first plan may only finish that change, in the partitions that are behind.
 
+mod certificates;
+mod evidence;
 pub mod finishing;
 pub mod plan;
+mod restoring;
 mod review;
 mod runner;
 mod signing;
@@ -23,6 +26,10 @@ pub enum Command {
         config: PathBuf,
         #[arg(long)]
         ledger: String,
+        /// What others have kept of the lost blocks: an archive, a gateway's data directory, a file of certificates, or a
+        /// folder of those. It can be repeated. The bookings that it proves are restored
+        #[arg(long, value_name = "PATH")]
+        evidence: Vec<PathBuf>,
         /// A validator that can't vouch for anything: one that won't sign, or a partner's whose disk is given up. A
         /// partner's own name allows a plan whose chain can never merge with that partner's
         #[arg(long, value_name = "VALIDATOR")]
@@ -53,7 +60,7 @@ pub enum Command {
         #[arg(long)]
         abandon_earlier: bool,
     },
-    /// Adds the signatures up, gives the new epoch to the running validators, and waits until they vote. It can be repeated
+    /// Adds the signatures up, gives the new epoch to the running validators, and restores the proven bookings. It can be repeated
     Finish {
         plan: PathBuf,
         #[arg(required = true)]
@@ -66,8 +73,8 @@ pub enum Command {
 pub fn run(command: Command) -> Result<()> {
     crate::serve::forbid_core_dumps()?;
     match command {
-        Command::Plan { config, ledger, without, give_up_missing, out } => {
-            survey::plan(&config, &ledger, &without, give_up_missing, &out)
+        Command::Plan { config, ledger, evidence, without, give_up_missing, out } => {
+            survey::plan(&config, &ledger, &evidence, &without, give_up_missing, &out)
         }
         Command::Approve { plan, genesis, key } => signing::approve(&plan, &genesis, key.as_deref()),
         Command::Sign { plan, config, out, abandon_earlier } => signing::sign(&plan, &config, &out, abandon_earlier),

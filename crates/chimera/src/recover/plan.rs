@@ -8,7 +8,9 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_consensus::Anchor;
 use chimera_consensus::witnesses::{Loss, is_quorum};
-use chimera_inventory::{Approved, Audit, Census, Recovery, Repair, reconcile};
+use chimera_inventory::{
+    Approved, Audit, Census, Dossier, Facts, Page, Recovery, Repair, Restoration, Restored, reconcile, weigh,
+};
 use chimera_node::{Existing, PUBLIC, write_file};
 use chimera_ops::Lot;
 use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Sets, Signature, ValidatorSet, encode};
@@ -16,7 +18,7 @@ use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Sets, Signat
 use crate::commands::output::{pool_and_units, printable};
 use crate::tables::write_inventory;
 
-const HEADING: &[u8] = b"chimera recovery plan 3\n";
+pub const HEADING: &[u8] = b"chimera recovery plan 3\n";
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Part {
@@ -47,8 +49,10 @@ pub struct Plan {
     pub units_off_sale: u64,
     pub units_closed: u64,
     /// Those units as inventory files, from which the operator puts them back on sale. The third has the taken units
-    /// that were closed already.
-    pub lists: [Vec<u8>; 3],
+    /// that were closed already, and the fourth those that stay off sale since they may well be sold.
+    pub lists: [Vec<u8>; 4],
+    pub units_doubtful: u64,
+    pub restored: BTreeMap<PartitionId, Restored>,
     pub booked_twice: Vec<Lot>,
 }
 
@@ -57,7 +61,13 @@ pub struct PlanFile {
     pub plan: Plan,
     /// For each partition, a key of the operator and its signature.
     pub approvals: BTreeMap<PartitionId, (Identity, Signature)>,
+    /// Signers work out from this what is restored, and the repairs have the pages' hashes. So neither is signed itself.
+    pub evidence: Dossiers,
+    pub pages: BTreeMap<PartitionId, Vec<Page>>,
 }
+
+pub type Dossiers = BTreeMap<PartitionId, Vec<Dossier>>;
+pub type AllFacts = BTreeMap<PartitionId, Facts>;
 
 impl PlanFile {
     pub fn read(path: &Path, network: &Network) -> Result<PlanFile> {
@@ -82,6 +92,10 @@ impl PlanFile {
             "{} doesn't cover its ledger's partitions",
             path.display()
         );
+        let has_pages = |(partition, part): (_, &Part)| {
+            Page::are_all(part.repair.amends.first_page, file.pages.get(partition).map_or(&[], |pages| pages))
+        };
+        ensure!(plan.parts.iter().all(has_pages), "{} is damaged: it lacks some of what it restores", path.display());
         Ok(file)
     }
 
@@ -110,13 +124,14 @@ pub fn due_after(set: &ValidatorSet, base_sets: &Sets) -> Result<Arc<ValidatorSe
     }
 }
 
-/// Compares the sides. It takes all of them, since a missing one's units would seem to have vanished.
+/// Compares the sides, and then weighs the evidence. It takes all of them, since a missing one's units would seem to have vanished.
 pub fn compare(
     network: &Network,
     base: PartitionId,
     parts: &BTreeMap<PartitionId, Part>,
     sides: &BTreeMap<PartitionId, Census>,
-) -> Result<Audit> {
+    facts: AllFacts,
+) -> Result<(Audit, Restoration)> {
     for (&partition, side) in sides {
         ensure!(
             side.peers().all(|peer| sides.contains_key(&peer)),
@@ -125,20 +140,22 @@ pub fn compare(
         );
     }
     let doubtful = parts.iter().filter(|(_, part)| part.loss.puts_units_in_doubt()).map(|(&partition, _)| partition);
-    Ok(reconcile(network, sides, base, &doubtful.collect()))
+    let mut audit = reconcile(network, sides, base, &doubtful.collect());
+    let restoration = weigh(facts, base, &mut audit);
+    Ok((audit, restoration))
 }
 
 pub fn unit_count(lots: &[(PartitionId, Lot)]) -> u64 {
     lots.iter().map(|(_, lot)| lot.units.len() as u64).sum()
 }
 
-pub fn lists(network: &Network, ledger: LedgerId, audit: &Audit) -> Result<[Vec<u8>; 3]> {
+pub fn lists(network: &Network, ledger: LedgerId, audit: &Audit, restoration: &Restoration) -> Result<[Vec<u8>; 4]> {
     let write = |lots| write_inventory(network, &network.ledger(ledger).name, lots);
-    Ok([write(&audit.off_sale)?, write(&audit.closed)?, write(&audit.closed_twice)?])
+    Ok([write(&audit.off_sale)?, write(&audit.closed)?, write(&audit.closed_twice)?, write(&restoration.doubtful)?])
 }
 
-pub fn list_paths(plan: &Path) -> [PathBuf; 3] {
-    ["csv", "closed.csv", "closed-twice.csv"].map(|extension| plan.with_added_extension(extension))
+pub fn list_paths(plan: &Path) -> [PathBuf; 4] {
+    ["csv", "closed.csv", "closed-twice.csv", "doubtful.csv"].map(|extension| plan.with_added_extension(extension))
 }
 
 pub fn names<'a>(sets: impl IntoIterator<Item = &'a Arc<ValidatorSet>>, is_one: impl Fn(&Identity) -> bool) -> String {
@@ -243,6 +260,29 @@ impl Plan {
             for &(to, _) in &repair.amends.reorders {
                 println!("  It sends {} all revocations again that it lacks.", name_of(to));
             }
+            if let Some(Restored { standing, ended, changed, other_keys, overtaken, displaced }) =
+                self.restored.get(&partition)
+            {
+                println!(
+                    "  It restores what the evidence proves: {standing} bookings that stand, {ended} that had ended, changes of \
+                     {changed} kept ones, and {other_keys} other keys."
+                );
+                if network.ledgers_of(partition).len() > 1 {
+                    println!(
+                        "  A bundle comes back only if each of its ledgers restores it, so give theirs the same evidence."
+                    );
+                }
+                for (keys, fate) in [
+                    (overtaken, "gave up a unit, though nothing shows how, and so end whole"),
+                    (displaced, "can't be restored, since their keys have had another answer"),
+                ] {
+                    let keys = keys
+                        .iter()
+                        .map(|(account, key)| format!("\n      {} of {}", printable(key), printable(account)));
+                    let keys = String::from_iter(keys);
+                    doubts.extend((!keys.is_empty()).then(|| format!("These bookings in {name} {fate}:{keys}")));
+                }
+            }
             if part.is_witnessed() {
                 println!("  Every quorum had a witness, so no decided block is lost.");
             } else if self.is_preliminary {
@@ -252,8 +292,8 @@ impl Plan {
                 ));
             } else if *loss == Loss::AnyBlock {
                 doubts.push(format!(
-                    "{name} may have decided blocks after {time}. Their bookings, cancellations and operator's changes are \
-                     gone, though their certificates still verify offline. Every unit there goes off sale."
+                    "{name} may have decided blocks after {time}. Their operator's changes are gone, and so are the \
+                     bookings and cancellations that no --evidence proves. Every unit there goes off sale."
                 ));
             } else {
                 doubts.push(format!(
@@ -264,8 +304,8 @@ impl Plan {
         }
         if self.parts.values().any(|part| part.repair.withdraw_all && part.set.id.epoch > 0) {
             doubts.push(
-                "Lost blocks may have sold units that only an earlier recovery's lists have. Take the units of lost \
-                 certificates out of those too."
+                "Lost blocks may have sold units that only an earlier recovery's lists have. Load none of those until \
+                 every marketplace's evidence is restored."
                     .into(),
             );
         }
@@ -280,6 +320,10 @@ impl Plan {
         }
         println!("\nFree units that go off sale: {}.", self.units_off_sale);
         println!("Units that are closed, so that they stay off sale when their bookings end: {}.", self.units_closed);
+        println!(
+            "Units that stay off sale, since a hold may have been paid for or an end is unproven: {}.",
+            self.units_doubtful
+        );
         println!("\nWhat can't be ruled out:");
         doubts.iter().for_each(|doubt| println!("  - {doubt}"));
     }

@@ -7,7 +7,8 @@ use chimera_inventory::Repair;
 use chimera_node::Replica;
 use chimera_types::LedgerId;
 
-use super::plan::{Part, Plan, compare, due_after, lists, unit_count};
+use super::evidence::Edges;
+use super::plan::{Part, Plan, PlanFile, compare, due_after, lists, unit_count};
 use super::runner::{Canvasser, Runner};
 
 const ADVICE: &str = "install the latest directory, or else make a new plan on another validator";
@@ -25,8 +26,8 @@ pub fn ensure_next_set_is_due(runner: &Runner, plan: &Plan, part: &Part) -> Resu
     })
 }
 
-/// Compares the sides as the planner did. This validator must have executed the last block that each part keeps.
-pub fn ensure_repairs_are_due(runner: &Runner, plan: &Plan) -> Result<()> {
+/// Verifies the evidence and compares the sides, as the planner did. This validator must have executed the last block that each part keeps.
+pub fn ensure_repairs_are_due(runner: &Runner, PlanFile { plan, evidence, .. }: &PlanFile) -> Result<()> {
     let (network, ledger, mut sides) = (&runner.network, plan.ledger, BTreeMap::new());
     for (&partition, part) in &plan.parts {
         let block = part.anchor.block;
@@ -36,7 +37,15 @@ pub fn ensure_repairs_are_due(runner: &Runner, plan: &Plan) -> Result<()> {
         };
         sides.insert(partition, runner.patiently(partition, census)?);
     }
-    let mut audit = compare(network, network.base_chain(ledger), &plan.parts, &sides)?;
+    let (facts, _) = Edges::of(ledger, &plan.parts).examine(runner, &mut evidence.clone())?;
+    let (mut audit, restoration) = compare(network, network.base_chain(ledger), &plan.parts, &sides, facts)?;
+    let has_same_pages = |(at, part): (_, &Part)| {
+        audit.repairs.get(at).and_then(|due| due.amends.first_page) == part.repair.amends.first_page
+    };
+    ensure!(
+        restoration.restored == plan.restored && plan.parts.iter().all(has_same_pages),
+        "the plan restores other bookings than its evidence proves to this validator; {ADVICE}"
+    );
     for (&partition, part) in &plan.parts {
         let (due, name) = (audit.repairs.remove(&partition).unwrap_or_default(), network.partition_name(partition));
         let is_due = essence(due, ledger) == essence(part.repair.clone(), ledger);
@@ -45,7 +54,9 @@ pub fn ensure_repairs_are_due(runner: &Runner, plan: &Plan) -> Result<()> {
     let is_true = (unit_count(&audit.off_sale), unit_count(&audit.closed), &audit.booked_twice)
         == (plan.units_off_sale, plan.units_closed, &plan.booked_twice);
     ensure!(
-        is_true && lists(network, ledger, &audit)? == plan.lists,
+        is_true
+            && unit_count(&restoration.doubtful) == plan.units_doubtful
+            && lists(network, ledger, &audit, &restoration)? == plan.lists,
         "the plan misstates the units that go off sale or are booked twice; {ADVICE}"
     );
     Ok(())

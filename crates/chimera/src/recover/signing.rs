@@ -113,7 +113,7 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
     let headers = headers.into_iter().collect::<Result<Vec<_>>>()?;
     // A validator isn't sent the blocks of a partition whose present set lacks it.
     if !plan.is_preliminary && own.len() == plan.parts.len() {
-        ensure_repairs_are_due(&runner, plan)?;
+        ensure_repairs_are_due(&runner, &file)?;
     }
     let mut parts = BTreeMap::new();
     for ((&partition, part), header) in own.into_iter().zip(headers) {

@@ -1,17 +1,18 @@
 //! `chimera recover plan`: finds the witnesses and the last block to keep in each partition, and compares the sides.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::witnesses::{Loss, Stride, Testimony, is_in_every_quorum, is_quorum};
-use chimera_inventory::{Audit, Census, Repair};
+use chimera_inventory::{Audit, Census, Repair, Restoration};
 use chimera_node::{Existing, Replica};
 use chimera_types::{
     BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
 };
 
-use super::plan::{Part, Plan, PlanFile, compare, due_after, list_paths, lists, names, renewed, unit_count};
+use super::evidence::{Edges, Source};
+use super::plan::{AllFacts, Part, Plan, PlanFile, compare, due_after, list_paths, lists, names, renewed, unit_count};
 use super::runner::{Canvasser, Runner};
 
 /// Room in a block for the operator's signature.
@@ -158,7 +159,12 @@ fn ensure_no_handover_is_forgotten(network: &Network, findings: &Findings, base:
 }
 
 /// Compares the sides, and gives each part its repair.
-fn audit(network: &Network, findings: Findings, base: PartitionId) -> Result<(BTreeMap<PartitionId, Part>, Audit)> {
+fn audit(
+    network: &Network,
+    findings: Findings,
+    base: PartitionId,
+    facts: AllFacts,
+) -> Result<(BTreeMap<PartitionId, Part>, Audit, Restoration)> {
     let (mut parts, mut sides) = (BTreeMap::new(), BTreeMap::new());
     for (partition, Finding { part, census, .. }) in findings {
         let name = network.partition_name(partition);
@@ -166,7 +172,7 @@ fn audit(network: &Network, findings: Findings, base: PartitionId) -> Result<(BT
         parts.insert(partition, part);
         sides.insert(partition, census);
     }
-    let mut audit = compare(network, base, &parts, &sides)?;
+    let (mut audit, restoration) = compare(network, base, &parts, &sides, facts)?;
     for (&partition, part) in &mut parts {
         part.repair = audit.repairs.remove(&partition).unwrap_or_default();
         ensure!(
@@ -175,12 +181,12 @@ fn audit(network: &Network, findings: Findings, base: PartitionId) -> Result<(BT
             network.partition_name(partition)
         );
     }
-    Ok((parts, audit))
+    Ok((parts, audit, restoration))
 }
 
-/// Runs the validator, and returns its findings, the partitions that it has none for, and the base chain's sets.
+/// Returns the validator's findings, the partitions that it has none for, and the base chain's sets.
 fn survey(
-    runner: Runner,
+    runner: &Runner,
     ledger: LedgerId,
     without: &[String],
     may_give_up: bool,
@@ -205,22 +211,30 @@ fn survey(
         }
     }
     let base_sets = runner.on(runner.network.base_chain(ledger), |replica, _| replica.sets().clone())?;
-    runner.stop()?;
     Ok((findings, unseen, base_sets))
 }
 
-pub fn plan(config: &Path, name: &str, without: &[String], may_give_up: bool, out: &Path) -> Result<()> {
-    let [list, closed, closed_twice] = list_paths(out);
+pub fn plan(
+    config: &Path,
+    name: &str,
+    evidence: &[PathBuf],
+    without: &[String],
+    may_give_up: bool,
+    out: &Path,
+) -> Result<()> {
+    let paths @ [list, closed, closed_twice, doubtful] = &list_paths(out);
     ensure!(
-        !(out.exists() || list.exists() || closed.exists() || closed_twice.exists()),
+        !(out.exists() || paths.iter().any(|path| path.exists())),
         "{} or a list of its units exists already",
         out.display()
     );
+    let sources = evidence.iter().map(|path| Source::find(path)).collect::<Result<Vec<_>>>()?;
+    sources.iter().try_for_each(|source| source.give_blocks_to(config))?;
     let runner = Runner::start(config)?;
     let network = runner.network.clone();
     let ledger = network.ledger_named(name).with_context(|| format!("the network has no ledger {name:?}"))?;
     let (base, (mut findings, unseen, base_sets)) =
-        (network.base_chain(ledger), survey(runner, ledger, without, may_give_up)?);
+        (network.base_chain(ledger), survey(&runner, ledger, without, may_give_up)?);
     if let Some(other) = without.iter().find(|other| findings.values().all(|finding| !finding.known.contains(*other))) {
         bail!("neither {name} nor its partners have a validator {other:?}");
     }
@@ -246,11 +260,16 @@ pub fn plan(config: &Path, name: &str, without: &[String], may_give_up: bool, ou
     for Finding { part, .. } in findings.values_mut().filter(|finding| finding.part.anchor.next_set.is_none()) {
         part.next_set = due_after(&part.set, &base_sets).map_err(anyhow::Error::msg)?;
     }
-    let (parts, audit) = match is_preliminary {
-        true => {
-            (findings.into_iter().map(|(partition, finding)| (partition, finding.part)).collect(), Audit::default())
-        }
-        false => audit(&network, findings, base)?,
+    let edges = Edges::of(ledger, findings.iter().map(|(partition, finding)| (partition, &finding.part)));
+    let (evidence, facts) = if is_preliminary { Default::default() } else { edges.gather(&runner, &sources)? };
+    runner.stop()?;
+    let (parts, audit, restoration) = match is_preliminary {
+        true => (
+            findings.into_iter().map(|(partition, finding)| (partition, finding.part)).collect(),
+            Audit::default(),
+            Restoration::default(),
+        ),
+        false => audit(&network, findings, base, facts)?,
     };
 
     let plan = Plan {
@@ -262,7 +281,9 @@ pub fn plan(config: &Path, name: &str, without: &[String], may_give_up: bool, ou
         unheard,
         units_off_sale: unit_count(&audit.off_sale),
         units_closed: unit_count(&audit.closed),
-        lists: lists(&network, ledger, &audit)?,
+        lists: lists(&network, ledger, &audit, &restoration)?,
+        units_doubtful: unit_count(&restoration.doubtful),
+        restored: restoration.restored,
         booked_twice: audit.booked_twice,
     };
     plan.write_lists(out)?;
@@ -272,14 +293,15 @@ pub fn plan(config: &Path, name: &str, without: &[String], may_give_up: bool, ou
             "\nA partition still has a quorum, and must add no block. Keep this validator stopped until it has signed."
         );
     }
-    PlanFile { plan, approvals: BTreeMap::new() }.write(out, Existing::Refuse)?;
+    PlanFile { plan, approvals: BTreeMap::new(), evidence, pages: restoration.pages }.write(out, Existing::Refuse)?;
     println!(
-        "\nWrote {}. {} lists the units that it would withdraw, {} those that it would close, and {} any of \
-         those that are closed already. Nothing is changed yet.",
+        "\nWrote {}. {} lists the units that it would withdraw, {} those that it would close, {} any of \
+         those that are closed already, and {} those that stay off sale. Nothing is changed yet.",
         out.display(),
         list.display(),
         closed.display(),
-        closed_twice.display()
+        closed_twice.display(),
+        doubtful.display()
     );
     Ok(())
 }

@@ -4,6 +4,7 @@ mod additions;
 mod archives;
 mod backups;
 mod damage;
+mod evidence;
 mod mishaps;
 mod tokens;
 

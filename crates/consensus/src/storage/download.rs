@@ -10,7 +10,9 @@ use crate::outbox::Outbox;
 use crate::safety::chain::Chain;
 use crate::safety::tree::{Node, Tree};
 use crate::sync::{Archive, Certified, Inquiry, Vouchers};
-use crate::{Manifest, Message, Note, Output};
+use crate::{Manifest, Message, Note, Output, Record};
+
+const FALSE_GUIDE: &str = "the guide is not that of the snapshot";
 
 /// A peer's snapshot, whose quorum hasn't been checked.
 pub(crate) struct Offer {
@@ -37,6 +39,8 @@ pub(super) enum Purpose {
     /// has none of its pieces, and so waits for its own.
     StandIn,
     Install,
+    /// See [`Record::Endorsement`].
+    Endorse,
 }
 
 impl<D: Disk> Storage<D> {
@@ -69,6 +73,11 @@ impl<D: Disk> Storage<D> {
         } else if purpose == Purpose::StandIn {
             self.certify(around, Certified { manifest, quorum });
             return Ok(false);
+        } else if let Some(guide) = guide.clone().filter(|_| purpose == Purpose::Endorse) {
+            around.app.views().and_then(|views| views.open_guide(&manifest.pieces, &guide)).ok_or(FALSE_GUIDE)?;
+            self.snapshots.note_endorsement();
+            self.log(Record::Endorsement { manifest, quorum, guide });
+            return Ok(false);
         }
         let share = guide.map(|guide| self.share_of(around.app, &manifest, &guide)).transpose()?;
         self.download(around, share.unwrap_or(Certified { manifest, quorum }));
@@ -85,14 +94,17 @@ impl<D: Disk> Storage<D> {
     ) -> Option<Purpose> {
         let (cx, height) = (around.cx, header.draft.height);
         let fits = (quorum.statement.kind, quorum.statement.height) == (Kind::Snapshot, height);
+        let is_signed =
+            || quorum.enclosed.is_empty() && cx.members.is_of_every_ledger(quorum) && cx.sets().verify(quorum).is_ok();
+        if fits && self.snapshots.lacks_endorsement(height) && !self.would_install(around.chain.tree(), header) {
+            return is_signed().then_some(Purpose::Endorse);
+        }
         if for_repair
             && !cx.mirrors
             && fits
             && height > self.snapshots.certified_height()
             && self.archive.knows(&header.hash())
-            && quorum.enclosed.is_empty()
-            && cx.members.is_of_every_ledger(quorum)
-            && cx.sets().verify(quorum).is_ok()
+            && is_signed()
             && self.is_vouched_for(around, quorum)
         {
             return Some(Purpose::StandIn);
@@ -138,7 +150,7 @@ impl<D: Disk> Storage<D> {
     /// The follower's own share of a certified snapshot, if the guide leads to it.
     fn share_of(&mut self, app: &mut dyn Application, whole: &Manifest, guide: &[u8]) -> Result<Certified, String> {
         let opened = app.views().and_then(|views| views.open_guide(&whole.pieces, guide));
-        let (first, rest) = opened.ok_or("the guide is not that of the snapshot")?;
+        let (first, rest) = opened.ok_or(FALSE_GUIDE)?;
         let store = |piece: Bytes| {
             let hash = Hash::of_bulk(&piece);
             self.disk.put_piece(hash, piece);
@@ -239,6 +251,13 @@ impl<D: Disk> Storage<D> {
             let peer = around.fetcher.next_peer(around.cx, around.detector);
             self.snapshots.note_offer_asked(peer, now);
             around.outbox.send([peer], Message::FetchPiece(Hash::ZERO));
+        }
+        if around.cx.mirrors
+            && around.has_started
+            && self.snapshots.downloading().is_none()
+            && self.snapshots.take_plea(now)
+        {
+            around.outbox.send([around.fetcher.next_peer(around.cx, around.detector)], Message::FetchPiece(Hash::ZERO));
         }
         while self.ask_for_piece(around, None).is_some() {}
     }

@@ -1,27 +1,8 @@
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use chimera_types::{Ballot, Frozen, Hash, Header, Kind, Piece, Statement};
-
-/// The state after a block, as the hashes of its pieces.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Manifest {
-    pub header: Header,
-    pub pieces: Vec<Hash>,
-}
-
-impl Manifest {
-    /// What validators sign to certify this snapshot.
-    pub fn statement(&self) -> Statement {
-        Statement {
-            kind: Kind::Snapshot,
-            ballot: Ballot { term: 0, round: 0, sets: self.header.draft.sets() },
-            height: self.header.draft.height,
-            block: Hash::of("chimera/1/snapshot", self),
-        }
-    }
-}
+pub use chimera_types::Manifest;
+use chimera_types::{Frozen, Hash, Header, Piece};
 
 /// A frozen state that is waiting to be written.
 pub struct SnapshotJob {

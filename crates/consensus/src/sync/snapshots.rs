@@ -41,6 +41,14 @@ struct Divergence {
     ask_at: Duration,
 }
 
+/// A follower's questions for the [endorsement](crate::Record::Endorsement) of its snapshot at some height.
+#[derive(Default)]
+struct Plea {
+    height: Height,
+    /// When it asks next, and how long it then waits, unless it has it.
+    next: Option<(Duration, Duration)>,
+}
+
 #[derive(Default)]
 pub(crate) struct Snapshots {
     due: Option<SnapshotJob>,
@@ -61,6 +69,7 @@ pub(crate) struct Snapshots {
     overtaken: Vec<Quorum>,
     download: Option<Download>,
     divergence: Option<Divergence>,
+    plea: Plea,
     /// The snapshot that ended the last divergence. If that didn't help, installing it again won't.
     reinstalled: Height,
     /// The highest snapshot in the log at the start. Until a higher one is written, every piece on the disk stays:
@@ -262,6 +271,23 @@ impl Snapshots {
 
     pub fn note_offer_asked(&mut self, peer: Identity, now: Duration) {
         self.divergence.iter_mut().for_each(|own| (own.asked, own.ask_at) = (Some(peer), now + OFFER_TIMEOUT));
+    }
+
+    /// Whether a follower should ask now. It waits ever longer, since validators may never certify that snapshot.
+    pub fn take_plea(&mut self, now: Duration) -> bool {
+        if self.plea.height < self.certified_height() {
+            self.plea = Plea { height: self.certified_height(), next: Some((now + OFFER_TIMEOUT, OFFER_TIMEOUT)) };
+        }
+        let due = self.plea.next.as_mut().filter(|(at, _)| now >= *at);
+        due.map(|next| *next = (now + next.1, next.1 * 2)).is_some()
+    }
+
+    pub fn lacks_endorsement(&self, height: Height) -> bool {
+        self.plea.height == height && self.plea.next.is_some()
+    }
+
+    pub fn note_endorsement(&mut self) {
+        self.plea.next = None;
     }
 
     /// Whether this is the offer that was asked for. It counts only once.

@@ -2,6 +2,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use chimera_types::{
     Block, Disk, EXTRACT_BYTES_MAX, Entry, Handover, Hash, Header, Height, LedgerId, PartitionId, Position, Quorum,
     Step, encode,
@@ -52,6 +53,13 @@ pub enum Record {
     Pieces(u64, Vec<Hash>),
     /// Stands for a [`Record::Snapshot`] that is too long for a log, with the hash that its statement has.
     LongSnapshot(Box<Header>, Hash),
+    /// In a gateway's log: the validators' snapshot at the height of its own. No start needs it, but with it the gateway's
+    /// snapshot proves its records to a recovery.
+    Endorsement {
+        manifest: Arc<Manifest>,
+        quorum: Quorum,
+        guide: Bytes,
+    },
 }
 
 impl Record {

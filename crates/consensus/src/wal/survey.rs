@@ -118,7 +118,7 @@ impl Survey {
                 self.authenticated.extend(polka.statement.ballot.ledgers().map(|l| (l, polka.clone())))
             }
             Record::Repaired(gaps) => self.repaired = gaps,
-            Record::Omitted(_) => {}
+            Record::Omitted(_) | Record::Endorsement { .. } => {}
             Record::Pieces(0, pieces) => self.pieces = pieces,
             Record::Pieces(_, pieces) => self.pieces.extend(pieces),
             Record::LongSnapshot(header, hash) => {

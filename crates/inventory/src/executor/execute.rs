@@ -114,6 +114,9 @@ impl Inventory {
             }
             if run.place.trades && !self.market(draft).has_lapsed_holds() {
                 self.market(draft).carry_out_orders();
+                if self.market(draft).is_restoring() {
+                    self.market(draft).restore(run.leaves.next_index().0);
+                }
             }
             if run.place.parts.len() < self.sides.len() && rules.sends_shared_units_home() && !run.concerns.is_recovery
             {
@@ -140,7 +143,7 @@ impl Inventory {
             if pace == Pace::Busy {
                 market.book.summary.busy_ms = draft.time_ms;
             }
-            if !market.has_lapsed_holds() {
+            if !(market.has_lapsed_holds() || market.is_restoring()) {
                 pruned = if market.prune(pace) { pace.records() } else { 0 };
                 market.recount(pace);
                 market.expire();
@@ -150,7 +153,10 @@ impl Inventory {
             self.sides.iter_mut().for_each(|side| side.state.end_quiet());
         }
         let mut footprint = Footprint::default();
-        if parts.len() < self.sides.len() && rules.lets_holds_lapse() {
+        if parts.len() < self.sides.len()
+            && rules.lets_holds_lapse()
+            && self.sides[parts[0].slot].state.summary.restoring.is_none()
+        {
             let side = &mut self.sides[parts[0].slot].state;
             let extent = |side: &Side| side.extent() + side.summary.lapses.count() * LAPSE_BYTES;
             let before = extent(side);
@@ -203,6 +209,7 @@ impl Inventory {
         let side = &mut track.state;
         side.summary.outage.count_block(run.bytes + run.work + run.growth);
         if side.summary.outage.is_long(self.config.quota_bytes)
+            && side.summary.restoring.is_none()
             && let Some(book) = self.book.mark(&side.summary.book)
         {
             side.summary
@@ -298,6 +305,8 @@ impl Inventory {
                 *next_set = Some(ValidatorSet::clone(&approved.recovery.next_set));
             }
             Opened::Reveal(reveal) => side.reveal(&reveal),
+            Opened::Page(page) if run.rules.restores_bookings() => side.take_page(page),
+            Opened::Page(_) => return Err("an entry is malformed".into()),
             Opened::Marker => {}
         }
         Ok(())

@@ -187,6 +187,15 @@ impl Index {
 }
 
 impl Directory {
+    /// The pieces of the public state, and then those of each side's pools.
+    pub fn public_parts<'a>(&'a self, mut snapshot: &'a [Hash]) -> impl Iterator<Item = &'a [Hash]> {
+        let parts = self
+            .parts
+            .iter()
+            .map_while(move |&(audience, count)| Some((audience, snapshot.split_off(..count as usize)?)));
+        parts.filter_map(|(audience, pieces)| (audience == Audience::Public).then_some(pieces))
+    }
+
     pub fn read(last_piece: &[u8]) -> Option<Directory> {
         borsh::from_slice(last_piece.get(crate::storage::PREFIX_BYTES..)?).ok()
     }

@@ -150,7 +150,7 @@ pub fn join<'a>(first: &'a [u8], others: impl Iterator<Item = &'a [u8]>) -> Opti
         (_, answer.time_ms) = <(Head, _)>::deserialize(&mut told).ok()?;
         if told == [REFUSED] {
             // Any reason will do, since no read shows it.
-            answer.verdict.reason = Some(Reason::Invalid);
+            (answer.verdict.reason, answer.is_told_refusal) = (Some(Reason::Invalid), true);
             break;
         }
         answer.trailer.remarks.terms = Option::deserialize(&mut told).ok()?;

@@ -101,8 +101,16 @@ impl Reader {
 
 /// The blob that each reader is sent for a chunk, if it has anything there.
 pub fn blobs_of(chunk: &Chunk, first: Ordinal, ledgers: &[LedgerId]) -> Vec<(u64, Blob)> {
-    let mut owners = Owners { prefix: PREFIX_BYTES, ..Owners::expecting(chunk.count() as u64) };
-    (0..chunk.count()).zip(first..).for_each(|(slot, ordinal)| owners.add(ordinal, chunk.get(slot)));
+    blobs(chunk.count() as u64, ledgers, |owners| {
+        (0..chunk.count()).zip(first..).for_each(|(slot, ordinal)| owners.add(ordinal, chunk.get(slot)))
+    })
+}
+
+/// The same for about `count` records, which `fill` adds.
+#[inline]
+pub fn blobs(count: u64, ledgers: &[LedgerId], fill: impl FnOnce(&mut Owners)) -> Vec<(u64, Blob)> {
+    let mut owners = Owners { prefix: PREFIX_BYTES, ..Owners::expecting(count) };
+    fill(&mut owners);
     let accounts = owners.into_lists();
     let size: usize = accounts.values().map(Vec::len).sum();
     let mut lists: Vec<_> = ledgers.iter().map(|_| list_with(PREFIX_BYTES, size * 2 / 3)).collect();

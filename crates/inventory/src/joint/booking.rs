@@ -31,7 +31,7 @@ impl Market<'_> {
         self.prepare(permissions.account, commands, scratch);
         let Scratch { numbers, probes, operations, meter, .. } = scratch;
         let (mut numbers, mut answer, rules) = (&numbers[..], Answer::default(), self.book.summary.rules);
-        let mut work = self.work();
+        let (mut work, is_restoring) = (self.work(), self.is_restoring());
         for ((command, &probe), &operation) in commands.iter().zip(&*probes).zip(&*operations) {
             let Command { key, body } = command;
             let pools = if let Body::Book(bundle) = body { bundle.pools.len() } else { 0 };
@@ -39,6 +39,7 @@ impl Market<'_> {
             let subject = Subject { author: permissions.author, key, operation, kind: body.kind() };
             let answered = match rules.meters_work() && meter.puts_off() {
                 true => Err(Reason::Busy),
+                false if is_restoring => Err(Reason::Busy),
                 false if self.has_lapsed_holds() && self.touches_lapsed_hold(permissions.account, body, own) => {
                     Err(Reason::Busy)
                 }
@@ -95,7 +96,10 @@ impl Market<'_> {
         if !self.book.records.is_surely_new(probe) {
             let found = self.book.records.find_at(probe, &name, Ordinal::MAX);
             if let Some((height, first)) = repeated(&self.book.records, &found, &subject.operation) {
-                *answer = first;
+                let may_be_restored =
+                    first.verdict.reason == Some(Reason::KeyReused) && self.book.summary.rules.restores_bookings();
+                *answer =
+                    may_be_restored.then(|| self.restored_answer(&found, body, numbers)).flatten().unwrap_or(first);
                 return Ok(height);
             }
             preempted = found.preempted;

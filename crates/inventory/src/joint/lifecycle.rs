@@ -57,7 +57,7 @@ impl Market<'_> {
     }
 
     /// Frees the units of the `ending` bookings, except those that the `staying` one has too.
-    fn release(&mut self, ending: &[&Live], staying: Option<&Live>, state: BookingState, why: Option<&Revocation>) {
+    pub fn release(&mut self, ending: &[&Live], staying: Option<&Live>, state: BookingState, why: Option<&Revocation>) {
         let units = |counts: &dyn Fn(&&Live) -> bool| {
             only_in(ending.iter().copied().filter(counts).map(Live::holds), staying.filter(counts).map(Live::holds))
         };
@@ -160,7 +160,7 @@ impl Market<'_> {
     }
 
     /// Releases those of `legs` that the booking still has. If that is all of them, the booking is cancelled.
-    fn cancel_legs(&mut self, mut booking: Live, legs: u8, unknown: &mut Option<u8>) -> Result<Effect, Reason> {
+    pub fn cancel_legs(&mut self, mut booking: Live, legs: u8, unknown: &mut Option<u8>) -> Result<Effect, Reason> {
         let permissions = booking.holds().iter().fold(0, |bits, held| bits | 1 << held.leg);
         let beyond = legs & !(permissions | booking.released);
         if beyond != 0 {

@@ -11,6 +11,7 @@ pub mod matching;
 pub mod options;
 pub mod policies;
 pub mod quotas;
+pub mod restoring;
 pub mod revoking;
 pub mod rivalry;
 pub mod search;

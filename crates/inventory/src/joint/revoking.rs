@@ -17,7 +17,9 @@ impl Market<'_> {
         for slot in 0..self.sides.len() {
             let orders = self.sides[slot].state.summary.v2.orders.clone();
             let (mut progress, mut spent) = (self.book.summary.v2.revoking[slot], 0);
+            let due = self.sides[slot].state.summary.restoring.as_ref().map_or(u64::MAX, |list| list.older_orders);
             while spent < EXPIRY_POOLS_MAX
+                && progress.done < due
                 && let Some(order) = orders.queue.get(&progress.done)
             {
                 let next = self.step(self.ledgers[slot], order, progress.next, &mut spent);

@@ -20,6 +20,8 @@ use crate::state::side::Side;
 
 /// It follows the two tags of an option.
 const FULL_FORM_TAG: u8 = 2;
+/// It comes before the full form, with [`Amends::first_page`].
+const RESTORING_TAG: u8 = 4;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Amends {
@@ -47,6 +49,8 @@ pub struct Amends {
     pub retelling: Option<Retelling>,
     /// The last epoch of any of the ledger's partitions. Lost blocks of one that is kept further back may have reached it.
     pub last_epoch: Epoch,
+    /// The hash of the first page of what the side [restores](crate::policy::restoring).
+    pub first_page: Option<Hash>,
 }
 
 impl Amends {
@@ -75,7 +79,9 @@ impl Amends {
 impl Side {
     /// It comes before the recovery closes any unit, so that none of those is reopened.
     pub(super) fn amend(&mut self, amends: &Amends) -> Result<(), String> {
-        if !(amends.is_short() || (self.summary.rules.recovery_compares_policies() && amends.is_valid())) {
+        let rules = self.summary.rules;
+        let is_known = rules.recovery_compares_policies() && (amends.first_page.is_none() || rules.restores_bookings());
+        if !(amends.is_short() || (is_known && amends.is_valid())) {
             return Err("the recovery is malformed".into());
         }
         let is_base = self.partition == self.base;
@@ -163,7 +169,9 @@ impl BorshSerialize for Amends {
             awaited,
             retelling,
             last_epoch,
+            first_page,
         } = self;
+        first_page.iter().try_for_each(|page| (RESTORING_TAG, page).serialize(writer))?;
         match self.is_short() {
             true => approved.serialize(writer),
             false => (
@@ -188,7 +196,10 @@ impl BorshSerialize for Amends {
 
 impl BorshDeserialize for Amends {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Amends> {
-        let tag = [u8::deserialize_reader(reader)?];
+        let (mut tag, mut first_page) = ([u8::deserialize_reader(reader)?], None);
+        if tag == [RESTORING_TAG] {
+            (first_page, tag) = (Some(Hash::deserialize_reader(reader)?), [u8::deserialize_reader(reader)?]);
+        }
         if tag != [FULL_FORM_TAG] {
             return Ok(Amends { approved: Option::deserialize_reader(&mut tag.chain(reader))?, ..Amends::default() });
         }
@@ -219,6 +230,7 @@ impl BorshDeserialize for Amends {
             awaited,
             retelling,
             last_epoch,
+            first_page,
         })
     }
 }

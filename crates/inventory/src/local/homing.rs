@@ -26,7 +26,8 @@ impl Side {
     /// When a block should come for the sake of idle units. While the channel is slow, the block that brings its
     /// acknowledgement will do.
     pub fn idle_units_due_ms(&self) -> Option<u64> {
-        self.summary.pulled.next_look().map(|(due_ms, _)| due_ms).filter(|_| self.summary.serves_pulls_to(self.base))
+        let can_leave = || self.summary.serves_pulls_to(self.base) && self.summary.restoring.is_none();
+        self.summary.pulled.next_look().map(|(due_ms, _)| due_ms).filter(|_| can_leave())
     }
 
     /// At the end of every block, whose effects begin at `start` in the journal: plans or drops the looks at the pools

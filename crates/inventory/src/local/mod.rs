@@ -9,6 +9,7 @@ pub mod policies;
 pub mod pulls;
 pub mod recovery;
 pub mod release;
+pub mod restoring;
 pub mod revoking;
 pub mod validators;
 

@@ -10,6 +10,7 @@ use crate::channels::peer_sets::PeerHandover;
 use crate::local::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG};
 use crate::local::recovery::{Approved, RECOVERY_TAG};
 use crate::local::validators;
+use crate::policy::restoring::{PAGE_TAG, Page};
 use crate::state::seals::{REVEAL_TAG, REVEAL_WORK, Reveal};
 use crate::state::side::SideSummary;
 
@@ -22,6 +23,7 @@ pub enum Opened<'a> {
     Marker,
     Reveal(Reveal),
     Recovery(Box<Approved>),
+    Page(Page),
 }
 
 impl<'a> Opened<'a> {
@@ -34,6 +36,7 @@ impl<'a> Opened<'a> {
                 (&IMPORT_TAG, rest) => Opened::Import(Box::new(Import::open(rest, partition)?)),
                 (&PEER_HANDOVER_TAG, rest) => Opened::PeerHandover(borsh::from_slice(rest).ok()?),
                 (&REVEAL_TAG, rest) => Opened::Reveal(borsh::from_slice(rest).ok()?),
+                (&PAGE_TAG, rest) => Opened::Page(borsh::from_slice(rest).ok()?),
                 (&RECOVERY_TAG, rest) => Opened::Recovery(Box::new(borsh::from_slice(rest).ok()?)),
                 _ => return None,
             },
@@ -57,6 +60,7 @@ impl<'a> Opened<'a> {
             Opened::Handover(handover) => Some(handover.set.id.ledger),
             Opened::Recovery(approved) => Some(approved.recovery.ledger),
             Opened::Reveal(reveal) => Some(reveal.ledger),
+            Opened::Page(page) => Some(page.ledger),
             Opened::Marker => None,
         }
     }
@@ -67,7 +71,7 @@ impl<'a> Opened<'a> {
 
     /// Whether it can make a side larger.
     pub fn takes_room(&self) -> bool {
-        matches!(self, Opened::Batch(_) | Opened::Import(_))
+        matches!(self, Opened::Batch(_) | Opened::Import(_) | Opened::Page(_))
     }
 
     pub fn brings_units(&self) -> bool {
@@ -81,6 +85,7 @@ impl<'a> Opened<'a> {
             Opened::Import(import) => import.work(),
             Opened::Reveal(_) => REVEAL_WORK,
             Opened::Recovery(_) => BLOCK_WORK_MAX,
+            Opened::Page(page) => page.work(),
             Opened::PeerHandover(_) | Opened::Handover(_) | Opened::Evidence(..) => 2 * PAIRING_WORK,
         }
     }
@@ -101,6 +106,7 @@ impl<'a> Opened<'a> {
             }
             Opened::Batch(_) | Opened::Marker => true,
             Opened::Reveal(reveal) => reveal.is_news(side),
+            Opened::Page(page) => side.awaits_page(page),
             // No leader orders it.
             Opened::Recovery(_) => false,
         }
@@ -135,7 +141,7 @@ impl<'a> Opened<'a> {
             Opened::Handover(handover) => adoptable(handover),
             Opened::Evidence(_, evidence) => evidence.verify(network),
             Opened::Recovery(_) => false,
-            Opened::Batch(_) | Opened::Reveal(_) | Opened::Marker => true,
+            Opened::Batch(_) | Opened::Reveal(_) | Opened::Page(_) | Opened::Marker => true,
         }
     }
 }

@@ -55,7 +55,10 @@ impl Local<'_> {
         if let Some(first) = repeated(&self.side.keys, &found, &subject.operation) {
             return Ok(first);
         }
-        if self.side.unreached_by(body).is_some() || self.side.awaits_news_for(body) {
+        if self.side.unreached_by(body).is_some()
+            || self.side.awaits_news_for(body)
+            || self.side.summary.awaits_bookings_for(subject.kind)
+        {
             return Err(Reason::Busy);
         }
         if matches!(body, Body::SetValidators(_)) && self.has_outrun_check() {

@@ -15,6 +15,7 @@ use crate::channels::introduction::Introduction;
 use crate::channels::{Item, Spread};
 use crate::local::amends::Amends;
 use crate::policy::mending::{Mending, Retelling};
+use crate::policy::restoring::Restoring;
 use crate::policy::rewinds::Cut;
 use crate::pools::change::Change;
 use crate::pools::picking::RANGES_MAX;
@@ -120,6 +121,8 @@ impl Side {
         self.save_undelivered_orders(&repair.amends);
         self.renumber_channels(repair);
         self.amend(&repair.amends)?;
+        let orders = self.summary.v2.orders.count();
+        self.summary.restoring = repair.amends.first_page.map(|page| Restoring::new(recovery.plan, page, orders));
         if repair.amends.retelling.is_some_and(|new| new.informant.is_some())
             && self.summary.mending.retelling.is_none()
         {

@@ -19,6 +19,7 @@ pub mod pulled;
 pub mod quotas;
 pub mod recount;
 pub mod replays;
+pub mod restoring;
 pub mod retention;
 pub mod rewinds;
 pub mod sealed;

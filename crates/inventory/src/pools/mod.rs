@@ -306,6 +306,13 @@ impl Pools {
         units.runs().iter().for_each(|&run| self.change_run(pool, change, run));
     }
 
+    /// Has those of the units arrive that aren't here, and returns them.
+    pub fn supply(&mut self, pool: u32, units: &Units) -> Units {
+        let new = units.without(&self.present(pool).intersection(units));
+        self.change(pool, Change::Arrive, &new);
+        new
+    }
+
     /// Takes the lowest `count` free units, if they are a run that is quickly found.
     #[inline(always)]
     pub fn take_lowest_run(&mut self, pool: u32, count: usize) -> Option<Run> {

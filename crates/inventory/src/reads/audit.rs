@@ -29,6 +29,8 @@ pub struct Audit {
     pub closed: Vec<(PartitionId, Lot)>,
     /// The same for those that the operator has closed already. Reopening their whole pool won't open them either.
     pub closed_twice: Vec<(PartitionId, Lot)>,
+    /// The free units that stay on sale, also those on their way.
+    pub on_sale: Vec<Lot>,
     /// Units that two partitions have booked.
     pub booked_twice: Vec<Lot>,
 }
@@ -253,6 +255,7 @@ impl Audit {
         self.list_closures((name, closed), &holdings, &twice, base, doubtful);
         let all_bound = kept.clone();
         let mut listed = Units::default();
+        let mut on_sale = transit.arriving.iter().fold(Units::default(), |all, units| all.union(units));
         // Of two free copies, that in a partition which has forgotten nothing is the later.
         holdings.sort_by_key(|(partition, _)| doubtful.contains(partition));
         for (partition, Holding { removable, .. }) in holdings {
@@ -260,10 +263,12 @@ impl Audit {
             let (stays, unknown) = (sole.intersection(&issued).without(&transit.withdrawn), sole.without(&issued));
             self.repair(partition).strike.extend(lot(name, removable.without(&stays)));
             let going = if doubtful.contains(&partition) { sole } else { unknown };
+            add(&mut on_sale, &stays.without(&going));
             add(&mut listed, &going);
             add(&mut kept, &stays);
             self.off_sale.extend(lot(name, going).map(|lot| (partition, lot)));
         }
+        self.on_sale.extend(lot(name, on_sale));
         // After the free copies have left, so that every side closes these.
         let mut closing = transit.withheld.intersection(&all_bound);
         add(&mut closing, &twice);

@@ -213,15 +213,15 @@ impl Inventory {
             released,
             revoked_by,
             reason,
-            replaced_by: (state == BookingState::Replaced).then(|| replacer(records, ordinal)).flatten(),
+            replaced_by: (state == BookingState::Replaced).then(|| replacer(records, ordinal, head)).flatten(),
             terms: answer.trailer.remarks.terms,
         })
     }
 }
 
 /// A booking's own record, or that of its confirmation, comes right after those of the one or two that it replaces.
-fn replacer(records: &Records, replaced: Ordinal) -> Option<String> {
+fn replacer(records: &Records, replaced: Ordinal, own: &Head) -> Option<String> {
     let mut following = (replaced + 1..records.len().min(replaced + 3)).map_while(|ordinal| records.head(ordinal));
     let replacer = following.find(|head| !matches!(head.role, Role::Status(BookingState::Replaced, _)))?;
-    Some(replacer.name.key.to_string())
+    (replacer.name != own.name).then(|| replacer.name.key.to_string())
 }

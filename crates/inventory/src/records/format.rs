@@ -97,7 +97,7 @@ pub struct Answer {
     pub is_told_refusal: bool,
 }
 
-#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Trailer {
     pub remarks: Remarks,
     /// The booking that an amendment came before.
@@ -107,7 +107,7 @@ pub struct Trailer {
 }
 
 /// Follows the time in the record of a revoked booking's state.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Revocation {
     pub ledger: LedgerId,
     pub reason: String,

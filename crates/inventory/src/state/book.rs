@@ -16,6 +16,7 @@ use crate::policy::orders::Progress;
 use crate::policy::owners::Owners;
 use crate::policy::recount::Recount;
 use crate::policy::replays::Replays;
+use crate::policy::restoring::Bookmark;
 use crate::policy::retention::{BATCH_LIFE_MS, OwedSnapshots, Pass, Sweep};
 use crate::policy::usage::Usage;
 use crate::records::format::{Head, Ordinal, Pruned, Role, head_of};
@@ -62,6 +63,9 @@ pub struct BookSummary {
     pub v2: BookV2,
     #[borsh(skip)]
     pub v3: BookV3,
+    /// By the ledger's position in the partition.
+    #[borsh(skip)]
+    pub restored: [Bookmark; LEDGERS_PER_PARTITION_MAX],
     #[borsh(skip)]
     pub mirrored: MirroredBook,
     /// A snapshot has them in its public state.

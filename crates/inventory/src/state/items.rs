@@ -22,8 +22,7 @@ impl Side {
                 // Twins are gone, so only a ledger beyond its bound sends units that are here. Sorting all those out could
                 // cost a pass over each pool.
                 if !(self.summary.rules.meters_work() && pools.present(pool).intersects(&lot.units)) {
-                    let new = lot.units.without(&pools.present(pool).intersection(&lot.units));
-                    pools.change(pool, Change::Arrive, &new);
+                    let new = pools.supply(pool, &lot.units);
                     // They count as placed here, unless claims follow.
                     self.summary.pulled.edit(pool, |pulled| pulled.all = pulled.all.without(&new));
                 }

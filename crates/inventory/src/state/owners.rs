@@ -22,6 +22,8 @@ impl Side {
         let (mut pass, quotas) = (owners.passes[slot], &self.summary.v2.quotas);
         if !self.seeks_owners(owners, slot) {
             return false;
+        } else if self.summary.restoring.is_some() {
+            return true;
         }
         if pass.begun == pass.done {
             pass.begun = quotas.round_to_scan;

@@ -37,7 +37,11 @@ impl Side {
 
     /// The units of a pool that are booked, and those that a merge may give back to their bookings.
     pub(super) fn booked_units(&mut self, pool: u32, unsettled: u64) -> (Units, Units) {
-        let booked = self.pools.present(pool).to_units().without(&self.pools.free(pool).to_units());
+        let mut booked = self.pools.present(pool).to_units().without(&self.pools.free(pool).to_units());
+        if let Some(work) = self.summary.restoring.as_ref().and_then(|list| list.pools.get(&self.pools.name_text(pool)))
+        {
+            booked = booked.union(&work.taken);
+        }
         let (releases, effects) = self.pools.releases(pool, unsettled);
         self.pools.work += ((booked.runs().len() + effects) / RUNS_PER_WORK) as u64;
         (booked, releases.into_iter().map(|(_, run)| run).collect())
@@ -215,7 +219,10 @@ impl Side {
         quotas.newest_round = quotas.newest_round.max(round);
         quotas.round_to_scan = quotas.round_to_scan.max(if cap.has_older_bookings { round } else { 0 });
         quotas.set(pool, cap);
-        self.tell(self.base, (pool, round), News::Report(self.partition, charged));
+        // No quota is given out before the restored bookings are known. Another round follows then.
+        if self.partition != self.base || self.summary.restoring.is_none() {
+            self.tell(self.base, (pool, round), News::Report(self.partition, charged));
+        }
     }
 
     /// Finishes the answers to the recalls of an import, with the charges for units that their accounts don't hold.

@@ -15,6 +15,7 @@ pub const BOOK: Layout<BookSummary> = sections! {
     "era_since_ms" => v3.era_since_ms,
     "pruned_at_ms" => v3.pruned_at_ms,
     "replays" => v3.replays,
+    "restored" => restored,
 };
 
 /// What only validators have of a side.
@@ -27,6 +28,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "newcomers" => newcomers,
     "pulled" => pulled,
     "replays" => replays,
+    "restoring" => restoring,
     "sent_orders" => v2.orders.sent,
 };
 

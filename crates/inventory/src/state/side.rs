@@ -25,6 +25,7 @@ use crate::policy::policies::Policies;
 use crate::policy::pulled::Pulled;
 use crate::policy::quotas::Quotas;
 use crate::policy::replays::Replays;
+use crate::policy::restoring::Restoring;
 use crate::policy::retention::{Clearing, Pass, Sweep};
 use crate::policy::rewinds::Rewinds;
 use crate::policy::sealed::{PrivatePools, Seals};
@@ -106,6 +107,7 @@ pub struct SideSummary {
     pub rewinds: Rewinds,
     pub heard: Heard,
     pub mending: Mending,
+    pub restoring: Option<Restoring>,
     /// On a base chain, by pool, the units that a recovery has closed and no reopening has named since.
     pub doubtful_units: Tree<u32, Units>,
     pub approvals: Approvals,
@@ -197,6 +199,7 @@ impl Side {
             rewinds: Rewinds::default(),
             heard: Heard::default(),
             mending: Mending::default(),
+            restoring: None,
             doubtful_units: Tree::default(),
             approvals: Approvals::default(),
             replays: Replays::default(),

@@ -24,7 +24,11 @@ impl Side {
         let sending: usize = self.sending.values().map(|open| open.bytes.len()).sum();
         let SideV2 { policies, orders, pulls, quotas, fences, .. } = &self.summary.v2;
         let trees = policies.bytes() + orders.bytes() + pulls.bytes() + quotas.bytes() + fences.bytes();
-        (self.pools.bytes() + self.keys.bytes() + outboxes + sending) as u64 + trees + self.summary.pulled.bytes()
+        let restoring = self.summary.restoring.as_ref().map_or(0, |list| list.bytes);
+        (self.pools.bytes() + self.keys.bytes() + outboxes + sending) as u64
+            + trees
+            + self.summary.pulled.bytes()
+            + restoring
     }
 
     /// Grows by what an entry adds to the side and to its journal.

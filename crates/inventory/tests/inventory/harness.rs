@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use chimera_inventory::{Config, Inventory, View};
+use chimera_inventory::{Approved, Config, Inventory, Recovery, Repair, View};
 use chimera_ops::*;
 use chimera_types::testing::sum_of_votes;
 use chimera_types::*;
@@ -206,6 +206,15 @@ impl Chain {
         let block = self.try_extend(&[ledger], entries).unwrap();
         self.decide(&[ledger], block);
         block
+    }
+
+    /// The block of a recovery that the ledger's operator has approved.
+    pub fn recover(&mut self, ledger: LedgerId, plan: Hash, repair: Repair) {
+        let set = self.sets.latest(ledger);
+        let next_set = ValidatorSet { id: set.id.next(), ..ValidatorSet::clone(set) }.into();
+        let recovery = Recovery { ledger, parent: self.tips[&ledger], plan, repair, next_set };
+        let signature = NETWORK.scheme().sign(secret(110 + ledger), &recovery.digest(&NETWORK));
+        self.solo(ledger, vec![Approved { recovery, operator: secret(110 + ledger).identity(), signature }.entry()]);
     }
 
     pub fn decide(&mut self, ledgers: &[LedgerId], block: Hash) {

@@ -1,6 +1,6 @@
 //! What a recovery from a backup tells the readers of feeds, and the other partitions.
 
-use chimera_inventory::{Approved, Audience, Recovery, Repair};
+use chimera_inventory::{Audience, Repair};
 use chimera_ops::{Cuts, Feed, FeedCursor, Place, Reason};
 use chimera_types::*;
 
@@ -24,11 +24,7 @@ pub fn repair(chain: &mut Chain, repair: Repair) {
 }
 
 fn repair_by(plan: Hash, chain: &mut Chain, repair: Repair) {
-    let set = chain.sets.latest(HOTEL);
-    let next_set = ValidatorSet { id: set.id.next(), ..ValidatorSet::clone(set) }.into();
-    let recovery = Recovery { ledger: HOTEL, parent: chain.tips[&HOTEL], plan, repair, next_set };
-    let signature = NETWORK.scheme().sign(secret(110 + HOTEL), &recovery.digest(&NETWORK));
-    chain.solo(HOTEL, vec![Approved { recovery, operator: secret(110 + HOTEL).identity(), signature }.entry()]);
+    chain.recover(HOTEL, plan, repair);
     (0..2).for_each(|_| _ = chain.commit(Vec::new()));
 }
 

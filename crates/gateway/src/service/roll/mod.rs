@@ -142,6 +142,16 @@ impl Roster {
                 self.inquirer.hear(from, number, (&[closed], Closure::Confirmed), context)
             }
             Some(RollCall::Pledge(to)) => context.replica.pledge((&to.0, &to.1), from, RollCall::Pledged.encode()),
+            Some(RollCall::Restore(ledger, page)) => {
+                if let Some(page) = page.filter(|page| context.replica.app().awaits_page(page)) {
+                    // Its sender repeats it if need be.
+                    _ = context.replica.submit(page.entry());
+                }
+                if let Some((set, steps)) = context.replica.app().pages_restored(ledger) {
+                    let answer = RollCall::Restored { set, steps, is_joint: context.replica.is_joint() };
+                    context.replica.send_roll_call([from], answer.encode());
+                }
+            }
             Some(RollCall::Ending(set, header)) => {
                 let fit = context.replica.fit(set, &header);
                 context.replica.send_roll_call([from], RollCall::Fit(fit).encode());

@@ -1,0 +1,211 @@
+//! `recover plan --evidence`: reads the sources, has the kept chains examine them, and says what each was worth.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use chimera_consensus::witnesses::Loss;
+use chimera_gateway::ValidatorConfig;
+use chimera_inventory::{Appraisal, Dossier, Edge, Flaw};
+use chimera_node::{is_mirror, read_gateways_store, take_evidence};
+use chimera_types::{LedgerId, Network, PartitionId};
+
+use super::certificates::Collector;
+use super::plan::{AllFacts, Dossiers, HEADING, Part, PlanFile};
+use super::runner::Runner;
+
+const GONE: &str = "the last block's state is gone";
+
+/// What lies under one path that was given.
+#[derive(Default)]
+pub struct Source {
+    path: PathBuf,
+    /// Data directories, of any kind of process.
+    disks: Vec<PathBuf>,
+    /// The folders of partitions, in those or on their own.
+    stores: Vec<PathBuf>,
+    files: Vec<PathBuf>,
+}
+
+fn is_store(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "store") && path.is_dir()
+}
+
+impl Source {
+    pub fn find(path: &Path) -> Result<Source> {
+        let mut source = Source { path: path.into(), ..Source::default() };
+        source.add(path).with_context(|| format!("cannot read the evidence {}", path.display()))?;
+        Ok(source)
+    }
+
+    /// Adds the whole blocks and the handovers that it has to a stopped validator's disk.
+    pub fn give_blocks_to(&self, config: &Path) -> Result<()> {
+        let config = ValidatorConfig::read(config)?.node;
+        for disk in &self.disks {
+            take_evidence(&config, disk)?.iter().for_each(|line| println!("{line}"));
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, path: &Path) -> std::io::Result<()> {
+        if is_store(path) {
+            self.stores.push(path.into());
+        } else if !path.metadata()?.is_dir() {
+            self.files.push(path.into());
+        } else {
+            let mut inside = path.read_dir()?.map(|entry| Ok(entry?.path())).collect::<std::io::Result<Vec<_>>>()?;
+            inside.sort();
+            if path.join("node.toml").exists() {
+                self.disks.push(path.into());
+                inside.retain(|path| is_store(path));
+            }
+            inside.iter().try_for_each(|path| self.add(path))?;
+        }
+        Ok(())
+    }
+
+    /// Returns its papers, and adds what people should know to `remarks`.
+    fn read(&self, runner: &Runner, edges: &Edges, remarks: &mut Vec<String>) -> Result<Vec<(PartitionId, Dossier)>> {
+        let (network, mut dossiers, mut has_plan) = (&runner.network, Vec::new(), false);
+        for store in &self.stores {
+            if !is_mirror(store)? {
+                let is_taken = store.parent().is_some_and(|parent| self.disks.iter().any(|disk| disk == parent));
+                ensure!(is_taken, "{} has whole blocks, so give the data directory that it is in", store.display());
+                continue;
+            }
+            let partition = store.file_stem().and_then(|name| network.partition_named(name.to_str()?));
+            let Some((&partition, &(edge, _))) = partition.and_then(|at| edges.parts.get_key_value(&at)) else {
+                continue;
+            };
+            let kept = runner.on(partition, move |replica, _| replica.app().whole_up_to(edge))?.context(GONE)?;
+            let (dossier, troubles) = read_gateways_store(store, (network, partition), kept)?;
+            remarks.extend(troubles);
+            dossiers.push((partition, dossier));
+        }
+        let mut collector = Collector::new(network, edges.ledger);
+        for path in &self.files {
+            let file = std::fs::read(path).with_context(|| format!("cannot read the evidence {}", path.display()))?;
+            if file.starts_with(HEADING) {
+                let earlier =
+                    PlanFile::read(path, network)?.evidence.into_iter().filter(|(at, _)| edges.parts.contains_key(at));
+                dossiers.extend(earlier.flat_map(|(partition, all)| all.into_iter().map(move |one| (partition, one))));
+                has_plan = true;
+            } else {
+                collector.read(&file);
+            }
+        }
+        ensure!(
+            collector.count > 0 || has_plan || !self.stores.is_empty(),
+            "{} has no certificate, and is no process's data directory. Unpack it if it is compressed, and export a \
+             database as JSON or CSV",
+            self.path.display()
+        );
+        let (certified, problems) = collector.finish();
+        remarks.extend(
+            problems.iter().map(|(problem, count)| format!("Certificates that are ignored, since {problem}: {count}.")),
+        );
+        dossiers.extend(certified);
+        Ok(dossiers)
+    }
+}
+
+/// Where a plan cuts each of its ledger's chains, and whether bookings may be lost there.
+pub struct Edges {
+    ledger: LedgerId,
+    parts: BTreeMap<PartitionId, (Edge, bool)>,
+}
+
+impl Edges {
+    pub fn of<'a>(ledger: LedgerId, parts: impl IntoIterator<Item = (&'a PartitionId, &'a Part)>) -> Edges {
+        let edge = |(&partition, Part { anchor, loss, .. }): (_, &Part)| {
+            (partition, (Edge { ledger, block: anchor.block, decided: anchor.decided }, *loss == Loss::AnyBlock))
+        };
+        Edges { ledger, parts: parts.into_iter().map(edge).collect() }
+    }
+
+    /// Verifies the dossiers on this validator, and takes out of them what proves nothing.
+    pub fn examine(
+        &self,
+        runner: &Runner,
+        all: &mut Dossiers,
+    ) -> Result<(AllFacts, BTreeMap<PartitionId, Vec<Appraisal>>)> {
+        let (mut proven, mut appraisals, mut contested) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        for (&partition, &(edge, _)) in &self.parts {
+            let mut dossiers = all.remove(&partition).unwrap_or_default();
+            let (found, dossiers) = runner.on(partition, move |replica, _| {
+                (replica.app().examine(edge, replica.sets(), &mut dossiers), dossiers)
+            })?;
+            let (facts, own) = found.context(GONE)?;
+            facts.add_units_to(&mut contested);
+            all.insert(partition, dossiers);
+            appraisals.insert(partition, own);
+            proven.push(facts);
+        }
+        let (contested, mut all_facts) = (Arc::new(contested), AllFacts::new());
+        for ((&partition, &(edge, may_lack_bookings)), mut facts) in self.parts.iter().zip(proven) {
+            let contested = contested.clone();
+            let facts = runner.on(partition, move |replica, _| {
+                replica.app_mut().add_kept(edge, &mut facts, &contested, may_lack_bookings).map(|()| facts)
+            });
+            all_facts.insert(partition, facts?.context(GONE)?);
+        }
+        Ok((all_facts, appraisals))
+    }
+
+    /// Reads and verifies the sources, and prints what each was worth. Returns the papers that signers need.
+    pub fn gather(&self, runner: &Runner, sources: &[Source]) -> Result<(Dossiers, AllFacts)> {
+        let (network, mut all, mut reports) = (&runner.network, Dossiers::new(), Vec::new());
+        for source in sources {
+            let (mut remarks, mut places) = (Vec::new(), Vec::new());
+            for (partition, dossier) in source.read(runner, self, &mut remarks)? {
+                let own = all.entry(partition).or_default();
+                places.push((partition, own.len()));
+                own.push(dossier);
+            }
+            reports.push((source, remarks, places));
+        }
+        let (facts, appraisals) = self.examine(runner, &mut all)?;
+        for (source, mut remarks, places) in reports {
+            remarks.extend(
+                places.iter().flat_map(|&(partition, at)| in_words(network, partition, &appraisals[&partition][at])),
+            );
+            if !remarks.is_empty() {
+                println!("Evidence in {}:\n  {}\n", source.path.display(), remarks.join("\n  "));
+            }
+        }
+        for (&partition, &(edge, _)) in &self.parts {
+            if runner.on(partition, move |replica, _| replica.app().is_restoring_at(edge))? {
+                println!(
+                    "The last recovery has not finished restoring bookings in {}, and this plan takes its place. Make sure that \
+                     its plan is among the --evidence.\n",
+                    network.partition_name(partition)
+                );
+            }
+        }
+        all.values_mut().for_each(|own| own.retain(|dossier| !dossier.is_empty()));
+        Ok((all, facts))
+    }
+}
+
+fn in_words(network: &Network, partition: PartitionId, Appraisal { proven, stale, flaws }: &Appraisal) -> Vec<String> {
+    let name = network.partition_name(partition);
+    let mut lines = vec![format!("Lost outcomes and changes that it proves in {name}: {proven}.")];
+    lines.extend(
+        (*stale > 0).then(|| format!("Certificates of {name} that are older than the loss, and not needed: {stale}.")),
+    );
+    for (flaw, count) in flaws {
+        let set =
+            |id: &chimera_types::SetId| format!("validator set {} of {}", id.epoch, network.ledger(id.ledger).name);
+        let why = match flaw {
+            Flaw::Forged => "their signatures are forged, or of another network".into(),
+            Flaw::Altered => "they were altered or damaged, and don't match their blocks".into(),
+            Flaw::Undecided => "nothing shows that their blocks were committed".into(),
+            Flaw::UnknownSet(id) => format!("nothing proves {}, which a gateway's disk or an archive would", set(id)),
+            Flaw::RetiredSet(id) => format!("they rest on {}, whose keys had retired before this loss", set(id)),
+            Flaw::UnknownPool => "the blocks that named their pools are missing".into(),
+        };
+        lines.push(format!("Proofs of {name} that are ignored, since {why}: {count}."));
+    }
+    lines
+}

@@ -1,0 +1,230 @@
+//! A ledger loses every disk, and gets back the bookings that others can prove.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use chimera::recover::plan::PlanFile;
+use chimera_node::Existing;
+use serde_json::{Value, json};
+
+use super::*;
+
+const HOUR_MS: u64 = 3_600_000;
+
+fn booking(key: &str, partition: &str) -> Value {
+    let leg = |ledger, pool| json!({"ledger": ledger, "pools": [pool], "count": 1});
+    let legs =
+        if partition == "hotel" { vec![leg("hotel", "home")] } else { vec![leg("hotel", "room"), leg("rail", "seat")] };
+    json!({"op": "book", "key": key, "legs": legs})
+}
+
+fn hold(key: &str, partition: &str) -> Value {
+    let mut op = booking(key, partition);
+    op["hold_ms"] = HOUR_MS.into();
+    op
+}
+
+fn amendment(op: &str, booking: &str, partition: &str) -> Value {
+    json!({"op": op, "key": format!("{op}-{booking}"), "partition": partition, "booking": booking})
+}
+
+impl Site {
+    /// Nothing if the gateway is gone.
+    fn post(&self, op: &Value) -> Option<Value> {
+        let (mut socket, body) = (self.connect(GATEWAY)?, op.to_string());
+        let head = self.head("POST", "/v1/ops");
+        write!(socket, "{head}content-length: {}\r\nconnection: close\r\n\r\n{body}", body.len()).ok()?;
+        serde_json::from_str(&answer(socket)?.1).ok()
+    }
+
+    #[track_caller]
+    fn settle(&self, op: &Value) -> Value {
+        let is_final =
+            |outcome: &Value| ["committed", "refused", "ok"].iter().any(|status| outcome["status"] == *status);
+        eventually("an outcome", || self.post(op).filter(is_final))
+    }
+
+    fn carry_through(&mut self, ledger: &str, signers: &[&str]) -> String {
+        let plan = &format!("{ledger}.plan");
+        self.approve(plan, ledger).ok();
+        signers.iter().for_each(|name| drop(self.sign(name, plan).ok()));
+        self.finish(plan, signers).ok().out
+    }
+
+    fn load_lists(&self, ledger: &str) {
+        self.run(ledger, &format!("stock import {ledger}.plan.csv --restock")).ok();
+        self.run(ledger, &format!("reopen --ledger {ledger} --list {ledger}.plan.closed.csv")).ok();
+    }
+}
+
+#[test]
+fn certificates_as_people_keep_them_restore_bundles_that_both_ledgers_have_lost() {
+    let mut site = Site::generate_with(&[("a", 1, 0), ("r", 0, 1)]);
+    site.first_start();
+    let old = site.settle(&hold("paid", "hotel+rail"));
+    ["a", "r"].iter().for_each(|name| site.back_up(name));
+    let payment = site.settle(&amendment("confirm", "paid", "hotel+rail"));
+    let keys = ["pretty", "logged", "tabled", "windows", "quoted", "altered", "torn"];
+    let [pretty, logged, tabled, windows, quoted, mut altered, torn] =
+        keys.map(|key| site.settle(&booking(key, "hotel+rail")));
+    let single = site.settle(&booking("single", "hotel"));
+    let mut replacing = booking("instead", "hotel");
+    (replacing["replaces"], replacing["legs"]) =
+        ("single".into(), json!([{"ledger": "hotel", "pools": ["home"], "units": [7]}]));
+    let instead = site.settle(&replacing);
+
+    altered["holds"][0]["units"] = json!([77]);
+    std::fs::create_dir_all(site.path("orders/2027")).unwrap();
+    site.write("orders/2027/pretty.json", format!("\u{feff}{:#}", json!([old, payment, pretty, single, altered])));
+    site.write("orders/2027/notes.txt", "no {certificates} here");
+    let log = json!({"request": replacing, "response": instead});
+    site.write(
+        "orders/shop.log",
+        format!("12:00 INFO booked {logged}\r\n12:01 {log}\r\n12:02 {:.1200}", torn.to_string()),
+    );
+    site.write("orders/export.csv", format!("id,outcome\n1,\"{}\"\n", tabled.to_string().replace('"', "\"\"")));
+    site.write("orders/rows.jsonl", json!({"id": 1, "outcome": quoted.to_string()}).to_string());
+    site.write("windows.txt", Vec::from_iter(format!("\u{feff}{windows}").encode_utf16().flat_map(u16::to_le_bytes)));
+    [GATEWAY, "a", "r"].iter().for_each(|name| site.kill(name));
+    ["a", "r"].iter().for_each(|name| site.replace_disk(name, Some(&format!("{name}.backup"))));
+
+    eventually("its API", || site.get("a", "/healthz"));
+    site.local(&format!("{PLAN} --evidence nowhere")).fails_with("cannot read the evidence nowhere");
+    site.without("a", &format!("{PLAN} --evidence genesis.json")).fails_with("genesis.json has no certificate");
+    let plan = site.without("a", &format!("{PLAN} --out hotel.plan --evidence orders --evidence windows.txt")).ok().out;
+    for words in [
+        "altered or damaged, and don't match their blocks: 1",
+        "rest of its outcome: 1",
+        "not needed: 1",
+        "5 bookings that stand",
+    ] {
+        assert!(plan.contains(words), "{plan}");
+    }
+    // A planner that restores what no signer can verify.
+    let network = chimera_node::read_network(&site.path("genesis.json")).unwrap();
+    let unproven =
+        PlanFile { evidence: BTreeMap::new(), ..PlanFile::read(&site.path("hotel.plan"), &network).unwrap() };
+    unproven.write(&site.path("forged.plan"), Existing::Refuse).unwrap();
+    site.approve("forged.plan", "hotel").ok();
+    site.sign("a", "forged.plan").fails_with("restores other bookings than its evidence proves");
+
+    assert!(site.carry_through("hotel", &["a"]).contains("once its other ledgers are back"));
+    site.without("r", "recover plan --config r.validator.toml --ledger rail --out rail.plan --evidence hotel.plan")
+        .ok();
+    site.carry_through("rail", &["r"]);
+    site.finish("hotel.plan", &["a"]).ok();
+    site.replace_disk(GATEWAY, None);
+    site.await_ready(GATEWAY);
+    ["hotel", "rail"].iter().for_each(|ledger| site.load_lists(ledger));
+    assert_eq!(site.settle(&booking("logged", "hotel+rail"))["holds"], logged["holds"]);
+    let states = keys.map(|key| site.state(key, "hotel+rail"));
+    assert_eq!(states, ["booked", "booked", "booked", "booked", "booked", "unknown", "unknown"]);
+    let states =
+        [("paid", "hotel+rail"), ("single", "hotel"), ("instead", "hotel")].map(|(key, at)| site.state(key, at));
+    assert_eq!(states, ["booked", "replaced", "booked"]);
+    assert_eq!(site.book("next")["holds"][0]["units"], json!([6]));
+}
+
+/// Books, holds, confirms and cancels until the network is gone, and keeps every operation with its outcome if that came.
+fn trade(site: &Site, client: usize, history: &Mutex<Vec<(Value, Option<Value>)>>, has_struck: &AtomicBool) {
+    for number in 0.. {
+        let (key, partition) = (&format!("{client}-{number}"), ["hotel", "hotel+rail"][client % 2]);
+        let ops = match number % 3 {
+            0 => vec![booking(key, partition)],
+            1 => vec![hold(key, partition), amendment("confirm", key, partition)],
+            _ => vec![booking(key, partition), amendment("cancel", key, partition)],
+        };
+        for op in ops {
+            let attempts =
+                std::iter::repeat_with(|| site.post(&op).filter(|outcome| outcome["certificate"].is_object()));
+            let outcome = attempts.into_iter().find(|outcome| outcome.is_some() || has_struck.load(Relaxed)).flatten();
+            history.lock().unwrap().push((op, outcome.clone()));
+            if outcome.is_none() {
+                return;
+            }
+        }
+    }
+}
+
+#[test]
+fn every_certified_booking_outlasts_the_loss_of_all_disks_under_load_and_churn() {
+    let mut site = Site::generate_with(&[("a", 1, 0), ("b", 1, 0), ("c", 1, 0), ("d", 1, 0), ("r", 0, 1)]);
+    site.first_start();
+    for (ledger, rows) in
+        [("hotel", "room,100-29999,hotel+rail\nhotel,home,100-29999,hotel"), ("rail", "seat,100-29999,hotel+rail")]
+    {
+        site.write("more.csv", format!("ledger,pool,units,partition\n{ledger},{rows}"));
+        site.run(ledger, "stock import more.csv").ok();
+    }
+    site.add_archive("vault", "hotel");
+    let (history, has_struck) = (Mutex::new(Vec::new()), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let (site, history, has_struck) = (&site, &history, &has_struck);
+        (0..8).for_each(|client| _ = scope.spawn(move || trade(site, client, history, has_struck)));
+        let await_more = || {
+            let goal = history.lock().unwrap().len() + 200;
+            eventually("more bookings", || (history.lock().unwrap().len() >= goal).then_some(()));
+        };
+        let before = scope.spawn(move || {
+            for change in ["a=2 b=2 c=2", "d=2"] {
+                await_more();
+                site.run("hotel", &format!("validators set --ledger hotel {change}")).ok();
+            }
+            for partition in ["hotel", "hotel+rail"] {
+                site.await_archived("vault", &site.settle(&amendment("cancel", "nothing", partition)));
+            }
+            // The archive falls behind, so that only the gateway has the last bookings.
+            site.signal("vault", Signal::TERM);
+            await_more();
+        });
+        let before = before.join();
+        FOUR.iter().for_each(|name| site.signal(name, Signal::KILL));
+        site.signal(GATEWAY, Signal::TERM);
+        has_struck.store(true, Relaxed);
+        before.unwrap();
+    });
+    FOUR.iter().chain(&[GATEWAY, "vault"]).for_each(|name| _ = site.await_exit(name));
+    FOUR.iter().for_each(|name| site.replace_disk(name, None));
+    eventually("its API", || site.get("a", "/healthz"));
+    let plan =
+        site.without("a", &format!("{PLAN} --out hotel.plan --evidence data/vault --evidence data/gateway")).ok().out;
+    assert!(plan.contains("It restores what the evidence proves"), "{plan}");
+    site.carry_through("hotel", &FOUR[..3]);
+    site.replace_disk(GATEWAY, None);
+    site.await_ready(GATEWAY);
+    site.load_lists("hotel");
+
+    // The last operation on each booking tells its state, or if that had no answer, either of two.
+    let (mut expected, mut sold) = (BTreeMap::new(), BTreeSet::new());
+    for (op, outcome) in history.into_inner().unwrap() {
+        let state = [("cancel", "cancelled"), ("confirm", "booked")].into_iter().find(|(name, _)| op["op"] == *name);
+        let state = state.map_or(if op["hold_ms"].is_null() { "booked" } else { "held" }, |(_, state)| state);
+        assert!(outcome.iter().all(|outcome| outcome["status"] == "committed"), "{outcome:?}");
+        match (op["booking"].as_str(), outcome) {
+            (None, Some(first)) => {
+                _ = expected.insert(op["key"].as_str().unwrap().to_owned(), (op, first, vec![state]))
+            }
+            (Some(key), Some(_)) => expected.get_mut(key).unwrap().2 = vec![state],
+            (Some(key), None) => expected.get_mut(key).unwrap().2.push(state),
+            (None, None) => {}
+        }
+    }
+    for (key, (op, first, states)) in &expected {
+        let now =
+            site.settle(&json!({"op": "read_booking", "partition": first["partition"], "booking": key}))["booking"]
+                .take();
+        assert!(states.iter().any(|state| now["state"] == *state), "{key} is {now}, and not {states:?}");
+        if now["state"] != "cancelled" {
+            assert_eq!([&now["holds"], &site.settle(op)["holds"]], [&first["holds"]; 2]);
+            assert!(sold.insert((first["holds"][0]["pool"].to_string(), first["holds"][0]["units"][0].as_u64())));
+        }
+    }
+    for (pool, partition) in [("home", "hotel"), ("room", "hotel+rail")] {
+        let free = site.free(pool, partition);
+        let free = free.as_array().unwrap();
+        assert!(free.len() >= 30_000 - expected.len() - 8, "{pool} has only {} units on sale", free.len());
+        assert!(free.iter().all(|unit| !sold.contains(&(json!(pool).to_string(), unit.as_u64()))));
+    }
+}

@@ -1,0 +1,340 @@
+//! Verifies dossiers against the kept chain, keeps what holds, and reads the facts from that.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Author, Leaf};
+use chimera_types::{Hash, Header, Height, Kind, LedgerId, Proof, ProofError, Quorum, SetId, Sets, merkle};
+use rpds::VectorSync;
+
+use crate::channels::{Commitment, Heads};
+use crate::evidence::dossier::{Dossier, Endorsement, Exhibit};
+use crate::evidence::facts::{Context, Facts, Sight};
+use crate::evidence::gateway::pool_names;
+use crate::extracts::export::{Directory, Guide};
+use crate::extracts::extract::{Extract, Party, Public};
+use crate::extracts::sparse;
+use crate::inventory::Inventory;
+use crate::records::format::head_of;
+use crate::records::receipts::abridged;
+use crate::state::side::SideMark;
+use crate::storage::PREFIX_BYTES;
+
+/// Where a recovery cuts one of its ledger's chains.
+#[derive(Clone, Copy)]
+pub struct Edge {
+    pub ledger: LedgerId,
+    /// The last block that is kept.
+    pub block: Hash,
+    /// The height of the last that is known to be decided. Lost blocks may have had any later one.
+    pub decided: Height,
+}
+
+/// Why some papers prove nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Flaw {
+    /// The signatures are wrong for this network.
+    Forged,
+    /// They don't match the hashes in their block.
+    Altered,
+    /// Nothing shows that all of the partition's ledgers decided their block.
+    Undecided,
+    UnknownSet(SetId),
+    /// Its keys may have leaked since.
+    RetiredSet(SetId),
+    /// They give a pool by a number that a missing block gave it.
+    UnknownPool,
+}
+
+/// What one dossier was worth. It counts certificates and records, and for flaws also blocks and snapshots.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Appraisal {
+    pub proven: u64,
+    /// Certificates of blocks that are kept anyway.
+    pub stale: u64,
+    pub flaws: BTreeMap<Flaw, u64>,
+}
+
+impl Appraisal {
+    fn note(&mut self, flaw: Flaw, count: usize) {
+        if count > 0 {
+            *self.flaws.entry(flaw).or_default() += count as u64;
+        }
+    }
+}
+
+/// The ledger's pools by number, as of some block.
+#[derive(Clone, Default)]
+struct Numbering {
+    pools: VectorSync<PoolDigest>,
+    /// If not, a missing block may have made more, and so later ones have no known number.
+    is_whole: bool,
+}
+
+struct Examiner<'a> {
+    edge: Edge,
+    kept: &'a SideMark,
+    kept_height: Height,
+    known: &'a Sets,
+    /// By the sets that a header links.
+    signers: BTreeMap<Vec<SetId>, Result<Sets, Flaw>>,
+    numberings: BTreeMap<Hash, Numbering>,
+    facts: Facts,
+    appraisal: Appraisal,
+}
+
+impl Inventory {
+    /// The height above which a block may be lost, to this recovery or an earlier one.
+    pub fn whole_up_to(&self, edge: Edge) -> Option<Height> {
+        let cuts = &self.side(edge.ledger)?.mark(&edge.block)?.summary.rewinds;
+        Some(cuts.iter().map(|cut| cut.height - 1).fold(edge.decided, Height::min))
+    }
+
+    /// Takes all that proves nothing out of the dossiers, and returns what the rest proves. `sets` are this partition's.
+    pub fn examine(&self, edge: Edge, sets: &Sets, dossiers: &mut [Dossier]) -> Option<(Facts, Vec<Appraisal>)> {
+        let side = self.side(edge.ledger)?;
+        let (kept, kept_height) = side.mark(&edge.block).zip(side.height(&edge.block))?;
+        let facts = Facts { ledger: edge.ledger, ..Facts::default() };
+        let (signers, numberings, appraisal) = Default::default();
+        let mut examiner = Examiner { edge, kept, kept_height, known: sets, signers, numberings, facts, appraisal };
+        if !dossiers.is_empty() {
+            let pools = side.is_applied(&edge.block).then_some(&side.state.pools)?;
+            let name = |pool| if pools.is_pruned(pool) { String::new() } else { pools.name_text(pool) };
+            examiner.number(edge.block, (0..kept.pools.count).map(name));
+            examiner.number(self.network.origin(self.partition), std::iter::empty());
+        }
+        let operations = dossiers.iter().flat_map(|dossier| &dossier.operations);
+        examiner.facts.operations =
+            operations.map(|body| (abridged(&body.digest(&mut Vec::new())), body.clone())).collect();
+        let appraisals = dossiers.iter_mut().map(|dossier| examiner.examine(dossier)).collect();
+        Some((examiner.facts, appraisals))
+    }
+}
+
+impl Examiner<'_> {
+    fn learn_name(&mut self, name: String) -> PoolDigest {
+        let digest = PoolDigest::of(&name);
+        self.facts.pools.insert(digest, name);
+        digest
+    }
+
+    fn number(&mut self, block: Hash, names: impl Iterator<Item = String>) {
+        let pools = names.map(|name| self.learn_name(name)).collect();
+        self.numberings.insert(block, Numbering { pools, is_whole: true });
+    }
+
+    /// Whether the kept chain may lack the block at this height on the chain of `header`.
+    fn is_lost(&self, header: &Header, height: Height) -> bool {
+        let Some(epoch) = header.draft.link(self.edge.ledger).map(|link| link.set.epoch) else { return false };
+        (epoch >= self.kept.summary.set.id.epoch && height > self.edge.decided)
+            || self.kept.summary.rewinds.iter().any(|cut| cut.epoch >= epoch && cut.height <= height)
+    }
+
+    /// The sets that a header names, as if they had always served. A recovery has ended their epochs below a lost block.
+    fn signers_of(&mut self, header: &Header) -> Result<&Sets, Flaw> {
+        let (known, present) = (self.known, &self.kept.summary.set);
+        let set_of = |&ledger: &LedgerId| {
+            let id = header.draft.link(ledger).map_or(known.latest(ledger).id, |link| link.set);
+            let set = known.get(id).ok_or(Flaw::UnknownSet(id))?;
+            let has_left = |old: &chimera_types::Validator| present.weight_of(&old.card.identity) == 0;
+            let has_retired = ledger == present.id.ledger && id < present.id && set.validators.iter().any(has_left);
+            if has_retired { Err(Flaw::RetiredSet(id)) } else { Ok(set) }
+        };
+        let all = || known.ledgers().iter().map(set_of).collect::<Result<_, _>>();
+        let make = || Ok(Sets::starting(known.network().clone(), known.partition(), all()?));
+        self.signers.entry(header.draft.sets()).or_insert_with(make).as_ref().map_err(|flaw| *flaw)
+    }
+
+    /// Adds the ledgers that its own quorums show to have decided a block, and keeps only the quorums that did.
+    fn count_deciders(&mut self, exhibit: &mut Exhibit, deciders: &mut BTreeSet<LedgerId>) -> Result<(), Flaw> {
+        let quorums = std::mem::take(&mut exhibit.quorums);
+        let of_kind = |kind| quorums.iter().filter(move |quorum: &&Quorum| quorum.statement.kind == kind).cloned();
+        let alone = of_kind(Kind::TwoA).map(|decision| vec![decision]);
+        let with_polka = |decision: Quorum| of_kind(Kind::OneB).map(move |polka| vec![polka, decision.clone()]);
+        let (all, mut flaw) = (self.known.ledgers(), Flaw::Undecided);
+        for quorums in alone.chain(of_kind(Kind::TwoA).flat_map(with_polka)) {
+            if deciders.len() == exhibit.header.draft.links.len() {
+                break;
+            }
+            let proof = Proof { header: exhibit.header.clone(), descendants: Vec::new(), quorums };
+            match proof.verify(self.signers_of(&exhibit.header)?) {
+                Ok(proven) => {
+                    deciders.extend(if proven.overlap { all } else { &proven.decided_by });
+                    exhibit.quorums.extend(proof.quorums);
+                }
+                Err(ProofError::Malformed) => {}
+                Err(_) => flaw = Flaw::Forged,
+            }
+        }
+        if deciders.len() == all.len() { Ok(()) } else { Err(flaw) }
+    }
+
+    fn examine(&mut self, dossier: &mut Dossier) -> Appraisal {
+        dossier.pools.iter().for_each(|name| _ = self.learn_name(name.clone()));
+        let mut exhibits = Vec::from_iter(std::mem::take(&mut dossier.blocks).into_values());
+        exhibits.sort_by_key(|exhibit| Reverse(exhibit.header.draft.height));
+        // From the top down, since a decision covers the block's ancestors. A whole log then takes one pairing.
+        let (mut inherited, mut decided) = (BTreeMap::<Hash, BTreeSet<LedgerId>>::new(), Vec::new());
+        for mut exhibit in exhibits {
+            let (block, header) = (exhibit.header.hash(), &exhibit.header);
+            let is_own = header.draft.link(self.edge.ledger).is_some();
+            if is_own && !self.is_lost(header, header.draft.height) && exhibit.extract.is_none() {
+                self.appraisal.stale += exhibit.leaves.len() as u64;
+                continue;
+            }
+            let mut deciders = inherited.remove(&block).unwrap_or_default();
+            let verdict = self.count_deciders(&mut exhibit, &mut deciders);
+            let links = &exhibit.header.draft.links;
+            for link in links.iter().filter(|link| deciders.contains(&link.set.ledger)) {
+                inherited.entry(link.parent).or_default().insert(link.set.ledger);
+            }
+            if let Err(flaw) = verdict {
+                // Every gateway's log has blocks that were voided, or were the last. A solo block has no bookings.
+                let is_joint = links.len() == self.known.ledgers().len();
+                let leaves = std::mem::take(&mut exhibit.leaves).len();
+                let extracts = usize::from(exhibit.extract.is_some() && flaw != Flaw::Undecided);
+                self.appraisal.note(flaw, if is_joint || flaw != Flaw::Undecided { leaves + extracts } else { 0 });
+            }
+            decided.extend((!deciders.is_empty()).then_some((block, exhibit, verdict.is_ok())));
+        }
+        dossier.snapshots.retain(|(endorsement, pieces)| {
+            self.read_snapshot(endorsement, pieces).map_err(|flaw| self.appraisal.note(flaw, 1)).is_ok()
+        });
+        for (block, mut exhibit, is_committed) in decided.into_iter().rev() {
+            self.read_leaves(&mut exhibit);
+            let header = &exhibit.header;
+            let is_false = |(heads, extract): &mut (Heads, Bytes)| {
+                self.read_extract(header, heads, extract, is_committed).is_none()
+            };
+            let altered = exhibit.extract.take_if(is_false);
+            self.appraisal.note(Flaw::Altered, altered.iter().len());
+            dossier.blocks.insert(block, exhibit);
+        }
+        std::mem::take(&mut self.appraisal)
+    }
+
+    fn read_leaves(&mut self, Exhibit { header, leaves, .. }: &mut Exhibit) {
+        let (before, mut climber) =
+            (leaves.len(), merkle::Climber::new(header.results.outcomes, header.results.outcome_count));
+        leaves.retain(|leaf| climber.reaches_root(merkle::leaf(&leaf.bytes), leaf.position, &leaf.path));
+        self.appraisal.note(Flaw::Altered, before - leaves.len());
+        for leaf in leaves.iter().filter_map(|leaf| Leaf::read(&leaf.bytes)) {
+            // A repeated key's leaf has the height of its first answer.
+            if self.is_lost(header, leaf.height.0) {
+                self.appraisal.proven += 1;
+                self.facts.read_leaf(leaf, header.draft.time_ms);
+            } else {
+                self.appraisal.stale += 1;
+            }
+        }
+    }
+
+    /// That of a block's parent. After a gap it is that of the kept chain, if the block must be a descendant of that.
+    fn numbering_before(&self, header: &Header) -> Numbering {
+        let (draft, Some(link)) = (&header.draft, header.draft.link(self.edge.ledger)) else {
+            return Numbering::default();
+        };
+        let follows = (link.set >= self.kept.summary.set.id && draft.time_ms >= self.kept.time_ms)
+            && draft.height > self.kept_height + 1;
+        match (self.numberings.get(&link.parent), self.numberings.get(&self.edge.block)) {
+            (Some(exact), _) => exact.clone(),
+            (None, Some(kept)) if follows => Numbering { is_whole: false, ..kept.clone() },
+            _ => Numbering::default(),
+        }
+    }
+
+    /// Fails unless it is the block's.
+    fn read_extract(&mut self, header: &Header, heads: &Heads, extract: &[u8], is_committed: bool) -> Option<()> {
+        let (extract, links): (Extract, _) = (borsh::from_slice(extract).ok()?, &header.draft.links);
+        let commitment = Commitment { heads: heads.clone(), extracts: Some(extract.root()?) };
+        (commitment.digest() == header.results.channels).then_some(())?;
+        let Public { sides, .. } = borsh::from_slice(&extract.public).ok()?;
+        let mut numbering = self.numbering_before(header);
+        let own = links.iter().zip(sides).find(|(link, _)| link.set.ledger == self.edge.ledger);
+        for name in own.filter(|_| numbering.is_whole).into_iter().flat_map(|(_, news)| news.new_pools) {
+            numbering.pools.push_back_mut(self.learn_name(name));
+        }
+        // A snapshot or another source may have given all of it.
+        let known = self.numberings.entry(header.hash()).or_default();
+        if !known.is_whole {
+            *known = numbering;
+        }
+        for (position, part) in extract.parts.iter().filter(|_| is_committed) {
+            let (sight, lists) = match &part.party {
+                Party::Account { holder, .. } => (Sight::Account, vec![(holder, &part.records)]),
+                Party::Ledger { legs, .. } => {
+                    let ledger = links.get((*position as usize).checked_sub(1)?)?.set.ledger;
+                    (Sight::Ledger(ledger), legs.iter().map(|(holder, records)| (holder, records)).collect())
+                }
+            };
+            for (holder, records) in lists {
+                self.read_records(header, sight, records.bytes.as_deref().unwrap_or_default(), |_| Some(&holder.name));
+            }
+        }
+        Some(())
+    }
+
+    /// `records` must be verified.
+    fn read_records<'n>(
+        &mut self,
+        header: &Header,
+        sight: Sight,
+        records: &[u8],
+        name: impl Fn(u64) -> Option<&'n String>,
+    ) {
+        let numbering = self.numberings.get(&header.hash()).cloned().unwrap_or_default();
+        let (pool, mut context) = (|number: u64| numbering.pools.get(number as usize).copied(), Context::default());
+        for (_, record) in sparse::records(records) {
+            let head = head_of(record).filter(|head| self.is_lost(header, head.height.0));
+            let Some(account) = head.and_then(|head| name(head.name.account.0)) else { continue };
+            match self.facts.read_record((account, sight), record, pool, &mut context) {
+                Some(()) => self.appraisal.proven += 1,
+                None => self.appraisal.note(Flaw::UnknownPool, 1),
+            }
+        }
+    }
+
+    fn read_snapshot(
+        &mut self,
+        Endorsement { manifest, quorum, guide }: &Endorsement,
+        pieces: &[Bytes],
+    ) -> Result<(), Flaw> {
+        let (header, sets) = (&manifest.header, self.signers_of(&manifest.header)?);
+        if manifest.statement() != quorum.statement || !sets.verify(quorum).is_ok_and(|signed| signed == sets.ledgers())
+        {
+            return Err(Flaw::Forged);
+        }
+        let Guide { directory, indexes } = borsh::from_slice(guide).or(Err(Flaw::Altered))?;
+        let is_last = manifest.pieces.last() == Some(&Hash::of_bulk(&directory));
+        let directory = Directory::read(&directory).filter(|_| is_last).ok_or(Flaw::Altered)?;
+        let pieces = BTreeMap::from_iter(pieces.iter().map(|piece| (Hash::of_bulk(piece), piece)));
+        let mut unused = BTreeSet::from_iter(pieces.keys().copied());
+        let mut piece = |hash: &Hash| pieces.get(hash).map(|&piece| piece.clone()).inspect(|_| _ = unused.remove(hash));
+        let mut names = self.known.ledgers().iter().zip(pool_names((&directory, manifest), &mut piece));
+        match names.find(|(ledger, _)| **ledger == self.edge.ledger).and_then(|(_, names)| names) {
+            Some(names) => self
+                .number(header.hash(), (0..names.len()).map(|pool| String::from_utf8_lossy(&names.get(pool)).into())),
+            None => {
+                _ = self
+                    .numberings
+                    .insert(header.hash(), Numbering { is_whole: false, ..self.numbering_before(header) })
+            }
+        }
+        for index in indexes.iter().filter(|index| directory.indexes.contains(&index.hash())) {
+            let sight =
+                if let Author::Operator(ledger) = index.state.author { Sight::Ledger(ledger) } else { Sight::Account };
+            let accounts =
+                index.state.holders.iter().filter_map(|holder| Some((u64::from(holder.number?), &holder.name)));
+            let accounts = BTreeMap::from_iter(accounts);
+            for share in &index.shares {
+                let blob = share.pieces.iter().map(&mut piece).collect::<Option<Vec<_>>>().unwrap_or_default().concat();
+                let records = blob.get(PREFIX_BYTES..).unwrap_or_default();
+                self.read_records(header, sight, records, |number| accounts.get(&number).copied());
+            }
+        }
+        self.appraisal.note(Flaw::Altered, unused.len());
+        Ok(())
+    }
+}

@@ -1,0 +1,224 @@
+//! What verified leaves and records say of each key in one partition. The order in which they are read makes no difference
+//! to whether a booking stands.
+
+use std::collections::BTreeMap;
+
+use borsh::BorshDeserialize;
+use chimera_ops::codec::Var;
+use chimera_ops::wire::{Body, PoolDigest};
+use chimera_ops::{Author, BookingState, Held, Leaf, OpKind, Reason, Units};
+use chimera_types::{Height, LedgerId};
+
+use crate::extracts::legs;
+use crate::policy::restoring::{End, Fate, Kind, Made, UNKNOWN_OPERATION};
+use crate::records::format::{Answer, Head, Link, Revocation, Role, Trailer};
+use crate::records::receipts::abridged;
+
+/// An account's name and one of its keys.
+pub type Named = (String, String);
+
+/// A block's time and height, and an index in it. Times also order the blocks of two forks that were lost one after another.
+pub type Moment = (u64, Height, u64);
+
+pub enum Change {
+    Confirmed,
+    Released(u8),
+    Ended(End),
+}
+
+impl Change {
+    pub fn to(state: BookingState) -> Change {
+        Change::Ended(End { state, revocation: None, replaced_by: None })
+    }
+}
+
+/// A key's answer in a lost block.
+pub struct Answered {
+    pub moment: Moment,
+    pub kind: Kind,
+    pub made: Made<PoolDigest>,
+}
+
+/// A booking that stands in the kept blocks, with only the recovering ledger's holds.
+pub struct Kept {
+    pub moment: Moment,
+    /// 0 once it needs no confirmation.
+    pub hold_until: u64,
+    pub holds: Vec<Held<PoolDigest>>,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub answered: Option<Answered>,
+    /// Each with a time by which it had been made.
+    pub changes: Vec<(u64, Change)>,
+    pub is_preempted: bool,
+    /// The booking that it replaces or amends.
+    pub refers_to: Option<String>,
+    pub kept: Option<Kept>,
+}
+
+impl History {
+    /// What became of the booking that was made at this time, and by when it had ended. Earlier changes are of an earlier
+    /// use of the key.
+    pub fn fate(&self, made_ms: u64) -> (Fate, Option<u64>) {
+        let (mut fate, mut ends) = (Fate::default(), Vec::new());
+        for (time_ms, change) in self.changes.iter().filter(|(time_ms, _)| *time_ms >= made_ms) {
+            match change {
+                Change::Confirmed => fate.is_confirmed = true,
+                Change::Released(legs) => fate.released |= legs,
+                Change::Ended(end) => ends.push((*time_ms, end)),
+            }
+        }
+        let fullest = ends.iter().max_by_key(|(_, end)| end.revocation.is_some() || end.replaced_by.is_some());
+        fate.end = fullest.map(|(_, end)| End::clone(end));
+        (fate, ends.iter().map(|&(time_ms, _)| time_ms).min())
+    }
+}
+
+/// All that is proven in one partition.
+#[derive(Default)]
+pub struct Facts {
+    pub(super) ledger: LedgerId,
+    pub(super) keys: BTreeMap<Named, History>,
+    pub(super) pools: BTreeMap<PoolDigest, String>,
+    /// By the first half of their digests.
+    pub(super) operations: BTreeMap<[u8; 16], Body>,
+    /// Bookings that can't come back, since their keys have had another answer since an earlier recovery.
+    pub(super) displaced: Vec<(Named, Vec<Held<PoolDigest>>)>,
+    /// Of the pools that lost bookings name: the units that a recovery can't withdraw here, and the closed ones.
+    pub(super) bound: BTreeMap<PoolDigest, Units>,
+    pub(super) closed: BTreeMap<PoolDigest, Units>,
+    /// Whether a hold may have been confirmed here without a trace.
+    pub(super) may_lack_bookings: bool,
+}
+
+/// What the records just before have left open.
+#[derive(Default)]
+pub struct Context {
+    replaced: Vec<(Named, u64)>,
+    linked: Option<(Link, String)>,
+}
+
+/// Whose view of an account's records.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sight {
+    Account,
+    Ledger(LedgerId),
+}
+
+fn kind_of_booking(made: &Made<PoolDigest>) -> Kind {
+    if made.verdict.expires_ms.is_some() { Kind::Hold } else { Kind::Booking }
+}
+
+impl Facts {
+    pub(super) fn of(&mut self, named: Named) -> &mut History {
+        self.keys.entry(named).or_default()
+    }
+
+    /// The units of lost bookings, by pool.
+    pub fn add_units_to(&self, all: &mut BTreeMap<PoolDigest, Units>) {
+        for held in self.keys.values().flat_map(|history| &history.answered).flat_map(|answered| &answered.made.holds) {
+            let units = all.entry(held.pool).or_default();
+            held.units.runs().iter().for_each(|&run| units.insert(run));
+        }
+    }
+
+    /// Of two answers the later counts, and of two proofs of one answer the fuller.
+    fn add_answer(&mut self, named: Named, new: Answered) {
+        let rank =
+            |Answered { moment, made, .. }: &Answered| (moment.0, made.is_whole, made.operation != UNKNOWN_OPERATION);
+        let own = &mut self.keys.entry(named.clone()).or_default().answered;
+        let (best, other) = match own.take() {
+            Some(old) if rank(&old) >= rank(&new) => (old, Some(new)),
+            old => (new, old),
+        };
+        let earlier = other.filter(|other| other.moment.0 != best.moment.0 && !other.made.holds.is_empty());
+        self.displaced.extend(earlier.map(|earlier| (named, earlier.made.holds)));
+        *own = Some(best);
+    }
+
+    /// `block_ms` is the time of the block that has the leaf.
+    pub(super) fn read_leaf(&mut self, leaf: Leaf, block_ms: u64) {
+        if leaf.is_put_off() || leaf.verdict.reason == Some(Reason::KeyReused) {
+            return;
+        }
+        let Leaf { author, key, operation, height, index, verdict, holds, notes } = leaf;
+        let (operation, remarks) = (abridged(&operation), notes.map(|notes| notes.remarks).unwrap_or_default());
+        let time_ms = notes.map(|notes| notes.time_ms.0).filter(|&time_ms| time_ms > 0).unwrap_or(block_ms);
+        let account = match (author, self.operations.get(&operation)) {
+            (Author::Account(account), _) => account,
+            (Author::Operator(ledger), Some(Body::RevokeBooking(order))) if verdict.reason.is_none() => {
+                let revocation = Some(Revocation { ledger, reason: order.reason.clone() });
+                let end = Change::Ended(End { state: BookingState::Revoked, revocation, replaced_by: None });
+                return self.of((order.account.clone(), order.booking.to_string())).changes.push((time_ms, end));
+            }
+            _ => return,
+        };
+        let is_booking = match notes.map(|notes| notes.op) {
+            Some(OpKind::Book) => true,
+            Some(OpKind::Cancel | OpKind::Confirm) => false,
+            None if !holds.is_empty() || verdict.effect.is_some() => verdict.effect.is_none(),
+            _ => return,
+        };
+        let holds = holds.iter().filter(|held| held.ledger == self.ledger).cloned().collect();
+        let trailer = Trailer { remarks, ..Trailer::default() };
+        let made = Made { operation, verdict, holds, trailer, is_whole: false, refers_to: None };
+        let kind = if is_booking { kind_of_booking(&made) } else { Kind::Amendment };
+        self.add_answer((account, key.to_string()), Answered { moment: (time_ms, height.0, index.0), kind, made });
+    }
+
+    /// Reads one of an account's records, in their order. It fails if `pool` doesn't know one of a booking's pools.
+    pub(super) fn read_record(
+        &mut self,
+        (account, sight): (&str, Sight),
+        record: &[u8],
+        pool: impl Fn(u64) -> Option<PoolDigest>,
+        context: &mut Context,
+    ) -> Option<()> {
+        let record = if sight == Sight::Account { record.into() } else { legs::join(record, std::iter::empty())? };
+        let mut rest = &record[..];
+        let head = Head::deserialize(&mut rest).ok()?;
+        let named = (account.to_string(), head.name.key.to_string());
+        if !matches!(head.role, Role::Status(BookingState::Replaced, _)) {
+            for (old, time_ms) in context.replaced.drain(..).filter(|(old, _)| *old != named) {
+                let end = End { state: BookingState::Replaced, revocation: None, replaced_by: Some(named.1.clone()) };
+                self.of(old).changes.push((time_ms, Change::Ended(end)));
+            }
+        }
+        match head.role {
+            Role::Booking | Role::Amendment(_) => {
+                let Answer { operation, index, verdict, holds, time_ms, trailer, .. } = *Answer::read(rest).ok()?;
+                // A ledger isn't told the reason for a refusal, nor another ledger's legs.
+                if sight != Sight::Account && (verdict.reason.is_some() || sight != Sight::Ledger(self.ledger)) {
+                    return Some(());
+                }
+                let name = |&Held { leg, ledger, pool: number, ref units }: &Held<Var>| {
+                    Some(Held { leg, ledger, pool: pool(number.0)?, units: units.clone() })
+                };
+                let holds = holds.iter().filter(|held| held.ledger == self.ledger).map(name).collect::<Option<_>>()?;
+                let made =
+                    Made { operation, verdict, holds, trailer, is_whole: sight == Sight::Account, refers_to: None };
+                let kind = if head.role == Role::Booking { kind_of_booking(&made) } else { Kind::Amendment };
+                self.add_answer(named, Answered { moment: (time_ms.0, head.height.0, index.0), kind, made });
+            }
+            Role::Status(state, _) => {
+                let time_ms = Var::deserialize(&mut rest).ok()?.0;
+                let end = End { state, revocation: borsh::from_slice(rest).ok(), replaced_by: None };
+                let change = if state == BookingState::Booked { Change::Confirmed } else { Change::Ended(end) };
+                context.replaced.extend((state == BookingState::Replaced).then(|| (named.clone(), time_ms)));
+                self.of(named).changes.push((time_ms, change));
+            }
+            Role::Legs(_, legs) => {
+                self.of(named).changes.push((Var::deserialize(&mut rest).ok()?.0, Change::Released(legs)))
+            }
+            Role::Link(link) => match context.linked.take() {
+                Some((first, original)) if first == link => self.of(named).refers_to = Some(original),
+                _ => context.linked = Some((link, named.1)),
+            },
+            Role::Preempted => self.of(named).is_preempted = true,
+            Role::Business | Role::Release(_) => {}
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,201 @@
+//! Sets the facts against the kept blocks: drops what those have already, and finds the bookings that lost ones bear on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chimera_ops::codec::Var;
+use chimera_ops::wire::{Body, Key, PoolDigest};
+use chimera_ops::{BookingState, CancelLegsBody, Effect, Held, Reason, Units, Verdict};
+
+use crate::evidence::examining::Edge;
+use crate::evidence::facts::{Change, Facts, Kept, Named};
+use crate::inventory::Inventory;
+use crate::policy::restoring::{Kind, UNKNOWN_OPERATION};
+use crate::records::format::{Name, Ordinal};
+use crate::records::live::Live;
+use crate::records::receipts::abridged;
+use crate::state::book::Book;
+use crate::state::side::Side;
+
+/// What the answer to a cancellation or a confirmation shows of its booking.
+fn shown_by(body: &Body, verdict: &Verdict) -> Option<Change> {
+    Some(match (verdict.effect, verdict.reason) {
+        (Some(Effect::Confirmed | Effect::AlreadyConfirmed), _) => Change::Confirmed,
+        (Some(Effect::Released | Effect::AlreadyCancelled), _) if let Body::CancelLegs(cancel) = body => {
+            Change::Released(cancel.legs)
+        }
+        (Some(Effect::Released | Effect::AlreadyCancelled), _) | (_, Some(Reason::Cancelled)) => {
+            Change::to(BookingState::Cancelled)
+        }
+        (Some(Effect::AlreadyExpired), _) | (_, Some(Reason::Expired)) => Change::to(BookingState::Expired),
+        (Some(Effect::AlreadyReplaced), _) | (_, Some(Reason::Replaced)) => Change::to(BookingState::Replaced),
+        (Some(Effect::AlreadyRevoked), _) | (_, Some(Reason::Revoked)) => Change::to(BookingState::Revoked),
+        _ => return None,
+    })
+}
+
+/// Amendments whose booking isn't known yet, by account and digest. A certificate doesn't name it, but few operations can
+/// amend a booking, so trying those of each finds it.
+#[derive(Default)]
+struct Riddles(BTreeMap<String, BTreeMap<[u8; 16], Vec<String>>>);
+
+impl Riddles {
+    fn solve(&mut self, facts: &mut Facts, account: &str, body: &Body, bytes: &mut Vec<u8>) {
+        let keys = self.0.get_mut(account).and_then(|own| own.remove(&abridged(&body.digest(bytes))));
+        let Some((keys, booking)) = keys.zip(body.booking()) else { return };
+        for key in keys {
+            let amendment = facts.of((account.into(), key));
+            amendment.refers_to = Some(booking.to_string());
+            let Some(answered) = &amendment.answered else { continue };
+            let (verdict, time_ms) = (&answered.made.verdict, answered.moment.0);
+            let preempts = verdict.effect == Some(Effect::Preempted);
+            let change = shown_by(body, verdict).map(|change| (time_ms, change));
+            let booking = facts.of((account.into(), booking.to_string()));
+            booking.is_preempted |= preempts;
+            booking.changes.extend(change);
+        }
+    }
+
+    /// Tries the cancellation and the confirmation of a booking, or else the cancellations of these sets of its legs.
+    fn guess(&mut self, facts: &mut Facts, (account, key): (&str, &Key), legs: Option<std::ops::RangeInclusive<u8>>) {
+        if self.0.get(account).is_none_or(BTreeMap::is_empty) {
+            return;
+        }
+        let bytes = &mut Vec::new();
+        let try_out = |body| self.solve(facts, account, &body, bytes);
+        match legs {
+            Some(sets) => {
+                sets.map(|legs| Body::CancelLegs(CancelLegsBody { booking: key.clone(), legs })).for_each(try_out)
+            }
+            None => [Body::Cancel(key.clone()), Body::Confirm(key.clone())].into_iter().for_each(try_out),
+        }
+    }
+}
+
+impl Inventory {
+    /// Whether the kept chain ends before an earlier recovery had restored all that it proved.
+    pub fn is_restoring_at(&self, Edge { ledger, block, .. }: Edge) -> bool {
+        self.side(ledger).and_then(|side| side.mark(&block)).is_some_and(|mark| mark.summary.restoring.is_some())
+    }
+
+    /// `contested` are the units of the lost bookings in all of the ledger's partitions.
+    pub fn add_kept(
+        &mut self,
+        edge: Edge,
+        facts: &mut Facts,
+        contested: &BTreeMap<PoolDigest, Units>,
+        may_lack_bookings: bool,
+    ) -> Option<()> {
+        let slot = self.slot(edge.ledger)?;
+        let side = &mut self.sides[slot];
+        let is_there = side.seek(edge.block) && self.book.seek(side.state.summary.book);
+        if is_there {
+            facts.may_lack_bookings = may_lack_bookings;
+            let touched = facts.search(&side.state, &self.book.state, contested);
+            facts.compare(&side.state, &self.book.state, touched);
+        }
+        self.end_block(true);
+        is_there.then_some(())
+    }
+}
+
+impl Facts {
+    /// Finds the booking of each amendment. Returns the kept bookings that have a contested unit, or are open holds.
+    fn search(&mut self, side: &Side, book: &Book, contested: &BTreeMap<PoolDigest, Units>) -> BTreeSet<Ordinal> {
+        let (mut riddles, mut told, mut lost) = (Riddles::default(), Vec::new(), Vec::new());
+        for ((account, key), history) in &mut self.keys {
+            let Some(answered) = &history.answered else { continue };
+            let body = self.operations.get(&answered.made.operation);
+            if answered.kind == Kind::Amendment {
+                riddles
+                    .0
+                    .entry(account.clone())
+                    .or_default()
+                    .entry(answered.made.operation)
+                    .or_default()
+                    .push(key.clone());
+                told.extend(body.map(|body| (account.clone(), body.clone())));
+            } else if !answered.made.holds.is_empty() {
+                history.refers_to = body.and_then(Body::booking).map(Key::to_string).or(history.refers_to.take());
+                lost.extend(Key::new(key).map(|key| (account.clone(), key)));
+            }
+        }
+        told.iter().for_each(|(account, body)| riddles.solve(self, account, body, &mut Vec::new()));
+        lost.iter().for_each(|(account, key)| riddles.guess(self, (account, key), None));
+
+        let numbered = contested.iter().filter_map(|(digest, units)| Some((side.pools.find(digest)?, (digest, units))));
+        let contested = BTreeMap::from_iter(numbered);
+        for (&pool, &(&digest, _)) in &contested {
+            self.bound.insert(digest, side.pools.present(pool).to_units().without(&side.removable(pool)));
+            self.closed.insert(digest, side.summary.v2.policies.get_or_default(pool).closed);
+        }
+        let is_contested = |held: &Held<Var>| {
+            let units = contested.get(&(held.pool.0 as u32)).filter(|_| held.ledger == side.ledger);
+            units.is_some_and(|(_, units)| !units.intersection(&held.units).is_empty())
+        };
+        let accounts = account_names(book);
+        let (mut touched, mut next) = (BTreeSet::from_iter(book.holds.all()), 0);
+        while next < book.records.len() && !(contested.is_empty() && riddles.0.is_empty()) {
+            next = book.records.visit_bookings(next..Ordinal::MAX, |ordinal, head, answer| {
+                touched.extend(answer.holds.iter().any(is_contested).then_some(ordinal));
+                let (booking, legs) = ((accounts[&head.name.account], &head.name.key), legs_of(&answer.holds));
+                [None, Some(1..=legs)].into_iter().for_each(|legs| riddles.guess(self, booking, legs));
+                true
+            });
+        }
+        // How many legs a lost booking had on other ledgers isn't known, and most have few.
+        for sets in [1..=7, 8..=u8::MAX] {
+            lost.iter().for_each(|(account, key)| riddles.guess(self, (account, key), Some(sets.clone())));
+            // Only a release is worth so many more guesses.
+            let has_released = |named: Named| {
+                self.keys[&named].answered.as_ref().is_some_and(|own| own.made.verdict.effect == Some(Effect::Released))
+            };
+            for (account, own) in &mut riddles.0 {
+                own.retain(|_, keys| keys.iter().any(|key| has_released((account.clone(), key.clone()))));
+            }
+        }
+        touched
+    }
+
+    fn compare(&mut self, side: &Side, book: &Book, mut touched: BTreeSet<Ordinal>) {
+        let records = &book.records;
+        for (named, history) in &mut self.keys {
+            let account = book.summary.accounts.get(&named.0).map(|&number| Var(number.into()));
+            let Some((account, key)) = account.zip(Key::new(&named.1)) else { continue };
+            let found = records.find(&Name { account, key }, Ordinal::MAX);
+            history.is_preempted &= !found.preempted && found.first.is_none();
+            let Some((ordinal, _)) = found.first else { continue };
+            touched.insert(ordinal);
+            let lost = history.answered.take().filter(|lost| !lost.made.holds.is_empty());
+            if let Some((lost, kept)) = lost.zip(records.answer(ordinal))
+                && (kept.time_ms.0 != lost.moment.0 && history.fate(lost.moment.0).0.end.is_none())
+                && (kept.holds.is_empty() || ![UNKNOWN_OPERATION, kept.operation].contains(&lost.made.operation))
+            {
+                self.displaced.push((named.clone(), lost.made.holds));
+            }
+        }
+        let accounts = account_names(book);
+        let standing = touched.into_iter().filter_map(|ordinal| Live::at(records, ordinal, Ordinal::MAX));
+        for booking in standing.flat_map(|booking| [booking.partner(records, Ordinal::MAX), Some(booking)]).flatten() {
+            let name = |&Held { leg, ledger, pool, ref units }: &Held<Var>| {
+                let digest = side.pools.digest(pool.0 as u32);
+                self.pools.entry(digest).or_insert_with(|| side.pools.name_text(pool.0 as u32));
+                Held { leg, ledger, pool: digest, units: units.clone() }
+            };
+            let holds = booking.holds().iter().filter(|held| held.ledger == side.ledger).map(name).collect();
+            let height = records.head(booking.ordinal).map_or(0, |head| head.height.0);
+            let moment = (booking.answer.time_ms.0, height, booking.answer.index.0);
+            let original = booking.partner(records, Ordinal::MAX).filter(|partner| booking.replaces(partner));
+            let history = self.of((accounts[&booking.name.account].into(), booking.name.key.to_string()));
+            history.kept = Some(Kept { moment, hold_until: booking.hold_until.0, holds });
+            history.refers_to = original.map(|original| original.name.key.to_string());
+        }
+    }
+}
+
+fn account_names(book: &Book) -> BTreeMap<Var, &str> {
+    book.summary.accounts.iter().map(|(name, &number)| (Var(number.into()), name.as_str())).collect()
+}
+
+fn legs_of(holds: &[Held<Var>]) -> u8 {
+    holds.iter().fold(0, |bits, held| bits | 1 << held.leg)
+}

@@ -1,0 +1,180 @@
+//! Writes down what was weighed: each side's pages, and what is left of the operator's lists of units.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chimera_ops::codec::append;
+use chimera_ops::limits::CLOSED_RANGES;
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Held, Lot, Units};
+use chimera_types::{LedgerId, PartitionId, encode};
+
+use crate::evidence::facts::Facts;
+use crate::local::recovery::covering;
+use crate::policy::restoring::{Page, PoolWork, Story};
+use crate::reads::audit::Audit;
+
+/// A page takes nothing more once it has this size. Validators take only a megabyte at once from a peer that they don't know.
+const PAGE_BYTES_FULL: usize = 256 << 10;
+
+type ByPool = BTreeMap<PoolDigest, Units>;
+
+fn add<'a>(to: &mut ByPool, holds: impl Iterator<Item = &'a Held<PoolDigest>>) {
+    for held in holds {
+        let units = to.entry(held.pool).or_default();
+        held.units.runs().iter().for_each(|&run| units.insert(run));
+    }
+}
+
+fn of(pools: &ByPool, pool: &PoolDigest) -> Units {
+    pools.get(pool).cloned().unwrap_or_default()
+}
+
+fn anywhere(sides: &BTreeMap<PartitionId, ByPool>, pool: &PoolDigest) -> Units {
+    sides.values().filter_map(|pools| pools.get(pool)).fold(Units::default(), |all, units| all.union(units))
+}
+
+/// What the bookings mean for the ledger's units.
+#[derive(Default)]
+pub struct Claims {
+    names: BTreeMap<PoolDigest, String>,
+    /// Those that lost bookings get back.
+    taken: BTreeMap<PartitionId, ByPool>,
+    doubtful: BTreeMap<PartitionId, ByPool>,
+    /// Those of bookings that are proven to stand and need no confirmation, which leaves no doubt.
+    vouched_for: ByPool,
+    /// As in [`Facts`].
+    bound: BTreeMap<PartitionId, ByPool>,
+    closed: BTreeMap<PartitionId, ByPool>,
+}
+
+impl Claims {
+    pub fn add_side(&mut self, partition: PartitionId, facts: Facts) {
+        self.names.extend(facts.pools);
+        self.bound.insert(partition, facts.bound);
+        self.closed.insert(partition, facts.closed);
+    }
+
+    pub fn name(&self, pool: &PoolDigest) -> String {
+        self.names.get(pool).cloned().unwrap_or_default()
+    }
+
+    pub fn take<'a>(&mut self, partition: PartitionId, holds: impl Iterator<Item = &'a Held<PoolDigest>>) {
+        add(self.taken.entry(partition).or_default(), holds);
+    }
+
+    pub fn doubt<'a>(&mut self, partition: PartitionId, holds: impl Iterator<Item = &'a Held<PoolDigest>>) {
+        add(self.doubtful.entry(partition).or_default(), holds);
+    }
+
+    pub fn vouch_for<'a>(&mut self, holds: impl Iterator<Item = &'a Held<PoolDigest>>) {
+        add(&mut self.vouched_for, holds);
+    }
+
+    /// Gives each side its work on the pools, takes the units that are booked or doubtful out of the audit's lists, and
+    /// returns the doubtful ones.
+    pub fn settle(&self, base: PartitionId, audit: &mut Audit, lists: &mut Lists) -> Vec<(PartitionId, Lot)> {
+        let mut closing = ByPool::new();
+        for (_, lot) in audit.closed.iter().chain(&audit.closed_twice) {
+            let units = closing.entry(PoolDigest::of(&lot.pool)).or_default();
+            *units = units.union(&lot.units);
+        }
+        let (mut listed, mut withheld) = (Vec::new(), ByPool::new());
+        for pool in BTreeSet::from_iter(self.taken.values().chain(self.doubtful.values()).flat_map(ByPool::keys)) {
+            let (name, taken, closing) = (self.name(pool), anywhere(&self.taken, pool), of(&closing, pool));
+            let doubtful = anywhere(&self.doubtful, pool).without(&of(&self.vouched_for, pool));
+            let closed = covering(doubtful.without(&closing));
+            let earlier = anywhere(&self.closed, pool);
+            if !closed.is_empty()
+                && [&closed, &closing, &earlier].map(|units| units.runs().len()).iter().sum::<usize>()
+                    > CLOSED_RANGES.most
+            {
+                // A side then closes the whole pool.
+                let rest = Units::every().without(&closing).without(&earlier);
+                audit.closed.push((base, Lot { pool: name.clone(), units: rest }));
+            }
+            for (&partition, bound) in &self.bound {
+                let own = self.taken.get(&partition).map(|pools| of(pools, pool)).unwrap_or_default();
+                let (is_base, others) = (partition == base, taken.without(&own));
+                let elsewhere = if is_base { others } else { others.intersection(&of(bound, pool)) };
+                let closed = if is_base || !own.is_empty() { closed.clone() } else { Units::default() };
+                if !(own.is_empty() && elsewhere.is_empty() && closed.is_empty()) {
+                    lists.of(partition).pools.push((name.clone(), PoolWork { taken: own, elsewhere, closed }));
+                }
+            }
+            // What stays closed must not be too scattered either.
+            let mut rest = covering(doubtful.union(&closed));
+            withheld.insert(*pool, rest.clone());
+            let sides = self.doubtful.iter().map(|(&partition, pools)| (partition, of(pools, pool)));
+            for (partition, units) in sides.chain([(base, Units::every())]) {
+                let units = units.intersection(&rest);
+                rest = rest.without(&units);
+                listed.extend((!units.is_empty()).then(|| (partition, Lot { pool: name.clone(), units })));
+            }
+        }
+        for (list, is_restocked) in
+            [(&mut audit.off_sale, true), (&mut audit.closed, false), (&mut audit.closed_twice, false)]
+        {
+            list.retain_mut(|(_, lot)| {
+                let pool = PoolDigest::of(&lot.pool);
+                lot.units = lot.units.without(&of(&withheld, &pool));
+                // Reopening a booked unit only lets it be sold once its booking has ended.
+                if is_restocked {
+                    lot.units = lot.units.without(&anywhere(&self.taken, &pool));
+                }
+                !lot.units.is_empty()
+            });
+        }
+        listed.sort_by(|(_, one), (_, other)| one.pool.cmp(&other.pool));
+        listed
+    }
+}
+
+#[derive(Default)]
+struct List {
+    pools: Vec<(String, PoolWork)>,
+    stories: Vec<Story>,
+}
+
+#[derive(Default)]
+pub struct Lists(BTreeMap<PartitionId, List>);
+
+impl Lists {
+    fn of(&mut self, partition: PartitionId) -> &mut List {
+        self.0.entry(partition).or_default()
+    }
+
+    pub fn add(&mut self, partition: PartitionId, story: Story) {
+        self.of(partition).stories.push(story);
+    }
+
+    pub fn into_pages(self, ledger: LedgerId) -> BTreeMap<PartitionId, Vec<Page>> {
+        self.0.into_iter().map(|(partition, list)| (partition, list.into_pages(ledger))).collect()
+    }
+}
+
+impl List {
+    fn into_pages(mut self, ledger: LedgerId) -> Vec<Page> {
+        self.stories.sort_by(|one, other| one.title.cmp(&other.title));
+        let (mut pools, mut stories, mut pages) = (self.pools.into_iter(), self.stories.into_iter(), Vec::new());
+        while pools.len() + stories.len() > 0 {
+            let (mut own, mut bytes, mut size) = (Vec::new(), Vec::new(), 0);
+            while size < PAGE_BYTES_FULL
+                && let Some(pool) = pools.next()
+            {
+                size += encode(&pool).len();
+                own.push(pool);
+            }
+            while size + bytes.len() < PAGE_BYTES_FULL
+                && let Some(story) = stories.next()
+            {
+                append(&mut bytes, &story);
+            }
+            pages.push(Page { ledger, pools: own, stories: bytes.into(), next: None });
+        }
+        pages.iter_mut().rev().fold(None, |next, page| {
+            page.next = next;
+            Some(page.hash())
+        });
+        pages
+    }
+}

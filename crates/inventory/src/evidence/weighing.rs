@@ -1,0 +1,255 @@
+//! Settles which bookings stand, across all of a ledger's partitions, when only some of what happened is proven.
+//!
+//! No unit was ever sold twice. So if two proven bookings have one unit, the earlier had given it up, though nothing may
+//! show how. It then ends whole, and its other units stay off sale. So do those of a hold whose end isn't proven, since
+//! it may have been paid for.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{BookingState, Held, Lot, Units};
+use chimera_types::{LedgerId, PartitionId};
+
+use crate::evidence::facts::{Answered, Facts, History, Kept, Moment, Named};
+use crate::evidence::pages::{Claims, Lists};
+use crate::policy::restoring::{End, Fate, Kind, Made, Page, Story, Title};
+use crate::reads::audit::Audit;
+use crate::records::format::Revocation;
+
+const OVERTAKEN: &str = "its end was lost in a recovery, and its units had been given up";
+
+/// What a recovery restores in one partition, for people to read.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Restored {
+    /// Lost bookings that are booked or held again, and those that had ended.
+    pub standing: u64,
+    pub ended: u64,
+    /// Kept bookings that lost blocks had confirmed, ended or cut short.
+    pub changed: u64,
+    /// The keys of refusals, cancellations and confirmations.
+    pub other_keys: u64,
+    /// By account and key: the bookings that end since their units were given up, and those whose key has another answer.
+    pub overtaken: Vec<Named>,
+    pub displaced: Vec<Named>,
+}
+
+#[derive(Default)]
+pub struct Restoration {
+    pub restored: BTreeMap<PartitionId, Restored>,
+    pub pages: BTreeMap<PartitionId, Vec<Page>>,
+    /// The units that stay off sale, since a booking that nobody has proven is likely to have them.
+    pub doubtful: Vec<(PartitionId, Lot)>,
+}
+
+struct Booking {
+    partition: PartitionId,
+    title: Title,
+    moment: Moment,
+    hold_until: u64,
+    holds: Vec<Held<PoolDigest>>,
+    /// If it was lost. Its holds are those above.
+    made: Option<Made<PoolDigest>>,
+    fate: Fate,
+    ended_ms: Option<u64>,
+    replaces: Option<String>,
+    is_overtaken: bool,
+}
+
+impl Booking {
+    fn is_unconfirmed(&self) -> bool {
+        self.hold_until > 0 && !self.fate.is_confirmed
+    }
+
+    fn unreleased(&self) -> impl Iterator<Item = &Held<PoolDigest>> {
+        self.holds.iter().filter(|held| self.fate.released >> held.leg & 1 == 0)
+    }
+
+    fn standing(&self) -> impl Iterator<Item = &Held<PoolDigest>> {
+        self.unreleased().filter(|_| self.fate.end.is_none())
+    }
+
+    /// It had given up a unit by this time.
+    fn overtake(&mut self, ledger: LedgerId, time_ms: u64) {
+        let has_run_out = self.is_unconfirmed() && self.hold_until <= time_ms;
+        let state = if has_run_out { BookingState::Expired } else { BookingState::Revoked };
+        let revocation = (!has_run_out).then(|| Revocation { ledger, reason: OVERTAKEN.into() });
+        self.is_overtaken |= self.fate.end.is_none();
+        self.fate.end.get_or_insert(End { state, revocation, replaced_by: None });
+    }
+
+    /// Whether this may be a held replacement of `earlier`. Only such two can have one unit at one time.
+    fn may_stand_beside(&self, earlier: &Booking) -> bool {
+        let had_run_out =
+            earlier.is_unconfirmed() && (earlier.hold_until <= self.moment.0 || earlier.replaces.is_some());
+        ((self.partition, &self.title.account) == (earlier.partition, &earlier.title.account))
+            && (self.is_unconfirmed() && !had_run_out)
+            && self.replaces.as_ref().is_none_or(|key| *key == earlier.title.key)
+    }
+}
+
+fn units_of<'a>(holds: impl Iterator<Item = &'a Held<PoolDigest>>) -> Vec<(PoolDigest, u16)> {
+    holds.flat_map(|held| held.units.iter().map(|unit| (held.pool, unit))).collect()
+}
+
+/// Ends what a proven replacement has replaced, and a held replacement whose original has ended or has a later one.
+fn follow_replacements(bookings: &mut [Booking], ledger: LedgerId) {
+    if bookings.iter().all(|booking| booking.replaces.is_none()) {
+        return;
+    }
+    let place = |booking: &Booking, key: &String| (booking.partition, booking.title.account.clone(), key.clone());
+    let places = BTreeMap::from_iter(bookings.iter().enumerate().map(|(at, own)| (place(own, &own.title.key), at)));
+    let mut open = BTreeMap::new();
+    for at in 0..bookings.len() {
+        let found = bookings[at].replaces.as_ref().and_then(|key| places.get(&place(&bookings[at], key)));
+        let Some((&old_at, Ok([old, new]))) = found.map(|old| (old, bookings.get_disjoint_mut([*old, at]))) else {
+            continue;
+        };
+        let (time_ms, replaced_by) = (new.moment.0, Some(new.title.key.clone()));
+        match &old.fate.end {
+            _ if !new.is_unconfirmed() => {
+                old.fate.end = Some(End { state: BookingState::Replaced, revocation: None, replaced_by })
+            }
+            _ if new.fate.end.is_some() => {}
+            // It may be what has replaced it.
+            Some(End { state: BookingState::Replaced, replaced_by: None, .. }) => {}
+            Some(_) if old.is_overtaken => new.overtake(ledger, time_ms),
+            Some(end) => new.fate.end = Some(end.clone()),
+            // A list can't put it before its original.
+            None if new.title < old.title && new.title.is_lost => new.overtake(ledger, time_ms),
+            None => open.insert(old_at, at).into_iter().for_each(|earlier| bookings[earlier].overtake(ledger, time_ms)),
+        }
+    }
+}
+
+/// Leaves each unit with one booking, or with one and its held replacement. The bookings are in order of time.
+fn settle_units(bookings: &mut [Booking], ledger: LedgerId, on_sale: &BTreeMap<PoolDigest, &Units>) {
+    let mut holders = BTreeMap::<(PoolDigest, u16), Vec<usize>>::new();
+    for at in 0..bookings.len() {
+        let (earlier, [booking, ..]) = bookings.split_at_mut(at) else { break };
+        for unit in units_of(booking.holds.iter()) {
+            let Some(holders) = holders.get_mut(&unit) else { continue };
+            holders.retain(|&holder| {
+                let holder = &mut earlier[holder];
+                // Within one block the order isn't always known. The comparison of partitions reports two kept bookings.
+                let is_no_rival = booking.ended_ms.is_some_and(|ended_ms| ended_ms <= holder.moment.0)
+                    || !(booking.title.is_lost || holder.title.is_lost);
+                match holder.fate.end.is_some() || is_no_rival {
+                    true => {}
+                    false if booking.title.is_lost && booking.may_stand_beside(holder) => {
+                        booking.replaces = Some(holder.title.key.clone())
+                    }
+                    false => holder.overtake(ledger, booking.moment.0),
+                }
+                holder.fate.end.is_none()
+            });
+        }
+        // A partition that has lost nothing has such a unit, and so it had come back.
+        let is_on_sale = |held: &Held<PoolDigest>| {
+            on_sale.get(&held.pool).is_some_and(|free| !free.intersection(&held.units).is_empty())
+        };
+        if booking.title.is_lost && booking.standing().any(is_on_sale) {
+            booking.overtake(ledger, u64::MAX);
+        }
+        units_of(booking.standing()).into_iter().for_each(|unit| holders.entry(unit).or_default().push(at));
+    }
+}
+
+/// Returns a key's booking, or else its story, if there is anything to restore.
+fn sort_out(
+    partition: PartitionId,
+    (account, key): Named,
+    mut history: History,
+) -> Result<Booking, Option<Box<Story>>> {
+    let title = |is_lost, time_ms, kind| Title { is_lost, time_ms, kind, account, key };
+    let (title, moment, hold_until, holds, made) = match (history.kept.take(), history.answered.take()) {
+        (Some(Kept { moment, hold_until, holds }), _) => {
+            (title(false, moment.0, Kind::Booking), moment, hold_until, holds, None)
+        }
+        (None, Some(Answered { moment, kind, mut made })) if !made.holds.is_empty() => {
+            let (hold_until, holds) = (made.verdict.expires_ms.unwrap_or(0), std::mem::take(&mut made.holds));
+            (title(true, moment.0, kind), moment, hold_until, holds, Some(made))
+        }
+        (None, Some(Answered { moment, kind, made })) => {
+            let made = Some(made.with(Vec::new(), history.refers_to));
+            return Err(Some(Story { title: title(true, moment.0, kind), made, fate: Fate::default() }.into()));
+        }
+        (None, None) => {
+            let story = Story { title: title(true, 0, Kind::Preemption), made: None, fate: Fate::default() };
+            return Err(history.is_preempted.then(|| story.into()));
+        }
+    };
+    let ((mut fate, ended_ms), replaces) = (history.fate(moment.0), history.refers_to);
+    fate.is_confirmed &= hold_until > 0;
+    Ok(Booking { partition, title, moment, hold_until, holds, made, fate, ended_ms, replaces, is_overtaken: false })
+}
+
+impl Made<PoolDigest> {
+    fn with(self, holds: Vec<Held<String>>, refers_to: Option<String>) -> Made<String> {
+        let Made { operation, verdict, trailer, is_whole, .. } = self;
+        Made { operation, verdict, holds, trailer, is_whole, refers_to }
+    }
+}
+
+/// Works out what each side restores. The audit's repairs get the lists' first pages, and its lists of units lose those
+/// that must not go back on sale.
+pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut Audit) -> Restoration {
+    let Some(ledger) = all.values().next().map(|facts| facts.ledger) else { return Restoration::default() };
+    let (mut bookings, mut lists, mut claims) = (Vec::new(), Lists::default(), Claims::default());
+    let (mut restored, mut unwitnessed) = (BTreeMap::<_, Restored>::new(), Vec::new());
+    for (partition, mut facts) in all {
+        for (named, history) in std::mem::take(&mut facts.keys) {
+            match sort_out(partition, named, history) {
+                Ok(booking) => bookings.push(booking),
+                Err(Some(story)) => {
+                    restored.entry(partition).or_default().other_keys += 1;
+                    lists.add(partition, *story);
+                }
+                Err(None) => {}
+            }
+        }
+        for (named, holds) in BTreeMap::from_iter(std::mem::take(&mut facts.displaced)) {
+            restored.entry(partition).or_default().displaced.push(named);
+            claims.doubt(partition, holds.iter());
+        }
+        unwitnessed.extend(facts.may_lack_bookings.then_some(partition));
+        claims.add_side(partition, facts);
+    }
+    bookings.sort_by(|one, other| (one.moment, &one.title).cmp(&(other.moment, &other.title)));
+    follow_replacements(&mut bookings, ledger);
+    let on_sale = audit.on_sale.iter().map(|lot| (PoolDigest::of(&lot.pool), &lot.units)).collect();
+    settle_units(&mut bookings, ledger, &on_sale);
+    follow_replacements(&mut bookings, ledger);
+
+    for booking in bookings {
+        let (partition, is_lost) = (booking.partition, booking.title.is_lost);
+        if booking.is_overtaken {
+            claims.doubt(partition, booking.unreleased());
+        } else if !booking.is_unconfirmed() {
+            claims.vouch_for(booking.standing());
+        } else if is_lost || unwitnessed.contains(&partition) {
+            claims.doubt(partition, booking.standing());
+        }
+        claims.take(partition, booking.standing().filter(|_| is_lost));
+        let Booking { title, holds, made, fate, replaces, is_overtaken, .. } = booking;
+        if !(is_lost || fate.is_confirmed || fate.released != 0 || fate.end.is_some()) {
+            continue;
+        }
+        let counts = restored.entry(partition).or_default();
+        *match (is_lost, &fate.end) {
+            (true, None) => &mut counts.standing,
+            (true, Some(_)) => &mut counts.ended,
+            (false, _) => &mut counts.changed,
+        } += 1;
+        counts.overtaken.extend(is_overtaken.then(|| (title.account.clone(), title.key.clone())));
+        let name = |Held { leg, ledger, pool, units }| Held { leg, ledger, pool: claims.name(&pool), units };
+        let made = made.map(|made| made.with(holds.into_iter().map(name).collect(), replaces));
+        lists.add(partition, Story { title, made, fate });
+    }
+    let doubtful = claims.settle(base, audit, &mut lists);
+    let pages = lists.into_pages(ledger);
+    for (&partition, pages) in &pages {
+        audit.repairs.entry(partition).or_default().amends.first_page = pages.first().map(Page::hash);
+    }
+    Restoration { restored, pages, doubtful }
+}

@@ -1,0 +1,301 @@
+//! Carries out the sides' [lists](crate::policy::restoring) after a recovery, a step in each block.
+//!
+//! Each ledger's quorum has signed its own list, which has only its own legs. A booking or a confirmation comes back only
+//! if every ledger of the partition lists it, so none comes back in part, and no ledger can put one on another. One ledger's
+//! word ends a booking, as its revocation could at any time. Where a ledger is overruled, its units are closed.
+
+use chimera_ops::codec::Var;
+use chimera_ops::wire::{Body, Key, Want};
+use chimera_ops::{BookingState, Held};
+
+use crate::joint::Market;
+use crate::joint::options::{Offer, offers};
+use crate::policy::expiry::EXPIRY_POOLS_MAX;
+use crate::policy::restoring::{End, Fate, Kind, Made, Story, Title, UNKNOWN_OPERATION};
+use crate::pools::change::{Change, UNKNOWN_POOL};
+use crate::records::Found;
+use crate::records::format::{Answer, Link, Name, Ordinal, Role};
+use crate::records::live::{Live, only_in};
+use crate::state::events::Event;
+
+/// What a story counts toward a block's step, besides its pools. It makes several records.
+const STORY_POOLS: usize = 4;
+
+/// Each side's story of one key, if it has one.
+type Versions = [Option<Story>];
+
+fn agreed_fate(versions: &Versions) -> Fate {
+    let fates = || versions.iter().flatten().map(|story| &story.fate);
+    Fate {
+        is_confirmed: fates().filter(|fate| fate.is_confirmed).count() == versions.len(),
+        released: fates().fold(0, |all, fate| all | fate.released),
+        // A ledger that hasn't seen how a booking ended says that it revokes it.
+        end: fates().filter_map(|fate| fate.end.clone()).min_by_key(|end| end.state == BookingState::Revoked),
+    }
+}
+
+impl Fate {
+    fn keeps<P>(&self, held: &Held<P>) -> bool {
+        self.end.is_none() && self.released >> held.leg & 1 == 0
+    }
+}
+
+impl Market<'_> {
+    #[inline]
+    pub fn is_restoring(&self) -> bool {
+        self.sides.iter().any(|side| side.state.summary.restoring.is_some())
+    }
+
+    /// At the end of a joint block, whose leaves have taken the indexes below `index`.
+    pub fn restore(&mut self, mut index: u64) {
+        let lists = Vec::from_iter(self.sides.iter().map(|side| side.state.summary.restoring.clone()));
+        let mut places = self.book.summary.restored;
+        for (slot, list) in lists.iter().enumerate() {
+            let Some(list) = list else { continue };
+            if list.awaited.is_some() || self.book.summary.v2.revoking[slot].done < list.older_orders {
+                return;
+            }
+            places[slot] = list.place_of(places[slot]);
+            let side = &mut self.sides[slot].state;
+            if places[slot].finished_at.is_some_and(|height| lists.len() == 1 || height <= side.summary.settled) {
+                side.end_restoring();
+            }
+        }
+        let read = |slot: usize, at| lists[slot].as_ref()?.read(at);
+        let (mut next, mut spent) = (Vec::from_iter((0..lists.len()).map(|slot| read(slot, places[slot]))), 0);
+        while spent < EXPIRY_POOLS_MAX
+            && let Some(title) = next.iter().flatten().map(|(story, _)| &story.title).min().cloned()
+        {
+            let mut versions = Vec::new();
+            for (slot, next) in next.iter_mut().enumerate() {
+                let story = next.take_if(|(story, _)| story.title == title).map(|(story, after)| {
+                    (places[slot], *next) = (after, read(slot, after));
+                    spent += story.made.as_ref().map_or(0, |made| made.holds.len());
+                    story
+                });
+                versions.push(story.filter(|story| story.is_valid(self.ledgers[slot], self.ledgers)));
+            }
+            self.restore_key(&title, &versions, Var(index));
+            (spent, index) = (spent + STORY_POOLS, index + 1);
+        }
+        if next.iter().all(Option::is_none) {
+            places.iter_mut().for_each(|place| _ = place.finished_at.get_or_insert(self.height));
+        }
+        self.book.summary.restored = places;
+        self.book.records.close_large_chunk(self.book.summary.time_ms);
+    }
+
+    fn restore_key(&mut self, title: &Title, versions: &Versions, index: Var) {
+        let Some(key) = Key::new(&title.key) else { return };
+        let fate = agreed_fate(versions);
+        let is_restored = title.is_lost && self.restore_answer((title, key.clone()), versions, &fate, index).is_some();
+        let account = self.book.summary.accounts.get(&title.account).map(|&number| Var(number.into()));
+        let booking = account
+            .filter(|_| is_restored || !title.is_lost)
+            .and_then(|account| Live::find(&self.book.records, Name { account, key }, Ordinal::MAX).ok());
+        let booking = booking.filter(|booking| booking.answer.time_ms.0 == title.time_ms);
+        for (side, story) in self.sides.iter_mut().map(|side| &mut side.state).zip(versions) {
+            let Some(Story { made, fate: own, .. }) = story else { continue };
+            let is_overruled = booking.is_none() || own.is_confirmed != fate.is_confirmed;
+            for held in made.iter().flat_map(|made| &made.holds) {
+                // The ledger's lists leave these units out, and its base chain counts them as stocked.
+                if own.keeps(held) && (is_overruled || !fate.keeps(held)) {
+                    side.withhold(&held.pool, &held.units);
+                    side.pool_for(&held.pool).into_iter().for_each(|pool| _ = side.pools.supply(pool, &held.units));
+                }
+            }
+            let kept = booking.iter().flat_map(Live::holds).filter(|_| is_overruled && made.is_none());
+            for held in kept.filter(|held| own.keeps(held)) {
+                if held.ledger == side.ledger {
+                    side.withhold(&side.pools.name_text(held.pool.0 as u32), &held.units);
+                }
+            }
+        }
+        if let Some(booking) = booking.filter(|_| !title.is_lost) {
+            self.restore_fate(booking, &fate);
+        }
+    }
+
+    /// Appends the records of a key that the book lacks, or does nothing to the book.
+    fn restore_answer(
+        &mut self,
+        (title, key): (&Title, Key),
+        versions: &Versions,
+        fate: &Fate,
+        index: Var,
+    ) -> Option<()> {
+        let stories: Vec<&Story> = versions.iter().map(Option::as_ref).collect::<Option<_>>()?;
+        self.sides.iter_mut().all(|side| side.state.remember_account(&title.account)).then_some(())?;
+        let name = Name { account: self.book.account_number(&title.account, self.sides.len()), key };
+        let (account, found) = (name.account, self.book.records.find(&name, Ordinal::MAX));
+        if found.first.is_some() || (found.preempted && title.kind == Kind::Preemption) {
+            return None;
+        } else if title.kind == Kind::Preemption {
+            self.book.record(name, self.height, Event::Preempted);
+            return Some(());
+        }
+        let all: Vec<&Made<String>> = stories.iter().map(|story| story.made.as_ref()).collect::<Option<_>>()?;
+        let mut answer = Answer { index, time_ms: Var(title.time_ms), ..self.join(&all)? };
+        let other = all.iter().find_map(|made| Key::new(made.refers_to.as_ref()?)).map(|key| Name { account, key });
+        let (mut role, mut original) = (Role::Booking, None);
+        if title.kind == Kind::Amendment {
+            let found = other.as_ref().map(|other| self.book.records.find(other, Ordinal::MAX));
+            let booking = found.and_then(|found| found.first).map(|(ordinal, _)| Var(ordinal));
+            answer.trailer.awaited = other.filter(|_| booking.is_none()).map(|other| other.key.into());
+            role = Role::Amendment(booking);
+        } else if answer.holds.is_empty() {
+            // Nothing says which pools it named, so the key stays for ever.
+            answer.others.push((self.ledgers[0], Var(UNKNOWN_POOL.into())));
+        } else {
+            let is_open = title.kind == Kind::Hold && !fate.is_confirmed && fate.end.is_none() && fate.released == 0;
+            original =
+                other.filter(|_| is_open).and_then(|name| Live::find(&self.book.records, name, Ordinal::MAX).ok());
+            original = original.filter(|original| self.partner(original).is_none());
+            self.take_back(account, &answer, fate, original.as_ref())?;
+        }
+        let probe = self.book.records.probe(account, &name.key);
+        let size = self.book.record(name.clone(), self.height, Event::Answered(probe, role, &answer));
+        let held = (0..self.sides.len()).map(|slot| self.units_held(account, slot)).sum();
+        let usage = self.book.summary.usage_mut(account);
+        usage.add(size, false);
+        usage.note_units(held);
+        match original {
+            Some(original) => self.link(original, name),
+            None => self.record_fate(name, fate),
+        }
+        Some(())
+    }
+
+    /// The answer of which these are the ledgers' parts, if they fit together.
+    fn join(&mut self, all: &[&Made<String>]) -> Option<Answer> {
+        let best = all.iter().max_by_key(|made| (made.is_whole, made.operation != UNKNOWN_OPERATION))?;
+        let Made { operation, verdict, trailer, .. } = (*best).clone();
+        let (mut answer, mut legs) = (Answer { operation, verdict, trailer, ..Answer::default() }, 0u8);
+        answer.trailer.cancel_until.clear();
+        for (side, made) in self.sides.iter_mut().map(|side| &mut side.state).zip(all) {
+            let own = made.holds.iter().fold(0, |bits, held| bits | 1 << held.leg);
+            let fits = (made.verdict == best.verdict && made.trailer.remarks == best.trailer.remarks)
+                && [UNKNOWN_OPERATION, operation].contains(&made.operation);
+            (fits && own & legs == 0).then(|| legs |= own)?;
+            let told =
+                made.trailer.cancel_until.iter().filter(|(leg, _)| made.holds.iter().any(|held| held.leg == *leg));
+            answer.trailer.cancel_until.extend(told);
+            for &Held { leg, ledger, ref pool, ref units } in &made.holds {
+                let pool = side.pool_for(pool)?;
+                answer.holds.push(Held { leg, ledger, pool: Var(pool.into()), units: units.clone() });
+                let rule = side.summary.v2.policies.get(pool).and_then(|policy| policy.rules.cancel_until_ms);
+                answer
+                    .trailer
+                    .cancel_until
+                    .extend(rule.filter(|_| !made.is_whole).map(|until_ms| (leg, Var(until_ms))));
+            }
+        }
+        answer.holds.sort_by_key(|held| held.leg);
+        answer.trailer.cancel_until.sort_unstable();
+        answer.trailer.cancel_until.dedup_by_key(|(leg, _)| *leg);
+        Some(answer)
+    }
+
+    /// Takes the units that a booking still had, unless another has one. No rule of sale applies, since it was made already.
+    fn take_back(&mut self, account: Var, answer: &Answer, fate: &Fate, original: Option<&Live>) -> Option<()> {
+        let standing = Vec::from_iter(answer.holds.iter().filter(|held| fate.keeps(held)).cloned());
+        let count = |holds: &[Held<Var>]| holds.iter().map(|held| held.units.len()).sum::<usize>();
+        let own = only_in([&standing[..]], original.map(Live::holds));
+        let is_taken = |held: &Held<Var>| {
+            let (pools, pool) = (self.pools(held.ledger), held.pool.0 as u32);
+            pools.present(pool).intersection(&held.units) != pools.free(pool).intersection(&held.units)
+        };
+        if own.iter().any(is_taken) || count(&only_in([&standing[..]], [])) != count(&standing) {
+            return None;
+        }
+        for Held { ledger, pool, units, .. } in &own {
+            self.pools_mut(*ledger).supply(pool.0 as u32, units);
+            self.pools_mut(*ledger).change(pool.0 as u32, Change::Take, units);
+        }
+        self.count(account, &self.counted(self.book.records.len(), &own), u64::saturating_add);
+        Some(())
+    }
+
+    /// Appends the changes of a booking that was just restored. It has taken only the units that it keeps.
+    fn record_fate(&mut self, name: Name, fate: &Fate) {
+        if !fate.is_confirmed && fate.released == 0 && fate.end.is_none() {
+            return;
+        }
+        let Ok(mut booking) = Live::find(&self.book.records, name, Ordinal::MAX) else { return };
+        if fate.is_confirmed && booking.hold_until.0 > 0 {
+            self.set_state(&booking, BookingState::Booked, None);
+            booking.hold_until = Var(0);
+        }
+        let legs = booking.holds().iter().fold(0, |bits, held| bits | 1 << held.leg);
+        if let Some(end) = &fate.end {
+            self.set_state(&booking, end.state, end.revocation.as_ref());
+            self.name_replacer(&booking, end);
+        } else if legs & !fate.released == 0 {
+            self.set_state(&booking, BookingState::Cancelled, None);
+        } else if legs & fate.released != 0 {
+            self.book.record(booking.name.clone(), self.height, Event::Released(&booking, legs & fate.released));
+        }
+    }
+
+    /// Changes a booking that the kept blocks have.
+    fn restore_fate(&mut self, mut booking: Live, fate: &Fate) {
+        if fate.is_confirmed && booking.hold_until.0 > 0 {
+            if let Some(original) = self.partner(&booking).filter(|partner| booking.replaces(partner)) {
+                self.release(&[&original], Some(&booking), BookingState::Replaced, None);
+            }
+            self.set_state(&booking, BookingState::Booked, None);
+            booking.hold_until = Var(0);
+        }
+        let legs = booking.holds().iter().fold(0, |bits, held| bits | 1 << held.leg);
+        let Some(end) = &fate.end else {
+            if legs & fate.released != 0 {
+                // No leg is released while a replacement is open, so that one had ended.
+                let replacement = self.partner(&booking).filter(|partner| partner.replaces(&booking));
+                replacement.into_iter().for_each(|replacement| self.end(&replacement, BookingState::Expired));
+                _ = self.cancel_legs(booking, legs & fate.released, &mut None);
+            }
+            return;
+        };
+        let may_follow = |partner: &Live| {
+            (end.state == BookingState::Replaced && partner.replaces(&booking))
+                && end.replaced_by.as_ref().is_none_or(|key| *key == partner.name.key.to_string())
+        };
+        match self.partner(&booking).filter(may_follow) {
+            Some(replacement) => self.release(&[&booking], Some(&replacement), end.state, None),
+            None => self.end_because(&booking, end.state, end.revocation.as_ref()),
+        }
+        self.name_replacer(&booking, end);
+    }
+
+    /// Feeds take the key of the next record for the replacer's. So a link that joins nothing follows, under that key, or
+    /// under the booking's own if that is unknown.
+    fn name_replacer(&mut self, booking: &Live, end: &End) {
+        if end.state == BookingState::Replaced {
+            let key = end.replaced_by.as_deref().and_then(Key::new).unwrap_or_else(|| booking.name.key.clone());
+            let link = Link { original: Var(booking.ordinal), replacement: Var(booking.ordinal) };
+            self.book.record(Name { account: booking.name.account, key }, self.height, Event::Linked(link));
+        }
+    }
+
+    /// The answer of a booking that was restored without its operation's digest, if this could be that
+    /// operation. `numbers` are those of its pools.
+    pub fn restored_answer(&self, found: &Found, body: &Body, numbers: &[u32]) -> Option<Answer> {
+        let (Body::Book(bundle), (ordinal, _)) = (body, found.first.as_ref()?) else { return None };
+        let answer = self.book.records.answer(*ordinal).filter(|answer| answer.operation == UNKNOWN_OPERATION)?;
+        let was_taken = |Offer { choice, numbers }: &Offer| {
+            let holds = || answer.holds.iter().filter(|held| held.leg == choice.leg);
+            let is_wanted = |held: &Held<Var>| match &choice.want {
+                Want::Units(units) => *units == held.units,
+                want => want.count() == held.units.len(),
+            };
+            holds().map(|held| (held.ledger, held.pool.0 as u32)).eq(numbers.iter().map(|&pool| (choice.ledger, pool)))
+                && holds().all(is_wanted)
+        };
+        let taken = offers(bundle, numbers).filter(was_taken).fold(0u8, |bits, offer| bits | 1 << offer.choice.leg);
+        let legs = bundle.choices.iter().map(|choice| choice.leg).chain(answer.holds.iter().map(|held| held.leg));
+        let fits = legs.fold(0, |bits, leg| bits | 1 << leg) == taken
+            && (bundle.hold_ms.0 > 0) == answer.verdict.expires_ms.is_some()
+            && bundle.terms.as_deref() == answer.trailer.remarks.terms.as_ref();
+        fits.then_some(*answer)
+    }
+}

@@ -1,0 +1,194 @@
+//! The list of what a recovery puts back, because [evidence](crate::evidence) proves that lost blocks had it.
+//!
+//! No block could hold that list, so it is a chain of pages. The recovery names the hash of the first, and each page that
+//! of the next. Anybody can therefore deliver them, and nobody can alter one. Pages are their ledger's own business, and
+//! joint blocks [carry them out](crate::joint::restoring). Until that is settled the side sells nothing, lets no unit leave
+//! and lets no hold expire.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use chimera_ops::limits::{KEY, LEGS_MAX, POOL_NAME, POOLS_PER_OPTION_MAX, REASON};
+use chimera_ops::wire::Key;
+use chimera_ops::{BookingState, Held, Units, Verdict};
+use chimera_types::{Entry, Hash, Height, LedgerId, encode};
+
+use crate::records::format::{Revocation, Trailer};
+use crate::storage::Tree;
+
+pub const PAGE_TAG: u8 = 7;
+/// A story then counts about as much as its booking did.
+const BYTES_PER_WORK: usize = 8;
+/// In place of the operation's digest, which a ledger's gateway isn't told.
+pub const UNKNOWN_OPERATION: [u8; 16] = [0; 16];
+
+/// The order puts a booking before whatever refers to it from the same block.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Kind {
+    /// A refused one too.
+    Booking,
+    Hold,
+    Preemption,
+    Amendment,
+}
+
+/// Which key a story is of. Every ledger's list is in this order, so that lists can be compared as they are read.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Title {
+    /// Whether the key's answer was lost, and not only what became of its booking.
+    pub is_lost: bool,
+    /// That of the answer.
+    pub time_ms: u64,
+    pub kind: Kind,
+    pub account: String,
+    pub key: String,
+}
+
+/// A key's answer, with only one ledger's holds.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Made<P> {
+    pub operation: [u8; 16],
+    pub verdict: Verdict,
+    pub holds: Vec<Held<P>>,
+    pub trailer: Trailer,
+    /// If not, the trailer has only what a certificate shows, and the pools' rules give the deadlines for cancelling.
+    pub is_whole: bool,
+    /// The booking that it amends, or would replace.
+    pub refers_to: Option<String>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct End {
+    pub state: BookingState,
+    pub revocation: Option<Revocation>,
+    pub replaced_by: Option<String>,
+}
+
+/// What has become of a booking.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Fate {
+    pub is_confirmed: bool,
+    /// The legs that it has released, as bits.
+    pub released: u8,
+    pub end: Option<End>,
+}
+
+/// All that one ledger has seen proven of one key.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Story {
+    pub title: Title,
+    pub made: Option<Made<String>>,
+    pub fate: Fate,
+}
+
+impl Story {
+    /// Whether it is within the limits of an operation. A ledger beyond its fault bound can sign any list.
+    pub fn is_valid(&self, ledger: LedgerId, ledgers: &[LedgerId]) -> bool {
+        let is_key = |key: &String| Key::new(key).is_some();
+        let is_hold = |held: &Held<String>| {
+            (held.ledger == ledger && usize::from(held.leg) < LEGS_MAX && POOL_NAME.allows(held.pool.len()))
+                && (1..=u8::MAX.into()).contains(&held.units.len())
+        };
+        let is_answer = |Made { verdict, holds, trailer, refers_to, .. }: &Made<String>| {
+            let is_taken = verdict.reason.is_none() && matches!(self.title.kind, Kind::Booking | Kind::Hold);
+            (holds.len() <= LEGS_MAX * POOLS_PER_OPTION_MAX && holds.iter().all(is_hold))
+                && holds.is_empty() != is_taken
+                && verdict.expires_ms.is_some() == (is_taken && self.title.kind == Kind::Hold)
+                && (verdict.expires_ms != Some(0) && verdict.business.is_none())
+                && (trailer.cancel_until.len() <= LEGS_MAX && refers_to.iter().all(is_key))
+        };
+        let is_end = |End { state, revocation, replaced_by }: &End| {
+            use BookingState::{Cancelled, Expired, Replaced, Revoked};
+            (matches!(state, Cancelled | Expired | Replaced | Revoked) && replaced_by.iter().all(is_key))
+                && revocation.iter().all(|by| ledgers.contains(&by.ledger) && REASON.allows(by.reason.len()))
+        };
+        (KEY.allows(self.title.account.len()) && is_key(&self.title.key))
+            && self.made.is_some() == (self.title.is_lost && self.title.kind != Kind::Preemption)
+            && (self.made.iter().all(is_answer) && self.fate.end.iter().all(is_end))
+    }
+}
+
+/// What a side must do about the units of one pool.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct PoolWork {
+    /// Those that bookings get back here. Caps count them from the start.
+    pub taken: Units,
+    /// Those that bookings get back in other partitions. A copy that is free here goes, and a base chain counts them as stocked.
+    pub elsewhere: Units,
+    pub closed: Units,
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Page {
+    pub(crate) ledger: LedgerId,
+    pub(crate) pools: Vec<(String, PoolWork)>,
+    /// One [`Story`] after another.
+    pub(crate) stories: Bytes,
+    pub(crate) next: Option<Hash>,
+}
+
+impl Page {
+    pub fn hash(&self) -> Hash {
+        Hash::of("chimera/4/restoration", self)
+    }
+
+    /// Whether these are the pages of the list that begins with `first`, in order.
+    pub fn are_all(first: Option<Hash>, pages: &[Page]) -> bool {
+        pages.iter().try_fold(first, |due, page| (due == Some(page.hash())).then_some(page.next)) == Some(None)
+    }
+
+    pub(crate) fn work(&self) -> u64 {
+        (encode(self).len() / BYTES_PER_WORK) as u64
+    }
+
+    pub fn entry(&self) -> Entry {
+        Entry::Application(encode(&(PAGE_TAG, self)).into())
+    }
+}
+
+/// A side's list, as far as it has arrived.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Restoring {
+    pub plan: Hash,
+    /// The hash of the next page, unless all are here.
+    pub awaited: Option<Hash>,
+    pub stories: Tree<u32, Bytes>,
+    pub pools: Tree<String, PoolWork>,
+    /// So many orders to revoke are older than what was lost, and are carried out first. Later ones wait.
+    pub older_orders: u64,
+    pub bytes: u64,
+}
+
+/// How far the book has come with one side's list. A merge voids this together with the bookings.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Bookmark {
+    pub plan: Option<Hash>,
+    pub page: u32,
+    offset: u32,
+    /// The height of the block that reached the end of every list.
+    pub finished_at: Option<Height>,
+}
+
+impl Restoring {
+    pub fn new(plan: Hash, first_page: Hash, older_orders: u64) -> Restoring {
+        let (stories, pools) = Default::default();
+        Restoring { plan, awaited: Some(first_page), stories, pools, older_orders, bytes: 0 }
+    }
+
+    /// A bookmark in an earlier recovery's list stands for the start of this one.
+    pub fn place_of(&self, bookmark: Bookmark) -> Bookmark {
+        let plan = Some(self.plan);
+        if bookmark.plan == plan { bookmark } else { Bookmark { plan, ..Bookmark::default() } }
+    }
+
+    /// The story at a bookmark, and the bookmark after it.
+    pub fn read(&self, mut at: Bookmark) -> Option<(Story, Bookmark)> {
+        loop {
+            let page = self.stories.get(&at.page)?;
+            let mut rest = &page[at.offset as usize..];
+            match Story::deserialize(&mut rest) {
+                Ok(story) => return Some((story, Bookmark { offset: (page.len() - rest.len()) as u32, ..at })),
+                Err(_) => (at.page, at.offset) = (at.page + 1, 0),
+            }
+        }
+    }
+}
