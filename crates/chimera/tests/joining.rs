@@ -111,9 +111,11 @@ fn a_ledger_joins_while_bookings_go_on() {
 }
 
 #[test]
-fn with_rival_marketplaces_the_newcomer_gets_its_own_gateway() {
-    let net = Net::up(&["--marketplaces", "2"]);
+fn with_rival_marketplaces_the_newcomer_gets_its_own_gateway_and_archive() {
+    let net = Net::up(&["--marketplaces", "2", "--archives"]);
     add_ferry(&net);
     assert!(net.manifest().operator_gateways.contains_key("ferry"));
     net.assert_kept(&cruise(&net, "new"), &[]);
+    let archive = &net.manifest().archives["ferry"];
+    eventually("the archive", || archive.data_dir.join("ferry+hotel.store").exists().then_some(()));
 }

@@ -23,8 +23,8 @@ pub struct Manifest {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub operator_gateways: BTreeMap<String, GatewayEntry>,
     pub validators: Vec<ValidatorEntry>,
-    /// By ledger.
-    #[serde(default)]
+    /// By ledger, for a localnet that has them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub archives: BTreeMap<String, ArchiveEntry>,
     /// By ledger, the number of the validator set that the weights are from.
     pub epochs: BTreeMap<String, u32>,

@@ -69,6 +69,9 @@ pub struct Up {
     /// Deals the regions' gateways among this many accounts, and gives each operator a gateway of its own
     #[arg(long, value_name = "N")]
     marketplaces: Option<std::num::NonZeroUsize>,
+    /// Gives each ledger an archive, from now on
+    #[arg(long)]
+    archives: bool,
     /// Leaves a process down when it dies
     #[arg(long)]
     no_restart: bool,
@@ -113,6 +116,9 @@ async fn up(args: Up) -> Result<()> {
     for (ledger, gateway) in &manifest.operator_gateways {
         println!("The operator of {ledger} has its own: {}", gateway.url);
     }
+    for (ledger, archive) in &manifest.archives {
+        println!("The archive of {ledger} is in {}", archive.data_dir.display());
+    }
     println!("Tokens and processes are in {}. Interrupt to stop.", args.dir.join(MANIFEST_FILE).display());
     supervisor.supervise(!args.no_restart).await
 }
@@ -137,7 +143,10 @@ impl Up {
         // One that a killed supervisor left would say that the network is ready.
         std::fs::remove_file(layout.0.join(MANIFEST_FILE)).ok();
 
-        let site = if Site::exists(&layout) { self.resume(layout)? } else { self.create(layout)? };
+        let mut site = if Site::exists(&layout) { self.resume(layout)? } else { self.create(layout)? };
+        if self.archives {
+            site.add_archives()?;
+        }
         let rows = inventory.map(|source| parse_inventory(source, &site.network)).transpose()?;
         let (processes, interval) = (site.plan.members.len(), site.plan.tuning.block_interval_ms);
         eprintln!("Starting {processes} processes, with blocks at least {interval} ms apart");

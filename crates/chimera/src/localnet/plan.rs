@@ -215,11 +215,7 @@ impl Site {
 
         ["config", "logs"].iter().try_for_each(|name| files::create_private_dir(&layout.0.join(name)))?;
         let plan = Plan { format: PLAN_FORMAT, tuning, members };
-        let mut site = Site { layout, network, plan, ports, cut: BTreeSet::new() };
-        for ledger in &topology.ledgers {
-            let archive = site.make_archive(ledger)?;
-            site.plan.members.push(archive);
-        }
+        let site = Site { layout, network, plan, ports, cut: BTreeSet::new() };
         for member in &site.plan.members {
             site.prepare(member)?;
             bar.inc(member.peer.is_some().into());
@@ -269,6 +265,14 @@ impl Site {
         self.enlist(member)
     }
 
+    /// Sets up an archive for each ledger that has none, and returns those.
+    pub fn add_archives(&mut self) -> Result<Vec<Member>> {
+        let lacks_one =
+            |ledger: &String| self.plan.members.iter().all(|member| member.archive.as_ref() != Some(ledger));
+        let ledgers = Vec::from_iter(self.network.ledgers().iter().map(|ledger| ledger.name.clone()).filter(lacks_one));
+        ledgers.iter().map(|ledger| self.make_archive(ledger).and_then(|archive| self.enlist(archive))).collect()
+    }
+
     /// Makes the key and the permit of a ledger's archive, in the least central region.
     fn make_archive(&mut self, ledger: &str) -> Result<Member> {
         let (name, layout, members) = (format!("archive-{ledger}"), &self.layout, &self.plan.members);
@@ -290,7 +294,7 @@ impl Site {
         Ok(member)
     }
 
-    /// Installs the layout's proposal. Returns a new ledger's archive, and its operator's own gateway if it gets one.
+    /// Installs the layout's proposal. Returns a new ledger's archive and its operator's own gateway, if the others have such.
     pub fn grow(&mut self) -> Result<Vec<Member>> {
         let offered = directory::gather(&[self.layout.proposal()])?;
         let grown = offered.extend(&self.network).map_err(anyhow::Error::msg)?;
@@ -300,16 +304,18 @@ impl Site {
         self.network = directory::install(&self.layout.genesis(), offered, None)?;
         files::remove(&self.layout.proposal())?;
         let Some(ledger) = newcomer else { return Ok(Vec::new()) };
-        let archive = self.make_archive(&ledger).and_then(|archive| self.enlist(archive))?;
+        let has_archives = self.plan.members.iter().any(|member| member.archive.is_some());
+        let mut added = if has_archives { self.add_archives()? } else { Vec::new() };
         let token = tokens::add(&self.layout.tokens(), Some(&ledger))?;
         let Some(other) = self.plan.members.iter().find(|member| member.operator.is_some()) else {
-            return Ok(vec![archive]);
+            return Ok(added);
         };
         let name = format!("operator-{ledger}");
         let identity = keygen::generate(&Holder::Gateway { name: name.clone() }, &self.layout.keys())?.identity();
         let member = Member { name, identity, api: self.ports.take()?, operator: Some(ledger), ..other.clone() };
         tokens::insert(&self.layout.tokens_of(&member.party()), member.operator.as_deref(), &token)?;
-        Ok(vec![archive, self.enlist(member)?])
+        added.push(self.enlist(member)?);
+        Ok(added)
     }
 
     /// Lets every validator serve a new ledger, and gives its operator's key to the gateways that act for all operators.
