@@ -47,7 +47,7 @@ impl Riddles {
             amendment.refers_to = Some(booking.to_string());
             let Some(answered) = &amendment.answered else { continue };
             let (verdict, time_ms) = (&answered.made.verdict, answered.moment.0);
-            let preempts = verdict.effect == Some(Effect::Preempted);
+            let preempts = verdict.effect == Some(Effect::Preempted) || verdict.reason == Some(Reason::Preempted);
             let change = shown_by(body, verdict).map(|change| (time_ms, change));
             let booking = facts.of((account.into(), booking.to_string()));
             booking.is_preempted |= preempts;
