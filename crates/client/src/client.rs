@@ -212,7 +212,7 @@ impl Client {
                 }
                 let is_loss = outcome.error.as_ref().is_some_and(|error| error.code == ErrorCode::CursorPruned);
                 if let Some(token) = token.filter(|_| is_loss && request.op.is_read()) {
-                    read_tokens.note_loss(&token);
+                    read_tokens.note_loss(&token, &request.after);
                 }
                 return Ok(());
             }

@@ -44,7 +44,7 @@ pub(crate) struct Attached {
 }
 
 /// A place without its height. Each recovery begins a new version of a chain, whose heights say nothing of the last one's.
-type Key = (PartitionId, Option<LedgerId>, Option<Cuts>);
+type Key = (PartitionId, Option<LedgerId>, Cuts);
 type Chains = BTreeMap<Key, Chain>;
 
 pub struct ReadTokens {
@@ -100,15 +100,15 @@ impl ReadTokens {
         true
     }
 
-    /// The caller is being told that a recovery has lost a place. The client goes on from the token of that error.
-    pub(crate) fn note_loss(&self, token: &Token) {
-        let seen = &mut *lock(&self.seen);
+    /// The caller is being told that a recovery has lost a place of `after`. The client goes on from that error's token.
+    pub(crate) fn note_loss(&self, token: &Token, after: &[After]) {
+        let tokens = after.iter().filter_map(|after| if let After::Token(token) = after { Some(token) } else { None });
+        let sent = tokens.flat_map(|token| token.claimed_places(self.network()));
+        let (sent, seen) = (Vec::from_iter(sent.map(|place| key_of(&place))), &mut *lock(&self.seen));
         for place in token.claimed_places(self.network()) {
-            let is_older = |&(.., cuts): &Key, _: &mut Chain| {
-                place.cuts.is_some_and(|new| {
-                    let own = cuts.unwrap_or_default();
-                    own != new && own.count <= new.count
-                })
+            // A version with more recoveries may be newer than the error's, unless the gateway has judged it.
+            let is_older = |key @ (.., own): &Key, _: &mut Chain| {
+                *own != place.cuts && (own.count <= place.cuts.count || sent.contains(key))
             };
             let older = seen.extract_if(versions_of(&place), is_older);
             // Its earlier writes may have been kept.
@@ -233,9 +233,9 @@ fn key_of(place: &Place) -> Key {
 }
 
 fn versions_of(&Place { partition, ledger, .. }: &Place) -> RangeInclusive<Key> {
-    (partition, ledger, None)..=(partition, ledger, Some(Cuts::MAX))
+    (partition, ledger, Cuts::default())..=(partition, ledger, Cuts::MAX)
 }
 
 fn keys_of(partitions: RangeInclusive<PartitionId>) -> RangeInclusive<Key> {
-    (*partitions.start(), None, None)..=(*partitions.end(), Some(LedgerId::MAX), Some(Cuts::MAX))
+    (*partitions.start(), None, Cuts::default())..=(*partitions.end(), Some(LedgerId::MAX), Cuts::MAX)
 }

@@ -15,6 +15,17 @@ pub fn lost_place() -> OpError {
     OpError { code: ErrorCode::CursorPruned, ..OpError::invalid("after", problem) }
 }
 
+/// Its `field` tells a reader that changes which it has applied may be undone, where pruning only hides some.
+pub fn dropped_cursor() -> OpError {
+    let problem = "a recovery may have dropped changes that this cursor has passed; read again with no cursor";
+    OpError { code: ErrorCode::CursorPruned, ..OpError::invalid("cursor", problem) }
+}
+
+pub fn pruned_cursor() -> OpError {
+    let message = "changes after this cursor were pruned; read what is left with no cursor, or go on from `now`";
+    OpError::new(ErrorCode::CursorPruned, message)
+}
+
 pub fn unconfirmed() -> OpError {
     OpError::new(ErrorCode::PartitionUnavailable, "no quorum confirmed the latest state within wait_ms")
 }
@@ -48,6 +59,10 @@ pub fn lacks_overlap() -> OpError {
 
 pub fn key_not_accepted() -> OpError {
     OpError::new(ErrorCode::Unauthorized, "the ledgers do not accept this gateway's key")
+}
+
+pub fn records_not_shown() -> OpError {
+    unauthorized("this gateway has no key for that which the ledgers accept, so it is not shown those records")
 }
 
 pub fn not_joined() -> OpError {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use chimera_consensus::Repairs;
 use chimera_node::roll::Attendance;
+use chimera_ops::{ErrorCode, OpError};
 use chimera_types::PartitionId;
 
 use crate::shared::{Findings, Shared};
@@ -109,7 +110,11 @@ pub fn is_out_of_touch(shared: &Shared, partition: PartitionId) -> bool {
     troubles(shared).iter().any(|trouble| matches!(trouble.kind, CutOff | Stalled | DroppedFork) && is_here(trouble))
 }
 
-pub fn not_admitted(shared: &Shared, partition: PartitionId) -> String {
+pub fn shut_out(shared: &Shared, partition: PartitionId) -> OpError {
+    OpError::new(ErrorCode::PartitionUnavailable, not_admitted(shared, partition))
+}
+
+fn not_admitted(shared: &Shared, partition: PartitionId) -> String {
     let holder = shared.authority.account.as_ref().map_or("its operator".into(), |name| format!("the account {name}"));
     format!("{} does not admit this gateway's key for {holder}", shared.network().partition_name(partition))
 }

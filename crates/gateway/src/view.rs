@@ -15,6 +15,9 @@ pub struct ReadView<'a> {
     pub replica: &'a Replica,
     /// The replica is catching up, and gives no local reads.
     pub is_lagging: bool,
+    /// The ledgers accept none of this gateway's keys, by its replica or by their validators' word. They then send it
+    /// nothing, so its state may be of any age.
+    pub is_shut_out: bool,
 }
 
 /// What the parts of a partition's service work with in one turn.
@@ -24,6 +27,7 @@ pub struct Context<'a> {
     pub partition: PartitionId,
     pub replica: &'a mut Replica,
     pub is_lagging: bool,
+    pub is_shut_out: bool,
     /// A ledger requires more overlap than it has.
     pub lacks_overlap: bool,
     pub now_ms: u64,
@@ -46,12 +50,24 @@ impl<'a> ReadView<'a> {
         self.replica.app().peers(ledger).any(|peer| !self.network.partitions().contains(&peer))
     }
 
-    /// Whether this gateway has an account's key that the ledgers don't accept, as far as the replica knows. It may never
-    /// be told that the block which removes its key was decided.
-    pub fn refuses_account(self) -> bool {
-        let Some((author, secret)) = self.shared.authority.signers.get(&None) else { return false };
+    /// Whether the ledgers accept this gateway's key for an operator, or for `None` its account, as far as the replica
+    /// knows. It may never be told that the block which removes its key was decided.
+    pub fn accepts_key_for(self, operator: Option<LedgerId>) -> bool {
+        let Some((author, secret)) = self.shared.authority.signers.get(&operator) else { return false };
         let (app, key) = (self.replica.app(), secret.identity());
-        !(app.may_sign(author, &key) && app.may_sign_next(author, &key))
+        app.may_sign(author, &key) && app.may_sign_next(author, &key)
+    }
+
+    /// Whether this gateway has an account's key that the ledgers seem not to accept.
+    pub fn refuses_account(self) -> bool {
+        self.shared.authority.signers.get(&None).is_some() && (self.is_shut_out || !self.accepts_key_for(None))
+    }
+
+    /// Whether the replica shows that the ledger's operator has no key that this gateway holds.
+    pub fn has_dropped_operator(self, ledger: LedgerId) -> bool {
+        self.is_ready(Some(ledger))
+            && self.replica.app().knows_operators_of(ledger)
+            && !self.accepts_key_for(Some(ledger))
     }
 
     /// Whether the replica has caught up with one ledger since it started, or for `None` with all.
@@ -69,8 +85,8 @@ impl<'a> Context<'a> {
     }
 
     pub fn view(&self) -> ReadView<'_> {
-        let Context { shared, network, partition, is_lagging, .. } = *self;
-        ReadView { shared, network, partition, replica: self.replica, is_lagging }
+        let Context { shared, network, partition, is_lagging, is_shut_out, .. } = *self;
+        ReadView { shared, network, partition, replica: self.replica, is_lagging, is_shut_out }
     }
 
     pub fn answer(&mut self, reply: Reply, answer: Answer) {

@@ -87,7 +87,8 @@ fn usual(field: &str) -> Value {
         "pools" => pools(POOLS),
         "count" => between(POOL_UNITS),
         "cursor" => {
-            json!({"pattern": format!(r"^(now|[+]?[0-9]+(\.[+]?[0-9]+){{0,{}}})$", crate::FeedCursor::NUMBERS - 1)})
+            let position = format!(r"now|[+]?[0-9]+(\.[+]?[0-9]+){{0,{}}}", crate::FeedCursor::NUMBERS - 1);
+            json!({"pattern": crate::cursor::pattern(&position)})
         }
         "reason" => text(REASON),
         "terms" => hash(),

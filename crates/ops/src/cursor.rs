@@ -1,10 +1,68 @@
-//! Where a feed goes on.
+//! Where a read of several pages goes on.
+//!
+//! A position is a number in one partition's records or pools, and would skip others in silence anywhere else. So a cursor
+//! is `KIND:DIGEST:POSITION`, with a digest of the read that it belongs to. Earlier releases gave the position alone.
+//! A search in order of name needs neither, since its cursor is a pool's name, which means the same everywhere.
 
-use chimera_types::{LEDGERS_PER_PARTITION_MAX, Network, PartitionId};
-
+use std::collections::BTreeSet;
 use std::fmt;
 
-use crate::{Feed, OpError};
+use borsh::BorshSerialize;
+use chimera_types::{Hash, LEDGERS_PER_PARTITION_MAX, Network, PartitionId};
+
+use crate::{Feed, ListBookings, OpError, Search, nfc};
+
+const FEED: &str = "feed";
+const LIST: &str = "list";
+const SEARCH: &str = "search";
+const DIGEST_BYTES: usize = 6;
+
+/// The beginning that all cursors of one read share.
+pub struct CursorScope(String);
+
+impl CursorScope {
+    fn new(kind: &str, network: &Network, read: impl BorshSerialize) -> CursorScope {
+        let digest = Hash::of("chimera/4/cursor", &(network.id(), read));
+        CursorScope(format!("{kind}:{}", const_hex::encode(&digest.0[..DIGEST_BYTES])))
+    }
+
+    pub fn cursor(&self, position: impl fmt::Display) -> String {
+        format!("{}:{position}", self.0)
+    }
+
+    /// Fails if the cursor is that of another read.
+    pub fn position<'a>(&self, cursor: Option<&'a str>) -> Result<Option<&'a str>, OpError> {
+        match cursor.and_then(CursorScope::split) {
+            None => Ok(cursor),
+            Some((scope, position)) if scope == self.0 => Ok(Some(position)),
+            Some(_) => Err(CursorScope::foreign()),
+        }
+    }
+
+    /// The scope and the position of a cursor that has both.
+    pub fn split(cursor: &str) -> Option<(&str, &str)> {
+        let (scope, position) = cursor.rsplit_once(':')?;
+        let (kind, digest) = scope.split_once(':')?;
+        let is_digest =
+            digest.len() == 2 * DIGEST_BYTES && digest.bytes().all(|digit| b"0123456789abcdef".contains(&digit));
+        ([FEED, LIST, SEARCH].contains(&kind) && is_digest).then_some((scope, position))
+    }
+
+    pub fn foreign() -> OpError {
+        let problem = "must be an earlier page's `next`, but is that of another read, partition, party or network";
+        OpError::invalid("cursor", problem)
+    }
+}
+
+/// A cursor's position, whichever read it is of.
+pub(crate) fn position(cursor: &str) -> &str {
+    CursorScope::split(cursor).map_or(cursor, |(_, position)| position)
+}
+
+/// The regular expression of the cursors whose positions have this one.
+pub(crate) fn pattern(position: &str) -> String {
+    format!("^(({FEED}|{LIST}|{SEARCH}):[0-9a-f]{{{}}}:)?({position})$", 2 * DIGEST_BYTES)
+}
 
 /// A place in the accounts' records, and one in the operator's.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -45,8 +103,14 @@ impl Feed {
     /// The cursor that skips every change so far.
     pub const NOW: &str = "now";
 
+    /// `account` is the one that the node serves.
+    pub fn scope(&self, network: &Network, partition: PartitionId, account: Option<&str>) -> CursorScope {
+        CursorScope::new(FEED, network, (partition, &self.ledger, account.filter(|_| self.ledger.is_none())))
+    }
+
+    /// Only a node knows the account, so this doesn't check the cursor's [scope](Feed::scope).
     pub fn start(&self) -> Result<FeedCursor, OpError> {
-        let text = match self.cursor.as_deref() {
+        let text = match self.cursor.as_deref().map(position) {
             None => return Ok(FeedCursor::START),
             Some(Feed::NOW) => return Ok(FeedCursor::NOW),
             Some(text) => text,
@@ -82,7 +146,22 @@ impl fmt::Display for FeedCursor {
     }
 }
 
-impl crate::ListBookings {
+impl Search {
+    /// A search in order of name has none.
+    pub fn scope(&self, network: &Network, partition: PartitionId) -> Option<CursorScope> {
+        let text = self.containing.as_ref()?;
+        Some(CursorScope::new(SEARCH, network, (partition, &self.ledger, &self.prefix, text)))
+    }
+}
+
+impl ListBookings {
+    /// A position names its partition itself.
+    fn scope(&self, network: &Network) -> CursorScope {
+        let pools = BTreeSet::from_iter(self.pools.iter().map(|pool| nfc(pool)));
+        let units = self.units.as_ref().and_then(|units| units.parse().ok());
+        CursorScope::new(LIST, network, (&self.ledger, pools, units))
+    }
+
     /// The partitions that it goes through, in order.
     fn partitions(&self, network: &Network) -> Result<Vec<PartitionId>, OpError> {
         let ledger = crate::ledger_named(network, "ledger", &self.ledger)?;
@@ -95,7 +174,7 @@ impl crate::ListBookings {
     /// The partition of this page, and the position in its records.
     pub fn start(&self, network: &Network) -> Result<(PartitionId, u64), OpError> {
         let partitions = self.partitions(network)?;
-        let Some(cursor) = &self.cursor else { return Ok((partitions[0], 0)) };
+        let Some(cursor) = self.scope(network).position(self.cursor.as_deref())? else { return Ok((partitions[0], 0)) };
         let parsed = cursor.split_once('.').and_then(|(id, at)| id.parse().ok().zip(at.parse().ok()));
         let known = parsed.filter(|(partition, _)| partitions.contains(partition));
         known.ok_or_else(|| OpError::invalid("cursor", "must be an earlier page's `next`"))
@@ -104,6 +183,7 @@ impl crate::ListBookings {
     /// The cursor that goes on at this position of the partition, or with none, in the next partition.
     pub fn cursor_after(&self, network: &Network, partition: PartitionId, next: Option<u64>) -> Option<String> {
         let following = || self.partitions(network).ok()?.into_iter().find(|&id| id > partition).map(|id| (id, 0));
-        next.map(|next| (partition, next)).or_else(following).map(|(partition, at)| format!("{partition}.{at}"))
+        let (partition, at) = next.map(|next| (partition, next)).or_else(following)?;
+        Some(self.scope(network).cursor(format_args!("{partition}.{at}")))
     }
 }

@@ -196,7 +196,7 @@ parts! {
         pub free: u32,
         pub booked: u32,
         pub pending: u32,
-        /// Not booked, and not for sale.
+        /// Not booked, and not for sale. That is all of them while the pool's rules allow no sale.
         #[serde(default, skip_serializing_if = "is_zero")]
         pub closed: u32,
         /// A booking can take the units that are free `elsewhere` too.
@@ -205,6 +205,9 @@ parts! {
         /// Free units in the ledger's other partitions, by name.
         #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
         pub elsewhere: BTreeMap<String, u32>,
+        /// The pool's, if it has any but `shared`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub rules: Option<PoolRules>,
     }
 
     /// One item of a feed: a booking entered `state`, and took, kept or released `holds`.
@@ -241,6 +244,20 @@ parts! {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub to: Option<String>,
         pub moved: Vec<Lot>,
+    }
+}
+
+impl PoolCounts {
+    /// Counts the free units as closed if the rules refuse every booking at this time. Returns whether they do.
+    pub fn close_if_off_sale(&mut self, now_ms: u64) -> bool {
+        let is_off_sale = self.rules.as_ref().is_some_and(|rules| {
+            rules.sell_until_ms.is_some_and(|until_ms| until_ms <= now_ms) || rules.max_per_account == Some(0)
+        });
+        if is_off_sale {
+            self.closed += std::mem::take(&mut self.free);
+            self.elsewhere.values_mut().for_each(|free| *free = 0);
+        }
+        is_off_sale
     }
 }
 

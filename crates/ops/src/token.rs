@@ -1,6 +1,6 @@
 //! Read tokens. A chain doesn't fork, so a height on it names a block, until a recovery cuts the chain short.
 
-use chimera_types::{Height, LedgerId, Network, PartitionId};
+use chimera_types::{Hash, Height, LedgerId, Network, PartitionId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -19,25 +19,61 @@ pub struct Place {
     /// The ledger on whose chain the block is. `None` is a block on the chains of all the partition's ledgers.
     pub ledger: Option<LedgerId>,
     pub height: Height,
-    pub cuts: Option<Cuts>,
+    pub cuts: Cuts,
 }
 
-/// The recoveries that had cut a place's chains short when it was named. They are written as leading zeros, since the
-/// verifiers of 0.2.0 refuse a token with any other addition.
+/// The recoveries that had cut a place's chains short when it was named.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cuts {
-    /// The height has so many zeros, and one more.
     pub count: u8,
-    /// A digest of their plans, which tells two recoveries from one backup apart. The partition has so many zeros.
-    pub plans: u8,
+    /// A digest of their plans, which tells two recoveries from one backup apart.
+    pub plans: [u8; 8],
+    /// The digest has only its first byte, as in a token of 0.3.0.
+    pub is_short: bool,
 }
 
 impl Cuts {
-    pub const MAX: Cuts = Cuts { count: u8::MAX, plans: u8::MAX };
+    pub const MAX: Cuts = Cuts { count: u8::MAX, plans: [u8::MAX; 8], is_short: true };
+
+    /// The recovery by one plan. Its digest begins as a short one does, and the other bytes cover the rest of the plan's.
+    pub fn of(plan: &Hash) -> Cuts {
+        let mut plans = [plan.0[0], 0, 0, 0, 0, 0, 0, 0];
+        plan.0[1..].iter().zip((1..plans.len()).cycle()).for_each(|(byte, at)| plans[at] ^= byte);
+        Cuts { count: 1, plans, is_short: false }
+    }
 
     /// These and the others, in any order.
     pub fn and(self, others: Cuts) -> Cuts {
-        Cuts { count: self.count.saturating_add(others.count), plans: self.plans ^ others.plans }
+        let plans = std::array::from_fn(|at| self.plans[at] ^ others.plans[at]);
+        Cuts { count: self.count.saturating_add(others.count), plans, is_short: self.is_short || others.is_short }
+    }
+
+    /// Whether these are the `known` ones, as far as their digest tells.
+    pub fn matches(&self, known: &Cuts) -> bool {
+        self.count == known.count && known.plans.starts_with(self.digest())
+    }
+
+    fn digest(&self) -> &[u8] {
+        if self.is_short { &self.plans[..1] } else { &self.plans }
+    }
+
+    fn with_digest(count: u8, digest: &[u8]) -> Option<Cuts> {
+        match *digest {
+            _ if count == 0 => None,
+            [first] => Some(Cuts { count, plans: [first, 0, 0, 0, 0, 0, 0, 0], is_short: true }),
+            _ => Some(Cuts { count, plans: digest.try_into().ok()?, is_short: false }),
+        }
+    }
+
+    fn parse(text: &str) -> Option<Cuts> {
+        let (count, digest) = text.split_once('-')?;
+        Cuts::with_digest(count.parse().ok()?, &const_hex::decode(digest).ok()?)
+    }
+
+    /// 0.3.0 put as many zeros before the partition as the digest's byte, and before the height one more than the count.
+    fn from_zeros(partition: &str, height: &str) -> Option<Cuts> {
+        let zeros = |number: &str| number.len().checked_sub(number.trim_start_matches('0').len().max(1));
+        Cuts::with_digest(zeros(height)?.checked_sub(1)?.try_into().ok()?, &[zeros(partition)?.try_into().ok()?])
     }
 }
 
@@ -57,11 +93,10 @@ impl Token {
     pub fn and(mut self, Place { partition, ledger, height, cuts }: Place) -> Token {
         let [a, b, c] = &mut [itoa::Buffer::new(); 3];
         let ledger = ledger.map_or("all", |ledger| b.format(ledger));
-        self.0.push('.');
-        self.0.extend(std::iter::repeat_n('0', cuts.map_or(0, |cuts| cuts.plans.into())));
-        self.0.extend([a.format(partition), "-", ledger, "-"]);
-        self.0.extend(std::iter::repeat_n('0', cuts.map_or(0, |cuts| usize::from(cuts.count) + 1)));
-        self.0.push_str(c.format(height));
+        self.0.extend([".", a.format(partition), "-", ledger, "-", c.format(height)]);
+        if cuts.count > 0 {
+            self.0.extend(["-", c.format(cuts.count), "-", &const_hex::encode(cuts.digest())]);
+        }
         self
     }
 
@@ -101,16 +136,17 @@ fn network_tag(network: &Network) -> const_hex::Buffer<4> {
 
 impl Place {
     pub fn new(partition: PartitionId, ledger: Option<LedgerId>, height: Height) -> Place {
-        Place { partition, ledger, height, cuts: None }
+        Place { partition, ledger, height, cuts: Cuts::default() }
     }
 
     fn parse(text: &str) -> Option<Place> {
         let (partition, rest) = text.split_once(['-'])?;
         let (ledger, height) = rest.split_once(['-'])?;
         let ledger = if ledger == "all" { None } else { Some(ledger.parse().ok()?) };
-        let zeros = |number: &str| number.len().checked_sub(number.trim_start_matches('0').len().max(1));
-        let count = zeros(height)?.checked_sub(1).and_then(|count| count.try_into().ok());
-        let cuts = count.zip(zeros(partition)?.try_into().ok()).map(|(count, plans)| Cuts { count, plans });
+        let (height, cuts) = match height.split_once(['-']) {
+            Some((height, cuts)) => (height, Cuts::parse(cuts)?),
+            None => (height, Cuts::from_zeros(partition, height).unwrap_or_default()),
+        };
         Some(Place { partition: partition.parse().ok()?, ledger, height: height.parse().ok()?, cuts })
     }
 

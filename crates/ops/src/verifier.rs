@@ -217,7 +217,7 @@ fn leaf_in(
     let names_place = |token: &Token| {
         token
             .places(network)
-            .is_ok_and(|places| place == Place { cuts: None, ..places[0] } && places[1..].iter().all(is_arrival))
+            .is_ok_and(|places| place == Place { cuts: place.cuts, ..places[0] } && places[1..].iter().all(is_arrival))
     };
     require(outcome.token.as_ref().is_none_or(names_place), "the token names another block")?;
 

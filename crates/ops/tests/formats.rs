@@ -71,3 +71,22 @@ fn every_write_keeps_its_wire_form_and_its_work() {
         assert!(!body.is_valid(&network, partition, operator.xor(Some(1))), "the other party may not send {json}");
     }
 }
+
+#[test]
+fn a_place_names_its_recoveries_and_one_of_any_release_is_understood() {
+    let network = network();
+    let token = |place: &str| Token(format!("1.{:?}.{place}", network.id()));
+    let cuts = chimera_ops::Cuts::of(&chimera_types::Hash(std::array::from_fn(|at| at as u8 + 3)));
+    let new = Token::new(&network, [Place { cuts, ..Place::new(2, None, 412) }]);
+    assert_eq!(new, token("2-all-412-1-03242126000c101c"));
+    let spellings =
+        [("2-all-0412", "2-all-412"), ("0002-all-00412", "2-all-412-1-03"), ("2-all-412-1-03", "2-all-412-1-03")];
+    for (given, written) in
+        spellings.map(|(given, written)| (token(given), token(written))).into_iter().chain([(new.clone(), new)])
+    {
+        assert_eq!(Token::new(&network, given.places(&network).unwrap()), written);
+    }
+    for damaged in ["2-all-412-1", "2-all-412-0-03", "2-all-412-1-0303", "2-all-412-256-03"] {
+        assert!(token(damaged).places(&network).is_err(), "{damaged}");
+    }
+}

@@ -99,6 +99,12 @@ impl Rules {
 
     // Reads and extracts.
 
+    /// A side records between which times a recovery has cut its chain. Under `V3` the certificate of a block could pass
+    /// for a kept one's if a later recovery had gone back beyond an earlier one.
+    pub fn recovery_records_times(self) -> bool {
+        self >= Rules::V4
+    }
+
     // Recovery.
 
     /// Whether a recovery can restore the bookings that evidence proves. Before, those of lost blocks stayed lost.

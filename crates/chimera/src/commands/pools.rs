@@ -112,7 +112,7 @@ pub async fn search(args: SearchArgs) -> Result<ExitCode> {
         outcome = connection.send(Operation::Search(search.clone())).await?;
     }
     let Some(pools) = outcome.pools.as_ref().filter(|_| !target.json) else { return show(&outcome, target.json) };
-    let row = |PoolCounts { pool, free, booked, pending, closed, shared, elsewhere }: &PoolCounts| {
+    let row = |PoolCounts { pool, free, booked, pending, closed, shared, elsewhere, .. }: &PoolCounts| {
         let elsewhere = elsewhere.iter().filter(|(_, free)| **free > 0);
         let elsewhere: Vec<_> = elsewhere.map(|(partition, free)| format!("{free} in {partition}")).collect();
         [

@@ -50,11 +50,12 @@ async fn no_gateway_chooses_the_text_of_a_token_that_others_are_sent() {
 }
 
 fn token_after(count: u8, height: u64) -> Token {
-    token_with(Cuts { count, plans: 0 }, height)
+    token_with((count, 0), height)
 }
 
-fn token_with(cuts: Cuts, height: u64) -> Token {
-    Token::new(&FORGE.network, [Place { cuts: Some(cuts), ..Place::new(HOTEL_RAIL, None, height) }])
+fn token_with((count, plans): (u8, u8), height: u64) -> Token {
+    let cuts = Cuts { count, plans: [plans; 8], is_short: false };
+    Token::new(&FORGE.network, [Place { cuts, ..Place::new(HOTEL_RAIL, None, height) }])
 }
 
 #[tokio::test]
@@ -76,14 +77,16 @@ async fn a_client_reports_a_lost_write_once_and_still_demands_those_that_were_ke
 
 #[tokio::test]
 async fn a_client_reports_once_that_a_recovery_was_itself_lost() {
-    let [lost, kept] = [(7, 40), (3, 30)].map(|(plans, height)| token_with(Cuts { count: 1, plans }, height));
-    let refusal = Outcome { token: Some(kept.clone()), ..error(ErrorCode::CursorPruned) };
-    let recovered = Gateway::start(move |_| Some(refusal.clone())).await;
-    let config = once(&recovered.url);
-    config.read_tokens.note(&lost);
-    for (nth, token) in [lost, kept].into_iter().enumerate() {
-        send(&config, false, local_read()).await.unwrap();
-        assert_eq!(recovered.received()[nth].after, [After::Token(token)]);
+    for count in [1, 2] {
+        let [lost, kept] = [token_with((count, 7), 40), token_with((1, 3), 30)];
+        let refusal = Outcome { token: Some(kept.clone()), ..error(ErrorCode::CursorPruned) };
+        let recovered = Gateway::start(move |_| Some(refusal.clone())).await;
+        let config = once(&recovered.url);
+        config.read_tokens.note(&lost);
+        for (nth, token) in [lost, kept].into_iter().enumerate() {
+            send(&config, false, local_read()).await.unwrap();
+            assert_eq!(recovered.received()[nth].after, [After::Token(token)]);
+        }
     }
 }
 

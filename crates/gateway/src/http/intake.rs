@@ -169,6 +169,9 @@ impl<'a> Intake<'a> {
         operator: Option<LedgerId>,
         op: &Operation,
     ) -> Result<&'a Arc<Gate>, OpError> {
+        if let Some(gates) = self.router.route(partition).gates_to_appeal().filter(|_| operator.is_none()) {
+            return Ok(&gates.writes);
+        }
         if operator.is_none() && self.router.route(partition).solo.load(Relaxed) {
             return Err(errors::solo());
         }
@@ -202,7 +205,8 @@ impl<'a> Intake<'a> {
         read.lister = reader.filter(|_| lists_alone && !read.takes_any_ledger());
         let gates = self.router.gates(partition, read.ledger()).or_else(|error| {
             let mut ledgers = self.network.ledgers_of(partition).iter().filter(|_| read.takes_any_ledger());
-            ledgers.find_map(|&ledger| self.router.gates(partition, Some(ledger)).ok()).ok_or(error)
+            let to_appeal = self.router.route(partition).gates_to_appeal().filter(|_| side.or(reader).is_none());
+            ledgers.find_map(|&ledger| self.router.gates(partition, Some(ledger)).ok()).or(to_appeal).ok_or(error)
         })?;
         let gate = match self.router.route(partition).parties.get(&reader) {
             Some(party) if side.is_none() => &party.gates.own_reads,

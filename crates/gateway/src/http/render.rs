@@ -78,7 +78,7 @@ impl Renderer {
         let partition = receipt.partition;
         let mut outcome = receipt.outcome_with(network, names, *salt, *assurance, None);
         let ledger = outcome.certificate.as_ref().and_then(|certificate| certificate.scope());
-        let cuts = Some(if ledger.is_none() { cuts.0 } else { cuts.1 });
+        let cuts = if ledger.is_none() { cuts.0 } else { cuts.1 };
         let place = outcome.height.map(|height| Place { partition, ledger, height, cuts });
         outcome.token = place.map(|place| Token::new(network, [place].iter().chain(arrivals).copied()));
         if outcome.reason.is_some_and(Reason::can_be_pulled_for) {

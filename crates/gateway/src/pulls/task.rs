@@ -190,6 +190,11 @@ impl PullTask {
         peers: Peers,
         context: &mut Context,
     ) -> Progress {
+        // No units would ever be seen to arrive, and the booking is turned away like any other.
+        if context.partition == self.home && context.view().refuses_account() {
+            self.advise(true);
+            return Progress::Book;
+        }
         while let Some((_, step)) = self.steps.pop_if(|(place, _)| *place == context.partition) {
             if self.must_wait(&step, senders, context) {
                 self.steps.push((context.partition, step));

@@ -113,6 +113,7 @@ impl<T: Task> Queries<T> {
             self.contact.watch_until(waiting.deadline.ms);
         }
         match waiting.query.task.as_read() {
+            Some(read) if read.exclusion(context.view()).is_some() => self.run(waiting, context),
             Some(read) if read.needs_barrier() || !read.is_ready(context.view()) => {
                 self.expire_by(waiting.deadline.ms);
                 let quorums = match read.confirmer(context.view()) {
@@ -121,13 +122,27 @@ impl<T: Task> Queries<T> {
                     None => Quorums::All,
                 };
                 let (barrier, groups) = (context.replica.begin_read(), self.barriers.entry(quorums).or_default());
-                read.barrier = barrier;
+                read.barrier = Some(barrier);
                 match groups.back_mut() {
                     Some((last, group)) if *last == barrier => group.push(waiting),
                     _ => groups.push_back((barrier, vec![waiting])),
                 }
             }
             _ => self.express.extend([waiting]),
+        }
+    }
+
+    /// Ends the reads that were waiting when the gateway was shut out.
+    pub fn end_excluded(&mut self, context: &mut Context) {
+        if !context.is_shut_out {
+            return;
+        }
+        let view = context.view();
+        let is_excluded =
+            |waiting: &mut Waiting<T>| waiting.query.task.as_read().is_some_and(|read| read.exclusion(view).is_some());
+        let groups = self.barriers.values_mut().flatten().map(|(_, group)| group).chain([&mut self.blocked]);
+        for waiting in Vec::from_iter(groups.flat_map(|group| group.extract_if(.., is_excluded))) {
+            self.run(waiting, context);
         }
     }
 
@@ -237,7 +252,10 @@ impl<T: Task> Queries<T> {
             Step::Wait(task) => {
                 let deadline = task.wait_max_ms().map_or(deadline, |ms| deadline.no_later_than(context.now_ms + ms));
                 query.task = task;
-                self.awaits_partners |= query.task.as_read().is_some_and(|read| read.awaits_partners);
+                if let Some(read) = query.task.as_read().filter(|read| read.awaits_partners) {
+                    read.barrier.get_or_insert_with(|| context.replica.begin_read());
+                    self.awaits_partners = true;
+                }
                 if query.task.as_read().is_some_and(|read| read.awaits_changes()) {
                     query.permit.shrink_to(FOLLOWER_WORK);
                 }

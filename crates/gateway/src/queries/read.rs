@@ -1,20 +1,21 @@
 //! A read that has passed its barrier: it waits for its tokens, then for the verdicts that touch its answer.
 
+mod access;
+mod answers;
+
 use std::time::SystemTime;
 
-use chimera_inventory::{Audience, Moment, PoolView, View};
-use chimera_ops::limits::PAGE_DEFAULT;
+use chimera_inventory::{Audience, View};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{
-    After, Assurance, Author, BookingState, Consistency, ErrorCode, OpError, Operation, Outcome, Place, Places,
-    PoolRules, Request, Tally, Token, Units,
+    After, Assurance, Consistency, CursorScope, Feed, FeedCursor, OpError, Operation, Outcome, Place, Places, Request,
 };
 use chimera_types::{Height, LedgerId, Network, PartitionId};
 
 use super::delivery::Delivery;
-use super::losses::{self, Cited};
+use super::losses::Cited;
 use crate::errors;
-use crate::reply::{Answer, Source};
+use crate::reply::Answer;
 use crate::shared::Claim;
 use crate::troubles::is_out_of_touch;
 use crate::view::ReadView;
@@ -34,12 +35,13 @@ pub struct Read {
     after: Places,
     /// Those of the certificates in `after`, until their places are known.
     deliveries: Vec<Delivery>,
-    cited: Vec<Cited>,
+    cited: Cited,
     /// By the clock. Holds that were overdue then don't read as live.
-    begun_ms: u64,
+    pub begun_ms: u64,
     undecided: Option<Undecided>,
-    pub(super) barrier: u64,
-    /// It would show a hold, and waits for the other ledgers to confirm its barrier too.
+    /// A local read has one only if it must ask the ledgers after all.
+    pub(super) barrier: Option<u64>,
+    /// It waits for further ledgers to confirm its barrier, since it would show a hold or may have missed a recovery.
     pub(super) awaits_partners: bool,
     /// It follows a feed, and no quorum that would know of a change has answered for seconds.
     pub(super) lacks_contact: bool,
@@ -84,19 +86,27 @@ fn operator(op: &Operation, view: ReadView) -> Option<LedgerId> {
     op.operator_role().and_then(|name| view.network.ledger_named(name))
 }
 
+fn feed_start(feed: &Feed, view: ReadView) -> Result<FeedCursor, OpError> {
+    feed_scope(feed, view).position(feed.cursor.as_deref()).and(feed.start())
+}
+
+fn feed_scope(feed: &Feed, view: ReadView) -> CursorScope {
+    feed.scope(view.network, view.partition, view.shared.authority.account.as_deref())
+}
+
 impl Read {
     pub fn new(
         request: Request,
         network: &Network,
         partition: PartitionId,
         side: Option<LedgerId>,
-        after: Places,
+        mut after: Places,
     ) -> Read {
         let deliveries = Vec::from_iter(request.after.iter().filter_map(|after| match after {
             After::Certificate(certificate) => Delivery::claimed(certificate, partition),
             After::Token(_) => None,
         }));
-        let cited = Cited::all(&request.after, network, partition);
+        let cited = Cited::new(&request.after, &mut after, network, partition);
         let (consistency, assurance) = (request.consistency.unwrap_or_default(), request.assurance.unwrap_or_default());
         let subject = match request.op {
             Operation::ReadPool(read) => Subject::Pool { digest: PoolDigest::of(&read.pool), counts: read.counts },
@@ -161,6 +171,9 @@ impl Read {
     }
 
     pub fn step(mut self, patient: bool, view: ReadView) -> Progress {
+        if let Some(end) = self.exclusion(view) {
+            return end;
+        }
         let app = view.replica.app();
         if self.lister.take_if(|&mut ledger| app.has_traded(ledger)).is_some() {
             self.is_fresh = false;
@@ -172,7 +185,11 @@ impl Read {
         if let Some(owner) = self.owner(view).filter(|owner| !app.covers(owner)) {
             return self.without_records_of(&owner, view);
         }
-        if let Some(refusal) = losses::refusal(&self.after, &self.cited, view) {
+        if self.may_have_missed_a_recovery(view) {
+            self.awaits_partners = true;
+            return Progress::Wait(self);
+        }
+        if let Some(refusal) = self.cited.refusal(&self.after, view) {
             return Progress::Answer(refusal.into());
         }
         self.deliveries.retain_mut(|delivery| delivery.place(view).map(|place| self.after.push(place)).is_none());
@@ -239,32 +256,19 @@ impl Read {
         }
     }
 
-    fn without_records_of(&self, owner: &Author, view: ReadView) -> Progress {
-        let (app, operator) = (view.replica.app(), owner.operator());
-        let message = "this gateway has no key for that which the ledgers accept, so it is not shown those records";
-        let (error, claim) = match view.shared.authority.signers.get(&operator) {
-            // It is about to start afresh, and fetch those that it has missed.
-            Some((_, secret)) if app.may_sign(owner, &secret.identity()) => (errors::behind(), None),
-            Some(_) if operator.is_some_and(|ledger| !app.knows_operators_of(ledger)) => (errors::not_joined(), None),
-            Some(_) if operator.is_none() => (errors::unauthorized(message), Some(Claim::OwnKey)),
-            _ => (errors::unauthorized(message), None),
-        };
-        self.conclude(Answer::error(None, error), claim)
+    /// Whether one ledger has confirmed its barrier, or for `None` every ledger.
+    fn is_confirmed_by(&self, ledger: Option<LedgerId>, view: ReadView) -> bool {
+        let ledgers = ledger.as_ref().map_or(view.ledgers(), std::slice::from_ref);
+        self.barrier.is_some_and(|barrier| ledgers.iter().all(|&ledger| view.replica.read_is_fresh(barrier, ledger)))
     }
 
-    /// `lacking` is what the answer says isn't admitted.
-    fn conclude(&self, answer: Answer, lacking: Option<Claim>) -> Progress {
-        match lacking.filter(|_| self.consistency == Consistency::Latest) {
-            Some(claim) => Progress::Unadmitted(claim, answer),
-            None => Progress::Answer(answer),
-        }
-    }
-
-    /// The account that it reads, if it reads one.
-    fn account_claim(&self, view: ReadView) -> Option<Claim> {
-        let Operation::ReadAccount(read) = self.op()? else { return None };
-        let name = read.account.as_ref().or(view.shared.authority.account.as_ref())?;
-        Some(Claim::Account(name.clone()))
+    /// A token or a cursor may name recoveries that this replica doesn't know of. Only their ledgers' quorums can tell
+    /// whether the replica is behind, or a later recovery has lost those.
+    fn may_have_missed_a_recovery(&self, view: ReadView) -> bool {
+        let cursor = if let Some(Operation::Feed(feed)) = self.op() { feed_start(feed, view).ok() } else { None };
+        let of_cursor = cursor.filter(|cursor| view.replica.app().is_cursor_ahead(cursor)).map(|_| None);
+        let mut chains = self.cited.unknown(&self.after, view).map(|place| place.ledger).chain(of_cursor);
+        chains.any(|ledger| !self.is_confirmed_by(ledger, view))
     }
 
     /// Whether the answer would include all that `after` names.
@@ -290,10 +294,9 @@ impl Read {
     /// Whether a partner may have let holds lapse unknown to this replica. No clock can rule that out, only its quorum.
     fn doubts_holds(&self, state: View, view: ReadView) -> bool {
         let shows_holds = !matches!(self.op(), Some(Operation::Feed(_) | Operation::ReadAccount(_)));
-        let is_heard = |&ledger: &LedgerId| view.replica.read_is_fresh(self.barrier, ledger);
         (self.consistency == Consistency::Latest && shows_holds && view.ledgers().len() > 1)
             && view.replica.app().has_open_holds(state)
-            && !view.ledgers().iter().all(is_heard)
+            && !self.is_confirmed_by(None, view)
     }
 
     /// Whether a `latest` answer that has no way to say `pending` may lack a committed change. One ledger's word doesn't
@@ -364,152 +367,5 @@ impl Read {
         };
         (self.is_fresh, self.undecided) = (true, None);
         Some(step)
-    }
-
-    /// Whose records it reads, if anybody's.
-    fn owner(&self, view: ReadView) -> Option<Author> {
-        let Subject::Other(op) = &self.subject else { return None };
-        match (op.operator_role(), &**op) {
-            (Some(name), _) => view.network.ledger_named(name).map(Author::Operator),
-            (None, Operation::Feed(_) | Operation::ReadBooking(_) | Operation::ReadAccount(_)) => {
-                view.shared.authority.account.clone().map(Author::Account)
-            }
-            _ => None,
-        }
-    }
-
-    /// The answer with its height and token, and whether some of it awaits a verdict.
-    fn look(&self, state: View, at: Moment, view: ReadView) -> (Answer, bool) {
-        let (app, ledger) = (view.replica.app(), self.side.filter(|_| state != View::Committed));
-        let source =
-            Source { shown: app.place_at(ledger, app.height(ledger)), committed: app.place_at(None, app.height(None)) };
-        let (places, is_assured) =
-            (app.partners_places(state, self.side, &self.after), matches!(state, View::Assured(_)));
-        let (mut answer, awaits_verdict) = self.show(state, at, source, places.is_empty() && !is_assured, view);
-        if let Answer::Ready(outcome) = &mut answer
-            && outcome.error.is_none()
-        {
-            let places = places.iter().map(|place| app.place_at(place.ledger, place.height));
-            outcome.token = outcome.token.take().map(|token| places.fold(token, Token::and));
-            if is_assured {
-                outcome.assurance = Some(Assurance::Overlap);
-                outcome.height = outcome.height.max(Some(app.height_in(state, self.side)));
-            }
-        }
-        (answer, awaits_verdict)
-    }
-
-    /// An answer `is_plain` if `source` says all about where it is from.
-    fn show(&self, state: View, at: Moment, source: Source, is_plain: bool, view: ReadView) -> (Answer, bool) {
-        match (&self.subject, self.side) {
-            (Subject::Pool { digest, counts }, Some(ledger)) => {
-                let PoolView { free, booked, pending, closed, rules, .. } =
-                    view.replica.app().read_pool_by_digest(at, ledger, digest);
-                let (awaits_verdict, units) = (!pending.is_empty(), [free, booked, pending]);
-                let rules = Some(rules).filter(|rules| *rules != PoolRules::default());
-                if *counts && closed.is_empty() && rules.is_none() && is_plain {
-                    return (Answer::Counts(units.map(|units| units.len() as u32), source), awaits_verdict);
-                }
-                let tally = |units: Units| {
-                    if *counts { Tally::Count(units.len() as u32) } else { Tally::Units(units.iter().collect()) }
-                };
-                let [free, booked, pending] = units.map(tally).map(Some);
-                let closed = (!closed.is_empty()).then(|| tally(closed));
-                (
-                    Outcome { free, booked, pending, closed, rules, ..source.outcome(view.network) }.into(),
-                    awaits_verdict,
-                )
-            }
-            (Subject::Other(op), _) => {
-                let outcome = self.fill(source, op, (state, at), view);
-                let awaits_verdict = outcome.pools.iter().flatten().any(|pool| pool.pending > 0)
-                    || outcome.booking.as_ref().is_some_and(|booking| booking.state == BookingState::Pending)
-                    || outcome.bookings.iter().flatten().any(|listed| listed.details.state == BookingState::Pending);
-                (outcome.into(), awaits_verdict)
-            }
-            (Subject::Pool { .. }, None) => unreachable!("a pool has a ledger"),
-        }
-    }
-
-    fn fill(&self, source: Source, op: &Operation, (state, at): (View, Moment), view: ReadView) -> Outcome {
-        let mut outcome = source.outcome(view.network);
-        let (app, account) = (view.replica.app(), view.shared.authority.account.as_deref().unwrap_or_default());
-        let (network, operator) = (view.network, operator(op, view));
-        match (op, self.side) {
-            (Operation::ListBookings(list), _)
-                if let (Some(ledger), Ok((_, start))) = (operator, list.start(network)) =>
-            {
-                let (units, limit) =
-                    (list.units.as_ref().and_then(|units| units.parse().ok()), list.limit.unwrap_or(PAGE_DEFAULT));
-                let page = app.list_bookings((ledger, &list.pools, units.as_ref()), start, limit as usize, at);
-                (outcome.bookings, outcome.next) =
-                    (Some(page.bookings), list.cursor_after(network, view.partition, page.next));
-                outcome.partition = Some(network.partition_name(view.partition).into());
-            }
-            (Operation::ReadAccount(read), _) => {
-                let name = read.account.as_deref().unwrap_or(account);
-                outcome.account =
-                    network.ledger_named(&read.ledger).and_then(|ledger| app.read_account_in(state, ledger, name));
-                if outcome.account.is_none() {
-                    return Outcome::error(
-                        None,
-                        OpError::invalid(
-                            "account",
-                            "this partition knows only the accounts that all of its ledgers have admitted",
-                        ),
-                    );
-                }
-            }
-            (Operation::Search(search), Some(ledger)) => {
-                let page = app.search(at, ledger, search);
-                (outcome.pools, outcome.next) = (Some(page.pools), page.next);
-                let in_all = search.same_units.then(|| app.free_in_all(at, ledger, &search.pools));
-                outcome.free = in_all.map(|units| Tally::Count(units.len() as u32));
-            }
-            (Operation::ReadBooking(read), _) => {
-                let booking = match operator.zip(read.account.as_deref()) {
-                    Some((ledger, account)) => app.read_legs(ledger, account, &read.booking, at),
-                    None => app.read_booking_at(account, &read.booking, at),
-                };
-                let state = outcome.booking.insert(booking).state;
-                outcome.pruned_ms =
-                    app.pruned_ms().filter(|_| matches!(state, BookingState::Unknown | BookingState::Refused));
-            }
-            (Operation::Feed(feed), _) => {
-                let ledger = operator;
-                let audience = ledger.map_or(Audience::Account(account), Audience::Ledger);
-                let limit = feed.limit.unwrap_or(PAGE_DEFAULT) as usize;
-                let page = app.feed_in(state, audience, feed.start().unwrap_or_default(), limit);
-                // A solo ledger's moves are in blocks above the committed one.
-                if let Some(last) = page.moves.last().filter(|last| last.height > source.shown.height) {
-                    outcome = Source { shown: app.place_at(ledger, last.height), ..source }.outcome(view.network);
-                }
-                let is_current = |&ledger: &LedgerId| {
-                    self.consistency == Consistency::Latest && view.replica.read_is_fresh(self.barrier, ledger)
-                };
-                if page.is_cursor_ahead && !view.ledgers().iter().all(is_current) {
-                    return Outcome::error(None, errors::behind());
-                }
-                let is_dropped = page.is_cursor_dropped || page.is_cursor_ahead;
-                if page.is_cursor_pruned || is_dropped {
-                    let message = match is_dropped {
-                        true => {
-                            "a recovery may have dropped changes that this cursor has passed; read again with no cursor"
-                        }
-                        false => {
-                            "changes after this cursor were pruned; read what is left with no cursor, or go on from `now`"
-                        }
-                    };
-                    let error = OpError::new(ErrorCode::CursorPruned, message);
-                    return Outcome { pruned_ms: page.pruned_ms, ..Outcome::error(None, error) };
-                }
-                outcome.pruned_ms = page.pruned_ms;
-                (outcome.changes, outcome.next, outcome.more) =
-                    (Some(page.changes), Some(page.next.to_string()), Some(page.more));
-                outcome.moves = ledger.map(|_| page.moves);
-            }
-            _ => unreachable!("only reads are given to a read"),
-        }
-        outcome
     }
 }

@@ -18,6 +18,7 @@ use crate::reply::{Answer, Reply};
 use crate::status::Absence;
 use crate::workflows::Workflow;
 
+#[expect(clippy::large_enum_variant, reason = "the common read travels without an allocation")]
 pub enum Job {
     Write(Box<Write>),
     Query(Query<Workflow>),

@@ -214,8 +214,8 @@ impl Router {
         let Some(replica) = lent.as_ref().and_then(|replica| replica.try_lock()) else {
             return jobs.extend(reads.drain(..).map(Job::Query));
         };
-        let is_lagging = route.lagging.load(Relaxed);
-        let view = ReadView { shared: &self.shared, network, partition, replica: &replica, is_lagging };
+        let (is_lagging, is_shut_out) = (route.lagging.load(Relaxed), route.shut_out.load(Relaxed));
+        let view = ReadView { shared: &self.shared, network, partition, replica: &replica, is_lagging, is_shut_out };
         let start = Instant::now();
         for query in reads.drain(..) {
             if start.elapsed() >= TURN {
@@ -232,7 +232,7 @@ impl Router {
     /// Why a partition that isn't ready can't be served here.
     pub fn not_ready(&self, partition: PartitionId) -> OpError {
         if self.shared.health.is_unknown_in(partition) {
-            return OpError::new(ErrorCode::PartitionUnavailable, troubles::not_admitted(&self.shared, partition));
+            return troubles::shut_out(&self.shared, partition);
         }
         if self.running().contains(&partition) {
             return errors::behind();

@@ -23,6 +23,8 @@ pub struct Route {
     pub is_deferred: AtomicBool,
     /// The replica is catching up, and gives no local reads.
     pub lagging: AtomicBool,
+    /// See [`crate::view::ReadView::is_shut_out`].
+    pub shut_out: AtomicBool,
     /// This validator has left the partition, and may never catch up with it.
     pub closed: AtomicBool,
     pub leads: AtomicBool,
@@ -47,6 +49,12 @@ impl Route {
 
     pub fn is_ready(&self, party: Option<LedgerId>) -> bool {
         self.parties.get(&party).is_some_and(|party| party.ready.load(Relaxed))
+    }
+
+    /// The account's gates at a gateway that is shut out. It may never get ready, nor hear of a merge, so the account's
+    /// requests pass all the same, to learn from the validators whether they are unauthorized.
+    pub fn gates_to_appeal(&self) -> Option<&Gates> {
+        self.shut_out.load(Relaxed).then(|| &self.parties[&None].gates)
     }
 
     pub fn writes_in_flight(&self) -> u64 {

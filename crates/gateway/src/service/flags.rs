@@ -18,12 +18,17 @@ pub(super) struct Flags {
     due_ms: u64,
     behind_since_ms: Option<u64>,
     is_lagging: bool,
+    is_shut_out: bool,
     lacks_overlap: bool,
 }
 
 impl Flags {
     pub fn is_lagging(&self) -> bool {
         self.is_lagging
+    }
+
+    pub fn is_shut_out(&self) -> bool {
+        self.is_shut_out
     }
 
     pub fn lacks_overlap(&self) -> bool {
@@ -34,8 +39,8 @@ impl Flags {
         self.due_ms = 0;
     }
 
-    /// Returns whether that was due.
-    pub fn refresh(&mut self, route: &Route, context: &mut Context) -> bool {
+    /// Returns whether that was due. A gateway `is_unknown` if validators say that they accept none of its keys.
+    pub fn refresh(&mut self, route: &Route, is_unknown: bool, context: &mut Context) -> bool {
         if context.now_ms < self.due_ms {
             return false;
         }
@@ -63,6 +68,12 @@ impl Flags {
         self.lacks_overlap = context.replica.app().lacks_overlap();
         route.lagging.store(self.is_lagging, Relaxed);
         (context.is_lagging, context.lacks_overlap) = (self.is_lagging, self.lacks_overlap);
+        let (view, sides) = (context.view(), context.ledgers().iter().copied().map(Some));
+        let has_lost_keys = sides.clone().any(|side| view.is_ready(side))
+            && !sides.chain([None]).any(|party| view.accepts_key_for(party));
+        self.is_shut_out = context.shared.authority.is_gateway() && (is_unknown || has_lost_keys);
+        context.is_shut_out = self.is_shut_out;
+        route.shut_out.store(self.is_shut_out, Relaxed);
         publish_admissions(context);
         true
     }

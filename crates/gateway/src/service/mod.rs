@@ -86,6 +86,7 @@ impl Service {
             partition: *partition,
             replica,
             is_lagging: flags.is_lagging(),
+            is_shut_out: flags.is_shut_out(),
             lacks_overlap: flags.lacks_overlap(),
             now_ms: now.monotonic.as_millis() as u64 + skipped_ms,
             wall_ms: now.wall_ms,
@@ -172,13 +173,18 @@ impl Turn<'_> {
         if matches!(output, Output::Changed | Output::Restored) {
             self.flags.invalidate();
         }
+        if context.is_shut_out && matches!(output, Output::Decided { .. } | Output::Restored | Output::ReadsFresh) {
+            roster.note_being_served();
+            self.flags.invalidate();
+        }
     }
 
     fn work(&mut self) {
         let (Parts { batchers, pulls, queries, appellant, recalls, reporter, roster, fellows, era, .. }, context) =
             (&mut *self.parts, &mut self.context);
         let route = self.router.route(context.partition);
-        if self.flags.refresh(route, context) {
+        if self.flags.refresh(route, roster.findings.is_unknown, context) {
+            queries.end_excluded(context);
             reporter.publish_vitals(roster, context);
         }
         pulls.turn(&peers(self.router, context.partition), context);

@@ -84,7 +84,7 @@ impl Task for Workflow {
     fn give_up(self, network: &Network, error: OpError) -> Answer {
         match self {
             Workflow::Read(_) => Answer::error(None, error),
-            Workflow::Search(search) => search.give_up().into(),
+            Workflow::Search(search) => search.into_page().into(),
             Workflow::Arrival(arrival) => arrival.give_up(network),
             Workflow::Appeal(appeal) => appeal.give_up(),
         }

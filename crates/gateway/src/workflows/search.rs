@@ -1,4 +1,4 @@
-//! Adds to a page of a search what is free in the ledger's other partitions.
+//! Adds to a page of a search what is free in the ledger's other partitions, and leaves free only what is for sale.
 //!
 //! Each partition is counted at its own moment. A unit shows twice only if it moved in between, and then some
 //! partition has received more transfers than their source had sent. In that case the search waits for the source to
@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use chimera_inventory::{Counts, View};
-use chimera_ops::{Consistency, Outcome};
+use chimera_ops::{Consistency, Outcome, Tally};
 use chimera_types::{LedgerId, PartitionId};
 
 use crate::queries::{Read, Step};
@@ -22,6 +22,8 @@ pub struct Search {
     ledger: LedgerId,
     home: PartitionId,
     page: Outcome,
+    /// The time that a booking's block would have.
+    now_ms: u64,
     unvisited: Vec<PartitionId>,
     /// The ledger's channels, by the partition that was counted and its peer.
     channels: BTreeMap<(PartitionId, PartitionId), Counts>,
@@ -46,12 +48,13 @@ struct Lag {
 
 impl Search {
     pub(super) fn begin(read: Read, ledger: LedgerId, state: View, page: Outcome, view: ReadView) -> Step<Stage> {
-        if view.lacks_partition_of(ledger) {
-            return Step::Answer(page.into());
-        }
+        let now_ms = read.begun_ms.max(view.replica.app().latest_time_ms(ledger));
         let (home, unvisited) = (view.partition, view.peers(ledger).collect());
         let (channels, free) = Default::default();
-        let mut search = Box::new(Search { read, ledger, home, page, unvisited, channels, free, lag: None });
+        let mut search = Box::new(Search { read, ledger, home, page, now_ms, unvisited, channels, free, lag: None });
+        if view.lacks_partition_of(ledger) {
+            return Step::Answer(search.into_page().into());
+        }
         search.note_channels(state, view);
         search.go_on()
     }
@@ -59,8 +62,12 @@ impl Search {
     pub(super) fn step(mut self: Box<Self>, view: ReadView) -> Step<Stage> {
         let (app, ledger) = (view.replica.app(), self.ledger);
         match self.lag {
-            None if !view.is_ready(Some(ledger)) || view.is_lagging || view.lacks_partition_of(ledger) => {
-                Step::Answer(self.give_up().into())
+            None if !view.is_ready(Some(ledger))
+                || view.is_lagging
+                || view.is_shut_out
+                || view.lacks_partition_of(ledger) =>
+            {
+                Step::Answer(self.into_page().into())
             }
             None => {
                 let pools = self.page.pools.iter().flatten();
@@ -74,13 +81,18 @@ impl Search {
                 self.read.restarts += 1;
                 Step::Forward(self.home, Stage::Restarted(self.read))
             }
-            Some(_) if self.read.consistency == Consistency::Local => Step::Answer(self.give_up().into()),
+            Some(_) if self.read.consistency == Consistency::Local => Step::Answer(self.into_page().into()),
             Some(_) => Step::Wait(Stage::Counting(self)),
         }
     }
 
-    /// The page, with nothing about other partitions.
-    pub fn give_up(self) -> Outcome {
+    /// It has nothing about other partitions unless all were counted.
+    pub fn into_page(mut self) -> Outcome {
+        for pool in self.page.pools.iter_mut().flatten() {
+            if pool.close_if_off_sale(self.now_ms) {
+                self.page.free.iter_mut().for_each(|in_all| *in_all = Tally::Count(0));
+            }
+        }
         self.page
     }
 
@@ -107,6 +119,6 @@ impl Search {
                 }
             }
         }
-        Step::Answer(self.page.into())
+        Step::Answer(self.into_page().into())
     }
 }

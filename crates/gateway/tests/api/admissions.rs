@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use crate::cluster::*;
 
 /// The first answer that a client wouldn't retry, as its error code or status.
-fn settled(cluster: &Cluster, node: &str, token: &str, op: &Value) -> Value {
+pub fn settled(cluster: &Cluster, node: &str, token: &str, op: &Value) -> Value {
     let mut outcome = Outcome::default();
     eventually("a lasting answer", || {
         outcome = cluster.post(node, token, op);
@@ -15,7 +15,7 @@ fn settled(cluster: &Cluster, node: &str, token: &str, op: &Value) -> Value {
     at(&outcome, if outcome.error.is_some() { "/error/code" } else { "/status" })
 }
 
-fn admit(cluster: &Cluster, (token, ledger): (&str, &str), key: &str, account: &str, keys: &[&str]) {
+pub fn admit(cluster: &Cluster, (token, ledger): (&str, &str), key: &str, account: &str, keys: &[&str]) {
     let identities = Vec::from_iter(keys.iter().map(|name| secret(name).identity()));
     let op = json!({"op": "admit_account", "key": key, "ledger": ledger, "account": account, "identities": identities});
     cluster.commit(token, &op);

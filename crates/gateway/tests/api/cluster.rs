@@ -283,3 +283,8 @@ pub fn at(outcome: &Outcome, pointer: &str) -> Value {
     let json = serde_json::to_value(outcome).unwrap();
     json.pointer(pointer).unwrap_or_else(|| panic!("{json} has no {pointer}")).clone()
 }
+
+/// The same for a field that may be left out.
+pub fn or_null(outcome: &Outcome, pointer: &str) -> Value {
+    json!(outcome).pointer(pointer).cloned().unwrap_or_default()
+}

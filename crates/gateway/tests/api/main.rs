@@ -10,6 +10,8 @@ mod memory;
 mod operations;
 mod outages;
 mod pulls;
+mod reading;
+mod removals;
 mod searches;
 mod streams;
 mod validators;

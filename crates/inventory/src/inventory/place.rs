@@ -5,6 +5,7 @@ use chimera_types::{Draft, Hash, Link, Rules, ValidatorSet};
 
 use crate::inventory::{Executed, Inventory};
 use crate::policy::outage::Outage;
+use crate::policy::rewinds::note_time;
 use crate::records::format::Pruned;
 use crate::records::{Records, RecordsMark};
 use crate::state::side::Unsettled;
@@ -105,16 +106,23 @@ impl Inventory {
             || place.parts.iter().any(in_keys)
     }
 
-    /// Records in its sides that a joint block, whose effects are complete, awaits its verdict.
+    /// Records a block in its sides once its effects are complete. A joint one then awaits its verdict.
     pub(crate) fn note_block(&mut self, place: &Place, draft: &Draft, block: Hash) {
         let can_be_voided = self.sides.len() > 1;
-        for part in place.parts.iter().filter(|_| place.trades) {
+        for part in &place.parts {
             let rewinds = self.sides[part.slot].start().summary.rewinds.len();
             let side = &mut self.sides[part.slot].state;
+            let is_cut = side.summary.rewinds.len() > rewinds;
+            if side.summary.rules.recovery_records_times() {
+                note_time(&mut side.summary.pauses, draft.time_ms, is_cut);
+            }
+            if !place.trades {
+                continue;
+            }
             // Older batches may give pools by numbers that lost blocks had made. A shared partition's merge bars those.
             // Two recoveries from one backup can have the very same block, so the next begins an era by its time.
             let era = &mut self.book.state.summary.era;
-            if side.summary.rewinds.len() > rewinds {
+            if is_cut {
                 *era = draft.height;
             } else if !can_be_voided && *era > 0 && *era + 1 == draft.height {
                 *era = draft.time_ms;

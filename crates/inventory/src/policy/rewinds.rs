@@ -31,6 +31,27 @@ impl Cut {
     }
 }
 
+/// When a cut's chain stood still. A block of a later time below the cut is lost, and so is one of an earlier time above it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pause {
+    /// That of the last block that was kept.
+    pub kept_ms: u64,
+    /// The earliest of any block since. It needn't be the first one's, since a merge may be older than a solo block.
+    pub resumed_ms: u64,
+}
+
+/// Those of one side's last cuts, oldest first. Older rules have recorded none.
+pub type Pauses = Arc<Vec<Pause>>;
+
+/// Takes in the time of each of a side's blocks. A recovery's own block has that of the last kept one.
+pub fn note_time(pauses: &mut Pauses, time_ms: u64, is_cut: bool) {
+    if is_cut {
+        Arc::make_mut(pauses).push(Pause { kept_ms: time_ms, resumed_ms: u64::MAX });
+    } else if pauses.last().is_some_and(|last| time_ms < last.resumed_ms) {
+        Arc::make_mut(pauses).iter_mut().for_each(|pause| pause.resumed_ms = pause.resumed_ms.min(time_ms));
+    }
+}
+
 pub fn awaits_retelling(rewinds: &Rewinds) -> bool {
     rewinds.iter().any(|cut| cut.untold.is_some())
 }

@@ -96,7 +96,7 @@ impl Inventory {
         let numbered = committed.summary.accounts.iter().map(|(name, &number)| (Var(number.into()), name.as_str()));
         let accounts: BTreeMap<Var, &str> =
             numbered.filter(|(_, name)| !matches!(audience, Audience::Account(own) if own != *name)).collect();
-        let mut page = FeedPage { next: start, ..FeedPage::default() };
+        let mut page = FeedPage { next: start, is_cursor_ahead: self.is_cursor_ahead(&start), ..FeedPage::default() };
         let side = if let Audience::Ledger(ledger) = audience { self.side(ledger) } else { None };
         // Pruning shows in the records as soon as its block is executed, so the latest state says how far it went.
         let book = &self.book.state;
@@ -112,7 +112,6 @@ impl Inventory {
                     || (is_own && (1..Bookmark::END).contains(&start.moves.next))
             };
             page.is_cursor_dropped |= ends.iter().skip(usize::from(*seen)).any(is_beyond);
-            page.is_cursor_ahead |= ends.len() < usize::from(*seen);
             passed ^= lineage(ends, *seen);
             *seen = u8::try_from(ends.len()).unwrap_or(u8::MAX);
             known ^= lineage(ends, *seen);
@@ -141,6 +140,11 @@ impl Inventory {
             pools < limit
         });
         page
+    }
+
+    /// See [`FeedPage::is_cursor_ahead`].
+    pub fn is_cursor_ahead(&self, cursor: &FeedCursor) -> bool {
+        cursor.rewinds.iter().zip(&self.sides).any(|(&seen, side)| side.decided().summary.rewinds.len() < seen.into())
     }
 
     /// Whether a block that isn't counted, and may be committed, has changes of the audience's bookings.

@@ -1,13 +1,27 @@
 //! Whether a recovery has lost what a reader has seen. Later blocks and transfers reuse the numbers of the lost ones.
+//!
+//! A token names the recoveries that its chain had come through. A certificate can't, so its epoch and its time must tell on
+//! which side of each recovery it was made. Epochs alone don't, since a recovery that was itself lost used the same ones.
 
 use std::collections::BTreeSet;
 
 use chimera_ops::{Cuts, Place};
-use chimera_types::{Header, Height, LedgerId, PartitionId, SetId, Sets};
+use chimera_types::{Draft, Header, Height, LedgerId, PartitionId, SetId, Sets};
 
 use crate::inventory::Inventory;
-use crate::policy::rewinds::Cut;
+use crate::policy::rewinds::{Cut, Pause};
 use crate::state::side::SideSummary;
+
+/// What recoveries have done to a token's place.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fate {
+    /// None that this replica knows of has lost it.
+    Kept,
+    /// One may have.
+    Lost,
+    /// It came after recoveries that this replica doesn't know of. Either the replica is behind, or those were lost.
+    Unknown,
+}
 
 impl SideSummary {
     pub(crate) fn has_received(&self, source: PartitionId, count: u64) -> bool {
@@ -16,8 +30,8 @@ impl SideSummary {
     }
 }
 
-fn add(cuts: Cuts, cut: &Cut) -> Cuts {
-    cuts.and(Cuts { count: 1, plans: cut.plan.0[0] })
+fn sum<'a>(cuts: impl Iterator<Item = &'a Cut>) -> Cuts {
+    cuts.map(|cut| Cuts::of(&cut.plan)).fold(Cuts::default(), Cuts::and)
 }
 
 impl Inventory {
@@ -31,80 +45,84 @@ impl Inventory {
         sides.flat_map(|side| side.decided().summary.rewinds.iter())
     }
 
-    /// The [`Place::cuts`] of the blocks that this replica has on that chain.
-    pub fn known_cuts(&self, ledger: Option<LedgerId>) -> Cuts {
-        self.cuts(ledger).fold(Cuts::default(), add)
+    /// One ledger's, newest first, each with its pause if that is recorded.
+    fn timed_cuts(&self, ledger: LedgerId) -> impl Iterator<Item = (&Cut, Option<&Pause>)> {
+        self.side(ledger).into_iter().flat_map(|side| {
+            let SideSummary { rewinds, pauses, .. } = &side.decided().summary;
+            rewinds.iter().rev().zip(pauses.iter().rev().map(Some).chain(std::iter::repeat(None)))
+        })
     }
 
-    /// Whether a replica of these chains may ever have known just those. It learns of each ledger's recoveries in their order.
-    fn has_come_through(&self, ledger: Option<LedgerId>, named: Cuts) -> bool {
-        let mut all = BTreeSet::from([Cuts::default()]);
-        for own in self.chains(ledger) {
-            for mut cuts in all.clone() {
-                for cut in self.cuts(Some(own)) {
-                    cuts = add(cuts, cut);
-                    all.insert(cuts);
-                }
-            }
-        }
-        all.contains(&named)
+    /// The [`Place::cuts`] of the blocks that this replica has on that chain.
+    pub fn known_cuts(&self, ledger: Option<LedgerId>) -> Cuts {
+        sum(self.cuts(ledger))
     }
 
     /// How a token names a block that this replica has.
     pub fn place_at(&self, ledger: Option<LedgerId>, height: Height) -> Place {
-        Place { partition: self.partition, ledger, height, cuts: Some(self.known_cuts(ledger)) }
+        Place { partition: self.partition, ledger, height, cuts: self.known_cuts(ledger) }
     }
 
-    /// Whether a read must refuse this place of a token.
-    pub fn refuses_place(&self, place: &Place, sets: &Sets) -> bool {
-        self.has_lost(place) || self.may_have_replaced(place, sets)
+    /// A place is lost if it is beyond a cut that came after it was named.
+    pub fn fate_of(&self, place: &Place, sets: &Sets) -> Fate {
+        if place.partition != self.partition || place.cuts.matches(&self.known_cuts(place.ledger)) {
+            return Fate::Kept;
+        }
+        // Whoever named it knew of the first few recoveries of each chain.
+        let mut readings = BTreeSet::from([(Cuts::default(), Fate::Kept)]);
+        for ledger in self.chains(place.ledger) {
+            let (cuts, so_far) = (|| self.cuts(Some(ledger)), std::mem::take(&mut readings));
+            for known in 0..=cuts().count().min(place.cuts.count.into()) {
+                let is_lost = cuts().skip(known).any(|cut| self.first_doubted(ledger, cut, sets) <= place.height);
+                let (named, fate) = (sum(cuts().take(known)), if is_lost { Fate::Lost } else { Fate::Kept });
+                readings.extend(so_far.iter().map(|&(others, worst)| (others.and(named), worst.max(fate))));
+            }
+        }
+        let fitting = readings.into_iter().filter(|(named, _)| place.cuts.matches(named));
+        fitting.map(|(_, fate)| fate).max().unwrap_or(Fate::Unknown)
     }
 
-    /// The same for a certificate's block, which this set has decided.
+    /// The least height that a block which the cut has lost may have had. If the cut was made on a handover, an earlier plan
+    /// may have decided that, and the blocks that it didn't settle, in place of lost ones. Nothing records whether one has.
+    fn first_doubted(&self, ledger: LedgerId, cut: &Cut, sets: &Sets) -> Height {
+        let kept = cut.height - 1;
+        if self.cuts(Some(ledger)).any(|earlier| earlier.height == kept) {
+            return cut.height;
+        }
+        let epochs = sets.first(ledger).id.epoch + 1..=cut.epoch.min(sets.latest(ledger).id.epoch);
+        let mut handovers = epochs.rev().map(|epoch| sets.handover(SetId { ledger, epoch }));
+        match handovers.find(|one| one.as_ref().is_none_or(|one| one.header.draft.height <= kept)) {
+            Some(Some(last)) if last.header.draft.height == kept => last.header.draft.settled + 1,
+            // One that is forgotten may be at that height.
+            Some(None) => kept,
+            _ => cut.height,
+        }
+    }
+
+    /// Whether a recovery may have lost a certificate's block, which this set has decided.
     pub fn refuses_block(&self, set: SetId, header: &Header, sets: &Sets) -> bool {
-        let draft = &header.draft;
-        self.has_lost_block(set, draft.height)
-            || self.is_of_lost_era(draft.height, draft.time_ms)
+        let &Draft { height, time_ms, .. } = &header.draft;
+        // Only a replica that has come so far knows the earliest time since the cut.
+        let has_reached = height <= self.height(Some(set.ledger));
+        let is_out_of_time = |(cut, pause): (&Cut, Option<&Pause>)| {
+            pause.is_some_and(|pause| match height < cut.height {
+                true => time_ms > pause.kept_ms,
+                false => has_reached && time_ms < pause.resumed_ms,
+            })
+        };
+        self.has_lost_block(set, height)
+            || self.timed_cuts(set.ledger).any(is_out_of_time)
+            || self.is_of_lost_era(height, time_ms)
             || sets.has_ended_without(set, header)
     }
 
-    /// Whether the place is beyond a cut that came after it was named, or beyond a recovery that was itself lost.
-    pub fn has_lost(&self, place: &Place) -> bool {
-        let &Place { partition, ledger, height, cuts } = place;
-        // No gateway of 0.2.0 can follow a chain that records cuts, so its tokens are older than all.
-        let named = cuts.unwrap_or_default();
-        if partition != self.partition || named == self.known_cuts(ledger) {
-            return false;
-        }
-        let up_to = |height| self.cuts(ledger).filter(|cut| cut.height <= height).count();
-        // Until a merge has followed them, two replicas may each know of another ledger's recovery.
-        let can_tell = up_to(height.max(self.height(ledger))) >= named.count.into();
-        up_to(height) > named.count.into() || (can_tell && !self.has_come_through(ledger, named))
-    }
-
-    /// The same for a block that this set has decided.
+    /// Whether the block's epoch and its height lie on different sides of a cut.
     pub fn has_lost_block(&self, set: SetId, height: Height) -> bool {
-        self.cuts(Some(set.ledger)).any(|cut| cut.epoch >= set.epoch && cut.height <= height)
+        self.cuts(Some(set.ledger)).any(|cut| (set.epoch <= cut.epoch) != (height < cut.height))
     }
 
-    /// Whether the place is that of a handover on which a later cut was made. A plan may have decided that handover in
-    /// place of a lost block, and nothing records which.
-    fn may_have_replaced(&self, place: &Place, sets: &Sets) -> bool {
-        let next = Place { height: place.height.saturating_add(1), ..*place };
-        let ends_in_handover = |ledger| {
-            let cut_at = |height| self.cuts(Some(ledger)).find(|cut| cut.height == height);
-            let (None, Some(cut)) = (cut_at(place.height), cut_at(next.height)) else { return false };
-            let epochs = sets.first(ledger).id.epoch + 1..=cut.epoch.min(sets.latest(ledger).id.epoch);
-            // One that is forgotten may be at that height.
-            let height =
-                |epoch| sets.handover(SetId { ledger, epoch }).map_or(place.height, |one| one.header.draft.height);
-            epochs.rev().map(height).find(|&height| height <= place.height) == Some(place.height)
-        };
-        self.has_lost(&next) && self.chains(place.ledger).any(ends_in_handover)
-    }
-
-    /// Whether a block of this height and time came after a recovery that was itself lost. Its epoch may be the present one,
-    /// but it is older than the block that began the present era.
+    /// For the cuts that older rules have left without times: whether a block is beyond the one that began the present era,
+    /// and yet older.
     fn is_of_lost_era(&self, height: Height, time_ms: u64) -> bool {
         let book = &self.book.decided().summary;
         match self.sides.len() {
@@ -118,9 +136,14 @@ impl Inventory {
         count == 0 || self.side(ledger).is_some_and(|side| side.decided().summary.has_received(source, count))
     }
 
-    /// Whether both ends of a channel have lost the last of `count` transfers, which this set of `source` had sent.
-    pub fn has_lost_transfer(&self, set: SetId, source: PartitionId, count: u64) -> bool {
-        let later = self.cuts(Some(set.ledger)).filter(|cut| cut.epoch >= set.epoch);
-        later.flat_map(|cut| &cut.received).any(|&(peer, received)| peer == source && received < count)
+    /// Whether both ends of a channel have lost the last of `count` transfers, which this set of `source` sent at that time.
+    pub fn has_lost_transfer(&self, set: SetId, (source, count): (PartitionId, u64), time_ms: u64) -> bool {
+        let has_arrived = self.has_received(set.ledger, source, count);
+        self.timed_cuts(set.ledger).any(|(cut, pause)| {
+            let is_early = has_arrived && pause.is_some_and(|pause| time_ms < pause.resumed_ms);
+            let mut counts = cut.received.iter().filter(|&&(peer, _)| peer == source);
+            counts
+                .any(|&(_, kept)| if kept < count { set.epoch <= cut.epoch || is_early } else { set.epoch > cut.epoch })
+        })
     }
 }

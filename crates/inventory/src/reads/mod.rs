@@ -20,11 +20,12 @@ use std::sync::Arc;
 use chimera_ops::codec::Var;
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::{Key, PoolDigest};
-use chimera_ops::{Author, PoolCounts, Search, Units};
+use chimera_ops::{Author, PoolCounts, PoolRules, Search, Units};
 use chimera_types::{Epoch, Hash, Height, Identity, LedgerId, PartitionId, SetId, ValidatorSet};
 use memchr::memmem::Finder;
 
 pub use self::counted::{Moment, View};
+pub use self::losses::Fate;
 use crate::inventory::Inventory;
 use crate::local::validators;
 use crate::policy::policies::Policy;
@@ -275,6 +276,7 @@ fn page(pools: impl Iterator<Item = (String, Option<PoolView>)>, limit: usize) -
                 closed,
                 shared: view.rules.shared,
                 elsewhere: BTreeMap::new(),
+                rules: Some(view.rules).filter(|&rules| PoolRules { shared: false, ..rules } != PoolRules::default()),
             });
         }
         last = Some(name);

@@ -37,5 +37,6 @@ pub const PUBLIC_BOOK: Layout<BookSummary> = sections! {};
 
 /// The same for a side.
 pub const PUBLIC_SIDE: Layout<SideSummary> = sections! {
+    "pauses" => pauses,
     "rewinds" => rewinds,
 };

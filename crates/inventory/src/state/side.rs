@@ -27,7 +27,7 @@ use crate::policy::quotas::Quotas;
 use crate::policy::replays::Replays;
 use crate::policy::restoring::Restoring;
 use crate::policy::retention::{Clearing, Pass, Sweep};
-use crate::policy::rewinds::Rewinds;
+use crate::policy::rewinds::{Pauses, Rewinds};
 use crate::policy::sealed::{PrivatePools, Seals};
 use crate::pools::{Pools, PoolsMark, PoolsStash};
 use crate::records::format::Pruned;
@@ -105,6 +105,7 @@ pub struct SideSummary {
     /// What the solo blocks since the last joint one have found of the book's owners, so no snapshot has it.
     pub solo_owners: Option<Owners>,
     pub rewinds: Rewinds,
+    pub pauses: Pauses,
     pub heard: Heard,
     pub mending: Mending,
     pub restoring: Option<Restoring>,
@@ -197,6 +198,7 @@ impl Side {
             tombstones: Tombstones::default(),
             solo_owners: None,
             rewinds: Rewinds::default(),
+            pauses: Pauses::default(),
             heard: Heard::default(),
             mending: Mending::default(),
             restoring: None,

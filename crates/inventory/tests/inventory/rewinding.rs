@@ -1,7 +1,7 @@
 //! What a recovery from a backup tells the readers of feeds, and the other partitions.
 
-use chimera_inventory::{Audience, Repair};
-use chimera_ops::{Cuts, Feed, FeedCursor, Place, Reason};
+use chimera_inventory::{Audience, Fate, Repair};
+use chimera_ops::{Cuts, Feed, FeedCursor, Place, Reason, Token};
 use chimera_types::*;
 
 use crate::amending::repair_all;
@@ -161,10 +161,12 @@ fn only_places_from_before_a_recovery_and_beyond_its_last_kept_block_are_lost() 
     restored.restore(&chain.blocks[&tip].header, &mut chain.snapshots[&tip].iter().cloned()).unwrap();
     for app in [&chain.app, &restored] {
         for ledger in [None, Some(HOTEL), Some(RAIL)] {
-            let [before, after] = [Cuts::default(), app.known_cuts(ledger)].map(Some);
-            let places = [(kept + 1, before), (kept, before), (kept + 1, after), (kept + 1, None), (kept, None)];
-            let lost = places.map(|(height, cuts)| app.has_lost(&Place { partition: chain.id, ledger, height, cuts }));
-            assert_eq!(lost, [ledger != Some(RAIL), false, false, ledger != Some(RAIL), false]);
+            let [before, after] = [Cuts::default(), app.known_cuts(ledger)];
+            let places = [(kept + 1, before), (kept, before), (kept + 1, after)];
+            let lost = places.map(|(height, cuts)| {
+                app.fate_of(&Place { partition: chain.id, ledger, height, cuts }, &chain.sets) != Fate::Kept
+            });
+            assert_eq!(lost, [ledger != Some(RAIL), false, false]);
         }
     }
 }
@@ -182,9 +184,13 @@ fn recovered_by(plans: &[u8], later_ms: u64) -> World {
 }
 
 fn refuses_last_place(world: &mut World, other: &mut World) -> bool {
+    fate_of_last_place(world, other) != Fate::Kept
+}
+
+fn fate_of_last_place(world: &mut World, other: &mut World) -> Fate {
     let (Chain { app, sets, .. }, other) = (world.main(), &other.main().app);
     let place = other.place_at(None, other.height(None));
-    app.refuses_place(&place, sets)
+    app.fate_of(&place, sets)
 }
 
 fn refuses_last_block(chain: &Chain, other: &Chain) -> bool {
@@ -200,15 +206,14 @@ fn a_place_from_after_a_recovery_that_was_itself_lost_is_refused() {
         recover(world.main());
         world
     });
-    let app = &lost.main().app;
-    assert!(world.main().app.has_lost(&app.place_at(None, app.height(None))), "the token passes");
+    assert!(refuses_last_place(&mut world, &mut lost), "the token passes");
 }
 
 #[test]
 fn a_place_passes_after_further_recoveries_only_if_those_that_it_had_come_past_are_kept() {
     let mut first = recovered_by(&[1], 0);
-    for (plans, is_lost) in [(&[1, 2][..], false), (&[2, 1], true), (&[], false)] {
-        assert_eq!(refuses_last_place(&mut recovered_by(plans, 0), &mut first), is_lost, "{plans:?}");
+    for (plans, fate) in [(&[1, 2][..], Fate::Kept), (&[2, 1], Fate::Unknown), (&[], Fate::Unknown)] {
+        assert_eq!(fate_of_last_place(&mut recovered_by(plans, 0), &mut first), fate, "{plans:?}");
     }
     let mut from_later_backup = World::stocked();
     (0..20).for_each(|_| _ = from_later_backup.main().commit(Vec::new()));
@@ -226,7 +231,6 @@ fn a_certificate_from_after_a_recovery_that_was_itself_lost_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the token passes")]
 fn a_place_of_a_lost_recovery_is_refused_although_the_plans_begin_with_the_same_byte() {
     let [mut lost, mut world] = [1, 2].map(|last| {
         let (mut world, mut plan) = (World::stocked(), Hash([7; 32]));
@@ -238,7 +242,6 @@ fn a_place_of_a_lost_recovery_is_refused_although_the_plans_begin_with_the_same_
 }
 
 #[test]
-#[should_panic(expected = "the token passes")]
 fn a_place_from_after_more_lost_recoveries_than_are_kept_is_refused() {
     let mut world = recovered_by(&[4], 60_000);
     (0..20).for_each(|_| _ = world.main().commit(Vec::new()));
@@ -246,10 +249,29 @@ fn a_place_from_after_more_lost_recoveries_than_are_kept_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the certificate passes")]
 fn a_certificate_of_a_lost_recovery_is_refused_in_later_eras_too() {
     let (mut lost, mut world) = (recovered_by(&[1], 0), recovered_by(&[2, 4], 60_000));
     assert!(refuses_last_block(world.main(), lost.main()), "the certificate passes");
+}
+
+#[test]
+fn so_is_one_below_the_cut_of_a_recovery_from_a_longer_backup() {
+    let (mut lost, mut world) = (recovered_by(&[1], 60_000), recovered_by(&[2], 0));
+    (0..20).for_each(|_| _ = world.main().commit(Vec::new()));
+    recover(world.main());
+    assert!(refuses_last_block(world.main(), lost.main()), "the certificate passes");
+    assert!(!refuses_last_block(world.main(), recovered_by(&[2], 0).main()));
+}
+
+#[test]
+fn a_place_with_one_byte_of_its_plans_has_the_same_fate_as_with_all() {
+    let (mut first, mut world) = (recovered_by(&[1], 0), recovered_by(&[1, 2], 0));
+    let Chain { app, sets, id, .. } = world.main();
+    let kept = first.main().app.height(None);
+    for (zeros, height, fate) in [("0", kept, Fate::Kept), ("0", kept + 1, Fate::Lost), ("000", kept, Fate::Unknown)] {
+        let token = Token(format!("1.{:?}.{zeros}{id}-all-00{height}", NETWORK.id()));
+        assert_eq!(app.fate_of(&token.places(&NETWORK).unwrap()[0], sets), fate);
+    }
 }
 
 #[test]
@@ -260,8 +282,9 @@ fn a_partition_that_is_kept_an_epoch_behind_may_have_lost_blocks_and_transfers_o
     let (kept, received) = (world.main().app.height(Some(HOTEL)), world.main().app.channel(HOTEL, base).received);
     repair_all(&mut world, &["hotel", "hotel+rail"]);
     let app = &world.main().app;
-    for (set, beyond, is_lost) in [(set, 5, true), (set, 0, false), (set.next(), 5, false)] {
-        let answers = [app.has_lost_block(set, kept + beyond), app.has_lost_transfer(set, base, received + beyond)];
+    for (set, beyond, is_lost) in [(set, 5, true), (set, 0, false), (set.next(), 5, false), (set.next(), 0, true)] {
+        let answers =
+            [app.has_lost_block(set, kept + beyond), app.has_lost_transfer(set, (base, received + beyond), u64::MAX)];
         assert_eq!(answers, [is_lost; 2]);
     }
 }

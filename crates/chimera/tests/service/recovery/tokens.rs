@@ -1,6 +1,5 @@
 //! Reads that were to include a write which a recovery has lost.
 
-use chimera::recover::plan::PlanFile;
 use chimera_client::{Client, Config};
 use chimera_ops::{ErrorCode, Outcome, Place, Request, Token};
 use serde_json::{Value, json};
@@ -59,7 +58,8 @@ fn a_read_after_a_lost_write_is_refused_however_long_the_chain_grows() {
     let network = chimera_node::read_network(&site.path("genesis.json")).unwrap();
     let check = |(partition, write, is_lost): &(&str, Outcome, bool)| {
         let places = write.token.as_ref().unwrap().places(&network).unwrap();
-        let of_old_release = Token::new(&network, places.into_iter().map(|place| Place { cuts: None, ..place }));
+        let of_old_release =
+            Token::new(&network, places.into_iter().map(|place| Place { cuts: Default::default(), ..place }));
         // A later write's token is refused in that form too.
         let is_older = write.key.as_deref().is_some_and(|key| key == "kept") || *is_lost;
         for after in
@@ -84,8 +84,7 @@ fn a_read_after_a_write_between_two_recoveries_from_one_backup_is_refused() {
     let mut site = started(&[("a", 1, 1)]);
     let kept = Caller::new(&site, "account").book("kept", "hotel");
     site.back_up("a");
-    let network = chimera_node::read_network(&site.path("genesis.json")).unwrap();
-    let [(first, caller, lost), (second, _, new)] = ["first", "second"].map(|plan| {
+    let [(caller, lost), (_, new)] = ["first", "second"].map(|plan| {
         site.lose(&[GATEWAY, "a"]);
         [GATEWAY, "a"].iter().for_each(|name| std::fs::remove_dir_all(site.path(&format!("{name}.lost"))).unwrap());
         site.recover(plan, &["a"]);
@@ -94,16 +93,14 @@ fn a_read_after_a_write_between_two_recoveries_from_one_backup_is_refused() {
         site.run("hotel", &format!("stock import {plan}.csv --restock")).ok();
         let caller = Caller::new(&site, "account");
         let write = caller.book(plan, "hotel");
-        (PlanFile::read(&site.path(plan), &network).unwrap().plan.digest(), caller, write)
+        (caller, write)
     });
     (0..1_000).find(|number| Caller::new(&site, "account").book(&number.to_string(), "hotel").height > lost.height);
 
-    // Plans are random, and a token has room for only one byte of their digest.
-    let differ = first.0[0] != second.0[0];
-    for (write, expected) in [(kept, [false; 2]), (new, [false; 2]), (lost, [differ, true])] {
+    for (write, expected) in [(kept, [false; 2]), (new, [false; 2]), (lost, [true; 2])] {
         let refused = [json!(write.token), json!(write.certificate)]
             .map(|after| Caller::new(&site, "account").is_refused("hotel", &[after]));
         assert_eq!(refused, expected, "{write:?}");
     }
-    assert_eq!([(); 2].map(|()| caller.is_refused("hotel", &[])), [differ, false]);
+    assert_eq!([(); 2].map(|()| caller.is_refused("hotel", &[])), [true, false]);
 }

@@ -189,6 +189,12 @@ impl Roster {
         self.attendant.fellows_to_ask(straggler, context)
     }
 
+    /// Validators send news only to a process that they know, so their word to the contrary is out of date.
+    pub fn note_being_served(&mut self) {
+        self.heard.retain(|_, answer| answer.presence.knows_caller);
+        self.findings.is_unknown = false;
+    }
+
     pub fn peer_down(&mut self, peer: &Identity) {
         self.heard.remove(peer);
         self.particulars.remove(peer);

@@ -1,0 +1,95 @@
+//! What a gateway says once a partition accepts none of its keys, and so tells it nothing more.
+
+use serde_json::{Value, json};
+
+use crate::admissions::{admit, settled};
+use crate::cluster::*;
+
+/// The account has booked a trip, and has a gateway with no other key.
+fn with_agency() -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    cluster.start_gateway("agency", |config| config.operator_keys.clear());
+    cluster.await_ready("agency");
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &bundle("trip")), "committed");
+    cluster
+}
+
+fn await_error(cluster: &Cluster, token: &str, op: &Value, code: &str) {
+    let op = with(op.clone(), json!({"wait_ms": 2_000}));
+    eventually(&format!("{op} is {code}"), || or_null(&cluster.post("agency", token, &op), "/error/code") == code);
+}
+
+fn local(op: Value) -> Value {
+    with(op, json!({"consistency": "local"}))
+}
+
+fn assert_shut_out(cluster: &Cluster) {
+    let booking = json!({"op": "read_booking", "partition": SHARED, "booking": "trip"});
+    let feed = json!({"op": "feed", "partition": SHARED, "cursor": "now", "follow": true});
+    for op in [local(booking.clone()), booking, local(feed.clone()), feed, bundle("later")] {
+        await_error(cluster, ACCOUNT, &op, "unauthorized");
+    }
+    await_error(cluster, ACCOUNT, &local(read_rooms(SHARED)), "partition_unavailable");
+}
+
+#[test]
+fn a_removed_account_is_shown_nothing_stale_and_is_told_so_after_a_restart_too() {
+    let mut cluster = with_agency();
+    admit(&cluster, (RAIL, "rail"), "out", "market", &[]);
+    assert_shut_out(&cluster);
+    let search = json!({"op": "search", "partition": "hotel", "ledger": "hotel", "pools": ["room"]});
+    assert_eq!(cluster.post("agency", ACCOUNT, &search).pools.unwrap()[0].elsewhere, [].into());
+    cluster.stop("agency");
+    cluster.start_gateway("agency", |config| config.operator_keys.clear());
+    assert_shut_out(&cluster);
+
+    admit(&cluster, (RAIL, "rail"), "in", "market", &["market"]);
+    let read = local(json!({"op": "read_booking", "partition": SHARED, "booking": "trip"}));
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &bundle("later")), "committed");
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &read), "ok");
+}
+
+#[test]
+fn so_is_one_whose_gateway_has_missed_its_removal() {
+    let cluster = with_agency();
+    cluster.cut_off(&["agency"]);
+    await_error(&cluster, ACCOUNT, &read_rooms(SHARED), "partition_unavailable");
+    admit(&cluster, (RAIL, "rail"), "out", "market", &[]);
+    cluster.cut_off(&[]);
+    assert_shut_out(&cluster);
+}
+
+#[test]
+fn a_removed_accounts_booking_that_needs_a_pull_is_unauthorized() {
+    let cluster = with_agency();
+    let suite = json!({"ledger": "hotel", "pools": ["suite"]});
+    cluster.commit(HOTEL, &with(json!({"op": "stock", "key": "s", "units": "0", "partition": "hotel"}), suite.clone()));
+    cluster.commit(HOTEL, &with(json!({"op": "set_rules", "key": "r", "rules": {"shared": true}}), suite.clone()));
+    admit(&cluster, (RAIL, "rail"), "out", "market", &[]);
+    let legs = json!([with(suite, json!({"count": 1})), {"ledger": "rail", "pools": ["seat"], "count": 1}]);
+    await_error(&cluster, ACCOUNT, &json!({"op": "book", "key": "pulled", "legs": legs}), "unauthorized");
+}
+
+#[test]
+fn a_gateway_whose_operators_key_is_dropped_shows_no_stale_booking() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    cluster.commit(ACCOUNT, &bundle("trip"));
+    let rotate = |cluster: &Cluster, names: &[&str]| {
+        let identities = Vec::from_iter(names.iter().map(|name| secret(name).identity()));
+        let op = json!({"op": "rotate_operator", "key": names.concat(), "ledger": "hotel", "identities": identities});
+        cluster.commit(HOTEL, &op);
+    };
+    rotate(&cluster, &["hotel", "desk"]);
+    let key = cluster.key("desk");
+    cluster.start_gateway("agency", |config| {
+        (config.account_key, config.traveler_key, config.api.account) = (None, None, None);
+        config.operator_keys = [("hotel".into(), key)].into();
+    });
+    let read =
+        json!({"op": "read_booking", "partition": SHARED, "ledger": "hotel", "account": "market", "booking": "trip"});
+    assert_eq!(settled(&cluster, "agency", HOTEL, &read), "ok");
+    rotate(&cluster, &["hotel"]);
+    eventually("it stops answering", || cluster.post("agency", HOTEL, &local(read.clone())).error.is_some());
+}
