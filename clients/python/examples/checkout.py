@@ -175,13 +175,25 @@ class Checkout:
                     self.database.executemany("REPLACE INTO orders VALUES (?, ?, ?)", rows)
                     self.database.execute("REPLACE INTO feeds VALUES (?, ?)", [PARTITION, page["next"]])
             elif page["status"] == "error" and page["error"]["code"] == "cursor_pruned":
-                log.error("changes of orders on retired pools were pruned unread, so those keep their last known state")
-                with self.database:
-                    self.database.execute("DELETE FROM feeds WHERE partition = ?", [PARTITION])
+                self.start_over(page["error"].get("field"))
             else:
                 log.warning("cannot read the feed: %s", page.get("error"))
             if not page.get("more"):
                 await asyncio.sleep(POLL_S)
+
+    def start_over(self, field: str | None) -> None:
+        """Follows `cursor_pruned`, whose field tells the cause."""
+        if field == "after":
+            # The client has dropped a lost write's token. The next page tells whether the cursor has passed any.
+            log.error("a recovery has lost recent writes")
+            return
+        with self.database:
+            self.database.execute("DELETE FROM feeds WHERE partition = ?", [PARTITION])
+            if field == "cursor":
+                log.error("a recovery may have lost orders, so all are read again; their certificates stay in `writes`")
+                self.database.execute("DELETE FROM orders")
+            else:
+                log.error("changes of orders on retired pools were pruned unread, so those keep their last known state")
 
 
 def answer(outcome: Outcome) -> web.Response:

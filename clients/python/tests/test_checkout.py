@@ -8,6 +8,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from chimera_client.shapes import Json
 
 EXAMPLE = runpy.run_path(str(Path(__file__).parents[1] / "examples" / "checkout.py"))
@@ -69,3 +71,14 @@ def test_a_gateway_that_is_cut_off_hides_no_change() -> None:
     shop = checkout(client)
     asyncio.run(reconcile_twice(shop, client))
     assert shop.database.execute("SELECT key, state FROM orders").fetchall() == [("order/1", "revoked")]
+
+
+@pytest.mark.parametrize(("cause", "kept"), [({}, [("order/0",)]), ({"field": "cursor"}, [])])
+def test_an_order_that_the_feed_lacks_outlasts_pruning_but_no_recovery(cause: Json, kept: Json) -> None:
+    refusal = {"status": "error", "error": {"code": "cursor_pruned", **cause}}
+    client = Scripted(lambda op: refusal if op.get("cursor") == "old" else {"status": "ok", "changes": [], "next": "new"})
+    shop = checkout(client)
+    shop.database.execute("INSERT INTO feeds VALUES ('hotel+rail', 'old')")
+    shop.database.execute("INSERT INTO orders VALUES ('order/0', 'booked', '[]')")
+    asyncio.run(reconcile_twice(shop, client))
+    assert shop.database.execute("SELECT key FROM orders").fetchall() == kept
