@@ -1251,7 +1251,7 @@ export interface ReadOutcome {
 export interface PoolCounts {
   booked: number;
   /**
-   * Not booked, and not for sale.
+   * Not booked, and not for sale. That is all of them while the pool's rules allow no sale.
    */
   closed?: number;
   /**
@@ -1263,6 +1263,7 @@ export interface PoolCounts {
   free: number;
   pending: number;
   pool: string;
+  rules?: PoolRules;
   /**
    * A booking can take the units that are free `elsewhere` too.
    */

@@ -192,25 +192,6 @@ OpKind: TypeAlias = Literal[
 ]
 
 
-class PoolCounts(TypedDict):
-    """
-    One pool of a search.
-    """
-
-    booked: int
-    closed: NotRequired[int]
-    """Not booked, and not for sale."""
-
-    elsewhere: NotRequired[dict[str, int]]
-    """Free units in the ledger's other partitions, by name."""
-
-    free: int
-    pending: int
-    pool: str
-    shared: NotRequired[bool]
-    """A booking can take the units that are free `elsewhere` too."""
-
-
 class PoolRules(TypedDict):
     """
     A booking that breaks one is refused with that rule's name as the reason.
@@ -600,74 +581,24 @@ Move = TypedDict(
 )
 
 
-class Outcome(TypedDict):
+class PoolCounts(TypedDict):
     """
-    The answer to any operation. Which fields it has depends on the operation and on `status`.
-    """
-
-    account: NotRequired[AccountStanding]
-    assurance: NotRequired[Assurance]
-    booked: NotRequired[Tally]
-    booking: NotRequired[Booking]
-    bookings: NotRequired[list[Listed]]
-    certificate: NotRequired[Certificate]
-    changes: NotRequired[list[Change]]
-    closed: NotRequired[Tally]
-    effect: NotRequired[Effect]
-    epoch: NotRequired[int]
-    """The number of the validator set that `set_validators` made."""
-
-    error: NotRequired[OpError]
-    expires_ms: NotRequired[int]
-    """When a hold ends, in the partition's time, as milliseconds since 1970."""
-
-    free: NotRequired[Tally]
-    height: NotRequired[int]
-    holds: NotRequired[list[Hold]]
-    index: NotRequired[int]
-    key: NotRequired[str]
-    leg: NotRequired[int]
-    more: NotRequired[bool]
-    """Whether a feed has more to read now, or a move or a withdrawal stopped at its limit."""
-
-    moved: NotRequired[list[Lot]]
-    """What a move of `all` moved."""
-
-    moves: NotRequired[list[Movement]]
-    """In a ledger's feed, beside `changes`."""
-
-    next: NotRequired[str]
-    """The `cursor` of the next page. A search has none on its last page, and a feed always has one."""
-
-    pages: NotRequired[int]
-    """For a move of `all`, a refused one too: how many pages the ledger's pools fill."""
-
-    partition: NotRequired[str]
-    """Where the operation was ordered: a move's source, and the base chain for stock."""
-
-    passed_over: NotRequired[list[str]]
-    """
-    With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
-    refusal: those that are closed to the account. It is only the gateway's word.
+    One pool of a search.
     """
 
-    pending: NotRequired[Tally]
-    pools: NotRequired[list[PoolCounts]]
-    pruned_ms: NotRequired[int]
-    """In an answer that rests on there being no record: records made up to this time may have been pruned."""
+    booked: int
+    closed: NotRequired[int]
+    """Not booked, and not for sale. That is all of them while the pool's rules allow no sale."""
 
-    reason: NotRequired[Reason]
+    elsewhere: NotRequired[dict[str, int]]
+    """Free units in the ledger's other partitions, by name."""
+
+    free: int
+    pending: int
+    pool: str
     rules: NotRequired[PoolRules]
-    status: Status
-    terms: NotRequired[str]
-    """Those of the booking that this answers."""
-
-    time_ms: NotRequired[int]
-    """The time of the block at `height`, in milliseconds since 1970, unless 0.1.0 made that block."""
-
-    token: NotRequired[Token]
-    unsettled: NotRequired[bool]
-    """A move or a withdrawal left free units whose release awaits a verdict."""
+    shared: NotRequired[bool]
+    """A booking can take the units that are free `elsewhere` too."""
 
 
 class Revoke(TypedDict):
@@ -792,6 +723,76 @@ class ListBookings(TypedDict):
     units: NotRequired[UnitList]
     wait_ms: NotRequired[int]
     """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class Outcome(TypedDict):
+    """
+    The answer to any operation. Which fields it has depends on the operation and on `status`.
+    """
+
+    account: NotRequired[AccountStanding]
+    assurance: NotRequired[Assurance]
+    booked: NotRequired[Tally]
+    booking: NotRequired[Booking]
+    bookings: NotRequired[list[Listed]]
+    certificate: NotRequired[Certificate]
+    changes: NotRequired[list[Change]]
+    closed: NotRequired[Tally]
+    effect: NotRequired[Effect]
+    epoch: NotRequired[int]
+    """The number of the validator set that `set_validators` made."""
+
+    error: NotRequired[OpError]
+    expires_ms: NotRequired[int]
+    """When a hold ends, in the partition's time, as milliseconds since 1970."""
+
+    free: NotRequired[Tally]
+    height: NotRequired[int]
+    holds: NotRequired[list[Hold]]
+    index: NotRequired[int]
+    key: NotRequired[str]
+    leg: NotRequired[int]
+    more: NotRequired[bool]
+    """Whether a feed has more to read now, or a move or a withdrawal stopped at its limit."""
+
+    moved: NotRequired[list[Lot]]
+    """What a move of `all` moved."""
+
+    moves: NotRequired[list[Movement]]
+    """In a ledger's feed, beside `changes`."""
+
+    next: NotRequired[str]
+    """The `cursor` of the next page. A search has none on its last page, and a feed always has one."""
+
+    pages: NotRequired[int]
+    """For a move of `all`, a refused one too: how many pages the ledger's pools fill."""
+
+    partition: NotRequired[str]
+    """Where the operation was ordered: a move's source, and the base chain for stock."""
+
+    passed_over: NotRequired[list[str]]
+    """
+    With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
+    refusal: those that are closed to the account. It is only the gateway's word.
+    """
+
+    pending: NotRequired[Tally]
+    pools: NotRequired[list[PoolCounts]]
+    pruned_ms: NotRequired[int]
+    """In an answer that rests on there being no record: records made up to this time may have been pruned."""
+
+    reason: NotRequired[Reason]
+    rules: NotRequired[PoolRules]
+    status: Status
+    terms: NotRequired[str]
+    """Those of the booking that this answers."""
+
+    time_ms: NotRequired[int]
+    """The time of the block at `height`, in milliseconds since 1970, unless 0.1.0 made that block."""
+
+    token: NotRequired[Token]
+    unsettled: NotRequired[bool]
+    """A move or a withdrawal left free units whose release awaits a verdict."""
 
 
 class ReadAccount(TypedDict):
