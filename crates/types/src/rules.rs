@@ -99,8 +99,8 @@ impl Rules {
 
     // Reads and extracts.
 
-    /// A side records between which times a recovery has cut its chain. Under `V3` the certificate of a block could pass
-    /// for a kept one's if a later recovery had gone back beyond an earlier one.
+    /// A side records between which times a recovery has cut its chain, and begins the cut after the last block that is known
+    /// to be decided. Under `V3` a read could pass with the token or certificate of a lost block.
     pub fn recovery_records_times(self) -> bool {
         self >= Rules::V4
     }

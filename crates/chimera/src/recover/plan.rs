@@ -187,7 +187,8 @@ impl Plan {
     }
 
     pub fn recovery(&self, partition: PartitionId) -> Recovery {
-        let Part { anchor, repair, next_set, .. } = self.parts[&partition].clone();
+        let Part { anchor, mut repair, next_set, .. } = self.parts[&partition].clone();
+        repair.amends.decided = repair.withdraw_all.then_some(anchor.decided);
         Recovery { ledger: self.ledger, parent: anchor.block, plan: self.digest(), repair, next_set }
     }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::limits::{CLOSED_RANGES, POOL_NAME};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Sent, Units};
-use chimera_types::{Epoch, Hash, PartitionId};
+use chimera_types::{Epoch, Hash, Height, PartitionId};
 
 use crate::channels::Item;
 use crate::policy::authority::{ACCOUNTS_MAX, Account};
@@ -22,6 +22,8 @@ use crate::state::side::Side;
 const FULL_FORM_TAG: u8 = 2;
 /// It comes before the full form, with [`Amends::first_page`].
 const RESTORING_TAG: u8 = 4;
+/// It comes first of all, with [`Amends::decided`].
+const DECIDED_TAG: u8 = 6;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Amends {
@@ -49,6 +51,8 @@ pub struct Amends {
     pub retelling: Option<Retelling>,
     /// The last epoch of any of the ledger's partitions. Lost blocks of one that is kept further back may have reached it.
     pub last_epoch: Epoch,
+    /// The last block that is known to be decided. Lost blocks may have had the heights of the kept ones beyond it.
+    pub decided: Option<Height>,
     /// The hash of the first page of what the side [restores](crate::policy::restoring).
     pub first_page: Option<Hash>,
 }
@@ -80,7 +84,9 @@ impl Side {
     /// It comes before the recovery closes any unit, so that none of those is reopened.
     pub(super) fn amend(&mut self, amends: &Amends) -> Result<(), String> {
         let rules = self.summary.rules;
-        let is_known = rules.recovery_compares_policies() && (amends.first_page.is_none() || rules.restores_bookings());
+        let is_known = rules.recovery_compares_policies()
+            && (amends.first_page.is_none() || rules.restores_bookings())
+            && (amends.decided.is_none() || rules.recovery_records_times());
         if !(amends.is_short() || (is_known && amends.is_valid())) {
             return Err("the recovery is malformed".into());
         }
@@ -169,8 +175,10 @@ impl BorshSerialize for Amends {
             awaited,
             retelling,
             last_epoch,
+            decided,
             first_page,
         } = self;
+        decided.iter().try_for_each(|height| (DECIDED_TAG, height).serialize(writer))?;
         first_page.iter().try_for_each(|page| (RESTORING_TAG, page).serialize(writer))?;
         match self.is_short() {
             true => approved.serialize(writer),
@@ -196,7 +204,10 @@ impl BorshSerialize for Amends {
 
 impl BorshDeserialize for Amends {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Amends> {
-        let (mut tag, mut first_page) = ([u8::deserialize_reader(reader)?], None);
+        let (mut tag, mut decided, mut first_page) = ([u8::deserialize_reader(reader)?], None, None);
+        if tag == [DECIDED_TAG] {
+            (decided, tag) = (Some(Height::deserialize_reader(reader)?), [u8::deserialize_reader(reader)?]);
+        }
         if tag == [RESTORING_TAG] {
             (first_page, tag) = (Some(Hash::deserialize_reader(reader)?), [u8::deserialize_reader(reader)?]);
         }
@@ -230,6 +241,7 @@ impl BorshDeserialize for Amends {
             awaited,
             retelling,
             last_epoch,
+            decided,
             first_page,
         })
     }

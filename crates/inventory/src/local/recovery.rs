@@ -175,6 +175,9 @@ impl Side {
     fn note_cut(&mut self, height: Height, end: u64, recovery: &Recovery, untold: Option<(PartitionId, u64)>) {
         let received = self.summary.channels.iter().map(|(&peer, channel)| (peer, channel.head.received)).collect();
         let epoch = self.summary.set.id.epoch.max(recovery.repair.amends.last_epoch);
+        // Not every replica knows where the records ended at a lower height, so no older cursor then passes.
+        let decided = recovery.repair.amends.decided.filter(|&decided| decided < height - 1);
+        let (height, end) = decided.map_or((height, end), |decided| (decided + 1, 0));
         let cut = Cut { end, plan: recovery.plan, height, epoch, received, untold };
         Arc::make_mut(&mut self.summary.rewinds).push(cut);
     }

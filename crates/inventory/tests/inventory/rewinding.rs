@@ -333,11 +333,15 @@ fn a_place_that_a_handover_has_taken_is_refused_before_the_second_plan_too() {
 }
 
 #[test]
-#[should_panic(expected = "the token passes")]
 fn a_place_whose_height_a_plan_has_given_to_an_undecided_block_is_refused() {
     let [mut lost, mut world] = [(); 2].map(|()| World::stocked());
+    let mut changes = Repair { withdraw_all: true, ..Repair::default() };
+    changes.amends.decided = Some(world.main().app.height(Some(HOTEL)));
     lost.order(trip("lost", 1));
     world.order(trip("only proposed", 1));
-    recover(world.main());
+    repair(world.main(), changes);
     assert!(refuses_last_place(&mut world, &mut lost), "the token passes");
+    assert!(refuses_last_block(world.main(), lost.main()), "the certificate passes");
+    assert!(world.main().app.feed(Audience::Account(ACCOUNT), book(&mut lost, &[]), 100).is_cursor_dropped);
+    assert!(!refuses_last_place(&mut world, &mut World::stocked()));
 }
