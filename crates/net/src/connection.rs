@@ -48,6 +48,9 @@ pub(crate) struct Connection {
     heard_at: Time,
     /// The stream's last bytes have ended no record. The decoder sees none until their TLS record is whole.
     is_mid_record: bool,
+    /// When bytes were last written to the stream, unless it has been found at rest since.
+    written_at: Option<Time>,
+    /// What the kernel was last told.
     silence_max: Time,
     /// Whether the socket may have more to read. Readiness is reported only when it changes.
     pub readable: bool,
@@ -95,6 +98,7 @@ impl Connection {
             last_used: now,
             heard_at: now,
             is_mid_record: false,
+            written_at: Some(now),
             silence_max: SILENCE_MAX,
             readable: false,
             hung_up: false,
@@ -162,7 +166,7 @@ impl Connection {
     /// Whether a frame has begun to arrive, and its sender hasn't fallen silent.
     pub fn is_mid_frame(&self, now: Time) -> bool {
         (self.is_mid_record || self.link.is_mid_frame())
-            && now < self.heard_at.max(self.link.heard_at()) + self.silence_max
+            && now < self.heard_at.max(self.link.heard_at()) + self.link.silence_max()
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -200,9 +204,7 @@ impl Connection {
     /// Writes what the session holds, and then the link's records and bulk frames. Returns whether it stopped for the sake of
     /// other sockets, with more to write.
     pub fn write(&mut self, outbox: &mut Outbox, stamp: Time, batch: &mut Vec<u8>) -> io::Result<bool> {
-        if std::mem::replace(&mut self.silence_max, self.link.silence_max()) != self.silence_max {
-            limit_silence(&self.socket, self.silence_max)?;
-        }
+        self.update_silence_max()?;
         for _ in 0..BYTES_PER_TURN_MAX / WRITE_BYTES {
             if !self.drain()? {
                 return Ok(false);
@@ -214,6 +216,23 @@ impl Connection {
             self.session.writer().write_all(batch)?;
         }
         self.drain()
+    }
+
+    /// Notes that nothing was written for a while. That must be done before the kernel's first keepalive.
+    pub fn notice_rest(&mut self, now: Time) -> io::Result<()> {
+        let has_unsent = self.has_unsent();
+        self.written_at.take_if(|at| !has_unsent && *at + SILENCE_MAX <= now);
+        self.update_silence_max()
+    }
+
+    /// Linux has one limit for unacknowledged data and unanswered keepalives. For those it counts from the stream's last
+    /// packet, so without the gap the first that is lost would end the connection.
+    fn update_silence_max(&mut self) -> io::Result<()> {
+        let limit = self.link.silence_max() + self.written_at.map_or(KEEPALIVE_GAP, |_| Time::ZERO);
+        if std::mem::replace(&mut self.silence_max, limit) != limit {
+            limit_silence(&self.socket, limit)?;
+        }
+        Ok(())
     }
 
     fn fill(&mut self, outbox: &mut Outbox, stamp: Time, batch: &mut Vec<u8>) {
@@ -234,6 +253,10 @@ impl Connection {
 
     /// Returns whether the socket took everything that the session held.
     fn drain(&mut self) -> io::Result<bool> {
+        if self.session.wants_write() {
+            self.written_at = Some(self.last_used);
+            self.update_silence_max()?;
+        }
         let mut drain = || {
             if let Some((preamble, _)) = self.preamble {
                 // A new socket's buffer is empty, so it takes all of this or, until it has connected, nothing.

@@ -14,7 +14,7 @@ use super::Endpoint;
 use crate::connection::{Connection, Stage};
 use crate::mailbox::Mail;
 use crate::poller::{self, Time, Watched};
-use crate::{Conditions, HANDSHAKES_MAX, UNKNOWN_PEERS_MAX};
+use crate::{Conditions, HANDSHAKES_MAX, KEEPALIVE_GAP, UNKNOWN_PEERS_MAX};
 
 const CANDIDATES_MAX: usize = 8;
 /// More than a peer's restart causes.
@@ -240,17 +240,20 @@ impl Endpoint {
         // Nobody can dial a process that doesn't listen, so it keeps its connections.
         let reachable = self.shared.state().listening;
         for token in self.connections.keys().copied().collect::<Vec<_>>() {
-            let Some(connection) = self.connections.get(&token) else { continue };
+            let Some(connection) = self.connections.get_mut(&token) else { continue };
             let quiet = connection.stage == Stage::Open && connection.is_quiet();
             if connection.deadline.is_some_and(|deadline| deadline <= now) {
                 self.fail(token, &"it took too long");
             } else if reachable && connection.dialed && quiet && connection.last_used + idle_time <= now {
                 self.close(token, now);
+            } else if let Err(error) = connection.notice_rest(now) {
+                self.fail(token, &error);
             }
         }
         self.peers.retain(|_, peer| !peer.is_spent());
         let deadlines = self.connections.values().filter_map(|connection| connection.deadline);
-        self.next_sweep = deadlines.fold(now + idle_time / 4, Time::min).max(now + SWEEP_GAP_MIN);
+        let gap_max = (idle_time / 4).min(KEEPALIVE_GAP / 2);
+        self.next_sweep = deadlines.fold(now + gap_max, Time::min).max(now + SWEEP_GAP_MIN);
     }
 
     /// When a cut heals, connections that lost frames to it break, as they would have on a real network.
@@ -270,5 +273,51 @@ impl Endpoint {
                 self.fail(token, &error);
             }
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use chimera_types::{Hash, Secret};
+    use rustix::net::sockopt;
+
+    use super::*;
+    use crate::{Event, SILENCE_MAX, Settings, Transport};
+
+    #[test]
+    fn a_stream_at_rest_outlasts_lost_keepalives_and_one_in_use_does_not_wait_for_them() {
+        let secrets = [1, 2].map(|seed| Secret::from_seed([seed; 32]));
+        let peer = secrets[1].identity();
+        let transports = secrets.map(|secret| Transport::new(Settings::new(Hash([7; 32]), secret)).unwrap());
+        let [mut near, mut far] = transports.each_ref().map(|transport| transport.endpoint(0).unwrap());
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        near.know(peer, vec![listener.local_addr().unwrap().to_string()]);
+        let _listener = transports[1].listen(listener, |_| {}).unwrap();
+        let mut deliver = |near: &mut Endpoint| {
+            near.send(peer, vec![0].into());
+            let mut events = Vec::new();
+            while !events.iter().any(|event| matches!(event, Event::Frame(..))) {
+                for end in [&mut *near, &mut far] {
+                    end.poll(Some(Duration::from_millis(1)), &mut events).unwrap();
+                }
+                assert!(!events.iter().any(|event| matches!(event, Event::Down(..))));
+            }
+        };
+        let limits = |near: &Endpoint| {
+            let socket = &near.connections.values().next().unwrap().socket;
+            let limit = Duration::from_millis(sockopt::tcp_user_timeout(socket).unwrap().into());
+            (limit, sockopt::tcp_keepidle(socket).unwrap())
+        };
+
+        deliver(&mut near);
+        let (written_at, first_keepalive) = (poller::now(), limits(&near).1);
+        // This sweep comes just too early.
+        near.sweep(written_at + SILENCE_MAX * 9 / 10);
+        while near.next_sweep < written_at + first_keepalive {
+            near.sweep(near.next_sweep);
+        }
+        assert_eq!(limits(&near).0, first_keepalive + SILENCE_MAX);
+        deliver(&mut near);
+        assert_eq!(limits(&near).0, SILENCE_MAX);
     }
 }
