@@ -1,15 +1,13 @@
 //! Accepts connections, plain or TLS, and serves HTTP/1.1 and HTTP/2 on them.
 
-use std::io::{self, IoSlice};
 use std::os::unix::fs::PermissionsExt;
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context as Task, Poll};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::Router;
-use futures_util::TryFutureExt;
+use futures_util::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
 use hyper::Version;
 use hyper::service::{Service, service_fn};
@@ -19,13 +17,13 @@ use hyper_util::service::TowerToHyperService;
 use rustix::net::sockopt;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::ending::{Loan, lend};
 use super::seats::{Seat, Seats};
 use crate::config::Tls;
 use crate::shared::Shared;
@@ -43,8 +41,10 @@ const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// Between HTTP/1 requests. A load balancer must be the one to close an idle connection, or a request could be lost on
 /// its way, and common ones keep theirs for 60 to 600 s.
 const IDLE_MAX: Duration = Duration::from_secs(620);
-/// How long a closing connection's input is still read.
-const LINGER_MAX: Duration = Duration::from_millis(500);
+/// How long the rest of a request is still read after its answer. nginx waits as long.
+const LINGER_MAX: Duration = Duration::from_secs(30);
+/// The same, once the connection has to make room or the process stops.
+const LEAVING_MAX: Duration = Duration::from_millis(500);
 /// Accepting fails when the process has run out of descriptors, which takes a while to pass.
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
@@ -88,7 +88,7 @@ impl Listener {
                 Ok(socket) => socket,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
-                    tokio::time::sleep(ACCEPT_RETRY).await;
+                    sleep(ACCEPT_RETRY).await;
                     continue;
                 }
             };
@@ -114,15 +114,17 @@ impl Listener {
         sockopt::set_socket_keepalive(&socket, true)?;
         sockopt::set_tcp_keepidle(&socket, SILENCE_MAX)?;
         sockopt::set_tcp_keepintvl(&socket, SILENCE_MAX / 10)?;
+        let (socket, loan) = lend(socket);
         match &self.tls {
-            Some(tls) => self.converse(timeout(SILENCE_MAX, tls.accept(socket)).await??, seat).await,
-            None => self.converse(socket, seat).await,
+            Some(tls) => self.converse(timeout(SILENCE_MAX, tls.accept(socket)).await??, loan, seat).await,
+            None => self.converse(socket, loan, seat).await,
         }
     }
 
     async fn converse(
         &self,
         socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        loan: Loan,
         seat: &Arc<Seat>,
     ) -> Result<(), axum::BoxError> {
         let mut http = Builder::new(TokioExecutor::new());
@@ -134,90 +136,48 @@ impl Listener {
             .initial_stream_window_size(HTTP2_STREAM_WINDOW)
             .initial_connection_window_size(HTTP2_STREAM_WINDOW * HTTP2_STREAMS_MAX);
         let (router, place) = (TowerToHyperService::new(self.router.clone()), Arc::downgrade(seat));
-        let holder = seat.holder().clone();
+        let (holder, marks) = (seat.holder().clone(), loan.marks.clone());
         let service = service_fn(move |mut request: hyper::Request<_>| {
             let (held, place, version) = (holder.hold(head_bytes(&request)), place.clone(), request.version());
+            marks.is_unframed.fetch_or(version == Version::HTTP_10, Relaxed);
             request.extensions_mut().insert(place.clone());
             router.call(request).map_ok(move |response| {
                 place.upgrade().filter(|_| version == Version::HTTP_2).inspect(|seat| seat.note_multiplexed_answer());
                 response.map(|body| body.map_frame(move |frame| frame.map_data(|data| held.attach(data))))
             })
         });
-        let (lender, returned) = oneshot::channel();
-        let socket = Lent { socket: Some(socket), lender: Some(lender) };
         let mut connection = Box::pin(http.serve_connection(TokioIo::new(socket), service));
         // One that comes while the process drains has a moment for its request, so that `/readyz` can say why.
-        let grace = if self.shared.drain.admit().is_ok() { Duration::ZERO } else { LINGER_MAX };
-        let drained = async {
-            self.shared.drain.begun().await;
-            tokio::time::sleep(grace).await;
+        let grace = if self.shared.drain.admit().is_ok() { Duration::ZERO } else { LEAVING_MAX };
+        let must_leave = async || {
+            tokio::select! {
+                () = self.shared.drain.begun().then(|()| sleep(grace)) => {}
+                () = seat.asked_to_leave() => {}
+            }
         };
         tokio::select! {
-            ended = &mut connection => return ended,
-            () = drained => {}
-            () = seat.asked_to_leave() => {}
+            ended = &mut connection => {
+                drop(connection);
+                // One that has broken off ends at once, since its client may be waiting for more.
+                if loan.marks.is_shut_down.load(Relaxed) {
+                    tokio::select! {
+                        _ = timeout(LINGER_MAX, loan.discard_input()) => {}
+                        () = must_leave().then(|()| sleep(LEAVING_MAX)) => {}
+                    }
+                }
+                ended
+            }
+            () = must_leave() => {
+                connection.as_mut().graceful_shutdown();
+                let ended = connection.await;
+                let _ = timeout(LEAVING_MAX, loan.discard_input()).await;
+                ended
+            }
         }
-        connection.as_mut().graceful_shutdown();
-        let ended = connection.await;
-        // Closing a socket that has unread input resets it, and the client would lose the answers that it hasn't read.
-        let _ = timeout(LINGER_MAX, tokio::io::copy(&mut returned.await?, &mut tokio::io::sink())).await;
-        ended
     }
 }
 
 fn head_bytes<B>(request: &hyper::Request<B>) -> usize {
     let headers = request.headers().iter().map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
     REQUEST_BYTES + request.uri().path_and_query().map_or(0, |target| target.as_str().len()) + headers.sum::<usize>()
-}
-
-/// A socket that goes back to its lender when it is dropped.
-struct Lent<S> {
-    socket: Option<S>,
-    lender: Option<oneshot::Sender<S>>,
-}
-
-impl<S: Unpin> Lent<S> {
-    fn socket(self: Pin<&mut Self>) -> Pin<&mut S> {
-        Pin::new(self.get_mut().socket.as_mut().expect("it is there until the drop"))
-    }
-}
-
-impl<S> Drop for Lent<S> {
-    fn drop(&mut self) {
-        if let Some((lender, socket)) = self.lender.take().zip(self.socket.take()) {
-            let _ = lender.send(socket);
-        }
-    }
-}
-
-impl<S: AsyncRead + Unpin> AsyncRead for Lent<S> {
-    fn poll_read(self: Pin<&mut Self>, task: &mut Task<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        self.socket().poll_read(task, buffer)
-    }
-}
-
-impl<S: AsyncWrite + Unpin> AsyncWrite for Lent<S> {
-    fn poll_write(self: Pin<&mut Self>, task: &mut Task<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.socket().poll_write(task, bytes)
-    }
-
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        task: &mut Task<'_>,
-        parts: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        self.socket().poll_write_vectored(task, parts)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.socket.as_ref().is_some_and(S::is_write_vectored)
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, task: &mut Task<'_>) -> Poll<io::Result<()>> {
-        self.socket().poll_flush(task)
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, task: &mut Task<'_>) -> Poll<io::Result<()>> {
-        self.socket().poll_shutdown(task)
-    }
 }

@@ -3,6 +3,7 @@
 pub mod api;
 mod caller;
 mod console;
+mod ending;
 mod intake;
 pub mod lines;
 pub mod listen;

@@ -1,5 +1,5 @@
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -294,5 +294,37 @@ fn a_client_that_waits_to_continue_is_told_to() {
     for length in ["content-length: 100", "transfer-encoding: chunked"] {
         let socket = open_with(&cluster, &format!("expect: 100-continue\r\n{length}"));
         assert_eq!(BufReader::new(socket).lines().next().unwrap().unwrap(), "HTTP/1.1 100 Continue");
+    }
+}
+
+#[test]
+fn a_stream_over_http_1_0_ends_in_order_only_if_it_is_whole() {
+    let mut cluster = Cluster::unstarted();
+    cluster.start_gateway("gateway", |_| {});
+    let [mut whole, mut cut] = [3, 1u64 << 40].map(|length| {
+        let mut socket = TcpStream::connect(cluster.address("gateway")).unwrap();
+        let head = format!("POST /v1/stream HTTP/1.0\r\nauthorization: Bearer {ACCOUNT}\r\ncontent-length: {length}");
+        write!(socket, "{head}\r\n\r\n{{}}\n").unwrap();
+        socket.read_exact(&mut [0]).unwrap();
+        socket
+    });
+    assert!(std::io::read_to_string(&mut whole).unwrap().contains("invalid"));
+    cluster.stop("gateway");
+    assert_eq!(cut.read_to_end(&mut Vec::new()).map_err(|error| error.kind()), Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn an_early_refusal_reaches_a_client_that_first_sends_all_of_its_request() {
+    let mut cluster = Cluster::unstarted();
+    cluster.start_gateway("gateway", |_| {});
+    let (body, long) = (vec![b' '; 32 << 20], "x".repeat(1 << 20));
+    for (path, token, status) in
+        [("stream", "wrong", 401), ("ops", ACCOUNT, 413), ("none", ACCOUNT, 404), ("ops", &long, 431)]
+    {
+        let mut socket = TcpStream::connect(cluster.address("gateway")).unwrap();
+        let head = format!("POST /v1/{path} HTTP/1.1\r\nhost: test\r\nauthorization: Bearer {token}");
+        write!(socket, "{head}\r\ncontent-length: {}\r\n\r\n", body.len()).unwrap();
+        socket.write_all(&body).unwrap();
+        assert!(std::io::read_to_string(socket).unwrap().starts_with(&format!("HTTP/1.1 {status}")), "{status}");
     }
 }
