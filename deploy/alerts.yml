@@ -1,4 +1,5 @@
 # Example Prometheus rules. Scrape /metrics of your validators, gateways and archives under the job name "chimera".
+# increase() misses what a process counts before its first scrape, so alerts on single events also look at young processes.
 groups:
   - name: chimera
     rules:
@@ -27,13 +28,13 @@ groups:
         annotations:
           summary: "A write in {{ $labels.partition }} has no outcome at {{ $labels.instance }}."
       - alert: ChimeraOverloaded
-        expr: sum by (instance) (rate(chimera_api_outcomes_total{result="overloaded"}[1m])) > 0
-        for: 2m
+        expr: sum by (instance) (rate(chimera_api_outcomes_total{result="overloaded"}[2m])) > 0
+        for: 3m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} is turning operations away."
       - alert: ChimeraDoubleSigning
-        expr: sum by (partition) (increase(chimera_double_signings_total[15m])) > 0
+        expr: sum by (partition) (increase(chimera_double_signings_total[15m]) > 0 or chimera_double_signings_total > 0 and on (instance) chimera_uptime_seconds < 900)
         labels: { severity: page }
         annotations:
           summary: "A validator signed twice in {{ $labels.partition }}, and is being removed. Its key may be stolen."
@@ -73,12 +74,12 @@ groups:
         annotations:
           summary: "One booking in a hundred at {{ $labels.instance }} takes over a second."
       - alert: ChimeraDiskDamaged
-        expr: increase(chimera_log_gaps_found_total[1h]) + increase(chimera_bad_pieces_found_total[1h]) > 0
+        expr: increase(chimera_log_gaps_found_total[1h]) + increase(chimera_bad_pieces_found_total[1h]) > 0 or chimera_log_gaps_found_total + chimera_bad_pieces_found_total > 0 and on (instance) chimera_uptime_seconds < 3600
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has found damage in {{ $labels.partition }}, and repairs it from its peers. Check the disk."
       - alert: ChimeraStateDiverged
-        expr: max_over_time(chimera_diverged[15m]) > 0
+        expr: max_over_time(chimera_diverged[15m]) > 0 or increase(chimera_divergences_total[15m]) > 0 or chimera_divergences_total > 0 and on (instance) chimera_uptime_seconds < 900
         labels: { severity: page }
         annotations:
           summary: "The state of {{ $labels.partition }} at {{ $labels.instance }} differed from the certified one. Check the machine's memory."

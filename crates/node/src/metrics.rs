@@ -57,6 +57,7 @@ metrics! {
     disk_repairs: Counter = Counter::default, "Times that all known damage had been repaired";
     scrubbed_bytes: Counter = Counter::default, "Bytes that were read back to look for damage";
     diverged: Gauge = Gauge::default, "1 while the state differs from the certified one";
+    divergences: Counter = Counter::default, "Times that the state was found to differ from the certified one";
     peer_connections: Gauge = Gauge::default, "Connections, including those that are being made";
     peer_failures: Counter = Counter::default, "Broken connections and failed dials";
     peer_messages_sent: Counter = Counter::default, "Messages sent to peers";

@@ -40,6 +40,14 @@ impl Report {
     pub fn observe(&mut self, replica: &Replica, output: &Output) {
         let name = |ledger| replica.sets().network().ledger(ledger).name.as_str();
         match output {
+            Output::Noted(Note::Damaged { gaps, pieces } | Note::DamagedAfterLeaving { gaps, pieces }) => {
+                self.meters.log_gaps_found.inc_by(*gaps as u64);
+                self.meters.bad_pieces_found.inc_by(*pieces as u64);
+            }
+            Output::Noted(Note::Diverged(_)) => _ = self.meters.divergences.inc(),
+            _ => {}
+        }
+        match output {
             Output::Executed { block, .. } => {
                 self.meters.blocks_executed.inc();
                 self.meters.ordered_bytes.inc_by(block.size() as u64);
@@ -68,8 +76,6 @@ impl Report {
                 error!(rules, "the partition's ledgers have agreed on newer rules than this program knows; upgrade it");
             }
             Output::Noted(Note::Damaged { gaps, pieces }) => {
-                self.meters.log_gaps_found.inc_by(*gaps as u64);
-                self.meters.bad_pieces_found.inc_by(*pieces as u64);
                 warn!(log_gaps = gaps, pieces, "found damage on the disk; repairing it. Check the disk");
             }
             Output::Noted(Note::DamagedAfterLeaving { gaps, pieces }) => warn!(

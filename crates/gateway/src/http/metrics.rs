@@ -28,6 +28,8 @@ pub struct Metrics {
     waits: [Histogram; CLASS_NAMES.len()],
     to_batch: Histogram,
     to_answer: Histogram,
+    started: Instant,
+    uptime: Gauge,
 }
 
 impl Metrics {
@@ -40,6 +42,8 @@ impl Metrics {
             waits: CLASS_NAMES.map(|class| waits.get_or_create_owned(&[("class", class)])),
             to_batch: Histogram::new(STAGE_BUCKETS_S),
             to_answer: Histogram::new(STAGE_BUCKETS_S),
+            started: Instant::now(),
+            uptime: Gauge::default(),
         };
         let (to_batch, to_answer) = (metrics.to_batch.clone(), metrics.to_answer.clone());
         registry.register("chimera_api_to_batch_seconds", "Time from a write's request to its batch", to_batch);
@@ -48,7 +52,13 @@ impl Metrics {
         registry.register("chimera_api_wait_seconds", "Time from a request to its answer, errors apart", waits);
         let dropped = crate::log::DROPPED_LINES.clone();
         registry.register("chimera_log_lines_dropped", "Lines that standard error would not take", dropped);
+        registry.register("chimera_uptime_seconds", "Time since the counters began at 0", metrics.uptime.clone());
         metrics
+    }
+
+    /// No scrape sees a counter rise that did so at the start. An alert can tell by the uptime that it has.
+    pub fn note_uptime(&self) {
+        self.uptime.set(self.started.elapsed().as_secs() as i64);
     }
 
     /// Notes the time that a write spent in this process. Waiting for other partitions is not that.

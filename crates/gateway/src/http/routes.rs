@@ -230,6 +230,7 @@ async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
 async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, StatusCode> {
     // If every validator called the roll at every scrape, each would have to connect to all the others.
     let status = status::gather(&api.router, api.shared.authority.is_gateway()).await;
+    api.metrics.note_uptime();
     let text = exposition(&api.registry, &status, &api.shared);
     Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?))
 }
