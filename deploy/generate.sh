@@ -35,16 +35,28 @@ network=$1 out=$2
 shift 2
 chimera=${CHIMERA:-chimera}
 umask 077
-mkdir "$out"
 keys=$out/keys
 
-IFS=, read -r -a columns < <(tr -d '\r' <"$network" | tr '[:upper:]' '[:lower:]')
+# Without a byte-order mark, spaces around cells and blank rows, whatever ends the lines.
+table=$(tr '\r' '\n' <"$network" | LC_ALL=C sed -E $'1s/^\xef\xbb\xbf//; s/ *, */,/g; s/^ +| +$//g; /^[,[:space:]]*$/d')
+not_plain() {
+    echo "$network: $1. Save it as UTF-8 with commas and no quote marks, with the headings in its first row" >&2
+    exit 1
+}
+IFS=, read -r -a columns <<<"${table,,}"
 declare -A column
-for index in "${!columns[@]}"; do column[${columns[index]}]=$index; done
+for index in "${!columns[@]}"; do
+    [[ ${columns[index]} ]] || not_plain "column $((index + 1)) has no heading"
+    column[${columns[index]}]=$index
+done
 for needed in name region host; do
-    [[ -v column[$needed] ]] || { echo "$network: the first row has no column $needed" >&2; exit 1; }
+    [[ -v column[$needed] ]] || not_plain "there is no column $needed"
+    while IFS=, read -r -a row; do
+        [[ ${row[column[$needed]]:-} ]] || not_plain "the row '${row[*]}' has no $needed"
+    done <<<"$table"
 done
 
+mkdir "$out"
 accounts=(marketplace)
 for number in $(seq 2 "${MARKETPLACES:-1}"); do accounts+=("marketplace-$number"); done
 for account in "${accounts[@]}"; do "$chimera" keygen account "$account" --out "$keys" >/dev/null; done
@@ -120,7 +132,6 @@ validator_tokens() {
 echo "role,name,region,url" >"$out/urls.csv"
 declare -A home
 while IFS=, read -r -a row; do
-    ((${#row[@]})) || continue
     name=${row[column[name]]} region=${row[column[region]]} host=${row[column[host]]}
     next_ports "$host"
     "$chimera" keygen validator "$name" --region "$region" --address "$host:$peer_port" --out "$out/$host" >/dev/null
@@ -131,7 +142,7 @@ while IFS=, read -r -a row; do
     for ledger in "${ledgers[@]}"; do
         if [[ ${row[column[$ledger]]:-} =~ [1-9] ]]; then : "${home[$ledger]:=$region=$host}"; fi
     done
-done < <(tail -n +2 "$network" | tr -d '\r'; echo)
+done < <(tail -n +2 <<<"$table")
 
 dealt=0
 for gateway in "$@"; do

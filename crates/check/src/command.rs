@@ -25,7 +25,7 @@ pub struct Args {
 }
 
 /// `read_inventory` is the import's own reader, so that both take the same files.
-pub fn run(args: Args, read_inventory: fn(&Path) -> Result<Inventory>) -> Result<ExitCode> {
+pub fn run(args: Args, read_inventory: impl FnOnce(&Path) -> Result<Inventory>) -> Result<ExitCode> {
     let inventory = args.inventory.as_deref().map(read_inventory).transpose()?;
     let history = File::open(&args.history).map_err(Into::into).and_then(History::read);
     let history = history.with_context(|| format!("cannot read {}", args.history.display()))?;

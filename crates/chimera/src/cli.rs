@@ -10,10 +10,11 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commands::target::Key;
 use crate::commands::{
-    accounts, bookings, control, directory, ending, feed, items, pools, rebalance, status, stock, validators, verify,
+    accounts, bookings, control, directory, ending, feed, items, manifest, pools, rebalance, status, stock, validators,
+    verify,
 };
 use crate::setup::{configure, genesis, keygen, tokens};
-use crate::{archive, demo, localnet, logging, recover, serve};
+use crate::{archive, demo, localnet, logging, recover, serve, tables};
 
 /// What a shell reports of a program that SIGPIPE ended.
 const EXIT_CLOSED_PIPE: i32 = 141;
@@ -51,7 +52,7 @@ enum Command {
     /// Shows a booking
     Booking(bookings::ReadArgs),
     /// Lists the bookings on a ledger's pools, for its operator
-    Bookings(bookings::ListArgs),
+    Bookings(manifest::Args),
     /// Shows a pool's units
     Pool(pools::PoolArgs),
     /// Counts the units of many pools
@@ -127,7 +128,12 @@ enum Command {
     /// Injects faults under load, and checks what clients saw
     Faults(chimera_faults::Args),
     /// Checks a history against the promises
-    Check(chimera_check::Args),
+    Check {
+        #[command(flatten)]
+        args: chimera_check::Args,
+        #[command(flatten)]
+        columns: tables::Columns,
+    },
 }
 
 impl Cli {
@@ -160,7 +166,7 @@ impl Cli {
             Command::Cancel(args) => block_on(bookings::cancel(args)),
             Command::Confirm(args) => block_on(bookings::amend(args, Operation::Confirm)),
             Command::Booking(args) => block_on(bookings::read(args)),
-            Command::Bookings(args) => block_on(bookings::list(args)),
+            Command::Bookings(args) => block_on(manifest::run(args)),
             Command::Pool(args) => block_on(pools::pool(args)),
             Command::Search(args) => block_on(pools::search(args)),
             Command::Feed(args) => block_on(feed::run(args)),
@@ -192,7 +198,9 @@ impl Cli {
             Command::Recover(command) => recover::run(command).map(Termination::report),
             Command::Bench(args) => chimera_bench::run(args),
             Command::Faults(args) => chimera_faults::run(args),
-            Command::Check(args) => chimera_check::run(args, crate::tables::read_listed_stock),
+            Command::Check { args, columns } => {
+                chimera_check::run(args, |path| tables::read_listed_stock(&columns.read(path)?))
+            }
         }
     }
 }

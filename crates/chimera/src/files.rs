@@ -4,7 +4,7 @@ use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use chimera_node::{Existing, create_durably, sync_name, write_file};
 pub use chimera_node::{PRIVATE, PUBLIC};
 use serde::Serialize;
@@ -41,7 +41,10 @@ pub fn remove(path: &Path) -> std::io::Result<()> {
 /// Makes a config and the files that it names durable. They were probably copied here, and a copy isn't synced.
 pub fn sync_all<'a>(config: &Path, mut named: impl Iterator<Item = &'a PathBuf>) -> Result<()> {
     chimera_node::sync_path(config)?;
-    named.try_for_each(|path| chimera_node::sync_path(path))
+    named.try_for_each(|path| {
+        ensure!(!path.as_os_str().is_empty(), "{} has an empty path in place of a file's", config.display());
+        chimera_node::sync_path(path)
+    })
 }
 
 /// Makes the directory and its parents, so that a power loss doesn't take them with a key inside.
@@ -50,8 +53,7 @@ pub fn create_private_dir(path: &Path) -> Result<()> {
 }
 
 pub fn read_text(path: &Path) -> Result<String> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text.trim_start_matches('\u{feff}').into())
+    chimera_node::read_text(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -248,7 +248,7 @@ fn an_import_can_be_repeated_and_extended() {
     let counts = |ran: Ran| ["loaded", "already_loaded"].map(|field| ran.json()[field].as_u64().unwrap());
 
     import(&(rows(0..600) + "hotel;bad;9-0;hotel\r\n")).fails_with("row 603");
-    assert_eq!(net.free_rooms("room 0", "hotel+rail"), 0);
+    net.run("pool --ledger hotel", &["room 0"]).exits(3);
     assert_eq!(counts(import(&rows(0..600)).ok()), [600, 0]);
     net.run("move --ledger hotel --from hotel+rail --count 4", &["room 60"]).ok();
     assert_eq!(counts(import(&rows(0..600)).ok()), [0, 600]);

@@ -27,7 +27,7 @@ fn sell_a_suite(net: &Net, url: &str) {
 }
 
 fn has_free_suites(net: &Net, url: &str) -> bool {
-    net.run("pool suite --json --ledger hotel --partition hotel+rail --url", &[url]).ok().json()["free"][0].is_u64()
+    net.run("pool suite --json --ledger hotel --partition hotel+rail --url", &[url]).json()["free"][0].is_u64()
 }
 
 #[test]

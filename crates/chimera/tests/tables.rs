@@ -69,7 +69,7 @@ fn each_error_names_its_row_as_a_spreadsheet_counts() {
     assert!(
         inventory(b"ledger,pool,units,partition\nhotel,Z\xfcrich,0-9,hotel")
             .unwrap_err()
-            .contains("row 2: the text is not UTF-8")
+            .contains("line 2 is not UTF-8")
     );
     assert!(inventory(b"ledger,pool,units\n").unwrap_err().contains("no header row"));
     assert!(inventory(b"ledger,pool,units,partition,Units\n").unwrap_err().contains("appears twice"));
@@ -104,7 +104,12 @@ fn the_checker_reads_the_files_that_the_import_reads() {
         let outcome = format!(r#"{{"status":"ok","height":1,"free":{free},"booked":0}}"#);
         let line = format!(r#"{{"op":{op},"sent_ms":0,"done_ms":1,"outcome":{outcome}}}"#);
         let history = chimera_check::History::read(line.as_bytes()).unwrap();
-        chimera_check::check(&history, &read_listed_stock(file.path()).unwrap(), Default::default()).violations()
+        chimera_check::check(
+            &history,
+            &read_listed_stock(&Source::read(file.path()).unwrap()).unwrap(),
+            Default::default(),
+        )
+        .violations()
     };
     assert_eq!((read(4), read(5)), (0, 1));
 }
@@ -192,11 +197,10 @@ fn a_rule_is_never_dropped_or_read_in_another_unit() {
         let rows = parse_inventory(&Source::new("rules", &text), &NETWORK).map_err(|error| format!("{error:#}"))?;
         Ok::<_, String>(serde_json::to_string(&rows[0].rules()).unwrap())
     };
-    let sound = rules("Max per account,Min-Pools,Sell until", "3,2,1815544800000");
+    let sound = rules("Max per account,Min-Pools,Sell until", "3,2,1815544800000.0");
     assert_eq!(sound.unwrap(), r#"{"min_pools":2,"sell_until_ms":1815544800000,"max_per_account":3}"#);
-    assert_eq!(rules("Minutes to pool,Maximum guests,Account", "5,2,x").unwrap(), "null");
-    let noted = rules("Shared bathroom,Sell until (local),Sell until", "yes,noon,1815544800000");
-    assert_eq!(noted.unwrap(), r#"{"sell_until_ms":1815544800000}"#);
+    let extra = Source::new("rules", "ledger,pool,units,partition,Price,Note\nhotel,a,0-9,hotel,80,new");
+    assert_eq!(parse_inventory(&extra.ignoring(&["PRICE".into()]), &NETWORK).unwrap()[0].rules(), None);
     for (headings, cells, problem) in [
         ("sell_until_ms", "1815544800", "write milliseconds since 1970"),
         ("cancel_until_ms", "46582", "write milliseconds since 1970"),
@@ -205,20 +209,20 @@ fn a_rule_is_never_dropped_or_read_in_another_unit() {
         ("sell_until_ms", "14072026080000", "write milliseconds since 1970"),
         ("sell_until_ms", "07142027080000", "write milliseconds since 1970"),
         ("sell_until_ms", "270714080000", "write milliseconds since 1970"),
-        ("Max hold", "15", "has no unit"),
-        ("Sell until (UTC)", "2027-07-14T08:00Z", "call it sell_until_ms"),
-        ("Max hold minutes", "15", "call it max_hold_ms"),
-        ("Shared (yes/no)", "yes", "call it shared"),
-        ("Maximum per account", "3", "call it max_per_account"),
-        ("Max. units/account", "3", "call it max_per_account"),
-        ("Minimum pools", "2", "call it min_pools"),
-        ("MinimumPools", "2", "call it min_pools"),
-        ("Pool count (min)", "2", "call it min_pools"),
-        ("Maximum hold", "15", "call it max_hold_ms"),
-        ("Cancellable until", "2027-07-14T08:00Z", "call it cancel_until_ms"),
+        ("sell_until_ms", "0270714080000", "write milliseconds since 1970"),
+        ("sell_until_ms", "5012020080000", "the digits of 2020-01-05T08:00:00"),
+        ("sell_until_ms", "7142027080000", "the digits of 2027-07-14T08:00:00"),
+        ("cancel_until_ms", "2027714080000", "the digits of 2027-07-14T08:00:00"),
+        ("cancel_until_ms", "2027071480000", "the digits of 2027-07-14T08:00:00"),
         ("min_pools,Min pools", "2,3", "appears twice"),
     ] {
         assert!(rules(headings, cells).unwrap_err().contains(problem), "{headings}");
+    }
+    for heading in
+        ["limit per customer", "min stay", "max_per_acount", "max hold", "sell until (utc)", "shared bathroom"]
+    {
+        let error = rules(heading, "1").unwrap_err();
+        assert!(error.contains(&format!("--ignore-column {heading:?}")), "{error}");
     }
 }
 

@@ -203,8 +203,10 @@ impl Client {
                 if let Some(error) =
                     outcome.error.as_mut().filter(|error| request.op.is_beyond_node(error, verifier.network()))
                 {
-                    *error =
-                        OpError::new(ErrorCode::PartitionUnavailable, "the gateway lacks an addition to the network");
+                    *error = OpError::new(
+                        ErrorCode::PartitionUnavailable,
+                        "the gateway lacks an addition to the network; install the directory there",
+                    );
                 }
                 let is_explained = (status == Status::Error) == outcome.error.is_some();
                 if !is_explained {

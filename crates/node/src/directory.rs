@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow};
 use chimera_ops::Directory;
 use chimera_types::{Checkpoint, Network};
 
-use crate::{read_checkpoint, read_genesis};
+use crate::{read_checkpoint, read_genesis, read_text};
 
 pub fn directory_path(genesis: &Path) -> PathBuf {
     genesis.with_file_name("directory.json")
@@ -15,9 +15,9 @@ pub fn directory_path(genesis: &Path) -> PathBuf {
 
 /// Nothing is verified. A missing file is an empty directory.
 pub fn read_directory(path: &Path) -> Result<Directory> {
-    let read = || match std::fs::read(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Directory::default()),
-        bytes => anyhow::Ok(serde_json::from_slice(&bytes?)?),
+    let read = || match path.try_exists()? {
+        true => anyhow::Ok(serde_json::from_str(&read_text(path)?)?),
+        false => Ok(Directory::default()),
     };
     read().with_context(|| format!("cannot read the directory {}", path.display()))
 }

@@ -15,8 +15,17 @@ pub const PRIVATE: u32 = 0o600;
 pub const PUBLIC: u32 = 0o644;
 const GROUP_READS: u32 = 0o040;
 
+/// Reads a file that a person may have saved. A byte-order mark selects UTF-16, which is what PowerShell's `>` writes.
+pub fn read_text(path: &Path) -> Result<String> {
+    let bytes = std::fs::read(path)?;
+    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+    let line = || text.lines().position(|line| line.contains(char::REPLACEMENT_CHARACTER)).unwrap_or(0) + 1;
+    ensure!(!is_malformed, "line {} is not UTF-8; save the file as UTF-8", line());
+    Ok(text.into_owned())
+}
+
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
+    let read = || anyhow::Ok(toml::from_str(&read_text(path)?)?);
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 
@@ -54,14 +63,13 @@ pub(crate) fn exists(path: &Path) -> Result<bool> {
 }
 
 pub fn read_genesis(path: &Path) -> Result<Arc<Network>> {
-    let read = || Network::new(serde_json::from_slice(&std::fs::read(path)?)?).map_err(|problem| anyhow!(problem));
+    let read = || Network::new(serde_json::from_str(&read_text(path)?)?).map_err(|problem| anyhow!(problem));
     read().with_context(|| format!("cannot read the genesis {}", path.display()))
 }
 
 pub fn read_checkpoint(path: &Path, network: &Network) -> Result<Checkpoint> {
     let read = || {
-        let checkpoint: Checkpoint =
-            serde_json::from_str(std::fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?;
+        let checkpoint: Checkpoint = serde_json::from_str(&read_text(path)?)?;
         checkpoint.check(network).map(|()| checkpoint).map_err(anyhow::Error::msg)
     };
     read().with_context(|| format!("cannot use the checkpoint {}", path.display()))

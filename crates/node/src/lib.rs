@@ -48,8 +48,8 @@ pub use data_dir::is_mirror;
 pub use directory::{directory_path, extend_network, read_checkpoint_for, read_directory, read_network};
 pub use evidence::take_evidence;
 pub use files::{
-    Existing, PRIVATE, PUBLIC, check_private, random, read_checkpoint, read_genesis, read_key, read_toml, sync_name,
-    sync_path, write_file, write_key,
+    Existing, PRIVATE, PUBLIC, check_private, random, read_checkpoint, read_genesis, read_key, read_text, read_toml,
+    sync_name, sync_path, write_file, write_key,
 };
 pub use gateway_log::read_gateways_store;
 pub use handle::{Handle, REQUESTS_QUEUED_MAX, Refused};

@@ -12,6 +12,7 @@ use chimera_types::{Identity, Rules};
 
 use super::ending::Undone;
 use super::output::{print_json, print_table, show, succeeded};
+use super::partitions::Partitions;
 use super::target::{Operator, Target};
 use crate::setup::keygen::PublicCard;
 
@@ -93,17 +94,17 @@ pub async fn account(command: AccountCommand) -> Result<ExitCode> {
 /// As JSON each partition is a line.
 async fn show_account(ShowArgs { account, ledger, partition, target }: ShowArgs) -> Result<()> {
     let connection = target.connect().await?;
-    let (id, ledger) = connection.ledger(&ledger)?;
-    let named = partition.map(|name| connection.partition(&name)).transpose()?;
-    let (mut rows, shows_all) = (Vec::new(), named.is_none());
-    for partition in named.map_or_else(|| connection.partitions_of(id), |name| vec![name]) {
-        let read = ReadAccount { partition: partition.clone(), ledger: ledger.clone(), account: account.clone() };
+    let ledger = connection.ledger(&ledger)?.1;
+    let (mut partitions, mut rows) = (Partitions::of(&connection, &ledger, partition.as_deref())?, Vec::new());
+    let read = async |name: &str| {
+        let read = ReadAccount { partition: name.into(), ledger: ledger.clone(), account: account.clone() };
         let outcome = connection.send(Operation::ReadAccount(read)).await?;
         // A shared partition knows only the accounts that all of its ledgers admit.
-        if names_no_account(&outcome) && shows_all && partition != ledger {
-            continue;
-        }
-        let outcome = succeeded(outcome)?;
+        let is_left_out = names_no_account(&outcome) && partition.is_none() && name != ledger;
+        (!is_left_out).then(|| succeeded(outcome)).transpose()
+    };
+    for (partition, outcome) in partitions.read(read).await {
+        let Some(outcome) = outcome else { continue };
         let AccountStanding { admitted, suspended, max_units, units, .. } =
             outcome.account.clone().context("the answer shows no account")?;
         let standing = if !admitted {
@@ -119,14 +120,10 @@ async fn show_account(ShowArgs { account, ledger, partition, target }: ShowArgs)
             print_json(&Outcome { partition: Some(partition), ..outcome })?;
         }
     }
-    if shows_all {
-        let client = if account.is_some() { connection.operator(&ledger) } else { &connection.client };
-        connection.ensure_knows_partitions(client, Some(&ledger)).await?;
-    }
-    if !target.json {
+    if !target.json && !rows.is_empty() {
         print_table(["PARTITION", "STANDING", "UNITS", "CAP"], rows);
     }
-    Ok(())
+    partitions.ensure_all_read(if account.is_some() { connection.operator(&ledger) } else { &connection.client }).await
 }
 
 fn names_no_account(read: &Outcome) -> bool {

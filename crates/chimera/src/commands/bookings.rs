@@ -5,16 +5,12 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{
-    Amend, Book, Effect, Leg, ListBookings, Listed, Operation, ReadBooking, Reason, Request, Status, UnitList, Units,
-};
+use chimera_ops::{Amend, Book, Effect, Leg, Operation, ReadBooking, Reason, Request, Status, Units};
 use chimera_types::Hash;
 
-use super::catalog::following;
 use super::ending::of_repeat;
-use super::output::{EXIT_PENDING, EXIT_REFUSED, counted, hold_line, print_json, printable, show, succeeded, words};
-use super::target::{Accept, Connection, Key, Target};
+use super::output::{EXIT_PENDING, EXIT_REFUSED, printable, show};
+use super::target::{Accept, Key, Target};
 use super::whereabouts::stands_elsewhere;
 use crate::files;
 
@@ -186,62 +182,6 @@ pub async fn read(ReadArgs { ledger, account, of }: ReadArgs) -> Result<ExitCode
     let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
     let read = ReadBooking { partition: connection.partition(&of.partition)?, booking: of.booking, ledger, account };
     show(&connection.send(Operation::ReadBooking(read)).await?, of.target.json)
-}
-
-#[derive(clap::Args)]
-pub struct ListArgs {
-    #[arg(required = true, value_name = "POOL")]
-    pools: Vec<String>,
-    #[arg(long)]
-    ledger: String,
-    /// Only the bookings that have any of these units, such as 3-4,9
-    #[arg(long)]
-    units: Option<String>,
-    /// [default: every partition of the ledger]
-    #[arg(long)]
-    partition: Option<String>,
-    #[command(flatten)]
-    accept: Accept,
-    #[command(flatten)]
-    target: Target,
-}
-
-pub async fn list(ListArgs { pools, ledger, units, partition, accept, target }: ListArgs) -> Result<()> {
-    let connection = target.connect().await?.accepting(accept);
-    let (ledger, units) = (connection.ledger(&ledger)?.1, units.map(UnitList::Ranges));
-    let partition = partition.map(|name| connection.partition(&name)).transpose()?;
-    let list = ListBookings { ledger, pools, units, partition, ..ListBookings::default() };
-    print_bookings(&connection, vec![list], target.json).await
-}
-
-/// Prints every page of some lists, and each booking once. As JSON each booking is a line.
-pub async fn print_bookings(connection: &Connection, mut lists: Vec<ListBookings>, json: bool) -> Result<()> {
-    let mut seen = std::collections::BTreeSet::new();
-    let (mut fresh, mut token) = (None, None);
-    while let Some(mut list) = lists.pop() {
-        list.limit = Some(PAGE_MAX);
-        // Only a partition's first page waits for its quorums.
-        let partition = list.start(&connection.network).ok().map(|(partition, _)| partition);
-        let earlier = token.as_ref().filter(|_| list.cursor.is_some() && fresh == partition);
-        let page = succeeded(connection.send(following(earlier, Operation::ListBookings(list.clone()))).await?)?;
-        (fresh, token) = (partition, page.token.clone());
-        for listed @ Listed { account, booking, partition, details } in page.bookings.iter().flatten() {
-            if !seen.insert([partition, account, booking].map(String::clone)) {
-                continue;
-            }
-            if json {
-                print_json(listed)?;
-                continue;
-            }
-            println!("{} of {} is {} in {partition}", printable(booking), printable(account), words(details.state));
-            details.holds.iter().for_each(|hold| println!("{}", hold_line(hold)));
-        }
-        lists.extend(page.next.map(|next| ListBookings { cursor: Some(next), ..list }));
-    }
-    if !json {
-        println!("{}", counted(seen.len(), "booking"));
-    }
-    Ok(())
 }
 
 #[derive(clap::Args)]

@@ -2,8 +2,10 @@
 
 use anyhow::Result;
 use chimera_client::{Client, Error};
-use chimera_ops::limits::{OPERATION_BYTES_MAX, POOLS_PER_OPERATION_MAX};
-use chimera_ops::{Move, Operation, Outcome, Retire, SetRules, Stock, Withdraw};
+use chimera_gateway::admission;
+use chimera_ops::limits::OPERATION_BYTES_MAX;
+use chimera_ops::{Operation, Outcome};
+use chimera_types::Network;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 
 use super::ending::{Undone, is_pending, unanswered};
@@ -14,19 +16,14 @@ use crate::progress;
 /// This many of the longest names, with every byte escaped, fit in an operation.
 pub const POOLS_PER_CHUNK_MAX: usize = 256;
 /// A little less than a gateway admits. Counting operations would leave the network idle when they are small.
-const POOLS_IN_FLIGHT_MAX: usize = 32_768;
+const WORK_IN_FLIGHT_MAX: u64 = admission::WORK_IN_FLIGHT_MAX / 4 * 3;
+/// What a read or a small write counts as, since its request and its answer cost more than it does.
+const WORK_MIN: u64 = 48;
 
-/// One more than the pools that it touches, for the operation itself.
-fn size(operation: &Operation) -> usize {
-    1 + match operation {
-        Operation::Move(Move { all: true, .. }) => POOLS_PER_OPERATION_MAX,
-        Operation::Stock(Stock { pools, .. })
-        | Operation::Move(Move { pools, .. })
-        | Operation::Withdraw(Withdraw { pools, .. })
-        | Operation::SetRules(SetRules { pools, .. })
-        | Operation::Retire(Retire { pools, .. }) => pools.len(),
-        _ => 1,
-    }
+/// What the gateway will count it as.
+fn work(operation: &Operation, network: &Network) -> u64 {
+    let command = (!operation.is_read()).then(|| operation.compile(network, None).ok()).flatten();
+    command.map_or(0, |command| command.body.work()).max(WORK_MIN)
 }
 
 /// Reports each operation by its position as it ends.
@@ -37,15 +34,15 @@ pub async fn send(
 ) {
     let (mut calls, mut operations, mut in_flight) = (FuturesUnordered::new(), operations.into_iter().enumerate(), 0);
     loop {
-        while in_flight < POOLS_IN_FLIGHT_MAX
+        while in_flight < WORK_IN_FLIGHT_MAX
             && let Some((position, operation)) = operations.next()
         {
-            let size = size(&operation);
-            in_flight += size;
-            calls.push(async move { (position, size, client.send(operation).await) });
+            let work = work(&operation, client.network());
+            in_flight += work;
+            calls.push(async move { (position, work, client.send(operation).await) });
         }
-        let Some((position, size, result)) = calls.next().await else { return };
-        in_flight -= size;
+        let Some((position, work, result)) = calls.next().await else { return };
+        in_flight -= work;
         ended(position, result);
     }
 }

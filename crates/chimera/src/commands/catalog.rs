@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{After, Consistency, Operation, Request, Search, Token, nfc};
+use chimera_ops::{After, Consistency, Operation, PoolCounts, Request, Search, Token, nfc};
 
 use super::ending::Undone;
 use super::output::{counted, printable};
@@ -85,6 +85,27 @@ pub async fn ensure_known(connection: &Connection, ledger: &str, pools: &[String
     let unknown = unknown(connection, ledger, pools).await?;
     ensure!(unknown.is_empty(), refusal_of(ledger, &unknown));
     Ok(())
+}
+
+/// A read shows a pool that doesn't exist as an empty one. The base chain is asked only about those.
+pub async fn ensure_counted_or_known(
+    connection: &Connection,
+    ledger: &str,
+    pools: &[String],
+    counts: impl IntoIterator<Item = &PoolCounts>,
+) -> Result<()> {
+    let stocked = counts.into_iter().filter(|of| of.free + of.booked + of.pending + of.closed > 0);
+    let stocked = BTreeSet::from_iter(stocked.map(|of| &*of.pool));
+    let others = Vec::from_iter(pools.iter().filter(|pool| !stocked.contains(&*nfc(pool))).cloned());
+    if others.is_empty() {
+        return Ok(());
+    }
+    let status = connection.status_with(|partition| partition == ledger).await?;
+    if status.partitions.iter().all(|partition| partition.name != ledger) {
+        eprintln!("This gateway doesn't follow {ledger}, and so can't tell an unknown pool from an empty one.");
+        return Ok(());
+    }
+    ensure_known(connection, ledger, &others).await
 }
 
 pub fn refusal_of(ledger: &str, unknown: &BTreeSet<String>) -> Undone {

@@ -1,11 +1,14 @@
 //! An operator's say over its pools, given by name or by a pattern such as a date: `retire`, `close`, `reopen`, `rules`
 //! and `revoke`.
+//!
+//! Such a command may take many operations, and be repeated. A pattern can match other pools by then, so operations of
+//! several pools would not be the same again. A command whose key is known therefore sends one for each pool.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::{
     Close, ListBookings, Operation, Outcome, PoolRules, Retire, Revoke, Run, Search, SetRules, Status, UnitList, Units,
@@ -15,12 +18,12 @@ use chimera_types::Hash;
 use clap::builder::NonEmptyStringValueParser;
 use serde_json::json;
 
-use super::bookings::print_bookings;
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
-use super::catalog;
+use super::ending::Undone;
 use super::output::{counted, failure, print_json, printable, show};
-use super::target::{Connection, Operator};
-use crate::tables::{Source, parse_inventory};
+use super::target::{Connection, Operator, announce_key};
+use super::{catalog, manifest};
+use crate::tables::{Columns, Source, parse_inventory};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("which").required(true).multiple(true).args(["pools", "prefix", "containing"])))]
@@ -44,7 +47,7 @@ pub struct Selection {
 struct Selected {
     connection: Connection,
     ledger: String,
-    key: String,
+    keys: Keys,
     pools: Vec<String>,
     /// They were listed one by one, so one operation has them all if it can.
     is_listed: bool,
@@ -61,7 +64,8 @@ impl Selection {
             let pattern = Search { prefix, containing, retired, ..Search::default() };
             pools = catalog::matching(&connection, &ledger, pattern).await?;
         }
-        Ok(Selected { connection, ledger, key, pools, is_listed, dry_run, json: by.target.json })
+        let keys = Keys { key, is_known: by.has_key() };
+        Ok(Selected { connection, ledger, keys, pools, is_listed, dry_run, json: by.target.json })
     }
 }
 
@@ -72,8 +76,8 @@ impl Selected {
         done: &str,
         operation: impl Fn(String, String, Vec<String>) -> Operation,
     ) -> Result<ExitCode> {
-        let Selected { connection, ledger, key, pools, dry_run, .. } = self;
-        let whole = operation(key.clone(), ledger.clone(), pools.clone());
+        let Selected { connection, ledger, keys, pools, dry_run, .. } = self;
+        let whole = operation(keys.key.clone(), ledger.clone(), pools.clone());
         if self.is_listed && !dry_run && bulk::fits(&whole) {
             return show(&connection.send(whole).await?, self.json);
         }
@@ -98,29 +102,49 @@ impl Selected {
         catalog::ensure_known(&self.connection, &self.ledger, listed).await.context("this run changed nothing")
     }
 
-    /// A second run may find other pools, so a chunk's key comes from its contents and not from its position.
     async fn in_chunks(&self, done: &str, operation: impl Fn(String, String, Vec<String>) -> Operation) -> Result<()> {
-        let chunk =
-            |pools: &[String]| operation(chunk_key(&(done, &self.key, pools)), self.ledger.clone(), pools.to_vec());
-        write_all(&self.connection, self.pools.chunks(POOLS_PER_CHUNK_MAX).map(chunk).collect()).await
+        let chunk = |pools: &[String]| operation(self.keys.of(done, pools), self.ledger.clone(), pools.to_vec());
+        write_all(&self.connection, &self.keys, self.keys.chunks(&self.pools).map(chunk).collect()).await
     }
 }
 
-fn chunk_key(contents: &(&str, &String, &[String])) -> String {
-    format!("chunk-{}", hex::encode(&Hash::of("chimera/1/chunk", contents).0[..16]))
+/// The keys of a command's operations, which follow from its own.
+struct Keys {
+    key: String,
+    /// The user has it, and can repeat the command with it.
+    is_known: bool,
 }
 
-async fn write_all(connection: &Connection, operations: Vec<Operation>) -> Result<()> {
-    let refusal = first_refusal(connection, operations).await?;
+impl Keys {
+    fn chunks<'a>(&self, pools: &'a [String]) -> std::slice::Chunks<'a, String> {
+        pools.chunks(if self.is_known { 1 } else { POOLS_PER_CHUNK_MAX })
+    }
+
+    /// `step` tells apart what one command does to the same pools.
+    fn of(&self, step: &str, pools: &[String]) -> String {
+        format!("chunk-{}", hex::encode(&Hash::of("chimera/1/chunk", &(step, &self.key, pools)).0[..16]))
+    }
+
+    fn advice(&self) -> String {
+        if self.is_known {
+            format!("repeat the command with --key {}", self.key)
+        } else {
+            "run the command again".into()
+        }
+    }
+}
+
+async fn write_all(connection: &Connection, keys: &Keys, operations: Vec<Operation>) -> Result<()> {
+    let refusal = first_refusal(connection, keys, operations).await?;
     refusal.map_or(Ok(()), |refusal| Err(failure(&refusal).context("some pools are left as they were")))
 }
 
-async fn first_refusal(connection: &Connection, operations: Vec<Operation>) -> Result<Option<Outcome>> {
+async fn first_refusal(connection: &Connection, keys: &Keys, operations: Vec<Operation>) -> Result<Option<Outcome>> {
     operations.iter().try_for_each(Operation::validate)?;
     let mut refusals = Vec::new();
     let note = |outcome: Outcome| refusals.extend((outcome.status == Status::Refused).then_some(outcome));
     let written = bulk::write(connection, "Sending", operations, note).await;
-    written.context("some pools may be left; run the command again")?;
+    written.with_context(|| format!("some pools may be left; {}", keys.advice()))?;
     Ok(refusals.into_iter().next())
 }
 
@@ -138,6 +162,8 @@ pub struct CloseArgs {
     #[arg(long, value_name = "FILE", group = "which")]
     #[arg(conflicts_with_all = ["pools", "prefix", "containing", "units", "dry_run"])]
     list: Option<PathBuf>,
+    #[command(flatten)]
+    columns: Columns,
     /// Only these units, such as 101-102,110 [default: all]
     #[arg(long)]
     units: Option<String>,
@@ -145,11 +171,11 @@ pub struct CloseArgs {
     selection: Selection,
 }
 
-pub async fn close(CloseArgs { list, units, selection }: CloseArgs, closes: bool) -> Result<ExitCode> {
+pub async fn close(CloseArgs { list, columns, units, selection }: CloseArgs, closes: bool) -> Result<ExitCode> {
     let (done, kind): (_, fn(Close) -> Operation) =
         if closes { ("Closed", Operation::Close) } else { ("Reopened", Operation::Reopen) };
     if let Some(list) = list {
-        return close_listed(&list, &selection.by, done, kind).await;
+        return close_listed(&columns.read(&list)?, &selection.by, done, kind).await;
     }
     let operation = |key, ledger, pools| kind(Close { key, ledger, pools, units: units.clone().map(UnitList::Ranges) });
     selection.resolve(false).await?.apply(done, operation).await
@@ -165,9 +191,10 @@ fn portions(units: Units) -> Vec<Units> {
     units.runs().chunks(CLOSED_RANGES.most).map(|runs| runs.iter().copied().collect()).collect()
 }
 
-async fn close_listed(list: &Path, by: &Operator, done: &str, kind: fn(Close) -> Operation) -> Result<ExitCode> {
-    let (source, (connection, ledger, key)) = (Source::read(list)?, by.connect().await?);
-    let (rows, mut alike) = (parse_inventory(&source, &connection.network)?, BTreeMap::<_, Vec<_>>::new());
+async fn close_listed(source: &Source, by: &Operator, done: &str, kind: fn(Close) -> Operation) -> Result<ExitCode> {
+    let (connection, ledger, key) = by.connect().await?;
+    let keys = Keys { key, is_known: by.has_key() };
+    let (rows, mut alike) = (parse_inventory(source, &connection.network)?, BTreeMap::<_, Vec<_>>::new());
     if let Some(row) = rows.iter().find(|row| connection.network.ledger(row.ledger).name != ledger) {
         bail!("row {} is of another ledger than {ledger}", row.number);
     }
@@ -175,11 +202,9 @@ async fn close_listed(list: &Path, by: &Operator, done: &str, kind: fn(Close) ->
         let units: Units = rows.iter().flat_map(|row| row.units.runs()).copied().collect();
         portions(units).iter().for_each(|units| alike.entry(units.to_string()).or_default().push(rows[0].pool.clone()));
     }
-    let chunks =
-        alike.iter().flat_map(|(units, pools)| pools.chunks(POOLS_PER_CHUNK_MAX).map(move |pools| (units, pools)));
-    let operation = |done, (units, pools): (&String, &[String])| {
-        let (key, units) =
-            (chunk_key(&(done, &format!("{key} {units}"), pools)), Some(UnitList::Ranges(units.clone())));
+    let chunks = alike.iter().flat_map(|(units, pools)| keys.chunks(pools).map(move |pools| (units, pools)));
+    let operation = |done: &str, (units, pools): (&String, &[String])| {
+        let (key, units) = (keys.of(&format!("{done} {units}"), pools), Some(UnitList::Ranges(units.clone())));
         kind(Close { key, ledger: ledger.clone(), pools: pools.to_vec(), units })
     };
     let pools = Vec::from_iter(BTreeSet::from_iter(alike.values().flatten().cloned()));
@@ -190,10 +215,10 @@ async fn close_listed(list: &Path, by: &Operator, done: &str, kind: fn(Close) ->
         (!pools.is_empty()).then(|| operation("Tried", (units, &pools)))
     };
     let trials = Vec::from_iter(chunks.clone().filter_map(trial));
-    if !trials.is_empty() && first_refusal(&connection, trials).await?.is_some() {
+    if !trials.is_empty() && first_refusal(&connection, &keys, trials).await?.is_some() {
         return Err(anyhow!(catalog::refusal_of(&ledger, &unknown)).context("nothing was changed"));
     }
-    write_all(&connection, chunks.map(|chunk| operation(done, chunk)).collect()).await?;
+    write_all(&connection, &keys, chunks.map(|chunk| operation(done, chunk)).collect()).await?;
     match by.target.json {
         true => print_json(&json!({ "ledger": ledger, "pools": pools, "dry_run": false }))?,
         false => println!("{done} units of {}.", counted(pools.len(), "pool")),
@@ -283,17 +308,17 @@ pub async fn revoke(args: RevokeArgs) -> Result<ExitCode> {
         return show(&connection.send(Operation::Revoke(revoke)).await?, selection.by.target.json);
     }
     // The bookings on a retired pool stand until they are revoked.
-    let selected = selection.resolve(true).await?;
+    let mut selected = selection.resolve(true).await?;
+    ensure!(!selected.pools.is_empty(), Undone::Refused(format!("no pool of {} matches", selected.ledger)));
     selected.ensure_known().await?;
     if selected.dry_run {
-        let list = |pools: &[String]| ListBookings {
-            ledger: selected.ledger.clone(),
-            pools: pools.to_vec(),
-            units: units.clone(),
-            ..ListBookings::default()
-        };
-        let lists = selected.pools.chunks(POOLS_PER_CHUNK_MAX).map(list).collect();
-        return print_bookings(&selected.connection, lists, selected.json).await.map(|()| ExitCode::SUCCESS);
+        let Selected { connection, ledger, pools, json, .. } = selected;
+        let list = ListBookings { ledger, pools, units, ..ListBookings::default() };
+        return manifest::print(&connection, list, json).await.map(|()| ExitCode::SUCCESS);
+    }
+    // Under a new key, a repeat would end the bookings that were made since.
+    if !std::mem::replace(&mut selected.keys.is_known, true) {
+        announce_key(&selected.keys.key);
     }
     let revoke = |key, ledger, pools| {
         Operation::Revoke(Revoke {
@@ -307,7 +332,7 @@ pub async fn revoke(args: RevokeArgs) -> Result<ExitCode> {
     };
     if !keep_open {
         // Nothing is closed for a revocation that would be turned away.
-        revoke(selected.key.clone(), selected.ledger.clone(), vec!["any".into()]).validate()?;
+        revoke(selected.keys.key.clone(), selected.ledger.clone(), vec!["any".into()]).validate()?;
         selected
             .in_chunks("Closed", |key, ledger, pools| {
                 Operation::Close(Close { key, ledger, pools, units: units.clone() })
@@ -316,7 +341,7 @@ pub async fn revoke(args: RevokeArgs) -> Result<ExitCode> {
     }
     let revoked = selected.apply("Revoked the bookings on", revoke).await;
     if !keep_open && !revoked.as_ref().is_ok_and(|code| *code == ExitCode::SUCCESS) {
-        eprintln!("The pools are closed, and their bookings may still stand. It is safe to run the command again.");
+        eprintln!("The pools are closed, and their bookings may still stand. To finish, {}.", selected.keys.advice());
     }
     revoked
 }

@@ -13,22 +13,36 @@ use super::target::Connection;
 
 pub type UnitsByPool = BTreeMap<String, Units>;
 
-/// The units that were ever withdrawn from each of these pools, whether or not they were stocked again.
-///
-/// If the feeds can't be read, that is any unit of the pools that exist, and the error comes with them.
-pub async fn withdrawn_from(
-    connection: &Connection,
-    id: LedgerId,
-    pools: BTreeSet<&str>,
-) -> Result<(UnitsByPool, Option<Error>)> {
-    let existing =
-        &pools - &catalog::unlisted(connection, &connection.network.ledger(id).name, pools.clone(), false).await?;
-    // A base chain that has just been recovered may have yet to hear of the others.
-    Ok(match Departures::new(connection, id, None).read(&pools, Kind::Withdrawal).await {
-        Ok(withdrawn) => (withdrawn, None),
-        Err(error) if error.is::<Unauthorized>() => return Err(error),
-        Err(error) => (existing.into_iter().map(|pool| (pool.into(), Units::every())).collect(), Some(error)),
-    })
+/// The units that were ever withdrawn from some pools, whether or not they were stocked again.
+#[derive(Default)]
+pub struct Withdrawals {
+    units: UnitsByPool,
+    /// Why the feeds can't be read. Every unit of the pools that exist then counts as withdrawn.
+    pub unread: Option<Error>,
+}
+
+impl Withdrawals {
+    pub async fn read(
+        connection: &Connection,
+        id: LedgerId,
+        pools: &BTreeSet<&str>,
+        existing: &BTreeSet<&str>,
+    ) -> Result<Withdrawals> {
+        // A base chain that has just been recovered may have yet to hear of some pools.
+        Ok(match Departures::new(connection, id, None).read(pools, Kind::Withdrawal).await {
+            Ok(units) => Withdrawals { units, unread: None },
+            Err(error) if error.is::<Unauthorized>() => return Err(error),
+            Err(error) => {
+                let units = existing.iter().map(|&pool| (pool.into(), Units::every())).collect();
+                Withdrawals { units, unread: Some(error) }
+            }
+        })
+    }
+
+    /// Those of these units that were withdrawn, if any.
+    pub fn among(&self, pool: &str, units: &Units) -> Option<Units> {
+        self.units.get(pool).map(|all| all.intersection(units)).filter(|units| !units.is_empty())
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -5,9 +5,10 @@ use std::process::ExitCode;
 use anyhow::Result;
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::{Operation, Outcome, PoolCounts, ReadPool, Search, Tally, Units};
-use futures_util::future::try_join_all;
 
+use super::catalog;
 use super::output::{print_json, print_table, show, succeeded};
+use super::partitions::Partitions;
 use super::target::{Accept, Target};
 
 #[derive(clap::Args)]
@@ -26,20 +27,14 @@ pub struct PoolArgs {
 
 pub async fn pool(PoolArgs { pool, ledger, partition, accept, target }: PoolArgs) -> Result<ExitCode> {
     let connection = target.connect().await?.accepting(accept);
-    let (id, ledger) = connection.ledger(&ledger)?;
-    let partitions = match &partition {
-        Some(name) => vec![connection.partition(name)?],
-        None => connection.partitions_of(id),
-    };
-    let read = async |partition: String| {
-        let read = ReadPool { partition: partition.clone(), ledger: ledger.clone(), pool: pool.clone(), counts: false };
+    let ledger = connection.ledger(&ledger)?.1;
+    let mut partitions = Partitions::of(&connection, &ledger, partition.as_deref())?;
+    let read = async |partition: &str| {
+        let read = ReadPool { partition: partition.into(), ledger: ledger.clone(), pool: pool.clone(), counts: false };
         let outcome = succeeded(connection.send(Operation::ReadPool(read)).await?)?;
-        anyhow::Ok(Outcome { partition: Some(partition), ..outcome })
+        Ok(Outcome { partition: Some(partition.into()), ..outcome })
     };
-    let reads = try_join_all(partitions.into_iter().map(read)).await?;
-    if partition.is_none() {
-        connection.ensure_knows_partitions(&connection.client, Some(&ledger)).await?;
-    }
+    let reads = Vec::from_iter(partitions.read(read).await.into_iter().map(|(_, read)| read));
     let cell = |tally: &Option<Tally>| match units_in(tally) {
         units if units.is_empty() => "0".into(),
         units => format!("{} ({units})", units.len()),
@@ -55,12 +50,17 @@ pub async fn pool(PoolArgs { pool, ledger, partition, accept, target }: PoolArgs
     };
     match target.json {
         true => reads.iter().try_for_each(print_json)?,
+        false if reads.is_empty() => {}
         false => print_table(["PARTITION", "FREE", "BOOKED", "PENDING", "CLOSED"], reads.iter().map(row)),
     }
     if let Some(rules) = reads.iter().find_map(|read| read.rules).filter(|_| !target.json) {
         println!("Rules: {}", serde_json::to_string(&rules)?);
     }
-    Ok(ExitCode::SUCCESS)
+    let mut tallies = reads.iter().flat_map(|read| [&read.free, &read.booked, &read.pending, &read.closed]);
+    if !reads.is_empty() && tallies.all(|tally| units_in(tally).is_empty()) {
+        catalog::ensure_known(&connection, &ledger, &[pool]).await?;
+    }
+    partitions.ensure_all_read(&connection.client).await.map(|()| ExitCode::SUCCESS)
 }
 
 pub fn units_in(tally: &Option<Tally>) -> Units {
@@ -111,7 +111,16 @@ pub async fn search(args: SearchArgs) -> Result<ExitCode> {
         search.cursor = outcome.next;
         outcome = connection.send(Operation::Search(search.clone())).await?;
     }
-    let Some(pools) = outcome.pools.as_ref().filter(|_| !target.json) else { return show(&outcome, target.json) };
+    let Some(pools) = &outcome.pools else { return show(&outcome, target.json) };
+    match target.json {
+        true => print_json(&outcome)?,
+        false => print_page(&outcome, pools),
+    }
+    catalog::ensure_counted_or_known(&connection, &search.ledger, &search.pools, pools).await?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_page(outcome: &Outcome, pools: &[PoolCounts]) {
     let row = |PoolCounts { pool, free, booked, pending, closed, shared, elsewhere, .. }: &PoolCounts| {
         let elsewhere = elsewhere.iter().filter(|(_, free)| **free > 0);
         let elsewhere: Vec<_> = elsewhere.map(|(partition, free)| format!("{free} in {partition}")).collect();
@@ -131,5 +140,4 @@ pub async fn search(args: SearchArgs) -> Result<ExitCode> {
     if let Some(cursor) = &outcome.next {
         println!("There are more. The next page's --cursor is {cursor:?}");
     }
-    Ok(ExitCode::SUCCESS)
 }

@@ -3,26 +3,29 @@
 //! Rows with units that were ever withdrawn are set aside first, since the ledger would take those as new stock. The
 //! others go as one operation for each chunk of pools with the same units and partition, under a key that is the digest
 //! of its contents. Where a changed file gives a chunk that the ledger has in part, its rows are taken one by one. A
-//! repeated key says only that its rows were once loaded, so the ledger is asked whether it still has them. Rules go
-//! first, so that no unit is on sale without them.
+//! repeated key says only that its rows were once loaded, so the ledger is asked whether it still has them.
+//!
+//! Rules go before the stock, so that no unit is on sale without them. A row that fails must not change them, so the rows
+//! of a pool that exists are judged before its rules are sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Error, Result, anyhow, bail};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use chimera_ops::{Feed, Operation, Outcome, ReadPool, Reason, SetRules, Status, Stock, Units};
 use chimera_types::{Hash, LedgerId, Network, encode};
 use serde::Serialize;
 
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
-use super::departures::{Departures, Kind, withdrawn_from};
+use super::catalog;
+use super::departures::{Departures, Kind, Withdrawals};
 use super::ending::{Undone, is_pending};
 use super::output::{counted, failure, print_json, succeeded};
 use super::pools::units_in;
 use super::target::{Connection, Target, random_key};
 use crate::progress::{self, Progress};
-use crate::tables::{Source, StockRow, parse_inventory};
+use crate::tables::{Columns, StockRow, parse_inventory};
 
 const FAILURES_SHOWN_MAX: usize = 100;
 const ARRIVAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,6 +42,8 @@ pub enum Command {
         /// Puts rows back on sale that were withdrawn
         #[arg(long)]
         restock: bool,
+        #[command(flatten)]
+        columns: Columns,
         #[command(flatten)]
         target: Target,
     },
@@ -65,9 +70,9 @@ pub struct Summary {
     hopeless: bool,
 }
 
-pub async fn run(Command::Import { file, dry_run, restock, target }: Command) -> Result<()> {
+pub async fn run(Command::Import { file, dry_run, restock, columns, target }: Command) -> Result<()> {
     let withdrawn = if restock { Withdrawn::Restock } else { Withdrawn::Report };
-    let source = Source::read(&file)?;
+    let source = columns.read(&file)?;
     let summary = if dry_run {
         Summary::of(&parse_inventory(&source, &*target.grown_network().await?)?)
     } else {
@@ -109,7 +114,12 @@ impl Summary {
 pub async fn load(connection: &Connection, rows: &[StockRow], withdrawn: Withdrawn) -> Summary {
     let mut import = Import { connection, summary: Summary::of(rows), bar: progress::bar("Stocking rows", rows.len()) };
     for rows in rows.chunk_by(|a, b| a.ledger == b.ledger) {
-        import.load_ledger(rows[0].ledger, rows, withdrawn).await;
+        let already_loaded = import.summary.already_loaded;
+        if let Err(error) = import.load_ledger(rows[0].ledger, rows, withdrawn).await {
+            // A row whose units are there may lack its rules.
+            import.summary.already_loaded = already_loaded;
+            import.fail(&Vec::from_iter(rows), &error);
+        }
     }
     import.summary
 }
@@ -139,27 +149,53 @@ struct Import<'a> {
 }
 
 impl Import<'_> {
-    async fn load_ledger(&mut self, ledger: LedgerId, rows: &[StockRow], withdrawn: Withdrawn) {
-        let mut ever_withdrawn = match withdrawn {
-            Withdrawn::Restock => Ok(Default::default()),
-            _ => withdrawn_from(self.connection, ledger, rows.iter().map(|row| &*row.pool).collect()).await,
+    /// An error comes before anything is stocked.
+    async fn load_ledger(&mut self, ledger: LedgerId, rows: &[StockRow], withdrawn: Withdrawn) -> Result<()> {
+        let (connection, pools) = (self.connection, BTreeSet::from_iter(rows.iter().map(|row| &*row.pool)));
+        let name = &connection.network.ledger(ledger).name;
+        let existing = &pools - &catalog::unlisted(connection, name, pools.clone(), false).await?;
+        let past = match withdrawn {
+            Withdrawn::Restock => Withdrawals::default(),
+            _ => Withdrawals::read(connection, ledger, &pools, &existing).await?,
         };
-        if ever_withdrawn.is_ok()
-            && let Err(error) = self.set_rules(ledger, rows).await
-        {
-            ever_withdrawn = Err(error.context("the ledger's rules are not all set"));
-        }
-        let (ever_withdrawn, unread) = match ever_withdrawn {
-            Ok(units) => units,
-            Err(error) => return self.fail(&Vec::from_iter(rows), error),
-        };
-        let was_withdrawn = |row: &StockRow, units: &Units| {
-            ever_withdrawn.get(&row.pool).map(|all| all.intersection(units)).filter(|units| !units.is_empty())
-        };
-        let (mut set_aside, others): (Rows, Rows) =
-            rows.iter().partition(|row| was_withdrawn(row, &row.units).is_some());
 
-        let Sorted { mut mixed, mut repeated, mut retired } = self.stock(ledger, chunks(&others), "").await;
+        let mut ruled = BTreeSet::from_iter(rows.iter().filter(|row| row.rules().is_some()).map(|row| &*row.pool));
+        let (early, mut others): (Rows, Rows) =
+            rows.iter().partition(|row| ruled.contains(&*row.pool) && existing.contains(&*row.pool));
+        let was_withdrawn = |row: &StockRow| past.among(&row.pool, &row.units).is_some();
+        let mut lacking = self.find_absent(ledger, early.iter().copied().map(whole).collect()).await;
+        let new = lacking.extract_if(.., |(row, missing)| *missing == row.units && !was_withdrawn(row));
+        others.extend(new.map(|(row, _)| row));
+        others.sort_by_key(|row| (&row.pool, row.number));
+        let mut to_restock = self.judge(ledger, lacking, &past, withdrawn).await;
+
+        let failed = early.iter().filter(|row| self.summary.failed.contains_key(&row.number));
+        let failed = BTreeMap::from_iter(failed.map(|row| (&*row.pool, row.number)));
+        let mut goes_on = |row: &StockRow| {
+            let Some(number) = failed.get(&*row.pool) else { return true };
+            self.fail(&[row], &anyhow!("it needs the pool's new rules, which aren't set until row {number} is mended"));
+            false
+        };
+        others.retain(|row| goes_on(row));
+        to_restock.retain(|(row, _)| goes_on(row));
+        ruled.retain(|pool| !failed.contains_key(pool));
+        let with_rules = || rows.iter().filter(|row| ruled.contains(&*row.pool));
+        self.set_rules(ledger, with_rules()).await.context("only some of the file's rules may have been set")?;
+
+        let (set_aside, others): (Rows, Rows) = others.into_iter().partition(|row| was_withdrawn(row));
+        let mut lacking = self.stock_all(ledger, &others, withdrawn).await;
+        lacking.extend(set_aside.into_iter().map(whole));
+        to_restock.extend(self.judge(ledger, lacking, &past, withdrawn).await);
+        self.restock_parts(to_restock).await;
+        for row in with_rules().filter(|row| existing.contains(&*row.pool)) {
+            self.summary.failed.entry(row.number).and_modify(|why| *why += "; the pool has the file's rules now");
+        }
+        Ok(())
+    }
+
+    /// Returns the rows that the ledger has in part.
+    async fn stock_all<'r>(&mut self, ledger: LedgerId, rows: &[&'r StockRow], withdrawn: Withdrawn) -> Lacking<'r> {
+        let Sorted { mut mixed, mut repeated, mut retired } = self.stock(ledger, chunks(rows), "").await;
         let (restocks, mut partial) = (withdrawn == Withdrawn::Restock, Lacking::new());
         if restocks {
             mixed.append(&mut repeated);
@@ -181,53 +217,56 @@ impl Import<'_> {
         }
 
         if withdrawn == Withdrawn::Ignore {
-            self.succeed(
-                [&mut set_aside, &mut repeated, &mut retired].map(|rows| rows.drain(..).len()).iter().sum(),
-                false,
-            );
+            self.succeed(repeated.len() + retired.len(), false);
+            return partial;
         }
-        self.fail(&retired, anyhow!("the pool is retired"));
-        let has_left = |gone: Units| {
-            anyhow!(
-                "units {gone} were loaded before, and have been withdrawn or retired since; take them out of the file, \
-                 or put them back on sale with --restock"
-            )
-        };
+        self.fail(&retired, &anyhow!("the pool is retired"));
         for (row, gone) in self.find_lost(ledger, repeated.into_iter().map(whole).collect()).await {
-            self.fail(&[row], has_left(gone));
+            self.fail(&[row], &has_left(gone));
         }
-        let set_aside = set_aside.into_iter().map(whole);
-        match unread {
+        partial
+    }
+
+    /// Settles rows that can't be stocked as they are, and writes nothing. Returns those whose missing units are to be
+    /// restocked.
+    async fn judge<'r>(
+        &mut self,
+        ledger: LedgerId,
+        mut rows: Lacking<'r>,
+        past: &Withdrawals,
+        withdrawn: Withdrawn,
+    ) -> Lacking<'r> {
+        let set_aside = Vec::from_iter(rows.extract_if(.., |(row, _)| past.among(&row.pool, &row.units).is_some()));
+        match &past.unread {
+            _ if withdrawn == Withdrawn::Ignore => self.succeed(set_aside.len(), false),
             Some(error) => {
-                let absent = self.find_absent(ledger, set_aside.collect()).await;
-                self.fail(&Vec::from_iter(absent.into_iter().map(|(row, _)| row)), error);
+                self.find_absent(ledger, set_aside).await.iter().for_each(|(row, _)| self.fail(&[row], error))
             }
-            None => partial.extend(set_aside),
+            None => rows.extend(set_aside),
         }
-        let mut partial = self.find_lost(ledger, partial).await;
-        if restocks {
-            self.restock_parts(ledger, &mut partial).await;
+        let (mut rows, mut to_restock) = (self.find_lost(ledger, rows).await, Lacking::new());
+        if withdrawn == Withdrawn::Restock {
+            let pools = rows.iter().map(|(row, _)| &*row.pool).collect();
+            match Departures::new(self.connection, ledger, None).read(&pools, Kind::Withdrawal).await {
+                Ok(gone) => to_restock.extend(rows.extract_if(.., |(row, missing)| {
+                    *missing != row.units && gone.get(&row.pool).is_some_and(|all| missing.without(all).is_empty())
+                })),
+                Err(error) => rows.drain(..).for_each(|(row, _)| self.fail(&[row], &error)),
+            }
         }
-        for (row, missing) in partial {
-            let why = was_withdrawn(row, &missing).map_or_else(
+        for (row, missing) in rows {
+            let why = past.among(&row.pool, &missing).map_or_else(
                 || anyhow!("the ledger has these units but for {missing}; to add those, give them their own row"),
                 has_left,
             );
-            self.fail(&[row], why);
+            self.fail(&[row], &why);
         }
+        to_restock
     }
 
-    /// Takes out the rows that the ledger has but for withdrawn units, and loads those units as rows of their own.
-    async fn restock_parts(&mut self, ledger: LedgerId, rows: &mut Lacking<'_>) {
-        let pools = rows.iter().map(|(row, _)| &*row.pool).collect();
-        let withdrawn = match Departures::new(self.connection, ledger, None).read(&pools, Kind::Withdrawal).await {
-            Ok(withdrawn) => withdrawn,
-            Err(error) => return self.fail(&Vec::from_iter(rows.drain(..).map(|(row, _)| row)), error),
-        };
-        let parts = rows.extract_if(.., |(row, missing)| {
-            *missing != row.units && withdrawn.get(&row.pool).is_some_and(|all| missing.without(all).is_empty())
-        });
-        let parts = Vec::from_iter(parts.flat_map(|(row, missing)| {
+    /// Loads the missing units as rows of their own.
+    async fn restock_parts(&mut self, rows: Lacking<'_>) {
+        let parts = Vec::from_iter(rows.into_iter().flat_map(|(row, missing)| {
             let chunks = missing.runs().chunks(chimera_ops::limits::RANGES_MAX);
             Vec::from_iter(chunks.map(|runs| row.part(runs.iter().copied().collect())))
         }));
@@ -243,30 +282,21 @@ impl Import<'_> {
     }
 
     /// The keys are new each time, since the pools may have had other rules meanwhile.
-    async fn set_rules(&self, ledger: LedgerId, rows: &[StockRow]) -> Result<()> {
+    async fn set_rules(&self, ledger: LedgerId, rows: impl Iterator<Item = &StockRow>) -> Result<()> {
         let mut alike = BTreeMap::new();
-        for (row, rules) in rows.iter().filter_map(|row| Some((row, row.rules()?))) {
+        for (row, rules) in rows.filter_map(|row| Some((row, row.rules()?))) {
             alike.entry(encode(&rules)).or_insert((rules, Vec::new())).1.push(row.pool.clone());
         }
-        let (ledger, mut refusal) = (&self.connection.network.ledger(ledger).name, None);
-        let mut unset = Vec::from_iter(alike.into_values());
-        // Before rules 3, one pruned pool has its whole chunk refused. Its row fails later, as that of a retired pool.
-        for size in [POOLS_PER_CHUNK_MAX, 1] {
-            let mut by_key = BTreeMap::new();
-            for (rules, pools) in std::mem::take(&mut unset) {
-                for pools in pools.chunks(size).map(<[_]>::to_vec) {
-                    let (key, ledger) = (random_key()?, ledger.clone());
-                    by_key.insert(Some(key.clone()), SetRules { key, ledger, pools, rules, create: true });
-                }
+        let (ledger, mut operations) = (&self.connection.network.ledger(ledger).name, Vec::new());
+        for (rules, pools) in alike.into_values() {
+            for pools in pools.chunks(POOLS_PER_CHUNK_MAX).map(<[_]>::to_vec) {
+                let (key, ledger) = (random_key()?, ledger.clone());
+                operations.push(Operation::SetRules(SetRules { key, ledger, pools, rules, create: true }));
             }
-            let operations = by_key.values().cloned().map(Operation::SetRules).collect();
-            let note = |outcome: Outcome| match outcome.reason {
-                Some(Reason::UnknownPool) => unset.extend(by_key.remove(&outcome.key).map(|op| (op.rules, op.pools))),
-                Some(_) => refusal = Some(failure(&outcome)),
-                None => {}
-            };
-            bulk::write(self.connection, "Setting rules", operations, note).await?;
         }
+        let mut refusal = None;
+        let note = |outcome: Outcome| refusal = refusal.take().or(succeeded(outcome).err());
+        bulk::write(self.connection, "Setting rules", operations, note).await?;
         refusal.map_or(Ok(()), Err)
     }
 
@@ -280,7 +310,7 @@ impl Import<'_> {
             let moved = match departures.read(&rows.iter().map(|(row, _)| &*row.pool).collect(), Kind::Move).await {
                 Ok(moved) => moved,
                 Err(error) => {
-                    self.fail(&Vec::from_iter(rows.drain(..).map(|(row, _)| row)), error);
+                    rows.drain(..).for_each(|(row, _)| self.fail(&[row], &error));
                     break;
                 }
             };
@@ -300,7 +330,7 @@ impl Import<'_> {
             if !has_looked_in_calm && Instant::now() > deadline {
                 for (row, units) in rows.drain(..) {
                     let why = format!("units {units} are in no partition, but some of the ledger's are on their way");
-                    self.fail(&[row], Undone::Pending(why).into());
+                    self.fail(&[row], &Undone::Pending(why).into());
                 }
             }
             tokio::time::sleep(ARRIVAL_POLL_INTERVAL).await;
@@ -332,8 +362,8 @@ impl Import<'_> {
                 Ok(Outcome { reason: Some(Reason::AlreadyStocked | Reason::Retired), .. }) => {
                     sorted.mixed.extend(chunk)
                 }
-                Ok(outcome) => self.fail(chunk, failure(&outcome)),
-                Err(error) => self.fail(chunk, error),
+                Ok(outcome) => self.fail(chunk, &failure(&outcome)),
+                Err(error) => self.fail(chunk, &error),
             }
         });
         sent.await;
@@ -374,7 +404,7 @@ impl Import<'_> {
             match lacks {
                 Ok(units) if units.is_empty() => self.succeed(1, false),
                 Ok(units) => absent.push((row, units)),
-                Err(error) => self.fail(&[row], error),
+                Err(error) => self.fail(&[row], &error),
             }
         }
         absent
@@ -385,12 +415,19 @@ impl Import<'_> {
         self.bar.inc(rows as u64);
     }
 
-    fn fail(&mut self, rows: &[&StockRow], error: Error) {
+    fn fail(&mut self, rows: &[&StockRow], error: &Error) {
         let why = format!("{error:#}");
-        self.summary.hopeless |= !rows.is_empty() && !is_pending(&error);
+        self.summary.hopeless |= !rows.is_empty() && !is_pending(error);
         self.summary.failed.extend(rows.iter().map(|row| (row.number, why.clone())));
         self.bar.inc(rows.len() as u64);
     }
+}
+
+fn has_left(gone: Units) -> Error {
+    anyhow!(
+        "units {gone} were loaded before, and have been withdrawn or retired since; take them out of the file, or put \
+         them back on sale with --restock"
+    )
 }
 
 /// A chunk ends after any pool whose digest starts with a zero byte, so a new row shifts no chunk far from its own.

@@ -109,6 +109,7 @@ impl Target {
         let urls = urls.context("give --dir for a localnet, or --url, --genesis and a token")?;
         let from_file = self.token_file.as_deref().map(files::read_text).transpose()?;
         let (token, operator_tokens) = match (from_file.or(self.token.clone()), manifest) {
+            (Some(token), _) if token.trim().is_empty() => bail!("the token is empty"),
             (Some(token), _) => (token.trim().to_owned(), BTreeMap::new()),
             (None, Some(manifest)) => (manifest.token.clone(), manifest.operator_tokens.clone()),
             (None, None) => bail!("--url needs a token: set CHIMERA_TOKEN, or give --token-file"),
@@ -375,9 +376,13 @@ impl Key {
     /// For a write that would act again under a new key. An interrupted command has no later chance to name a random one.
     pub fn announce(&self, chosen: &str) {
         if self.key.is_none() {
-            eprintln!("Sending with --key {chosen}");
+            announce_key(chosen);
         }
     }
+}
+
+pub fn announce_key(key: &str) {
+    eprintln!("Sending with --key {key}");
 }
 
 /// What each write of a ledger's operator takes.

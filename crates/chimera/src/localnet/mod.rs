@@ -22,7 +22,7 @@ use crate::commands::target::Connection;
 use crate::files;
 use crate::interrupt::Interrupt;
 use crate::setup::genesis::Policy;
-use crate::tables::{RoundTrips, Source, Topology, built_in_round_trips, parse_inventory, parse_round_trips};
+use crate::tables::{Columns, RoundTrips, Source, Topology, built_in_round_trips, parse_inventory, parse_round_trips};
 
 /// The block interval that one standby adds when it has a core to itself: `tessera` on 32 cores comes to 32 ms.
 const BLOCK_INTERVAL_US_PER_STANDBY_CORE: usize = 4_600;
@@ -66,6 +66,8 @@ pub struct Up {
     /// CSV with the columns ledger, pool, units and partition, to stock before the network counts as ready
     #[arg(long, value_name = "FILE")]
     inventory: Option<PathBuf>,
+    #[command(flatten)]
+    columns: Columns,
     /// Deals the regions' gateways among this many accounts, and gives each operator a gateway of its own
     #[arg(long, value_name = "N")]
     marketplaces: Option<std::num::NonZeroUsize>,
@@ -105,7 +107,7 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 async fn up(args: Up) -> Result<()> {
-    let inventory = args.inventory.as_deref().map(Source::read).transpose()?;
+    let inventory = args.inventory.as_deref().map(|path| args.columns.read(path)).transpose()?;
     let Running { mut supervisor, _lock } = args.start(inventory.as_ref()).await?;
     supervisor.publish()?;
     let manifest = supervisor.manifest();

@@ -1,5 +1,3 @@
-use std::path::Path;
-
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_ops::limits::{POOL_NAME_BYTES_MAX, RANGES_MAX};
 use chimera_ops::{Lot, PoolRules, Run, Units, nfc};
@@ -13,6 +11,8 @@ use super::rules::{RuleCells, RuleColumns};
 const COLUMNS: [&str; 4] = ["ledger", "pool", "units", "partition"];
 /// Where this column says `json`, the pool's cell is a JSON string.
 const ENCODING: &str = "pool_encoding";
+/// For people to read.
+const NOTE: &str = "note";
 
 /// One row of an inventory file.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -43,7 +43,7 @@ pub fn example_inventory() -> Source {
     Source::new("the example inventory", include_str!("../../networks/inventory.csv"))
 }
 
-/// Checks the whole file, and returns its rows sorted by ledger and pool. Other columns are ignored.
+/// Checks the whole file, and returns its rows sorted by ledger and pool.
 pub fn parse_inventory(source: &Source, network: &Network) -> Result<Vec<StockRow>> {
     parse_rows(source, |ledger, partition| {
         let (ledger, partition) = (ledger_named(network, ledger)?, partition_named(network, partition)?);
@@ -54,8 +54,8 @@ pub fn parse_inventory(source: &Source, network: &Network) -> Result<Vec<StockRo
 }
 
 /// Reads the same files for the history checker, which has no genesis and so takes any names.
-pub fn read_listed_stock(path: &Path) -> Result<chimera_check::Inventory> {
-    let rows = parse_rows(&Source::read(path)?, |ledger, partition| {
+pub fn read_listed_stock(source: &Source) -> Result<chimera_check::Inventory> {
+    let rows = parse_rows(source, |ledger, partition| {
         let mut members: Vec<_> = partition.split('+').map(|name| name.trim().to_lowercase()).collect();
         members.sort_unstable();
         let ledger = ledger.to_lowercase();
@@ -73,8 +73,8 @@ pub fn read_listed_stock(path: &Path) -> Result<chimera_check::Inventory> {
 /// `place` resolves the names of a row's ledger and partition.
 fn parse_rows<L: Ord, P>(source: &Source, place: impl Fn(&str, &str) -> Result<(L, P)>) -> Result<Vec<StockRow<L, P>>> {
     let table = source.table(&COLUMNS)?;
-    let (columns, rules) = (table.required(COLUMNS), RuleColumns::of(&table)?);
-    let encoding = table.column(ENCODING);
+    let rules = RuleColumns::of(&table, &[&COLUMNS[..], &[ENCODING, NOTE]].concat()).context(source.name.clone())?;
+    let (columns, encoding) = (table.required(COLUMNS), table.column(ENCODING));
     let (mut rows, mut problems) = table.parse(|row| {
         let [ledger, pool, units, partition] = columns.map(|column| row.cell(column));
         let pool: String = match encoding.map_or("", |column| row.cell(column)) {

@@ -8,6 +8,6 @@ mod rules;
 mod topology;
 
 pub use inventory::*;
-pub use reader::Source;
+pub use reader::{Columns, Source};
 pub use round_trips::*;
 pub use topology::*;

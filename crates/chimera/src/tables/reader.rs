@@ -18,25 +18,37 @@ const PROBLEMS_SHOWN_MAX: usize = 100;
 
 /// The text of a table, and what to call it in messages.
 pub struct Source {
-    name: String,
+    pub(super) name: String,
     text: String,
+    /// Headings, in lower case.
+    ignored: Vec<String>,
+}
+
+/// What each command takes that reads an inventory file.
+#[derive(Clone, Default, clap::Args)]
+pub struct Columns {
+    /// A column of the inventory file that says nothing to Chimera. Repeat the flag for several
+    #[arg(long, value_name = "HEADING")]
+    ignore_column: Vec<String>,
+}
+
+impl Columns {
+    pub fn read(&self, path: &Path) -> Result<Source> {
+        Ok(Source::read(path)?.ignoring(&self.ignore_column))
+    }
 }
 
 impl Source {
     pub fn new(name: &str, text: &str) -> Source {
-        Source { name: name.into(), text: text.into() }
+        Source { name: name.into(), text: text.into(), ignored: Vec::new() }
+    }
+
+    pub fn ignoring(self, headings: &[String]) -> Source {
+        Source { ignored: headings.iter().map(|heading| heading.trim().to_lowercase()).collect(), ..self }
     }
 
     pub fn read(path: &Path) -> Result<Source> {
-        let name = path.display().to_string();
-        let bytes = std::fs::read(path).with_context(|| format!("cannot read {name}"))?;
-        // A byte-order mark selects UTF-16 where there is one.
-        let (text, _, malformed) = encoding_rs::UTF_8.decode(&bytes);
-        if malformed {
-            let line = text.lines().position(|line| line.contains(char::REPLACEMENT_CHARACTER)).unwrap_or(0) + 1;
-            bail!("{name}: row {line}: the text is not UTF-8; save the file as \"CSV UTF-8\"");
-        }
-        Ok(Source { name, text: text.into_owned() })
+        Ok(Source { name: path.display().to_string(), text: crate::files::read_text(path)?, ignored: Vec::new() })
     }
 
     /// Finds the header, which is the first row that has all of these columns.
@@ -69,13 +81,14 @@ impl Source {
                 problems.note(row.number, format!("it is above the header in row {}; {advice}", header.number));
             }
         }
-        Ok(Table { columns, cells_min, rows, problems })
+        Ok(Table { columns, ignored: &self.ignored, cells_min, rows, problems })
     }
 }
 
 pub(super) struct Table<'a> {
     /// In lower case. A column with no heading has an empty name.
     pub columns: Vec<String>,
+    ignored: &'a [String],
     cells_min: usize,
     rows: Rows<'a>,
     problems: Problems,
@@ -86,6 +99,12 @@ impl Table<'_> {
         self.columns.iter().position(|column| column == name)
     }
 
+    /// Those that aren't empty or to be ignored, with their positions.
+    pub fn headings(&self) -> impl Iterator<Item = (usize, &str)> {
+        let columns = self.columns.iter().enumerate();
+        columns.filter(|(_, name)| !name.is_empty() && !self.ignored.contains(name)).map(|(at, name)| (at, &**name))
+    }
+
     /// The positions of columns that [`Source::table`] required.
     pub fn required<const N: usize>(&self, names: [&str; N]) -> [usize; N] {
         names.map(|name| self.column(name).expect("the header was chosen for having this column"))
@@ -93,7 +112,7 @@ impl Table<'_> {
 
     /// Parses every row, and notes each failure in place of stopping at the first.
     pub fn parse<T>(self, mut parse: impl FnMut(&Row) -> Result<T>) -> (Vec<T>, Problems) {
-        let Table { columns, cells_min, mut rows, mut problems } = self;
+        let Table { columns, cells_min, mut rows, mut problems, .. } = self;
         let headed = |at: usize| columns.get(at).is_some_and(|name| !name.is_empty());
         let repeats_header = |row: &Row| columns.iter().enumerate().all(|(at, n)| row.cell(at).eq_ignore_ascii_case(n));
         let mut parsed = Vec::new();
@@ -158,12 +177,16 @@ impl Row {
         self.record.iter().map(str::trim)
     }
 
-    /// A cell that holds a whole number, which a spreadsheet may have written as `12.0` or `12,00`.
-    pub fn whole_number(&self, column: usize, what: &str) -> Result<u32> {
+    /// A cell without the zeros of a whole number that was written as `12.0` or `12,00`.
+    pub fn digits(&self, column: usize) -> &str {
         let cell = self.cell(column);
         // Three zeros could be a thousands group, so they are not dropped.
-        let digits = cell.split_once(['.', ',']).filter(|(_, rest)| matches!(*rest, "0" | "00")).map_or(cell, |s| s.0);
-        digits.parse().map_err(|_| anyhow!("{what} is {cell:?}; write a whole number with no separators"))
+        cell.split_once(['.', ',']).filter(|(_, rest)| matches!(*rest, "0" | "00")).map_or(cell, |s| s.0)
+    }
+
+    pub fn whole_number(&self, column: usize, what: &str) -> Result<u32> {
+        let cell = self.cell(column);
+        self.digits(column).parse().map_err(|_| anyhow!("{what} is {cell:?}; write a whole number with no separators"))
     }
 }
 

@@ -1,5 +1,7 @@
 //! The optional columns of an inventory file that give a pool's rules.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_ops::PoolRules;
 use chimera_ops::limits::OPTION_POOLS;
@@ -11,6 +13,7 @@ const COLUMNS: [&str; 6] =
 
 /// From 2001 to 2286. Any other number is in another unit: seconds, microseconds, a spreadsheet's days, or a date's digits.
 const MS_DIGITS: usize = 13;
+const YEARS: RangeInclusive<i16> = 2000..=2099;
 
 /// Where a table has those columns.
 pub struct RuleColumns([Option<usize>; COLUMNS.len()]);
@@ -20,31 +23,28 @@ pub struct RuleColumns([Option<usize>; COLUMNS.len()]);
 pub struct RuleCells([Option<u64>; COLUMNS.len()]);
 
 impl RuleColumns {
-    /// Other columns are ignored, so a rule's is known however its words are joined, and a time's also without its unit.
-    pub fn of(table: &Table) -> Result<RuleColumns> {
+    /// A rule's heading is known however its words are joined, and a time's also without its unit. Any that is neither that
+    /// nor one of the `others` could be a rule in other words, and is an error.
+    pub fn of(table: &Table, others: &[&str]) -> Result<RuleColumns> {
         let letters = |name: &str| name.replace(|c: char| !c.is_alphanumeric(), "");
-        let mut found = [None; COLUMNS.len()];
-        for (at, heading) in table.columns.iter().enumerate() {
-            let squeezed = letters(heading);
-            ensure!(
-                squeezed != "maxhold",
-                "the column {heading:?} has no unit; call it max_hold_ms, and give milliseconds"
-            );
-            let is_named = |name: &&str| [*name, name.trim_end_matches("_ms")].map(letters).contains(&squeezed);
-            let Some(rule) = COLUMNS.iter().position(is_named) else { continue };
-            ensure!(found[rule].replace(at).is_none(), "the column {:?} appears twice", COLUMNS[rule]);
-        }
-        for (name, _) in COLUMNS.iter().zip(found).filter(|(_, column)| column.is_none()) {
-            // One word is too little to go by: "Shared bathroom" is no rule, though "Shared (yes/no)" is meant as one.
-            let stem = letters(name.trim_end_matches("_ms"));
-            let resembles = |heading: &&String| match name.contains('_') {
-                true => letters(&shortened(heading)).contains(&stem) || has_words_of(name, &shortened(heading)),
-                false => heading.split(['(', '[']).next().is_some_and(|words| letters(words) == stem),
-            };
-            if let Some(heading) = table.columns.iter().find(resembles) {
-                bail!("the column {heading:?} looks like a rule; call it {name}, or something else if it is none");
+        let (mut found, mut unknown) = ([None; COLUMNS.len()], Vec::new());
+        for (at, heading) in table.headings().filter(|(_, heading)| !others.contains(heading)) {
+            let is_named =
+                |name: &&str| [name, &*name.replace("until_ms", "until")].map(letters).contains(&letters(heading));
+            match COLUMNS.iter().position(is_named) {
+                Some(rule) => {
+                    ensure!(found[rule].replace(at).is_none(), "the column {:?} appears twice", COLUMNS[rule])
+                }
+                None => unknown.push(format!("{heading:?}")),
             }
         }
+        ensure!(
+            unknown.is_empty(),
+            "no column is known as {}. A rule's heading is one of {}. To leave a column out, give --ignore-column {}",
+            unknown.join(" or "),
+            COLUMNS.join(", "),
+            unknown.join(" --ignore-column ")
+        );
         Ok(RuleColumns(found))
     }
 
@@ -55,7 +55,7 @@ impl RuleColumns {
             let Some(column) = column.filter(|&column| !row.cell(column).is_empty()) else { continue };
             *value = Some(match name {
                 "shared" => yes_or_no(row.cell(column))?.into(),
-                "sell_until_ms" | "cancel_until_ms" => time_ms(row.cell(column), name)?,
+                "sell_until_ms" | "cancel_until_ms" => time_ms(row.digits(column), name)?,
                 _ => row.whole_number(column, name)?.into(),
             });
         }
@@ -90,22 +90,6 @@ impl RuleCells {
     }
 }
 
-fn shortened(heading: &str) -> String {
-    ["maximum", "maximal", "minimum", "minimal"]
-        .iter()
-        .fold(heading.into(), |text, word| text.replace(word, &word[..3]))
-}
-
-/// Whether a heading has the telling words of a rule's name, in any order. All but `min` and `max` may have other endings.
-fn has_words_of(name: &str, heading: &str) -> bool {
-    name.split('_').filter(|word| !["per", "ms"].contains(word)).all(|wanted| {
-        heading.split(|c: char| !c.is_alphabetic()).any(|word| match wanted {
-            "min" | "max" => word == wanted,
-            _ => word.starts_with(wanted.trim_end_matches('s')),
-        })
-    })
-}
-
 /// Spreadsheets write truth in their user's language.
 fn yes_or_no(cell: &str) -> Result<bool> {
     match &*cell.to_lowercase() {
@@ -122,10 +106,28 @@ fn time_ms(cell: &str, name: &str) -> Result<u64> {
              2027-07-14T08:00+02:00, in a column that is formatted as text"
         )
     };
-    match cell.parse() {
-        Ok(ms) => Some(ms).filter(|_| cell.len() == MS_DIGITS).with_context(unclear),
+    match cell.parse::<u64>() {
+        Ok(ms) if ms.to_string() != cell || cell.len() != MS_DIGITS => Err(unclear()),
+        Ok(ms) => match as_date(cell) {
+            Some(date) => bail!(
+                "{name} is {cell}, which could be milliseconds or the digits of {date}; write the time with its \
+                 offset, as in 2027-07-14T08:00+02:00"
+            ),
+            None => Ok(ms),
+        },
         Err(_) => {
             cell.parse::<jiff::Timestamp>().map_err(|_| unclear())?.as_millisecond().try_into().with_context(unclear)
         }
     }
+}
+
+/// The date and time whose 14 digits these are, but for one zero. A spreadsheet drops the first, and a formula that joins
+/// numbers to a year drops that of the month, day or hour.
+fn as_date(digits: &str) -> Option<jiff::civil::DateTime> {
+    let readings = [("%d%m%Y", 0), ("%m%d%Y", 0), ("%Y%m%d", 4), ("%Y%m%d", 6), ("%Y%m%d", 8)];
+    readings.into_iter().find_map(|(order, zero)| {
+        let (before, after) = digits.split_at(zero);
+        let date = jiff::civil::DateTime::strptime(format!("{order}%H%M%S"), format!("{before}0{after}"));
+        date.ok().filter(|date| YEARS.contains(&date.year()))
+    })
 }

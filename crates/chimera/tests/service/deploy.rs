@@ -258,3 +258,23 @@ fn the_kubernetes_configs_make_a_network_that_certifies() {
         assert_ne!(volume_of("/var/lib/chimera/data.votes"), volume_of("/var/lib/chimera/data"), "{pod}");
     }
 }
+
+#[test]
+fn files_that_were_saved_on_windows_set_a_network_up() {
+    let home = tempfile::tempdir().unwrap();
+    let generate = |table: &str| {
+        std::fs::write(home.path().join("network.csv"), table).unwrap();
+        let mut script = Command::new(format!("{DEPLOY}/generate.sh"));
+        finish(script.current_dir(home.path()).args(["network.csv", "out"]).env("CHIMERA", PROGRAM))
+    };
+    generate("").fails_with("there is no column name");
+    generate("name,region,host,hotel\na,eu").fails_with("the row 'a eu' has no host");
+    generate("\u{feff}Name, Region, Host, Hotel\r\n,,,\r\n a , eu, localhost, 1\r\n  \r\n").ok();
+
+    let genesis = std::fs::read_to_string(home.path().join("out/genesis.json")).unwrap();
+    for (name, text) in [("genesis.json", &*genesis), ("stock.csv", "ledger,pool,units,partition\nhotel,a,0-9,hotel")] {
+        let utf16 = Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes));
+        std::fs::write(home.path().join(name), utf16).unwrap();
+    }
+    run(home.path(), "stock import stock.csv --dry-run --genesis genesis.json".split(' ')).ok();
+}

@@ -111,3 +111,21 @@ fn a_list_is_loaded_although_one_of_its_pools_has_been_pruned() {
     site.run("hotel", "reopen --ledger hotel --list list.csv").ok();
     assert_eq!(site.run("account", "book --json hotel:home").ok().json()["holds"][0]["units"][0], 0);
 }
+
+#[test]
+fn a_pool_keeps_its_rules_if_one_of_its_rows_fails() {
+    let site = Site::up(&["a"]);
+    write_nights(&site, 3);
+    site.run("hotel", "stock import nights.csv").ok();
+    site.run("hotel", "rules --ledger hotel --prefix night/ --max-per-account 2").ok();
+    site.run("hotel", "withdraw --ledger hotel --partition hotel --units 9 night/1").ok();
+    let rows = ["0,0-19", "0,20-29", "1,0-9", "2,0-9", "2,10-19"].map(|row| format!("hotel,night/{row},hotel,9\n"));
+    site.write("nights.csv", format!("ledger,pool,units,partition,max_per_account\n{}", rows.concat()));
+    let ran = site.run("hotel", "stock import nights.csv").exits(1);
+    let read = |night| {
+        let pool = site.run("hotel", &format!("pool night/{night} --ledger hotel --partition hotel --json")).json();
+        (pool["rules"]["max_per_account"].as_u64().unwrap(), pool["free"].as_array().unwrap().len())
+    };
+    assert_eq!([0, 1, 2].map(read), [(2, 10), (2, 9), (9, 20)]);
+    assert!(ran.out.contains("1 loaded, 1 already there") && ran.err.contains("3 rows failed"), "{ran:?}");
+}

@@ -156,7 +156,7 @@ fn an_addition_that_is_installed_while_a_gateway_starts_is_taken_on() {
     drop(pipe);
     site.await_log(GATEWAY, "the network has grown");
     assert!(site.get(GATEWAY, "/v1/directory").unwrap().1.contains("ferry"));
-    site.run("account", "pool cabin --ledger ferry").ok();
+    site.run("account", "pool cabin --ledger ferry").fails_with("1 unknown pool in ferry");
     // Only the ferry's own chain can certify this.
     let refused = site.run("account", "book --json ferry:cabin").json();
     assert_eq!([&refused["status"], &refused["partition"]], ["refused", "ferry"]);

@@ -1,6 +1,7 @@
 //! Chimera as a service: real processes from `deploy/generate.sh`, on machines that give trouble.
 #![cfg(target_os = "linux")]
 
+mod alerts;
 #[path = "../common/mod.rs"]
 mod common;
 mod deploy;
@@ -15,5 +16,6 @@ mod operators;
 mod processes;
 mod recovery;
 mod retiring;
+mod selections;
 mod site;
 mod unreported;

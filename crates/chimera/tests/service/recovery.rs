@@ -154,8 +154,7 @@ impl Site {
     }
 
     fn free(&self, pool: &str, partition: &str) -> Value {
-        self.run("hotel", &format!("pool {pool} --ledger hotel --partition {partition} --json")).ok().json()["free"]
-            .clone()
+        self.run("hotel", &format!("pool {pool} --ledger hotel --partition {partition} --json")).json()["free"].clone()
     }
 }
 

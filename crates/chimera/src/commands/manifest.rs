@@ -1,0 +1,127 @@
+//! `chimera bookings`: the bookings that stand on some of a ledger's pools.
+//!
+//! A list of bookings needs every ledger of its partition, and a count of units only the pools' own. So the units are
+//! counted first, and a partition that has none booked isn't asked for more.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use chimera_ops::limits::PAGE_MAX;
+use chimera_ops::{ListBookings, Listed, Operation, PoolCounts, Request, Search, UnitList};
+
+use super::bulk::POOLS_PER_CHUNK_MAX;
+use super::catalog::{self, following};
+use super::output::{counted, hold_line, print_json, printable, succeeded, words};
+use super::partitions::Partitions;
+use super::target::{Accept, Connection, QUORUM_WAIT_MS, Target};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(required = true, value_name = "POOL")]
+    pools: Vec<String>,
+    #[arg(long)]
+    ledger: String,
+    /// Only the bookings that have any of these units, such as 3-4,9
+    #[arg(long)]
+    units: Option<String>,
+    /// [default: every partition of the ledger]
+    #[arg(long)]
+    partition: Option<String>,
+    #[command(flatten)]
+    accept: Accept,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn run(Args { pools, ledger, units, partition, accept, target }: Args) -> Result<()> {
+    let connection = target.connect().await?.accepting(accept);
+    let (ledger, units) = (connection.ledger(&ledger)?.1, units.map(UnitList::Ranges));
+    let list = ListBookings { ledger, pools, units, partition, ..ListBookings::default() };
+    print(&connection, list, target.json).await
+}
+
+/// Prints each booking once. The list may have any number of pools. As JSON each booking is a line.
+pub async fn print(connection: &Connection, list: ListBookings, json: bool) -> Result<()> {
+    let ListBookings { ledger, pools, units, partition, .. } = &list;
+    let list_of = |partition: Option<&str>, pools: &[String]| {
+        let (ledger, pools, units) = (ledger.clone(), pools.to_vec(), units.clone());
+        ListBookings {
+            ledger,
+            pools,
+            units,
+            partition: partition.map(String::from),
+            cursor: None,
+            limit: Some(PAGE_MAX),
+        }
+    };
+    let mut partitions = Partitions::of(connection, ledger, partition.as_deref())?;
+    // Where nothing is booked no list is sent, so nothing else would check the units.
+    Operation::ListBookings(list_of(None, &pools[..1])).validate()?;
+    let counts = partitions.read(async |partition| count(connection, ledger, partition, pools).await).await;
+    catalog::ensure_counted_or_known(connection, ledger, pools, counts.iter().flat_map(|(_, counts)| counts)).await?;
+
+    let mut total = 0;
+    for (partition, counts) in counts {
+        let booked = Vec::from_iter(counts.into_iter().filter(|of| of.booked + of.pending > 0).map(|of| of.pool));
+        let mut seen = BTreeSet::new();
+        for pools in booked.chunks(POOLS_PER_CHUNK_MAX) {
+            if let Err(error) = print_pages(connection, list_of(Some(&partition), pools), &mut seen, json).await {
+                partitions.miss(&partition, error);
+                break;
+            }
+        }
+        total += seen.len();
+    }
+    partitions.ensure_all_read(connection.operator(ledger)).await?;
+    if !json {
+        println!("{}", counted(total, "booking"));
+    }
+    Ok(())
+}
+
+/// Only the first page waits for a quorum.
+async fn count(connection: &Connection, ledger: &str, partition: &str, pools: &[String]) -> Result<Vec<PoolCounts>> {
+    let (mut counts, mut token) = (Vec::new(), None);
+    for pools in pools.chunks(POOLS_PER_CHUNK_MAX) {
+        let (partition, ledger, pools) = (partition.into(), ledger.to_owned(), pools.to_vec());
+        let mut search = Search { partition, ledger, pools, limit: Some(PAGE_MAX), ..Search::default() };
+        loop {
+            let read = following(token.as_ref(), Operation::Search(search.clone()));
+            let page = connection.read_as(&search.ledger, Request { wait_ms: Some(QUORUM_WAIT_MS), ..read }).await?;
+            counts.extend(page.pools.into_iter().flatten());
+            (search.cursor, token) = (page.next, page.token);
+            if search.cursor.is_none() {
+                break;
+            }
+        }
+    }
+    Ok(counts)
+}
+
+/// Passes over the accounts' bookings that are `seen`. Only the first page waits for the quorums.
+async fn print_pages(
+    connection: &Connection,
+    mut list: ListBookings,
+    seen: &mut BTreeSet<(String, String)>,
+    json: bool,
+) -> Result<()> {
+    let mut token = None;
+    loop {
+        let page = succeeded(connection.send(following(token.as_ref(), Operation::ListBookings(list.clone()))).await?)?;
+        for listed @ Listed { account, booking, partition, details } in page.bookings.iter().flatten() {
+            if !seen.insert((account.clone(), booking.clone())) {
+                continue;
+            }
+            if json {
+                print_json(listed)?;
+                continue;
+            }
+            println!("{} of {} is {} in {partition}", printable(booking), printable(account), words(details.state));
+            details.holds.iter().for_each(|hold| println!("{}", hold_line(hold)));
+        }
+        (list.cursor, token) = (page.next, page.token);
+        if list.cursor.is_none() {
+            return Ok(());
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Commands on many pools: repeated, mistyped, very large, and beside a dark ledger.
+
+use chimera::commands::bulk;
+use chimera_client::{Client, Config};
+use chimera_gateway::admission::WORK_IN_FLIGHT_MAX;
+use chimera_ops::Request;
+use futures_util::FutureExt;
+use serde_json::json;
+
+use crate::site::*;
+
+#[test]
+fn a_command_that_is_repeated_with_its_key_acts_once_on_each_pool() {
+    let site = Site::up(&["a"]);
+    let state =
+        |key| site.run("account", &format!("booking {key} --partition hotel --json")).json()["booking"]["state"].take();
+    let (revoke, close) = (
+        "revoke --ledger hotel --prefix home --keep-open --reason price",
+        "close --ledger hotel --prefix home --key c",
+    );
+    site.run("account", "book --key old hotel:home").ok();
+    let said = site.run("hotel", revoke).ok().err;
+    let key = said.trim().strip_prefix("Sending with --key ").expect("it names its key");
+    site.run("hotel", close).ok();
+    site.run("hotel", "reopen --ledger hotel home").ok();
+    site.run("account", "book --key new hotel:home").ok();
+    site.write("stock.csv", "ledger,pool,units,partition\nhotel,home/annex,0-9,hotel");
+    site.run("hotel", "stock import stock.csv").ok();
+
+    site.run("hotel", &format!("{revoke} --key {key}")).ok();
+    site.run("hotel", close).ok();
+    assert_eq!(["old", "new"].map(state), ["revoked", "booked"]);
+    site.run("account", "book hotel:home").ok();
+}
+
+#[test]
+fn a_read_of_a_pool_that_does_not_exist_exits_with_3() {
+    let site = Site::up(&["a"]);
+    for read in [
+        "bookings",
+        "pool",
+        "bookings --partition hotel+rail",
+        "search --partition hotel+rail",
+        "revoke --dry-run --prefix",
+    ] {
+        assert!(!site.run("hotel", &format!("{read} Home --ledger hotel")).exits(3).out.contains("0 bookings"));
+        site.run("hotel", &format!("{read} home --ledger hotel")).ok();
+    }
+}
+
+#[test]
+fn a_dark_ledger_hides_only_what_needs_it() {
+    let mut site = Site::generate_with(&[("h", 1, 0), ("r", 0, 1)]);
+    site.first_start();
+    site.book("trip");
+    site.run("account", "book --key stay hotel:home").ok();
+    site.kill("r");
+    for list in ["bookings", "revoke --dry-run"] {
+        assert!(site.run("hotel", &format!("{list} home --ledger hotel")).ok().out.ends_with("1 booking\n"));
+    }
+    for (read, shown) in [("bookings home room", "stay of marketplace"), ("account show marketplace", "admitted")] {
+        let ran = site.run("hotel", &format!("{read} --ledger hotel --timeout 1"));
+        assert!(ran.out.contains(shown) && !ran.out.contains("1 booking"), "{ran:?}");
+        ran.fails_with("cannot read hotel+rail");
+    }
+}
+
+#[test]
+fn a_large_closure_sends_no_more_at_once_than_a_gateway_admits() {
+    let site = Site::generate(&["a"]);
+    let network = chimera_node::read_network(&site.path("genesis.json")).unwrap();
+    let pools = Vec::from_iter((0..bulk::POOLS_PER_CHUNK_MAX).map(|night| night.to_string()));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let _context = runtime.enter();
+    let client =
+        Client::new(Config::new(network.clone(), vec![format!("http://{}", site.api(GATEWAY))], "any".into())).unwrap();
+    for mut op in [json!({"op": "close"}), json!({"op": "reopen"}), json!({"op": "revoke", "reason": "strike"})] {
+        (op["key"], op["ledger"], op["pools"]) = (json!("k"), json!("hotel"), json!(pools));
+        let op = Request::parse(op.to_string().as_bytes()).unwrap().op;
+        let (work, mut in_flight) = (op.compile(&network, None).unwrap().body.work(), 0);
+        let operations = std::iter::repeat_n(op, 1_000).inspect(|_| in_flight += work);
+        assert!(bulk::send(&client, operations, |_, _| {}).now_or_never().is_none());
+        assert!(in_flight <= WORK_IN_FLIGHT_MAX, "{in_flight}");
+    }
+}
