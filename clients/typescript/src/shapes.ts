@@ -201,7 +201,9 @@ export type Reason =
   | "cancel_until_ms"
   | "max_per_account"
   | "validators_changed"
-  | "rival_addition";
+  | "rival_addition"
+  | "preempted"
+  | "given_up";
 /**
  * One item of a list of bookings.
  *
@@ -773,6 +775,10 @@ export interface Approve {
  * via the `definition` "Book".
  */
 export interface Book {
+  /**
+   * Books nothing: a key that has no outcome yet is refused as `given_up`. It is no part of the body that is compared.
+   */
+  give_up?: boolean;
   /**
    * Releases the units after this long, unless the booking is confirmed.
    */

@@ -248,6 +248,8 @@ Reason: TypeAlias = Literal[
     "max_per_account",
     "validators_changed",
     "rival_addition",
+    "preempted",
+    "given_up",
 ]
 
 
@@ -655,6 +657,9 @@ class Book(TypedDict):
     """
 
     assurance: NotRequired[Assurance]
+    give_up: NotRequired[bool]
+    """Books nothing: a key that has no outcome yet is refused as `given_up`. It is no part of the body that is compared."""
+
     hold_ms: NotRequired[int]
     """Releases the units after this long, unless the booking is confirmed."""
 

@@ -63,7 +63,7 @@ fn the_last_room_goes_back_and_forth_and_is_sold_while_rail_is_dark() {
     eventually("it is booked all the same", || at(&cluster.send(&read_rooms(SHARED)), "/booked") == json!([0]));
     cancel("hasty", SHARED);
     // A later block settles the cancellation.
-    cancel("nothing", SHARED);
+    cancel("hasty", SHARED);
 
     cluster.stop("r");
     cluster.commit(ACCOUNT, &room_alone("dark"));
@@ -79,10 +79,8 @@ fn a_silent_source_leaves_a_booking_pending_at_every_gateway_until_it_answers() 
         for name in ["s0", "s1"] {
             cluster.stop(name);
             cluster.start_validator_in(name, only);
-            cluster.commit(
-                ACCOUNT,
-                &json!({"op": "cancel", "key": format!("{name} {only:?}"), "partition": "hotel", "booking": "none"}),
-            );
+            let nothing = with(room_alone(&format!("{name} {only:?}")), json!({"give_up": true}));
+            eventually("the base chain goes on", || cluster.send(&nothing).is_final());
         }
     };
     restart(&mut cluster, Some("hotel"));
