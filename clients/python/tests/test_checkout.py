@@ -76,7 +76,9 @@ def test_a_gateway_that_is_cut_off_hides_no_change() -> None:
 @pytest.mark.parametrize(("cause", "kept"), [({}, [("order/0",)]), ({"field": "cursor"}, [])])
 def test_an_order_that_the_feed_lacks_outlasts_pruning_but_no_recovery(cause: Json, kept: Json) -> None:
     refusal = {"status": "error", "error": {"code": "cursor_pruned", **cause}}
-    client = Scripted(lambda op: refusal if op.get("cursor") == "old" else {"status": "ok", "changes": [], "next": "new"})
+    client = Scripted(
+        lambda op: refusal if op.get("cursor") == "old" else {"status": "ok", "changes": [], "next": "new"}
+    )
     shop = checkout(client)
     shop.database.execute("INSERT INTO feeds VALUES ('hotel+rail', 'old')")
     shop.database.execute("INSERT INTO orders VALUES ('order/0', 'booked', '[]')")
