@@ -45,6 +45,7 @@ pub struct Kept {
     /// 0 once it needs no confirmation.
     pub hold_until: u64,
     pub holds: Vec<Held<PoolDigest>>,
+    pub released: u8,
 }
 
 #[derive(Default)]

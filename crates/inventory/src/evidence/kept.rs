@@ -186,7 +186,7 @@ impl Facts {
             let moment = (booking.answer.time_ms.0, height, booking.answer.index.0);
             let original = booking.partner(records, Ordinal::MAX).filter(|partner| booking.replaces(partner));
             let history = self.of((accounts[&booking.name.account].into(), booking.name.key.to_string()));
-            history.kept = Some(Kept { moment, hold_until: booking.hold_until.0, holds });
+            history.kept = Some(Kept { moment, hold_until: booking.hold_until.0, holds, released: booking.released });
             history.refers_to = original.map(|original| original.name.key.to_string());
         }
     }

@@ -15,9 +15,6 @@ use crate::evidence::facts::{Answered, Facts, History, Kept, Moment, Named};
 use crate::evidence::pages::{Claims, Lists};
 use crate::policy::restoring::{End, Fate, Kind, Made, Page, Story, Title};
 use crate::reads::audit::Audit;
-use crate::records::format::Revocation;
-
-const OVERTAKEN: &str = "its end was lost in a recovery, and its units had been given up";
 
 /// What a recovery restores in one partition, for people to read.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,10 +69,9 @@ impl Booking {
     /// It had given up a unit by this time.
     fn overtake(&mut self, ledger: LedgerId, time_ms: u64) {
         let has_run_out = self.is_unconfirmed() && self.hold_until <= time_ms;
-        let state = if has_run_out { BookingState::Expired } else { BookingState::Revoked };
-        let revocation = (!has_run_out).then(|| Revocation { ledger, reason: OVERTAKEN.into() });
+        let expiry = End { state: BookingState::Expired, revocation: None, replaced_by: None };
         self.is_overtaken |= self.fate.end.is_none();
-        self.fate.end.get_or_insert(End { state, revocation, replaced_by: None });
+        self.fate.end.get_or_insert(if has_run_out { expiry } else { End::unseen(ledger) });
     }
 
     /// Whether this may be a held replacement of `earlier`. Only such two can have one unit at one time.
@@ -161,9 +157,10 @@ fn sort_out(
     (account, key): Named,
     mut history: History,
 ) -> Result<Booking, Option<Box<Story>>> {
+    let released = history.kept.as_ref().map_or(0, |kept| kept.released);
     let title = |is_lost, time_ms, kind| Title { is_lost, time_ms, kind, account, key };
     let (title, moment, hold_until, holds, made) = match (history.kept.take(), history.answered.take()) {
-        (Some(Kept { moment, hold_until, holds }), _) => {
+        (Some(Kept { moment, hold_until, holds, .. }), _) => {
             (title(false, moment.0, Kind::Booking), moment, hold_until, holds, None)
         }
         (None, Some(Answered { moment, kind, mut made })) if !made.holds.is_empty() => {
@@ -181,6 +178,7 @@ fn sort_out(
     };
     let ((mut fate, ended_ms), replaces) = (history.fate(moment.0), history.refers_to);
     fate.is_confirmed &= hold_until > 0;
+    fate.released &= !released;
     Ok(Booking { partition, title, moment, hold_until, holds, made, fate, ended_ms, replaces, is_overtaken: false })
 }
 

@@ -143,7 +143,7 @@ impl Inventory {
             if pace == Pace::Busy {
                 market.book.summary.busy_ms = draft.time_ms;
             }
-            if !(market.has_lapsed_holds() || market.is_restoring()) {
+            if !(market.has_lapsed_holds() || market.may_restore_confirmations()) {
                 pruned = if market.prune(pace) { pace.records() } else { 0 };
                 market.recount(pace);
                 market.expire();

@@ -1,12 +1,13 @@
 //! Carries out the sides' [lists](crate::policy::restoring) after a recovery, a step in each block.
 //!
-//! Each ledger's quorum has signed its own list, which has only its own legs. A booking or a confirmation comes back only
-//! if every ledger of the partition lists it, so none comes back in part, and no ledger can put one on another. One ledger's
-//! word ends a booking, as its revocation could at any time. Where a ledger is overruled, its units are closed.
+//! Each ledger's quorum has signed its own list, which has only its own legs. A booking, a confirmation or a release
+//! of legs comes back only if every ledger lists it. So no bundle comes back in part, and no ledger can put one on another.
+//! One ledger's word ends a booking, as its revocation could. Where a ledger is overruled, its units are closed.
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Key, Want};
 use chimera_ops::{BookingState, Held};
+use chimera_types::LedgerId;
 
 use crate::joint::Market;
 use crate::joint::options::{Offer, offers};
@@ -24,19 +25,24 @@ const STORY_POOLS: usize = 4;
 /// Each side's story of one key, if it has one.
 type Versions = [Option<Story>];
 
-fn agreed_fate(versions: &Versions) -> Fate {
+fn agreed_fate(versions: &Versions, ledgers: &[LedgerId]) -> Fate {
     let fates = || versions.iter().flatten().map(|story| &story.fate);
+    let releases = || versions.iter().map(|story| story.as_ref().map_or(0, |story| story.fate.released));
+    let released = releases().fold(u8::MAX, |all, own| all & own);
+    // Its ledger may have sold such a leg again, and may not take a bundle apart on its own word.
+    let disputed = releases().position(|own| own != released).map(|slot| End::unseen(ledgers[slot]));
+    // Any end says more than that of a ledger which hasn't seen one.
+    let end = fates().filter_map(|fate| fate.end.clone()).min_by_key(|end| end.state == BookingState::Revoked);
     Fate {
         is_confirmed: fates().filter(|fate| fate.is_confirmed).count() == versions.len(),
-        released: fates().fold(0, |all, fate| all | fate.released),
-        // A ledger that hasn't seen how a booking ended says that it revokes it.
-        end: fates().filter_map(|fate| fate.end.clone()).min_by_key(|end| end.state == BookingState::Revoked),
+        released,
+        end: end.or(disputed),
     }
 }
 
 impl Fate {
-    fn keeps<P>(&self, held: &Held<P>) -> bool {
-        self.end.is_none() && self.released >> held.leg & 1 == 0
+    fn keeps(&self, leg: u8) -> bool {
+        self.end.is_none() && self.released >> leg & 1 == 0
     }
 }
 
@@ -44,6 +50,11 @@ impl Market<'_> {
     #[inline]
     pub fn is_restoring(&self) -> bool {
         self.sides.iter().any(|side| side.state.summary.restoring.is_some())
+    }
+
+    /// No hold expires meanwhile. One ledger alone can't delay that.
+    pub fn may_restore_confirmations(&self) -> bool {
+        self.sides.iter().all(|side| side.state.summary.restoring.is_some())
     }
 
     /// At the end of a joint block, whose leaves have taken the indexes below `index`.
@@ -87,7 +98,7 @@ impl Market<'_> {
 
     fn restore_key(&mut self, title: &Title, versions: &Versions, index: Var) {
         let Some(key) = Key::new(&title.key) else { return };
-        let fate = agreed_fate(versions);
+        let fate = agreed_fate(versions, self.ledgers);
         let is_restored = title.is_lost && self.restore_answer((title, key.clone()), versions, &fate, index).is_some();
         let account = self.book.summary.accounts.get(&title.account).map(|&number| Var(number.into()));
         let booking = account
@@ -97,17 +108,12 @@ impl Market<'_> {
         for (side, story) in self.sides.iter_mut().map(|side| &mut side.state).zip(versions) {
             let Some(Story { made, fate: own, .. }) = story else { continue };
             let is_overruled = booking.is_none() || own.is_confirmed != fate.is_confirmed;
-            for held in made.iter().flat_map(|made| &made.holds) {
-                // The ledger's lists leave these units out, and its base chain counts them as stocked.
-                if own.keeps(held) && (is_overruled || !fate.keeps(held)) {
-                    side.withhold(&held.pool, &held.units);
-                    side.pool_for(&held.pool).into_iter().for_each(|pool| _ = side.pools.supply(pool, &held.units));
-                }
-            }
-            let kept = booking.iter().flat_map(Live::holds).filter(|_| is_overruled && made.is_none());
-            for held in kept.filter(|held| own.keeps(held)) {
-                if held.ledger == side.ledger {
-                    side.withhold(&side.pools.name_text(held.pool.0 as u32), &held.units);
+            let kept = booking.iter().flat_map(Live::holds).filter(|held| made.is_none() && held.ledger == side.ledger);
+            let kept = Vec::from_iter(kept.map(|held| (held.leg, side.lot(held))));
+            let lost = made.iter().flat_map(|made| &made.holds).map(|held| (held.leg, &held.pool, &held.units));
+            for (leg, pool, units) in lost.chain(kept.iter().map(|(leg, lot)| (*leg, &lot.pool, &lot.units))) {
+                if own.keeps(leg) && (is_overruled || !fate.keeps(leg)) {
+                    side.withhold(pool, units);
                 }
             }
         }
@@ -198,7 +204,7 @@ impl Market<'_> {
 
     /// Takes the units that a booking still had, unless another has one. No rule of sale applies, since it was made already.
     fn take_back(&mut self, account: Var, answer: &Answer, fate: &Fate, original: Option<&Live>) -> Option<()> {
-        let standing = Vec::from_iter(answer.holds.iter().filter(|held| fate.keeps(held)).cloned());
+        let standing = Vec::from_iter(answer.holds.iter().filter(|held| fate.keeps(held.leg)).cloned());
         let count = |holds: &[Held<Var>]| holds.iter().map(|held| held.units.len()).sum::<usize>();
         let own = only_in([&standing[..]], original.map(Live::holds));
         let is_taken = |held: &Held<Var>| {

@@ -57,7 +57,7 @@ impl Local<'_> {
         }
         if self.side.unreached_by(body).is_some()
             || self.side.awaits_news_for(body)
-            || self.side.summary.awaits_bookings_for(subject.kind)
+            || self.side.awaits_bookings_for(subject.kind)
         {
             return Err(Reason::Busy);
         }

@@ -37,7 +37,7 @@ impl Local<'_> {
             let subject = Subject { author, key, operation: body.digest(&mut scratch.bytes), kind: body.kind() };
             let (before, mut report) = (self.side.pools.work, Report::default());
             let lookups = self.side.pools.lookups.doubtful();
-            let served = match scratch.meter.puts_off() || self.side.summary.restoring.is_some() {
+            let served = match scratch.meter.puts_off() || self.side.awaits_bookings_for(subject.kind) {
                 true => Err(Reason::Busy),
                 false => self.pull((&subject, account, pull), book, &mut report),
             };

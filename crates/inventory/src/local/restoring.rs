@@ -2,7 +2,7 @@
 
 use chimera_ops::limits::POOL_NAME;
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Lot, OpKind};
+use chimera_ops::{Lot, OpKind, Units};
 use chimera_types::encode;
 
 use crate::channels::Item;
@@ -15,16 +15,34 @@ impl SideSummary {
     pub fn awaits_page(&self, page: &Page) -> bool {
         self.restoring.as_ref().is_some_and(|list| list.awaited == Some(page.hash()))
     }
-
-    /// Whether an operator's operation must wait for the bookings. It can always shut out a thief, or change its validators.
-    pub fn awaits_bookings_for(&self, kind: OpKind) -> bool {
-        use OpKind::{AdmitAccount, LimitAccount, RotateOperator, SetValidators, SuspendAccount};
-        self.restoring.is_some()
-            && !matches!(kind, AdmitAccount | LimitAccount | SuspendAccount | RotateOperator | SetValidators)
-    }
 }
 
 impl Side {
+    /// Whether an operation must wait for the bookings. An operator can always shut out a thief, or change its validators.
+    /// A partner may never come back, so units that the list has no claim to may leave a shared partition.
+    pub fn awaits_bookings_for(&mut self, kind: OpKind) -> bool {
+        use OpKind::*;
+        let Some(list) = &mut self.summary.restoring else { return false };
+        if !(matches!(kind, Move | Withdraw | Pull) && list.awaited.is_none() && self.partition != self.base) {
+            return !matches!(kind, AdmitAccount | LimitAccount | SuspendAccount | RotateOperator | SetValidators);
+        }
+        // Only a verdict lets more units leave. Those that are put away come back with their bookings.
+        if list.put_away_at.replace(self.summary.settled) != Some(self.summary.settled) {
+            for (name, PoolWork { taken, elsewhere, .. }) in list.pools.clone().iter() {
+                self.put_away(name, &taken.union(elsewhere));
+            }
+        }
+        false
+    }
+
+    /// Removes those of the units that are free, and that no merge can give back to a booking.
+    fn put_away(&mut self, name: &str, units: &Units) {
+        let Some(pool) = self.pools.find(&PoolDigest::of(name)) else { return };
+        let (releases, _) = self.pools.releases(pool, self.summary.unsettled_above(0).unwrap_or(self.block_start));
+        let unsettled: Units = releases.into_iter().map(|(_, run)| run).collect();
+        self.pools.change(pool, Change::Leave, &self.pools.free(pool).intersection(units).without(&unsettled));
+    }
+
     pub fn take_page(&mut self, page: Page) {
         if !self.summary.awaits_page(&page) {
             return;
@@ -63,10 +81,9 @@ impl Side {
         let awaits_news = is_base && self.summary.mending.is_under_way();
         let Some(list) = self.summary.restoring.take_if(|_| !awaits_news) else { return };
         for (name, PoolWork { taken, elsewhere, .. }) in list.pools.iter() {
-            if let Some(pool) = self.pools.find(&PoolDigest::of(name)) {
-                let copies = self.removable(pool).intersection(elsewhere);
-                self.pools.change(pool, Change::Leave, &copies);
-            }
+            self.put_away(name, elsewhere);
+            // The base chain counts these as stocked, even if their booking didn't come back. They are closed then.
+            self.pools.find(&PoolDigest::of(name)).into_iter().for_each(|pool| _ = self.pools.supply(pool, taken));
             self.learn_of(&Lot { pool: name.clone(), units: taken.union(elsewhere) });
         }
         if is_base {

@@ -2,8 +2,8 @@
 //!
 //! No block could hold that list, so it is a chain of pages. The recovery names the hash of the first, and each page that
 //! of the next. Anybody can therefore deliver them, and nobody can alter one. Pages are their ledger's own business, and
-//! joint blocks [carry them out](crate::joint::restoring). Until that is settled the side sells nothing, lets no unit leave
-//! and lets no hold expire.
+//! joint blocks [carry them out](crate::joint::restoring). Until that is settled the partition sells nothing, and the side
+//! lets none of the list's units leave.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -61,6 +61,14 @@ pub struct End {
     pub state: BookingState,
     pub revocation: Option<Revocation>,
     pub replaced_by: Option<String>,
+}
+
+impl End {
+    /// A ledger ends a booking that had given up a unit, in a way that isn't proven to all.
+    pub fn unseen(ledger: LedgerId) -> End {
+        let reason = "its end was lost in a recovery, and its units had been given up".into();
+        End { state: BookingState::Revoked, revocation: Some(Revocation { ledger, reason }), replaced_by: None }
+    }
 }
 
 /// What has become of a booking.
@@ -156,6 +164,8 @@ pub struct Restoring {
     /// So many orders to revoke are older than what was lost, and are carried out first. Later ones wait.
     pub older_orders: u64,
     pub bytes: u64,
+    /// The side's settled height when it last put the list's free units away.
+    pub put_away_at: Option<Height>,
 }
 
 /// How far the book has come with one side's list. A merge voids this together with the bookings.
@@ -171,7 +181,7 @@ pub struct Bookmark {
 impl Restoring {
     pub fn new(plan: Hash, first_page: Hash, older_orders: u64) -> Restoring {
         let (stories, pools) = Default::default();
-        Restoring { plan, awaited: Some(first_page), stories, pools, older_orders, bytes: 0 }
+        Restoring { plan, awaited: Some(first_page), stories, pools, older_orders, bytes: 0, put_away_at: None }
     }
 
     /// A bookmark in an earlier recovery's list stands for the start of this one.

@@ -145,6 +145,38 @@ fn what_only_one_ledger_lists_binds_no_other_and_its_units_stay_off_sale() {
 }
 
 #[test]
+fn a_release_of_legs_that_only_one_ledger_lists_ends_the_whole_bundle() {
+    let mut disaster = Disaster::after(|world| _ = world.send(trip("cut", 1)));
+    let shortened = disaster.lose(with(amend("cancel", "shorten", "cut"), "legs", vec![0]));
+    disaster.recover_each(&certificates([&shortened]), &Vec::new());
+    assert_eq!(disaster.kept.main().state("cut"), Revoked);
+}
+
+#[test]
+fn a_partner_that_never_finishes_its_recovery_holds_up_no_expiry_and_no_unclaimed_unit() {
+    let mut disaster =
+        Disaster::after(|world| _ = [world.send(held(trip("old", 1))), world.send(held(trip("open", 1)))]);
+    disaster.lose(amend("cancel", "undo", "old"));
+    let papers = certificates([&disaster.lose(trip("new", 1))]);
+    let plan = disaster.begin(HOTEL, &papers);
+    disaster.begin(RAIL, &Vec::new());
+    disaster.kept.main().time_ms += 2 * HOUR_MS;
+    disaster.resume();
+    assert_eq!(["old", "open"].map(|key| disaster.kept.main().state(key)), [Expired; 2]);
+
+    // Now the railway is dark, and room 0 is free until the bundle is back.
+    disaster.deliver(&plan);
+    (0..3).for_each(|_| _ = disaster.kept.chain("hotel").commit(Vec::new()));
+    let op = json!({"op": "stock", "key": "k", "ledger": "hotel", "pool": "room", "units": "2-9", "partition": "hotel+rail"});
+    assert_eq!(disaster.kept.order(op).reason, None);
+    let imports = disaster.kept.imports(HOTEL, "hotel", "hotel+rail");
+    let (chain, op) = (disaster.kept.main(), move_rooms("home", 10, "hotel+rail", "hotel"));
+    chain.solo(HOTEL, imports);
+    let block = chain.solo(HOTEL, vec![chain.batch(std::slice::from_ref(&op))]);
+    assert_eq!(units(&chain.outcome(block, (0, 0), &op, &[HOTEL])), [Vec::from_iter(1..10)]);
+}
+
+#[test]
 fn a_unit_that_was_sold_again_goes_to_the_later_booking_in_whichever_partition() {
     let mut disaster = Disaster::after(|world| _ = world.send(home("first", &[0, 1])));
     disaster.lose(at_home("cancel", "unseen", "first"));
@@ -278,7 +310,7 @@ fn nothing_is_sold_or_revoked_before_the_bookings_are_back_and_a_voided_step_is_
     world.send(
         json!({"op": "revoke", "key": "k", "ledger": "hotel", "pools": ["room"], "units": [2], "reason": "flood"}),
     );
-    for op in [trip("lost", 2), amend("cancel", "undo", "lost"), move_rooms("away", 1, "hotel+rail", "hotel")] {
+    for op in [trip("lost", 2), amend("cancel", "undo", "lost")] {
         assert_eq!(world.send(op).status, Status::Pending);
     }
     disaster.deliver(&plans[1]);

@@ -62,11 +62,11 @@ fn a_hold_that_was_paid_and_rooms_that_were_brought_home_stay_off_sale_until_the
     ["paid", "ends"].iter().for_each(|key| drop(site.run("account", &format!("cancel {key} --partition hotel")).ok()));
     site.run("account", "book hotel:home").exits(3);
     site.run("account", "book hotel:room rail:seat").exits(3);
-    assert_eq!(site.read("plan.closed.csv"), "ledger,pool,units,partition\nhotel,home,0-1,hotel\n");
-    // The operator has seen the certificates of both sales.
-    site.write("open.csv", site.read("plan.closed.csv").replace("0-1", "1-1"));
+    assert_eq!(site.read("plan.closed.csv"), "ledger,pool,units,partition\nhotel,home,1-1,hotel\n");
+    assert_eq!(site.read("plan.doubtful.csv"), "ledger,pool,units,partition\nhotel,home,0-0,hotel\n");
+    // The operator has heard of the other sale too late for the plan.
     site.write("stock.csv", site.read("plan.csv").replace(",0-99,", ",1-99,"));
-    site.run("hotel", "reopen --ledger hotel --list open.csv").ok();
+    site.run("hotel", "reopen --ledger hotel --list plan.closed.csv").ok();
     site.run("hotel", "stock import stock.csv --restock").ok();
     assert_eq!([site.free("home", "hotel"), site.free("room", "hotel+rail")], [units(1..100), units(1..100)]);
 }
