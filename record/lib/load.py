@@ -398,6 +398,10 @@ class Load(Clients):
         async def read_all(who: str, feed: Json) -> None:
             while (page := await self.insist(who, feed | {"limit": 1000}))["more"]:
                 feed["cursor"] = page["next"]
+            other = next(name for name in self.homes(feed.get("ledger", "hotel")) if name != feed["partition"])
+            astray = feed | {"partition": other, "cursor": page["next"]}
+            _, out = await self.fetch(self.net.nodes[self.net.gateways(who)[0]], who, "/v1/ops", astray)
+            self.note(astray=astray, code=out.get("error", {}).get("code"))
 
         await self.together(read_all(*feed) for feed in self.feeds())
         sets = (await self.fetch(self.net.nodes[self.net.gateways(self.accounts[0])[0]], self.accounts[0], "/v1/sets"))[

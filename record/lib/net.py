@@ -102,7 +102,6 @@ class Net:
         self.dir, self.clocks, self.age_ms = directory, clocks, 0
         self.nodes: dict[str, Node] = {}
         self.spare_gateways: Json = {}
-        self.archives: set[str] = set()
         self.adopt()
         genesis = json.loads((directory / "genesis.json").read_text())
         self.ledgers: list[str] = [ledger["name"] for ledger in genesis["ledgers"]]
@@ -119,10 +118,6 @@ class Net:
         """Reads localnet.json again, and returns the processes that are new in it."""
         self.info = info = json.loads((self.dir / "localnet.json").read_text())
         self.tokens = {"marketplace": info["token"], **info["operator_tokens"]}
-        # They would hear across every cut, and keep files open on a disk that loses its power.
-        for entry in (entry for entry in info.get("archives", {}).values() if entry["name"] not in self.archives):
-            self.archives.add(entry["name"])
-            os.kill(need(entry["pid"], "an archive has no process"), signal.SIGKILL)
         entries = [(entry, None) for entry in info["validators"]] + [
             (entry, "marketplace") for entry in info["gateways"]
         ]

@@ -5,6 +5,7 @@ from __future__ import annotations
 
 import asyncio
 import fcntl
+import itertools
 import json
 import os
 import re
@@ -170,6 +171,16 @@ class Operations(Faults):
         await self.load.insist(
             ledger, self.load.new("admit_account", ledger=ledger, account=account, identities=[]), tag=""
         )
+        places = itertools.product(self.net.gateways(account), self.load.homes(ledger))
+        told = {
+            f"{name} is told of its removal from {partition}": asyncio.create_task(
+                self.until_unauthorized(name, partition)
+            )
+            for name, partition in places
+        }
+        await self.expect(lambda: [what for what, task in told.items() if not task.done()])
+        for task in told.values():
+            task.result() if task.done() else task.cancel()
         await self.wait(2, 6)
         if self.rng.random() < 0.7:
             await self.darken(self.rng.choice(("pause", "cut", "kill")), ledger)
@@ -179,6 +190,18 @@ class Operations(Faults):
             ledger, self.load.new("admit_account", ledger=ledger, account=account, identities=[identity]), tag=""
         )
         removal[3] = now()
+
+    async def until_unauthorized(self, gateway: str, partition: str) -> None:
+        node = self.net.nodes[gateway]
+        read = {
+            "op": "read_booking",
+            "partition": partition,
+            "booking": "nobody",
+            "consistency": "local",
+            "wait_ms": 1000,
+        }
+        while (await self.load.send(node, node.party, read)).get("error", {}).get("code") != "unauthorized":
+            await asyncio.sleep(0.2)
 
     async def weeks(self) -> None:
         """All clocks pass eight days, amid enough new pools for old ones to be pruned."""

@@ -143,6 +143,11 @@ LIES: list[tuple[str, Callable[[Json], bool], Callable[[Json], object]]] = [
     ),
     ("a feed resumes at any node", is_a("feed", "", changes=True), lambda out: out["changes"].pop(0)),
     ("idle pulled units go home", is_a("read_pool", "idle", status="ok"), lambda out: out.update(free=1)),
+    (
+        "a search shows the rules, and offers only what can be sold",
+        is_a("search", status="ok"),
+        lambda out: out["pools"][0].update(rules={"sell_until_ms": 1}),
+    ),
     ("a feed has every move", is_a("feed", "", moves=True), lambda out: out["moves"].pop(0)),
     (
         "list_bookings gives what stands",

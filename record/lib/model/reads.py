@@ -150,6 +150,15 @@ class Reads(State):
         )
         for seen in line["out"]["pools"]:
             self.counts(line, seen["pool"], seen)
+            rules = seen.get("rules", {"shared": True} if seen.get("shared") else {})
+            when = (line["out"]["height"], NEVER), line["t1"]
+            is_over = rules.get("sell_until_ms", NEVER) < line["t0"] * 1000 + line["clock_ms"]
+            self.expect(
+                "a search shows the rules, and offers only what can be sold",
+                rules in self.possible(line["op"]["ledger"], "rules", seen["pool"], when)
+                and not (is_over and (seen["free"] or any(seen.get("elsewhere", {}).values()))),
+                line,
+            )
             total = sum(seen.get(kind, 0) for kind in ("free", "booked", "pending", "closed")) + sum(
                 seen.get("elsewhere", {}).values()
             )
@@ -242,6 +251,8 @@ class Reads(State):
             }
             return own if own.get("released", own["holds"]) else None
 
+        for line in (line for line in self.record if "astray" in line):
+            self.expect("a feed takes no other feed's cursor", line["code"] == "invalid", line)
         pages: dict[tuple[str, str], list[Json]] = defaultdict(list)
         for line in (line for line in self.answered if line["op"]["op"] == "feed"):
             pages[line["op"]["partition"], line["who"]].append(line)

@@ -161,7 +161,7 @@ class State:
         )
 
     def places(self, token: str) -> list[tuple[str, str, int]]:
-        parts = [place.split("-") for place in token.split(".")[2:]]
+        parts = [place.split("-")[:3] for place in token.split(".")[2:]]
         return [
             (
                 self.net["partitions"][int(partition)],
