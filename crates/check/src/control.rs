@@ -3,12 +3,13 @@
 use foldhash::HashMap;
 
 use crate::bookings::Fates;
-use crate::json::{Hold, Kind, Request, Rules, Units, Wanted};
+use crate::json::{Hold, Kind, Request, Units, Wanted};
 use crate::keys::{Legs, Write};
 use crate::name::Name;
 use crate::placement::held_until_ms;
 use crate::report::{Promise, Report};
 use crate::rulebook::{Rulebook, by_pool, in_force};
+use crate::rules::Rules;
 use crate::stays;
 use crate::stock::{Origins, Pool};
 
@@ -64,7 +65,7 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
                 let orders = closures.get(&pool).into_iter().flatten().copied().filter(|order| covers(order.op, *unit));
                 in_force(orders, write.span()).any(|order| order.is_none_or(|order| order.op == Kind::Reopen))
             };
-            let allows = |rules: &Rules| {
+            let allows = |rules: Rules| {
                 rules.min_pools.is_none_or(|least| stays::length(hold.pool, &pools()) >= least)
                     && rules.max_hold_ms.is_none_or(|most| write.op.hold_ms.unwrap_or(0) <= most)
                     && is_past(rules.sell_until_ms) != Some(true)
@@ -76,7 +77,7 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
                 format!("{:?} takes a closed unit of {}, or breaks its rules", write.op.key, hold.pool)
             });
         }
-        let bars: &dyn Fn((&Wanted, Name), &Rules) -> bool = match outcome.reason() {
+        let bars: &dyn Fn((&Wanted, Name), Rules) -> bool = match outcome.reason() {
             "min_pools" => &|(option, pool), rules| rules.min_pools > Some(stays::length(pool, &option.pools)),
             "max_hold_ms" => &|_, rules| rules.max_hold_ms.is_some_and(|most| write.op.hold_ms > Some(most)),
             "sell_until_ms" => &|_, rules| rules.sell_until_ms.is_some() && is_past(rules.sell_until_ms) != Some(false),
@@ -115,7 +116,7 @@ fn check_deadlines(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         let (named, lost) = (Legs::named_by(write.op), booking.losses.as_ref());
         let holds = booking.outcome.iter().flat_map(|outcome| &outcome.holds);
         let mut deadlines = holds.filter(|hold| !is_partial || named.has(hold)).map(|hold| {
-            let is_past = |rules: &Rules| rules.cancel_until_ms.is_some_and(|until_ms| until_ms <= now_ms);
+            let is_past = |rules: Rules| rules.cancel_until_ms.is_some_and(|until_ms| until_ms <= now_ms);
             rules.between((hold.ledger, hold.pool), booking.span()).map(is_past).collect::<Vec<_>>()
         });
         let releases = outcome.effect() == "released" || (write.op.op == Kind::Book && write.committed().is_some());
@@ -176,7 +177,7 @@ pub fn check_across_partitions(
             }
             own.retain(|_, until_ms| write.known_ms < *until_ms);
             // A replacement may keep as many units as its original had.
-            let allows = |rules: &Rules| rules.max_per_account.is_none_or(|most| own.len() <= most);
+            let allows = |rules: Rules| rules.max_per_account.is_none_or(|most| own.len() <= most);
             let is_within = write.op.replaces.is_some()
                 || until_ms <= write.known_ms
                 || rules.between(pool, write.span()).any(allows);

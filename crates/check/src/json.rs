@@ -8,6 +8,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Deserializer, de};
 
 use crate::name::{Name, Token};
+use crate::rules::GivenRules;
 
 /// A unit's number within its pool.
 pub type Unit = u16;
@@ -109,29 +110,9 @@ pub struct Request {
     pub max_units: Option<u32>,
     #[serde(default)]
     pub suspended: bool,
-    pub rules: Option<Box<Rules>>,
-}
-
-#[derive(Debug, PartialEq, Deserialize)]
-pub struct Rules {
+    pub rules: Option<Box<GivenRules>>,
     #[serde(default)]
-    pub shared: bool,
-    pub max_per_account: Option<usize>,
-    pub min_pools: Option<usize>,
-    pub max_hold_ms: Option<u64>,
-    pub sell_until_ms: Option<u64>,
-    pub cancel_until_ms: Option<u64>,
-}
-
-impl Rules {
-    pub const NONE: Rules = Rules {
-        shared: false,
-        max_per_account: None,
-        min_pools: None,
-        max_hold_ms: None,
-        sell_until_ms: None,
-        cancel_until_ms: None,
-    };
+    pub merge: bool,
 }
 
 impl Request {
@@ -140,7 +121,8 @@ impl Request {
         let marketplace = (&self.traveler, &self.terms, &self.legs, self.hold_ms, &self.replaces, &self.booking);
         let operator =
             (self.ledger, self.pool, &self.pools, self.count, &self.units, self.all, self.page, self.from, self.to);
-        let standing = (self.account, &self.identities, self.max_units, self.suspended, &self.rules);
+        let rules = self.rules.as_ref().map(|given| (given.rules, self.merge.then_some(&given.names)));
+        let standing = (self.account, &self.identities, self.max_units, self.suspended, rules);
         (self.op, self.partition, marketplace, operator, standing, [self.same_units, self.all_or_none, self.create])
     }
 

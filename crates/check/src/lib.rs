@@ -23,6 +23,7 @@ mod pool_state;
 mod refusals;
 mod report;
 mod rulebook;
+mod rules;
 mod sequels;
 mod sharing;
 mod side;

@@ -1,9 +1,12 @@
 //! Which of an operator's orders may have been in force. Each is, everywhere, from some time between request and answer.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashMap;
 
-use crate::json::{Kind, Request, Rules};
-use crate::keys::Write;
+use crate::json::{Kind, Request};
+use crate::keys::{Place, Write};
+use crate::rules::Rules;
 use crate::stock::{Origins, Pool};
 
 /// Operations that may have taken effect, in their base chain's order.
@@ -50,13 +53,31 @@ impl<'a> Rulebook<'a> {
     }
 
     /// All that the pool may have had at some time between these two.
-    pub fn between(&self, pool: Pool, span: [f64; 2]) -> impl Iterator<Item = &'a Rules> {
-        let first = self.origins.first_rules(pool);
-        let orders = in_force(self.orders.get(&pool).into_iter().flatten().copied(), span);
-        orders.map(move |order| order.map_or(first, |order| order.rules.as_deref()).unwrap_or(&Rules::NONE))
+    pub fn between(&self, pool: Pool, [from_ms, until_ms]: [f64; 2]) -> impl Iterator<Item = Rules> {
+        let orders = self.orders.get(&pool).into_iter().flatten().filter(|order| order.sent_ms <= until_ms);
+        let (placed, unplaced): (Orders, Orders) = orders.partition(|order| order.place != Place::NEVER);
+        let after = |order: &Write, earlier: Rules| match order.op.rules.as_deref() {
+            Some(given) if order.op.merge => given.merged_into(earlier),
+            given => given.map(|given| given.rules).unwrap_or_default(),
+        };
+        let mut possible = BTreeSet::from([self.origins.first_rules(pool).copied().unwrap_or_default()]);
+        let last_replacement = placed.iter().rposition(|order| order.done_ms < from_ms && !order.op.merge);
+        let mut placed = placed[last_replacement.unwrap_or(0)..].iter();
+        loop {
+            // One that got no answer may have come at any point after it was sent.
+            let (next, mut fresh) = (placed.next(), Vec::from_iter(possible.iter().copied()));
+            while let Some(earlier) = fresh.pop() {
+                let sent = unplaced.iter().filter(|order| next.is_none_or(|next| order.sent_ms <= next.done_ms));
+                fresh.extend(sent.map(|order| after(order, earlier)).filter(|&rules| possible.insert(rules)));
+            }
+            let Some(order) = next else { return possible.into_iter() };
+            let changed = Vec::from_iter(possible.iter().map(|&earlier| after(order, earlier)));
+            possible.retain(|_| order.done_ms >= from_ms);
+            possible.extend(changed);
+        }
     }
 
-    pub fn ever(&self, pool: Pool) -> impl Iterator<Item = &'a Rules> {
+    pub fn ever(&self, pool: Pool) -> impl Iterator<Item = Rules> {
         self.between(pool, [f64::NEG_INFINITY, f64::INFINITY])
     }
 }

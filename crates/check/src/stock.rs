@@ -3,11 +3,12 @@
 use foldhash::{HashMap, HashSet};
 use roaring::RoaringBitmap;
 
-use crate::json::{Kind, Rules, Units};
+use crate::json::{Kind, Units};
 use crate::keys::Write;
 use crate::name::Name;
 use crate::pool_state::PoolState;
 use crate::report::{Promise, Report};
+use crate::rules::Rules;
 
 /// A ledger and one of its pools.
 pub type Pool = (Name, Name);

@@ -79,7 +79,7 @@ enum Command {
     Close(control::CloseArgs),
     /// Puts closed units back on sale
     Reopen(control::CloseArgs),
-    /// Replaces pools' rules of sale
+    /// Changes pools' rules of sale
     Rules(control::RulesArgs),
     /// Ends one booking, or all on some pools, with every leg on every ledger
     Revoke(control::RevokeArgs),

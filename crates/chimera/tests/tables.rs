@@ -168,7 +168,15 @@ fn a_pools_rows_give_its_rules_together() {
         Ok::<_, String>(Vec::from_iter(rows.iter().map(|row| serde_json::to_string(&row.rules()).unwrap())))
     };
     let sound = "hotel;a;0-4;hotel;TRUE;;\nhotel;a;5-9;hotel+rail;yes;2,00;1970-01-01T01:00:01+01:00\nhotel;b;0-9;hotel\nhotel;c;0-9;hotel;no";
-    assert_eq!(rules(sound).unwrap(), [r#"{"shared":true,"min_pools":2,"sell_until_ms":1000}"#, "null", "null", "{}"]);
+    assert_eq!(
+        rules(sound).unwrap(),
+        [
+            r#"{"shared":true,"min_pools":2,"sell_until_ms":1000}"#,
+            "null",
+            "null",
+            r#"{"shared":false,"min_pools":null,"sell_until_ms":null}"#
+        ]
+    );
     for (rows, problem) in [
         ("hotel;a;0-4;hotel;true\nhotel;a;5-9;hotel;false", "row 3: an earlier row gives this pool another shared"),
         ("hotel;a;0-4;hotel;maybe", "row 2: shared is \"maybe\""),

@@ -5,6 +5,8 @@
 
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::de::{Error, MapAccess, Visitor};
+use serde::ser::SerializeMap;
 
 use crate::sections::{Flagged, Layout};
 
@@ -54,22 +56,127 @@ impl BorshDeserialize for PoolRules {
     }
 }
 
-/// Serde would also take a list, and so read `[]` as lifting every rule.
-pub(crate) fn rules_by_name<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<PoolRules, D::Error> {
-    struct Named;
-
-    impl<'de> serde::de::Visitor<'de> for Named {
-        type Value = PoolRules;
-
-        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-            formatter.write_str("an object of rules")
+/// Lists each field of [`PoolRules`] once. A new one goes last, since its place is its bit in [`NamedRules`].
+macro_rules! pool_rules {
+    ($($rule:ident $field:ident),*) => {
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]
+        #[serde(field_identifier, rename_all = "snake_case")]
+        pub enum PoolRule {
+            $($rule),*
         }
 
-        fn visit_map<A: serde::de::MapAccess<'de>>(self, rules: A) -> Result<PoolRules, A::Error> {
-            serde::Deserialize::deserialize(serde::de::value::MapAccessDeserializer::new(rules))
+        impl PoolRule {
+            pub const ALL: &[PoolRule] = &[$(PoolRule::$rule),*];
+
+            pub fn name(self) -> &'static str {
+                match self { $(PoolRule::$rule => stringify!($field)),* }
+            }
+
+            fn copy(self, PoolRules { $($field),* }: PoolRules, to: &mut PoolRules) {
+                match self { $(PoolRule::$rule => to.$field = $field),* }
+            }
+
+            fn read<'de, A: MapAccess<'de>>(self, from: &mut A, to: &mut PoolRules) -> Result<(), A::Error> {
+                match self { $(PoolRule::$rule => from.next_value().map(|value| to.$field = value)),* }
+            }
+
+            fn write<M: SerializeMap>(self, from: &PoolRules, to: &mut M) -> Result<(), M::Error> {
+                match self { $(PoolRule::$rule => to.serialize_entry(self.name(), &from.$field)),* }
+            }
         }
+    };
+}
+
+pool_rules! {
+    Shared shared,
+    MinPools min_pools,
+    MaxHoldMs max_hold_ms,
+    SellUntilMs sell_until_ms,
+    CancelUntilMs cancel_until_ms,
+    MaxPerAccount max_per_account
+}
+
+impl PoolRule {
+    pub fn named(name: &str) -> Option<PoolRule> {
+        PoolRule::ALL.iter().copied().find(|rule| rule.name() == name)
     }
-    deserializer.deserialize_map(Named)
+
+    fn bit(self) -> u32 {
+        1 << self as u32
+    }
+}
+
+/// Some of a pool's rules. One that is named but has no value is to be lifted.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NamedRules {
+    names: u32,
+    pub values: PoolRules,
+}
+
+impl NamedRules {
+    pub fn has(&self, rule: PoolRule) -> bool {
+        self.names & rule.bit() != 0
+    }
+
+    pub fn naming(self, rule: PoolRule) -> NamedRules {
+        NamedRules { names: self.names | rule.bit(), ..self }
+    }
+
+    pub fn merged_into(&self, mut rules: PoolRules) -> PoolRules {
+        self.iter().for_each(|rule| rule.copy(self.values, &mut rules));
+        rules
+    }
+
+    /// Whether it names only rules that exist, and has a value for no other.
+    pub(crate) fn is_valid(&self) -> bool {
+        self.names >> PoolRule::ALL.len() == 0 && self.merged_into(PoolRules::default()) == self.values
+    }
+
+    fn iter(&self) -> impl Iterator<Item = PoolRule> {
+        PoolRule::ALL.iter().copied().filter(|&rule| self.has(rule))
+    }
+}
+
+/// Names those that have a value.
+impl From<PoolRules> for NamedRules {
+    fn from(values: PoolRules) -> NamedRules {
+        let (unnamed, none) = (NamedRules { names: 0, values }, PoolRules::default());
+        let set = PoolRule::ALL.iter().copied().filter(|&rule| unnamed.naming(rule).merged_into(none) != none);
+        set.fold(unnamed, NamedRules::naming)
+    }
+}
+
+impl serde::Serialize for NamedRules {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut object = serializer.serialize_map(None)?;
+        self.iter().try_for_each(|rule| rule.write(&self.values, &mut object))?;
+        object.end()
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for NamedRules {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<NamedRules, D::Error> {
+        deserializer.deserialize_map(NamedRules::default())
+    }
+}
+
+impl<'de> Visitor<'de> for NamedRules {
+    type Value = NamedRules;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("an object of rules")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut object: A) -> Result<NamedRules, A::Error> {
+        while let Some(rule) = object.next_key()? {
+            if self.has(rule) {
+                return Err(A::Error::duplicate_field(rule.name()));
+            }
+            rule.read(&mut object, &mut self.values)?;
+            self = self.naming(rule);
+        }
+        Ok(self)
+    }
 }
 
 #[cfg(test)]

@@ -132,3 +132,11 @@ fn rules_are_an_object() {
     };
     assert_eq!([parse("{}"), parse("[]")], [Ok(()), Err(Some("rules".into()))]);
 }
+
+#[test]
+fn a_rule_that_is_to_be_lifted_stays_in_the_request() {
+    let text = r#"{"op":"set_rules","key":"k","ledger":"hotel","pools":["a"],"rules":{"shared":false,"min_pools":null},"merge":true}"#;
+    assert_eq!(serde_json::to_string(&Request::parse(text.as_bytes()).unwrap()).unwrap(), text);
+    let error = Request::parse(text.replace("min_pools", "min_stay").as_bytes()).unwrap_err();
+    assert!(error.message.contains("unknown field"), "{error:?}");
+}

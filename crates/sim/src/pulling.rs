@@ -62,7 +62,8 @@ impl World {
                     key,
                     ledger,
                     pools: vec![pool.into()],
-                    rules,
+                    rules: rules.into(),
+                    merge: false,
                     create: true,
                 }));
             }

@@ -184,11 +184,11 @@ impl Rules {
                 Path::Closed
             }
             Operation::SetRules(set) if set.pools == [SHARED] => {
-                next.shares = set.rules.shared;
+                next.shares = set.rules.values.shared;
                 Path::PoolRulesSet
             }
             Operation::SetRules(set) => {
-                next.sale = set.rules;
+                next.sale = set.rules.values;
                 Path::PoolRulesSet
             }
             Operation::SetValidators(change) => {

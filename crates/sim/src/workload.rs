@@ -176,7 +176,7 @@ impl World {
                     max_per_account: self.dice.pick(&[None, Some(1), Some(3), Some(6)]),
                     sell_until_ms: self.dice.percent(10).then_some(1),
                 };
-                Operation::SetRules(SetRules { key, ledger, pools, rules, create: false })
+                Operation::SetRules(SetRules { key, ledger, pools, rules: rules.into(), merge: false, create: false })
             }
             0..3 => {
                 let account = self.dice.pick(&ACCOUNTS[1..]).to_string();

@@ -89,6 +89,13 @@ impl Rules {
 
     // Operations after the sale.
 
+    // Pools' rules.
+
+    /// Whether `set_rules` can change some rules and leave the others. Before, it replaced them all.
+    pub fn merges_pool_rules(self) -> bool {
+        self >= Rules::V4
+    }
+
     // Channels and pulls.
 
     /// Whether pulled units go to the base chain once they are idle, and claims go with all units that go there. Before, they

@@ -6,11 +6,12 @@ use roaring::RoaringBitmap;
 
 use super::serving::{Offer, Spare, can_serve};
 use super::{Uses, holds_of, wanted_pools};
-use crate::json::{Kind, Leg, Outcome, Rules, Units, Wanted};
+use crate::json::{Kind, Leg, Outcome, Units, Wanted};
 use crate::keys::Write;
 use crate::legs::demand;
 use crate::name::Name;
 use crate::report::{Promise, Report};
+use crate::rules::Rules;
 use crate::stays;
 use crate::stock::Pool;
 
@@ -122,7 +123,7 @@ impl Uses<'_> {
         wanted: &'w Wanted,
         minds_caps: bool,
     ) -> Option<Offer<'w>> {
-        let allows = |name, rules: &Rules| {
+        let allows = |name, rules: Rules| {
             rules.min_pools.is_none_or(|least| stays::length(name, &wanted.pools) >= least)
                 && rules.max_hold_ms.is_none_or(|most| write.op.hold_ms.unwrap_or(0) <= most)
                 && rules.sell_until_ms.is_none_or(|until_ms| outcome.time_ms.is_some_and(|now_ms| now_ms < until_ms))

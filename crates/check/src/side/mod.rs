@@ -166,7 +166,7 @@ impl<'a> Side<'a> {
                 for &pool in &write.op.pools {
                     let restricted_ms = &mut self.pool_state(pool).restricted_ms;
                     *restricted_ms = Some(restricted_ms.map_or(write.sent_ms, |ms| ms.min(write.sent_ms)));
-                    if write.op.rules.as_ref().is_some_and(|rules| rules.shared) {
+                    if write.op.rules.as_ref().is_some_and(|given| given.rules.shared) {
                         let shared_ms = &mut self.pool_state(pool).shared_ms;
                         *shared_ms = Some(shared_ms.map_or(write.sent_ms, |ms| ms.min(write.sent_ms)));
                     }

@@ -30,6 +30,17 @@ fn rules_bind_and_only_they() {
 }
 
 #[test]
+fn a_merge_lifts_only_the_rules_that_it_names() {
+    let (two_nights, booking) = (order("set_rules", 2, json!({"rules": {"min_pools": 2}})), book("a", 1, &[0], &[0]));
+    let answers = [refused(booking.clone(), "min_pools"), booking];
+    for (rules, lifts) in [(json!({"max_hold_ms": 10}), false), (json!({"min_pools": null}), true)] {
+        let merge = order("set_rules", 3, json!({"rules": rules, "merge": true}));
+        passes(&[two_nights.clone(), merge.clone(), answers[usize::from(lifts)].clone()]);
+        breaks(Promise::OperatorControl, &[two_nights.clone(), merge, answers[usize::from(!lifts)].clone()]);
+    }
+}
+
+#[test]
 fn only_adjoining_nights_make_a_minimum_stay() {
     const NIGHT: &str = "Graz/2027-12-31";
     for (other, counts) in [("Graz/2028-01-01", true), ("Graz/2028-01-02", false), ("Wien/2028-01-01", false)] {

@@ -11,8 +11,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::{
-    Close, ListBookings, Operation, Outcome, PoolRules, Retire, Revoke, Run, Search, SetRules, Status, UnitList, Units,
-    nfc,
+    Close, ListBookings, NamedRules, Operation, Outcome, PoolRule, PoolRules, Retire, Revoke, Run, Search, SetRules,
+    Status, UnitList, Units, nfc,
 };
 use chimera_types::Hash;
 use clap::builder::NonEmptyStringValueParser;
@@ -247,6 +247,12 @@ pub struct RulesArgs {
     /// Until when the bookings made from now on can be cancelled or replaced
     #[arg(long, group = "rules", value_name = "TIME", value_parser = parse_time_ms)]
     cancel_until: Option<u64>,
+    /// Lifts these rules, such as shared,max_per_account
+    #[arg(long, group = "rules", value_name = "RULES", value_delimiter = ',', value_parser = parse_rule)]
+    lift: Vec<PoolRule>,
+    /// Lifts every rule that isn't given [default: leaves those as they are]
+    #[arg(long)]
+    replace: bool,
     /// Lifts every rule
     #[arg(long, group = "rules", conflicts_with_all = ["shared", "max_per_account", "min_pools", "max_hold_ms", "sell_until", "cancel_until"])]
     none: bool,
@@ -258,6 +264,11 @@ fn parse_time_ms(text: &str) -> Result<u64> {
     text.parse::<jiff::Timestamp>()?.as_millisecond().try_into().context("the time is before 1970")
 }
 
+fn parse_rule(name: &str) -> Result<PoolRule> {
+    let names = || Vec::from_iter(PoolRule::ALL.iter().map(|rule| rule.name())).join(", ");
+    PoolRule::named(name).with_context(|| format!("the rules are {}", names()))
+}
+
 pub async fn rules(args: RulesArgs) -> Result<ExitCode> {
     let RulesArgs {
         shared,
@@ -266,11 +277,19 @@ pub async fn rules(args: RulesArgs) -> Result<ExitCode> {
         max_hold_ms,
         sell_until: sell_until_ms,
         cancel_until: cancel_until_ms,
+        lift,
+        replace,
+        none,
         selection,
-        ..
     } = args;
-    let rules = PoolRules { shared, min_pools, max_hold_ms, sell_until_ms, cancel_until_ms, max_per_account };
-    let operation = |key, ledger, pools| Operation::SetRules(SetRules { key, ledger, pools, rules, create: false });
+    let given =
+        NamedRules::from(PoolRules { shared, min_pools, max_hold_ms, sell_until_ms, cancel_until_ms, max_per_account });
+    if let Some(rule) = lift.iter().find(|&&rule| given.has(rule)) {
+        bail!("{} is both set and lifted", rule.name());
+    }
+    let (rules, merge) = (lift.into_iter().fold(given, NamedRules::naming), !(replace || none));
+    let operation =
+        |key, ledger, pools| Operation::SetRules(SetRules { key, ledger, pools, rules, merge, create: false });
     selection.resolve(false).await?.apply("Set the rules of", operation).await
 }
 

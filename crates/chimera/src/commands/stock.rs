@@ -291,7 +291,7 @@ impl Import<'_> {
         for (rules, pools) in alike.into_values() {
             for pools in pools.chunks(POOLS_PER_CHUNK_MAX).map(<[_]>::to_vec) {
                 let (key, ledger) = (random_key()?, ledger.clone());
-                operations.push(Operation::SetRules(SetRules { key, ledger, pools, rules, create: true }));
+                operations.push(Operation::SetRules(SetRules { key, ledger, pools, rules, merge: true, create: true }));
             }
         }
         let mut refusal = None;

@@ -1,6 +1,6 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_ops::limits::{POOL_NAME_BYTES_MAX, RANGES_MAX};
-use chimera_ops::{Lot, PoolRules, Run, Units, nfc};
+use chimera_ops::{Lot, NamedRules, Run, Units, nfc};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::Source;
@@ -27,7 +27,7 @@ pub struct StockRow<L = LedgerId, P = PartitionId> {
 }
 
 impl<L, P> StockRow<L, P> {
-    pub fn rules(&self) -> Option<PoolRules> {
+    pub fn rules(&self) -> Option<NamedRules> {
         self.rules.as_deref().map(RuleCells::rules)
     }
 }
@@ -65,7 +65,7 @@ pub fn read_listed_stock(source: &Source) -> Result<chimera_check::Inventory> {
     let mut inventory = chimera_check::Inventory::default();
     rows.iter().for_each(|row| inventory.add(&row.ledger, &row.pool, &row.partition, row.units.iter()));
     for (row, rules) in rows.iter().filter_map(|row| Some((row, row.rules()?))) {
-        inventory.add_rules(&row.ledger, &row.pool, serde_json::to_value(rules)?)?;
+        inventory.add_rules(&row.ledger, &row.pool, serde_json::to_value(rules.values)?)?;
     }
     Ok(inventory)
 }

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use chimera_ops::PoolRules;
 use chimera_ops::limits::OPTION_POOLS;
+use chimera_ops::{NamedRules, PoolRule, PoolRules};
 
 use super::reader::{Row, Table};
 
@@ -18,9 +18,12 @@ const YEARS: RangeInclusive<i16> = 2000..=2099;
 /// Where a table has those columns.
 pub struct RuleColumns([Option<usize>; COLUMNS.len()]);
 
-/// What the cells say, in the order of the columns. An empty cell says nothing.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct RuleCells([Option<u64>; COLUMNS.len()]);
+pub struct RuleCells {
+    /// In the order of the columns. An empty cell says nothing.
+    values: [Option<u64>; COLUMNS.len()],
+    has_column: [bool; COLUMNS.len()],
+}
 
 impl RuleColumns {
     /// A rule's heading is known however its words are joined, and a time's also without its unit. Any that is neither that
@@ -50,8 +53,8 @@ impl RuleColumns {
 
     /// Nothing if all the cells are empty.
     pub fn parse(&self, row: &Row) -> Result<Option<Box<RuleCells>>> {
-        let mut cells = RuleCells::default();
-        for ((value, column), name) in cells.0.iter_mut().zip(self.0).zip(COLUMNS) {
+        let mut cells = RuleCells { has_column: self.0.map(|column| column.is_some()), ..RuleCells::default() };
+        for ((value, column), name) in cells.values.iter_mut().zip(self.0).zip(COLUMNS) {
             let Some(column) = column.filter(|&column| !row.cell(column).is_empty()) else { continue };
             *value = Some(match name {
                 "shared" => yes_or_no(row.cell(column))?.into(),
@@ -59,20 +62,21 @@ impl RuleColumns {
                 _ => row.whole_number(column, name)?.into(),
             });
         }
-        let [_, min_pools, ..] = cells.0;
+        let [_, min_pools, ..] = cells.values;
         ensure!(
             min_pools.is_none_or(|least| OPTION_POOLS.allows(least as usize)),
             "min_pools takes 1 to {}",
             OPTION_POOLS.most
         );
-        Ok((cells != RuleCells::default()).then(|| cells.into()))
+        Ok(cells.values.iter().any(Option::is_some).then(|| cells.into()))
     }
 }
 
 impl RuleCells {
     /// Takes in what another row says of the same pool.
     pub fn merge(&mut self, other: &RuleCells) -> Result<()> {
-        for ((own, other), name) in self.0.iter_mut().zip(other.0).zip(COLUMNS) {
+        self.has_column = other.has_column;
+        for ((own, other), name) in self.values.iter_mut().zip(other.values).zip(COLUMNS) {
             ensure!(
                 own.zip(other).is_none_or(|(own, other)| own == other),
                 "an earlier row gives this pool another {name}"
@@ -82,11 +86,15 @@ impl RuleCells {
         Ok(())
     }
 
-    pub fn rules(&self) -> PoolRules {
-        let [shared, min_pools, max_per_account, max_hold_ms, sell_until_ms, cancel_until_ms] = self.0;
+    /// The file has a say only on the rules that it has columns for.
+    pub fn rules(&self) -> NamedRules {
+        let [shared, min_pools, max_per_account, max_hold_ms, sell_until_ms, cancel_until_ms] = self.values;
         let (min_pools, max_per_account) =
             (min_pools.map(|least| least as u8), max_per_account.map(|most| most as u32));
-        PoolRules { shared: shared == Some(1), min_pools, max_hold_ms, sell_until_ms, cancel_until_ms, max_per_account }
+        let shared = shared == Some(1);
+        let rules = PoolRules { shared, min_pools, max_hold_ms, sell_until_ms, cancel_until_ms, max_per_account };
+        let columns = COLUMNS.into_iter().zip(self.has_column).filter(|&(_, is_there)| is_there);
+        columns.map(|(name, _)| PoolRule::named(name).expect("it is a rule's")).fold(rules.into(), NamedRules::naming)
     }
 }
 

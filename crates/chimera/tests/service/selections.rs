@@ -83,3 +83,21 @@ fn a_large_closure_sends_no_more_at_once_than_a_gateway_admits() {
         assert!(in_flight <= WORK_IN_FLIGHT_MAX, "{in_flight}");
     }
 }
+
+#[test]
+fn a_command_or_a_file_leaves_the_rules_that_it_does_not_name() {
+    let site = Site::up(&["a"]);
+    site.write("holds.csv", "ledger,pool,units,partition,max_hold_ms,min_pools\nhotel,home,0-99,hotel,500,");
+    for (words, rules) in [
+        ("rules --ledger hotel home --shared", json!({"shared": true})),
+        ("rules --ledger hotel home --min-pools 2", json!({"shared": true, "min_pools": 2})),
+        ("stock import holds.csv", json!({"shared": true, "max_hold_ms": 500})),
+        ("rules --ledger hotel --prefix home --lift shared", json!({"max_hold_ms": 500})),
+        ("rules --ledger hotel home --replace --min-pools 3", json!({"min_pools": 3})),
+        ("rules --ledger hotel home --none", json!(null)),
+    ] {
+        site.run("hotel", words).ok();
+        let pool = site.run("hotel", "pool home --ledger hotel --partition hotel --json").ok().json();
+        assert_eq!(pool["rules"], rules, "{words}");
+    }
+}

@@ -50,7 +50,8 @@ fn stock(joint: &mut Replica, ledger: LedgerId, pools: usize) -> Replica {
     if has_flag("--ruled") {
         let rules = PoolRules { shared: true, max_per_account: Some(2), ..PoolRules::default() };
         let (key, name, pools) = ("rules".into(), LEDGERS[usize::from(ledger)].into(), vec!["ruled".into()]);
-        let op = Operation::SetRules(SetRules { key, ledger: name, pools, rules, create: true });
+        let op =
+            Operation::SetRules(SetRules { key, ledger: name, pools, rules: rules.into(), merge: false, create: true });
         base.extend(&[signer.seal(0, [&op.compile(network, None).unwrap()]).0], 0);
         carry(&mut base);
     }

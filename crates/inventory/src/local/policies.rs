@@ -2,7 +2,7 @@
 
 use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Lot, PoolRules, Reason, Units};
+use chimera_ops::{Lot, MergeRulesBody, PoolRules, Reason, Units};
 
 use crate::channels::Item;
 use crate::local::{Local, Report};
@@ -54,6 +54,20 @@ impl Local<'_> {
     }
 
     pub fn create_with_rules(&mut self, names: &[String], rules: PoolRules, report: &mut Report) -> Result<(), Reason> {
+        let digests = self.create_pools(names);
+        self.set_rules(&digests, |_| rules, report)
+    }
+
+    pub fn merge_rules(&mut self, merge: &MergeRulesBody, report: &mut Report) -> Result<(), Reason> {
+        let digests = match merge.create {
+            true => self.create_pools(&merge.pools),
+            false => merge.pools.iter().map(|name| PoolDigest::of(name)).collect(),
+        };
+        self.set_rules(&digests, |earlier| merge.rules.merged_into(earlier), report)
+    }
+
+    /// Adds those that the ledger lacks, and returns the digests of all.
+    fn create_pools(&mut self, names: &[String]) -> Vec<PoolDigest> {
         let digests = Vec::from_iter(names.iter().map(|name| PoolDigest::of(name)));
         for (name, digest) in names.iter().zip(&digests) {
             let is_private =
@@ -62,11 +76,18 @@ impl Local<'_> {
                 self.side.summary.v2.private_pools.set(pool, true);
             }
         }
-        self.set_rules(&digests, rules, report)
+        digests
     }
 
-    pub fn set_rules(&mut self, pools: &[PoolDigest], rules: PoolRules, report: &mut Report) -> Result<(), Reason> {
+    /// `change` makes each pool's new rules of its earlier ones.
+    pub fn set_rules(
+        &mut self,
+        pools: &[PoolDigest],
+        change: impl Fn(PoolRules) -> PoolRules,
+        report: &mut Report,
+    ) -> Result<(), Reason> {
         for pool in self.pools_on_sale(pools)? {
+            let rules = change(self.side.summary.v2.policies.get_or_default(pool).rules);
             if rules.shared {
                 self.side.disclose(pool);
             }

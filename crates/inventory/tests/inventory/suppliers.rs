@@ -83,6 +83,21 @@ fn an_option_that_breaks_a_rule_is_passed_over_and_a_refusal_names_the_rule() {
 }
 
 #[test]
+fn a_merge_changes_only_the_rules_that_it_names() {
+    let mut world = World::stocked();
+    world.send(rules("r", json!({"shared": true, "max_per_account": 4, "max_hold_ms": 500})));
+    let merge = |key, named| with(with(rules(key, named), "merge", true), "pools", ["room", "new"]);
+    let shown = |chain: &Chain, pool| json!(chain.app.read_pool(View::Decided, HOTEL, pool).rules);
+    assert_eq!(world.send(merge("a", json!({"shared": false}))).reason, Some(Reason::UnknownPool));
+
+    world.send(with(merge("b", json!({"min_pools": 2, "max_hold_ms": null})), "create", true));
+    assert_eq!(shown(world.main(), "room"), json!({"shared": true, "max_per_account": 4, "min_pools": 2}));
+    assert_eq!(shown(world.chain("hotel"), "new"), json!({"min_pools": 2}));
+    world.send(merge("c", json!({"shared": false})));
+    assert_eq!(shown(world.main(), "room"), json!({"max_per_account": 4, "min_pools": 2}));
+}
+
+#[test]
 fn only_the_adjoining_nights_of_one_room_make_a_minimum_stay() {
     const EVE: &str = "Graz/2027-12-31";
     let mut world = World::stocked();

@@ -57,7 +57,9 @@ table::operations! {
         18 "approve" Approve(Approve) by Operator => [21 Approve(Box<Approval>)];
         13 "close" Close(Close) by Operator => [15 Close(CloseBody)];
         14 "reopen" Reopen(Close as close::Reopen) by Operator => [];
-        15 "set_rules" SetRules(SetRules) by Operator => [16 SetRules(SetRulesBody), 20 CreateWithRules(CreateWithRulesBody)];
+        15 "set_rules" SetRules(SetRules) by Operator => [
+            16 SetRules(SetRulesBody), 20 CreateWithRules(CreateWithRulesBody), 22 MergeRules(Box<MergeRulesBody>)
+        ];
         16 "revoke" Revoke(Revoke) by Operator => [17 RevokeBooking(RevokeBookingBody), 18 RevokePools(RevokePoolsBody)];
     }
     // What has a wire form, but no JSON.

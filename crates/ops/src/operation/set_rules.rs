@@ -1,17 +1,19 @@
-//! `set_rules` replaces pools' [rules of sale](PoolRules).
+//! `set_rules` replaces or changes pools' [rules of sale](PoolRules).
 
 use super::prelude::*;
-use crate::PoolRules;
-use crate::pool_rules::rules_by_name;
+use crate::{NamedRules, PoolRules};
 
 bodies! {
-    /// Replaces the rules of these pools in every partition.
+    /// Sets the rules of these pools in every partition.
     pub struct SetRules {
         pub key: String,
         pub ledger: String,
         pub pools: Vec<String>,
-        #[serde(deserialize_with = "rules_by_name")]
-        pub rules: PoolRules,
+        #[cfg_attr(feature = "openapi", schema(value_type = PoolRules))]
+        pub rules: NamedRules,
+        /// Changes only the rules that are named, and lifts those that are `null` or `false`. Otherwise all are replaced.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub merge: bool,
         /// Adds any pool that the ledger lacks, with no units, so that its first stock is sold under the rules.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub create: bool,
@@ -28,12 +30,18 @@ forms! {
         pub pools: Vec<String>,
         pub rules: PoolRules,
     }
+
+    pub struct MergeRulesBody {
+        pub pools: Vec<String>,
+        pub rules: NamedRules,
+        pub create: bool,
+    }
 }
 
 impl Json for SetRules {
     fn check(&self) -> Checked {
         distinct_pools(&self.pools, POOLS)?;
-        self.rules.min_pools.map_or(Ok(()), |least| within("rules.min_pools", least.into(), OPTION_POOLS))
+        self.rules.values.min_pools.map_or(Ok(()), |least| within("rules.min_pools", least.into(), OPTION_POOLS))
     }
 
     fn constraints() -> Constraints {
@@ -52,11 +60,14 @@ impl Json for SetRules {
 
 impl Write for SetRules {
     fn compile(&self, _: &Network, _: Option<Salt>) -> Result<Body, OpError> {
-        Ok(if self.create {
-            let pools = self.pools.iter().map(|name| nfc(name).into_owned()).collect();
-            Body::CreateWithRules(CreateWithRulesBody { pools, rules: self.rules })
+        let &SetRules { rules, merge, create, .. } = self;
+        let names = || self.pools.iter().map(|name| nfc(name).into_owned()).collect();
+        Ok(if merge {
+            Body::MergeRules(Box::new(MergeRulesBody { pools: names(), rules, create }))
+        } else if create {
+            Body::CreateWithRules(CreateWithRulesBody { pools: names(), rules: rules.values })
         } else {
-            Body::SetRules(SetRulesBody { pools: digests(&self.pools), rules: self.rules })
+            Body::SetRules(SetRulesBody { pools: digests(&self.pools), rules: rules.values })
         })
     }
 }
@@ -86,6 +97,28 @@ impl Form for CreateWithRulesBody {
 
     fn is_valid(&self, site: Site) -> bool {
         site.is_base_chain() && are_pool_names(&self.pools)
+    }
+
+    fn pools(&self) -> Pools<'_> {
+        Pools::Names(&self.pools)
+    }
+
+    fn reach(&self) -> Reach {
+        Reach::Pools
+    }
+}
+
+impl Form for MergeRulesBody {
+    fn work(&self) -> usize {
+        self.pools.len() * (1 + usize::from(self.create)) * POOL_WORK
+    }
+
+    fn is_valid(&self, site: Site) -> bool {
+        site.is_base_chain() && are_pool_names(&self.pools) && self.rules.is_valid()
+    }
+
+    fn is_known_to(&self, rules: chimera_types::Rules) -> bool {
+        rules.merges_pool_rules()
     }
 
     fn pools(&self) -> Pools<'_> {

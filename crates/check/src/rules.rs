@@ -1,0 +1,47 @@
+//! A pool's rules of sale, and what a `set_rules` makes of them.
+
+use std::collections::BTreeSet;
+
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct Rules {
+    #[serde(default)]
+    pub shared: bool,
+    pub max_per_account: Option<usize>,
+    pub min_pools: Option<usize>,
+    pub max_hold_ms: Option<u64>,
+    pub sell_until_ms: Option<u64>,
+    pub cancel_until_ms: Option<u64>,
+}
+
+/// The `rules` of a request. Those that it lifts are among the `names` too.
+#[derive(Debug, Deserialize)]
+#[serde(try_from = "Map<String, Value>")]
+pub struct GivenRules {
+    pub rules: Rules,
+    pub names: BTreeSet<String>,
+}
+
+impl TryFrom<Map<String, Value>> for GivenRules {
+    type Error = serde_json::Error;
+
+    fn try_from(object: Map<String, Value>) -> Result<Self, Self::Error> {
+        Ok(Self { names: object.keys().cloned().collect(), rules: serde_json::from_value(object.into())? })
+    }
+}
+
+impl GivenRules {
+    pub fn merged_into(&self, earlier: Rules) -> Rules {
+        let source = |name| if self.names.contains(name) { self.rules } else { earlier };
+        Rules {
+            shared: source("shared").shared,
+            max_per_account: source("max_per_account").max_per_account,
+            min_pools: source("min_pools").min_pools,
+            max_hold_ms: source("max_hold_ms").max_hold_ms,
+            sell_until_ms: source("sell_until_ms").sell_until_ms,
+            cancel_until_ms: source("cancel_until_ms").cancel_until_ms,
+        }
+    }
+}
