@@ -134,7 +134,9 @@ fn bookings_are_held_confirmed_replaced_and_cancelled() {
             .contains(&format!("withdrew these\n  {ROOM}, units 98-99"))
     );
     for cursor in [feed["next"].as_str().unwrap(), "now"] {
-        assert!(net.run("feed --partition hotel --cursor", &[cursor]).ok().out.starts_with("To continue"));
+        assert!(
+            net.run("feed --partition hotel --ledger hotel --cursor", &[cursor]).ok().out.starts_with("To continue")
+        );
     }
 
     let past = "retire --json --ledger hotel --prefix Graz/Harborline/ --containing 2027-07-15";
