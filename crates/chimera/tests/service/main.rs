@@ -12,6 +12,7 @@ mod health;
 mod importing;
 mod joining;
 mod late_directory;
+mod old_peers;
 mod operators;
 mod processes;
 mod recovery;
