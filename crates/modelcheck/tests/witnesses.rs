@@ -172,7 +172,11 @@ fn recover(world: &mut World, doubtful: &BTreeSet<PartitionId>) -> Audit {
     let audit = reconcile(&NETWORK, &BTreeMap::from(PLACES.map(census)), NETWORK.base_chain(HOTEL), doubtful);
     for place in PLACES {
         let chain = world.chain(place);
-        let (set, repair) = (chain.sets.latest(HOTEL), audit.repairs[&chain.id].clone());
+        let (set, mut repair) = (chain.sets.latest(HOTEL), audit.repairs[&chain.id].clone());
+        // Rules 2 stand for a recovery that closes nothing, and their blocks can't have amends.
+        if chain.rules == Rules::V2 {
+            repair.amends = Default::default();
+        }
         let next_set = ValidatorSet { id: set.id.next(), ..ValidatorSet::clone(set) }.into();
         let recovery = Recovery { ledger: HOTEL, parent: chain.tips[&HOTEL], plan: Hash::ZERO, repair, next_set };
         let operator = secret(110 + HOTEL);
