@@ -308,10 +308,29 @@ proptest! {
     ) {
         follow_from_each_snapshot_of_rules_2(snapshot_work, budget, steps);
     }
+
+    #[test]
+    fn a_replica_restored_under_older_rules_agrees_after_the_upgrade_even_if_that_begins_solo(
+        rules in select(&[Rules::V2, Rules::V3][..]),
+        snapshot_work in snapshot_work(),
+        budget in 0..2_000u64,
+        [before, after] in prop::array::uniform2(prop::collection::vec(step(), 1..15)),
+        solo in prop::collection::vec(step(), 0..6),
+    ) {
+        let mut history = History::of(rules, snapshot_work, budget, before);
+        history.world.set_rules(Rules::FLOOR);
+        history.step(Step::Wait(2 * LAPSE_WAIT_MS));
+        let solo = solo.into_iter().map(|step| if let Step::Joint(_, batches) = step { Step::Solo(batches) } else { step });
+        solo.chain(after).for_each(|step| history.step(step));
+        follow_from_each_snapshot(history);
+    }
 }
 
 fn follow_from_each_snapshot_of_rules_2(snapshot_work: u64, budget: u64, steps: Vec<Step>) {
-    let mut history = History::of(Rules::V2, snapshot_work, budget, steps);
+    follow_from_each_snapshot(History::of(Rules::V2, snapshot_work, budget, steps));
+}
+
+fn follow_from_each_snapshot(mut history: History) {
     let (mut replica, chain) = (history.replica(MAIN), history.world.main());
     for (&root, snapshot) in &chain.snapshots {
         replica.restore(&chain.blocks[&root].header, &mut snapshot.iter().cloned()).unwrap();
