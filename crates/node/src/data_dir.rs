@@ -185,15 +185,20 @@ impl DataDir {
 
     /// The partitions' folders say what the label did.
     fn check_owners(&self) -> Result<()> {
+        if !self.names_owner()? {
+            bail!("no folder in it says whose it is. Start on an empty directory, without `init`");
+        }
+        Ok(())
+    }
+
+    /// It fails if a partition's folder names another.
+    fn names_owner(&self) -> Result<bool> {
         let mut is_own = false;
         for partition in stores_in(&self.path)? {
             let folder = self.path.join(format!("{partition}{STORE_SUFFIX}"));
             is_own |= owner::check(&folder, self.network().id(), &partition, Some(self.identity))?;
         }
-        if !is_own {
-            bail!("no folder in it says whose it is. Start on an empty directory, without `init`");
-        }
-        Ok(())
+        Ok(is_own)
     }
 
     /// Whether `init` has begun here, and no process has started since.
@@ -227,12 +232,18 @@ impl DataDir {
     }
 
     /// Marks a backup's logs again before their first use, since they may have lost their ends while it was kept.
-    pub fn take_over_backup(&self) -> Result<()> {
-        if self.is_backup()? {
+    pub fn take_over_backup(&self, age: Age) -> Result<()> {
+        let is_marked = self.is_backup()?;
+        if is_marked || (age != Age::Current && self.is_unmarked_backup()?) {
             self.partitions()?.into_iter().try_for_each(|partition| self.mark_lost(partition))?;
-            self.remove(BACKUP)?;
         }
-        Ok(())
+        if is_marked { self.remove(BACKUP) } else { Ok(()) }
+    }
+
+    /// Backups of format 1 have no mark. But no backup has [`ADDITIONS`], and of the live directories only those of 0.1.0
+    /// lack that. Their folders name no owner, and a backup's all do.
+    fn is_unmarked_backup(&self) -> Result<bool> {
+        Ok(!files::exists(&self.path.join(ADDITIONS))? && !self.is_unused()? && self.names_owner()?)
     }
 
     /// Only an empty file is the mark. Anything else of that name is the operator's.

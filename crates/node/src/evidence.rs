@@ -26,7 +26,7 @@ pub fn take_evidence(config: &Config, other: &Path) -> Result<Vec<String>> {
     let (data, allowed) = lock_validators_disk(config).context("this validator must be stopped")?;
     let network = data.network();
     ensure!(data.claim()? == Age::Current, "start this validator once with this release, and stop it again");
-    data.take_over_backup()?;
+    data.take_over_backup(Age::Current)?;
     let served = config.served_ledgers(&network, &data.identity())?;
     let is_served = |partition: &PartitionId| network.ledgers_of(*partition).iter().any(|own| served.contains(own));
     let mut lines = Vec::new();

@@ -212,6 +212,6 @@ fn claim(data: &DataDir, validates: bool) -> Result<Age> {
     let age = data.claim()?;
     // A backup has no other record of the additions that it has had.
     data.partitions()?;
-    data.take_over_backup()?;
+    data.take_over_backup(age)?;
     Ok(age)
 }

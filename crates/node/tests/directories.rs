@@ -204,6 +204,24 @@ fn a_backup_whose_logs_have_lost_their_last_files_still_counts_as_lost() {
 }
 
 #[test]
+fn so_does_such_a_backup_of_0_2_0_which_has_no_mark_and_its_live_directory_does_not() {
+    for is_backup in [false, true] {
+        let (mut cluster, data) = stopped();
+        let label = std::fs::read_to_string(data.join("node.toml")).unwrap();
+        let kept = label.lines().filter(|line| line.starts_with("network") || line.starts_with("identity"));
+        std::fs::write(data.join("node.toml"), Vec::from_iter(kept.chain(["format = 1"])).join("\n")).unwrap();
+        if is_backup {
+            std::fs::remove_file(data.join("additions")).unwrap();
+        }
+        for _ in 0..2 {
+            cluster.start(0);
+            assert_eq!(cluster.ask(0, HOTEL, |replica| replica.is_lost(0)), Some(is_backup));
+            cluster.stop(0);
+        }
+    }
+}
+
+#[test]
 fn an_operators_own_folder_or_file_is_not_the_mark_of_a_backup() {
     let (mut cluster, data) = stopped();
     let (own, backup) = (data.join("backup"), data.with_extension("backup"));
