@@ -121,6 +121,12 @@ impl Facts<'_> {
         }
     }
 
+    /// Whether every ledger that this replica depends on has dropped its blocks. They may be the only record of lost
+    /// bookings, so it then takes nothing that would replace them.
+    pub fn keeps_dropped_blocks(&self) -> bool {
+        self.cx.served().iter().all(|&ledger| self.has_dropped_blocks(ledger))
+    }
+
     /// Whether this validator has just left a ledger that is on its line, and the next set has yet to decide a block. Only
     /// the set that left can give that one its handover and its past, whatever a partner says.
     pub fn is_handing_over(&self) -> bool {
@@ -132,7 +138,7 @@ impl Facts<'_> {
         })
     }
 
-    /// Whether an executed block is beside or beyond the handover that has ended its epoch on a ledger.
+    /// Whether an executed block is beside or beyond the handover that has ended its epoch on a ledger, or was leapt over.
     pub fn is_dropped(&self, ledger: LedgerId, block: Hash) -> bool {
         let (sets, draft) = (self.cx.sets(), self.chain.tree().get(&block).map(|node| node.draft()));
         let Some((height, link)) = draft.and_then(|draft| Some((draft.height, draft.link(ledger)?))) else {
@@ -141,6 +147,7 @@ impl Facts<'_> {
         let last = || sets.last_handover(ledger).filter(|last| last.set.id > link.set).cloned();
         let next = sets.handover(link.set.next()).or_else(last);
         next.is_some_and(|handover| height >= handover.header.draft.height && block != handover.header.hash())
+            || self.cx.members.leaps().have_dropped(self.chain.tree(), ledger, &block)
     }
 
     /// What shows that this ballot has begun, and why it builds where it does.

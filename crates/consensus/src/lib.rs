@@ -25,6 +25,7 @@ mod facts;
 pub mod fakes;
 mod followers;
 mod gossip;
+mod leaps;
 mod lines;
 mod membership;
 mod mempool;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use chimera_types::{Ballot, Handover, Hash, Identity, LedgerId, Quorum, SetId, Sets, Step, ValidatorSet};
 
+use crate::leaps::Leaps;
 use crate::lines::Lines;
 use crate::outbox::Outbox;
 use crate::placement::Placement;
@@ -34,6 +35,7 @@ pub(crate) struct Membership {
     /// The proof against each ledger that has signed two sets under one number.
     rivals: BTreeMap<LedgerId, Arc<Handover>>,
     lines: Lines,
+    leaps: Leaps,
     mine: Vec<LedgerId>,
     /// This replica is in one of the sets that it has had in memory.
     has_served: bool,
@@ -74,6 +76,7 @@ impl Membership {
             latest_ids: ids,
             rivals,
             lines: Lines::default(),
+            leaps: Leaps::default(),
             mine,
             has_served,
             validators,
@@ -107,9 +110,11 @@ impl Membership {
                 cards_left: self.cards_left.clone(),
                 has_served: self.has_served || next.has_served,
                 lines: std::mem::take(&mut self.lines),
+                leaps: std::mem::take(&mut self.leaps),
                 ..next
             };
             self.lines.on_new_set(&self.sets, |peer| self.validators.contains(peer));
+            self.note_leaps_from(handover.set.id.previous());
         }
         adopted
     }
@@ -176,6 +181,14 @@ impl Membership {
     /// Who leads the ballot that follows when this one's leader fails.
     pub fn successor(&self, ballot: &Ballot) -> Identity {
         self.placement(ballot).leader(ballot.term.saturating_add(1), ballot.round)
+    }
+
+    pub fn leaps(&self) -> &Leaps {
+        &self.leaps
+    }
+
+    pub fn note_leaps_from(&mut self, set: SetId) {
+        self.leaps.note_from(&self.sets, set);
     }
 
     pub fn lines(&self) -> &Lines {

@@ -489,7 +489,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether damage has taken a piece of a follower's own snapshot. No peer has that, so it must start from an empty disk.
     pub fn has_lost_its_share(&self) -> bool {
-        self.cx.mirrors && self.storage.wanted_pieces().own() > 0
+        self.cx.mirrors && self.storage.wanted_pieces().own() > 0 && !facts!(self).keeps_dropped_blocks()
     }
 
     /// How many of its peers' entries this replica has screened in vain, so that a driver can charge more for those.

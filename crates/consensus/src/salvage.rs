@@ -8,19 +8,21 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{
-    Application, Ballot, Block, Draft, Entry, Handover, Hash, Header, Height, Kind, LedgerId, Link, Quorum, Rules,
-    SetId, Statement, ValidatorSet,
+    Application, Ballot, Block, Draft, Entry, Epoch, Handover, Hash, Header, Height, Kind, LedgerId, Link, Quorum,
+    Rules, SetId, Statement, ValidatorSet,
 };
 
 use crate::Standing;
 use crate::acceptor::{Chains, Ending, Mark};
 use crate::executor::Built;
 use crate::facts::Facts;
+use crate::leaps::{self, Leap};
 use crate::safety::tree::Node;
 use crate::safety::voter::Voter;
 use crate::witnesses::Stride;
 
 pub(crate) const LOCKED: &str = "this validator is locked on a later block, or has signed another plan";
+const OUTDATED: &str = "the highest polka is not of the latest validators";
 pub(crate) const PLEDGED: &str = "`recover finish` has begun to carry out another plan; repeat that command";
 
 /// The last block that a recovery keeps.
@@ -33,6 +35,8 @@ pub struct Anchor {
     pub decided: Height,
     /// The operator gives up blocks up to this height, which are missing or lie beyond such. No quorum need then prove this one.
     pub given_up: Option<Height>,
+    /// How many handovers lie among those. The recovery leaps over them.
+    pub passed: Epoch,
     /// Every quorum has a witness that must sign the plan, and none does while it is locked on a later block.
     pub is_witnessed: bool,
     /// The block is an undecided handover to this set. Nothing can be built on it, so it is itself what is signed.
@@ -99,7 +103,11 @@ pub(crate) fn fit(facts: Facts, set: SetId, header: &Header, kept: Option<(Heigh
             chain.decision(ledger).is_some_and(is_beyond) || chain.polka(ledger).max(lock).is_some_and(may_be_decided)
         }
     };
-    if knows_more || chain.decided(ledger).0 >= header.draft.height || header.draft.link(ledger).is_some_and(is_beside)
+    let passes_over = |leap: Leap| leap.drops(chain.tree(), &chain.decided(ledger).1);
+    if knows_more
+        || Leap::of(cx.sets(), set, header).is_some_and(passes_over)
+        || chain.decided(ledger).0 >= header.draft.height
+        || header.draft.link(ledger).is_some_and(is_beside)
     {
         Fit::Overtaken
     } else if let Some(signed) = voter.record().signed_end(ledger, set.epoch) {
@@ -149,7 +157,7 @@ pub(crate) fn anchor(facts: Facts, ledger: LedgerId) -> Result<Anchor, String> {
         facts.chain.tree().get(&block).filter(|_| facts.has_caught_up(ledger) && !facts.snapshots.has_diverged());
     let node =
         node.ok_or_else(|| format!("this disk lacks blocks up to height {height}, which a quorum has signed"))?;
-    anchor_at(facts, ledger, node)
+    Some(anchor_at(facts, ledger, node)?).filter(|anchor| anchor.passed == 0).ok_or(OUTDATED.into())
 }
 
 pub(crate) fn anchor_at(facts: Facts, ledger: LedgerId, node: &Node) -> Result<Anchor, String> {
@@ -160,9 +168,8 @@ pub(crate) fn anchor_at(facts: Facts, ledger: LedgerId, node: &Node) -> Result<A
     }
     let next_set = node.next_sets.iter().find(|next| next.id.ledger == ledger && next.id > set).cloned();
     let own_set = if next_set.is_some() { node.draft().link(ledger).copied() } else { node.child_link(ledger) };
-    if own_set.is_none_or(|link| link.set != set) {
-        return Err("the highest polka is not of the latest validators".into());
-    }
+    let passed = own_set.and_then(|link| set.epoch.checked_sub(link.set.epoch));
+    let passed = passed.filter(|_| !facts.is_dropped(ledger, block)).ok_or(OUTDATED)?;
     let (term, round) = facts.pacemaker.view(ledger);
     let round = if cx.ledgers().len() > 1 { round.max(1) } else { 0 };
     let (ballot, time_ms) = (Ballot { term, round, sets: vec![set] }, node.draft().time_ms);
@@ -173,6 +180,7 @@ pub(crate) fn anchor_at(facts: Facts, ledger: LedgerId, node: &Node) -> Result<A
         time_ms,
         decided: decided.0,
         given_up: None,
+        passed,
         is_witnessed: false,
         next_set,
         ballot,
@@ -197,8 +205,8 @@ pub(crate) fn build(
     parent: &Node,
     entry: Entry,
 ) -> Result<Built, String> {
-    let (links, entry_hashes) = (Vec::from_iter(parent.child_link(ledger)), vec![entry.hash()]);
-    let (partition, height, settled) = (facts.cx.config.partition, parent.height() + 1, parent.draft().settled);
+    let ((link, height), entry_hashes) = (leaps::place_after(facts.cx.sets(), ledger, parent), vec![entry.hash()]);
+    let (partition, links, settled) = (facts.cx.config.partition, vec![link], parent.draft().settled);
     let mut draft = Draft { partition, height, links, time_ms: parent.draft().time_ms, settled, body: Hash::ZERO };
     let rules = Rules::numbered(app.agreed_rules(&draft)).ok_or("this program lacks the chain's rules")?;
     draft.body = rules.body_digest(&entry_hashes);

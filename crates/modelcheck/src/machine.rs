@@ -183,6 +183,8 @@ impl<'a> Role<'a> {
     }
 
     /// Signs a recovery, on the strength of any polka of its parent. A handover that a leader proposed needs its own polka.
+    ///
+    /// A leap needs the decision of the handover that it passes, and everyone signs it as if its disk were lost.
     fn recover(&self, local: &Local, proposal: usize, ledger: LedgerId, is_lost: bool) -> Vec<Move> {
         let (world, Statement { ballot, height, block, .. }) = (self.world, &self.world.proposals[proposal]);
         let parent = world.chain(ledger, block).nth(1).map(|parent| parent.hash);
@@ -191,14 +193,31 @@ impl<'a> Role<'a> {
         let anchor = if was_proposed { Some(*block) } else { parent };
         let polkas = ordinary().filter(|(_, one_b)| Some(one_b.block) == anchor);
         let polkas = polkas.map(|(p, one_b)| (Mark::of(one_b, ledger), world.full_polka(p)));
-        let sign = |(highest, needs)| {
+        let leap = world
+            .node(block)
+            .and_then(|node| if let Content::Leaps(over, _) = node.content { Some(over) } else { None });
+        // The disks are lost before such a plan is made.
+        if leap.is_some() && self.wipes && !local.wiped {
+            return Vec::new();
+        }
+        let passed = ordinary().filter(|(_, one_b)| leap.is_some_and(|over| world.named(over).hash == one_b.block));
+        let proof: Facts = passed.map(|(p, _)| facts::decision(ledger, p)).sum();
+        let sign = |(highest, needs): (_, Facts)| {
             let (mut next, epoch) = (local.clone(), ballot.sets[0].epoch);
-            let ending = Ending { epoch, height: *height, block: *block, highest, decided: 0, is_lost, abandon: false };
+            let ending = Ending {
+                epoch,
+                height: *height,
+                block: *block,
+                highest,
+                decided: 0,
+                is_lost: is_lost || leap.is_some(),
+                abandon: false,
+            };
             // It regains its standing only for an epoch that this very block begins.
             if !was_proposed && is_lost {
                 next.rejoined.insert(ledger, *block);
             }
-            next.acceptor.end_epoch(ledger, &ending).then_some((Step::Vote(Kind::TwoA, proposal), needs, next))
+            next.acceptor.end_epoch(ledger, &ending).then_some((Step::Vote(Kind::TwoA, proposal), needs | proof, next))
         };
         polkas.chain(anchor.is_none().then_some((None, 0))).filter_map(sign).collect()
     }

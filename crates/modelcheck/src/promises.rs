@@ -14,6 +14,8 @@ use crate::world::{Exhibit, Node, World};
 pub enum Promise {
     /// No ledger decides two conflicting blocks.
     NoFork,
+    /// No ledger decides two handovers to one epoch, or conflicting blocks in its last epoch. Earlier blocks may be lost.
+    OneLine,
     /// A block with a `full` certificate is never void.
     FullStands,
     /// A block with an `overlap` certificate is never void.
@@ -28,6 +30,7 @@ impl Promise {
         let breaches = |node: &Node| {
             let claims = match self {
                 Promise::NoFork => return forks(world, node),
+                Promise::OneLine => return rivals(world, node),
                 _ if node.draft().links.len() < world.ledgers().len() => return Vec::new(),
                 Promise::FullStands => certificates(world, &exhibits, node, |proven| proven.full),
                 Promise::OverlapStands => certificates(world, &exhibits, node, |proven| proven.overlap),
@@ -65,6 +68,18 @@ fn forks(world: &World, node: &Node) -> Vec<Facts> {
         facts::product([for_it, against])
     };
     world.ledgers().iter().flat_map(on).collect()
+}
+
+fn rivals(world: &World, node: &Node) -> Vec<Facts> {
+    let Some(next) = node.content.next_set() else {
+        let is_last = node.draft().sets().iter().all(|set| !world.sets.contains_key(&set.next()));
+        return if is_last { forks(world, node) } else { Vec::new() };
+    };
+    let is_rival = |block: &Hash| world.node(block).is_some_and(|other| other.content.next_set() == Some(next));
+    let of = |is_it| {
+        decisions(world, |ledger, block| ledger == next.ledger && is_rival(block) && (*block == node.hash) == is_it)
+    };
+    facts::product([true, false].map(of))
 }
 
 fn is_shared(world: &World, merge: &Hash, target: &Node) -> bool {

@@ -10,8 +10,16 @@ pub(crate) enum Content {
     /// Records that this ancestor is committed.
     Settles(&'static str),
     HandsOver(SetId),
+    /// A recovery's handover, by the set that this lost handover has brought in.
+    Leaps(&'static str, SetId),
     /// Carries the nonce of the validator that lost its disk.
     Marker,
+}
+
+impl Content {
+    pub fn next_set(self) -> Option<SetId> {
+        if let Content::HandsOver(set) | Content::Leaps(_, set) = self { Some(set) } else { None }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -89,6 +97,10 @@ impl Scenario {
 
     pub fn handing_over_to(self, set: &str) -> Scenario {
         self.with_content(Content::HandsOver(set_id(set)))
+    }
+
+    pub fn leaping(self, over: &'static str, to: &str) -> Scenario {
+        self.with_content(Content::Leaps(over, set_id(to)))
     }
 
     pub fn with_marker(self) -> Scenario {

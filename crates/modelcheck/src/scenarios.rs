@@ -1,7 +1,7 @@
 //! The scenarios. Four validators with one Byzantine is the least that has quorums with different correct members.
 //! Where only a replica's gates are in question, one validator stands for a whole ledger.
 
-use crate::Promise::{FullStands, NoFork, OverlapStands, VerdictStands};
+use crate::Promise::{FullStands, NoFork, OneLine, OverlapStands, VerdictStands};
 use crate::Scenario;
 
 pub type Entry = (&'static str, fn() -> Scenario);
@@ -24,6 +24,9 @@ pub const QUICK: &[Entry] = &[
     ("recovery-with-a-liar", recovery_with_a_liar),
     ("joint-recovery", joint_recovery),
     ("recovery-amid-handover", recovery_amid_handover),
+    ("leap", leap),
+    ("recovery-in-place-of-a-leap", recovery_in_place_of_a_leap),
+    ("leap-short-of-a-handover", leap_short_of_a_handover),
 ];
 
 pub const LARGE: &[Entry] = &[
@@ -295,6 +298,38 @@ fn recovery_amid_handover() -> Scenario {
         .keeps(&[NoFork])
         .reaches("A:N")
         .reaches("A:RZ")
+}
+
+/// H hands over, N follows it, and too many disks are lost for any witness. What is left ends at X, or at the origin.
+fn losing_a_handover() -> Scenario {
+    let sets = Scenario::default().set("A0", "q").set("A1", "p q r s").set("A2", "p q r s").wiping("q r s");
+    let blocks = sets.block("X", "A:origin").block("H", "A:X").handing_over_to("A1").block("N", "A:H");
+    let with_leap = |scenario: Scenario, (name, parent)| scenario.block(name, parent).leaping("H", "A2");
+    [("L", "A:origin"), ("LX", "A:X")].into_iter().fold(blocks, with_leap).ballot(0, 0, "A0", "X H")
+}
+
+/// Blocks are lost, but everybody follows the same sets, and the ledger goes on as one.
+fn leap() -> Scenario {
+    losing_a_handover()
+        .block("M", "A:L")
+        .block("MX", "A:LX")
+        .ballot(0, 0, "A1", "N")
+        .recovering("A1", "L LX", "")
+        .ballot(0, 0, "A2", "M MX")
+        .keeps(&[OneLine])
+        .breaks(&[NoFork])
+        .reaches("A:N A:MX")
+}
+
+/// The old set ends its epoch a second time.
+fn recovery_in_place_of_a_leap() -> Scenario {
+    losing_a_handover().block("R", "A:X").handing_over_to("A1").recovering("A0", "R", "").breaks(&[OneLine])
+}
+
+/// Nobody can prove the next handover, G, so the plan can't tell.
+fn leap_short_of_a_handover() -> Scenario {
+    let later = losing_a_handover().block("G", "A:H").handing_over_to("A2").ballot(0, 0, "A1", "G");
+    later.recovering("A1", "LX", "").breaks(&[OneLine])
 }
 
 /// A recovers alone, beside or on top of a bundle's block, while B goes on.

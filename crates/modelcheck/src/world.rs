@@ -92,21 +92,25 @@ impl World {
                 return Link { set: SetId { ledger, epoch: 0 }, parent: self.origin() };
             }
             let parent = self.named(parent);
-            let set = match parent.content {
-                Content::HandsOver(set) if set.ledger == ledger => set,
+            let set = match parent.content.next_set() {
+                Some(set) if set.ledger == ledger => set,
                 _ => parent.draft().link(ledger).expect("a parent is on the same chain").set,
             };
             Link { set, parent: parent.hash }
         };
-        let links: Vec<Link> = sketch.parents.iter().map(link).collect();
+        let (mut links, mut passed): (Vec<Link>, _) = (sketch.parents.iter().map(link).collect(), None);
+        if let Content::Leaps(over, to) = sketch.content {
+            (links[0].set, passed) = (to.previous(), Some(self.named(over).draft()));
+        }
         let parents = || links.iter().map(|link| self.node(&link.parent).map(Node::draft));
-        let height = 1 + parents().flatten().map(|parent| parent.height).max().unwrap_or(0);
+        let height = 1 + parents().flatten().chain(passed).map(|parent| parent.height).max().unwrap_or(0);
         let settled = match sketch.content {
             Content::Settles(ancestor) => self.named(ancestor).draft().height,
             _ => parents().map(|parent| parent.map_or(0, |parent| parent.settled)).min().unwrap_or(0),
         };
         let entries = match sketch.content {
             Content::HandsOver(set) => vec![Command::NextSet(self.sets[&set].clone()).entry()],
+            Content::Leaps(_, set) => vec![Command::Recovery(self.sets[&set].clone()).entry()],
             _ => Vec::new(),
         };
         let body = Rules::LATEST.body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
@@ -242,7 +246,7 @@ impl World {
     /// The handover that a quorum would prove, if it is a decision on one.
     pub fn handover(&self, quorum: &Quorum) -> Option<Arc<Handover>> {
         let node = self.node(&quorum.statement.block).filter(|_| quorum.statement.kind == Kind::TwoA)?;
-        let Content::HandsOver(set) = node.content else { return None };
+        let set = node.content.next_set()?;
         let (set, header) = (self.sets[&set].clone(), node.block.header.clone());
         Some(Arc::new(Handover { set, header, decision: quorum.clone() }))
     }

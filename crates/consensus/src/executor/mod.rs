@@ -27,7 +27,7 @@ use crate::safety::chain::Chain;
 use crate::safety::tree::{Node, Tree};
 use crate::storage::Storage;
 use crate::sync::Fetcher;
-use crate::{Note, Output, Record, VoteRefusal};
+use crate::{Note, Output, Record, VoteRefusal, leaps};
 
 /// Validators keep a block's outcomes for at least this long, at any rate that they sustain.
 const OUTCOMES_KEPT_MS: u64 = 1_500;
@@ -264,12 +264,17 @@ impl Executor {
         if let ([Entry::Extract(extract)], true) = (&entries[..], around.cx.mirrors) {
             return self.apply_extract(around, whole.clone(), extract, may_prune);
         }
-        let executed = around.chain.tree().check_shape(&header.draft, entries).and_then(|()| match checked {
+        let leap = leaps::without_gap(around.chain.tree(), header);
+        let shape = around.chain.tree().check_shape(leap.as_ref().unwrap_or(&header.draft), entries);
+        let executed = shape.and_then(|()| match checked {
             true => around.app.replay(header, entries, &whole.entry_hashes),
             false => around.app.follow(header, entries, &whole.entry_hashes),
         });
         match executed {
-            Ok(execution) if execution.results == header.results => {
+            // Only a recovery may leap, since no validator votes for one.
+            Ok(execution)
+                if execution.results == header.results && (leap.is_none() || execution.concerns.is_recovery) =>
+            {
                 let Whole { hash, block, entry_hashes, .. } = whole;
                 return self.adopt_if(around, hash, Built { block, entry_hashes, execution }, may_prune);
             }
@@ -293,7 +298,8 @@ impl Executor {
         may_prune: bool,
     ) -> Result<(), Failure> {
         let header = &whole.block.header;
-        let applied = around.chain.tree().check_shape(&header.draft, &[]).and_then(|()| {
+        let leap = leaps::without_gap(around.chain.tree(), header);
+        let applied = around.chain.tree().check_shape(leap.as_ref().unwrap_or(&header.draft), &[]).and_then(|()| {
             let applied = around.app.views().ok_or("the application takes no extracts")?.apply(header, extract)?;
             // Whoever passes on a proposal still has it in its tree, with its outcomes, whatever the clocks say.
             let is_recent =

@@ -42,6 +42,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.anchor_before_missing(ledger, None)
     }
 
+    /// The same if nothing is known to be missing but the way to the last handover. Nobody need then give that up: a backup
+    /// always lacks the later blocks, and only handovers are proof of them that outlives the disks.
+    pub fn anchor_past_handovers(&self, ledger: LedgerId) -> Option<Anchor> {
+        self.check_damage_hides_nothing(ledger, false).ok()?;
+        let handed_over = self.sets().last_handover(ledger).map(|last| last.header.draft.height);
+        self.anchor_despite_missing(ledger).ok().filter(|anchor| anchor.passed > 0 && anchor.given_up <= handed_over)
+    }
+
     /// This replica's anchor on the terms of a plan.
     pub(super) fn anchor_under(&self, ledger: LedgerId, planned: &Anchor) -> Result<Anchor, String> {
         match planned.given_up {
@@ -54,6 +62,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn fetch_unproven(&mut self, planned: &Anchor) {
         if planned.given_up.is_some() && !self.chain.tree().contains(&planned.block) {
             self.storage.await_block(planned.height, planned.block);
+            if planned.passed > 0 {
+                self.ancestry.trace_from(planned.ballot.sets[0], planned.block, planned.height);
+            }
             self.schedule.want_tick();
         }
     }

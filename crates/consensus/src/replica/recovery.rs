@@ -1,6 +1,8 @@
 //! What the recovery of a ledger by its operator asks of a replica.
 
-use chimera_types::{Application, Disk, Entry, Header, Identity, LedgerId, SetId, Vote};
+use std::sync::Arc;
+
+use chimera_types::{Application, Disk, Entry, Handover, Header, Identity, LedgerId, SetId, Vote};
 
 use super::Replica;
 use crate::executor::surroundings;
@@ -21,6 +23,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
         deciding!(self).prove_locks();
         let everyone = self.cx.members.everyone().clone();
         gossiping!(self).send_status(everyone.members(), true);
+    }
+
+    /// Verifies and adopts those of these handovers that come next, in any order. Returns whether there were any.
+    pub fn take_handovers(&mut self, handovers: &[Arc<Handover>]) -> bool {
+        let (me, first, mut before) = (self.cx.me, self.sets().latest_ids(), Vec::new());
+        while std::mem::replace(&mut before, self.sets().latest_ids()) != before {
+            let is_next = |handover: &&Arc<Handover>| before.iter().any(|set| set.next() == handover.set.id);
+            handovers.iter().filter(is_next).for_each(|handover| deciding!(self).take_handover(me, handover));
+        }
+        before != first
     }
 
     /// Whether the log may lack votes for a ledger, or damage has taken the block that it is locked on. Either way this

@@ -218,12 +218,18 @@ impl<D: Disk> Deciding<'_, D> {
     pub fn on_handovers(&mut self, from: Identity, handovers: &[Arc<Handover>]) {
         let before = self.cx.sets().latest_ids();
         for handover in handovers.iter().take(HANDOVERS_PER_MESSAGE_MAX) {
-            if self.cx.members.can_afford_handover(handover) && self.adopt_handover(from, Handover::clone(handover)) {
-                self.on_quorum(from, handover.decision.clone());
+            if self.cx.members.can_afford_handover(handover) {
+                self.take_handover(from, handover);
             }
         }
         if self.cx.sets().latest_ids() != before {
             gossiping!(self).send_status([from], true);
+        }
+    }
+
+    pub fn take_handover(&mut self, from: Identity, handover: &Handover) {
+        if self.adopt_handover(from, handover.clone()) {
+            self.on_quorum(from, handover.decision.clone());
         }
     }
 

@@ -121,6 +121,9 @@ impl<D: Disk> Receiving<'_, D> {
     }
 
     pub fn execute_wanted(&mut self) {
+        if facts!(self).keeps_dropped_blocks() {
+            return;
+        }
         for (_, wanted) in self.executor.wanted(&surroundings!(self)) {
             match self.executor.reach(&mut surroundings!(self), wanted) {
                 Err(Failure::Diverged(height)) => storing!(self).diverge(height, 0),
@@ -132,7 +135,10 @@ impl<D: Disk> Receiving<'_, D> {
     }
 
     pub fn advance_fetches(&mut self) {
-        self.executor.fetch_wanted(&mut surroundings!(self), self.detector, self.overlay);
+        match facts!(self).keeps_dropped_blocks() {
+            true => self.fetcher.finish(),
+            false => self.executor.fetch_wanted(&mut surroundings!(self), self.detector, self.overlay),
+        }
         if !self.fetcher.is_fetching() {
             self.extracts.assembly = Assembly::default();
         }

@@ -1,8 +1,9 @@
 //! Replays the log at a start, and what lay beyond a hole in it once that is filled.
 
-use chimera_types::{Disk, Position, Quorum, Rules};
+use chimera_types::{Disk, Position, Quorum, Rules, SetId};
 
 use super::deciding::deciding;
+use super::rejoining::rejoining;
 use super::storing::storing;
 use super::voting::voting;
 use crate::acceptor::Chains;
@@ -11,7 +12,7 @@ use crate::orphans::Whole;
 use crate::safety::certs::Verified;
 use crate::storage::{Refused, Replayed};
 use crate::wal::Survey;
-use crate::{OpenError, Output};
+use crate::{OpenError, Output, salvage};
 
 steps! {
     Replaying<D>, built by replaying!;
@@ -30,6 +31,7 @@ impl<D: Disk> Replaying<'_, D> {
         self.outbox.mute(false);
         self.storage.end_replay();
         self.learn_unlogged_handovers();
+        self.review_handovers();
         voting!(self).log_votes();
         storing!(self).with_storage(|storage, around| storage.look_for_damage_at_start(around, survey.gaps));
         self.report_start();
@@ -112,6 +114,19 @@ impl<D: Disk> Replaying<'_, D> {
             let unlogged = last.filter(|handover| handover.header.draft.height > self.chain.decided(ledger).0);
             if let Some(cert) = unlogged.and_then(|handover| Verified::check(self.cx.sets(), &handover.decision)) {
                 deciding!(self).learn(cert);
+            }
+        }
+    }
+
+    /// Does for the handovers on the disk what adopting them does. A crash may have cut that short, and a recovery's evidence
+    /// is put there without it.
+    fn review_handovers(&mut self) {
+        for set in self.chain.tree().root().draft().sets() {
+            self.cx.members.note_leaps_from(set);
+            let signed = self.voter.votes(set.ledger).lock.map(|lock| SetId { epoch: lock.rank.0, ..set });
+            let end = signed.and_then(|signed| self.cx.sets().handover(signed.next()));
+            if end.is_some_and(|end| salvage::has_signed_in_vain(self.voter, &end)) {
+                rejoining!(self).give_up_standing(set.ledger);
             }
         }
     }

@@ -136,6 +136,9 @@ impl<D: Disk> Storing<'_, D> {
     }
 
     fn install(&mut self, snapshot: Certified) {
+        if facts!(self).keeps_dropped_blocks() {
+            return;
+        }
         let logged = self.storage.logged_above(self.chain.tree(), snapshot.height());
         let doubted = self.ancestry.doubted(self.cx, self.chain.tree(), &snapshot.manifest.header);
         if !self.restore(&snapshot.manifest) {

@@ -63,6 +63,14 @@ impl Ancestry {
         traced
     }
 
+    /// Takes a plan's word for the last block that is left on the way to the handover which brought in `set`.
+    pub fn trace_from(&mut self, set: SetId, block: Hash, height: Height) {
+        let trace = self.traces.entry(set.ledger).or_default();
+        if trace.blocks.insert(block) {
+            (trace.handover, trace.next, trace.asked) = (Some(set), Some((block, height)), None);
+        }
+    }
+
     /// A validator needs the word of one of its own ledgers, and a follower that of any one. Were more needed, a
     /// Byzantine partner could void every snapshot with a handover that leads nowhere and names this validator.
     pub fn trusts_snapshot(&mut self, cx: &Context, tree: &Tree, header: &Header) -> bool {

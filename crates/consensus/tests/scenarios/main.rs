@@ -15,6 +15,7 @@ mod old_rules;
 mod pacemaker;
 mod partner;
 mod powers;
+mod recoveries;
 mod relays;
 mod retired;
 mod shared_link;

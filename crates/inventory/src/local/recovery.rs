@@ -110,7 +110,8 @@ impl Side {
         if !(matches!(draft.links[..], [link] if link.parent == recovery.parent) && self.accepts(network, approved)) {
             return Err("the recovery is not for this block, or not signed by the ledger's operator".into());
         }
-        if recovery.next_set.id != self.summary.set.id.next() {
+        // The block's set is later than the side's if it leaps over handovers whose blocks are lost.
+        if recovery.next_set.id != self.summary.set.id.max(draft.links[0].set).next() {
             return Err("the recovery's set is not the next one".into());
         }
         recovery.next_set.check_shape().map_err(|problem| problem.to_string())?;
@@ -174,7 +175,7 @@ impl Side {
 
     fn note_cut(&mut self, height: Height, end: u64, recovery: &Recovery, untold: Option<(PartitionId, u64)>) {
         let received = self.summary.channels.iter().map(|(&peer, channel)| (peer, channel.head.received)).collect();
-        let epoch = self.summary.set.id.epoch.max(recovery.repair.amends.last_epoch);
+        let epoch = recovery.next_set.id.previous().epoch.max(recovery.repair.amends.last_epoch);
         // Not every replica knows where the records ended at a lower height, so no older cursor then passes.
         let decided = recovery.repair.amends.decided.filter(|&decided| decided < height - 1);
         let (height, end) = decided.map_or((height, end), |decided| (decided + 1, 0));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chimera_ops::{Sent, Units};
-use chimera_types::{Hash, LedgerId, PartitionId, SetId, Sets, ValidatorSet};
+use chimera_types::{Handover, Hash, LedgerId, PartitionId, SetId, Sets, ValidatorSet};
 
 use crate::channels::introduction::Introduction;
 use crate::channels::{Channel, Item};
@@ -49,6 +49,11 @@ impl Census {
     /// The set that each of the ledger's other partitions is known here to have reached.
     pub fn peer_sets(&self) -> impl Iterator<Item = (PartitionId, SetId)> {
         self.channels.iter().map(|(&peer, channel)| (peer, channel.peer_sets.latest(self.set.id.ledger).id))
+    }
+
+    /// The last handovers of those partitions, of all their ledgers.
+    pub fn peer_handovers(&self) -> impl Iterator<Item = Arc<Handover>> {
+        self.channels.values().flat_map(|channel| channel.peer_sets.tail(usize::MAX)).map(|step| step.handover)
     }
 
     /// The partitions to which its channels are open.
