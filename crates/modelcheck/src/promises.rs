@@ -71,15 +71,13 @@ fn forks(world: &World, node: &Node) -> Vec<Facts> {
 }
 
 fn rivals(world: &World, node: &Node) -> Vec<Facts> {
-    let Some(next) = node.content.next_set() else {
-        let is_last = node.draft().sets().iter().all(|set| !world.sets.contains_key(&set.next()));
-        return if is_last { forks(world, node) } else { Vec::new() };
+    let is_last = |node: &Node| node.draft().sets().iter().all(|set| !world.sets.contains_key(&set.next()));
+    let is_rival = |ledger, other: &Node| match node.content.next_set() {
+        Some(next) => other.content.next_set() == Some(next) && other.hash != node.hash,
+        None => is_last(node) && is_last(other) && world.conflict(ledger, &other.hash, &node.hash),
     };
-    let is_rival = |block: &Hash| world.node(block).is_some_and(|other| other.content.next_set() == Some(next));
-    let of = |is_it| {
-        decisions(world, |ledger, block| ledger == next.ledger && is_rival(block) && (*block == node.hash) == is_it)
-    };
-    facts::product([true, false].map(of))
+    let against = decisions(world, |ledger, block| world.node(block).is_some_and(|other| is_rival(ledger, other)));
+    facts::product([decisions(world, |_, block| *block == node.hash), against])
 }
 
 fn is_shared(world: &World, merge: &Hash, target: &Node) -> bool {

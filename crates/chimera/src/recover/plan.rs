@@ -231,6 +231,9 @@ impl Plan {
                     anchor.decided
                 )));
             }
+            if anchor.passed > 0 {
+                println!("  Changes of validators that were among those, and that stand: {}.", anchor.passed);
+            }
             println!("  Epoch {} ends, which takes a quorum of {}.", set.id.epoch, names([set], |_| true));
             if *next_set != renewed(set) {
                 println!("  The next has the validators of the unfinished change: {}.", names([next_set], |_| true));

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use chimera_gateway::ValidatorConfig;
 use chimera_node::roll::{Call, Presence, RollCall};
 use chimera_node::{Hook, Node, Now, Output, Replica, Role};
-use chimera_types::{Identity, LedgerId, Network, PartitionId};
+use chimera_types::{Handover, Identity, LedgerId, Network, PartitionId};
 
 use crate::setup::first_start;
 
@@ -157,14 +157,26 @@ impl Runner {
         Ok(())
     }
 
-    /// Repeats a task while it fails, since blocks may be on their way.
+    /// Adopts the handovers that these partitions lack, as far as they verify. Returns whether there were any.
+    pub fn take_handovers(&self, partitions: &[PartitionId], handovers: &[Arc<Handover>]) -> Result<bool> {
+        partitions.iter().try_fold(false, |any, &partition| {
+            let own = Vec::from_iter(handovers.iter().filter(|one| one.header.draft.partition == partition).cloned());
+            Ok(self.on(partition, move |replica, _| replica.take_handovers(&own))? || any)
+        })
+    }
+
+    /// Repeats a task while it fails, since blocks may be on their way. It goes on for as long as blocks or pieces arrive.
     pub fn patiently<T: Send + 'static>(
         &self,
         partition: PartitionId,
         task: impl FnOnce(&mut Replica, &Canvasser) -> Result<T, String> + Clone + Send + 'static,
     ) -> Result<T> {
-        let start = Instant::now();
+        let (mut start, mut reached) = (Instant::now(), None);
+        let progress = |replica: &mut Replica, _: &Canvasser| replica.status().behind.then(|| replica.progress());
         loop {
+            if let Some(progress) = self.on(partition, progress)?.filter(|&progress| Some(progress) != reached) {
+                (start, reached) = (Instant::now(), Some(progress));
+            }
             match self.on(partition, task.clone())? {
                 Err(_) if start.elapsed() < CANVASS_MAX => std::thread::sleep(POLL_INTERVAL),
                 outcome => {

@@ -35,7 +35,7 @@ fn examine(
     canvasser: &Canvasser,
     (ledger, me): (LedgerId, Identity),
     without: &[String],
-    gives_up: bool,
+    (has_waited, may_give_up): (bool, bool),
 ) -> Result<Option<Finding>, String> {
     let set = replica.sets().latest(ledger).clone();
     if set.weight_of(&me) == 0 {
@@ -52,7 +52,8 @@ fn examine(
     };
     let (witnesses, unheard) = (members(&set, Some(false), without), members(&set, None, &[]));
     let is_witnessed = is_in_every_quorum(&set, |validator| witnesses.contains(validator));
-    let whole = replica.anchor_of_plan(ledger, is_witnessed);
+    let (gives_up, leap) = (has_waited && may_give_up, replica.anchor_past_handovers(ledger).filter(|_| has_waited));
+    let whole = replica.anchor_of_plan(ledger, is_witnessed).or_else(|problem| leap.ok_or(problem));
     let anchor = whole.or_else(|problem| match replica.anchor_despite_missing(ledger) {
         Ok(rest) if gives_up => Ok(rest),
         Ok(rest) => {
@@ -63,7 +64,8 @@ fn examine(
     })?;
     let has_left =
         |member| if member == me { replica.has_left_epoch(ledger) } else { canvasser.has_left(member, ledger) };
-    let voters = witnesses.iter().copied().filter(|&member| !has_left(member)).collect();
+    // Newcomers can't vote without the blocks before their handover, however intact their disks are.
+    let voters = witnesses.iter().copied().filter(|&member| !has_left(member) && anchor.passed == 0).collect();
     // Nobody vouches for blocks that are given up.
     let witnesses = if anchor.given_up.is_some() { BTreeSet::new() } else { witnesses };
     let partners = replica.sets().ledgers().iter().filter(|&&partner| partner != ledger);
@@ -151,7 +153,8 @@ fn ensure_no_handover_is_forgotten(network: &Network, findings: &Findings, base:
         let name = network.partition_name(partition);
         ensure!(
             findings.get(&partition).is_none_or(|finding| finding.part.set.id >= set),
-            "what is left of {name} is older than its change to validator set {}, which a recovery can't mend",
+            "what is left of {name} is older than its change to validator set {}, and the other partitions have only the \
+             last handovers. Give the data directory of an archive or of any gateway as --evidence, since those have all",
             set.epoch
         );
     }
@@ -194,10 +197,13 @@ fn survey(
     let (partitions, me) = (runner.partitions_of(ledger)?, runner.identity);
     runner.canvass(&partitions)?;
     let (mut findings, mut unseen) = (Findings::new(), Vec::new());
-    for partition in partitions {
+    for &partition in &partitions {
         // Blocks that are on their way are waited for, as in any plan.
-        let has_all = move |replica: &mut Replica, _: &Canvasser| replica.anchor(ledger);
-        let (without, gives_up) = (without.to_vec(), may_give_up && runner.patiently(partition, has_all).is_err());
+        let has_all = move |replica: &mut Replica, _: &Canvasser| {
+            let may_do_without = may_give_up || replica.anchor_past_handovers(ledger).is_some();
+            if may_do_without { replica.anchor(ledger).map(drop) } else { Ok(()) }
+        };
+        let (without, gives_up) = (without.to_vec(), (runner.patiently(partition, has_all).is_err(), may_give_up));
         let task =
             move |replica: &mut Replica, heard: &Canvasser| examine(replica, heard, (ledger, me), &without, gives_up);
         match runner.patiently(partition, task)? {
@@ -209,6 +215,11 @@ fn survey(
             }
             None => unseen.push(partition),
         }
+    }
+    // A partition has the last handovers of the others, also those whose blocks are lost.
+    let proven = Vec::from_iter(findings.values().flat_map(|finding| finding.census.peer_handovers()));
+    if runner.take_handovers(&partitions, &proven)? {
+        return survey(runner, ledger, without, may_give_up);
     }
     let base_sets = runner.on(runner.network.base_chain(ledger), |replica, _| replica.sets().clone())?;
     Ok((findings, unseen, base_sets))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chimera_types::{Application, Disk, Entry, Handover, Header, Identity, LedgerId, SetId, Vote};
+use chimera_types::{Application, Disk, Entry, Handover, Header, Height, Identity, LedgerId, SetId, Vote};
 
 use super::Replica;
 use crate::executor::surroundings;
@@ -23,6 +23,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         deciding!(self).prove_locks();
         let everyone = self.cx.members.everyone().clone();
         gossiping!(self).send_status(everyone.members(), true);
+    }
+
+    /// It changes while a replica catches up, but not just because a partner's chain goes on.
+    pub fn progress(&self) -> (u64, Option<Height>) {
+        (self.download_steps(), self.chain.decided_heights().map(|(_, height)| height).min())
     }
 
     /// Verifies and adopts those of these handovers that come next, in any order. Returns whether there were any.

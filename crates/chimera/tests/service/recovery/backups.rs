@@ -9,6 +9,7 @@ use chimera_types::{Disk, Kind, encode};
 
 use super::PLAN;
 use super::mishaps::started;
+use super::tokens::Caller;
 use crate::common::{eventually, finish};
 use crate::site::*;
 
@@ -198,4 +199,29 @@ fn damage_to_the_last_block_of_a_followers_backup_costs_none_before_it() {
     site.recover("plan", &["a"]);
     site.await_ready(GATEWAY);
     assert_eq!(site.state("early", "hotel"), "cancelled");
+}
+
+#[test]
+fn a_backup_from_before_a_change_of_validators_is_recovered_from() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.run("account", "book --key early hotel:home").ok();
+    site.back_up("a");
+    let lost = site.run("account", "book --json --key lost-order hotel:home").ok().json();
+    site.add_validator("new", "hotel", true);
+    site.run("hotel", "validators set --ledger hotel new=1 --card new.card.json --force").ok();
+    site.run("hotel", "validators set --ledger hotel a=2 --force").ok();
+    site.book("bundle");
+    site.lose(&["a", "new", GATEWAY]);
+    eventually("its API", || site.get("a", "/healthz"));
+    assert!(site.recover("plan", &["a", "new"]).contains("and that stand: 2."));
+
+    site.await_ready(GATEWAY);
+    assert_eq!([site.state("early", "hotel"), site.state("bundle", "hotel+rail")], ["booked", "booked"]);
+    site.run("account", "book hotel:home").exits(3);
+    assert!(Caller::new(&site, "account").is_refused("hotel", &[lost["token"].clone()]));
+    // Both channels carry on, and so does the line of sets that the commands have verified before.
+    site.run("hotel", "stock import plan.csv --restock").ok();
+    site.run("hotel", "move --ledger hotel room --count 8 --from hotel+rail --to hotel").ok();
+    assert!(site.run("hotel", "validators set --ledger hotel new=2 --force").ok().out.contains("Every partition"));
+    site.book("later");
 }

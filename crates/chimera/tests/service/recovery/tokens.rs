@@ -9,10 +9,10 @@ use super::mishaps::started;
 use crate::site::*;
 
 /// A client that outlasts the recovery.
-struct Caller(Client, Runtime);
+pub struct Caller(Client, Runtime);
 
 impl Caller {
-    fn new(site: &Site, role: &str) -> Caller {
+    pub fn new(site: &Site, role: &str) -> Caller {
         let network = chimera_node::read_genesis(&site.path("genesis.json")).unwrap();
         let (url, token) = (format!("http://{}", site.api(GATEWAY)), site.read(&format!("../{role}.token")));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -32,7 +32,7 @@ impl Caller {
         self.send(json!({"op": "book", "key": key, "legs": legs}))
     }
 
-    fn is_refused(&self, partition: &str, after: &[Value]) -> bool {
+    pub fn is_refused(&self, partition: &str, after: &[Value]) -> bool {
         let outcome = self.send(json!({
             "op": "read_pool", "partition": partition, "ledger": "hotel", "pool": "home", "consistency": "local", "after": after,
         }));
