@@ -9,7 +9,8 @@ use chimera_consensus::witnesses::Loss;
 use chimera_gateway::ValidatorConfig;
 use chimera_inventory::{Appraisal, Dossier, Edge, Flaw};
 use chimera_node::{is_mirror, read_gateways_store, take_evidence};
-use chimera_types::{LedgerId, Network, PartitionId};
+use chimera_ops::SetHistory;
+use chimera_types::{Handover, LedgerId, Network, PartitionId};
 
 use super::certificates::Collector;
 use super::plan::{AllFacts, Dossiers, HEADING, Part, PlanFile};
@@ -26,6 +27,8 @@ pub struct Source {
     /// The folders of partitions, in those or on their own.
     stores: Vec<PathBuf>,
     files: Vec<PathBuf>,
+    /// Those of the files that are histories of validator sets.
+    histories: Vec<SetHistory>,
 }
 
 fn is_store(path: &Path) -> bool {
@@ -48,11 +51,18 @@ impl Source {
         Ok(())
     }
 
+    pub fn handovers(&self) -> impl Iterator<Item = Arc<Handover>> {
+        self.histories.iter().flat_map(|history| history.partitions.values().flatten().cloned())
+    }
+
     fn add(&mut self, path: &Path) -> std::io::Result<()> {
         if is_store(path) {
             self.stores.push(path.into());
         } else if !path.metadata()?.is_dir() {
-            self.files.push(path.into());
+            match crate::files::read_json(path) {
+                Ok(history) => self.histories.push(history),
+                Err(_) => self.files.push(path.into()),
+            }
         } else {
             let mut inside = path.read_dir()?.map(|entry| Ok(entry?.path())).collect::<std::io::Result<Vec<_>>>()?;
             inside.sort();
@@ -96,7 +106,7 @@ impl Source {
             }
         }
         ensure!(
-            collector.count > 0 || has_plan || !self.stores.is_empty(),
+            collector.count > 0 || has_plan || !self.stores.is_empty() || !self.histories.is_empty(),
             "{} has no certificate, and is no process's data directory. Unpack it if it is compressed, and export a \
              database as JSON or CSV",
             self.path.display()

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::witnesses::{Loss, Stride, Testimony, is_in_every_quorum, is_quorum};
 use chimera_inventory::{Audit, Census, Repair, Restoration};
 use chimera_node::{Existing, Replica};
 use chimera_types::{
-    BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
+    BLOCK_BYTES_MAX, Handover, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
 };
 
 use super::evidence::{Edges, Source};
@@ -57,7 +58,7 @@ fn examine(
     let anchor = whole.or_else(|problem| match replica.anchor_despite_missing(ledger) {
         Ok(rest) if gives_up => Ok(rest),
         Ok(rest) => {
-            Err(format!("{problem}. As a last resort, --give-up-missing keeps the blocks up to height {}", rest.height))
+            Err(format!("{problem}. If an archive has them, give it as --evidence. As a last resort, --give-up-missing keeps the blocks up to height {}", rest.height))
         }
         Err(other) if gives_up && other != problem => Err(format!("{problem}. They can't be given up: {other}")),
         Err(_) => Err(problem),
@@ -193,8 +194,10 @@ fn survey(
     ledger: LedgerId,
     without: &[String],
     may_give_up: bool,
+    shown: &[Arc<Handover>],
 ) -> Result<(Findings, Vec<PartitionId>, Sets)> {
     let (partitions, me) = (runner.partitions_of(ledger)?, runner.identity);
+    runner.take_handovers(&partitions, shown)?;
     runner.canvass(&partitions)?;
     let (mut findings, mut unseen) = (Findings::new(), Vec::new());
     for &partition in &partitions {
@@ -219,7 +222,7 @@ fn survey(
     // A partition has the last handovers of the others, also those whose blocks are lost.
     let proven = Vec::from_iter(findings.values().flat_map(|finding| finding.census.peer_handovers()));
     if runner.take_handovers(&partitions, &proven)? {
-        return survey(runner, ledger, without, may_give_up);
+        return survey(runner, ledger, without, may_give_up, shown);
     }
     let base_sets = runner.on(runner.network.base_chain(ledger), |replica, _| replica.sets().clone())?;
     Ok((findings, unseen, base_sets))
@@ -241,11 +244,12 @@ pub fn plan(
     );
     let sources = evidence.iter().map(|path| Source::find(path)).collect::<Result<Vec<_>>>()?;
     sources.iter().try_for_each(|source| source.give_blocks_to(config))?;
+    let shown = Vec::from_iter(sources.iter().flat_map(Source::handovers));
     let runner = Runner::start(config)?;
     let network = runner.network.clone();
     let ledger = network.ledger_named(name).with_context(|| format!("the network has no ledger {name:?}"))?;
     let (base, (mut findings, unseen, base_sets)) =
-        (network.base_chain(ledger), survey(&runner, ledger, without, may_give_up)?);
+        (network.base_chain(ledger), survey(&runner, ledger, without, may_give_up, &shown)?);
     if let Some(other) = without.iter().find(|other| findings.values().all(|finding| !finding.known.contains(*other))) {
         bail!("neither {name} nor its partners have a validator {other:?}");
     }

@@ -59,14 +59,9 @@ fn a_copy_of_the_archive_brings_back_a_ledger_whose_validators_are_all_new_and_a
     site.kill("a");
     site.lose(&["b", "c", GATEWAY]);
     eventually("its API", || site.get("b", "/healthz"));
-    site.stop("b");
-    let config = chimera_gateway::ValidatorConfig::read(&site.path("b.validator.toml")).unwrap().node;
-    for dir in ["copy-100", "copy"] {
-        eprintln!("{:?}", chimera_node::take_evidence(&config, &site.path(dir)).unwrap());
-    }
-    site.start("b");
-    eventually("its API", || site.get("b", "/healthz"));
-    site.recover("plan", &["b", "c"]);
+    let plan = "recover plan --config b.validator.toml --ledger hotel --out hotel.plan";
+    site.without("b", &format!("{plan} --evidence copy-100 --evidence copy")).ok();
+    site.carry_through("hotel", &["b", "c"]);
     site.await_ready(GATEWAY);
     for (key, partition) in [("early", "hotel+rail"), ("bundle", "hotel+rail"), ("single", "hotel")] {
         assert_eq!(site.state(key, partition), "booked");

@@ -11,6 +11,7 @@ use super::PLAN;
 use super::mishaps::started;
 use super::tokens::Caller;
 use crate::common::{eventually, finish};
+use crate::handovers::{await_handovers, reweigh};
 use crate::site::*;
 
 fn last<T>(store: &mut Store, pick: impl Fn(Record) -> Option<T>) -> T {
@@ -224,4 +225,22 @@ fn a_backup_from_before_a_change_of_validators_is_recovered_from() {
     site.run("hotel", "move --ledger hotel room --count 8 --from hotel+rail --to hotel").ok();
     assert!(site.run("hotel", "validators set --ledger hotel new=2 --force").ok().out.contains("Every partition"));
     site.book("later");
+}
+
+#[test]
+fn a_history_of_the_sets_proves_the_handovers_that_no_partition_has_kept() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.back_up("a");
+    (1..=40).for_each(|number| reweigh(&site, number));
+    await_handovers(&site);
+    site.write("order.json", site.run("account", "book --json --key order hotel:home").ok().out);
+    site.write("sets.json", site.run("account", "validators history").ok().out);
+    site.lose(&["a", GATEWAY]);
+    eventually("its API", || site.get("a", "/healthz"));
+    let plan = format!("{PLAN} --out hotel.plan --evidence order.json");
+    site.without("a", &plan).fails_with("older than its change to validator set 40");
+    site.without("a", &format!("{plan} --evidence sets.json")).ok();
+    site.carry_through("hotel", &["a"]);
+    site.await_ready(GATEWAY);
+    assert_eq!(site.state("order", "hotel"), "booked");
 }

@@ -46,7 +46,7 @@ impl Site {
         eventually("an outcome", || self.post(op).filter(is_final))
     }
 
-    fn carry_through(&mut self, ledger: &str, signers: &[&str]) -> String {
+    pub fn carry_through(&mut self, ledger: &str, signers: &[&str]) -> String {
         let plan = &format!("{ledger}.plan");
         self.approve(plan, ledger).ok();
         signers.iter().for_each(|name| drop(self.sign(name, plan).ok()));
@@ -175,8 +175,10 @@ fn every_certified_booking_outlasts_the_loss_of_all_disks_under_load_and_churn()
             for partition in ["hotel", "hotel+rail"] {
                 site.await_archived("vault", &site.settle(&amendment("cancel", "nothing", partition)));
             }
-            // The archive falls behind, so that only the gateway has the last bookings.
+            // The archive falls behind, so that only the gateway has the last bookings and a handover.
             site.signal("vault", Signal::TERM);
+            await_more();
+            site.run("hotel", "validators set --ledger hotel a=3 b=3 c=3 d=3").ok();
             await_more();
         });
         let before = before.join();
