@@ -12,7 +12,7 @@ pub(crate) struct Duties {
     pub role: Role,
     /// The partitions that the configuration lets this process run.
     pub allowed: Vec<PartitionId>,
-    /// The ledgers that a validator agrees to serve.
+    /// The ledgers that a validator agrees to serve, or an archive's own. Their handovers are kept for ever.
     pub served: Vec<LedgerId>,
 }
 
@@ -30,7 +30,8 @@ impl Duties {
             validates || config.ledgers.is_empty(),
             "`ledgers` is for validators; a gateway follows its keys, and an archive its permit"
         );
-        let served = if validates { config.served_ledgers(&network, identity)? } else { Vec::new() };
+        let served =
+            if validates { config.served_ledgers(&network, identity)? } else { Vec::from_iter(role.archived()) };
         if validates {
             allowed.retain(|&partition| network.ledgers_of(partition).iter().any(|ledger| served.contains(ledger)));
         }

@@ -287,13 +287,18 @@ fn newcomers_are_no_witnesses_after_a_handover_that_lost_blocks_may_have_replace
     let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
     site.configure_validator("new", "hotel");
     site.local("validator init --config new.validator.toml").ok();
+    // The shared partition could prove the handover, so no disk may keep what that has heard.
+    site.stop("r");
     site.begin_change("new=9");
     site.await_log("a", "a new validator set took over");
     ["change", GATEWAY, "a"].iter().for_each(|name| site.kill(name));
     site.forget_handover("a");
+    for folder in ["store", "handovers"] {
+        std::fs::remove_dir_all(site.path(&format!("data/a/hotel+rail.{folder}"))).ok();
+    }
     site.local("validator backup --config a.validator.toml --to a.backup").ok();
     site.replace_disk("a", Some("a.backup"));
-    site.start("new");
+    ["new", "r"].iter().for_each(|name| site.start(name));
 
     assert!(site.hotels_plan("first").contains("hotel may have dropped this handover"));
     site.approve("first", "hotel").ok();
