@@ -1,4 +1,4 @@
-"""Stocks a seat and a room on a localnet, books both as one bundle, reads the booking and cancels it.
+"""Stocks a seat and a room on a localnet, books both as one bundle, reads the booking, changes it and cancels it.
 
 python book.py DIR [LEDGER]
 
@@ -38,5 +38,11 @@ with Client(genesis, gateways, localnet["token"]) as client:
     seen = client.send({"op": "read_booking", "partition": partition, "booking": key, "consistency": "local"})
     print("state:", seen["booking"]["state"])
 
-    cancelled = client.send({"op": "cancel", "key": f"undo-{key}", "partition": partition, "booking": key})
+    # The traveler takes seat 7, and keeps the room, which is leg 1.
+    change = f"change-{key}"
+    legs = [{"ledger": carrier, "pools": legs[0]["pools"], "units": [7]}, {"ledger": "hotel", "keep": 1}]
+    changed = client.send({"op": "book", "key": change, "replaces": key, "on_revoke": "leg", "legs": legs})
+    print("changed:", changed["holds"])
+
+    cancelled = client.send({"op": "cancel", "key": f"undo-{key}", "partition": partition, "booking": change})
     print("cancelled:", cancelled["effect"])

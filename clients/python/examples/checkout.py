@@ -5,6 +5,7 @@
     GET    /offers?ledger=hotel&prefix=Graz/   What is free. The answer's `next` is the next page's `cursor`.
     PUT    /orders/KEY                         Holds {"train": POOL, "nights": [POOL], "guests": 2}. With
                                                "replaces": KEY it is a change, and the old order stands until it is paid.
+                                               A change without "nights" keeps the rooms, also if the train was cancelled.
     POST   /orders/KEY/pay                     Confirms the hold.
     DELETE /orders/KEY                         Cancels.
     GET    /orders/KEY                         The order's state.
@@ -27,7 +28,7 @@ from pathlib import Path
 from aiohttp import web
 
 from chimera_client import AsyncClient, ChimeraError, Operation, Outcome
-from chimera_client.shapes import Book, Feed, Json, Search
+from chimera_client.shapes import Book, Feed, Json, Leg, Search
 
 PARTITION = "hotel+rail"
 POLL_S = 0.2
@@ -67,19 +68,17 @@ class Checkout:
     async def hold(self, request: web.Request) -> web.Response:
         try:
             trip = await request.json()
+            seats: Leg = {"ledger": "rail", "pools": [trip["train"]], "count": trip["guests"]}
+            rooms: Leg = {"ledger": "hotel", "keep": 1}
+            if "nights" in trip or "replaces" not in trip:
+                count = (trip["guests"] + 1) // 2
+                rooms = {"ledger": "hotel", "pools": trip["nights"], "count": count, "same_units": True}
             book: Book = {
                 "op": "book",
                 "key": ORDER + request.match_info["key"],
                 "hold_ms": self.hold_ms,
-                "legs": [
-                    {"ledger": "rail", "pools": [trip["train"]], "count": trip["guests"]},
-                    {
-                        "ledger": "hotel",
-                        "pools": trip["nights"],
-                        "count": (trip["guests"] + 1) // 2,
-                        "same_units": True,
-                    },
-                ],
+                "on_revoke": "leg",
+                "legs": [seats, rooms],
             }
             if "replaces" in trip:
                 book["replaces"] = ORDER + trip["replaces"]

@@ -63,17 +63,20 @@ def shop(database: Path, hold_ms: int) -> Iterator[Shop]:
             service.kill()
 
 
-def stock() -> None:
+def supply(op: Json) -> None:
     net = json.loads((NET / "localnet.json").read_bytes())
     genesis, gateways = json.loads(Path(net["genesis"]).read_bytes()), [net["gateways"][0]["url"]]
-    for ledger, pools, units in [("rail", [TRAIN], "0-9"), ("hotel", [FIRST, SECOND], "0-1")]:
-        op: Json = {"op": "stock", "key": RUN, "ledger": ledger, "pools": pools, "units": units}
-        with Client(genesis, gateways, net["operator_tokens"][ledger]) as operator:
-            assert operator.send(op | {"partition": "hotel+rail"})["status"] == "committed"
+    with Client(genesis, gateways, net["operator_tokens"][op["ledger"]]) as operator:
+        assert operator.send(op | {"key": uuid.uuid4().hex, "partition": "hotel+rail"})["status"] == "committed"
+
+
+def stock(trains: list[str], nights: list[str]) -> None:
+    supply({"op": "stock", "ledger": "rail", "pools": trains, "units": "0-9"})
+    supply({"op": "stock", "ledger": "hotel", "pools": nights, "units": "0-1"})
 
 
 def test_search_hold_pay_change_cancel_and_reconcile(tmp_path: Path) -> None:
-    stock()
+    stock([TRAIN], [FIRST, SECOND])
     database = tmp_path / "orders.db"
     with shop(database, 600_000) as first:
         assert first.free() == {FIRST: 2, SECOND: 2}
@@ -109,3 +112,17 @@ def test_search_hold_pay_change_cancel_and_reconcile(tmp_path: Path) -> None:
         assert [last.call("DELETE", f"/orders/{RUN}{key}")[0] for key in ("e", "big", "none")] == [200, 200, 404]
         last.wait_for(a="replaced", b="cancelled", c="expired", d="cancelled")
         assert last.free() == {FIRST: 2, SECOND: 2}
+
+
+def test_an_order_lives_through_a_cancelled_train(tmp_path: Path) -> None:
+    early, late, night = (f"{RUN}-{name}" for name in ("early", "late", "night"))
+    stock([early, late], [night])
+    with shop(tmp_path / "orders.db", 600_000) as only:
+        room = only.hold("trip", [night], train=early)[1]["holds"][1]
+        assert only.pay("trip")[0] == 200
+        supply({"op": "set_rules", "ledger": "hotel", "pools": [night], "rules": {"sell_until_ms": 1}})
+        supply({"op": "revoke", "ledger": "rail", "pools": [early], "reason": "strike"})
+        assert only.hold("anew", [night], train=late, replaces=f"{RUN}trip") == (409, {"refused": "sell_until_ms"})
+        moved = only.call("PUT", f"/orders/{RUN}moved", {"train": late, "guests": 2, "replaces": f"{RUN}trip"})
+        assert (moved[1]["holds"][1], only.pay("moved")[0]) == (room, 200)
+        only.wait_for(trip="replaced", moved="booked")

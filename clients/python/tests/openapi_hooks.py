@@ -12,6 +12,7 @@ NAMES = {"ledger": "hotel", "partition": "hotel+rail", "from": "hotel+rail", "to
 # All that is wrong with a request and that JSON Schema has no words for.
 BEYOND_THE_SCHEMA = [
     r"(booking|replaces): must differ from the operation's own key",
+    r"legs\[\d\]\.keep: names a leg that is kept already",
     r"after.*(token|certificate)",
     r"validators\[\d+\]\.card",
     r"approval\.partners\[\d+\]",

@@ -1,4 +1,4 @@
-// Stocks a seat and a room on a localnet, books both as one bundle, reads the booking and cancels it.
+// Stocks a seat and a room on a localnet, books both as one bundle, reads the booking, changes it and cancels it.
 //
 // npm run build && node dist/examples/book.js DIR [LEDGER]
 //
@@ -31,6 +31,15 @@ const seen = await client.send({ op: "read_booking", partition, booking: key, co
 if (seen.status !== "ok") throw new Error(`not read: ${JSON.stringify(seen)}`);
 console.log("state:", seen.booking?.state);
 
-const cancelled = await client.send({ op: "cancel", key: `undo-${key}`, partition, booking: key });
+// The traveler takes seat 7, and keeps the room, which is leg 1.
+const change = `change-${key}`;
+const wanted: Leg[] = [
+  { ledger: carrier, pools: [`Wien-Graz/${key}`], units: [7] },
+  { ledger: "hotel", keep: 1 },
+];
+const changed = await client.send({ op: "book", key: change, replaces: key, on_revoke: "leg", legs: wanted });
+if (changed.status !== "committed") throw new Error(`not changed: ${JSON.stringify(changed)}`);
+
+const cancelled = await client.send({ op: "cancel", key: `undo-${key}`, partition, booking: change });
 if (cancelled.status !== "committed") throw new Error(`not cancelled: ${JSON.stringify(cancelled)}`);
 console.log("cancelled:", cancelled.effect);

@@ -218,7 +218,7 @@ impl<'a> Stories<'a> {
             story.confirm_doubt_ms = story.confirm_doubt_ms.min(write.sent_ms);
         }
         let ends = if op.op == Kind::Cancel { &op.booking } else { &op.replaces };
-        if let Some(key) = ends.as_deref().filter(|_| write.is_unresolved) {
+        if let Some(key) = ends.as_deref().filter(|_| write.is_unresolved || write.may_be_last) {
             let story = self.story(partition, key);
             story.doubt_ms = story.doubt_ms.min(write.sent_ms);
         }
@@ -481,8 +481,16 @@ fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
 fn check_holds(read: &Read, booking: &Booking, ledger: Option<Name>, write: &Write, report: &mut Report) {
     let Some(outcome) = write.committed() else { return };
     let is_shown = |hold: &Hold| ledger.is_none_or(|own| own == hold.ledger);
-    let is_same = write.held(&booking.holds, [Place::end_of(read.height); 2], is_shown)
+    let is_same = write.held(&booking.holds, [Place::end_of(read.height); 2], read.done_ms, is_shown)
         && write.op.has_terms(booking.terms.map(Name::as_str));
+    // A hold ends with any of its legs.
+    let standing = if booking.state.as_str() == "held" { &outcome.holds } else { &booking.holds };
+    if read.is_latest && write.op.revokes_by_leg() {
+        let outlives = standing.iter().any(|hold| write.leg_revoked_ms(hold.leg)[1] < read.sent_ms);
+        report.require(Promise::OperatorControl, !outlives, read.line, || {
+            format!("booking {:?} is read with a leg whose revocation was answered before", write.op.key)
+        });
+    }
     let keeps_its_deadline = booking.expires_ms.is_none_or(|expires_ms| Some(expires_ms) == outcome.expires_ms);
     report.require(Promise::ExactExpiry, keeps_its_deadline, read.line, || {
         format!("booking {:?} is read with another expires_ms than line {} gave it", write.op.key, write.line)

@@ -1,10 +1,11 @@
-//! An operator's closures, rules and revocations. Each is in force everywhere from some time between request and answer.
+//! An operator's closures and rules. Each is in force everywhere from some time between request and answer.
 
 use foldhash::HashMap;
 
 use crate::bookings::Fates;
 use crate::json::{Hold, Kind, Request, Units, Wanted};
-use crate::keys::{Legs, Write};
+use crate::keeping;
+use crate::keys::{Write, bookings_by_key};
 use crate::name::Name;
 use crate::placement::held_until_ms;
 use crate::report::{Promise, Report};
@@ -13,41 +14,8 @@ use crate::rules::Rules;
 use crate::stays;
 use crate::stock::{Origins, Pool};
 
-fn covers(order: &Request, unit: u16) -> bool {
+pub fn covers(order: &Request, unit: u16) -> bool {
     order.units.as_ref().is_none_or(|Units(units)| units.contains(unit.into()))
-}
-
-/// Notes on each booking the revocations that concern it.
-pub fn mark_revoked(writes: &mut [Write]) {
-    let sweeps = by_pool(writes, &[Kind::Revoke]);
-    let mut singles = HashMap::<(Name, String), Vec<&Write>>::default();
-    for write in writes.iter().filter(|write| write.op.op == Kind::Revoke && write.may_count()) {
-        // A booking's key has its account in front, if its line names one.
-        if let Some((key, account)) = write.op.booking.as_deref().zip(write.op.account) {
-            for key in [key.into(), format!("{account}:{key}")] {
-                singles.entry((write.op.partition, key)).or_default().push(write);
-            }
-        }
-    }
-    if sweeps.is_empty() && singles.is_empty() {
-        return;
-    }
-    let times = |booking: &Write| {
-        let on = |hold: &Hold| {
-            let orders = sweeps.get(&(hold.ledger, hold.pool)).into_iter().flatten();
-            Vec::from_iter(orders.filter(|order| hold.units.iter().any(|unit| covers(order.op, *unit))))
-        };
-        let named = singles.get(&(booking.chain.partition, booking.op.key.to_string())).into_iter().flatten();
-        let orders = booking.committed().into_iter().flat_map(|outcome| &outcome.holds).flat_map(on).chain(named);
-        orders.filter(|order| booking.sent_ms <= order.done_ms).fold([f64::INFINITY; 2], |[may_ms, must_ms], order| {
-            let is_certain = booking.known_ms < order.sent_ms && booking.losses.is_none();
-            [may_ms.min(order.sent_ms), if is_certain { must_ms.min(order.done_ms) } else { must_ms }]
-        })
-    };
-    let bookings = writes.iter().enumerate().filter(|(_, write)| write.op.op == Kind::Book);
-    for (number, revoked_ms) in Vec::from_iter(bookings.map(|(number, write)| (number, times(write)))) {
-        writes[number].revoked_ms = revoked_ms;
-    }
 }
 
 /// No booking takes a closed unit or breaks a rule, and none is refused for a rule that nobody made.
@@ -57,7 +25,11 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         let Some(outcome) = write.outcome else { continue };
         let is_past =
             |until_ms: Option<u64>| until_ms.zip(outcome.time_ms).map(|(until_ms, now_ms)| until_ms <= now_ms);
-        for hold in outcome.holds.iter().filter(|_| !closures.is_empty() || !rules.is_empty()) {
+        for hold in outcome
+            .holds
+            .iter()
+            .filter(|hold| !(closures.is_empty() && rules.is_empty()) && write.op.keep(hold.leg).is_none())
+        {
             let pool = (hold.ledger, hold.pool);
             let pools =
                 || Vec::from_iter(outcome.holds.iter().filter(|other| other.leg == hold.leg).map(|other| other.pool));
@@ -78,6 +50,8 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
             });
         }
         let bars: &dyn Fn((&Wanted, Name), Rules) -> bool = match outcome.reason() {
+            // See `keeping`.
+            "min_pools" if outcome.leg.is_some_and(|leg| write.op.keep(leg).is_some()) => continue,
             "min_pools" => &|(option, pool), rules| rules.min_pools > Some(stays::length(pool, &option.pools)),
             "max_hold_ms" => &|_, rules| rules.max_hold_ms.is_some_and(|most| write.op.hold_ms > Some(most)),
             "sell_until_ms" => &|_, rules| rules.sell_until_ms.is_some() && is_past(rules.sell_until_ms) != Some(false),
@@ -101,28 +75,25 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
 
 /// A booking that is no hold gives up a leg only before the deadline that it was made under, and is held to no other.
 fn check_deadlines(writes: &[Write], rules: &Rulebook, report: &mut Report) {
-    let made = writes.iter().filter(|write| write.op.op == Kind::Book && write.committed().is_some());
-    let bookings: HashMap<_, _> = made.map(|write| ((write.chain, &*write.op.key), write)).collect();
+    let bookings = bookings_by_key(writes);
     for write in writes.iter().filter(|write| write.chain.ledger.is_none()) {
         let booking = write.op.booking.as_deref().or(write.op.replaces.as_deref());
         let booking =
             booking.and_then(|key| bookings.get(&(write.chain, key))).filter(|_| write.op.op != Kind::Confirm);
-        let Some((booking, outcome)) = booking.zip(write.outcome) else { continue };
+        let Some((booking, outcome)) = booking.map(|&number| &writes[number]).zip(write.outcome) else { continue };
         // A held replacement can be confirmed until it expires.
         let Some(now_ms) = outcome.expires_ms.map(|end_ms| end_ms.saturating_sub(1)).or(outcome.time_ms) else {
             continue;
         };
-        let is_partial = write.op.op == Kind::Cancel && !write.op.legs.is_empty();
-        let (named, lost) = (Legs::named_by(write.op), booking.losses.as_ref());
-        let holds = booking.outcome.iter().flat_map(|outcome| &outcome.holds);
-        let mut deadlines = holds.filter(|hold| !is_partial || named.has(hold)).map(|hold| {
-            let is_past = |rules: Rules| rules.cancel_until_ms.is_some_and(|until_ms| until_ms <= now_ms);
-            rules.between((hold.ledger, hold.pool), booking.span()).map(is_past).collect::<Vec<_>>()
+        let is_past = |until_ms: Option<u64>| until_ms.is_some_and(|until_ms| until_ms <= now_ms);
+        let mut deadlines = keeping::given_up(write.op, booking).flat_map(|leg| {
+            let pools = keeping::deadlines(writes, rules, booking, leg).unwrap_or_else(|| vec![vec![None, Some(0)]]);
+            pools.into_iter().map(|possible| Vec::from_iter(possible.into_iter().map(is_past)))
         });
         let releases = outcome.effect() == "released" || (write.op.op == Kind::Book && write.committed().is_some());
         let is_right = match outcome.reason() {
             "cancel_until_ms" => deadlines.any(|possible| possible.contains(&true)),
-            _ if releases && booking.op.hold_ms.is_none() && lost.is_none() => {
+            _ if releases && booking.op.hold_ms.is_none() && booking.losses.is_none() => {
                 deadlines.all(|possible| possible.contains(&false))
             }
             _ => continue,

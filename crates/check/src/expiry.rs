@@ -9,6 +9,7 @@ use foldhash::HashMap;
 
 use crate::history::{History, View};
 use crate::json::Kind;
+use crate::keeping;
 use crate::keys::Write;
 use crate::name::Name;
 use crate::report::{Promise, Report};
@@ -159,13 +160,13 @@ pub fn check_replacements(writes: &[Write], rules: &Rulebook, report: &mut Repor
                 if confirm.is_unresolved { confirm.sent_ms <= write.known_ms } else { confirm.place < write.place }
             };
             let is_held = made.expires_ms.is_some() && !confirms.get(&key).into_iter().flatten().any(precedes);
-            let mut bound_by =
-                made.holds.iter().flat_map(|hold| rules.between((hold.ledger, hold.pool), original.span()));
+            let binds = |leg| {
+                keeping::deadlines(writes, rules, original, leg).is_none_or(|all| all.concat().contains(&expires_ms))
+            };
             let is_right = match write.hold_ms() == write.op.hold_ms {
                 true => !is_held || expires_ms <= made.expires_ms,
                 false => {
-                    expires_ms == made.expires_ms
-                        || (!is_held && bound_by.any(|rules| rules.cancel_until_ms == expires_ms))
+                    expires_ms == made.expires_ms || (!is_held && keeping::given_up(write.op, original).any(binds))
                 }
             };
             report.require(Promise::ExactExpiry, is_right, write.line, || {

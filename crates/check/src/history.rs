@@ -134,6 +134,7 @@ impl History {
             first_line += lines.len();
             chunk.clear();
         }
+        crate::keeping::inherit_options(&mut history.attempts);
         Ok(history)
     }
 

@@ -73,6 +73,7 @@ pub struct Request {
     pub legs: Box<[Leg]>,
     pub hold_ms: Option<u64>,
     pub replaces: Option<Box<str>>,
+    on_revoke: Option<Name>,
     #[serde(default)]
     pub give_up: bool,
     pub booking: Option<Box<str>>,
@@ -123,7 +124,17 @@ impl Request {
             (self.ledger, self.pool, &self.pools, self.count, &self.units, self.all, self.page, self.from, self.to);
         let rules = self.rules.as_ref().map(|given| (given.rules, self.merge.then_some(&given.names)));
         let standing = (self.account, &self.identities, self.max_units, self.suspended, rules);
-        (self.op, self.partition, marketplace, operator, standing, [self.same_units, self.all_or_none, self.create])
+        let flags = [self.same_units, self.all_or_none, self.create, self.revokes_by_leg()];
+        (self.op, self.partition, marketplace, operator, standing, flags)
+    }
+
+    pub fn revokes_by_leg(&self) -> bool {
+        self.on_revoke.is_some_and(|word| word.as_str() == "leg")
+    }
+
+    /// What the leg with this number keeps, unless it is a new sale.
+    pub fn keep(&self, leg: usize) -> Option<&Keep> {
+        self.legs.get(leg)?.keep.as_deref()
     }
 
     /// Whether an answer shows the `terms` that this booking has.
@@ -180,12 +191,29 @@ impl Chain {
     }
 }
 
-#[derive(Debug, Default, PartialEq)]
+#[derive(Debug, Default)]
 pub struct Leg {
     pub ledger: Name,
+    /// Those of a kept leg are the ones that it may first have been sold by.
     pub options: Box<[Wanted]>,
+    pub keep: Option<Box<Keep>>,
     /// A cancel names a leg by its number alone.
     pub number: Option<u64>,
+}
+
+impl PartialEq for Leg {
+    fn eq(&self, other: &Self) -> bool {
+        (self.ledger, self.number, &self.keep) == (other.ledger, other.number, &other.keep)
+            && (self.keep.is_some() || self.options == other.options)
+    }
+}
+
+/// A leg of the replaced booking, or only some of its pools or units.
+#[derive(Debug, PartialEq)]
+pub struct Keep {
+    pub from: usize,
+    pub pools: Box<[Name]>,
+    pub units: Option<Units>,
 }
 
 impl<'de> Deserialize<'de> for Leg {
@@ -213,7 +241,7 @@ impl<'de> de::Visitor<'de> for LegVisitor {
 }
 
 /// One option of a leg.
-#[derive(Debug, PartialEq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Wanted {
     pub pools: Box<[Name]>,
     pub count: Option<u64>,
@@ -225,6 +253,7 @@ pub struct Wanted {
 #[derive(Deserialize)]
 struct WrittenLeg {
     ledger: Name,
+    keep: Option<usize>,
     any_of: Option<Box<[Wanted]>>,
     #[serde(default)]
     pools: Box<[Name]>,
@@ -235,10 +264,13 @@ struct WrittenLeg {
 }
 
 impl From<WrittenLeg> for Leg {
-    fn from(WrittenLeg { ledger, any_of, pools, count, units, same_units }: WrittenLeg) -> Self {
+    fn from(WrittenLeg { ledger, keep, any_of, pools, count, units, same_units }: WrittenLeg) -> Self {
+        if let Some(from) = keep {
+            return Self { ledger, keep: Some(Box::new(Keep { from, pools, units })), ..Self::default() };
+        }
         let mut options = any_of.unwrap_or_else(|| Box::new([Wanted { pools, count, units, same_units }]));
         options.iter_mut().for_each(|option| option.same_units |= same_units);
-        Self { ledger, options, number: None }
+        Self { ledger, options, ..Self::default() }
     }
 }
 
@@ -370,11 +402,12 @@ pub struct Change {
     pub booking: Box<str>,
     pub state: Name,
     pub holds: Box<[Hold]>,
-    /// What a cancel of some legs gave up. The state is then unchanged.
+    /// What a cancel or a revocation of some legs has freed. The state is then unchanged.
     pub released: Option<Box<[Hold]>>,
     pub terms: Option<Box<str>>,
     pub time_ms: Option<u64>,
     pub replaced_by: Option<Box<str>>,
+    pub revoked_by: Option<Name>,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -408,7 +441,7 @@ impl Hold {
 }
 
 /// A set of units, written as a list or as ranges such as `"0-99,120"`.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Units(pub RoaringBitmap);
 
 /// A read's units of one kind, or only their number.

@@ -2,10 +2,11 @@
 
 use std::fmt;
 
+use foldhash::HashMap;
 use rayon::prelude::*;
 
 use crate::history::{Attempt, History, Reply};
-use crate::json::{Chain, Hold, Outcome, Request, Status};
+use crate::json::{Chain, Hold, Kind, Outcome, Request, Status};
 use crate::name::Name;
 use crate::report::{Promise, Report};
 
@@ -52,13 +53,15 @@ impl Legs {
     }
 }
 
-/// What cancels have taken from a booking that stayed live.
+/// What cancels and revocations have taken from a booking that stayed live.
 #[derive(Default)]
 pub struct Losses {
     /// In order: where, which legs, and by which write.
     pub known: Vec<(Place, Legs, usize)>,
     /// When such a cancel was first sent that got no answer.
     pub doubt_ms: Option<f64>,
+    /// By leg, if they are revoked singly: the times of [`Write::revoked_ms`].
+    pub revoked_ms: Vec<[f64; 2]>,
 }
 
 impl Losses {
@@ -96,10 +99,14 @@ pub struct Write<'h> {
     pub account: Option<Name>,
     /// The key that signed it, if all the attempts that may have taken effect name the same.
     pub signer: Option<Name>,
-    /// For a booking of which some legs were cancelled.
+    /// For a booking of which some legs were cancelled, or may have been revoked.
     pub losses: Option<Box<Losses>>,
     /// For a cancel of some legs: it did not end the booking, and its answer doesn't say that anything else has.
     pub is_partial: bool,
+    /// Such a cancel has ended the booking after all, if the other legs had been revoked.
+    pub may_be_last: bool,
+    /// For each leg that a booking has kept: the write and the leg that first sold it, if the history has those.
+    pub first_sales: Vec<Option<(usize, usize)>>,
     /// For a booking: when the first revocation was sent that may cover it, and when one that does was answered.
     pub revoked_ms: [f64; 2],
     /// For a hold: from when one ledger may have released it outside the order, by the client's clock.
@@ -123,9 +130,31 @@ impl<'h> Write<'h> {
         self.op.original().and(self.committed()).and_then(given).into_iter().chain(self.op.hold_ms).min()
     }
 
+    /// The times of [`Write::revoked_ms`], for revocations of this leg alone.
+    pub fn leg_revoked_ms(&self, leg: usize) -> [f64; 2] {
+        self.losses.as_ref().and_then(|losses| losses.revoked_ms.get(leg)).copied().unwrap_or([f64::INFINITY; 2])
+    }
+
+    /// Whether a revocation may have released the hold's leg alone by this time.
+    pub fn may_have_lost(&self, hold: &Hold, by_ms: f64) -> bool {
+        let [may_ms, _] = self.leg_revoked_ms(hold.leg);
+        may_ms.is_finite() && may_ms <= by_ms
+    }
+
+    /// What it took, if it is committed.
+    pub fn holds(&self) -> &'h [Hold] {
+        self.committed().map_or(&[], |outcome| &outcome.holds)
+    }
+
     pub fn committed(&self) -> Option<&'h Outcome> {
         self.outcome.filter(|outcome| outcome.status == Status::Committed)
     }
+}
+
+/// The numbers of the committed bookings, by their keys.
+pub fn bookings_by_key<'h>(writes: &[Write<'h>]) -> HashMap<(Chain, &'h str), usize> {
+    let made = writes.iter().enumerate().filter(|(_, write)| write.op.op == Kind::Book && write.committed().is_some());
+    made.map(|(number, write)| ((write.chain, &*write.op.key), number)).collect()
 }
 
 pub fn merge_attempts<'h>(history: &'h History, report: &mut Report) -> Vec<Write<'h>> {
@@ -216,6 +245,8 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
         account: first.account,
         losses: None,
         is_partial: false,
+        may_be_last: false,
+        first_sales: Vec::new(),
         revoked_ms: [f64::INFINITY; 2],
         overdue_ms: f64::INFINITY,
         signer: first.signer.filter(|signer| effective.all(|attempt| attempt.signer == Some(*signer))),

@@ -27,9 +27,13 @@ pub fn check_holds(writes: &[Write]) -> Report {
 }
 
 fn is_whole(op: &Request, outcome: &Outcome) -> bool {
+    let is_served = |(number, leg): (usize, &Leg)| match leg.keep {
+        Some(_) => outcome.holds.iter().any(|hold| hold.leg == number),
+        None => chosen_option(leg, number, &outcome.holds).is_some(),
+    };
     op.has_terms(outcome.terms.map(Name::as_str))
         && outcome.holds.iter().all(|hold| op.legs.get(hold.leg).is_some_and(|leg| leg.ledger == hold.ledger))
-        && op.legs.iter().enumerate().all(|(number, leg)| chosen_option(leg, number, &outcome.holds).is_some())
+        && op.legs.iter().enumerate().all(is_served)
 }
 
 /// The first option of the leg that gives exactly its holds.

@@ -1,19 +1,21 @@
 //! Cancels of some of a booking's legs.
 
-use foldhash::HashMap;
-
 use crate::json::{Hold, Kind};
-use crate::keys::{Legs, Place, Write};
+use crate::keys::{Legs, Place, Write, bookings_by_key};
 use crate::report::{Promise, Report};
 
 impl Write<'_> {
     /// Whether `shown` is what the booking held at some place between these two, of the holds that `counts`.
-    pub fn held(&self, shown: &[Hold], between: [Place; 2], counts: impl Fn(&Hold) -> bool) -> bool {
+    /// It was shown by `done_ms`.
+    pub fn held(&self, shown: &[Hold], between: [Place; 2], done_ms: f64, counts: impl Fn(&Hold) -> bool) -> bool {
         let all = || self.outcome.iter().flat_map(|outcome| &outcome.holds).filter(|hold| counts(hold));
         let [gone, going] = between.map(|place| self.losses.as_ref().map_or(Legs(0), |losses| losses.by(place)));
         let is_doubtful = self.losses.as_ref().is_some_and(|losses| losses.doubt_ms.is_some());
         let kept = Legs::of(shown.iter().map(|hold| hold.leg as u64));
-        all().filter(|hold| kept.has(hold) || !(going.has(hold) || is_doubtful)).eq(shown) && kept.0 & gone.0 == 0
+        all()
+            .filter(|hold| kept.has(hold) || !(going.has(hold) || is_doubtful || self.may_have_lost(hold, done_ms)))
+            .eq(shown)
+            && kept.0 & gone.0 == 0
     }
 }
 
@@ -23,9 +25,7 @@ pub fn mark(writes: &mut [Write], report: &mut Report) {
     let mut cancels: Vec<_> = (0..writes.len()).filter(|&number| is_partial(&writes[number])).collect();
     // Those without an answer come first, since any of them may precede the others.
     cancels.sort_by_key(|&number| (writes[number].outcome.is_some(), writes[number].place));
-    let books = writes.iter().enumerate().filter(|(_, write)| !cancels.is_empty() && write.op.op == Kind::Book);
-    let books = books.filter(|(_, write)| write.committed().is_some());
-    let bookings: HashMap<_, _> = books.map(|(number, write)| ((write.chain, &*write.op.key), number)).collect();
+    let bookings = bookings_by_key(if cancels.is_empty() { &[] } else { writes });
 
     for number in cancels {
         let Write { op, chain, outcome, place, is_unresolved, sent_ms, line, .. } = writes[number];

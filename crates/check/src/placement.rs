@@ -50,7 +50,10 @@ pub fn held_until_ms(writes: &[Write], booking: &Write, fate: Fate, hold: &Hold)
     let until_ms = ended_by.map_or(fate.fragile_ms, |write| writes[write].sent_ms);
     let Some(losses) = &booking.losses else { return until_ms };
     let cancels = losses.known.iter().filter(|(_, legs, _)| legs.has(hold));
-    cancels.map(|(.., cancel)| writes[*cancel].sent_ms).chain(losses.doubt_ms).fold(until_ms, f64::min)
+    cancels
+        .map(|(.., cancel)| writes[*cancel].sent_ms)
+        .chain(losses.doubt_ms)
+        .fold(until_ms.min(booking.leg_revoked_ms(hold.leg)[0]), f64::min)
 }
 
 /// A booking that ends unseen ends on all its ledgers at one place.

@@ -24,6 +24,11 @@ fn is_possible(Write { op, chain, given_up_ms, known_ms, .. }: &Write, outcome: 
     let leg = outcome.leg.and_then(|leg| op.legs.get(leg));
     let names_a_booking = matches!(op.op, Kind::Confirm | Kind::Revoke) || op.replaces.is_some();
     match outcome.reason() {
+        // Only a deadline goes by the number of the old booking's leg.
+        reason if leg.is_some_and(|leg| leg.keep.is_some()) => {
+            matches!(reason, "unknown_leg" | "not_in_leg" | "min_pools" | "retired" | "cancel_until_ms")
+        }
+        "not_in_leg" => false,
         "unit_unavailable" if is_bundle => leg.is_some_and(|leg| leg.options.iter().any(|one| one.units.is_some())),
         "sold_out" | "unknown_pool" if is_bundle => leg.is_some(),
         "sold_out" | "unit_unavailable" => matches!(op.op, Kind::Move | Kind::Withdraw),

@@ -81,7 +81,7 @@ enum Command {
     Reopen(control::CloseArgs),
     /// Changes pools' rules of sale
     Rules(control::RulesArgs),
-    /// Ends one booking, or all on some pools, with every leg on every ledger
+    /// Ends one booking, or all on some pools, with every leg on every ledger unless they have --on-revoke leg
     Revoke(control::RevokeArgs),
     /// Shows, admits, limits and suspends marketplaces, and rotates their keys
     #[command(subcommand)]

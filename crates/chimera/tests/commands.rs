@@ -99,6 +99,32 @@ fn a_certificate_proves_exactly_its_outcome() {
 }
 
 #[test]
+fn a_trip_lives_through_a_cancelled_train() {
+    let (net, seat) = (Net::up(&[]), "MR12 Wien-Graz/2027-07-14/2nd");
+    let next = "Graz/Harborline/Double/2027-07-15";
+    net.run(
+        "book --key first --on-revoke leg",
+        &[&format!("rail:{seat}"), &format!("hotel=2:{ROOM}"), &format!("hotel=2:{next}")],
+    )
+    .ok();
+    net.run("revoke --ledger rail --keep-open --reason landslide", &[seat]).ok();
+    assert!(net.run("feed --partition hotel+rail", &[]).ok().out.contains("has had these revoked by rail: landslide"));
+    net.run("close --ledger hotel", &[ROOM]).ok();
+    let holds = net
+        .run("book --json --key second --replaces first hotel=keep1", &[&format!("rail:{seat}")])
+        .ok()
+        .json()["holds"]
+        .take();
+    let part = format!("hotel=keep0@{}:{ROOM}", holds[0]["units"][1]);
+    let last = net.run("book --json --key third --replaces second rail=keep1", &[&part]).ok().json()["holds"].take();
+    assert_eq!(
+        (&last[1]["pool"], &last[1]["units"], last.get(2)),
+        (&json!(ROOM), &json!([holds[0]["units"][1]]), None)
+    );
+    assert!(net.run("book hotel=keep", &[]).exits(2).err.contains("hotel=keep1"));
+}
+
+#[test]
 fn bookings_are_held_confirmed_replaced_and_cancelled() {
     let net = Net::up(&[]);
     let nights = ["hotel:Graz/Harborline/Double/2027-07-14", "hotel:Graz/Harborline/Double/2027-07-15"];

@@ -1,4 +1,4 @@
-//! Stocks a seat and a room on a localnet, books both as one bundle, reads the booking and cancels it.
+//! Stocks a seat and a room on a localnet, books both as one bundle, reads the booking, changes it and cancels it.
 //!
 //! `cargo run -p chimera-client --example book -- DIR`
 
@@ -44,8 +44,17 @@ async fn main() -> anyhow::Result<()> {
     let seen = client.send(Request { consistency: Some(Consistency::Local), ..read.into() }).await?;
     println!("state: {:?}", seen.booking.context("the read failed")?.state);
 
+    // The traveler takes seat 7, and keeps the room, which is leg 1.
+    let seat =
+        Leg { ledger: "rail".into(), pools: vec![format!("Wien-Graz/{key}")], units: Some(vec![7]), ..Leg::default() };
+    let legs = vec![seat, Leg { ledger: "hotel".into(), keep: Some(1), ..Leg::default() }];
+    let change = format!("change-{key}");
+    let book = Book { key: change.clone(), replaces: Some(key.clone()), legs, ..Book::default() };
+    let changed = client.send(Operation::Book(book)).await?;
+    ensure!(changed.status == Status::Committed, "not changed: {changed:?}");
+
     let cancelled = client
-        .send(Operation::Cancel(Amend { key: format!("undo-{key}"), partition, booking: key, legs: None }))
+        .send(Operation::Cancel(Amend { key: format!("undo-{key}"), partition, booking: change, legs: None }))
         .await?;
     println!("cancelled: {:?}", cancelled.effect.context("the cancellation failed")?);
     Ok(())

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use crate::load::{Story, ample_booking, booking_of, read_pool};
 use crate::probes;
 use crate::session::Session;
-use crate::target::entries;
+use crate::target::{entries, ledgers_of};
 
 /// Scarce shared pools that are sold together, like a room's nights.
 const NIGHTS: [&str; 4] = ["stay/0", "stay/1", "stay/2", "stay/3"];
@@ -81,7 +81,10 @@ pub async fn take_census(session: &Session, rng: &mut Rng) -> Result<()> {
 impl Story {
     pub async fn meet_suppliers(mut self) {
         match self.rng.u8(..20) {
-            0 => self.lose_a_booking().await,
+            0 => {
+                self.lose_a_booking().await;
+                self.lose_a_leg().await
+            }
             _ => self.compete().await,
         }
     }
@@ -154,6 +157,24 @@ impl Story {
             _ => read_pool(partition, ledger, &nights[0]),
         };
         self.read(op, &Value::Null).await;
+    }
+
+    /// A pool's revocation takes one leg of a booking. A replacement keeps the others, and pulls a capped unit in its place.
+    async fn lose_a_leg(&mut self) {
+        let (session, ledger, partition) = (self.session.clone(), self.ledger(), self.partition.clone());
+        let pool = session.pool(format_args!("dropped/{}", session.fresh_key()));
+        let (mut first, mut second) = (ample_booking(&session, &partition), ample_booking(&session, &partition));
+        let leg = |pool: &str| json!({"ledger": ledger, "pools": [pool], "count": 1});
+        let kept = ledgers_of(&partition).zip(0..).map(|(ledger, number)| json!({"ledger": ledger, "keep": number}));
+        (second["replaces"], second["legs"]) = (first["key"].clone(), kept.chain([leg(&session.pool(WING))]).collect());
+        first["legs"].as_array_mut().into_iter().for_each(|legs| legs.push(leg(&pool)));
+        first["on_revoke"] = "leg".into();
+        self.insist(&session.order("stock", &ledger, &pool, json!({"units": "0-0", "partition": partition}))).await;
+        self.insist(&first).await;
+        self.insist(&session.order("revoke", &ledger, &pool, json!({"reason": "strike"}))).await;
+        self.read_booking(&first, &Value::Null).await;
+        let replaced = self.insist(&second).await;
+        self.read_booking(&second, &replaced).await;
     }
 
     /// A booked unit is closed and its booking revoked. It is sold again only once it has been reopened.

@@ -95,15 +95,19 @@ impl PoolNames {
 
     fn with(op: &Operation, digests: impl Iterator<Item = PoolDigest>) -> PoolNames {
         let size = |name: &String| size_of::<PoolDigest>() + 1 + name.len();
-        let mut bytes = Vec::with_capacity(op.holdable_pools().map(size).sum());
-        for (name, digest) in op.holdable_pools().zip(digests) {
-            if let Ok(length) = u8::try_from(name.len()) {
-                bytes.extend_from_slice(&digest.0);
-                bytes.push(length);
-                bytes.extend_from_slice(name.as_bytes());
-            }
+        let mut names = PoolNames(Vec::with_capacity(op.holdable_pools().map(size).sum()));
+        op.holdable_pools().zip(digests).for_each(|(name, digest)| names.push(digest, name.as_bytes()));
+        names
+    }
+
+    /// Adds a pool, such as one of a leg that is kept.
+    #[inline]
+    pub fn push(&mut self, digest: PoolDigest, name: &[u8]) {
+        if let Ok(length) = u8::try_from(name.len()) {
+            self.0.extend_from_slice(&digest.0);
+            self.0.push(length);
+            self.0.extend_from_slice(name);
         }
-        PoolNames(bytes)
     }
 
     fn iter(&self) -> impl Iterator<Item = (PoolDigest, &[u8])> {

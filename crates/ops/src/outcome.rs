@@ -8,7 +8,7 @@ use serde::de::value::SeqAccessDeserializer;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Assurance, Certificate, OpError, PoolRules, Token, Units};
+use crate::{Assurance, Certificate, OnRevoke, OpError, PoolRules, Token, Units};
 
 /// Declares enumerations that are words in JSON and one byte, their position, in borsh. Add only at the end.
 macro_rules! words {
@@ -77,7 +77,7 @@ words! {
         Busy,
         /// Only with `pending`: the ledgers keep no more of the account's keys.
         AccountFull,
-        /// The booking to cancel has no such leg.
+        /// The booking has no such leg to cancel or to keep.
         UnknownLeg,
         /// The booking to confirm, replace or revoke was revoked.
         Revoked,
@@ -95,6 +95,8 @@ words! {
         Preempted,
         /// The booking was sent with `give_up` before it had an outcome.
         GivenUp,
+        /// The leg to keep lacks some of those pools or units.
+        NotInLeg,
     }
 
     /// Whose decision makes an outcome final.
@@ -164,6 +166,9 @@ parts! {
         /// Until when all of it can be cancelled, if its pools had such a rule.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub cancel_until_ms: Option<u64>,
+        /// It is left out for `bundle`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub on_revoke: Option<OnRevoke>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
         pub terms: Option<Hash>,
@@ -220,13 +225,13 @@ parts! {
         /// That of its block, unless 0.1.0 made that.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub time_ms: Option<u64>,
-        /// After a cancel of some legs: what those held. The state is unchanged, and `holds` has what remains.
+        /// After a cancel or a revocation of some legs: what those held. The state is unchanged, and `holds` has what remains.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub released: Vec<Hold>,
         /// The key of the booking that has replaced it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub replaced_by: Option<String>,
-        /// The ledger whose operator has revoked it, and why.
+        /// The ledger whose operator has revoked it or those legs, and why.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub revoked_by: Option<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -22,6 +22,8 @@ fn every_operation_survives_a_trip_through_json() {
         json!({"op": "book", "key": "k", "traveler": "t", "hold_ms": 5, "replaces": "j", "wait_ms": 0,
             "assurance": "overlap",
             "legs": [{"ledger": "hotel", "same_units": true, "any_of": [{"pools": ["a"], "units": [3]}]}]}),
+        json!({"op": "book", "key": "k", "replaces": "j", "on_revoke": "leg",
+            "legs": [{"ledger": "rail", "keep": 1, "units": [40]}, {"ledger": "hotel", "keep": 0, "pools": ["a"]}]}),
         json!({"op": "cancel", "key": "k", "partition": "hotel", "booking": "j"}),
         json!({"op": "confirm", "key": "k", "partition": "hotel", "booking": "j"}),
         json!({"op": "stock", "key": "k", "ledger": "hotel", "pool": "a", "units": "0-199", "partition": "hotel"}),
@@ -55,6 +57,11 @@ fn an_error_names_its_field() {
         json[field] = value;
         json
     };
+    let keeping = |fields| {
+        let mut json = hotel(fields);
+        (json["replaces"], json["legs"][0]) = ("j".into(), json!({"ledger": "rail", "keep": 0}));
+        json
+    };
     let twice =
         json!({"op": "move", "key": "k", "ledger": "l", "pools": ["a", "a"], "count": 1, "from": "x", "to": "y"});
     for (json, field) in [
@@ -75,6 +82,13 @@ fn an_error_names_its_field() {
         (hotel(r#""any_of": [{"pools": ["a", ""], "count": 1}]"#), "legs[1].any_of[0].pools[1]"),
         (book(json!({"ledger": "hotel", "pools": vec!["a"; 32], "count": 1})), "legs[1].pools"),
         (book(json!({"ledger": "hotel", "pools": ["é".repeat(65)], "count": 1})), "legs[1].pools[0]"),
+        (hotel(r#""keep": 1"#), "legs[1].keep"),
+        (keeping(r#""keep": 0"#), "legs[1].keep"),
+        (keeping(r#""keep": 8"#), "legs[1].keep"),
+        (keeping(r#""keep": 1, "count": 1"#), "legs[1].keep"),
+        (keeping(r#""keep": 1, "units": []"#), "legs[1].units"),
+        (keeping(r#""keep": 1, "pools": ["a", "a"]"#), "legs[1].pools[1]"),
+        (json!({"op": "book", "key": "k", "legs": [], "on_revoke": "legs"}), "on_revoke"),
         (stock("9-1"), "units"),
         (stock("0-65536"), "units"),
         (cancel("key", json!("k".repeat(65))), "key"),

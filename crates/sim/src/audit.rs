@@ -140,7 +140,7 @@ impl World {
         };
         let bookings = done.clone().filter(|leaf| matches!(operation(leaf), Some(Operation::Book(_))));
         let expired = bookings.clone().filter(runs_out).map(|leaf| leaf.key.to_string());
-        let swept = unsettled.iter().flat_map(|known| known.swept.union(&known.revoked_singly).cloned());
+        let swept = unsettled.iter().flat_map(|known| known.revoked());
         let merged = unsettled.iter().flat_map(|known| self.revoked_through_merge(&known.block.header.draft, ledger));
         let ended = done.filter(is_recent).filter_map(ends).chain(expired).chain(swept);
         let ended: BTreeSet<_> = ended.chain(merged).collect();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_inventory::{LAPSE_WAIT_MS, RETENTION_MS};
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Amend, Author, Book, Effect, Leaf, Move, Operation, Reason, Retire, Units, Withdraw};
+use chimera_ops::{Amend, Author, Book, Effect, Leaf, Move, OnRevoke, Operation, Reason, Retire, Units, Withdraw};
 use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
 
 use crate::chains::Known;
@@ -27,6 +27,10 @@ pub struct Booking {
     pub expires_ms: Option<u64>,
     /// The booking that stands until this hold is confirmed.
     pub original: Option<String>,
+    /// Those of its units that it has carried over.
+    pub kept: Vec<Unit>,
+    /// If its legs are revoked singly: the ledgers that have revoked theirs.
+    revoked: Option<BTreeSet<LedgerId>>,
     /// The ledgers that have decided a solo block long after its deadline, and so may have freed their units.
     pub lapsed: BTreeSet<LedgerId>,
     /// Those of its units that such a ledger has moved or withdrawn.
@@ -99,7 +103,7 @@ impl Books {
     }
 
     /// Another account's booking is as good as none.
-    fn live(&self, key: &str, author: &Author) -> Option<&Booking> {
+    pub fn live(&self, key: &str, author: &Author) -> Option<&Booking> {
         self.bookings.get(key).filter(|booking| booking.author == *author)
     }
 
@@ -117,6 +121,21 @@ impl Books {
     /// Ends a booking, and its open replacement.
     fn end(&mut self, key: &str) {
         self.bookings.retain(|own, booking| own != key && booking.original.as_deref() != Some(key));
+    }
+
+    /// Returns whether the booking has lost that ledger's leg, and stands on.
+    fn revoke(&mut self, key: &str, ledger: LedgerId) -> bool {
+        if let Some(booking) = self.bookings.get_mut(key).filter(|one| one.expires_ms.is_none())
+            && let Some(revoked) = &mut booking.revoked
+            && booking.units.iter().any(|unit| unit.0 != ledger)
+        {
+            let loses = booking.units.extract_if(.., |unit| unit.0 == ledger).count() > 0;
+            revoked.extend(loses.then_some(ledger));
+            self.bookings.retain(|_, other| !loses || other.original.as_deref() != Some(key));
+            return loses;
+        }
+        self.end(key);
+        false
     }
 
     pub fn live_at(&self, partition: PartitionId, height: Height) -> impl Iterator<Item = (&String, &Live)> {
@@ -219,11 +238,8 @@ impl World {
         for (leaf, signer) in leaves.iter().zip(signers) {
             if leaf.author.operator().map_or(committed, |owner| owner == ledger) {
                 let would_hold = self.would_hold(leaf, draft);
-                let confirms = match self.clients.operation(&leaf.key.to_string()) {
-                    Some(Operation::Confirm(confirm)) => self.books.live(&confirm.booking, &leaf.author),
-                    _ => None,
-                };
-                let confirms = confirms.map_or_else(Vec::new, |hold| hold.units.clone());
+                let kept = self.kept_by(leaf, draft).unwrap_or_default();
+                let confirms = self.confirmed_by(leaf, &kept);
                 let repeat = self.is_repeat(leaf, draft)?;
                 let (partition, height, sets) = (draft.partition, draft.height, draft.sets());
                 self.rules.note(Deed {
@@ -235,6 +251,7 @@ impl World {
                     repeat,
                     would_hold,
                     confirms,
+                    kept,
                 });
                 if !repeat {
                     self.enter_outcome(draft, ledger, leaf)?;
@@ -251,16 +268,22 @@ impl World {
             if !committed || draft.is_merge() || order.partition != draft.partition || order.height > draft.height {
                 return false;
             }
-            let waits =
-                order.waited < order.ahead && sweeping.contains(&order.ledger) && !shown.contains(&order.booking);
+            let waits = order.waited < order.ahead
+                && sweeping.contains(&order.ledger)
+                && !shown.contains(&(order.booking.clone(), order.ledger));
             order.waited += usize::from(waits);
             !waits
         };
-        let mut revoked: BTreeSet<_> = self.books.orders.extract_if(.., is_due).map(|order| order.booking).collect();
+        let mut revoked: BTreeSet<_> =
+            self.books.orders.extract_if(.., is_due).map(|order| (order.booking, order.ledger)).collect();
         if committed {
             revoked.extend(self.judge_swept(hash)?);
         }
-        revoked.iter().for_each(|booking| self.books.end(booking));
+        for (booking, ledger) in &revoked {
+            if self.books.revoke(booking, *ledger) {
+                self.coverage.reach(Path::LegRevoked);
+            }
+        }
         if committed {
             self.books.latest.insert(draft.partition, draft.height);
         }
@@ -281,7 +304,7 @@ impl World {
 
     /// Those that a block's operations and revocations have made, changed or ended, or may have.
     pub fn bookings_touched_by(&self, known: &Known) -> BTreeSet<String> {
-        let mut keys = &known.swept | &known.revoked_singly;
+        let mut keys = BTreeSet::from_iter(known.revoked());
         for leaf in known.leaves.iter().filter(|leaf| leaf.verdict.reason.is_none()) {
             keys.extend(match self.clients.operation(&leaf.key.to_string()) {
                 Some(Operation::Book(book)) => book.replaces.clone(),
@@ -328,7 +351,10 @@ impl World {
             pools.iter().all(|name| self.rules.retired_ms(ledger, pool_named(name)).is_some_and(old))
         };
         match self.clients.operation(key) {
-            Some(Operation::Book(book)) => book.legs.iter().all(|leg| past(&leg.ledger, &leg.pools)),
+            Some(Operation::Book(book)) => {
+                book.legs.iter().all(|leg| past(&leg.ledger, &leg.pools))
+                    && units_of(&leaves[0], 0).iter().all(|unit| self.rules.retired_ms(unit.0, unit.1).is_some_and(old))
+            }
             Some(
                 Operation::Move(Move { ledger, pools, all: false, .. })
                 | Operation::Withdraw(Withdraw { ledger, pools, .. })
@@ -366,7 +392,7 @@ impl World {
     fn would_hold(&self, leaf: &Leaf, draft: &Draft) -> BTreeMap<LedgerId, (usize, usize)> {
         let Some(Operation::Book(book)) = self.clients.operation(&leaf.key.to_string()) else { return BTreeMap::new() };
         let mut bounds = BTreeMap::new();
-        for (leg, link) in book.legs.iter().zip(&draft.links) {
+        for (leg, link) in book.legs.iter().zip(&draft.links).filter(|(leg, _)| leg.keep.is_none()) {
             let (ledger, wanted) = (link.set.ledger, leg.count.unwrap_or(0) as usize * leg.pools.len());
             // A unit stops counting some time after its pool is retired.
             let counts = |unit: &Unit| self.rules.retired_ms(unit.0, unit.1).is_none();
@@ -466,6 +492,7 @@ impl World {
     fn enter_booking(&mut self, book: &Book, leaf: &Leaf, units: Vec<Unit>, draft: &Draft) -> Entered {
         let (key, partition) = (&book.key, draft.partition);
         ensure!(leaf.notes.is_some_and(|notes| notes.remarks.terms == book.terms), "{key} has other terms in its leaf");
+        let kept = self.check_kept(book, leaf, &units, draft)?;
         let is_open = |old: &String| {
             self.books.live(old, &leaf.author).is_some_and(|old| old.original.is_some())
                 || (book.hold_ms.is_some() && self.books.is_changing(old))
@@ -486,7 +513,7 @@ impl World {
             return Ok(is_given_up.then_some(Path::GivenUp));
         }
         let wanted: u32 = book.legs.iter().filter_map(|leg| Some(leg.count? * leg.pools.len() as u32)).sum();
-        ensure!(units.len() == wanted as usize, "P2: {key} wanted {wanted} units, and got {units:?}");
+        ensure!(units.len() == wanted as usize + kept.len(), "P2: {key} wanted {wanted} units, and got {units:?}");
         // The workload's deadlines for cancelling are all past, so only a hold can cut its replacement short.
         let inherited_ms = book.replaces.as_ref().and_then(|old| self.books.bookings.get(old)?.expires_ms);
         let inherited_ms = inherited_ms.unwrap_or(u64::MAX);
@@ -515,6 +542,8 @@ impl World {
                 units,
                 expires_ms,
                 original,
+                kept,
+                revoked: (book.on_revoke == Some(OnRevoke::Leg)).then(BTreeSet::new),
                 lapsed: BTreeSet::new(),
                 resold: Vec::new(),
                 ends_above: None,
@@ -547,6 +576,11 @@ impl World {
             let goes = |unit: &Unit| ledgers.as_ref().is_some_and(|ledgers| ledgers.contains(&unit.0));
             let expected = match (live.units.iter().any(goes), live.units.iter().all(goes)) {
                 _ if ledgers.is_none() => Err(Reason::UnknownLeg),
+                (false, _)
+                    if ledgers.iter().flatten().any(|ledger| live.revoked.iter().any(|by| by.contains(ledger))) =>
+                {
+                    Ok(Effect::AlreadyRevoked)
+                }
                 (false, _) => Ok(Effect::AlreadyCancelled),
                 (_, false) if live.original.is_some() || self.books.is_changing(booking) => {
                     Err(Reason::ReplacementOpen)

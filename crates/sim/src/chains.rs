@@ -28,10 +28,10 @@ pub struct Known {
     /// For each leaf that begins a batch, who signed that.
     pub signers: Vec<Option<Identity>>,
     pub deciders: BTreeSet<LedgerId>,
-    /// The bookings that it revokes with their pools.
-    pub swept: BTreeSet<String>,
+    /// The bookings that it revokes with their pools, wholly or in part, each with the ledger that ordered it.
+    pub swept: BTreeSet<(String, LedgerId)>,
     /// Those revoked by their keys, once such an order can queue for some blocks.
-    pub revoked_singly: BTreeSet<String>,
+    pub revoked_singly: BTreeSet<(String, LedgerId)>,
     /// The ledgers whose revocations of pools may have left it no room for another order.
     pub sweeping: BTreeSet<LedgerId>,
 }
@@ -333,5 +333,11 @@ impl World {
             }
         }
         Ok(())
+    }
+}
+
+impl Known {
+    pub fn revoked(&self) -> impl Iterator<Item = String> {
+        self.swept.union(&self.revoked_singly).map(|(booking, _)| booking.clone())
     }
 }

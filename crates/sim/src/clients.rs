@@ -6,8 +6,8 @@ use std::sync::Arc;
 use chimera_inventory::Receipts;
 use chimera_ops::wire::{Body, Command};
 use chimera_ops::{
-    Advice, Assurance, Author, BatchSigner, Move, Operation, Outcome, Place, ProvenBlock, Reason, Receipt, VerifyError,
-    Withdraw,
+    Advice, Assurance, Author, BatchSigner, Move, Operation, Outcome, Place, PoolNames, ProvenBlock, Reason, Receipt,
+    VerifyError, Withdraw,
 };
 use chimera_types::{Entry, Handover, Hash, LedgerId, Network, PartitionId, Sets};
 
@@ -238,7 +238,9 @@ impl World {
             let (leaf, decided) = (&receipt.leaf, self.books.outcomes(&key));
             ensure!(decided.contains(leaf), "P1: {key} got {leaf:?}, and the ledgers decided {decided:?}");
             let proof = replica.proof(&hash).map(Into::into);
-            let outcome = receipt.outcome(&self.network, &order.operation, None, Assurance::Full, proof);
+            let mut names = PoolNames::of(&order.operation);
+            replica.app().name_pools(leaf, &mut names);
+            let outcome = receipt.outcome_with(&self.network, &names, None, Assurance::Full, proof);
             verify(&self.network, &outcome, &order.operation, replica.sets())
                 .map_err(|problem| format!("P1: {}'s certificate for {key} is bad: {problem}", process.name))?;
             (order.answered, order.is_unsettled) = (true, false);

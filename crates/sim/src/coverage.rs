@@ -22,6 +22,10 @@ paths! {
     GivenUp,
     /// A booking released some of its legs, and kept the rest.
     LegsCancelled,
+    /// A replacement carried some legs over.
+    LegsKept,
+    /// A booking lost a leg to a revocation, and stood on.
+    LegRevoked,
     Replaced,
     /// A replacement was held, while its original stood.
     ReplacementHeld,

@@ -19,6 +19,7 @@ mod faults;
 mod flood;
 mod forgery;
 mod joining;
+mod keeping;
 mod meddling;
 mod overlap;
 mod privacy;

@@ -10,6 +10,7 @@ use chimera_types::{Draft, Epoch, Height, Identity, LedgerId, Network, Partition
 
 use crate::books::{Unit, units_of};
 use crate::cast::{ACCOUNTS, KEYS};
+use crate::keeping::Kept;
 use crate::pulling::SHARED;
 use crate::workload::{POOLS, RULED, pool_named};
 use crate::world::{Seat, World};
@@ -81,6 +82,7 @@ pub struct Deed {
     pub would_hold: BTreeMap<LedgerId, (usize, usize)>,
     /// The units of the live booking that it would confirm.
     pub confirms: Vec<Unit>,
+    pub kept: Kept,
 }
 
 /// The partition and height from which units or quota of the ruled pool were sent, and the number of deeds by then.
@@ -359,10 +361,10 @@ impl World {
             let Some(Operation::Book(book)) = self.clients.operation(&key.to_string()) else { return false };
             let is_ruled =
                 book.legs.iter().any(|leg| leg.ledger == self.network.ledger(ledger).name && leg.pools == [RULED]);
-            is_ruled
-                && (rules.sale.min_pools.is_some()
-                    || rules.sale.sell_until_ms.is_some()
-                    || rules.sale.max_hold_ms.is_some_and(|most| book.hold_ms > Some(most)))
+            let is_narrowed = deed.kept.narrowed.iter().any(|unit| (unit.0, POOLS[unit.1]) == (ledger, RULED));
+            let bars_sale = rules.sale.sell_until_ms.is_some()
+                || rules.sale.max_hold_ms.is_some_and(|most| book.hold_ms > Some(most));
+            (is_ruled && bars_sale) || ((is_ruled || is_narrowed) && rules.sale.min_pools.is_some())
         };
         let (justified, path) = match verdict.reason {
             Some(Reason::MinPools | Reason::MaxHoldMs | Reason::SellUntilMs) if !deed.repeat => {
@@ -375,10 +377,11 @@ impl World {
             Some(Reason::AccountSuspended) => (may_any(&|_, rules| rules.suspends(author)), Path::RefusedSuspended),
             Some(Reason::AccountLimit) => (may_any(&|l, rules| capped(l, rules, |held| held.1)), Path::RefusedByLimit),
             Some(Reason::InsufficientOverlap) => (self.lacks_overlap(&deed.sets), Path::RefusedForOverlap),
-            Some(Reason::Retired) if !deed.confirms.is_empty() => (may_any(&confirms_retired), Path::Refused),
+            Some(Reason::Retired) if books || !deed.confirms.is_empty() => (may_any(&confirms_retired), Path::Refused),
             Some(_) => return Ok(None),
             None => {
-                let taken = units_of(&deed.leaf, sides[0].0);
+                let mut taken = units_of(&deed.leaf, sides[0].0);
+                taken.retain(|unit| !deed.kept.units.contains(unit));
                 ensure!(may_all(&|l, rules| !is_retired(l, rules, &taken)), "it took units of a retired pool");
                 let is_closed = |ledger, rules: &Version| {
                     let mut ruled = taken.iter().filter(|unit| books && (unit.0, POOLS[unit.1]) == (ledger, RULED));

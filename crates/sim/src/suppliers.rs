@@ -28,6 +28,13 @@ pub struct Sweep {
 }
 
 impl Sweep {
+    /// A booking doesn't escape by handing its units on to an `heir`.
+    pub fn follow(&mut self, booking: &String, kept: &[Unit], heir: &str) {
+        if self.bookings.contains(booking) && kept.iter().any(|unit| self.units.contains(unit)) {
+            self.bookings.push(heir.into());
+        }
+    }
+
     fn covers(&self, booking: &Booking) -> bool {
         booking.units.iter().any(|unit| self.units.contains(unit))
     }
@@ -93,9 +100,12 @@ impl World {
             while more {
                 let page = app.feed_in(View::Assured(hash), audience, cursor, usize::MAX);
                 for change in page.changes.into_iter().filter(|change| change.height == height) {
+                    let Some(by) = change.revoked_by.and_then(|name| self.network.ledger_named(&name)) else {
+                        continue;
+                    };
                     match change.reason.as_deref() {
-                        Some(REASON) => known.swept.insert(change.booking),
-                        Some(_) if may_queue => known.revoked_singly.insert(change.booking),
+                        Some(REASON) => known.swept.insert((change.booking, by)),
+                        Some(_) if may_queue => known.revoked_singly.insert((change.booking, by)),
                         _ => false,
                     };
                 }
@@ -105,12 +115,12 @@ impl World {
     }
 
     /// The bookings that a committed block has revoked with their pools. Each must have been covered.
-    pub fn judge_swept(&mut self, hash: Hash) -> Result<BTreeSet<String>, String> {
+    pub fn judge_swept(&mut self, hash: Hash) -> Result<BTreeSet<(String, LedgerId)>, String> {
         let swept = self.chains.blocks[&hash].swept.clone();
-        for (key, booking) in swept.iter().filter_map(|key| Some((key, self.books.bookings.get(key)?))) {
+        for (key, by, booking) in swept.iter().filter_map(|(key, by)| Some((key, *by, self.books.bookings.get(key)?))) {
             // A held replacement ends with its original.
-            let is_covered = self.sweeps.iter().any(|sweep| sweep.covers(booking))
-                || booking.original.as_ref().is_some_and(|original| swept.contains(original));
+            let is_covered = self.sweeps.iter().any(|sweep| sweep.ledger == by && sweep.covers(booking))
+                || booking.original.as_ref().is_some_and(|original| swept.contains(&(original.clone(), by)));
             ensure!(is_covered, "{key} was revoked, and no order covers {booking:?}");
             self.coverage.reach(Path::PoolRevoked);
         }

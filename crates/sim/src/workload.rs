@@ -90,7 +90,7 @@ impl World {
         let earlier = self.dice.any(bookings).map(|(key, order)| (key.clone(), order.author.clone()));
         let anyone = Author::Account(self.dice.pick(&[0, 0, 1, 1, 1, 2].map(|index| ACCOUNTS[index])).into());
         let (key, name) = (self.clients.next_key(), self.network.partition_name(partition).into());
-        let (operation, owner) = match (draw, earlier) {
+        let (mut operation, owner) = match (draw, earlier) {
             (0..30, Some((booking, owner))) => {
                 let legs = (draw < 10).then(|| self.dice.shuffled(0..3).into_iter().take(1 + draw % 2).collect());
                 (Operation::Cancel(Amend { key, partition: name, booking, legs }), owner)
@@ -107,6 +107,9 @@ impl World {
                 (Operation::Book(Book { hold_ms, ..self.bundle(partition) }), anyone.clone())
             }
         };
+        if let Operation::Book(book) = &mut operation {
+            self.vary_legs(book, partition);
+        }
         let author = if self.dice.percent(95) { owner } else { anyone };
         let order = self.order(operation);
         (order.author, order.is_impatient) = (author, draw.is_multiple_of(8));

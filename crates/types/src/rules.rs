@@ -89,6 +89,11 @@ impl Rules {
 
     // Operations after the sale.
 
+    /// Whether a replacement can keep legs, and a booking be revoked leg by leg. Before, such a batch was invalid.
+    pub fn keeps_legs(self) -> bool {
+        self >= Rules::V4
+    }
+
     // Pools' rules.
 
     /// Whether `set_rules` can change some rules and leave the others. Before, it replaced them all.

@@ -35,7 +35,8 @@ impl<'a> Sequence<'a, Change> {
         let account = account.or(self.items.first().map(|(change, _)| change.account));
         let mut height = 0;
         for (change, read) in &self.items {
-            let is_of = |ledger| change.holds.iter().all(|hold| hold.ledger == ledger);
+            let is_of =
+                |ledger| change.holds.iter().chain(change.released.iter().flatten()).all(|hold| hold.ledger == ledger);
             let is_within = ledger.map_or(account == Some(change.account), is_of);
             report.require(
                 Promise::TrueFeeds,
@@ -63,7 +64,7 @@ impl<'a> Expected<'a> {
         let is_shown = |write: &&Write| account.is_none() || write.account == account;
         for write in writes.iter().filter(|write| write.chain == Chain::joint(partition)).filter(is_shown) {
             let (op, named) = (write.op, write.op.booking.as_deref().or(write.op.replaces.as_deref()));
-            if write.is_unresolved {
+            if write.is_unresolved || write.may_be_last {
                 expected.doubtful.extend(named.into_iter().chain([&*op.key]));
             }
             expected.originals.extend(op.original().map(|original| (&*op.key, original)));
@@ -114,6 +115,10 @@ impl<'a> Expected<'a> {
             let booking = self.bookings.get(key);
             let is_private = || change.holds.iter().any(|hold| origins.is_private((hold.ledger, hold.pool)));
             let has_happened = match (self.steps.get(&step), booking) {
+                (_, Some(write)) if let Some((released, by)) = change.released.as_ref().zip(change.revoked_by) => {
+                    let is_covered = |hold| write.holds().contains(hold) && write.may_have_lost(hold, read.done_ms);
+                    state == "booked" && released.iter().all(|hold| hold.ledger == by && is_covered(hold))
+                }
                 (_, Some(write)) if change.released.is_some() => write.losses.as_ref().is_some_and(|losses| {
                     losses.doubt_ms.is_some() || losses.known.iter().any(|(place, ..)| place.height == change.height)
                 }),
@@ -134,7 +139,7 @@ impl<'a> Expected<'a> {
             };
             let block = [Place::end_of(change.height.saturating_sub(1)), Place::end_of(change.height)];
             let has_its_units = booking.is_none_or(|write| {
-                write.held(&change.holds, block, |hold| ledger.is_none_or(|own| own == hold.ledger))
+                write.held(&change.holds, block, read.done_ms, |hold| ledger.is_none_or(|own| own == hold.ledger))
                     && write.op.has_terms(change.terms.as_deref())
             }) && self.has_its_notes(change);
             let is_new = change.released.is_some() || seen.insert(step);
@@ -167,10 +172,12 @@ impl<'a> Expected<'a> {
         let positions: HashMap<Step, usize> = shown.zip(0..).filter(is_step).collect();
         let steps = self.steps.iter().map(|(step, place)| (place.height, *step));
         let steps = steps.chain(self.expiries.iter().map(|(key, height)| (*height, (*key, "expired"))));
-        // A ledger hears no more of a booking once its last leg there is cancelled.
+        // A ledger hears no more of a booking once its last leg there is released.
         let has_left = |height, key| {
             let write = self.bookings.get(key).filter(|write| write.losses.is_some() && write.place.height < height);
-            write.is_some_and(|write| write.held(&[], [Place::end_of(height); 2], |hold| Some(hold.ledger) == ledger))
+            write.is_some_and(|write| {
+                write.held(&[], [Place::end_of(height); 2], f64::INFINITY, |hold| Some(hold.ledger) == ledger)
+            })
         };
         let steps = steps.filter(|(height, (key, _))| ledger.is_none() || !has_left(*height, *key));
         let mut due: Vec<_> =

@@ -92,7 +92,7 @@ impl Uses<'_> {
 
     fn is_surely_served(&self, write: &Write, outcome: &Outcome) -> bool {
         // The leg that the refusal names is the likeliest to lack something. If that is units, no other will do.
-        let mut order = Vec::from_iter(0..write.op.legs.len());
+        let mut order = Vec::from_iter((0..write.op.legs.len()).filter(|&at| write.op.keep(at).is_none()));
         order.sort_by_key(|&at| Some(at) != outcome.leg);
         if matches!(outcome.reason(), "sold_out" | "unit_unavailable") && !write.op.has_rival_legs() {
             order.truncate(1);

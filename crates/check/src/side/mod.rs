@@ -332,11 +332,16 @@ impl<'a> Side<'a> {
         }
     }
 
-    /// The held units whose bookings may have ended unseen by now.
+    /// The held units whose bookings or legs may have ended unseen by now.
     fn loose(&self, pool: Name) -> RoaringBitmap {
         let fragile = self.pool_states[&pool].fragile.iter();
-        let ended = fragile.filter(|booking| self.fates[**booking].may_have_ended(self.place, self.window.latest_ms));
-        let holds = ended.flat_map(|booking| self.holds(*booking)).filter(|hold| hold.pool == pool);
+        let loose = |&booking: &usize| {
+            let (write, now_ms) = (&self.writes[booking], self.window.latest_ms);
+            let may_have_ended = self.fates[booking].may_have_ended(self.place, now_ms);
+            self.holds(booking)
+                .filter(move |hold| hold.pool == pool && (may_have_ended || write.may_have_lost(hold, now_ms)))
+        };
+        let holds = fragile.flat_map(loose);
         holds.flat_map(|hold| &hold.units).map(|unit| u32::from(*unit)).collect()
     }
 
@@ -349,7 +354,10 @@ impl<'a> Side<'a> {
         // A shared unit passes to the replacement, which must have ended too.
         for unit in (units & &self.pool_states[&pool].held).into_iter().flat_map(|unit| [unit; 2]) {
             let Some(&holder) = self.holders.get(&(pool, unit)) else { continue };
-            if may_have_ended(&self.fates[holder], self.place, self.window.latest_ms) {
+            let hold = self.holds(holder).find(|hold| hold.pool == pool && hold.units.contains(&(unit as u16)));
+            if let Some(hold) = hold.filter(|hold| self.writes[holder].may_have_lost(hold, self.window.latest_ms)) {
+                self.give_up(holder, Legs::of([hold.leg as u64].into_iter()), None);
+            } else if may_have_ended(&self.fates[holder], self.place, self.window.latest_ms) {
                 self.replay.evidence.entry(holder).or_default().ended_by = Some((self.place, self.line));
                 self.release(holder);
             } else {

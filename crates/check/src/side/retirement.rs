@@ -53,11 +53,21 @@ impl Side<'_> {
             let is_stocked = op.op == Kind::Stock && is_committed;
             self.check_closed(pool, !is_stocked, "is stocked");
         }
-        self.holds(number).for_each(|hold| self.check_closed(hold.pool, false, "gives units"));
+        self.holds(number)
+            .filter(|hold| op.keep(hold.leg).is_none())
+            .for_each(|hold| self.check_closed(hold.pool, false, "gives units"));
         if op.op == Kind::Retire && is_committed {
             // On the base chain the place is known.
             for pool in &op.pools {
                 self.pool_state(*pool).closing.iter_mut().for_each(|closing| closing.latest_ms = f64::MIN);
+            }
+        } else if let Some(leg) = outcome.leg.and_then(|leg| op.legs.get(leg)).filter(|leg| leg.keep.is_some()) {
+            let pools = Vec::from_iter(leg.options.iter().flat_map(|option| &option.pools).copied());
+            if outcome.reason() == "retired" && leg.ledger == self.ledger && !pools.is_empty() {
+                let is_just = pools.iter().any(|pool| self.may_be_retired(*pool));
+                self.infer(&pools, Promise::JustifiedRefusals, is_just, || {
+                    format!("{:?} keeps no retired pool", op.key)
+                });
             }
         } else if outcome.reason() == "retired" && !op.pools.iter().any(|pool| self.may_be_retired(*pool)) {
             self.infer(&op.pools, Promise::JustifiedRefusals, false, || format!("{:?} names no retired pool", op.key));

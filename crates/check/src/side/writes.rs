@@ -48,7 +48,11 @@ impl Side<'_> {
 
     fn book(&mut self, number: usize, op: &Request, outcome: &Outcome) {
         let (ledger, original) = (self.ledger, self.fates[number].original);
-        for (position, leg) in op.legs.iter().enumerate().filter(|(_, leg)| leg.ledger == ledger) {
+        // Kept units were never free for the other legs.
+        let legs = |kept| {
+            op.legs.iter().enumerate().filter(move |(_, leg)| leg.ledger == ledger && leg.keep.is_some() == kept)
+        };
+        for (position, leg) in legs(true).chain(legs(false)) {
             let holds: Vec<_> = self.holds(number).filter(|hold| hold.leg == position).collect();
             for hold in &holds {
                 let mut units = hold.set();
@@ -61,7 +65,7 @@ impl Side<'_> {
                 self.see_free(hold.pool, &units, Promise::HeldOnce);
             }
             if let Some(chosen) = chosen_option(leg, position, &outcome.holds)
-                .filter(|_| !op.has_rival_legs() && !self.is_restricted(leg))
+                .filter(|_| leg.keep.is_none() && !op.has_rival_legs() && !self.is_restricted(leg))
             {
                 self.check_choice(number, op, leg, chosen, &holds);
             }
@@ -104,7 +108,8 @@ impl Side<'_> {
     }
 
     fn take(&mut self, booking: usize, hold: &Hold) {
-        let is_fragile = self.fates[booking].fragile_ms.is_finite();
+        let is_fragile =
+            self.fates[booking].fragile_ms.is_finite() || self.writes[booking].may_have_lost(hold, f64::INFINITY);
         let units = || hold.units.iter().map(|unit| u32::from(*unit));
         let own = units().map(|unit| (hold.pool, unit)).filter(|place| self.sharers.get(place) != Some(&booking));
         self.holders.extend(own.map(|place| (place, booking)));

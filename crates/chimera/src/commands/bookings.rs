@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use chimera_ops::{Amend, Book, Effect, Leg, Operation, ReadBooking, Reason, Request, Status, Units};
+use anyhow::{Context, Result, ensure};
+use chimera_ops::{Amend, Book, Effect, Leg, OnRevoke, Operation, ReadBooking, Reason, Request, Status, Units};
 use chimera_types::Hash;
 
 use super::ending::of_repeat;
@@ -20,7 +20,8 @@ const NAMESAKE_WAIT_MAX: Duration = Duration::from_secs(6);
 #[derive(clap::Args)]
 pub struct BookArgs {
     /// LEDGER:POOL for one unit, LEDGER=COUNT:POOL for more, or LEDGER@UNITS:POOL for named ones, as in hotel@3-4:POOL.
-    /// Neighbours that differ only in the pool make one leg
+    /// LEDGER=keepN carries over leg N of the booking that this replaces, or only some of it, as in rail=keep0@40 or
+    /// hotel=keep1:POOL. Neighbours that differ only in the pool make one leg
     #[arg(required = true, value_name = "LEG", value_parser = parse_leg)]
     legs: Vec<Leg>,
     #[arg(long)]
@@ -34,6 +35,9 @@ pub struct BookArgs {
     /// 32 bytes in hexadecimal to bind into the certificate, such as the hash of a quoted price
     #[arg(long, value_name = "HEX")]
     terms: Option<Hash>,
+    /// Whether a supplier's revocation ends the whole booking, or only the legs that it covers [default: bundle]
+    #[arg(long, value_name = "bundle|leg", value_parser = |word: &str| serde_json::from_value::<OnRevoke>(word.into()))]
+    on_revoke: Option<OnRevoke>,
     /// Takes the same unit numbers from each pool of a leg, such as one room for every night
     #[arg(long)]
     same_units: bool,
@@ -49,30 +53,43 @@ pub struct BookArgs {
 }
 
 pub fn parse_leg(text: &str) -> Result<Leg> {
-    let (head, pool) = text.split_once(':').context("write LEDGER:POOL")?;
-    let (ledger, count, units) = match (head.split_once('='), head.split_once('@')) {
-        (Some((ledger, count)), _) => (ledger, Some(count.parse().context("the count is not a number")?), None),
-        (_, Some((ledger, units))) => (ledger, None, Some(units.parse::<Units>().map_err(anyhow::Error::msg)?)),
-        _ => (head, Some(1), None),
-    };
-    let units = units.map(|units| units.iter().collect());
-    Ok(Leg { ledger: ledger.to_lowercase(), pools: vec![pool.into()], count, units, ..Leg::default() })
+    let (head, pool) = cut(text, ':');
+    let (head, units) = cut(head, '@');
+    let (ledger, amount) = cut(head, '=');
+    let units = units.map(str::parse::<Units>).transpose().map_err(anyhow::Error::msg)?;
+    let (pools, units) = (Vec::from_iter(pool.map(String::from)), units.map(|units| units.iter().collect()));
+    let leg = Leg { ledger: ledger.to_lowercase(), pools, units, ..Leg::default() };
+    if let Some(number) = amount.and_then(|amount| amount.strip_prefix("keep")) {
+        return Ok(Leg {
+            keep: Some(number.parse().context("write the leg's number after keep, as in hotel=keep1")?),
+            ..leg
+        });
+    }
+    ensure!(pool.is_some(), "write LEDGER:POOL");
+    ensure!(amount.is_none() || leg.units.is_none(), "give either a count or units");
+    let count = amount.map(str::parse).transpose().context("the count is not a number")?;
+    Ok(Leg { count: count.or(leg.units.is_none().then_some(1)), ..leg })
+}
+
+fn cut(text: &str, mark: char) -> (&str, Option<&str>) {
+    text.split_once(mark).map_or((text, None), |(before, after)| (before, Some(after)))
 }
 
 pub async fn book(args: BookArgs) -> Result<ExitCode> {
-    let BookArgs { legs, traveler, hold_ms, replaces, terms, same_units, give_up, key, accept, target } = args;
+    let BookArgs { legs, traveler, hold_ms, replaces, terms, on_revoke, same_units, give_up, key, accept, target } =
+        args;
     let mut merged: Vec<Leg> = Vec::new();
     for leg in legs {
         let continues = |last: &&mut Leg| {
-            (&last.ledger, last.count, &last.units) == (&leg.ledger, leg.count, &leg.units)
-                && !last.pools.contains(&leg.pools[0])
+            (&last.ledger, last.keep, last.count, &last.units) == (&leg.ledger, leg.keep, leg.count, &leg.units)
+                && leg.pools.first().is_some_and(|pool| !(last.pools.is_empty() || last.pools.contains(pool)))
         };
         match merged.last_mut().filter(continues) {
             Some(last) => last.pools.extend(leg.pools),
-            None => merged.push(Leg { same_units, ..leg }),
+            None => merged.push(Leg { same_units: same_units && leg.keep.is_none(), ..leg }),
         }
     }
-    let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms, give_up };
+    let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms, on_revoke, give_up };
     let connection = key.connect(&target).await?.accepting(accept);
     key.announce(&book.key);
     let outcome = connection.send(Operation::Book(book)).await?;

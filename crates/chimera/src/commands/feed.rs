@@ -72,10 +72,11 @@ fn describe_change(
     Change { height, account, booking, state, holds, released, replaced_by, revoked_by, reason, .. }: &Change,
 ) -> String {
     let (deed, holds) = match replaced_by {
-        _ if !released.is_empty() => ("has released these".into(), released),
         _ if let Some((ledger, reason)) = revoked_by.as_ref().zip(reason.as_ref()) => {
-            (format!("is revoked by {}: {}", printable(ledger), printable(reason)), holds)
+            let (deed, holds) = if released.is_empty() { ("is", holds) } else { ("has had these", released) };
+            (format!("{deed} revoked by {}: {}", printable(ledger), printable(reason)), holds)
         }
+        _ if !released.is_empty() => ("has released these".into(), released),
         Some(other) => (format!("is replaced by {}", printable(other)), holds),
         None => (format!("is {}", words(state)), holds),
     };

@@ -15,8 +15,9 @@
  * @typedef {{block: string, operation: string, author: {account?: string},
  *   proof: {header: {draft: {height: number}}, quorums: {signature: string}[]}}} Certificate
  * @typedef {{ledger: string, pool: string, units: number[]}} Hold
- * @typedef {{state: string, holds: Hold[], expires_ms?: number}} BookingState
- * @typedef {{account: string, booking: string, state: string, holds: Hold[]}} Change
+ * @typedef {{state: string, holds: Hold[], expires_ms?: number, on_revoke?: string}} BookingState
+ * @typedef {{account: string, booking: string, state: string, holds: Hold[], released?: Hold[],
+ *   revoked_by?: string, reason?: string, replaced_by?: string}} Change
  * @typedef {{status: "committed" | "refused" | "pending" | "ok" | "error", key?: string, partition?: string,
  *   error?: {code: string, field?: string}, reason?: string, leg?: number, effect?: string, height?: number,
  *   index?: number, assurance?: string, holds?: Hold[], certificate?: Certificate, pools?: Pool[], time_ms?: number,

@@ -9,6 +9,7 @@ const LISTED_MAX = 8;
 const PAGE_CHANGES = 1_024;
 /** A feed with more news than this is read on from its end. */
 const PAGES_MAX = 4;
+const REVOKED_BY_LEG = "If a supplier revokes one of its legs, the others stand.";
 
 /** @typedef {{cursor?: string, hasGaps: boolean, latest: Map<string, Change>}} Feed */
 /** @typedef {{key?: string, isOpen?: boolean, note?: string}} Cancel It keeps its key until it has an outcome. */
@@ -103,9 +104,10 @@ export class Bookings {
 
   /** @param {Feed} feed */
   #view({ latest, hasGaps }) {
-    const rows = [...latest.values()].reverse().map(({ account, booking, state, holds }) => {
+    const rows = [...latest.values()].reverse().map((change) => {
+      const { account, booking, state, holds } = change;
       const open = Object.assign(element("button", "link", visible(booking)), { onclick: () => this.#find(booking) });
-      const pools = `${holds.at(-1)?.pool ?? ""}${holds.length > 1 ? ` and ${holds.length - 1} more` : ""}`;
+      const pools = element("span", "", poolsOf(holds), " ", muted(explainChange(change)));
       return [this.#ledger ? `${account}: ${visible(booking)}` : open, stateBadge(state), pools];
     });
     const note = hasGaps
@@ -157,7 +159,7 @@ export class Bookings {
   }
 
   /** @type {(partition: string, key: string, booking: BookingState) => HTMLElement[]} */
-  #booking(partition, key, { state, holds, expires_ms }) {
+  #booking(partition, key, { state, holds, expires_ms, on_revoke }) {
     const until = expires_ms ? `, until ${new Date(expires_ms).toLocaleString()}` : "";
     const heading = element(
       "p",
@@ -170,7 +172,8 @@ export class Bookings {
     const cancel = element("button", "", "Cancel booking");
     cancel.disabled = Boolean(this.#cancelOf(partition, key).isOpen);
     cancel.onclick = () => this.#cancel(partition, key);
-    return [heading, holdsTable(holds), element("p", "", cancel)];
+    const notes = on_revoke === "leg" && state === "booked" ? [element("p", "muted", REVOKED_BY_LEG)] : [];
+    return [heading, holdsTable(holds), ...notes, element("p", "", cancel)];
   }
 
   /** @type {(partition: string, booking: string) => Cancel} */
@@ -201,4 +204,14 @@ function explainCancel(outcome) {
   if (outcome.status === "refused") return `It was not cancelled: ${explainRefusal(outcome)}.`;
   const why = outcome.error ? explainError(outcome) : "There was no answer in time.";
   return `It is not known to be cancelled. ${why} Cancel it again to learn the outcome.`;
+}
+
+/** @type {(holds: Change["holds"]) => string} */
+const poolsOf = (holds) => `${holds.at(-1)?.pool ?? ""}${holds.length > 1 ? ` and ${holds.length - 1} more` : ""}`;
+
+/** @param {Change} change */
+function explainChange({ released, revoked_by, reason, replaced_by }) {
+  if (revoked_by) return `(${revoked_by} revoked ${released ? poolsOf(released) : "it"}: ${reason})`;
+  if (released) return `(released ${poolsOf(released)})`;
+  return replaced_by ? `(now ${visible(replaced_by)})` : "";
 }

@@ -20,6 +20,8 @@ const INVENTORY = [
   ),
   "hotel,zone/loft,0-0,hotel+rail",
   "hotel,single,0-9,hotel+rail",
+  "hotel,zone/lodge,0-3,hotel+rail",
+  "rail,zone/sleeper,0-3,hotel+rail",
   "hotel,zone/Graz/Harborline/Double/2027-07-14,0-39,air+hotel+rail",
   ...Array.from({ length: 3_000 }, (_, number) => `hotel,zone/Bern/${number},0-0,hotel`),
   `hotel,${MARKUP},0-0,hotel+rail`,
@@ -591,6 +593,18 @@ pageTest("it shows a ledger going dark and coming back", async (page) => {
   await chimera("localnet", "heal", "--dir", net.dir);
   await shows(page.locator("#partitions tr"), /^air\+hoteljoint/);
   await shows(page.locator("#ledgers .ledger-summary"), /^air.*100% of weight/);
+});
+
+pageTest("a booking shows the leg that was revoked, and its replacement the one that it kept", async (page) => {
+  const run = (/** @type {string} */ line) => chimera(...line.split(" "), "--dir", net.dir);
+  await run("book --key night-1 --on-revoke leg rail:zone/sleeper hotel:zone/lodge");
+  await run("revoke --ledger rail zone/sleeper --keep-open --reason landslide");
+  await page.locator("#bookings-partition").selectOption("hotel+rail");
+  await shows(page.locator("#bookings tr"), /^night-1bookedzone\/lodge \(rail revoked zone\/sleeper: landslide\)/);
+  await run("book --key night-2 --on-revoke leg --replaces night-1 rail@3:zone/sleeper hotel=keep1");
+  await shows(page.locator("#bookings tr"), /^night-1replaced.*now night-2/);
+  await page.getByRole("button", { name: "night-2" }).click();
+  await shows(page.locator("#found"), /sleeper3hotelzone\/lodge0If a supplier revokes/);
 });
 
 pageTest("a gateway that is cut off says so, and blames no ledger", async (page) => {

@@ -137,7 +137,12 @@ impl Write {
         proof: &Arc<SharedProof>,
         app: &Inventory,
     ) -> Certified {
-        let (names, salt, sealed) = (std::mem::take(&mut self.names), self.salt, self.sealed);
+        let (mut names, salt, sealed) = (std::mem::take(&mut self.names), self.salt, self.sealed);
+        if matches!(&self.command.body, Body::Book(bundle) if !bundle.kept.is_empty())
+            && let Some(receipt) = receipts.receipt(entry, command)
+        {
+            app.name_pools(&receipt.leaf, &mut names);
+        }
         let (receipts, proof) = (receipts.clone(), proof.clone());
         let passed_over = self.pulling.iter().flat_map(|pulling| &pulling.closed).copied().collect();
         let (cuts, arrivals) = ((app.known_cuts(None), app.known_cuts(self.operator)), Vec::new());

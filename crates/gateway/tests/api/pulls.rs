@@ -588,3 +588,18 @@ fn a_search_counts_the_units_that_are_free_in_all_of_its_pools() {
         json!({"op": "search", "partition": "hotel", "ledger": "hotel", "pools": ["room", "next"], "same_units": true});
     assert_eq!(at(&cluster.send(&search), "/free"), 3);
 }
+
+#[test]
+fn a_replacement_keeps_a_room_and_pulls_another_up_to_its_cap() {
+    let cluster = with_rooms_at_home("0-9", json!({"shared": true, "max_per_account": 2}));
+    let room = json!({"ledger": "hotel", "pools": ["room"], "count": 1});
+    let mut legs = vec![json!({"ledger": "rail", "pools": ["seat"], "count": 1}), room.clone()];
+    cluster.commit(ACCOUNT, &json!({"op": "book", "key": "a", "legs": legs}));
+    legs = vec![json!({"ledger": "rail", "keep": 0}), json!({"ledger": "hotel", "keep": 1}), room];
+    let second = cluster.commit(ACCOUNT, &json!({"op": "book", "key": "b", "replaces": "a", "legs": legs}));
+    let holds = second.holds.iter().map(|hold| (&*hold.pool, hold.units[0]));
+    assert_eq!(Vec::from_iter(holds), [("seat", 0), ("room", 0), ("room", 1)]);
+    legs.insert(2, json!({"ledger": "hotel", "keep": 2}));
+    let third = cluster.send(&json!({"op": "book", "key": "c", "replaces": "b", "legs": legs}));
+    assert_eq!((third.reason, third.leg), (Some(Reason::MaxPerAccount), Some(3)));
+}

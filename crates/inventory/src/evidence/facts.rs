@@ -12,6 +12,7 @@ use chimera_types::{Height, LedgerId};
 use crate::extracts::legs;
 use crate::policy::restoring::{End, Fate, Kind, Made, UNKNOWN_OPERATION};
 use crate::records::format::{Answer, Head, Link, Revocation, Role, Trailer};
+use crate::records::live::legs_of;
 use crate::records::receipts::abridged;
 
 /// An account's name and one of its keys.
@@ -22,7 +23,12 @@ pub type Moment = (u64, Height, u64);
 
 pub enum Change {
     Confirmed,
-    Released(u8),
+    /// These legs had gone by then. A revocation took those that no earlier change has.
+    Released(u8, Option<Revocation>),
+    /// A ledger ordered it revoked, which took that ledger's legs or all.
+    Ordered(Revocation),
+    /// A cancel found these legs gone, and some of them or the whole booking revoked.
+    FoundRevoked(u8),
     Ended(End),
 }
 
@@ -44,6 +50,7 @@ pub struct Kept {
     pub moment: Moment,
     /// 0 once it needs no confirmation.
     pub hold_until: u64,
+    pub is_revoked_by_leg: bool,
     pub holds: Vec<Held<PoolDigest>>,
     pub released: u8,
 }
@@ -61,18 +68,27 @@ pub struct History {
 
 impl History {
     /// What became of the booking that was made at this time, and by when it had ended. Earlier changes are of an earlier
-    /// use of the key.
-    pub fn fate(&self, made_ms: u64) -> (Fate, Option<u64>) {
+    /// use of the key. `singly` has the holds of a permanent booking whose legs are revoked singly.
+    pub fn fate(&self, made_ms: u64, singly: Option<&[Held<PoolDigest>]>) -> (Fate, Option<u64>) {
         let (mut fate, mut ends) = (Fate::default(), Vec::new());
-        for (time_ms, change) in self.changes.iter().filter(|(time_ms, _)| *time_ms >= made_ms) {
+        let mut changes = Vec::from_iter(self.changes.iter().filter(|(time_ms, _)| *time_ms >= made_ms));
+        changes.sort_by_key(|(time_ms, _)| *time_ms);
+        let revoked = |revocation| End { state: BookingState::Revoked, revocation, replaced_by: None };
+        for (time_ms, change) in changes {
             match change {
                 Change::Confirmed => fate.is_confirmed = true,
-                Change::Released(legs) => fate.released |= legs,
-                Change::Ended(end) => ends.push((*time_ms, end)),
+                Change::Released(legs, why) => fate.release(*legs, why.as_ref()),
+                Change::Ordered(why) if let Some(holds) = singly => {
+                    fate.release(legs_of(holds.iter().filter(|held| held.ledger == why.ledger)), Some(why))
+                }
+                Change::FoundRevoked(legs) if singly.is_some() => fate.release(*legs, None),
+                Change::Ordered(why) => ends.push((*time_ms, revoked(Some(why.clone())))),
+                Change::FoundRevoked(_) => ends.push((*time_ms, revoked(None))),
+                Change::Ended(end) => ends.push((*time_ms, end.clone())),
             }
         }
         let fullest = ends.iter().max_by_key(|(_, end)| end.revocation.is_some() || end.replaced_by.is_some());
-        fate.end = fullest.map(|(_, end)| End::clone(end));
+        fate.end = fullest.map(|(_, end)| end.clone());
         (fate, ends.iter().map(|&(time_ms, _)| time_ms).min())
     }
 }
@@ -130,10 +146,12 @@ impl Facts {
         let rank =
             |Answered { moment, made, .. }: &Answered| (moment.0, made.is_whole, made.operation != UNKNOWN_OPERATION);
         let own = &mut self.keys.entry(named.clone()).or_default().answered;
-        let (best, other) = match own.take() {
+        let (mut best, other) = match own.take() {
             Some(old) if rank(&old) >= rank(&new) => (old, Some(new)),
             old => (new, old),
         };
+        let twin = other.as_ref().filter(|other| other.moment.0 == best.moment.0);
+        best.made.legs.are_revoked_singly |= twin.is_some_and(|twin| twin.made.legs.are_revoked_singly);
         let earlier = other.filter(|other| other.moment.0 != best.moment.0 && !other.made.holds.is_empty());
         self.displaced.extend(earlier.map(|earlier| (named, earlier.made.holds)));
         *own = Some(best);
@@ -150,9 +168,8 @@ impl Facts {
         let account = match (author, self.operations.get(&operation)) {
             (Author::Account(account), _) => account,
             (Author::Operator(ledger), Some(Body::RevokeBooking(order))) if verdict.reason.is_none() => {
-                let revocation = Some(Revocation { ledger, reason: order.reason.clone() });
-                let end = Change::Ended(End { state: BookingState::Revoked, revocation, replaced_by: None });
-                return self.of((order.account.clone(), order.booking.to_string())).changes.push((time_ms, end));
+                let change = Change::Ordered(Revocation { ledger, reason: order.reason.clone() });
+                return self.of((order.account.clone(), order.booking.to_string())).changes.push((time_ms, change));
             }
             _ => return,
         };
@@ -164,7 +181,7 @@ impl Facts {
         };
         let holds = holds.iter().filter(|held| held.ledger == self.ledger).cloned().collect();
         let trailer = Trailer { remarks, ..Trailer::default() };
-        let made = Made { operation, verdict, holds, trailer, is_whole: false, refers_to: None };
+        let made = Made { operation, verdict, holds, legs: trailer.legs, trailer, is_whole: false, refers_to: None };
         let kind = if is_booking { kind_of_booking(&made) } else { Kind::Amendment };
         self.add_answer((account, key.to_string()), Answered { moment: (time_ms, height.0, index.0), kind, made });
     }
@@ -198,8 +215,15 @@ impl Facts {
                     Some(Held { leg, ledger, pool: pool(number.0)?, units: units.clone() })
                 };
                 let holds = holds.iter().filter(|held| held.ledger == self.ledger).map(name).collect::<Option<_>>()?;
-                let made =
-                    Made { operation, verdict, holds, trailer, is_whole: sight == Sight::Account, refers_to: None };
+                let made = Made {
+                    operation,
+                    verdict,
+                    holds,
+                    legs: trailer.legs,
+                    trailer,
+                    is_whole: sight == Sight::Account,
+                    refers_to: None,
+                };
                 let kind = if head.role == Role::Booking { kind_of_booking(&made) } else { Kind::Amendment };
                 self.add_answer(named, Answered { moment: (time_ms.0, head.height.0, index.0), kind, made });
             }
@@ -211,7 +235,8 @@ impl Facts {
                 self.of(named).changes.push((time_ms, change));
             }
             Role::Legs(_, legs) => {
-                self.of(named).changes.push((Var::deserialize(&mut rest).ok()?.0, Change::Released(legs)))
+                let time_ms = Var::deserialize(&mut rest).ok()?.0;
+                self.of(named).changes.push((time_ms, Change::Released(legs, borsh::from_slice(rest).ok())))
             }
             Role::Link(link) => match context.linked.take() {
                 Some((first, original)) if first == link => self.of(named).refers_to = Some(original),

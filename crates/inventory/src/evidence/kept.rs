@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_ops::codec::Var;
-use chimera_ops::wire::{Body, Key, PoolDigest};
+use chimera_ops::wire::{Body, Bundle, Key, PoolDigest};
 use chimera_ops::{BookingState, CancelLegsBody, Effect, Held, Reason, Units, Verdict};
 
 use crate::evidence::examining::Edge;
 use crate::evidence::facts::{Change, Facts, Kept, Named};
 use crate::inventory::Inventory;
 use crate::policy::restoring::{Kind, UNKNOWN_OPERATION};
-use crate::records::format::{Name, Ordinal};
-use crate::records::live::Live;
+use crate::records::format::{LegNotes, Name, Ordinal};
+use crate::records::live::{Live, legs_of};
 use crate::records::receipts::abridged;
 use crate::state::book::Book;
 use crate::state::side::Side;
@@ -21,8 +21,9 @@ fn shown_by(body: &Body, verdict: &Verdict) -> Option<Change> {
     Some(match (verdict.effect, verdict.reason) {
         (Some(Effect::Confirmed | Effect::AlreadyConfirmed), _) => Change::Confirmed,
         (Some(Effect::Released | Effect::AlreadyCancelled), _) if let Body::CancelLegs(cancel) = body => {
-            Change::Released(cancel.legs)
+            Change::Released(cancel.legs, None)
         }
+        (Some(Effect::AlreadyRevoked), _) if let Body::CancelLegs(cancel) = body => Change::FoundRevoked(cancel.legs),
         (Some(Effect::Released | Effect::AlreadyCancelled), _) | (_, Some(Reason::Cancelled)) => {
             Change::to(BookingState::Cancelled)
         }
@@ -103,7 +104,7 @@ impl Facts {
     fn search(&mut self, side: &Side, book: &Book, contested: &BTreeMap<PoolDigest, Units>) -> BTreeSet<Ordinal> {
         let (mut riddles, mut told, mut lost) = (Riddles::default(), Vec::new(), Vec::new());
         for ((account, key), history) in &mut self.keys {
-            let Some(answered) = &history.answered else { continue };
+            let Some(answered) = &mut history.answered else { continue };
             let body = self.operations.get(&answered.made.operation);
             if answered.kind == Kind::Amendment {
                 riddles
@@ -116,6 +117,9 @@ impl Facts {
                 told.extend(body.map(|body| (account.clone(), body.clone())));
             } else if !answered.made.holds.is_empty() {
                 history.refers_to = body.and_then(Body::booking).map(Key::to_string).or(history.refers_to.take());
+                if let Some(Body::Book(bundle)) = body.filter(|_| !answered.made.is_whole) {
+                    answered.made.legs = notes_of(bundle);
+                }
                 lost.extend(Key::new(key).map(|key| (account.clone(), key)));
             }
         }
@@ -137,7 +141,7 @@ impl Facts {
         while next < book.records.len() && !(contested.is_empty() && riddles.0.is_empty()) {
             next = book.records.visit_bookings(next..Ordinal::MAX, |ordinal, head, answer| {
                 touched.extend(answer.holds.iter().any(is_contested).then_some(ordinal));
-                let (booking, legs) = ((accounts[&head.name.account], &head.name.key), legs_of(&answer.holds));
+                let (booking, legs) = ((accounts[&head.name.account], &head.name.key), legs_of(answer.holds.iter()));
                 [None, Some(1..=legs)].into_iter().for_each(|legs| riddles.guess(self, booking, legs));
                 true
             });
@@ -167,7 +171,12 @@ impl Facts {
             touched.insert(ordinal);
             let lost = history.answered.take().filter(|lost| !lost.made.holds.is_empty());
             if let Some((lost, kept)) = lost.zip(records.answer(ordinal))
-                && (kept.time_ms.0 != lost.moment.0 && history.fate(lost.moment.0).0.end.is_none())
+                && (kept.time_ms.0 != lost.moment.0
+                    && history
+                        .fate(lost.moment.0, lost.made.legs.are_revoked_singly.then_some(&lost.made.holds))
+                        .0
+                        .end
+                        .is_none())
                 && (kept.holds.is_empty() || ![UNKNOWN_OPERATION, kept.operation].contains(&lost.made.operation))
             {
                 self.displaced.push((named.clone(), lost.made.holds));
@@ -186,7 +195,8 @@ impl Facts {
             let moment = (booking.answer.time_ms.0, height, booking.answer.index.0);
             let original = booking.partner(records, Ordinal::MAX).filter(|partner| booking.replaces(partner));
             let history = self.of((accounts[&booking.name.account].into(), booking.name.key.to_string()));
-            history.kept = Some(Kept { moment, hold_until: booking.hold_until.0, holds, released: booking.released });
+            let (is_revoked_by_leg, released) = (booking.answer.trailer.legs.are_revoked_singly, booking.released);
+            history.kept = Some(Kept { moment, hold_until: booking.hold_until.0, is_revoked_by_leg, holds, released });
             history.refers_to = original.map(|original| original.name.key.to_string());
         }
     }
@@ -196,6 +206,12 @@ fn account_names(book: &Book) -> BTreeMap<Var, &str> {
     book.summary.accounts.iter().map(|(name, &number)| (Var(number.into()), name.as_str())).collect()
 }
 
-fn legs_of(holds: &[Held<Var>]) -> u8 {
-    holds.iter().fold(0, |bits, held| bits | 1 << held.leg)
+/// As far as the operation tells, which doesn't show whether a leg that lists pools or units gave any up.
+fn notes_of(bundle: &Bundle) -> LegNotes {
+    let mut notes = LegNotes { are_revoked_singly: bundle.revokes_by_leg, ..LegNotes::default() };
+    for keep in bundle.kept.iter().filter(|_| bundle.hold_ms.0 > 0) {
+        notes.kept |= 1 << keep.leg;
+        notes.spared |= u8::from(keep.pools.is_empty() && keep.units.is_none()) << keep.from;
+    }
+    notes
 }

@@ -15,6 +15,7 @@ use crate::evidence::facts::{Answered, Facts, History, Kept, Moment, Named};
 use crate::evidence::pages::{Claims, Lists};
 use crate::policy::restoring::{End, Fate, Kind, Made, Page, Story, Title};
 use crate::reads::audit::Audit;
+use crate::records::live::legs_of;
 
 /// What a recovery restores in one partition, for people to read.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,6 +52,8 @@ struct Booking {
     ended_ms: Option<u64>,
     replaces: Option<String>,
     is_overtaken: bool,
+    /// It is permanent, and has asked to lose no more legs than it must.
+    is_revoked_by_leg: bool,
 }
 
 impl Booking {
@@ -72,6 +75,21 @@ impl Booking {
         let expiry = End { state: BookingState::Expired, revocation: None, replaced_by: None };
         self.is_overtaken |= self.fate.end.is_none();
         self.fate.end.get_or_insert(if has_run_out { expiry } else { End::unseen(ledger) });
+    }
+
+    /// The same for the units of these legs.
+    fn overtake_legs(&mut self, legs: u8, ledger: LedgerId, time_ms: u64) {
+        if legs != 0 && self.is_revoked_by_leg {
+            self.is_overtaken = true;
+            self.fate.release(legs, End::unseen(ledger).revocation.as_ref());
+        } else if legs != 0 {
+            self.overtake(ledger, time_ms);
+        }
+    }
+
+    /// The leg that has this unit, as a bit, or else 0.
+    fn leg_with(&self, (pool, unit): (PoolDigest, u16)) -> u8 {
+        legs_of(self.standing().filter(|held| held.pool == pool && held.units.iter().any(|own| own == unit)))
     }
 
     /// Whether this may be a held replacement of `earlier`. Only such two can have one unit at one time.
@@ -130,22 +148,22 @@ fn settle_units(bookings: &mut [Booking], ledger: LedgerId, on_sale: &BTreeMap<P
                 // Within one block the order isn't always known. The comparison of partitions reports two kept bookings.
                 let is_no_rival = booking.ended_ms.is_some_and(|ended_ms| ended_ms <= holder.moment.0)
                     || !(booking.title.is_lost || holder.title.is_lost);
-                match holder.fate.end.is_some() || is_no_rival {
+                match holder.leg_with(unit) == 0 || is_no_rival {
                     true => {}
                     false if booking.title.is_lost && booking.may_stand_beside(holder) => {
                         booking.replaces = Some(holder.title.key.clone())
                     }
-                    false => holder.overtake(ledger, booking.moment.0),
+                    false => holder.overtake_legs(holder.leg_with(unit), ledger, booking.moment.0),
                 }
-                holder.fate.end.is_none()
+                holder.leg_with(unit) != 0
             });
         }
         // A partition that has lost nothing has such a unit, and so it had come back.
         let is_on_sale = |held: &Held<PoolDigest>| {
             on_sale.get(&held.pool).is_some_and(|free| !free.intersection(&held.units).is_empty())
         };
-        if booking.title.is_lost && booking.standing().any(is_on_sale) {
-            booking.overtake(ledger, u64::MAX);
+        if booking.title.is_lost {
+            booking.overtake_legs(legs_of(booking.standing().filter(|held| is_on_sale(held))), ledger, u64::MAX);
         }
         units_of(booking.standing()).into_iter().for_each(|unit| holders.entry(unit).or_default().push(at));
     }
@@ -159,13 +177,13 @@ fn sort_out(
 ) -> Result<Booking, Option<Box<Story>>> {
     let released = history.kept.as_ref().map_or(0, |kept| kept.released);
     let title = |is_lost, time_ms, kind| Title { is_lost, time_ms, kind, account, key };
-    let (title, moment, hold_until, holds, made) = match (history.kept.take(), history.answered.take()) {
-        (Some(Kept { moment, hold_until, holds, .. }), _) => {
-            (title(false, moment.0, Kind::Booking), moment, hold_until, holds, None)
+    let (title, moment, hold_until, by_leg, holds, made) = match (history.kept.take(), history.answered.take()) {
+        (Some(Kept { moment, hold_until, is_revoked_by_leg, holds, .. }), _) => {
+            (title(false, moment.0, Kind::Booking), moment, hold_until, is_revoked_by_leg, holds, None)
         }
         (None, Some(Answered { moment, kind, mut made })) if !made.holds.is_empty() => {
             let (hold_until, holds) = (made.verdict.expires_ms.unwrap_or(0), std::mem::take(&mut made.holds));
-            (title(true, moment.0, kind), moment, hold_until, holds, Some(made))
+            (title(true, moment.0, kind), moment, hold_until, made.legs.are_revoked_singly, holds, Some(made))
         }
         (None, Some(Answered { moment, kind, made })) => {
             let made = Some(made.with(Vec::new(), history.refers_to));
@@ -176,16 +194,30 @@ fn sort_out(
             return Err(history.is_preempted.then(|| story.into()));
         }
     };
-    let ((mut fate, ended_ms), replaces) = (history.fate(moment.0), history.refers_to);
+    let is_revoked_by_leg = by_leg && (hold_until == 0 || history.fate(moment.0, None).0.is_confirmed);
+    let ((mut fate, ended_ms), replaces) =
+        (history.fate(moment.0, is_revoked_by_leg.then_some(&holds)), history.refers_to);
     fate.is_confirmed &= hold_until > 0;
-    fate.released &= !released;
-    Ok(Booking { partition, title, moment, hold_until, holds, made, fate, ended_ms, replaces, is_overtaken: false })
+    fate.forget_releases(released);
+    Ok(Booking {
+        partition,
+        title,
+        moment,
+        hold_until,
+        holds,
+        made,
+        fate,
+        ended_ms,
+        replaces,
+        is_overtaken: false,
+        is_revoked_by_leg,
+    })
 }
 
 impl Made<PoolDigest> {
     fn with(self, holds: Vec<Held<String>>, refers_to: Option<String>) -> Made<String> {
-        let Made { operation, verdict, trailer, is_whole, .. } = self;
-        Made { operation, verdict, holds, trailer, is_whole, refers_to }
+        let Made { operation, verdict, trailer, legs, is_whole, .. } = self;
+        Made { operation, verdict, holds, trailer, legs, is_whole, refers_to }
     }
 }
 

@@ -1,8 +1,9 @@
 //! What a ledger's feed needs of an account's records: the bookings with only that ledger's legs, and their states.
 //!
 //! Every validator cuts these for every block and every snapshot, so they are spliced from a record's bytes, undecoded.
-//! A booking is told as its head, its time, its terms and then the ledger's holds. A refused one has [`REFUSED`] in place
-//! of the last two, since its reason may be another ledger's business. Other records are told as they are.
+//! A booking is told as its head, its time, a byte of flags, its terms and then the ledger's holds. A refused one has [`REFUSED`] in place
+//! of the last three, since its reason may be another ledger's business. So is the reason for which it has revoked its own
+//! legs. Other records are told as they are.
 
 use std::borrow::Cow;
 
@@ -19,8 +20,10 @@ use crate::records::format::{Answer, Head, Ordinal, Role, after_time};
 const OPERATION_BYTES: usize = 16;
 /// The encoding of a [`Verdict`] that has nothing in it.
 const PLAIN_VERDICT: [u8; 5] = [0; 5];
-/// Neither of the bytes with which optional terms begin.
+/// A booking's flags.
+const HAS_TERMS: u8 = 1;
 const REFUSED: u8 = 2;
+const REVOKED_BY_LEG: u8 = 4;
 
 /// A booking, in the parts of its record that a ledger is told.
 #[derive(Default)]
@@ -29,6 +32,7 @@ struct Booking<'a> {
     time: &'a [u8],
     terms: Option<Hash>,
     is_refused: bool,
+    flags: u8,
     /// Holds of one ledger that follow each other in the record.
     spans: Vec<(LedgerId, &'a [u8])>,
 }
@@ -37,6 +41,8 @@ struct Booking<'a> {
 enum Told {
     Nothing,
     All,
+    /// Other ledgers than this one are told only so many bytes.
+    AllTo(LedgerId, usize),
     Legs,
 }
 
@@ -47,6 +53,11 @@ pub fn cut(own: &[u8], ledgers: &[LedgerId], lists: &mut [Sparse]) {
         match booking.read_over(record).expect("a record that was stored can be read") {
             Told::Nothing => {}
             Told::All => lists.iter_mut().for_each(|list| sparse::push(list, ordinal, record)),
+            Told::AllTo(one, length) => {
+                for (&ledger, list) in ledgers.iter().zip(&mut *lists) {
+                    sparse::push(list, ordinal, if ledger == one { record } else { &record[..length] });
+                }
+            }
             Told::Legs => {
                 ledgers.iter().zip(&mut *lists).for_each(|(&ledger, list)| booking.push(list, ordinal, ledger))
             }
@@ -81,6 +92,9 @@ impl<'a> Booking<'a> {
         let mut role = Var::skip::<2>(rest.get(Key::payload_length(key)..)?)?;
         let [BOOKING_TAG, answer @ ..] = role else {
             return Some(match Role::deserialize(&mut role).ok()? {
+                Role::Legs(..) if let Some(why @ [ledger, ..]) = Var::skip_many(role, 1) => {
+                    Told::AllTo(*ledger, until(record, why).len())
+                }
                 Role::Status(..) | Role::Legs(..) => Told::All,
                 Role::Link(_) if !role.is_empty() => Told::All,
                 _ => Told::Nothing,
@@ -104,19 +118,20 @@ impl<'a> Booking<'a> {
         for _other in 0..Var::take(&mut rest)? {
             rest = Var::skip::<1>(rest.get(1..)?)?;
         }
-        let (time, terms, is_told_refusal) = match rest {
+        let (time, terms, flags, is_told_refusal) = match rest {
             // A record of 0.1.0 has no time, and any other nearly always ends with it.
-            [] => (&[0][..], None, false),
-            [one, two, three, four, five, _] if one & two & three & four & five >= 0x80 => (rest, None, false),
+            [] => (&[0][..], None, 0, false),
+            [one, two, three, four, five, _] if one & two & three & four & five >= 0x80 => (rest, None, 0, false),
             _ => ending(rest)?,
         };
-        (self.time, self.terms) = (time, terms.filter(|_| !self.is_refused));
+        (self.time, self.terms, self.flags) =
+            if self.is_refused { (time, None, REFUSED) } else { (time, terms, flags) };
         Some(if self.is_refused && !is_told_refusal { Told::Nothing } else { Told::Legs })
     }
 
     #[inline(always)]
     fn push(&self, list: &mut Sparse, ordinal: Ordinal, ledger: LedgerId) {
-        let Booking { head, time, terms, is_refused, spans } = self;
+        let Booking { head, time, terms, flags, spans, .. } = self;
         let own = || spans.iter().filter(|(of, _)| *of == ledger).map(|(_, holds)| holds);
         let fixed = head.len() + time.len() + terms.map_or(1, |_| 1 + size_of::<Hash>());
         push_pair(list, ordinal, own().fold(fixed, |length, holds| length + holds.len()) as u64);
@@ -125,24 +140,26 @@ impl<'a> Booking<'a> {
             Ok(usual) => list.extend_from_slice(usual),
             Err(_) => list.extend_from_slice(time),
         }
-        list.push(if *is_refused { REFUSED } else { terms.is_some().into() });
+        list.push(*flags);
         terms.iter().for_each(|terms| list.extend_from_slice(&terms.0));
         own().for_each(|holds| list.extend_from_slice(holds));
     }
 }
 
-/// A record's time, its terms, and [`Answer::is_told_refusal`].
+/// A record's time, its terms, its flags, and [`Answer::is_told_refusal`].
 #[inline(never)]
-fn ending(rest: &[u8]) -> Option<(&[u8], Option<Hash>, bool)> {
+fn ending(rest: &[u8]) -> Option<(&[u8], Option<Hash>, u8, bool)> {
     let later = Var::skip_many(rest, 1)?;
     let (trailer, is_told_refusal) = after_time(later).ok()?;
-    Some((until(rest, later), trailer.remarks.terms, is_told_refusal))
+    let (terms, by_leg) = (trailer.remarks.terms, trailer.legs.are_revoked_singly);
+    let flags = terms.map_or(0, |_| HAS_TERMS) | if by_leg { REVOKED_BY_LEG } else { 0 };
+    Some((until(rest, later), terms, flags, is_told_refusal))
 }
 
 /// The record that a mirror keeps, given what one or more ledgers were told of it.
 pub fn join<'a>(first: &'a [u8], others: impl Iterator<Item = &'a [u8]>) -> Option<Cow<'a, [u8]>> {
     let Some(head) = Head::deserialize(&mut { first }).ok().filter(|head| head.role == Role::Booking) else {
-        return Some(first.into());
+        return Some(others.fold(first, |most, told| if told.len() > most.len() { told } else { most }).into());
     };
     let mut answer = Answer::default();
     answer.verdict.expires_ms = Some(head.hold_until.0).filter(|&until_ms| until_ms > 0);
@@ -153,7 +170,10 @@ pub fn join<'a>(first: &'a [u8], others: impl Iterator<Item = &'a [u8]>) -> Opti
             (answer.verdict.reason, answer.is_told_refusal) = (Some(Reason::Invalid), true);
             break;
         }
-        answer.trailer.remarks.terms = Option::deserialize(&mut told).ok()?;
+        let flags = told.split_off_first()?;
+        answer.trailer.legs.are_revoked_singly = flags & REVOKED_BY_LEG != 0;
+        answer.trailer.remarks.terms =
+            (flags & HAS_TERMS != 0).then(|| Hash::deserialize(&mut told)).transpose().ok()?;
         while !told.is_empty() {
             answer.holds.push(Held::deserialize(&mut told).ok()?);
         }

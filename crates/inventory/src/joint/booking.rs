@@ -221,6 +221,7 @@ impl Market<'_> {
             answer.holds.clear();
             answer.others.clear();
             answer.others.extend(offers(bundle, numbers).flat_map(|offer| named(offer.choice.ledger, offer.numbers)));
+            self.name_kept_pools(permissions.account, bundle, answer);
         } else if bundle.hold_ms.0 > 0 {
             let Book { summary, .. } = &*self.book;
             let original = result.iter().flatten().filter(|_| summary.rules.shortens_held_replacements());
@@ -228,6 +229,7 @@ impl Market<'_> {
             answer.verdict.expires_ms = original.filter_map(|old| old.replaceable_until_ms()).chain([asked_ms]).min();
             debug_assert!(answer.verdict.expires_ms > Some(summary.time_ms), "a hold is made before its deadline");
         }
+        answer.trailer.legs.are_revoked_singly = bundle.revokes_by_leg && result.is_ok();
         result.ok().flatten()
     }
 
@@ -248,34 +250,37 @@ impl Market<'_> {
         let Some(key) = &bundle.replaces else {
             return self.take_instead((&[], &[]), permissions, bundle, numbers, answer).map(|()| None);
         };
-        let old = self.live(permissions.account, key).map_err(|(state, _)| (why_not_live(state), None))?;
+        let mut old = self.live(permissions.account, key).map_err(|(state, _)| (why_not_live(state), None))?;
+        let kept = self.split_off_kept(&mut old, bundle)?;
         self.check_cancel_deadline(&old, u8::MAX)?;
         let stands = bundle.hold_ms.0 > 0 && self.book.summary.rules.holds_replacements();
-        let partner = self.partner(&old);
+        let partner = self.partner(&old).map(|partner| kept.hide_from(partner));
         for booking in partner.iter().chain([&old]) {
             self.await_orders(permissions.author, booking).map_err(|reason| (reason, None))?;
         }
         if let Some(reason) = old.why_not_replaceable(partner.as_ref(), stands) {
             return Err((reason, None));
         }
-        match partner {
+        let taken = match &partner {
             Some(replacement) => {
                 let both = only_in([old.holds(), replacement.holds()], []);
                 let added = only_in([replacement.holds()], [old.holds()]);
                 let counted =
                     [self.counted(old.ordinal, old.holds()), self.counted(replacement.ordinal, &added)].concat();
-                self.take_instead((&both, &counted), permissions, bundle, numbers, answer)?;
-                self.set_state(&replacement, BookingState::Replaced, None);
+                self.take_instead((&both, &counted), permissions, bundle, numbers, answer)
             }
-            None if stands => {
-                return self.take_beside(&old, permissions, bundle, numbers, answer).map(|()| Some(Box::new(old)));
-            }
+            None if stands => self.take_beside(&old, permissions, bundle, numbers, answer),
             None => {
                 let counted = self.counted(old.ordinal, old.holds());
-                self.take_instead((old.holds(), &counted), permissions, bundle, numbers, answer)?
+                self.take_instead((old.holds(), &counted), permissions, bundle, numbers, answer)
             }
+        };
+        taken.map_err(|(reason, leg)| (reason, leg.map(|leg| bundle.leg_number(leg))))?;
+        self.carry_over(&old, kept, bundle, answer);
+        if stands {
+            return Ok(Some(Box::new(old)));
         }
-        self.set_state(&old, BookingState::Replaced, None);
+        partner.iter().chain([&old]).for_each(|booking| self.set_state(booking, BookingState::Replaced, None));
         Ok(None)
     }
 

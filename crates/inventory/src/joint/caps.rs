@@ -17,7 +17,7 @@ use crate::records::live::{Live, only_in};
 use crate::storage::CHUNK_ITEMS;
 
 impl Market<'_> {
-    fn retired_ms(&self, held: &Held<Var>) -> Option<u64> {
+    pub fn retired_ms(&self, held: &Held<Var>) -> Option<u64> {
         self.pools(held.ledger).retired_ms(held.pool.0 as u32)
     }
 
@@ -73,6 +73,12 @@ impl Market<'_> {
         let own = other.map(|other| only_in([booking.holds()], [other.holds()]));
         let counted = self.counted(booking.ordinal, own.as_deref().unwrap_or(booking.holds()));
         self.count(booking.name.account, &counted, u64::saturating_sub);
+    }
+
+    /// Has these of a booking's units count for its `heir`, which a pass may have yet to reach.
+    pub fn hand_on(&mut self, booking: &Live, holds: &[Held<Var>], heir: Ordinal) {
+        self.count(booking.name.account, &self.counted(heir, holds), u64::saturating_add);
+        self.count(booking.name.account, &self.counted(booking.ordinal, holds), u64::saturating_sub);
     }
 
     /// Refuses a booking that would add to an account's units on a ledger, and leave them above its cap there.

@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Key, option_work};
-use chimera_ops::{BookingState, CancelLegsBody, Effect, Reason, Verdict};
+use chimera_ops::{BookingState, CancelLegsBody, Effect, Held, Reason, Verdict};
 
 use crate::joint::{Market, Permissions};
 use crate::policy::expiry::{Deadline, EXPIRY_POOLS_MAX};
-use crate::records::format::{Link, Name, Ordinal, Revocation, Role};
-use crate::records::live::{Live, NotLive, only_in, why_not_live};
+use crate::records::format::{LegNotes, Link, Name, Ordinal, Revocation, Role};
+use crate::records::live::{Live, NotLive, legs_of, only_in, why_not_live};
 use crate::state::events::Event;
 use crate::state::holds::Turn;
 
@@ -87,14 +87,14 @@ impl Market<'_> {
     }
 
     pub fn set_state(&mut self, booking: &Live, state: BookingState, why: Option<&Revocation>) {
-        self.count_amendment(booking);
+        self.count_amendment(booking.holds());
         self.book.record(booking.name.clone(), self.height, Event::Entered(booking, state, why));
     }
 
     /// Its units come free, or every follower is told of their deadlines.
-    fn count_amendment(&mut self, booking: &Live) {
+    fn count_amendment(&mut self, holds: &[Held<Var>]) {
         if self.book.summary.rules.counts_large_amendments() {
-            let work: usize = booking.holds().iter().map(|held| option_work(1, held.units.len())).sum();
+            let work: usize = holds.iter().map(|held| option_work(1, held.units.len())).sum();
             self.sides[0].state.pools.work += work.saturating_sub(ORDINARY_BOOKING_WORK) as u64;
         }
     }
@@ -137,50 +137,66 @@ impl Market<'_> {
         if permissions.barred == Some(Reason::AccountSuspended) {
             return Err(Reason::AccountSuspended);
         }
-        if self.book.summary.rules.retiring_bars_confirmation()
-            && hold.holds().iter().any(|held| self.pools(held.ledger).get(held.pool.0 as u32).is_retired())
-        {
+        let LegNotes { kept, spared, .. } = hold.answer.trailer.legs;
+        let retired = legs_of(hold.holds().iter().filter(|held| self.retired_ms(held).is_some()));
+        // What it has kept of a permanent booking was sold before.
+        let was_sold = || retired & !kept == 0 && self.partner(hold).is_some_and(|original| original.hold_until.0 == 0);
+        if self.book.summary.rules.retiring_bars_confirmation() && retired != 0 && !was_sold() {
             return Err(Reason::Retired);
         }
         if let Some(original) = self.partner(hold).filter(|partner| hold.replaces(partner)) {
-            self.check_cancel_deadline(&original, u8::MAX).map_err(|(reason, _)| reason)?;
+            self.check_cancel_deadline(&original, !spared).map_err(|(reason, _)| reason)?;
             self.await_orders(permissions.author, &original)?;
-            self.release(&[&original], Some(hold), BookingState::Replaced, None);
+            self.supersede(&original, hold);
         }
         self.set_state(hold, BookingState::Booked, None);
         Ok(Effect::Confirmed)
     }
 
+    /// Ends a booking in favour of its held replacement.
+    pub fn supersede(&mut self, original: &Live, hold: &Live) {
+        let kept = hold.holds().iter().filter(|held| hold.answer.trailer.legs.kept >> held.leg & 1 == 1);
+        self.hand_on(original, &Vec::from_iter(kept.cloned()), hold.ordinal);
+        self.release(&[original], Some(hold), BookingState::Replaced, None);
+    }
+
     /// Whether a cancel of these `legs` would free some, which can happen only once for each.
     pub fn would_release(&self, booking: &Live, legs: u8) -> bool {
-        let held = booking.holds().iter().fold(0, |bits, held| bits | 1 << held.leg);
+        let held = booking.legs();
         (legs & held != 0 && legs & !(held | booking.released) == 0)
             && (held & !legs == 0 || self.partner(booking).is_none())
             && self.check_cancel_deadline(booking, legs).is_ok()
     }
 
     /// Releases those of `legs` that the booking still has. If that is all of them, the booking is cancelled.
-    pub fn cancel_legs(&mut self, mut booking: Live, legs: u8, unknown: &mut Option<u8>) -> Result<Effect, Reason> {
-        let permissions = booking.holds().iter().fold(0, |bits, held| bits | 1 << held.leg);
-        let beyond = legs & !(permissions | booking.released);
+    fn cancel_legs(&mut self, booking: Live, legs: u8, unknown: &mut Option<u8>) -> Result<Effect, Reason> {
+        let held = booking.legs();
+        let beyond = legs & !(held | booking.released);
         if beyond != 0 {
             *unknown = Some(beyond.trailing_zeros() as u8);
             return Err(Reason::UnknownLeg);
         }
-        if permissions & !legs == 0 {
+        if held & !legs == 0 {
             self.end(&booking, BookingState::Cancelled);
-        } else if permissions & legs == 0 {
-            return Ok(Effect::AlreadyCancelled);
+        } else if held & legs == 0 {
+            let was_revoked = booking.revoked_legs(&self.book.records, None) & legs != 0;
+            return Ok(if was_revoked { Effect::AlreadyRevoked } else { Effect::AlreadyCancelled });
         } else if self.partner(&booking).is_some() {
             return Err(Reason::ReplacementOpen);
         } else {
-            booking.answer.holds.retain(|held| legs >> held.leg & 1 == 1);
-            self.count_amendment(&booking);
-            self.free(booking.holds());
-            self.uncount(&booking, None);
-            self.book.record(booking.name.clone(), self.height, Event::Released(&booking, legs));
+            self.release_legs(&booking, legs, None);
         }
         Ok(Effect::Released)
+    }
+
+    /// The booking has other legs too, and no partner.
+    pub fn release_legs(&mut self, booking: &Live, legs: u8, why: Option<&Revocation>) {
+        debug_assert!(booking.legs() & legs != 0 && booking.legs() & !legs != 0);
+        let going = Vec::from_iter(booking.holds().iter().filter(|held| legs >> held.leg & 1 == 1).cloned());
+        self.count_amendment(&going);
+        self.free(&going);
+        self.count(booking.name.account, &self.counted(booking.ordinal, &going), u64::saturating_sub);
+        self.book.record(booking.name.clone(), self.height, Event::Released(booking, legs, why));
     }
 
     fn cancel(&mut self, name: Name, booking: Result<Live, NotLive>) -> Result<Effect, Reason> {

@@ -5,6 +5,7 @@ pub mod blame;
 pub mod booking;
 pub mod caps;
 pub mod headroom;
+pub mod keeping;
 pub mod lapses;
 pub mod lifecycle;
 pub mod matching;

@@ -2,11 +2,12 @@
 //!
 //! Each ledger's quorum has signed its own list, which has only its own legs. A booking, a confirmation or a release
 //! of legs comes back only if every ledger lists it. So no bundle comes back in part, and no ledger can put one on another.
-//! One ledger's word ends a booking, as its revocation could. Where a ledger is overruled, its units are closed.
+//! One ledger's word ends a booking, or its own legs of one, as its revocation could.
+//! Where a ledger is overruled, its units are closed.
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Key, Want};
-use chimera_ops::{BookingState, Held};
+use chimera_ops::{BookingState, Held, Keep};
 use chimera_types::LedgerId;
 
 use crate::joint::Market;
@@ -15,8 +16,8 @@ use crate::policy::expiry::EXPIRY_POOLS_MAX;
 use crate::policy::restoring::{End, Fate, Kind, Made, Story, Title, UNKNOWN_OPERATION};
 use crate::pools::change::{Change, UNKNOWN_POOL};
 use crate::records::Found;
-use crate::records::format::{Answer, Link, Name, Ordinal, Role};
-use crate::records::live::{Live, only_in};
+use crate::records::format::{Answer, Link, Name, Ordinal, Revocation, Role};
+use crate::records::live::{Live, legs_of, only_in};
 use crate::state::events::Event;
 
 /// What a story counts toward a block's step, besides its pools. It makes several records.
@@ -25,17 +26,40 @@ const STORY_POOLS: usize = 4;
 /// Each side's story of one key, if it has one.
 type Versions = [Option<Story>];
 
-fn agreed_fate(versions: &Versions, ledgers: &[LedgerId]) -> Fate {
+/// The legs that a ledger could revoke without ending the booking. `kept` is the booking, unless it was lost.
+fn legs_revoked_singly(versions: &Versions, kept: Option<&Live>, ledger: LedgerId, is_confirmed: bool) -> u8 {
+    let all = || versions.iter().flatten().filter_map(|story| story.made.as_ref());
+    let allows =
+        |made: &&Made<String>| made.legs.are_revoked_singly && (made.verdict.expires_ms.is_none() || is_confirmed);
+    match kept {
+        Some(kept) if kept.answer.trailer.legs.are_revoked_singly && (kept.hold_until.0 == 0 || is_confirmed) => {
+            legs_of(kept.holds().iter().filter(|held| held.ledger == ledger))
+        }
+        None if all().filter(allows).count() == versions.len() => {
+            legs_of(all().flat_map(|made| &made.holds).filter(|held| held.ledger == ledger))
+        }
+        _ => 0,
+    }
+}
+
+fn agreed_fate(versions: &Versions, kept: Option<&Live>, ledgers: &[LedgerId]) -> Fate {
     let fates = || versions.iter().flatten().map(|story| &story.fate);
+    let is_confirmed = fates().filter(|fate| fate.is_confirmed).count() == versions.len();
     let releases = || versions.iter().map(|story| story.as_ref().map_or(0, |story| story.fate.released));
-    let released = releases().fold(u8::MAX, |all, own| all & own);
+    let mut released = releases().fold(u8::MAX, |all, own| all & own);
+    for (story, &ledger) in versions.iter().zip(ledgers) {
+        for (legs, _) in story.iter().flat_map(|story| &story.fate.revoked) {
+            released |= legs & legs_revoked_singly(versions, kept, ledger, is_confirmed);
+        }
+    }
     // Its ledger may have sold such a leg again, and may not take a bundle apart on its own word.
-    let disputed = releases().position(|own| own != released).map(|slot| End::unseen(ledgers[slot]));
+    let disputed = releases().position(|own| own & !released != 0).map(|slot| End::unseen(ledgers[slot]));
     // Any end says more than that of a ledger which hasn't seen one.
     let end = fates().filter_map(|fate| fate.end.clone()).min_by_key(|end| end.state == BookingState::Revoked);
     Fate {
-        is_confirmed: fates().filter(|fate| fate.is_confirmed).count() == versions.len(),
+        is_confirmed,
         released,
+        revoked: fates().flat_map(|fate| &fate.revoked).map(|(legs, why)| (legs & released, why.clone())).collect(),
         end: end.or(disputed),
     }
 }
@@ -98,13 +122,17 @@ impl Market<'_> {
 
     fn restore_key(&mut self, title: &Title, versions: &Versions, index: Var) {
         let Some(key) = Key::new(&title.key) else { return };
-        let fate = agreed_fate(versions, self.ledgers);
-        let is_restored = title.is_lost && self.restore_answer((title, key.clone()), versions, &fate, index).is_some();
-        let account = self.book.summary.accounts.get(&title.account).map(|&number| Var(number.into()));
-        let booking = account
-            .filter(|_| is_restored || !title.is_lost)
-            .and_then(|account| Live::find(&self.book.records, Name { account, key }, Ordinal::MAX).ok());
-        let booking = booking.filter(|booking| booking.answer.time_ms.0 == title.time_ms);
+        let find = |market: &Self| {
+            let name =
+                Name { account: Var((*market.book.summary.accounts.get(&title.account)?).into()), key: key.clone() };
+            let booking = Live::find(&market.book.records, name, Ordinal::MAX).ok();
+            booking.filter(|booking| booking.answer.time_ms.0 == title.time_ms)
+        };
+        let mut booking = if title.is_lost { None } else { find(self) };
+        let fate = agreed_fate(versions, booking.as_ref(), self.ledgers);
+        if title.is_lost && self.restore_answer((title, key.clone()), versions, &fate, index).is_some() {
+            booking = find(self);
+        }
         for (side, story) in self.sides.iter_mut().map(|side| &mut side.state).zip(versions) {
             let Some(Story { made, fate: own, .. }) = story else { continue };
             let is_overruled = booking.is_none() || own.is_confirmed != fate.is_confirmed;
@@ -158,6 +186,7 @@ impl Market<'_> {
                 other.filter(|_| is_open).and_then(|name| Live::find(&self.book.records, name, Ordinal::MAX).ok());
             original = original.filter(|original| self.partner(original).is_none());
             self.take_back(account, &answer, fate, original.as_ref())?;
+            self.sides.iter_mut().for_each(|side| side.state.note_kept(&answer.holds));
         }
         let probe = self.book.records.probe(account, &name.key);
         let size = self.book.record(name.clone(), self.height, Event::Answered(probe, role, &answer));
@@ -178,8 +207,10 @@ impl Market<'_> {
         let Made { operation, verdict, trailer, .. } = (*best).clone();
         let (mut answer, mut legs) = (Answer { operation, verdict, trailer, ..Answer::default() }, 0u8);
         answer.trailer.cancel_until.clear();
+        answer.trailer.legs = best.legs;
+        answer.trailer.legs.are_revoked_singly = all.iter().all(|made| made.legs.are_revoked_singly);
         for (side, made) in self.sides.iter_mut().map(|side| &mut side.state).zip(all) {
-            let own = made.holds.iter().fold(0, |bits, held| bits | 1 << held.leg);
+            let own = legs_of(&made.holds);
             let fits = (made.verdict == best.verdict && made.trailer.remarks == best.trailer.remarks)
                 && [UNKNOWN_OPERATION, operation].contains(&made.operation);
             (fits && own & legs == 0).then(|| legs |= own)?;
@@ -232,42 +263,66 @@ impl Market<'_> {
             self.set_state(&booking, BookingState::Booked, None);
             booking.hold_until = Var(0);
         }
-        let legs = booking.holds().iter().fold(0, |bits, held| bits | 1 << held.leg);
-        if let Some(end) = &fate.end {
+        let last = self.release_in_turn(&mut booking, fate, |market, booking, legs, why| {
+            market.book.record(booking.name.clone(), market.height, Event::Released(booking, legs, why));
+        });
+        if let Some(end) = fate.end.as_ref().or(last.as_ref()) {
             self.set_state(&booking, end.state, end.revocation.as_ref());
             self.name_replacer(&booking, end);
-        } else if legs & !fate.released == 0 {
-            self.set_state(&booking, BookingState::Cancelled, None);
-        } else if legs & fate.released != 0 {
-            self.book.record(booking.name.clone(), self.height, Event::Released(&booking, legs & fate.released));
         }
+    }
+
+    /// Has the booking `release` its legs, but for the last ones. Returns the end that those mean.
+    fn release_in_turn(
+        &mut self,
+        booking: &mut Live,
+        fate: &Fate,
+        release: impl Fn(&mut Self, &Live, u8, Option<&Revocation>),
+    ) -> Option<End> {
+        for (legs, why) in fate.releases() {
+            let legs = legs & booking.legs();
+            if legs == booking.legs() {
+                let state = if why.is_some() { BookingState::Revoked } else { BookingState::Cancelled };
+                return Some(End { state, revocation: why.cloned(), replaced_by: None });
+            } else if legs != 0 {
+                release(self, booking, legs, why);
+                booking.released |= legs;
+                booking.answer.holds.retain(|held| legs >> held.leg & 1 == 0);
+            }
+        }
+        None
     }
 
     /// Changes a booking that the kept blocks have.
     fn restore_fate(&mut self, mut booking: Live, fate: &Fate) {
         if fate.is_confirmed && booking.hold_until.0 > 0 {
             if let Some(original) = self.partner(&booking).filter(|partner| booking.replaces(partner)) {
-                self.release(&[&original], Some(&booking), BookingState::Replaced, None);
+                self.supersede(&original, &booking);
             }
             self.set_state(&booking, BookingState::Booked, None);
             booking.hold_until = Var(0);
         }
-        let legs = booking.holds().iter().fold(0, |bits, held| bits | 1 << held.leg);
-        let Some(end) = &fate.end else {
-            if legs & fate.released != 0 {
-                // No leg is released while a replacement is open, so that one had ended.
-                let replacement = self.partner(&booking).filter(|partner| partner.replaces(&booking));
-                replacement.into_iter().for_each(|replacement| self.end(&replacement, BookingState::Expired));
-                _ = self.cancel_legs(booking, legs & fate.released, &mut None);
+        // A replacement that may have ended the booking frees these legs with the rest.
+        let may_be_replaced = fate.end.is_some() && self.partner(&booking).is_some();
+        let release = |market: &mut Self, booking: &Live, legs, why: Option<&Revocation>| {
+            // No leg is released while a replacement is open, so that one had ended.
+            match market.partner(booking) {
+                Some(original) if booking.replaces(&original) => return,
+                Some(open) => {
+                    market.end_because(&open, why.map_or(BookingState::Expired, |_| BookingState::Revoked), why)
+                }
+                None => {}
             }
-            return;
+            market.release_legs(booking, legs, why);
         };
+        let last = if may_be_replaced { None } else { self.release_in_turn(&mut booking, fate, release) };
+        let Some(end) = fate.end.as_ref().or(last.as_ref()) else { return };
         let may_follow = |partner: &Live| {
             (end.state == BookingState::Replaced && partner.replaces(&booking))
                 && end.replaced_by.as_ref().is_none_or(|key| *key == partner.name.key.to_string())
         };
         match self.partner(&booking).filter(may_follow) {
-            Some(replacement) => self.release(&[&booking], Some(&replacement), end.state, None),
+            Some(replacement) => self.supersede(&booking, &replacement),
             None => self.end_because(&booking, end.state, end.revocation.as_ref()),
         }
         self.name_replacer(&booking, end);
@@ -289,7 +344,7 @@ impl Market<'_> {
         let (Body::Book(bundle), (ordinal, _)) = (body, found.first.as_ref()?) else { return None };
         let answer = self.book.records.answer(*ordinal).filter(|answer| answer.operation == UNKNOWN_OPERATION)?;
         let was_taken = |Offer { choice, numbers }: &Offer| {
-            let holds = || answer.holds.iter().filter(|held| held.leg == choice.leg);
+            let holds = || answer.holds.iter().filter(|held| held.leg == bundle.leg_number(choice.leg));
             let is_wanted = |held: &Held<Var>| match &choice.want {
                 Want::Units(units) => *units == held.units,
                 want => want.count() == held.units.len(),
@@ -297,9 +352,19 @@ impl Market<'_> {
             holds().map(|held| (held.ledger, held.pool.0 as u32)).eq(numbers.iter().map(|&pool| (choice.ledger, pool)))
                 && holds().all(is_wanted)
         };
-        let taken = offers(bundle, numbers).filter(was_taken).fold(0u8, |bits, offer| bits | 1 << offer.choice.leg);
-        let legs = bundle.choices.iter().map(|choice| choice.leg).chain(answer.holds.iter().map(|held| held.leg));
-        let fits = legs.fold(0, |bits, leg| bits | 1 << leg) == taken
+        let was_kept = |Keep { leg, ledger, pools, units, .. }: &&Keep| {
+            let is_wanted = |held: &Held<Var>| {
+                (held.ledger == *ledger && units.iter().all(|units| *units == held.units))
+                    && (pools.is_empty() || pools.contains(&self.pools(held.ledger).digest(held.pool.0 as u32)))
+            };
+            let holds = || answer.holds.iter().filter(|held| held.leg == *leg);
+            holds().count() >= pools.len().max(1) && holds().all(is_wanted)
+        };
+        let taken = offers(bundle, numbers).filter(was_taken).map(|offer| bundle.leg_number(offer.choice.leg));
+        let served =
+            taken.chain(bundle.kept.iter().filter(was_kept).map(|keep| keep.leg)).fold(0, |bits, leg| bits | 1 << leg);
+        let fits = (legs_of(answer.holds.iter()) == served
+            && served.count_ones() as usize == bundle.legs().count() + bundle.kept.len())
             && (bundle.hold_ms.0 > 0) == answer.verdict.expires_ms.is_some()
             && bundle.terms.as_deref() == answer.trailer.remarks.terms.as_ref();
         fits.then_some(*answer)

@@ -9,7 +9,7 @@ use crate::local::revoking::CHUNK_POOLS;
 use crate::policy::expiry::EXPIRY_POOLS_MAX;
 use crate::policy::orders::{Covered, Order, Progress};
 use crate::records::format::{Ordinal, Revocation};
-use crate::records::live::Live;
+use crate::records::live::{Live, legs_of};
 
 impl Market<'_> {
     /// At the end of a joint block: goes on with each side's orders.
@@ -53,6 +53,19 @@ impl Market<'_> {
         }
     }
 
+    /// Puts off the keeping of a leg while an order waits that names one of its pools.
+    pub fn await_orders_on(&mut self, ledger: LedgerId, holds: &[Held<Var>]) -> Result<(), Reason> {
+        let slot = self.slot(ledger);
+        let (side, done) = (&mut self.sides[slot].state, self.book.summary.v2.revoking[slot].done);
+        for pools in side.summary.v2.orders.pools_from(done) {
+            side.pools.work += holds.len().div_ceil(4) as u64;
+            if holds.iter().any(|held| pools.contains(&(held.pool.0 as u32))) {
+                return Err(Reason::Busy);
+            }
+        }
+        Ok(())
+    }
+
     /// Returns where to go on, unless the order is carried out. It is once no booking stands that it covers.
     fn step(&mut self, ledger: LedgerId, order: &Order, start: Ordinal, spent: &mut usize) -> Option<Ordinal> {
         let revocation = Revocation { ledger, reason: order.reason.clone() };
@@ -61,7 +74,8 @@ impl Market<'_> {
             Covered::Booking { account, key } => {
                 let account = Var((*self.book.summary.accounts.get(account)?).into());
                 let booking = self.live(account, key).ok();
-                *spent += 1 + booking.map_or(0, |booking| self.revoke(&booking, &revocation));
+                let covers = |held: &Held<Var>| held.ledger == ledger;
+                *spent += 1 + booking.map_or(0, |booking| self.revoke(booking, covers, &revocation));
                 return None;
             }
         };
@@ -73,14 +87,15 @@ impl Market<'_> {
         // A pruned pool's units stay in memory for a while, except after a restore.
         let if_pruned = if is_open { own.lookups.pruned_seem_booked } else { Some(false) };
         pools.iter().find(|pool| if_pruned.filter(|_| own.is_pruned(**pool)).unwrap_or_else(|| is_booked(pool)))?;
-        let covers = |holds: &[Held<Var>]| {
-            let on_pools = |held: &&Held<Var>| held.ledger == ledger && pools.contains(&(held.pool.0 as u32));
-            holds.iter().filter(on_pools).any(|held| !units.intersection(&held.units).is_empty())
+        let covers = |held: &Held<Var>| {
+            held.ledger == ledger
+                && pools.contains(&(held.pool.0 as u32))
+                && !units.intersection(&held.units).is_empty()
         };
         let (mut found, mut planned) = (Vec::new(), *spent);
         let end = self.book.records.len();
         let next = self.book.records.visit_bookings(start..end, |ordinal, _, answer| {
-            if covers(&answer.holds) {
+            if answer.holds.iter().any(covers) {
                 found.push(ordinal);
                 planned += answer.holds.len();
             }
@@ -88,15 +103,25 @@ impl Market<'_> {
         });
         *spent += CHUNK_POOLS * (next - start) as usize / crate::storage::CHUNK_ITEMS as usize;
         for ordinal in found {
-            let booking = Live::at(&self.book.records, ordinal, Ordinal::MAX).filter(|live| covers(live.holds()));
-            *spent += 1 + booking.map_or(0, |booking| self.revoke(&booking, &revocation));
+            let booking =
+                Live::at(&self.book.records, ordinal, Ordinal::MAX).filter(|live| live.holds().iter().any(covers));
+            *spent += 1 + booking.map_or(0, |booking| self.revoke(booking, covers, &revocation));
         }
         (next < end).then_some(next)
     }
 
     /// Returns how many pools the booking had.
-    fn revoke(&mut self, booking: &Live, revocation: &Revocation) -> usize {
-        self.end_because(booking, BookingState::Revoked, Some(revocation));
-        booking.holds().len()
+    fn revoke(&mut self, booking: Live, covers: impl Fn(&Held<Var>) -> bool, revocation: &Revocation) -> usize {
+        let (pools, legs) = (booking.holds().len(), legs_of(booking.holds().iter().filter(|held| covers(held))));
+        let is_by_leg = booking.answer.trailer.legs.are_revoked_singly && booking.hold_until.0 == 0;
+        if !is_by_leg || legs == booking.legs() {
+            self.end_because(&booking, BookingState::Revoked, Some(revocation));
+        } else if legs != 0 {
+            if let Some(replacement) = self.partner(&booking) {
+                self.end_because(&replacement, BookingState::Revoked, Some(revocation));
+            }
+            self.release_legs(&booking, legs, Some(revocation));
+        }
+        pools
     }
 }

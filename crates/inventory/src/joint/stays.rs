@@ -3,8 +3,9 @@
 //! A pool whose name ends with a date, such as `Graz/Double/2027-07-14`, is a *night*. Its *stay* is the unbroken run of
 //! nights around it in the option, whose names differ only in that date. For any other pool, all of the option's count.
 
-use chimera_ops::Reason;
+use chimera_ops::codec::Var;
 use chimera_ops::wire::Bundle;
+use chimera_ops::{Held, Reason};
 use jiff::civil::Date;
 use smallvec::{SmallVec, smallvec};
 
@@ -17,24 +18,30 @@ type Short<T> = SmallVec<[T; 8]>;
 impl Side {
     /// The first rule that an option with these pools breaks.
     pub fn broken_rule(&self, bundle: &Bundle, numbers: &[u32], now_ms: u64) -> Option<Reason> {
+        // Such a pool may have no name here, and is itself what the option fails for.
+        let is_off_sale = |&pool: &u32| pool == UNKNOWN_POOL || self.pools.get(pool).is_retired();
+        let by_name = || {
+            (self.summary.rules.counts_adjoining_nights() && !numbers.iter().any(is_off_sale))
+                .then(|| stays(&self.pools, numbers))
+        };
         let mut lengths = None;
         numbers.iter().enumerate().find_map(|(at, &pool)| {
-            let stay = || match self.summary.rules.counts_adjoining_nights() {
-                true => lengths.get_or_insert_with(|| stays(&self.pools, numbers))[at],
-                false => numbers.len(),
-            };
+            let stay = || lengths.get_or_insert_with(by_name).as_ref().map_or(numbers.len(), |lengths| lengths[at]);
             self.summary.v2.policies.get(pool)?.broken_rule(bundle, stay, now_ms)
         })
+    }
+
+    /// Whether what is left of a leg is less than one of its pools demands. Some of them may be retired.
+    pub fn is_too_short(&self, holds: &[Held<Var>]) -> bool {
+        let numbers = Short::from_iter(holds.iter().map(|held| held.pool.0 as u32));
+        let minimums = numbers.iter().map(|&pool| self.summary.v2.policies.get(pool)?.rules.min_pools);
+        minimums.zip(stays(&self.pools, &numbers)).any(|(least, stay)| least.is_some_and(|least| stay < least.into()))
     }
 }
 
 /// For each of an option's pools, how many count.
 fn stays(pools: &Pools, numbers: &[u32]) -> Short<usize> {
     let mut lengths = smallvec![numbers.len(); numbers.len()];
-    // Such a pool may have no name here, and is itself what the option fails for.
-    if numbers.iter().any(|&pool| pool == UNKNOWN_POOL || pools.get(pool).is_retired()) {
-        return lengths;
-    }
     let names = Short::from_iter(numbers.iter().map(|&pool| pools.name(pool)));
     let mut nights = Short::from_iter(names.iter().enumerate().filter_map(|(at, name)| Some((night(name)?, at))));
     nights.sort_unstable();

@@ -75,6 +75,7 @@ impl Local<'_> {
                 self.report_order(report);
                 return Ok(());
             }
+            Ok(live) if live.revoked_legs(&book.records, Some(self.side.ledger)) != 0 => Reason::Revoked,
             Ok(_) => Reason::Cancelled,
             Err((state, _)) => why_not_live(state),
         };

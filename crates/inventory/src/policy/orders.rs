@@ -1,4 +1,4 @@
-//! An operator ends bookings, with every leg on every ledger.
+//! An operator ends bookings, or only its own legs of those that have asked for that.
 //!
 //! Its *order* is the ledger's own business, and so is never voided. Joint blocks carry the orders out, in turn and a step
 //! at a time, and the book says how far they have come. If a merge voids such blocks, later ones do that work again.
@@ -44,6 +44,8 @@ pub struct Orders {
     pub queue: rpds::RedBlackTreeMapSync<u64, Order>,
     /// For each booking that is named in the queue, the last order that does.
     by_booking: Tree<(String, Vec<u8>), u64>,
+    /// The orders in the queue that name pools.
+    on_pools: Tree<u64, ()>,
     bytes: u64,
     /// The block at this height had carried out this many. They go once it is settled.
     pub carried_out: (Height, u64),
@@ -78,7 +80,10 @@ impl Orders {
     pub fn push(&mut self, order: Order) {
         self.bytes += order.bytes();
         let number = self.count();
-        order.booking().into_iter().for_each(|booking| self.by_booking.insert_mut(booking, number));
+        match order.booking() {
+            Some(booking) => self.by_booking.insert_mut(booking, number),
+            None => self.on_pools.insert_mut(number, ()),
+        }
         self.queue.insert_mut(number, order);
     }
 
@@ -96,6 +101,14 @@ impl Orders {
         done < self.count() && self.by_booking.get(&name_of(account, key)).is_some_and(|&last| last >= done)
     }
 
+    /// The pools of each order beyond the first `done` that names some.
+    pub fn pools_from(&self, done: u64) -> impl Iterator<Item = &BTreeSet<u32>> {
+        self.on_pools.range(done..).filter_map(|(number, ())| match &self.queue.get(number)?.covered {
+            Covered::Units { pools, .. } => Some(pools),
+            Covered::Booking { .. } => None,
+        })
+    }
+
     pub fn settle(&mut self, height: Height) {
         while self.carried_out.0 <= height && self.first < self.carried_out.1 {
             self.bytes -= self.queue.get(&self.first).map_or(0, Order::bytes);
@@ -103,6 +116,7 @@ impl Orders {
             if let Some(booking) = booking.filter(|booking| self.by_booking.get(booking) == Some(&self.first)) {
                 self.by_booking.remove_mut(&booking);
             }
+            self.on_pools.remove_mut(&self.first);
             self.queue.remove_mut(&self.first);
             self.first += 1;
         }

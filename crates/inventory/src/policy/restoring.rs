@@ -12,7 +12,7 @@ use chimera_ops::wire::Key;
 use chimera_ops::{BookingState, Held, Units, Verdict};
 use chimera_types::{Entry, Hash, Height, LedgerId, encode};
 
-use crate::records::format::{Revocation, Trailer};
+use crate::records::format::{LegNotes, Revocation, Trailer};
 use crate::storage::Tree;
 
 pub const PAGE_TAG: u8 = 7;
@@ -50,6 +50,8 @@ pub struct Made<P> {
     pub verdict: Verdict,
     pub holds: Vec<Held<P>>,
     pub trailer: Trailer,
+    /// The trailer's, whose own encoding leaves them out.
+    pub legs: LegNotes,
     /// If not, the trailer has only what a certificate shows, and the pools' rules give the deadlines for cancelling.
     pub is_whole: bool,
     /// The booking that it amends, or would replace.
@@ -77,7 +79,29 @@ pub struct Fate {
     pub is_confirmed: bool,
     /// The legs that it has released, as bits.
     pub released: u8,
+    /// Those of them that are known to have been revoked, and why.
+    pub revoked: Vec<(u8, Revocation)>,
     pub end: Option<End>,
+}
+
+impl Fate {
+    /// Adds those of these legs that it hasn't released yet.
+    pub fn release(&mut self, legs: u8, why: Option<&Revocation>) {
+        let new = legs & !self.released;
+        self.revoked.extend(why.filter(|_| new != 0).map(|why| (new, why.clone())));
+        self.released |= new;
+    }
+
+    pub fn forget_releases(&mut self, legs: u8) {
+        self.released &= !legs;
+        self.revoked.iter_mut().for_each(|(revoked, _)| *revoked &= !legs);
+    }
+
+    /// The legs that were cancelled, and then those of each revocation.
+    pub fn releases(&self) -> impl Iterator<Item = (u8, Option<&Revocation>)> {
+        let cancelled = self.revoked.iter().fold(self.released, |rest, (legs, _)| rest & !legs);
+        [(cancelled, None)].into_iter().chain(self.revoked.iter().map(|(legs, why)| (*legs, Some(why))))
+    }
 }
 
 /// All that one ledger has seen proven of one key.
@@ -104,14 +128,16 @@ impl Story {
                 && (verdict.expires_ms != Some(0) && verdict.business.is_none())
                 && (trailer.cancel_until.len() <= LEGS_MAX && refers_to.iter().all(is_key))
         };
+        let is_revocation = |by: &Revocation| ledgers.contains(&by.ledger) && REASON.allows(by.reason.len());
         let is_end = |End { state, revocation, replaced_by }: &End| {
             use BookingState::{Cancelled, Expired, Replaced, Revoked};
             (matches!(state, Cancelled | Expired | Replaced | Revoked) && replaced_by.iter().all(is_key))
-                && revocation.iter().all(|by| ledgers.contains(&by.ledger) && REASON.allows(by.reason.len()))
+                && revocation.iter().all(is_revocation)
         };
         (KEY.allows(self.title.account.len()) && is_key(&self.title.key))
             && self.made.is_some() == (self.title.is_lost && self.title.kind != Kind::Preemption)
             && (self.made.iter().all(is_answer) && self.fate.end.iter().all(is_end))
+            && self.fate.revoked.iter().all(|(legs, by)| legs & !self.fate.released == 0 && is_revocation(by))
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::BorshDeserialize;
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Key, PoolDigest};
-use chimera_ops::{AccountStanding, Booking, BookingState, Held, Hold, Listed, Units};
+use chimera_ops::{AccountStanding, Booking, BookingState, Held, Hold, Leaf, Listed, OnRevoke, PoolNames, Units};
 use chimera_types::{Hash, LedgerId};
 
 use crate::inventory::Inventory;
@@ -31,7 +31,14 @@ impl Inventory {
     /// A hold that is overdue is pending, until it has expired or has lapsed on some side. So is its open replacement.
     pub fn read_booking_at(&self, account: &str, key: &str, at: impl Into<Moment>) -> Booking {
         let Moment { view, now_ms } = at.into();
-        let only = |state| Booking { state, holds: Vec::new(), expires_ms: None, cancel_until_ms: None, terms: None };
+        let only = |state| Booking {
+            state,
+            holds: Vec::new(),
+            expires_ms: None,
+            cancel_until_ms: None,
+            on_revoke: None,
+            terms: None,
+        };
         let Some(key) = Key::new(key) else { return only(BookingState::Unknown) };
         let sides = || self.sides.iter().map(|side| &side.decided().summary);
         let is_pending = sides().any(|side| self.awaits_verdict(view, side.book, account, &key));
@@ -61,6 +68,7 @@ impl Inventory {
                     .filter(|(leg, _)| answer.holds.iter().any(|held| held.leg == *leg))
                     .map(|(_, until_ms)| until_ms.0)
                     .min(),
+                on_revoke: answer.trailer.legs.are_revoked_singly.then_some(OnRevoke::Leg),
                 terms: answer.trailer.remarks.terms,
             },
             Some((.., state)) => only(state),
@@ -79,6 +87,17 @@ impl Inventory {
         let mut stashed = stashes.iter().flat_map(|stash| &stash.appended).filter_map(|record| head_of(record));
         self.book.state.records.find(&name, applied.records.end).newest.is_some_and(|newest| newest >= committed)
             || stashed.any(|head| head.name == name)
+    }
+
+    /// Adds the names of a leaf's pools, since an operation that keeps legs doesn't have them.
+    pub fn name_pools(&self, leaf: &Leaf, names: &mut PoolNames) {
+        for held in leaf.holds.iter() {
+            if let Some(side) = self.side(held.ledger)
+                && let Some(pool) = side.state.pools.find(&held.pool)
+            {
+                names.push(held.pool, &side.state.pools.name(pool));
+            }
+        }
     }
 
     pub(crate) fn hold(&self, held: &Held<Var>) -> Hold {

@@ -107,11 +107,20 @@ impl Inventory {
         supply
     }
 
-    /// Those of the booking that this one replaces, and of that one's held replacement, which ends with it.
+    /// What a booking gives up of the one that it replaces, and that one's partner. Nothing if it can't keep its legs.
+    fn replaced(&self, account: &str, bundle: &Bundle) -> Option<(Live, Option<Live>)> {
+        let records = &self.book.state.records;
+        let mut old = Live::find(records, self.name_now(account, bundle.replaces.as_ref()?)?, Ordinal::MAX).ok()?;
+        let digest = |held: &Held<Var>| Some(self.side(held.ledger)?.state.pools.digest(held.pool.0 as u32));
+        let kept = old.split_off(&bundle.kept, |held| digest(held).unwrap_or(PoolDigest([0; _]))).ok()?;
+        let partner = old.partner(records, Ordinal::MAX).map(|partner| kept.hide_from(partner));
+        Some((old, partner))
+    }
+
+    /// Those that a booking gives up, with those of the held replacement that ends too.
     fn replaced_units(&self, account: &str, bundle: &Bundle) -> BTreeMap<(LedgerId, u32), Units> {
-        let replaced = bundle.replaces.as_deref().and_then(|key| self.live_now(account, key));
-        let partner = replaced.as_ref().and_then(|old| old.partner(&self.book.state.records, Ordinal::MAX));
-        units_by_pool(replaced.iter().chain(&partner).flat_map(Live::holds))
+        let (old, partner) = self.replaced(account, bundle).unzip();
+        units_by_pool(old.iter().chain(partner.iter().flatten()).flat_map(Live::holds))
     }
 
     /// The caps that limit a booking's choice, as far as `holdings` tell.
@@ -131,13 +140,13 @@ impl Inventory {
     /// Those of the [replaced units](Inventory::replaced_units) that still count against `max_units`. A mirror that was just
     /// restored counts them all, which can only make it pull in vain.
     fn counted_units(&self, account: &str, bundle: &Bundle) -> BTreeMap<(LedgerId, u32), Units> {
-        let Some(old) = bundle.replaces.as_deref().and_then(|key| self.live_now(account, key)) else {
+        let Some((old, partner)) = self.replaced(account, bundle) else {
             return BTreeMap::new();
         };
         let retired_ms = |held: &Held<Var>| self.side(held.ledger)?.state.pools.retired_ms(held.pool.0 as u32);
         let recount = self.book.state.summary.v2.recount;
         let mut counted = recount.counted(old.ordinal, old.holds(), retired_ms).into_owned();
-        if let Some(new) = old.partner(&self.book.state.records, Ordinal::MAX) {
+        if let Some(new) = partner {
             counted.extend_from_slice(&recount.counted(
                 new.ordinal,
                 &only_in([new.holds()], [old.holds()]),
@@ -154,13 +163,12 @@ impl Inventory {
 
     /// Whether a block would refuse the booking whatever it pulled, as far as this replica and `holdings` tell.
     pub fn is_hopeless(&self, account: &str, bundle: &Bundle, holdings: &Holdings) -> bool {
-        let is_fixed = |old: Live| {
-            let partner = old.partner(&self.book.state.records, Ordinal::MAX);
+        let is_fixed = |(old, partner): (Live, Option<Live>)| {
             old.late_leg(u8::MAX, self.book.state.summary.time_ms).is_some()
                 || old.why_not_replaceable(partner.as_ref(), is_held_replacement(bundle)).is_some()
         };
         let suspends = |ledger| self.read_account(ledger, account).is_some_and(|own| own.suspended);
-        let is_barred = bundle.replaces.as_ref().is_some_and(|key| self.live_now(account, key).is_none_or(is_fixed))
+        let is_barred = (bundle.replaces.is_some() && self.replaced(account, bundle).is_none_or(is_fixed))
             || self.sides.iter().any(|side| suspends(side.state.ledger))
             || ledger_beyond(bundle, rooms_without(self.rooms(account), self.counted_units(account, bundle))).is_some();
         let digest = |pool: &PoolRef| if let PoolRef::Digest(digest) = pool { Some(*digest) } else { None };
@@ -221,10 +229,6 @@ impl Inventory {
 
     fn find_pool(&self, ledger: LedgerId, pool: &PoolDigest) -> Option<(&Side, u32)> {
         self.side(ledger).and_then(|side| Some((&side.state, side.state.pools.find(pool)?)))
-    }
-
-    fn live_now(&self, account: &str, key: &Key) -> Option<Live> {
-        Live::find(&self.book.state.records, self.name_now(account, key)?, Ordinal::MAX).ok()
     }
 
     fn name_now(&self, account: &str, key: &Key) -> Option<Name> {

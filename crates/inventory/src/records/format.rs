@@ -104,9 +104,25 @@ pub struct Trailer {
     pub awaited: Option<Box<Key>>,
     /// For each leg of a booking that has such a rule, until when it can be cancelled.
     pub cancel_until: Vec<(u8, Var)>,
+    /// It follows the others, after [`LEGS_TAG`], unless it has its default value.
+    #[borsh(skip)]
+    pub legs: LegNotes,
 }
 
-/// Follows the time in the record of a revoked booking's state.
+/// What a booking's legs need beyond their units, under rules 4.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct LegNotes {
+    /// A revocation releases only those that it covers.
+    pub are_revoked_singly: bool,
+    /// In a held replacement, as bits: its own legs that it has kept, and the original's of which it gives nothing up.
+    pub kept: u8,
+    pub spared: u8,
+}
+
+/// It stands where a refusal has the byte of [`Answer::is_told_refusal`].
+const LEGS_TAG: u8 = 2;
+
+/// Follows the time in the record of a revoked booking's state, or of its revoked legs.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Revocation {
     pub ledger: LedgerId,
@@ -142,6 +158,9 @@ impl Answer {
             self.time_ms.push(bytes);
             if self.trailer != Trailer::default() {
                 append(bytes, &self.trailer);
+                if self.trailer.legs != LegNotes::default() {
+                    append(bytes, &(LEGS_TAG, self.trailer.legs));
+                }
             }
             bytes.extend(self.is_told_refusal.then_some(1));
         }
@@ -168,7 +187,10 @@ impl Answer {
 /// The last two fields of an [`Answer`]. A trailer is longer than a byte.
 #[inline]
 pub fn after_time(mut bytes: &[u8]) -> borsh::io::Result<(Trailer, bool)> {
-    let trailer = if bytes.len() > 1 { Trailer::deserialize(&mut bytes)? } else { Trailer::default() };
+    let mut trailer = if bytes.len() > 1 { Trailer::deserialize(&mut bytes)? } else { Trailer::default() };
+    if let [LEGS_TAG, legs @ ..] = bytes {
+        (trailer.legs, bytes) = (borsh::from_slice(legs)?, &[]);
+    }
     Ok((trailer, !bytes.is_empty() && borsh::from_slice(bytes)?))
 }
 

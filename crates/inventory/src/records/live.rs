@@ -105,9 +105,23 @@ impl Live {
         (1..=time_ms).contains(&self.hold_until.0)
     }
 
+    /// The legs that it has, as bits.
+    pub fn legs(&self) -> u8 {
+        legs_of(self.holds())
+    }
+
+    /// The legs that it has lost to revocations, by any ledger or by this one.
+    pub fn revoked_legs(&self, records: &Records, ledger: Option<LedgerId>) -> u8 {
+        records.find(&self.name, Ordinal::MAX).revoked_legs(records, self.ordinal, ledger)
+    }
+
     pub fn holds(&self) -> &[Held<Var>] {
         &self.answer.holds
     }
+}
+
+pub fn legs_of<'a, P: 'a>(holds: impl IntoIterator<Item = &'a Held<P>>) -> u8 {
+    holds.into_iter().fold(0, |bits, held| bits | 1 << held.leg)
 }
 
 type Holds<'a> = &'a [Held<Var>];

@@ -4,6 +4,7 @@
 //! is read by ignoring later records, and a block is undone by dropping them.
 
 pub mod format;
+pub mod kept;
 pub mod live;
 pub mod receipts;
 pub mod scratch;
@@ -18,7 +19,7 @@ use borsh::BorshDeserialize;
 use chimera_ops::BookingState;
 use chimera_ops::codec::{Var, append};
 use chimera_ops::wire::Key;
-use chimera_types::{Hash, Piece};
+use chimera_types::{Hash, LedgerId, Piece};
 use smallvec::SmallVec;
 
 use crate::config::{Config, HOT_CHUNKS_DEFAULT};
@@ -45,8 +46,8 @@ pub struct Found {
     status: Option<(Ordinal, BookingState, Ordinal)>,
     /// Each with its own ordinal, in no order.
     pub links: Vec<(Ordinal, Link)>,
-    /// For each cancel of some legs, the booking and the legs that it had released by then.
-    released: Vec<(Ordinal, u8)>,
+    /// For each release of some legs: its own ordinal, the booking, and the legs that it had released by then.
+    released: Vec<(Ordinal, Ordinal, u8)>,
     pub preempted: bool,
     pub newest: Option<Ordinal>,
 }
@@ -54,7 +55,15 @@ pub struct Found {
 impl Found {
     /// The legs that a booking has released, as bits.
     pub fn released_legs(&self, booking: Ordinal) -> u8 {
-        self.released.iter().filter(|(of, _)| *of == booking).fold(0, |all, (_, legs)| all | legs)
+        self.released.iter().filter(|(_, of, _)| *of == booking).fold(0, |all, (.., legs)| all | legs)
+    }
+
+    /// Those of them that were revoked, by any ledger or by this one.
+    pub fn revoked_legs(&self, records: &Records, booking: Ordinal, ledger: Option<LedgerId>) -> u8 {
+        let own = || self.released.iter().filter(|(_, of, _)| *of == booking);
+        let counts = |at: Ordinal| records.note(at).1.is_some_and(|by| ledger.is_none_or(|ledger| ledger == by.ledger));
+        let before = |at: Ordinal| own().filter(|(earlier, ..)| *earlier < at).fold(0, |all, (.., legs)| all | legs);
+        own().filter(|(at, ..)| counts(*at)).fold(0, |all, &(at, _, legs)| all | (legs & !before(at)))
     }
 
     /// The booking that the name belongs to, less the legs that it has released, and its state.
@@ -286,7 +295,7 @@ impl Records {
                 Role::Status(_, _) if found.status.is_some_and(|(newer, ..)| newer > ordinal) => {}
                 Role::Status(state, booking) => found.status = Some((ordinal, state, booking.0)),
                 Role::Link(link) => found.links.push((ordinal, link)),
-                Role::Legs(booking, legs) => found.released.push((booking.0, legs)),
+                Role::Legs(booking, legs) => found.released.push((ordinal, booking.0, legs)),
                 Role::Preempted => found.preempted = true,
                 _ => found.first = Some((ordinal, head)),
             }

@@ -18,7 +18,7 @@ pub enum Event<'a> {
     /// A booking was confirmed, or has ended.
     Entered(&'a Live, BookingState, Option<&'a Revocation>),
     /// A booking has released these legs, as bits, and stands with the others.
-    Released(&'a Live, u8),
+    Released(&'a Live, u8, Option<&'a Revocation>),
     /// It is one of the two in a held replacement.
     Linked(Link),
     /// The key was cancelled before it arrived.
@@ -33,7 +33,7 @@ impl Book {
         let (role, hold_until) = match event {
             Event::Answered(_, role, answer) => (role, Var(answer.verdict.expires_ms.unwrap_or(0))),
             Event::Entered(booking, state, _) => (Role::Status(state, Var(booking.ordinal)), booking.hold_until),
-            Event::Released(booking, legs) => (Role::Legs(Var(booking.ordinal), legs | booking.released), Var(0)),
+            Event::Released(booking, legs, _) => (Role::Legs(Var(booking.ordinal), legs | booking.released), Var(0)),
             Event::Linked(link) => (Role::Link(link), Var(0)),
             Event::Preempted => (Role::Preempted, Var(0)),
         };
@@ -41,8 +41,7 @@ impl Book {
         self.holds.follow(self.records.len(), &head, true);
         let (is_dated, revocation) = match event {
             Event::Answered(probe, _, answer) => return self.records.append(probe, &head, Some(answer), time_ms),
-            Event::Entered(_, _, revocation) => (rules.dates_outcomes(), revocation),
-            Event::Released(..) => (rules.dates_outcomes(), None),
+            Event::Entered(.., revocation) | Event::Released(.., revocation) => (rules.dates_outcomes(), revocation),
             Event::Linked(_) => (rules.lapses_replacements(), None),
             Event::Preempted => (false, None),
         };

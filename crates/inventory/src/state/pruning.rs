@@ -3,6 +3,8 @@
 //! A page goes once all its pools have been retired for a week, no record holds a unit of one, and no unit of one can
 //! arrive. The passes over the records find the first two. A base chain keeps each pool's digest as its tombstone.
 
+use chimera_ops::Held;
+use chimera_ops::codec::Var;
 use chimera_ops::wire::PoolDigest;
 
 use crate::policy::retention::{Clearing, Findings, Pace};
@@ -29,6 +31,16 @@ impl Side {
         bookings.ended_ms.max(self.summary.v2.pass.findings().ended_ms)
     }
 
+    /// A pass reads only old records, since no younger booking can buy what was retired before. One can keep it, though.
+    /// Such a page then waits until a pass has seen that booking.
+    pub fn note_kept(&mut self, holds: &[Held<Var>]) {
+        for pool in holds.iter().filter(|held| held.ledger == self.ledger).map(|held| held.pool.0 as u32) {
+            if self.pools.get(pool).is_retired() {
+                self.summary.kept_pages.insert_mut(pool / PAGE_POOLS, self.pools.time_ms);
+            }
+        }
+    }
+
     /// Returns whether it pruned any.
     pub fn clear(&mut self, bookings: &Findings, pace: Pace) -> bool {
         let (v2, pools) = (&self.summary.v2, &self.pools);
@@ -38,6 +50,7 @@ impl Side {
             let is_old = |pool| pools.retired_ms(pool).is_some_and(|retired_ms| retired_ms < before_ms);
             !pools.is_pruned(page * PAGE_POOLS)
                 && pools_of(*page).all(is_old)
+                && self.summary.kept_pages.get(page).is_none_or(|&kept_ms| kept_ms < before_ms)
                 && [bookings, keys].iter().all(|findings| !findings.holds(self.ledger, *page))
         };
         let end = pools.full_pages().min(first.saturating_add(pace.pages() * LOOKS_PER_PAGE));
@@ -50,6 +63,7 @@ impl Side {
         }
         for &page in &pages {
             self.pools.prune(page);
+            self.summary.kept_pages.remove_mut(&page);
             pools_of(page).for_each(|pool| self.summary.v2.private_pools.set(pool, false));
         }
         if first == 0 {

@@ -24,6 +24,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "cap_counts" => v2.quotas.counts,
     "doubtful_units" => doubtful_units,
     "heard" => heard,
+    "kept_pages" => kept_pages,
     "mending" => mending,
     "newcomers" => newcomers,
     "pulled" => pulled,

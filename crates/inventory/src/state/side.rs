@@ -109,6 +109,8 @@ pub struct SideSummary {
     pub heard: Heard,
     pub mending: Mending,
     pub restoring: Option<Restoring>,
+    /// By page of pools, when a new booking last got units of a retired one.
+    pub kept_pages: Tree<u32, u64>,
     /// On a base chain, by pool, the units that a recovery has closed and no reopening has named since.
     pub doubtful_units: Tree<u32, Units>,
     pub approvals: Approvals,
@@ -196,6 +198,7 @@ impl Side {
             pulled: Pulled::default(),
             runs_sent_home: 0,
             tombstones: Tombstones::default(),
+            kept_pages: Tree::default(),
             solo_owners: None,
             rewinds: Rewinds::default(),
             pauses: Pauses::default(),

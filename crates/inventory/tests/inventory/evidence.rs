@@ -10,6 +10,7 @@ use crate::capping::{admit_rival, book_capped};
 use crate::disaster::*;
 use crate::harness::*;
 use crate::pulling::set_rules;
+use crate::revoking_legs::{by_leg, cancel_train};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -25,6 +26,11 @@ fn at_home(op: &str, key: &str, booking: &str) -> Value {
     with(amend(op, key, booking), "partition", "hotel")
 }
 
+fn on_spare(mut op: Value) -> Value {
+    (0..2).for_each(|leg| op["legs"][leg]["pools"] = json!(["spare"]));
+    op
+}
+
 fn on_sale(world: &mut World, partition: &str, pool: &str) -> String {
     world.chain(partition).app.read_pool(View::Decided, HOTEL, pool).free.into()
 }
@@ -38,22 +44,35 @@ fn eventful() -> (Disaster, Vec<(Value, Outcome)>) {
     let made = |when: &str| {
         let [paid, gone, cut, old, bad] =
             ["paid", "gone", "cut", "old", "bad"].map(|key| trip(&format!("{key}-{when}"), 1));
-        [held(paid), gone, cut, old, bad]
+        let [split, moved] = ["split", "moved"].map(|key| with(trip(&format!("{key}-{when}"), 1), "on_revoke", "leg"));
+        [held(paid), gone, cut, old, bad, on_spare(split), on_spare(moved)]
     };
-    let mut disaster = Disaster::after(|world| made("before").into_iter().for_each(|op| _ = world.send(op)));
+    let mut disaster = Disaster::after(|world| {
+        ["hotel", "rail"].into_iter().for_each(|ledger| _ = world.stock(ledger, "spare", "0-9", "hotel+rail"));
+        made("before").into_iter().for_each(|op| _ = world.send(op))
+    });
     disaster.lost.stock("hotel", "suite", "0-3", "hotel+rail");
     let mut ops = Vec::from(made("after"));
     for when in ["before", "after"] {
         let key = |name: &str| format!("{name}-{when}");
         let mut suite = with(trip(&key("new"), 1), "replaces", key("old"));
         suite["legs"][0]["pools"] = json!(["suite"]);
+        let revoke = |name: &str| {
+            json!({"op": "revoke", "key": key(name), "ledger": "rail", "partition": "hotel+rail", "account": ACCOUNT,
+                "booking": key(name), "reason": "strike"})
+        };
+        let mut rebooked = on_spare(with(trip(&key("rebooked"), 1), "replaces", key("moved")));
+        rebooked["legs"][0] = json!({"ledger": "hotel", "keep": 0});
         ops.extend([
             amend("confirm", &key("pay"), &key("paid")),
             amend("cancel", &key("undo"), &key("gone")),
             with(amend("cancel", &key("shorten"), &key("cut")), "legs", vec![1]),
             suite,
-            json!({"op": "revoke", "key": key("revoke"), "ledger": "rail", "partition": "hotel+rail", "account": ACCOUNT,
-                "booking": key("bad"), "reason": "strike"}),
+            revoke("bad"),
+            revoke("split"),
+            with(amend("cancel", &key("refund"), &key("split")), "legs", vec![1]),
+            revoke("moved"),
+            rebooked,
         ]);
     }
     ops.extend([trip("too-many", 11), amend("cancel", "early", "never"), trip("again", 2), held(trip("open", 1))]);
@@ -91,15 +110,19 @@ fn assert_is_whole(disaster: &mut Disaster, history: &[(Value, Outcome)], has_al
     }
 }
 
-#[test]
-fn certificates_with_their_operations_restore_all_that_happened() {
-    let (mut disaster, history) = eventful();
+fn with_operations(history: &[(Value, Outcome)]) -> Papers {
     let mut papers = certificates(history.iter().map(|(_, outcome)| outcome));
-    for (op, outcome) in &history {
+    for (op, outcome) in history {
         let certificate = outcome.certificate.as_ref().unwrap();
         papers[0].1.add_operation(&NETWORK, &operation(op.clone()), certificate.salt, certificate.operation);
     }
-    let plan = disaster.recover(&papers);
+    papers
+}
+
+#[test]
+fn certificates_with_their_operations_restore_all_that_happened() {
+    let (mut disaster, history) = eventful();
+    let plan = disaster.recover(&with_operations(&history));
     disaster.load_lists(&plan);
     assert_eq!(on_sale(&mut disaster.kept, "hotel+rail", "room"), on_sale(&mut disaster.lost, "hotel+rail", "room"));
     assert_is_whole(&mut disaster, &history, true);
@@ -383,4 +406,34 @@ fn a_list_of_many_pages_is_carried_out_in_steps() {
     assert_ne!(disaster.kept.chain("hotel").pool(HOTEL, "home")[1], "0-5999");
     disaster.resume();
     assert_eq!(disaster.kept.chain("hotel").pool(HOTEL, "home")[1], "0-5999");
+}
+
+#[test]
+fn a_booking_that_is_revoked_by_leg_loses_only_the_leg_whose_unit_was_sold_again() {
+    let mut disaster = Disaster::after(|world| _ = world.send(by_leg("first")));
+    disaster.lose(cancel_train("0"));
+    let papers = certificates([&disaster.lose(trip("second", 1))]);
+    disaster.recover(&papers);
+    let pools = |key| {
+        Vec::from_iter(disaster.kept.main().app.read_booking(ACCOUNT, key).holds.into_iter().map(|hold| hold.pool))
+    };
+    assert_eq!(["first", "second"].map(pools), [&["room"][..], &["room", "seat"]]);
+}
+
+#[test]
+fn a_revocation_by_leg_that_only_its_ledger_lists_leaves_the_other_legs() {
+    let mut disaster = Disaster::after(|world| _ = world.send(by_leg("kept")));
+    let revoke = |key: &str| {
+        json!({"op": "revoke", "key": key, "ledger": "rail", "partition": "hotel+rail", "account": ACCOUNT,
+            "booking": key, "reason": "strike"})
+    };
+    let lines = [by_leg("lost"), revoke("kept"), revoke("lost")].map(|op| (op.clone(), disaster.lose(op)));
+    disaster.recover_each(&with_operations(&lines[..1]), &with_operations(&lines));
+    for key in ["kept", "lost"] {
+        let booking = disaster.kept.main().app.read_booking(ACCOUNT, key);
+        assert_eq!(
+            (booking.state, Vec::from_iter(booking.holds.iter().map(|hold| &*hold.pool))),
+            (Booked, vec!["room"])
+        );
+    }
 }

@@ -256,7 +256,9 @@ impl Chain {
     pub fn outcome(&self, block: Hash, (entry, index): (usize, usize), op: &Value, ledgers: &[LedgerId]) -> Outcome {
         let receipt = self.app.receipts(&block).unwrap().receipt(entry, index).expect("the batch had no effect");
         let (op, proof) = (operation(op.clone()), Arc::new(self.proof(block, ledgers)));
-        receipt.outcome(&NETWORK, &op, salt(&op), Assurance::Full, Some(proof))
+        let mut names = PoolNames::of(&op);
+        self.app.name_pools(&receipt.leaf, &mut names);
+        receipt.outcome_with(&NETWORK, &names, salt(&op), Assurance::Full, Some(proof))
     }
 
     /// Admits and commits a batch, and verifies the outcome of its first operation after a trip through JSON.

@@ -10,8 +10,10 @@ use serde_json::{Value, json};
 
 use crate::amending::repair_all;
 use crate::harness::*;
+use crate::keeping::rebook;
 use crate::mending::flooded;
 use crate::replacing::{change, stay};
+use crate::revoking_legs::{by_leg, cancel_train};
 
 const RIVAL: &str = "rival";
 const RIVAL_SEED: u8 = 101;
@@ -484,6 +486,29 @@ fn a_revocation_that_a_recovery_sends_again_counts_as_received_only_once_it_has_
                 assert_eq!(app.orders_by(HOTEL, 0, (base, sent)), orders);
             }
             world.carry();
+        }
+    }
+}
+
+#[test]
+fn only_the_account_and_the_ledger_itself_are_told_why_a_leg_was_revoked() {
+    let mut world = World::new(1);
+    world.stock("hotel", "room", "0-9", "hotel+rail");
+    world.stock("rail", "seat", "0-9", "hotel+rail");
+    for op in [by_leg("a"), cancel_train("0"), rebook("b", "a", json!({}), 5)] {
+        assert_eq!(world.send(op).reason, None);
+    }
+    let (chain, [hotel, rail]) = (world.main(), [HOTEL, RAIL].map(operator));
+    chain.commit(vec![]);
+    for (roles, is_told) in
+        [(vec![acme()], true), (vec![rail.clone()], true), (vec![hotel.clone(), rail], true), (vec![hotel], false)]
+    {
+        let (mut following, mut restored) = (Gateway::new(&roles), Gateway::new(&roles));
+        following.follow(chain, tip(chain));
+        restored.restore(chain, 0);
+        for gateway in [following, restored] {
+            gateway.assert_agrees_with(chain);
+            assert_eq!(mentions(&gateway.received, "landslide"), is_told, "{roles:?}");
         }
     }
 }

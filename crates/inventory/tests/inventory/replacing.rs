@@ -25,7 +25,7 @@ fn changing(first: Value) -> World {
     world
 }
 
-fn booked(world: &mut World) -> [String; 2] {
+pub fn booked(world: &mut World) -> [String; 2] {
     [(HOTEL, "room"), (RAIL, "seat")].map(|(ledger, pool)| world.main().pool(ledger, pool)[1].clone())
 }
 

@@ -17,7 +17,7 @@ fn rules(key: &str, rules: Value) -> Value {
     with(on_rooms("set_rules", key), "rules", rules)
 }
 
-fn revoke(key: &str, booking: &str) -> Value {
+pub fn revoke(key: &str, booking: &str) -> Value {
     json!({"op": "revoke", "key": key, "ledger": "hotel", "partition": "hotel+rail", "account": ACCOUNT, "booking": booking, "reason": "flood"})
 }
 

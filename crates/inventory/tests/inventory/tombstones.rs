@@ -230,3 +230,38 @@ fn under_rules_2_a_replica_goes_by_the_header_on_whether_it_is() {
     assert_eq!(keeper.follow(&released, &[], &[]).unwrap().results, released.results);
     assert_eq!(chain.app.follow(&kept, &[], &[]).unwrap().results, kept.results);
 }
+
+#[test]
+fn a_retired_pool_stays_while_a_replacement_that_no_pass_has_seen_keeps_it() {
+    let (mut world, _) = stocked();
+    world.stock("rail", "earlier", "0", "hotel+rail");
+    let mut first = stay("a", &["h0/day-0"]);
+    first["legs"][1]["pools"] = json!(["earlier"]);
+    world.send(first);
+    order_retirement(&mut world);
+    retire(&mut world, "rail", "earlier");
+    // The record that ends `a` is to be the last of its chunk, so that the replacement's is in a younger one.
+    let fill = |world: &mut World, name: &str, count: usize| {
+        for keys in Vec::from_iter(0..count).chunks(1_000) {
+            let refused = Vec::from_iter(keys.iter().map(|n| trip(&format!("{name}{n}"), 1)));
+            let entry = world.main().batch(&refused);
+            world.main().commit(vec![entry]);
+        }
+    };
+    pass_days(&mut world, 1);
+    fill(&mut world, "before", 8_190);
+    let rebooking = crate::keeping::rebook("b", "a", json!({}), 5);
+    let holds = world.send(rebooking.clone()).holds;
+    pass_days(&mut world, 5);
+    fill(&mut world, "after", 8_191);
+    for _ in 0..16 {
+        pass_days(&mut world, 1);
+        world.carry();
+    }
+    assert_eq!(world.main().state("a"), BookingState::Unknown);
+    assert_eq!(["h0/day-0", "h0/day-4"].map(|pool| has(&mut world, "hotel+rail", pool)), [true, false]);
+    assert_eq!(
+        (world.main().app.read_booking(ACCOUNT, "b").holds, world.send(rebooking).holds),
+        (holds.clone(), holds)
+    );
+}

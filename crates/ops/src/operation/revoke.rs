@@ -4,6 +4,7 @@ use super::prelude::*;
 
 bodies! {
     /// Ends bookings, with every leg on every ledger: one, given by `partition`, `account` and `booking`, or all on `pools`.
+    /// A booking whose `on_revoke` is `leg` loses only the legs that this covers.
     pub struct Revoke {
         pub key: String,
         pub ledger: String,

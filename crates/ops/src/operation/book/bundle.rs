@@ -8,7 +8,7 @@ use crate::codec::{List, Var, malformed};
 use crate::limits::*;
 use crate::operation::traits::{Form, RELEASE_WORK, Site};
 use crate::wire::{Key, PoolRef};
-use crate::{Advice, HeldElsewhere, Units};
+use crate::{Advice, HeldElsewhere, Keep, Units};
 
 /// What an option takes from each of its pools.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,6 +36,7 @@ pub fn option_work(pools: usize, units: usize) -> usize {
 /// One option of one leg.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Choice {
+    /// It counts only the legs that aren't kept; see [`Bundle::leg_number`].
     pub leg: u8,
     pub ledger: LedgerId,
     /// How many of [`Bundle::pools`] are this option's.
@@ -62,6 +63,10 @@ pub struct Bundle {
     pub choices: List<Choice, 4>,
     /// The pools of the first choice, then those of the second, and so on.
     pub pools: List<PoolRef, 16>,
+    /// The legs that it carries over, in order.
+    pub kept: Vec<Keep>,
+    /// See [`crate::OnRevoke::Leg`].
+    pub revokes_by_leg: bool,
     pub advice: Option<Box<Advice>>,
     /// See [`crate::Book::give_up`]. Like the advice, it is no part of the digest.
     pub gives_up: bool,
@@ -75,12 +80,21 @@ const HAS_HELD: u8 = 8;
 const HAS_GROUNDS: u8 = 16;
 const HAS_SHORT_LEG: u8 = 32;
 const GIVES_UP: u8 = 64;
+/// A second byte of bits follows the pools.
+const HAS_MORE: u8 = 128;
+
+/// The bits of that byte.
+const HAS_KEPT: u8 = 1;
+const REVOKES_BY_LEG: u8 = 2;
 
 impl BorshSerialize for Bundle {
     #[inline]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Bundle { traveler, terms, hold_ms, replaces, choices, pools, advice, gives_up } = self;
+        let Bundle { traveler, terms, hold_ms, replaces, choices, pools, kept, revokes_by_leg, advice, gives_up } =
+            self;
+        let more = if kept.is_empty() { 0 } else { HAS_KEPT } | if *revokes_by_leg { REVOKES_BY_LEG } else { 0 };
         let parts = traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS);
+        let parts = if more == 0 { parts } else { parts | HAS_MORE };
         let held = self.held_elsewhere();
         let grounds = held.and(advice.as_ref()).and_then(|advice| advice.grounds.as_ref());
         let parts = parts | grounds.map_or(0, |_| HAS_GROUNDS) | if *gives_up { GIVES_UP } else { 0 };
@@ -90,6 +104,8 @@ impl BorshSerialize for Bundle {
         traveler.iter().try_for_each(|traveler| traveler.serialize(writer))?;
         terms.iter().try_for_each(|terms| terms.serialize(writer))?;
         (hold_ms, replaces, choices, pools).serialize(writer)?;
+        (more != 0).then(|| more.serialize(writer)).transpose()?;
+        (more & HAS_KEPT != 0).then(|| kept.serialize(writer)).transpose()?;
         advice.iter().try_for_each(|advice| advice.serialize(writer))?;
         held.iter().try_for_each(|held| held.serialize(writer))?;
         grounds.iter().try_for_each(|grounds| grounds.serialize(writer))?;
@@ -111,7 +127,7 @@ impl Bundle {
         // Each part of the advice needs those before it.
         const GROUNDED: u8 = HAS_ADVICE | HAS_HELD | HAS_GROUNDS;
         let forms = [0, HAS_ADVICE, HAS_ADVICE | HAS_HELD, GROUNDED, GROUNDED | HAS_SHORT_LEG];
-        if !forms.contains(&(parts & !(HAS_TRAVELER | HAS_TERMS | GIVES_UP))) {
+        if !forms.contains(&(parts & !(HAS_TRAVELER | HAS_TERMS | GIVES_UP | HAS_MORE))) {
             return Err(malformed("a booking has unknown parts"));
         }
         self.gives_up = parts & GIVES_UP != 0;
@@ -122,6 +138,11 @@ impl Bundle {
         self.replaces = BorshDeserialize::deserialize_reader(reader)?;
         self.choices.read_over(reader)?;
         self.pools.read_over(reader)?;
+        self.kept.clear();
+        self.revokes_by_leg = false;
+        if parts & HAS_MORE != 0 {
+            self.read_more(reader)?;
+        }
         self.advice = (parts & HAS_ADVICE != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
         if let Some(advice) = self.advice.as_mut().filter(|_| parts & HAS_HELD != 0) {
             advice.held = Some(BorshDeserialize::deserialize_reader(reader)?);
@@ -137,6 +158,29 @@ impl Bundle {
     /// See [`crate::Grounds::short_leg`].
     pub fn short_leg(&self) -> Option<u8> {
         self.advice.as_ref()?.grounds.as_ref()?.short_leg
+    }
+
+    #[cold]
+    fn read_more(&mut self, reader: &mut impl Read) -> io::Result<()> {
+        let more = u8::deserialize_reader(reader)?;
+        if more & !(HAS_KEPT | REVOKES_BY_LEG) != 0 {
+            return Err(malformed("a booking has unknown parts"));
+        }
+        if more & HAS_KEPT != 0 {
+            self.kept = Vec::deserialize_reader(reader)?;
+        }
+        self.revokes_by_leg = more & REVOKES_BY_LEG != 0;
+        // Older rules tell by these fields that they can't decode it.
+        if self.kept.is_empty() && !self.revokes_by_leg {
+            Err(malformed("a booking has an empty part"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The number that a client knows the leg of a [`Choice`] by.
+    pub fn leg_number(&self, chosen: u8) -> u8 {
+        self.kept.iter().fold(chosen, |leg, keep| leg + u8::from(keep.leg <= leg))
     }
 
     /// See [`crate::Grounds::caps`].
@@ -175,7 +219,9 @@ impl Bundle {
 
 impl Form for Bundle {
     fn work(&self) -> usize {
-        self.choices.iter().map(Choice::work).sum::<u64>() as usize + self.replaces.as_ref().map_or(0, |_| RELEASE_WORK)
+        let kept = || self.kept.iter().map(|keep| 1 + keep.pools.len()).sum::<usize>();
+        self.choices.iter().map(Choice::work).sum::<u64>() as usize
+            + self.replaces.as_ref().map_or(0, |_| RELEASE_WORK + kept())
     }
 
     fn is_valid(&self, site: Site) -> bool {
@@ -196,7 +242,12 @@ impl Form for Bundle {
                 return false;
             }
         }
-        (self.hold_ms.0 == 0 || HOLD.allows(self.hold_ms.0 as usize))
+        for keep in &self.kept {
+            let Some(slot) = ledgers.iter().position(|&known| known == keep.ledger) else { return false };
+            named |= 1 << slot;
+        }
+        (self.kept.is_empty() || (self.replaces.is_some() && Keep::are_valid(&self.kept, legs + self.kept.len())))
+            && (self.hold_ms.0 == 0 || HOLD.allows(self.hold_ms.0 as usize))
             && self.advice.as_ref().is_none_or(|advice| advice.neighbours.len() <= self.choices.len())
             && self.assumed_rooms().is_none_or(|rooms| rooms.len() <= self.pools.len())
             && self.held_elsewhere().is_none_or(|held| held.len() <= self.pools.len())
@@ -208,6 +259,7 @@ impl Form for Bundle {
         (rules.proves_refusals() || self.held_elsewhere().is_none())
             && (rules.blames_short_legs() || self.short_leg().is_none())
             && (rules.gives_up_bookings() || !self.gives_up)
+            && (rules.keeps_legs() || (self.kept.is_empty() && !self.revokes_by_leg))
     }
 
     fn booking(&self) -> Option<&Key> {

@@ -1,12 +1,14 @@
 //! `book` takes every leg or none. This file has its JSON, and [`bundle`] its wire form.
 
 mod bundle;
+mod keep;
 
 use chimera_types::{Hash, LedgerId};
 use serde_json::json;
 use smallvec::SmallVec;
 
 pub use self::bundle::*;
+pub use self::keep::Keep;
 use super::prelude::*;
 use crate::codec::{List, Var};
 use crate::wire::{PoolRef, short_digest};
@@ -32,11 +34,18 @@ bodies! {
         /// Books nothing: a key that has no outcome yet is refused as `given_up`. It is no part of the body that is compared.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub give_up: bool,
+        /// What a revocation ends. Left out, it is the whole bundle.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub on_revoke: Option<OnRevoke>,
     }
 
-    /// Either `pools` with `count` or `units`, or `any_of`.
+    /// Either `pools` with `count` or `units`, or `any_of`, or `keep`.
     pub struct Leg {
         pub ledger: String,
+        /// Carries over the leg with this number from the booking that `replaces` names. With `pools` or `units`, it
+        /// keeps only those.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub keep: Option<u8>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub pools: Vec<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -63,6 +72,17 @@ bodies! {
     }
 }
 
+/// What an operator's revocation does to a booking that isn't a hold.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum OnRevoke {
+    /// It ends every leg, on every ledger.
+    Bundle,
+    /// It releases only the legs that it covers.
+    Leg,
+}
+
 /// One option of a leg, whichever way the leg was written.
 #[derive(Debug, Clone, Copy)]
 pub struct OptionView<'a> {
@@ -82,6 +102,7 @@ impl Book {
 }
 
 impl Leg {
+    /// A leg that is kept has none.
     pub fn options(&self) -> impl Iterator<Item = OptionView<'_>> {
         let Leg { pools, count, units, any_of, same_units, .. } = self;
         let own = OptionView { pools, count: *count, units: units.as_deref(), same_units: *same_units };
@@ -91,7 +112,7 @@ impl Leg {
             units: option.units.as_deref(),
             same_units: *same_units || option.same_units,
         });
-        any_of.is_empty().then_some(own).into_iter().chain(listed)
+        (any_of.is_empty() && self.keep.is_none()).then_some(own).into_iter().chain(listed)
     }
 }
 
@@ -101,8 +122,8 @@ impl Json for Book {
         self.replaces.as_ref().map_or(Ok(()), |old| other_key("replaces", old, &self.key))?;
         self.hold_ms.map_or(Ok(()), |ms| within("hold_ms", ms as usize, HOLD))?;
         within("legs", self.legs.len(), LEGS)?;
-        let check = |(index, leg)| check_leg(leg).map_err(|error| error.within(format_args!("legs[{index}]")));
-        self.legs.iter().enumerate().try_for_each(check)
+        let check = |index| check_leg(self, index).map_err(|error| error.within(format_args!("legs[{index}]")));
+        (0..self.legs.len()).try_for_each(check)
     }
 
     fn constraints() -> Constraints {
@@ -110,13 +131,17 @@ impl Json for Book {
             .field("pools", pools(OPTION_POOLS))
             .field("count", between(OPTION_UNITS))
             .field("units", with_type(["array", "null"], units(OPTION_UNITS)));
-        let leg = option.clone().field("any_of", json!({"maxItems": OPTIONS.most})).any_of([
-            given(&["any_of"], &["pools", "count", "units"]),
-            given(&["pools", "count"], &["units", "any_of"]),
-            given(&["pools", "units"], &["count", "any_of"]),
+        let leg = option.clone().field("any_of", json!({"maxItems": OPTIONS.most}));
+        let leg = leg.field("keep", json!({"minimum": 0, "maximum": LEGS.most - 1})).any_of([
+            given(&["any_of"], &["pools", "count", "units", "keep"]),
+            given(&["pools", "count"], &["units", "any_of", "keep"]),
+            given(&["pools", "units"], &["count", "any_of", "keep"]),
+            given(&["keep"], &["count", "any_of", "same_units"]),
         ]);
         let option = option.any_of([given(&["pools", "count"], &["units"]), given(&["pools", "units"], &["count"])]);
-        Constraints::default().field("legs", items(LEGS)).part("Leg", leg).part("LegOption", option)
+        let keeps_none = json!({"properties": {"legs": {"items": given(&[], &["keep"])}}});
+        let book = Constraints::default().field("legs", items(LEGS)).any_of([keeps_none, given(&["replaces"], &[])]);
+        book.part("Leg", leg).part("LegOption", option)
     }
 
     fn partition(&self, network: &Network) -> Result<PartitionId, OpError> {
@@ -140,8 +165,12 @@ impl Write for Book {
             (None, None) => None,
             _ => return Err(OpError::invalid("traveler", "a traveler and a salt go together")),
         };
-        let (mut choices, mut pools) = (List::default(), List::default());
+        let (mut choices, mut pools, mut kept) = (List::default(), List::default(), Vec::new());
         for ((leg, ledger), index) in self.legs.iter().zip(leg_ledgers(self, network)?).zip(0..) {
+            if let Some(from) = leg.keep {
+                let units = leg.units.as_ref().map(|units| units.iter().copied().collect());
+                kept.push(Keep { leg: index, ledger, from, pools: digests(&leg.pools), units });
+            }
             for option in leg.options() {
                 let count = option.count.unwrap_or(0) as u8;
                 let want = match option.units {
@@ -149,7 +178,7 @@ impl Write for Book {
                     None if option.same_units => Want::Same(count),
                     None => Want::Lowest(count),
                 };
-                choices.push(Choice { leg: index, ledger, pools: option.pools.len() as u8, want });
+                choices.push(Choice { leg: index - kept.len() as u8, ledger, pools: option.pools.len() as u8, want });
                 pools.extend(option.pools.iter().map(|name| PoolRef::Digest(PoolDigest::of(&nfc(name)))));
             }
         }
@@ -162,6 +191,8 @@ impl Write for Book {
             replaces,
             choices,
             pools,
+            kept,
+            revokes_by_leg: self.on_revoke == Some(OnRevoke::Leg),
             advice: None,
         }))
     }
@@ -171,7 +202,11 @@ impl Write for Book {
     }
 }
 
-fn check_leg(leg: &Leg) -> Checked {
+fn check_leg(book: &Book, index: usize) -> Checked {
+    let leg = &book.legs[index];
+    if let Some(from) = leg.keep {
+        return Keep::check(book, index, from);
+    }
     if leg.any_of.is_empty() {
         return leg.options().try_for_each(check_option);
     }
@@ -187,9 +222,13 @@ fn check_option(option: OptionView) -> Checked {
     distinct_pools(option.pools, OPTION_POOLS)?;
     match (option.count, option.units) {
         (Some(count), None) => within("count", count as usize, OPTION_UNITS),
-        (None, Some(units)) => within("units", units.len(), OPTION_UNITS).and(listed(units).map(drop)),
+        (None, Some(units)) => check_units(units),
         _ => Err(count_or_units()),
     }
+}
+
+fn check_units(units: &[u16]) -> Checked {
+    within("units", units.len(), OPTION_UNITS).and(listed(units).map(drop))
 }
 
 fn leg_ledgers(book: &Book, network: &Network) -> Result<SmallVec<[LedgerId; LEGS_MAX]>, OpError> {

@@ -1,0 +1,149 @@
+//! A replacement that keeps a leg gets just that leg's units, on the terms of its first sale.
+
+use foldhash::HashMap;
+
+use crate::history::Attempt;
+use crate::json::{Hold, Keep, Kind, Leg, Request, Units, Wanted};
+use crate::keys::{Legs, Write, bookings_by_key};
+use crate::report::{Promise, Report};
+use crate::rulebook::Rulebook;
+use crate::rules::Rules;
+use crate::stays;
+
+fn keeps(op: &Request) -> impl Iterator<Item = (usize, &Leg, &Keep)> {
+    op.legs.iter().enumerate().filter_map(|(number, leg)| Some((number, leg, leg.keep.as_deref()?)))
+}
+
+/// A kept leg names no pools. It is given its original's options, which say what it may hold if it got no answer.
+pub fn inherit_options(attempts: &mut [Attempt]) {
+    let mut keepers = Vec::from_iter((0..attempts.len()).filter(|&at| keeps(&attempts[at].op).next().is_some()));
+    keepers.sort_by(|&one, &other| attempts[one].sent_ms.total_cmp(&attempts[other].sent_ms));
+    let mut by_key = HashMap::<_, Vec<usize>>::default();
+    for (at, attempt) in attempts.iter().enumerate().filter(|(_, one)| !keepers.is_empty() && one.op.op == Kind::Book) {
+        by_key.entry((attempt.chain, attempt.op.key.clone())).or_default().push(at);
+    }
+    // An original is nearly always sent first, so a second round seldom adds anything.
+    let mut has_grown = true;
+    while std::mem::take(&mut has_grown) {
+        for &at in &keepers {
+            let originals = attempts[at].op.replaces.clone().and_then(|key| by_key.get(&(attempts[at].chain, key)));
+            for (number, from) in Vec::from_iter(keeps(&attempts[at].op).map(|(number, _, keep)| (number, keep.from))) {
+                let mut options: Vec<Wanted> = std::mem::take(&mut attempts[at].op.legs[number].options).into();
+                let legs = originals.into_iter().flatten().filter_map(|&original| attempts[original].op.legs.get(from));
+                for option in legs.flat_map(|leg| &leg.options) {
+                    if !options.contains(option) {
+                        options.push(option.clone());
+                        has_grown = true;
+                    }
+                }
+                attempts[at].op.legs[number].options = options.into();
+            }
+        }
+    }
+}
+
+/// Each answered booking that keeps legs of one which was committed before it, with that one, in order.
+fn pairs(writes: &[Write]) -> Vec<(usize, usize)> {
+    let bookings = std::cell::LazyCell::new(|| bookings_by_key(writes));
+    let pair = |(number, write): (usize, &Write)| {
+        write.outcome.and(keeps(write.op).next())?;
+        let &original = bookings.get(&(write.chain, write.op.replaces.as_deref()?))?;
+        (writes[original].place < write.place).then_some((number, original))
+    };
+    let mut pairs = Vec::from_iter(writes.iter().enumerate().filter_map(pair));
+    pairs.sort_by_key(|&(number, _)| writes[number].place);
+    pairs
+}
+
+pub fn mark_first_sales(writes: &mut [Write]) {
+    for (number, original) in pairs(writes) {
+        let (op, old) = (writes[number].op, &writes[original]);
+        let sale =
+            |from| if old.op.keep(from).is_some() { *old.first_sales.get(from)? } else { Some((original, from)) };
+        writes[number].first_sales = (0..op.legs.len()).map(|leg| sale(op.keep(leg)?.from)).collect();
+    }
+}
+
+/// For each pool that a leg was sold with, every deadline for cancelling that it may then have had. Nothing if the history
+/// lacks that sale.
+pub fn deadlines(writes: &[Write], rules: &Rulebook, booking: &Write, leg: usize) -> Option<Vec<Vec<Option<u64>>>> {
+    let (sale, leg) = match booking.op.keep(leg) {
+        Some(_) => booking.first_sales.get(leg)?.map(|(sale, leg)| (&writes[sale], leg))?,
+        None => (booking, leg),
+    };
+    let of =
+        |hold: &Hold| rules.between((hold.ledger, hold.pool), sale.span()).map(|rules| rules.cancel_until_ms).collect();
+    Some(sale.holds().iter().filter(|hold| hold.leg == leg).map(of).collect())
+}
+
+/// The legs of a booking of which a cancel or a replacement gives up any part.
+pub fn given_up(op: &Request, booking: &Write) -> impl Iterator<Item = usize> + use<> {
+    let stays = |hold: &Hold| match op.op {
+        Kind::Cancel => !op.legs.is_empty() && !Legs::named_by(op).has(hold),
+        _ => keeps(op)
+            .any(|(.., keep)| has_pool(keep, hold) && keep.units.iter().all(|Units(kept)| hold.set().is_subset(kept))),
+    };
+    let mut legs = Vec::from_iter(booking.holds().iter().filter(|hold| !stays(hold)).map(|hold| hold.leg));
+    legs.dedup();
+    legs.into_iter()
+}
+
+fn has_pool(keep: &Keep, hold: &Hold) -> bool {
+    hold.leg == keep.from && (keep.pools.is_empty() || keep.pools.contains(&hold.pool))
+}
+
+pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
+    for (write, original) in pairs(writes).into_iter().map(|(number, original)| (&writes[number], &writes[original])) {
+        keeps(write.op).for_each(|kept| check_leg(write, original, kept, rules, report));
+    }
+}
+
+fn check_leg(
+    write: &Write,
+    original: &Write,
+    (number, leg, keep): (usize, &Leg, &Keep),
+    rules: &Rulebook,
+    report: &mut Report,
+) {
+    let Some(outcome) = write.outcome else { return };
+    let whole =
+        Vec::from_iter(original.holds().iter().filter(|hold| (hold.leg, hold.ledger) == (keep.from, leg.ledger)));
+    let chosen = || whole.iter().filter(|hold| has_pool(keep, hold));
+    let units = |hold: &Hold| keep.units.as_ref().map_or_else(|| hold.set(), |Units(units)| units.clone());
+    let fits = chosen().count() >= keep.pools.len() && chosen().all(|hold| units(hold).is_subset(&hold.set()));
+
+    let (losses, [may_ms, must_ms]) = (original.losses.as_deref(), original.leg_revoked_ms(keep.from));
+    let is_cancelled = |hold: &&Hold| losses.is_some_and(|losses| losses.by(write.place).has(hold));
+    let is_gone = whole.iter().all(is_cancelled) || must_ms < write.sent_ms;
+    let may_be_gone =
+        is_gone || losses.and_then(|losses| losses.doubt_ms).map_or(may_ms, |ms| ms.min(may_ms)) <= write.known_ms;
+
+    let (pools, is_narrowed) =
+        (Vec::from_iter(chosen().map(|hold| hold.pool)), given_up(write.op, original).any(|own| own == keep.from));
+    let is_short = |pool, rules: Rules| is_narrowed && rules.min_pools > Some(stays::length(pool, &pools));
+    let mut shortages = pools
+        .iter()
+        .map(|&pool| rules.between((leg.ledger, pool), write.span()).map(move |rules| is_short(pool, rules)));
+
+    let (promise, is_right) = match outcome.reason() {
+        "" if shortages.clone().any(|mut possible| possible.all(|is_short| is_short)) => {
+            (Promise::OperatorControl, false)
+        }
+        "" => {
+            let held = outcome.holds.iter().filter(|hold| hold.leg == number).map(|hold| (hold.pool, hold.set()));
+            (Promise::WholeBundles, fits && !is_gone && held.eq(chosen().map(|hold| (hold.pool, units(hold)))))
+        }
+        _ if outcome.leg != Some(number) => return,
+        "unknown_leg" => (Promise::JustifiedRefusals, may_be_gone),
+        "not_in_leg" => (Promise::JustifiedRefusals, !fits),
+        "min_pools" => (Promise::OperatorControl, shortages.any(|mut possible| possible.any(|is_short| is_short))),
+        "retired" => (Promise::JustifiedRefusals, original.op.hold_ms.is_some() && write.op.hold_ms.is_none()),
+        _ => return,
+    };
+    report.require(promise, is_right, write.line, || {
+        format!(
+            "the answer to {:?} doesn't fit leg {} of {:?}, which it keeps",
+            write.op.key, keep.from, original.op.key
+        )
+    });
+}

@@ -1,0 +1,67 @@
+//! A replacement's [kept legs](crate::records::kept): the few things that can bar them, and how they join its answer.
+
+use chimera_ops::codec::Var;
+use chimera_ops::wire::{Bundle, option_work};
+use chimera_ops::{Held, Reason};
+
+use crate::joint::{Market, Refusal};
+use crate::pools::change::UNKNOWN_POOL;
+use crate::records::format::{Answer, Name, Ordinal};
+use crate::records::kept::Kept;
+use crate::records::live::{Live, legs_of};
+
+impl Market<'_> {
+    /// Takes the legs that the bundle keeps out of `old`, which is only a copy.
+    pub fn split_off_kept(&mut self, old: &mut Live, bundle: &Bundle) -> Result<Kept, Refusal> {
+        let kept = old.split_off(&bundle.kept, |held| self.pools(held.ledger).digest(held.pool.0 as u32));
+        let kept = kept.map_err(|(reason, leg)| (reason, Some(leg)))?;
+        for holds in kept.holds.chunk_by(|one, other| one.leg == other.leg) {
+            let Held { leg, ledger, .. } = holds[0];
+            // The request's size says nothing of these.
+            self.pools_mut(ledger).work +=
+                holds.iter().map(|held| option_work(1, held.units.len()) as u64).sum::<u64>();
+            self.await_orders_on(ledger, holds).map_err(|reason| (reason, None))?;
+            if kept.narrowed >> leg & 1 == 1 && self.sides[self.slot(ledger)].state.is_too_short(holds) {
+                return Err((Reason::MinPools, Some(leg)));
+            }
+            // Keeping a hold's leg for good confirms it.
+            if old.hold_until.0 > 0 && bundle.hold_ms.0 == 0 && holds.iter().any(|held| self.retired_ms(held).is_some())
+            {
+                return Err((Reason::Retired, Some(leg)));
+            }
+        }
+        Ok(kept)
+    }
+
+    /// Completes an answer that has the units of the other legs.
+    pub fn carry_over(&mut self, old: &Live, kept: Kept, bundle: &Bundle, answer: &mut Answer) {
+        if kept.holds.is_empty() {
+            return;
+        }
+        self.sides.iter_mut().for_each(|side| side.state.note_kept(&kept.holds));
+        let Answer { holds, trailer, .. } = answer;
+        if bundle.hold_ms.0 > 0 {
+            (trailer.legs.kept, trailer.legs.spared) = (legs_of(&kept.holds), old.released);
+        } else {
+            self.hand_on(old, &kept.holds, Ordinal::MAX);
+        }
+        holds.iter_mut().for_each(|held| held.leg = bundle.leg_number(held.leg));
+        holds.extend(kept.holds);
+        holds.sort_by_key(|held| held.leg);
+        trailer.cancel_until.iter_mut().for_each(|(leg, _)| *leg = bundle.leg_number(*leg));
+        trailer.cancel_until.extend(kept.cancel_until);
+        trailer.cancel_until.sort_unstable();
+    }
+
+    /// A refused booking's key lasts as long as the pools that it names, and so as those that it would have kept.
+    pub fn name_kept_pools(&self, account: Var, bundle: &Bundle, answer: &mut Answer) {
+        let Some((key, keep)) = bundle.replaces.as_deref().zip(bundle.kept.first()) else { return };
+        let records = &self.book.records;
+        match records.find(&Name { account, key: key.clone() }, Ordinal::MAX).booking(records) {
+            Some((_, _, old, _)) if !old.holds.is_empty() => {
+                answer.others.extend(old.holds.iter().map(|held| (held.ledger, held.pool)))
+            }
+            _ => answer.others.push((keep.ledger, Var(UNKNOWN_POOL.into()))),
+        }
+    }
+}
