@@ -10,7 +10,7 @@ A model went through the manual's limits on 2027-01-08. These are arguments, and
 | A witness that lies, or has an old copy of its disk, can hide a block. | The others then see exactly what they would if that block had never been decided. |
 | A quorum of keys must survive. | Verifiers follow the sets by their quorums. If the operator's key could stand in, its theft alone would fork the ledger. |
 | A block that only a gateway saw is lost. | An extract leaves out other parties' entries, so nobody can execute the block. Its bookings are now [restored](evidence.md). |
-| No partition goes back beyond a change of validators that another has seen. | The second handover for that epoch is just what leaked keys of the old set would sign. A partner that accepted one would accept the other. |
+| No recovery undoes a change of validators that another partition has seen. It can [leap over one](archive.md#the-leap), which this review had missed. | The second handover for that epoch is just what leaked keys of the old set would sign. A partner that accepted one would accept the other. |
 | Newcomers or leavers can't check the repairs amid a change. | They aren't sent the blocks of a set that lacks them. |
 
 The planner's word on a partner's witnesses changes only the plan's text, since those keep no unit on sale.

@@ -73,7 +73,7 @@ refuses. And a wiped validator got its standing back by signing *any* plan, even
 epoch. It now loses that standing again when it learns of another handover than the one it signed. Restoring it only on learning of the right one would have been simpler,
 but a backup that was made between the signature and the finish would then pass for intact.
 
-## Not done
+## Not done then
 
-The plan refuses a base chain that is older than a handover which others have verified: they would take any new line of
+[A leap](archive.md#the-leap) has since lifted this. The plan refused a base chain that is older than a handover which others have verified: they would take any new line of
 handovers for a rival.
