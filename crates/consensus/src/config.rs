@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    HandoverArchive, Hash, Height, Identity, MemoryArchive, Network, PIECE_BYTES_MAX, PartitionId, Secret, Step,
+    HandoverStore, Hash, Height, Identity, MemoryHandovers, Network, PIECE_BYTES_MAX, PartitionId, Secret, Step,
 };
 
 use crate::Permit;
@@ -44,7 +44,7 @@ pub struct Config {
 /// Where a replica keeps the partition's handovers, and which it starts from.
 #[derive(Clone)]
 pub struct History {
-    pub archive: Arc<dyn HandoverArchive>,
+    pub store: Arc<dyn HandoverStore>,
     /// How many of each ledger's stay in memory and in the log.
     pub tail: usize,
     /// Taken on trust, where the log has got less far.
@@ -53,7 +53,7 @@ pub struct History {
 
 impl Default for History {
     fn default() -> History {
-        History { archive: Arc::new(MemoryArchive::default()), tail: 16, checkpoint: Vec::new() }
+        History { store: Arc::new(MemoryHandovers::default()), tail: 16, checkpoint: Vec::new() }
     }
 }
 

@@ -55,8 +55,8 @@ fn place(sets: &Sets, ids: &[SetId]) -> Arc<Placement> {
 
 impl Membership {
     pub fn new(config: &Config) -> Membership {
-        let History { archive, tail, .. } = &config.history;
-        let sets = Sets::new(config.network.clone(), config.partition).with_archive(archive.clone(), *tail);
+        let History { store, tail, .. } = &config.history;
+        let sets = Sets::new(config.network.clone(), config.partition).with_store(store.clone(), *tail);
         Membership::of(config.secret.identity(), sets, BTreeMap::new())
     }
 

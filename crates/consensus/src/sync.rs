@@ -1,7 +1,7 @@
 //! What a replica keeps in order to fetch blocks and snapshots from its peers, and to serve theirs.
 
 mod ancestry;
-mod archive;
+mod block_index;
 mod claims;
 mod fetcher;
 mod inquiry;
@@ -17,7 +17,7 @@ mod sources;
 mod vouchers;
 
 pub(crate) use self::ancestry::Ancestry;
-pub(crate) use self::archive::{Archive, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
+pub(crate) use self::block_index::{BlockIndex, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX};
 pub(crate) use self::claims::Claims;
 pub(crate) use self::fetcher::{Aim, Answer, BY_HASH, Fetcher, Question};
 pub(crate) use self::inquiry::Inquiry;

@@ -21,7 +21,7 @@ use anyhow::{Context, Result, bail};
 use chimera_consensus::Record;
 use chimera_ops::Author;
 use chimera_store::{Durability, FolderLock, Store};
-use chimera_types::{Disk, HandoverArchive, Hash, Identity, LedgerId, Network, PartitionId, Sets};
+use chimera_types::{Disk, HandoverStore, Hash, Identity, LedgerId, Network, PartitionId, Sets};
 use parking_lot::RwLock;
 
 use crate::files::{self, Existing, PRIVATE, Stored};
@@ -82,7 +82,7 @@ pub(crate) fn partitions_in(folder: &Path, network: &Network) -> Result<Vec<Part
 }
 
 /// Has `sets` adopt the handovers in a log. 0.1.0 kept them nowhere else.
-fn archive_handovers(folder: &Path, mut sets: Sets) -> Result<()> {
+fn keep_handovers(folder: &Path, mut sets: Sets) -> Result<()> {
     let mut store = Store::open(folder, Durability::Lazy)?;
     for position in store.recovered() {
         if let Some(Record::Handover(handover)) = Record::read(&mut store, position) {
@@ -298,13 +298,13 @@ impl DataDir {
         &self,
         partition: PartitionId,
         parties: &[(Author, Identity)],
-        archive: Arc<dyn HandoverArchive>,
+        handovers: Arc<dyn HandoverStore>,
     ) -> Result<PathBuf> {
         let (path, parties) = (self.store(partition)?, format!("{}\n", Hash::of("chimera/2/parties", &parties)));
         if Stored::read(&path.join(PARTIES), |found| Some(found == parties.as_bytes()))? == Stored::Whole(true) {
             return Ok(path);
         }
-        archive_handovers(&path, Sets::new(self.network(), partition).with_archive(archive, 1))?;
+        keep_handovers(&path, Sets::new(self.network(), partition).with_store(handovers, 1))?;
         std::fs::remove_dir_all(&path).with_context(|| format!("cannot empty {}", path.display()))?;
         files::sync_name(&path)?;
         files::write_file(&self.store(partition)?.join(PARTIES), parties.as_bytes(), PRIVATE, Existing::Replace)?;

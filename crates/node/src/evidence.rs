@@ -11,8 +11,8 @@ use chimera_consensus::{Reach, graft};
 use chimera_store::{Durability, Store};
 use chimera_types::{PartitionId, SetId, Sets};
 
-use crate::archive::{DiskArchive, FOREIGN_BYTES_MAX, read_in};
 use crate::data_dir::{self, DataDir};
+use crate::handover_store::{DiskHandovers, FOREIGN_BYTES_MAX, read_in};
 use crate::label::Age;
 use crate::node::lock_validators_disk;
 use crate::shutdown::Shutdown;
@@ -68,12 +68,12 @@ fn take_handovers(config: &Config, data: &DataDir, folder: &Path, partition: Par
     let (network, shutdown) = (data.network(), Arc::<Shutdown>::default());
     data.claim_handovers(partition)?;
     let ledgers = network.ledgers_of(partition).iter().copied().collect();
-    let kept = DiskArchive::open(data.handovers_path(partition), ledgers, FOREIGN_BYTES_MAX, shutdown.clone())?;
+    let kept = DiskHandovers::open(data.handovers_path(partition), ledgers, FOREIGN_BYTES_MAX, shutdown.clone())?;
     let mut known = kept.newest()?;
     if let Some(path) = &config.checkpoint {
         known.extend(read_checkpoint_for(path, &network, &config.genesis)?.steps(&network, partition).iter().cloned());
     }
-    let mut sets = Sets::new(network.as_of(partition), partition).with_archive(Arc::new(kept), 1);
+    let mut sets = Sets::new(network.as_of(partition), partition).with_store(Arc::new(kept), 1);
     sets.skip_to(&known);
     // One ledger's handover may have been decided together with another's next set.
     let mut before = Vec::new();

@@ -5,7 +5,6 @@
 //! parcels of their [`Relayer`]s.
 
 mod additions;
-mod archive;
 mod backup;
 mod census;
 mod config;
@@ -17,6 +16,7 @@ mod files;
 mod frames;
 mod gateway_log;
 mod handle;
+mod handover_store;
 mod hearsay;
 mod hook;
 mod label;

@@ -1,5 +1,5 @@
-//! Fetches handovers that the archive lacks from the validators of their ledger, beside the partition's thread: to fill
-//! the archive, and for clients.
+//! Fetches handovers that the store lacks from the validators of their ledger, beside the partition's thread: to fill
+//! the store, and for clients.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use chimera_consensus::Message;
 use chimera_net::{Endpoint, Event, Settings, Transport};
-use chimera_types::{Card, Epoch, HandoverArchive, LedgerId, Secret, SetId, Sets, Step, encode};
+use chimera_types::{Card, Epoch, HandoverStore, LedgerId, Secret, SetId, Sets, Step, encode};
 use parking_lot::Mutex;
 
 use crate::Replica;
-use crate::archive::DiskArchive;
+use crate::handover_store::DiskHandovers;
 use crate::shutdown::Shutdown;
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_millis(1_500);
@@ -112,7 +112,7 @@ fn past_and_present(sets: &Sets) -> Vec<Card> {
 
 /// A partition's handovers, for any thread. Its calls block.
 pub struct Handovers {
-    archive: Arc<DiskArchive>,
+    store: Arc<DiskHandovers>,
     stopped: AtomicBool,
     /// The replica's, as of its last handover.
     sets: Mutex<Arc<Sets>>,
@@ -128,10 +128,10 @@ pub(crate) struct Keeper {
 }
 
 impl Keeper {
-    pub fn new(archive: Arc<DiskArchive>, replica: &Replica) -> Keeper {
-        archive.anchor_at(&replica.anchor_sets());
+    pub fn new(store: Arc<DiskHandovers>, replica: &Replica) -> Keeper {
+        store.anchor_at(&replica.anchor_sets());
         let (sets, stopped, asker) = (Arc::new(replica.sets().clone()).into(), false.into(), Mutex::default());
-        Keeper { handovers: Arc::new(Handovers { archive, stopped, sets, asker }), thread: None, due: Duration::ZERO }
+        Keeper { handovers: Arc::new(Handovers { store, stopped, sets, asker }), thread: None, due: Duration::ZERO }
     }
 
     /// Must be called as soon as the sets have `changed`, before any client can hear of that.
@@ -140,7 +140,7 @@ impl Keeper {
             return Ok(());
         }
         self.due = now + ANCHOR_INTERVAL;
-        self.handovers.archive.anchor_at(&replica.anchor_sets());
+        self.handovers.store.anchor_at(&replica.anchor_sets());
         if changed {
             *self.handovers.sets.lock() = Arc::new(replica.sets().clone());
         }
@@ -172,11 +172,11 @@ impl Handovers {
 
     /// How many handovers this process should keep, and has yet to fetch.
     pub fn missing(&self) -> u64 {
-        self.archive.missing(&self.sets())
+        self.store.missing(&self.sets())
     }
 
     pub fn has_all_of(&self, ledger: LedgerId) -> bool {
-        self.archive.missing_of(&self.sets(), ledger) == 0
+        self.store.missing_of(&self.sets(), ledger) == 0
     }
 
     /// Up to `count` steps after these sets, and few beyond `bytes_max`. If the first isn't here, they are a validator's word.
@@ -206,26 +206,26 @@ impl Handovers {
     pub fn checkpoint(&self) -> Vec<Step> {
         let sets = self.sets();
         let steps = |anchor: SetId| {
-            let (latest, wanted) = (sets.latest(anchor.ledger).id, self.archive.wanted(&sets, anchor.ledger));
+            let (latest, wanted) = (sets.latest(anchor.ledger).id, self.store.wanted(&sets, anchor.ledger));
             // What lies between may be gone, if a partner has handed over very often since.
             let epochs = (anchor.epoch..wanted.end.min(latest.epoch)).chain([latest.epoch]);
             epochs.map(move |epoch| SetId { epoch, ..anchor })
         };
-        let anchors = sets.ledgers().iter().filter_map(|&ledger| self.archive.anchor(ledger));
+        let anchors = sets.ledgers().iter().filter_map(|&ledger| self.store.anchor(ledger));
         anchors.flat_map(steps).filter_map(|id| sets.step(id)).collect()
     }
 
-    /// Looks for damage and fills the archive's gaps, for as long as the partition runs.
+    /// Looks for damage and fills the store's gaps, for as long as the partition runs.
     fn tend(&self) {
         let (mut scrubbed, mut pause, mut due) = (SetId { ledger: 0, epoch: 0 }, SCRUB_INTERVAL, Instant::now());
         while !self.stopped.load(Relaxed) {
-            scrubbed = self.archive.scrub_after(scrubbed);
+            scrubbed = self.store.scrub_after(scrubbed);
             self.asker.lock().take_if(|(_, used)| used.elapsed() > SCRUB_INTERVAL);
             if let missing @ 1.. = self.missing()
                 && Instant::now() >= due
             {
                 tracing::info!(missing, "fetching old handovers");
-                pause = match self.fill().and(self.archive.clear_staging()) {
+                pause = match self.fill().and(self.store.clear_staging()) {
                     Ok(()) => {
                         tracing::info!("has all the old handovers that it should keep");
                         SCRUB_INTERVAL
@@ -247,8 +247,8 @@ impl Handovers {
         let sets = self.sets();
         let (mut walk, mut asker) = (Sets::new(sets.network().clone(), sets.partition()), Asker::new(&sets)?);
         let (mut staged_from, mut others) = (BTreeMap::<LedgerId, Epoch>::new(), None);
-        self.archive.clear_staging()?;
-        while self.archive.missing(&sets) > 0 {
+        self.store.clear_staging()?;
+        while self.store.missing(&sets) > 0 {
             ensure!(!self.stopped.load(Relaxed), "the process is stopping");
             let (before, mut page): (_, Vec<_>) =
                 (walk.latest_ids(), sets.following(&walk.latest_ids()).take(64).collect());
@@ -276,12 +276,12 @@ impl Handovers {
                 if let Some(line) = sets.line(id) {
                     ensure!(line == step.line(), "a validator has shown handovers that lead elsewhere");
                     let from = staged_from.remove(&id.ledger).unwrap_or(id.epoch);
-                    self.archive.promote(id.ledger, from..id.epoch)?;
-                    if self.archive.wanted(&sets, id.ledger).contains(&id.epoch) {
-                        self.archive.put(&step);
+                    self.store.promote(id.ledger, from..id.epoch)?;
+                    if self.store.wanted(&sets, id.ledger).contains(&id.epoch) {
+                        self.store.put(&step);
                     }
-                } else if self.archive.wanted(&sets, id.ledger).contains(&id.epoch) {
-                    self.archive.stage(&step)?;
+                } else if self.store.wanted(&sets, id.ledger).contains(&id.epoch) {
+                    self.store.stage(&step)?;
                     staged_from.entry(id.ledger).or_insert(id.epoch);
                 }
             }

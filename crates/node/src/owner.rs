@@ -12,8 +12,8 @@ use chimera_store::{Durability, Store};
 use chimera_types::{Disk, Hash, Identity, Network, PartitionId, ProofError, Sets};
 use serde::{Deserialize, Serialize};
 
-use crate::archive;
 use crate::files::{self, Existing, PRIVATE, Stored};
+use crate::handover_store;
 
 const OWNER: &str = "owner.toml";
 /// A log with this many signatures that are all wrong is not searched further.
@@ -86,7 +86,7 @@ pub(crate) fn claim_handovers(
     // Those of 0.2.0 name no owner. The partition's first handover needs no other to be verified.
     adopt(folder, Owner::new(network.id(), name, identity), || {
         let sets = Sets::new(network.clone(), partition);
-        let firsts = sets.first_ids().into_iter().map(|id| archive::read_in(folder, id.next()));
+        let firsts = sets.first_ids().into_iter().map(|id| handover_store::read_in(folder, id.next()));
         let firsts: Vec<_> = firsts.filter_map(Result::transpose).collect::<Result<_>>()?;
         Ok(are_foreign(firsts.iter().map(|step| sets.clone().adopt(&step.handover).map(drop))))
     })

@@ -15,8 +15,8 @@ use chimera_types::{Disk, Hash, Height, Identity, LedgerId, PartitionId};
 use parking_lot::{ArcMutexGuard, RawMutex};
 
 use crate::additions::Sighting;
-use crate::archive::{DiskArchive, FOREIGN_BYTES_MAX};
 use crate::frames::Frames;
+use crate::handover_store::{DiskHandovers, FOREIGN_BYTES_MAX};
 use crate::last_votes::LastVotes;
 use crate::launcher::Launcher;
 use crate::load::Load;
@@ -71,7 +71,7 @@ pub fn must_start_afresh(replica: &Replica) -> bool {
 fn open_replica<H: Hook>(
     launcher: &Launcher<H>,
     partition: PartitionId,
-    archive: &Arc<DiskArchive>,
+    handovers: &Arc<DiskHandovers>,
     started: Instant,
 ) -> Result<Replica> {
     let (duties, config) = (launcher.shared.duties(), &launcher.config);
@@ -81,7 +81,7 @@ fn open_replica<H: Hook>(
     let roles: Vec<_> = keys.iter().map(|(author, key)| (author.clone(), key.identity())).collect();
     let path = match launcher.mirrors() {
         false => launcher.data.store(partition)?,
-        true => launcher.data.mirror_store(partition, &roles, archive.clone())?,
+        true => launcher.data.mirror_store(partition, &roles, handovers.clone())?,
     };
     let timing = Timing::of(&network, partition, config.block_interval_ms.map(Duration::from_millis));
     let store = Store::open_in(Arc::new(OsDirectory::open(&path)?.with_zeros_ahead(!timing.on_one_host)), durability)?;
@@ -98,10 +98,10 @@ fn open_replica<H: Hook>(
         false => Inventory::new(network.clone(), partition, inventory),
         true => Inventory::mirror(network.clone(), partition, inventory, roles),
     };
-    let mut checkpoint = archive.newest()?;
+    let mut checkpoint = handovers.newest()?;
     checkpoint.extend(launcher.checkpoint.iter().flat_map(|given| given.steps(&network, partition)).cloned());
     let config = chimera_consensus::Config {
-        history: History { archive: archive.clone(), checkpoint, ..History::default() },
+        history: History { store: handovers.clone(), checkpoint, ..History::default() },
         network,
         partition,
         secret: launcher.secret.clone(),
@@ -126,15 +126,15 @@ impl<H: Hook> Partition<H> {
         let (shared, started) = (&launcher.shared, Instant::now());
         launcher.data.claim_handovers(id)?;
         let (path, served) = (launcher.data.handovers_path(id), shared.duties().served.iter().copied().collect());
-        let archive = Arc::new(DiskArchive::open(path, served, FOREIGN_BYTES_MAX, shared.shutdown.clone())?);
-        let mut replica = SharedReplica::new(open_replica(&launcher, id, &archive, started)?.into()).lock_arc();
+        let handovers = Arc::new(DiskHandovers::open(path, served, FOREIGN_BYTES_MAX, shared.shutdown.clone())?);
+        let mut replica = SharedReplica::new(open_replica(&launcher, id, &handovers, started)?.into()).lock_arc();
         let open_votes = || LastVotes::open(launcher.data.path(), &mut replica, read_clocks(started));
         let last_votes = launcher.validates().then(open_votes).transpose()?;
         let unsighted = match replica.sets().ledgers() {
             &[ledger] if launcher.validates() => Some(ledger),
             _ => None,
         };
-        let keeper = Keeper::new(archive, &replica);
+        let keeper = Keeper::new(handovers, &replica);
         shared.handovers.write().unwrap_or_else(PoisonError::into_inner).insert(id, keeper.handovers.clone());
         tracing::info!(seconds = started.elapsed().as_secs_f64(), "opened the log");
         let meters = shared.metrics.of(shared.network().partition_name(id));

@@ -8,7 +8,7 @@ use chimera_consensus::{Config, History, Message, Now, Record};
 use chimera_inventory::{ColdStorage, Inventory};
 use chimera_node::{Parcel, Relayer, Replica};
 use chimera_store::{Durability, Job, MemoryDirectory, Store, Ticket};
-use chimera_types::{Hash, Height, Identity, LedgerId, MemoryArchive, Network, PartitionId, Secret, Step};
+use chimera_types::{Hash, Height, Identity, LedgerId, MemoryHandovers, Network, PartitionId, Secret, Step};
 
 use crate::adversary::Adversary;
 use crate::ageing::WatchedPieceStore;
@@ -35,7 +35,7 @@ pub struct Process {
     pub camp: bool,
     pub disks: Vec<MemoryDirectory>,
     /// No fault touches these, since it is the node that repairs them.
-    pub handovers: Vec<Arc<MemoryArchive>>,
+    pub handovers: Vec<Arc<MemoryHandovers>>,
     /// The ledgers that it has joined since the genesis. This is on disk too.
     pub joined: BTreeSet<LedgerId>,
     /// A disk of this process was tampered with at some time.
@@ -69,7 +69,7 @@ pub struct Process {
 pub struct Host {
     pub replica: Replica,
     pub relayer: Relayer,
-    /// The handovers that it took from the archive at its start. Its log need not have them.
+    /// The handovers that it took from their store at its start. Its log need not have them.
     pub checkpoint: Vec<Step>,
     /// Messages that wait for the log to be synced.
     pub held: VecDeque<(Ticket, Vec<Identity>, Message)>,
@@ -122,7 +122,7 @@ impl Process {
         all
     }
 
-    /// A node always starts from its archive too. Here a rollback leaves that alone, which would give it away.
+    /// A node always starts from its store of handovers too. Here a rollback leaves that alone, which would give it away.
     pub fn checkpoint(&self, partition: PartitionId) -> Option<Vec<Step>> {
         (!self.tampered).then(|| self.handovers[usize::from(partition)].newest())
     }
@@ -289,8 +289,8 @@ impl World {
             region: process.region.clone(),
             nonce,
             seeds: Vec::new(),
-            // A short tail makes replicas use the archive.
-            history: History { archive: process.handovers[usize::from(partition)].clone(), tail: 1, checkpoint },
+            // A short tail makes replicas use the store of handovers.
+            history: History { store: process.handovers[usize::from(partition)].clone(), tail: 1, checkpoint },
             timing: self.timing,
         };
         let replica =

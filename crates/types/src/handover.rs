@@ -61,18 +61,18 @@ impl Step {
 }
 
 /// One partition's steps, beyond the few that stay in memory. Any of them may be missing.
-pub trait HandoverArchive: Send + Sync + std::fmt::Debug {
+pub trait HandoverStore: Send + Sync + std::fmt::Debug {
     fn get(&self, id: SetId) -> Option<Step>;
 
     /// The step is durable when this returns.
     fn put(&self, step: &Step);
 }
 
-/// An archive for simulations.
+/// A store for simulations.
 #[derive(Debug, Default)]
-pub struct MemoryArchive(Mutex<BTreeMap<SetId, Step>>);
+pub struct MemoryHandovers(Mutex<BTreeMap<SetId, Step>>);
 
-impl MemoryArchive {
+impl MemoryHandovers {
     /// Each ledger's last step.
     pub fn newest(&self) -> Vec<Step> {
         let steps = self.0.lock().unwrap_or_else(PoisonError::into_inner);
@@ -80,7 +80,7 @@ impl MemoryArchive {
     }
 }
 
-impl HandoverArchive for MemoryArchive {
+impl HandoverStore for MemoryHandovers {
     fn get(&self, id: SetId) -> Option<Step> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).get(&id).cloned()
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use crate::{
-    Ballot, Card, Committee, Handover, HandoverArchive, Hash, Header, Height, Kind, LedgerId, Network, PartitionId,
+    Ballot, Card, Committee, Handover, HandoverStore, Hash, Header, Height, Kind, LedgerId, Network, PartitionId,
     ProofError, Quorum, SetId, Statement, Step, ValidatorSet,
 };
 
@@ -13,7 +13,7 @@ const CARDS_REMEMBERED_MAX: usize = 16_384;
 
 /// The validator sets that one partition is known to have had.
 ///
-/// It always knows each ledger's first set and its latest. Those between may be in memory, in an archive, or forgotten.
+/// It always knows each ledger's first set and its latest. Those between may be in memory, in a store, or forgotten.
 #[derive(Debug, Clone)]
 pub struct Sets {
     network: Arc<Network>,
@@ -24,7 +24,7 @@ pub struct Sets {
     /// For each ledger, the steps that are in memory, by epoch, each with its line.
     steps: BTreeMap<LedgerId, Vec<(Step, Hash)>>,
     /// With it, how many steps of each ledger stay in memory.
-    archive: Option<(Arc<dyn HandoverArchive>, usize)>,
+    store: Option<(Arc<dyn HandoverStore>, usize)>,
     committees: Arc<Mutex<BTreeMap<Vec<SetId>, Arc<Committee>>>>,
     /// The digests of cards that have passed their checks.
     sound_cards: Arc<Mutex<BTreeSet<Hash>>>,
@@ -48,16 +48,16 @@ impl Sets {
             ledgers,
             first,
             steps,
-            archive: None,
+            store: None,
             committees: Arc::default(),
             sound_cards: Arc::default(),
         }
     }
 
-    /// From now on every step is put in the archive, and only each ledger's last `tail` stay in memory.
+    /// From now on every step is put in the store, and only each ledger's last `tail` stay in memory.
     #[must_use]
-    pub fn with_archive(self, archive: Arc<dyn HandoverArchive>, tail: usize) -> Sets {
-        Sets { archive: Some((archive, tail)), ..self }
+    pub fn with_store(self, store: Arc<dyn HandoverStore>, tail: usize) -> Sets {
+        Sets { store: Some((store, tail)), ..self }
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -115,7 +115,7 @@ impl Sets {
 
     /// The handover that brought in a set.
     pub fn handover(&self, id: SetId) -> Option<Arc<Handover>> {
-        self.kept(id).map(|(step, _)| step.handover.clone()).or_else(|| self.archived(id).map(|step| step.handover))
+        self.kept(id).map(|(step, _)| step.handover.clone()).or_else(|| self.stored(id).map(|step| step.handover))
     }
 
     /// Whether a set's epoch has ended at or below the header's height, with another block.
@@ -125,11 +125,11 @@ impl Sets {
     }
 
     pub fn step(&self, id: SetId) -> Option<Step> {
-        self.kept(id).map(|(step, _)| step.clone()).or_else(|| self.archived(id))
+        self.kept(id).map(|(step, _)| step.clone()).or_else(|| self.stored(id))
     }
 
-    fn archived(&self, id: SetId) -> Option<Step> {
-        self.archive.as_ref().filter(|_| self.has_reached(id))?.0.get(id)
+    fn stored(&self, id: SetId) -> Option<Step> {
+        self.store.as_ref().filter(|_| self.has_reached(id))?.0.get(id)
     }
 
     fn kept(&self, id: SetId) -> Option<&(Step, Hash)> {
@@ -211,13 +211,13 @@ impl Sets {
         if !fits || id <= self.first(id.ledger).id {
             return;
         }
-        self.archive.iter().for_each(|(archive, _)| archive.put(&step));
+        self.store.iter().for_each(|(store, _)| store.put(&step));
         let (line, steps) = (step.line(), self.steps.entry(id.ledger).or_default());
         match steps.binary_search_by_key(&id, |(step, _)| step.id()) {
             Ok(at) => steps[at] = (step, line),
             Err(at) => steps.insert(at, (step, line)),
         }
-        self.archive.as_ref().map(|&(_, tail)| tail).into_iter().for_each(|tail| self.keep_last(tail));
+        self.store.as_ref().map(|&(_, tail)| tail).into_iter().for_each(|tail| self.keep_last(tail));
     }
 
     /// Trusts those of a checkpoint's steps that are beyond the latest sets.

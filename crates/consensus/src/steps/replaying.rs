@@ -45,7 +45,7 @@ impl<D: Disk> Replaying<'_, D> {
         }
         self.storage.recall_snapshots(survey);
         survey.bases().any(|base| self.storage.has_pieces(base) && storing!(self).restore(base));
-        self.storage.archive_blocks_below_base(self.chain.tree(), survey);
+        self.storage.index_blocks_below_base(self.chain.tree(), survey);
         storing!(self).review_quota();
         let (floor, mut refused) = (self.chain.tree().root().height(), Refused::new());
         for &(position, _) in survey.chain.iter().filter(|&&(_, height)| height > floor) {
@@ -107,7 +107,7 @@ impl<D: Disk> Replaying<'_, D> {
         Ok(())
     }
 
-    /// The archive may have a handover whose decision a crash kept from the log. No peer repeats one that this replica has.
+    /// The store of handovers may have one whose decision a crash kept from the log. No peer repeats one that this replica has.
     fn learn_unlogged_handovers(&mut self) {
         for ledger in self.cx.ledgers().to_vec() {
             let last = self.cx.sets().last_handover(ledger);

@@ -51,7 +51,7 @@ impl<D: Disk> Storing<'_, D> {
         }
     }
 
-    /// Moves the root up, and what lies below it into the archive.
+    /// Moves the root up, and what lies below it into the index.
     pub fn prune(&mut self) {
         let Some((height, root)) = self.chain.due_root() else { return };
         self.storage.on_settled(self.outbox, self.chain, (height, root));

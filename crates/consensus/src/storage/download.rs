@@ -9,7 +9,7 @@ use super::{Storage, Surroundings};
 use crate::outbox::Outbox;
 use crate::safety::chain::Chain;
 use crate::safety::tree::{Node, Tree};
-use crate::sync::{Archive, Certified, Inquiry, Vouchers};
+use crate::sync::{BlockIndex, Certified, Inquiry, Vouchers};
 use crate::{Manifest, Message, Note, Output, Record};
 
 const FALSE_GUIDE: &str = "the guide is not that of the snapshot";
@@ -35,7 +35,7 @@ pub(super) struct Occasion {
 /// What a peer's snapshot is good for.
 #[derive(PartialEq)]
 pub(super) enum Purpose {
-    /// Peers may have dropped the blocks that the archive has lost. Their snapshot then stands in for those. A follower
+    /// Peers may have dropped the blocks that the index has lost. Their snapshot then stands in for those. A follower
     /// has none of its pieces, and so waits for its own.
     StandIn,
     Install,
@@ -52,7 +52,7 @@ impl<D: Disk> Storage<D> {
     }
 
     pub(super) fn take_questions(&mut self, around: &Surroundings, from: Identity) -> Occasion {
-        let for_repair = self.archive.take_answer(&from);
+        let for_repair = self.index.take_answer(&from);
         let for_blocks = !self.snapshots.holds_up_blocks() && around.fetcher.was_asked(&from);
         let for_pieces = self.snapshots.downloading().is_some() && self.wanted_pieces.was_asked(&from);
         let for_state = self.snapshots.take_offer(&from) || for_blocks || for_pieces;
@@ -103,7 +103,7 @@ impl<D: Disk> Storage<D> {
             && !cx.mirrors
             && fits
             && height > self.snapshots.certified_height()
-            && self.archive.knows(&header.hash())
+            && self.index.knows(&header.hash())
             && is_signed()
             && self.is_vouched_for(around, quorum)
         {
@@ -268,7 +268,7 @@ impl<D: Disk> Storage<D> {
         let mut nodes: Vec<_> = tree.nodes().filter(|node| node.hash != tree.root().hash).collect();
         nodes.retain(|node| self.snapshots.has_diverged() && node.height() > height);
         nodes.sort_by_key(|node| node.height());
-        self.archive.positions_above(height).chain(nodes.into_iter().flat_map(Node::positions)).collect()
+        self.index.positions_above(height).chain(nodes.into_iter().flat_map(Node::positions)).collect()
     }
 
     pub fn on_installed(&mut self, around: &mut Surroundings, snapshot: Certified, logged: Vec<Position>) {
@@ -301,7 +301,7 @@ impl<D: Disk> Storage<D> {
         }
         let height = manifest.header.draft.height;
         chain.restart_at(manifest.header.clone());
-        self.archive = Archive::above(height);
+        self.index = BlockIndex::above(height);
         self.stranded.release(&manifest.header.hash());
         self.stranded.drop_up_to(height);
         self.snapshots.on_restored(manifest);

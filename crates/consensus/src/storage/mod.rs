@@ -29,7 +29,7 @@ use crate::safety::chain::Chain;
 use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
 use crate::sync::{
-    Ancestry, Archive, BY_HASH, Claims, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX, Fetcher, Leftovers, Outlines, Snapshots,
+    Ancestry, BY_HASH, BlockIndex, Claims, FETCH_BLOCKS_MAX, FETCH_BYTES_MAX, Fetcher, Leftovers, Outlines, Snapshots,
     Taker, Vouchers, WantedPieces,
 };
 use crate::wal::{Stranded, Survey, Wal};
@@ -41,7 +41,7 @@ pub(crate) struct Storage<D> {
     /// While the log is replayed: the position of the record in hand, which must not be appended again.
     replaying: Option<Position>,
     stranded: Stranded,
-    archive: Archive,
+    index: BlockIndex,
     leftovers: Leftovers,
     snapshots: Snapshots,
     outlines: Outlines,
@@ -79,7 +79,7 @@ impl<D: Disk> Storage<D> {
             wal: Wal::new(survey.repaired.clone()),
             replaying: Some(0),
             stranded: Stranded::default(),
-            archive: Archive::default(),
+            index: BlockIndex::default(),
             leftovers: Leftovers::of(survey),
             snapshots: Snapshots::new(survey.highest_snapshot(), !survey.gaps.is_empty()),
             outlines: Outlines::default(),
@@ -106,7 +106,7 @@ impl<D: Disk> Storage<D> {
 
     /// The block of the snapshot that a newcomer is given, once the first blocks are gone.
     pub fn anchor(&self) -> Option<&Header> {
-        self.snapshots.certified().filter(|_| self.archive.floor() > 0).map(|snapshot| &snapshot.manifest.header)
+        self.snapshots.certified().filter(|_| self.index.floor() > 0).map(|snapshot| &snapshot.manifest.header)
     }
 
     pub fn wanted_pieces(&self) -> &WantedPieces {
@@ -159,7 +159,7 @@ impl<D: Disk> Storage<D> {
         first
     }
 
-    /// Archives the blocks up to the next root, and has a snapshot written of the last that was frozen for one.
+    /// Indexes the blocks up to the next root, and has a snapshot written of the last that was frozen for one.
     pub fn on_settled(&mut self, outbox: &mut Outbox, chain: &mut Chain, (height, root): (Height, Hash)) {
         let settled = chain.tree().ancestry([root], chain.tree().root().height());
         // Below a merge, a block may be no root for the blocks that follow.
@@ -170,9 +170,9 @@ impl<D: Disk> Storage<D> {
         }
         for node in settled.iter().rev() {
             if !Record::omits(&node.block) {
-                self.archive.add_block(node.height(), node.hash, node.position);
+                self.index.add_block(node.height(), node.hash, node.position);
             }
-            node.decisions.iter().for_each(|decision| self.archive.add_decision(node.height(), decision.position));
+            node.decisions.iter().for_each(|decision| self.index.add_decision(node.height(), decision.position));
         }
         if let Some(hash) = frozen {
             self.queue_snapshot(outbox, chain, hash);
@@ -192,10 +192,10 @@ impl<D: Disk> Storage<D> {
         }
         // Damage may have kept this replica from restoring its snapshot, most of which it can still serve.
         let unrestored = Some(self.snapshots.certified_height()).filter(|&height| height > tree.root().height());
-        if above < unrestored.unwrap_or(self.archive.floor()) {
+        if above < unrestored.unwrap_or(self.index.floor()) {
             return self.offer(cx).unwrap_or(Message::Blocks { blocks, quorums, settled_to: 0 });
         } else if above < tree.root().height() {
-            return self.archive.read_above(above, &mut self.disk);
+            return self.index.read_above(above, &mut self.disk);
         } else if let Some(top) = block.and_then(|block| self.stranded.find(&block)) {
             return Message::Blocks { blocks: self.read_logged(top, above), quorums, settled_to: 0 };
         }
@@ -215,7 +215,7 @@ impl<D: Disk> Storage<D> {
 
     /// The height and the position of a block that is in the log and not in the tree, if it is no higher than `most`.
     fn find_logged(&self, block: &Hash, most: Height) -> Option<(Height, Position)> {
-        self.stranded.find(block).or_else(|| self.archive.find(block, most)).or_else(|| self.leftovers.find(block))
+        self.stranded.find(block).or_else(|| self.index.find(block, most)).or_else(|| self.leftovers.find(block))
     }
 
     /// Such a block, and its like ancestors `above` a height. These may be the last copies.
@@ -236,7 +236,7 @@ impl<D: Disk> Storage<D> {
     }
 
     pub fn headers_below(&mut self, tree: &Tree, ledger: LedgerId, top: (Hash, Height)) -> Vec<Header> {
-        self.archive.headers_below((tree, &self.stranded), &mut self.disk, ledger, top)
+        self.index.headers_below((tree, &self.stranded), &mut self.disk, ledger, top)
     }
 
     /// A piece, or else the newest snapshot, since the asker's may be too old.

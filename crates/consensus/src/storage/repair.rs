@@ -27,7 +27,7 @@ impl<D: Disk> Storage<D> {
     pub fn repairs(&self) -> Repairs {
         let gaps = self.wal.open_gaps();
         let holes = if gaps > 0 { self.stranded.holes().count() } else { 0 };
-        let (blocks, diverged) = (holes + self.archive.lost_blocks(), self.snapshots.has_diverged());
+        let (blocks, diverged) = (holes + self.index.lost_blocks(), self.snapshots.has_diverged());
         Repairs { gaps, blocks, pieces: self.wanted_pieces.own(), diverged }
     }
 
@@ -65,10 +65,10 @@ impl<D: Disk> Storage<D> {
     /// Asks for lost blocks, and reports when nothing is missing any more.
     pub fn advance_repair(&mut self, around: &mut Surroundings) {
         let now = around.cx.now.monotonic;
-        self.archive.prolong_repair(around.detector, now);
-        if self.archive.is_repair_due(now) {
+        self.index.prolong_repair(around.detector, now);
+        if self.index.is_repair_due(now) {
             // Otherwise one that never answers would be the last worth asking, and so the only one.
-            self.archive.take_unanswered().into_iter().for_each(|peer| around.fetcher.pass_over(peer));
+            self.index.take_unanswered().into_iter().for_each(|peer| around.fetcher.pass_over(peer));
             let peer = around.fetcher.next_peer(around.cx, around.detector);
             self.ask_for_lost_blocks(around, peer);
         }
@@ -111,8 +111,8 @@ impl<D: Disk> Storage<D> {
     /// The blocks above the root are in memory. Those below must come from a peer.
     fn replace_records(&mut self, chain: &mut Chain, gap: &Range<Position>) {
         self.stranded.lose(gap);
-        self.archive.lose(gap, self.snapshots.certified_height());
-        self.archive.patchy_to().into_iter().for_each(|top| self.find_holes(top));
+        self.index.lose(gap, self.snapshots.certified_height());
+        self.index.patchy_to().into_iter().for_each(|top| self.find_holes(top));
         let root = chain.tree().root().hash;
         let hit = chain.tree().nodes().filter(|node| node.hash != root && node.positions().any(|at| gap.contains(&at)));
         let mut hit: Vec<_> = hit.map(|node| (node.height(), node.hash)).collect();
@@ -128,17 +128,17 @@ impl<D: Disk> Storage<D> {
 
     pub(super) fn find_holes(&mut self, top: (Height, Hash)) {
         let bottom = self.snapshots.certified().map_or(Hash::ZERO, |own| own.manifest.header.hash());
-        self.archive.find_holes(top, bottom, &mut self.disk);
+        self.index.find_holes(top, bottom, &mut self.disk);
     }
 
     fn ask_for_lost_blocks(&mut self, around: &mut Surroundings, peer: Identity) {
-        if let Some(question) = self.archive.ask(around.detector, peer, around.cx.now.monotonic) {
+        if let Some(question) = self.index.ask(around.detector, peer, around.cx.now.monotonic) {
             around.outbox.send([peer], Inquiry::probe(around.cx.now.monotonic));
             around.outbox.send([peer], question);
         }
     }
 
-    /// Takes from an answer the blocks that the archive has lost, and a decision for them.
+    /// Takes from an answer the blocks that the index has lost, and a decision for them.
     pub fn take_lost_blocks(
         &mut self,
         around: &mut Surroundings,
@@ -146,15 +146,15 @@ impl<D: Disk> Storage<D> {
         blocks: &[Arc<Block>],
         quorums: &[Quorum],
     ) {
-        if !self.archive.take_blocks(&from, around.cx.now.monotonic) {
+        if !self.index.take_blocks(&from, around.cx.now.monotonic) {
             return;
         }
-        let (cx, lost) = (around.cx, blocks.iter().filter(|block| self.archive.has_lost(&block.header.hash())));
+        let (cx, lost) = (around.cx, blocks.iter().filter(|block| self.index.has_lost(&block.header.hash())));
         let found: Vec<_> = lost.cloned().filter_map(|block| Whole::check(cx, block, Some(from))).collect();
         let found: Vec<_> = found.into_iter().filter_map(|whole| rechecked(around, whole)).collect();
         for Whole { hash, block, .. } in &found {
             let position = self.log(Record::Block(block.clone()));
-            self.archive.add_block(block.header.draft.height, *hash, position);
+            self.index.add_block(block.header.draft.height, *hash, position);
         }
         found.iter().for_each(|whole| self.find_holes((whole.block.header.draft.height, whole.hash)));
         let decides = |Quorum { statement, enclosed, .. }: &&Quorum| {
@@ -166,7 +166,7 @@ impl<D: Disk> Storage<D> {
             && around.penalties.check(cx, from, || cx.sets().verify(decision).ok()).is_some()
         {
             let position = self.log(Record::Quorum(decision.clone()));
-            self.archive.add_decision(decision.statement.height, position);
+            self.index.add_decision(decision.statement.height, position);
         }
         match found.is_empty() {
             true => around.fetcher.pass_over(from),

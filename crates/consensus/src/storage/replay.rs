@@ -10,7 +10,7 @@ use crate::acceptor::Chains;
 use crate::safety::chain::Chain;
 use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
-use crate::sync::{Archive, Certified};
+use crate::sync::{BlockIndex, Certified};
 use crate::wal::Survey;
 use crate::{OpenError, Payer, Record};
 
@@ -36,22 +36,22 @@ impl<D: Disk> Storage<D> {
     }
 
     /// Damage may have left only a snapshot that has no quorum. Peers can't take that, so they need the blocks below it.
-    pub fn archive_blocks_below_base(&mut self, tree: &Tree, survey: &Survey) {
+    pub fn index_blocks_below_base(&mut self, tree: &Tree, survey: &Survey) {
         let heights = self.snapshots.certified_height() + 1..=tree.root().height();
         if heights.is_empty() {
             return;
         }
         let top = (tree.root().height(), tree.root().hash);
-        self.archive = Archive::patchy(self.snapshots.certified_height(), top);
+        self.index = BlockIndex::patchy(self.snapshots.certified_height(), top);
         for &(position, _) in &survey.chain {
             match Record::read(&mut self.disk, position) {
                 Some(Record::Block(block)) if heights.contains(&block.header.draft.height) => {
-                    self.archive.add_block(block.header.draft.height, block.header.hash(), position);
+                    self.index.add_block(block.header.draft.height, block.header.hash(), position);
                 }
                 Some(Record::Quorum(Quorum { statement, .. }))
                     if statement.kind == Kind::TwoA && heights.contains(&statement.height) =>
                 {
-                    self.archive.add_decision(statement.height, position);
+                    self.index.add_decision(statement.height, position);
                 }
                 _ => {}
             }

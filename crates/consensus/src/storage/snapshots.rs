@@ -81,17 +81,17 @@ impl<D: Disk> Storage<D> {
 
     /// Once a snapshot has its quorum, the log is needed only from the certified one before it.
     pub(super) fn certify(&mut self, around: &mut Surroundings, snapshot: Certified) {
-        self.archive.on_certified(snapshot.height());
+        self.index.on_certified(snapshot.height());
         self.snapshots.set_certified(snapshot);
         self.review_pieces();
         let restated = self.restate(around);
         // The log may be all that can still replace a piece.
         if self.wanted_pieces.own() == 0 {
-            self.archive.drop_up_to(self.snapshots.previous_height());
-            around.app.views().into_iter().for_each(|views| views.forget_extracts(self.archive.floor()));
+            self.index.drop_up_to(self.snapshots.previous_height());
+            around.app.views().into_iter().for_each(|views| views.forget_extracts(self.index.floor()));
             let (tree, root) = (around.chain.tree(), around.chain.tree().root().hash);
             let unsettled = tree.nodes().filter(|node| node.hash != root).map(|node| node.position);
-            let needed = unsettled.chain(self.archive.positions_above(0)).chain(self.stranded.first_position());
+            let needed = unsettled.chain(self.index.positions_above(0)).chain(self.stranded.first_position());
             let first = needed.fold(restated, Position::min);
             self.leftovers.drop_before(first);
             self.wal.drop_before(first, &mut self.disk);

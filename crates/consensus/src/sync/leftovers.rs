@@ -1,4 +1,4 @@
-//! The blocks that a start found in the log below a snapshot. They aren't replayed, so the archive doesn't know them.
+//! The blocks that a start found in the log below a snapshot. They aren't replayed, so the index doesn't know them.
 //!
 //! A peer that can trust no snapshot needs them to fill a hole in its log. That is rare, so they are read only then.
 

@@ -327,7 +327,7 @@ fn a_wrong_block_that_nobody_voted_for_keeps_no_validator_from_starting() {
 }
 
 #[test]
-fn a_handover_that_every_archive_has_and_no_log_is_still_decided() {
+fn a_handover_that_every_store_has_and_no_log_is_still_decided() {
     for mut cluster in [Cluster::base_chain(0..4), four()] {
         cluster.load(100, |_, _| {});
         cluster.submit(Command::NextSet(set(A, 1, 0..5)));

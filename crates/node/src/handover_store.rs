@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use chimera_store::StoreError;
-use chimera_types::{Epoch, HandoverArchive, Hash, LedgerId, SetId, Sets, Step, encode};
+use chimera_types::{Epoch, HandoverStore, Hash, LedgerId, SetId, Sets, Step, encode};
 use parking_lot::Mutex;
 
 use crate::files::{self, Existing, PRIVATE, Stored};
@@ -25,7 +25,7 @@ const BLOCK_BYTES: u64 = 4 << 10;
 /// Holds steps that are verified forward, until they are known to lead to the adopted line.
 const STAGING: &str = "staging";
 
-pub(crate) struct DiskArchive {
+pub(crate) struct DiskHandovers {
     path: PathBuf,
     served: BTreeSet<LedgerId>,
     foreign_bytes_max: u64,
@@ -68,7 +68,7 @@ impl LedgerArchive {
     }
 }
 
-impl std::fmt::Debug for DiskArchive {
+impl std::fmt::Debug for DiskHandovers {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         self.path.fmt(formatter)
     }
@@ -98,7 +98,7 @@ fn write(file: &Path, step: &Step) -> Result<()> {
     files::write_file(file, &[&Hash::of_bulk(&bytes).0[..], &bytes].concat(), PRIVATE, Existing::Replace)
 }
 
-impl DiskArchive {
+impl DiskHandovers {
     pub fn open(
         path: PathBuf,
         served: BTreeSet<LedgerId>,
@@ -115,7 +115,7 @@ impl DiskArchive {
                 }
             }
         }
-        Ok(DiskArchive { path, served, foreign_bytes_max, shutdown, ledgers: ledgers.into() })
+        Ok(DiskHandovers { path, served, foreign_bytes_max, shutdown, ledgers: ledgers.into() })
     }
 
     /// Each ledger's newest step, unless that is damaged.
@@ -216,7 +216,7 @@ pub(crate) fn read_in(root: &Path, id: SetId) -> Result<Option<Step>> {
     Ok(Stored::read(&file_of(root, id), parse)?.whole())
 }
 
-impl HandoverArchive for DiskArchive {
+impl HandoverStore for DiskHandovers {
     fn get(&self, id: SetId) -> Option<Step> {
         // Whoever asks turns to a peer. The step stays held, so the next question reads it again.
         self.load(id).inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or_default()
@@ -267,18 +267,18 @@ mod tests {
     #[test]
     fn a_partner_keeps_only_its_newest_handovers_and_those_after_the_snapshot() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || DiskArchive::open(folder.path().into(), [0].into(), 5 * BLOCK_BYTES, Arc::default()).unwrap();
-        let held = |archive: &DiskArchive, ledger| {
-            Vec::from_iter((0..3_000).filter(|&epoch| archive.get(SetId { ledger, epoch }).is_some()))
+        let open = || DiskHandovers::open(folder.path().into(), [0].into(), 5 * BLOCK_BYTES, Arc::default()).unwrap();
+        let held = |store: &DiskHandovers, ledger| {
+            Vec::from_iter((0..3_000).filter(|&epoch| store.get(SetId { ledger, epoch }).is_some()))
         };
-        let archive = open();
-        archive.anchor_at(&[0, 1].map(|ledger| SetId { ledger, epoch: 7 }));
+        let store = open();
+        store.anchor_at(&[0, 1].map(|ledger| SetId { ledger, epoch: 7 }));
         for epoch in (1..9).chain(2_000..2_006) {
-            [0, 1].into_iter().for_each(|ledger| archive.put(&step(ledger, epoch)));
+            [0, 1].into_iter().for_each(|ledger| store.put(&step(ledger, epoch)));
         }
-        for archive in [archive, open()] {
-            assert_eq!((held(&archive, 0).len(), held(&archive, 1)), (14, vec![7, 8, 2_003, 2_004, 2_005]));
-            assert_eq!(archive.newest().unwrap(), [step(0, 2_005), step(1, 2_005)]);
+        for store in [store, open()] {
+            assert_eq!((held(&store, 0).len(), held(&store, 1)), (14, vec![7, 8, 2_003, 2_004, 2_005]));
+            assert_eq!(store.newest().unwrap(), [step(0, 2_005), step(1, 2_005)]);
         }
     }
 }

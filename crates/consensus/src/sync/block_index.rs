@@ -18,7 +18,7 @@ use crate::{Message, Record};
 pub(crate) const FETCH_BYTES_MAX: usize = 2 << 20;
 pub(crate) const FETCH_BLOCKS_MAX: usize = 256;
 
-struct Archived {
+struct Indexed {
     height: Height,
     position: Position,
     /// `None` for a decision.
@@ -26,11 +26,11 @@ struct Archived {
 }
 
 #[derive(Default)]
-pub(crate) struct Archive {
+pub(crate) struct BlockIndex {
     /// Every block above this height, up to the root, is here or is lost.
     floor: Height,
     /// Ascending by height.
-    records: VecDeque<Archived>,
+    records: VecDeque<Indexed>,
     /// The blocks that damage has taken.
     lost: BTreeMap<Hash, Height>,
     /// Who was last asked for those, and when to ask again.
@@ -41,20 +41,20 @@ pub(crate) struct Archive {
     patchy_to: Option<(Height, Hash)>,
 }
 
-impl Archive {
-    pub fn above(floor: Height) -> Archive {
-        Archive { floor, ..Archive::default() }
+impl BlockIndex {
+    pub fn above(floor: Height) -> BlockIndex {
+        BlockIndex { floor, ..BlockIndex::default() }
     }
 
-    pub fn patchy(floor: Height, top: (Height, Hash)) -> Archive {
-        Archive { patchy_to: Some(top), ..Archive::above(floor) }
+    pub fn patchy(floor: Height, top: (Height, Hash)) -> BlockIndex {
+        BlockIndex { patchy_to: Some(top), ..BlockIndex::above(floor) }
     }
 
     pub fn patchy_to(&self) -> Option<(Height, Hash)> {
         self.patchy_to
     }
 
-    /// Follows a patchy archive down from `top` to the snapshot's block, `bottom`, and notes the first blocks that it lacks.
+    /// Follows a patchy index down from `top` to the snapshot's block, `bottom`, and notes the first blocks that it lacks.
     pub fn find_holes(&mut self, top: (Height, Hash), bottom: Hash, disk: &mut impl Disk) {
         let held = self.records.iter().filter(|_| self.patchy_to.is_some());
         let held: BTreeMap<_, _> = held.filter_map(|record| Some((record.block?, record.position))).collect();
@@ -86,14 +86,14 @@ impl Archive {
 
     pub fn add_block(&mut self, height: Height, hash: Hash, position: Position) {
         self.lost.remove(&hash);
-        self.add(Archived { height, position, block: Some(hash) });
+        self.add(Indexed { height, position, block: Some(hash) });
     }
 
     pub fn add_decision(&mut self, height: Height, position: Position) {
-        self.add(Archived { height, position, block: None });
+        self.add(Indexed { height, position, block: None });
     }
 
-    fn add(&mut self, record: Archived) {
+    fn add(&mut self, record: Indexed) {
         self.records.insert(self.first_above(record.height), record);
     }
 
@@ -159,7 +159,7 @@ impl Archive {
 
     /// Forgets the records in a gap. Blocks up to `certified` aren't worth fetching: peers can have the snapshot.
     ///
-    /// Nobody may have a fork's blocks, so what a patchy stretch lacks is left to [`Archive::find_holes`].
+    /// Nobody may have a fork's blocks, so what a patchy stretch lacks is left to [`BlockIndex::find_holes`].
     pub fn lose(&mut self, gap: &Range<Position>, certified: Height) {
         let taken = self.records.iter().filter(|record| gap.contains(&record.position));
         self.lost.extend(taken.filter_map(|record| Some((record.block?, record.height))));
@@ -221,42 +221,42 @@ mod tests {
     use super::*;
 
     /// Blocks at ten times their height, each followed by a decision.
-    fn archive() -> Archive {
-        let mut archive = Archive::default();
+    fn index() -> BlockIndex {
+        let mut index = BlockIndex::default();
         for height in 1..=9 {
-            archive.add_block(height, Hash::of("block", &height), 10 * height);
-            archive.add_decision(height, 10 * height + 5);
+            index.add_block(height, Hash::of("block", &height), 10 * height);
+            index.add_decision(height, 10 * height + 5);
         }
-        archive
+        index
     }
 
     #[test]
     fn a_lost_block_is_asked_for_and_takes_its_old_place() {
-        let (mut archive, peer) = (archive(), Identity([1; 32]));
-        archive.lose(&(65..75), 3);
+        let (mut index, peer) = (index(), Identity([1; 32]));
+        index.lose(&(65..75), 3);
         let block = Some(Hash::of("block", &7u64));
-        assert_eq!(archive.ask(&Default::default(), peer, Duration::ZERO), Some(Message::Fetch { above: 6, block }));
-        assert!(!archive.is_repair_due(Duration::ZERO) && archive.take_answer(&peer) && !archive.take_answer(&peer));
-        archive.add_block(7, Hash::of("block", &7u64), 100);
-        assert_eq!((archive.lost_blocks(), archive.floor()), (0, 0));
-        assert!(archive.positions_above(5).eq([60, 75, 100, 80, 85, 90, 95]));
+        assert_eq!(index.ask(&Default::default(), peer, Duration::ZERO), Some(Message::Fetch { above: 6, block }));
+        assert!(!index.is_repair_due(Duration::ZERO) && index.take_answer(&peer) && !index.take_answer(&peer));
+        index.add_block(7, Hash::of("block", &7u64), 100);
+        assert_eq!((index.lost_blocks(), index.floor()), (0, 0));
+        assert!(index.positions_above(5).eq([60, 75, 100, 80, 85, 90, 95]));
     }
 
     #[test]
     fn only_a_peer_that_was_asked_and_kept_silent_counts_as_unanswered() {
-        let (mut archive, peer) = (archive(), Identity([1; 32]));
-        assert_eq!((archive.ask(&Default::default(), peer, Duration::ZERO), archive.take_unanswered()), (None, None));
-        archive.lose(&(65..75), 3);
-        archive.ask(&Default::default(), peer, Duration::ZERO);
-        assert_eq!(archive.take_unanswered(), Some(peer));
-        archive.ask(&Default::default(), peer, REPAIR_TIMEOUT);
-        assert!(archive.take_answer(&peer) && archive.take_unanswered().is_none());
+        let (mut index, peer) = (index(), Identity([1; 32]));
+        assert_eq!((index.ask(&Default::default(), peer, Duration::ZERO), index.take_unanswered()), (None, None));
+        index.lose(&(65..75), 3);
+        index.ask(&Default::default(), peer, Duration::ZERO);
+        assert_eq!(index.take_unanswered(), Some(peer));
+        index.ask(&Default::default(), peer, REPAIR_TIMEOUT);
+        assert!(index.take_answer(&peer) && index.take_unanswered().is_none());
     }
 
     #[test]
     fn a_snapshot_stands_in_for_lost_blocks_below_it() {
-        let mut archive = archive();
-        archive.lose(&(20..25), 3);
-        assert_eq!((archive.lost_blocks(), archive.floor()), (0, 3));
+        let mut index = index();
+        index.lose(&(20..25), 3);
+        assert_eq!((index.lost_blocks(), index.floor()), (0, 3));
     }
 }
