@@ -108,3 +108,18 @@ fn each_fault_raises_its_alert_and_health_raises_none() {
     site.start("late");
     raises(&site, "late", "chimera_status_ready", |ready| ready == 0.0, "NodeBehind");
 }
+
+#[test]
+#[ignore = "needs promtool"]
+fn an_archive_that_hears_nothing_raises_its_alert() {
+    const LAG: &str = "chimera_archive_lag_seconds";
+    let mut site = Site::up(&["a"]);
+    site.add_archive("vault", "hotel");
+    site.await_ready("vault");
+    assert_eq!(firing(&site, &[(&scrape(&site, "vault", LAG, |lag| lag < 60.0), 12)]), BTreeSet::new());
+    site.kill("a");
+    // No one wait may take a minute.
+    scrape(&site, "vault", LAG, |lag| lag > 30.0);
+    assert_raises(&site, &[(&scrape(&site, "vault", LAG, |lag| lag > 60.0), 12)], "ArchiveBehind");
+    site.await_unready("vault", "reaches no validator");
+}
