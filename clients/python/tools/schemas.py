@@ -54,7 +54,8 @@ def plain(schema: Schema) -> Schema:
         result["properties"] = {name: plain(field) for name, field in fields if field.get("type") != "null"}
     elif result["type"] == "object":
         result.setdefault("additionalProperties", True)
-    if "anyOf" in schema:
+    # An alternative that only limits nested fields allows every combination.
+    if "anyOf" in schema and all("required" in alternative for alternative in schema["anyOf"]):
         result["x-combinations"] = schema["anyOf"]
     return result
 

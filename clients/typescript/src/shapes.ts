@@ -62,7 +62,7 @@ export type Scope = "all" | "own";
  */
 export type Assurance = "full" | "overlap";
 /**
- * Either `pools` with `count` or `units`, or `any_of`.
+ * Either `pools` with `count` or `units`, or `any_of`, or `keep`.
  *
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "Leg".
@@ -74,6 +74,7 @@ export type Leg =
        */
       any_of: LegOption[];
       count?: never;
+      keep?: never;
       ledger: string;
       pools?: never;
       /**
@@ -85,6 +86,7 @@ export type Leg =
   | {
       any_of?: never;
       count: number;
+      keep?: never;
       ledger: string;
       pools: string[];
       /**
@@ -96,6 +98,7 @@ export type Leg =
   | {
       any_of?: never;
       count?: never;
+      keep?: never;
       ledger: string;
       pools: string[];
       /**
@@ -103,6 +106,19 @@ export type Leg =
        */
       same_units?: boolean;
       units: number[];
+    }
+  | {
+      any_of?: never;
+      count?: never;
+      /**
+       * Carries over the leg with this number from the booking that `replaces` names. With `pools` or `units`, it
+       * keeps only those.
+       */
+      keep: number;
+      ledger: string;
+      pools?: string[];
+      same_units?: false;
+      units?: number[];
     };
 /**
  * The lowest `count` free units, or the listed `units`, of every one of `pools`.
@@ -123,6 +139,13 @@ export type LegOption =
       same_units?: boolean;
       units: number[];
     };
+/**
+ * What an operator's revocation does to a booking that isn't a hold.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "OnRevoke".
+ */
+export type OnRevoke = "bundle" | "leg";
 /**
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "BookingState".
@@ -203,7 +226,8 @@ export type Reason =
   | "validators_changed"
   | "rival_addition"
   | "preempted"
-  | "given_up";
+  | "given_up"
+  | "not_in_leg";
 /**
  * One item of a list of bookings.
  *
@@ -456,6 +480,7 @@ export type SetValidators =
     };
 /**
  * Ends bookings, with every leg on every ledger: one, given by `partition`, `account` and `booking`, or all on `pools`.
+ * A booking whose `on_revoke` is `leg` loses only the legs that this covers.
  *
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "Revoke".
@@ -784,6 +809,7 @@ export interface Book {
    */
   hold_ms?: number | bigint;
   legs: Leg[];
+  on_revoke?: OnRevoke;
   op: "book";
   /**
    * The key of a booking in the same partition, which ends if and only if this one succeeds.
@@ -812,6 +838,7 @@ export interface Booking {
    * What the booking holds now, so empty unless it is booked or held.
    */
   holds: Hold[];
+  on_revoke?: OnRevoke;
   state: BookingState;
   terms?: string;
 }
@@ -859,7 +886,7 @@ export interface Change {
   holds: Hold[];
   reason?: string;
   /**
-   * After a cancel of some legs: what those held. The state is unchanged, and `holds` has what remains.
+   * After a cancel or a revocation of some legs: what those held. The state is unchanged, and `holds` has what remains.
    */
   released?: Hold[];
   /**
@@ -867,7 +894,7 @@ export interface Change {
    */
   replaced_by?: string;
   /**
-   * The ledger whose operator has revoked it, and why.
+   * The ledger whose operator has revoked it or those legs, and why.
    */
   revoked_by?: string;
   state: BookingState;
@@ -1137,7 +1164,7 @@ export interface Reopen {
   units?: UnitList;
 }
 /**
- * Replaces the rules of these pools in every partition.
+ * Sets the rules of these pools in every partition.
  *
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "SetRules".
@@ -1148,6 +1175,10 @@ export interface SetRules {
    */
   create?: boolean;
   ledger: string;
+  /**
+   * Changes only the rules that are named, and lifts those that are `null` or `false`. Otherwise all are replaced.
+   */
+  merge?: boolean;
   op: "set_rules";
   pools: string[];
   rules: PoolRules;

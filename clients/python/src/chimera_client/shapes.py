@@ -157,6 +157,9 @@ class Movement(TypedDict):
     """The partition that they go to. A withdrawal has none."""
 
 
+OnRevoke: TypeAlias = Literal["bundle", "leg"]
+
+
 class OpError(TypedDict):
     """
     Why an attempt changed nothing.
@@ -250,6 +253,7 @@ Reason: TypeAlias = Literal[
     "rival_addition",
     "preempted",
     "given_up",
+    "not_in_leg",
 ]
 
 
@@ -300,7 +304,7 @@ class Sent(TypedDict):
 
 class SetRules(TypedDict):
     """
-    Replaces the rules of these pools in every partition.
+    Sets the rules of these pools in every partition.
     """
 
     assurance: NotRequired[Assurance]
@@ -309,6 +313,9 @@ class SetRules(TypedDict):
 
     key: str
     ledger: str
+    merge: NotRequired[bool]
+    """Changes only the rules that are named, and lifts those that are `null` or `false`. Otherwise all are replaced."""
+
     op: Literal["set_rules"]
     pools: list[str]
     rules: PoolRules
@@ -464,6 +471,7 @@ class Booking(TypedDict):
     holds: list[Hold]
     """What the booking holds now, so empty unless it is booked or held."""
 
+    on_revoke: NotRequired[OnRevoke]
     state: BookingState
     terms: NotRequired[str]
 
@@ -507,13 +515,13 @@ class Change(TypedDict):
     holds: list[Hold]
     reason: NotRequired[str]
     released: NotRequired[list[Hold]]
-    """After a cancel of some legs: what those held. The state is unchanged, and `holds` has what remains."""
+    """After a cancel or a revocation of some legs: what those held. The state is unchanged, and `holds` has what remains."""
 
     replaced_by: NotRequired[str]
     """The key of the booking that has replaced it."""
 
     revoked_by: NotRequired[str]
-    """The ledger whose operator has revoked it, and why."""
+    """The ledger whose operator has revoked it or those legs, and why."""
 
     state: BookingState
     terms: NotRequired[str]
@@ -537,13 +545,19 @@ Error: TypeAlias = OpError
 
 class Leg(TypedDict):
     """
-    Either `pools` with `count` or `units`, or `any_of`.
+    Either `pools` with `count` or `units`, or `any_of`, or `keep`.
     """
 
     any_of: NotRequired[list[LegOption]]
     """Options, of which the first that is wholly available is taken."""
 
     count: NotRequired[int]
+    keep: NotRequired[int]
+    """
+    Carries over the leg with this number from the booking that `replaces` names. With `pools` or `units`, it
+    keeps only those.
+    """
+
     ledger: str
     pools: NotRequired[list[str]]
     same_units: NotRequired[bool]
@@ -606,6 +620,7 @@ class PoolCounts(TypedDict):
 class Revoke(TypedDict):
     """
     Ends bookings, with every leg on every ledger: one, given by `partition`, `account` and `booking`, or all on `pools`.
+    A booking whose `on_revoke` is `leg` loses only the legs that this covers.
     """
 
     account: NotRequired[str]
@@ -665,6 +680,7 @@ class Book(TypedDict):
 
     key: str
     legs: list[Leg]
+    on_revoke: NotRequired[OnRevoke]
     op: Literal["book"]
     replaces: NotRequired[str]
     """The key of a booking in the same partition, which ends if and only if this one succeeds."""
