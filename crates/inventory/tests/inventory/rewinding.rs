@@ -264,6 +264,21 @@ fn so_is_one_below_the_cut_of_a_recovery_from_a_longer_backup() {
 }
 
 #[test]
+fn so_is_one_in_the_partition_that_its_write_was_sent_to() {
+    let [(_, lost), (mut world, kept)] = [1, 2].map(|plan| {
+        let mut world = recovered_by(&[plan], 60_000 * u64::from(plan));
+        world.chain("hotel").time_ms += 10_000;
+        world.stock("hotel", "suite", "0-9", "hotel+rail");
+        let time_ms = world.chain("hotel").time_ms;
+        (world, time_ms)
+    });
+    let (base, set) = (world.chain("hotel").id, world.chain("hotel").sets.latest(HOTEL).id);
+    let app = &world.main().app;
+    let transfers = (base, app.channel(HOTEL, base).received);
+    assert_eq!([lost, kept].map(|time_ms| app.has_lost_transfer(set, transfers, time_ms)), [true, false]);
+}
+
+#[test]
 fn a_place_with_one_byte_of_its_plans_has_the_same_fate_as_with_all() {
     let (mut first, mut world) = (recovered_by(&[1], 0), recovered_by(&[1, 2], 0));
     let Chain { app, sets, id, .. } = world.main();
