@@ -40,12 +40,17 @@ impl<'a> ReadView<'a> {
         self.network.ledgers_of(self.partition)
     }
 
-    /// The ledger's other partitions, as far as this one has channels to them and this process knows them.
+    /// The ledger's other partitions in this process's directory.
+    pub fn other_partitions(self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
+        self.network.partitions_of(ledger).filter(move |&other| other != self.partition)
+    }
+
+    /// Those of them to which this one has channels.
     pub fn peers(self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
         self.replica.app().peers(ledger).filter(move |peer| self.network.partitions().contains(peer))
     }
 
-    /// Whether the ledger has opened a partition that this process's directory lacks.
+    /// Whether the ledger has opened a partition that this process's directory lacks. Only its base chain can tell.
     pub fn lacks_partition_of(self, ledger: LedgerId) -> bool {
         self.replica.app().peers(ledger).any(|peer| !self.network.partitions().contains(&peer))
     }

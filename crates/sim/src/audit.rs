@@ -280,6 +280,16 @@ impl World {
             let placed = self.books.places.range((ledger, pool, 0)..=(ledger, pool, u16::MAX));
             let expected: Units =
                 placed.filter(|(_, place)| **place == seat.partition).map(|(unit, _)| unit.2).collect();
+            // A hold may have run out since, and its pulled units have left for the base chain.
+            let late =
+                self.pulls.units().filter(|unit| (unit.0, unit.1) == (ledger, pool)).map(|unit| unit.2).collect();
+            let (shown, expected) = (shown.without(&late), expected.without(&late));
+            let base = self.network.base_chain(ledger);
+            let is_holder = || self.gateway(base).holders(ledger, &PoolDigest::of(name)).contains(&seat.partition);
+            ensure!(
+                shown.is_empty() || retired || seat.partition == base || is_holder(),
+                "{seat:?} has {shown:?} of ledger {ledger}'s {name}, unknown to the base chain"
+            );
             ensure!(
                 if retired { shown.without(&expected).is_empty() } else { shown == expected },
                 "{seat:?} has {shown:?} of ledger {ledger}'s {name}, and should have {expected:?}"

@@ -234,7 +234,9 @@ impl World {
         if expired {
             self.coverage.reach(Path::HoldExpired);
         }
-        let versions = self.rules.version_count(ledger);
+        let (versions, kept) = (self.rules.version_count(ledger), self.chains.blocks[&hash].kept_home.clone());
+        self.books.places.extend(kept.iter().map(|&unit| (unit, draft.partition)));
+        let moved = Vec::from_iter(kept.into_iter().filter(|unit| !self.books.pulled.contains(unit)));
         for (leaf, signer) in leaves.iter().zip(signers) {
             if leaf.author.operator().map_or(committed, |owner| owner == ledger) {
                 let would_hold = self.would_hold(leaf, draft);
@@ -258,6 +260,8 @@ impl World {
                 }
             }
         }
+        let is_retired = |unit: &Unit| self.rules.retired_ms(ledger, unit.1).is_some();
+        ensure!(moved.iter().all(is_retired), "the base chain has kept {moved:?}, which were moved elsewhere");
         for (_, pull) in self.chains.blocks[&hash].pulls.clone().iter().filter(|(owner, _)| *owner == ledger) {
             self.enter_pull(pull, ledger, draft, versions)?;
         }

@@ -25,6 +25,8 @@ pub struct Known {
     /// Those of pulls, each with its ledger, also if it was put off.
     pub pulls: Vec<(LedgerId, Leaf)>,
     pub sent_home: Vec<Unit>,
+    /// What a base chain has not passed on.
+    pub kept_home: Vec<Unit>,
     /// For each leaf that begins a batch, who signed that.
     pub signers: Vec<Option<Identity>>,
     pub deciders: BTreeSet<LedgerId>,
@@ -175,11 +177,14 @@ impl World {
             signers.push(Some(batch.head.signer));
             signers.resize(leaves.len(), None);
         }
-        let mut sent_home = Vec::new();
+        let (mut sent_home, mut kept_home) = (Vec::new(), Vec::new());
         for ledger in block.header.draft.links.iter().map(|link| link.set.ledger) {
             let units =
                 |(pool, run): (String, Run)| (run.first..=run.last).map(move |unit| (ledger, pool_named(&pool), unit));
             sent_home.extend(self.host(seat).replica.app_mut().sent_home(ledger, hash).into_iter().flat_map(units));
+            for lot in self.host(seat).replica.app_mut().kept_home(ledger, hash) {
+                kept_home.extend(lot.units.iter().map(|unit| (ledger, pool_named(&lot.pool), unit)));
+            }
         }
         let (deciders, swept, revoked_singly, sweeping) = Default::default();
         self.chains.blocks.insert(
@@ -189,6 +194,7 @@ impl World {
                 leaves,
                 pulls,
                 sent_home,
+                kept_home,
                 signers,
                 deciders,
                 swept,

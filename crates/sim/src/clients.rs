@@ -13,6 +13,7 @@ use chimera_types::{Entry, Handover, Hash, LedgerId, Network, PartitionId, Sets}
 
 use crate::ageing::BALLAST;
 use crate::cast::{HOUSE, KEYS, RING, Weights};
+use crate::process::Process;
 use crate::pulling::is_pull;
 use crate::workload::{POOLS, pool_named};
 use crate::world::{MS, Micros, SECOND, Seat, World};
@@ -58,6 +59,14 @@ pub fn receipts_of(receipts: &Receipts, entry: usize) -> impl Iterator<Item = Re
 fn verify(network: &Network, outcome: &Outcome, operation: &Operation, sets: &Sets) -> Result<(), VerifyError> {
     let proof = outcome.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
     ProvenBlock::verify(proof.ok_or(VerifyError::Missing)?, sets)?.check_in(network, outcome, Some(operation).into())
+}
+
+/// Like a real gateway, it sends a move between siblings only once the base chain can reach its destination.
+fn can_be_passed_on(moved: &Move, network: &Network, gateway: &Process) -> bool {
+    let ledger = network.ledger_named(&moved.ledger).expect("the workload names real ledgers");
+    let reached = gateway.hosts.get(&network.base_chain(ledger)).map(|host| host.replica.app().destinations(ledger));
+    [&moved.from, &moved.to].contains(&&moved.ledger)
+        || reached.into_iter().flatten().any(|to| network.partition_name(to) == moved.to)
 }
 
 impl Clients {
@@ -131,6 +140,11 @@ impl World {
             }) else {
                 continue;
             };
+            if let Operation::Move(moved) = &order.operation
+                && !can_be_passed_on(moved, &self.network, &self.processes[seat.process])
+            {
+                continue;
+            }
             // Like a real gateway, it turns bundles away while the partition is solo.
             if order.author.operator().is_some()
                 || self.processes[seat.process].hosts[&seat.partition].replica.is_joint()

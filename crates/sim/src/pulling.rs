@@ -185,6 +185,12 @@ impl World {
             (unit.0 == ledger && self.books.places.get(unit).is_some_and(is_away) && self.rules.is_shared(**unit))
                 && self.books.bookings.values().all(|booking| !booking.units.contains(unit))
         };
+        for (unit, &(source, height)) in self.pulls.units.iter().filter(|(unit, _)| unit.0 == ledger) {
+            ensure!(
+                height <= self.chains.seen(source, ledger),
+                "no replica has seen {unit:?} leave partition {source}"
+            );
+        }
         let stranded = self.books.pulled.iter().find(is_stranded);
         stranded.map_or(Ok(()), |unit| Err(format!("{unit:?} is idle in partition {}", self.books.places[unit])))
     }
@@ -208,7 +214,7 @@ impl World {
     pub fn forget_seen_pulls(&mut self, ledger: LedgerId) {
         self.pulls
             .units
-            .retain(|unit, (source, height)| unit.0 == ledger && *height > self.chains.seen(*source, ledger));
+            .retain(|unit, (source, height)| unit.0 != ledger || *height > self.chains.seen(*source, ledger));
     }
 
     pub fn pulls_are_over(&self) -> Verdict {

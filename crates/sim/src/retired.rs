@@ -156,13 +156,19 @@ impl World {
         Ok(())
     }
 
-    /// Whether every partition of a ledger has recorded every other's handovers, so that the old keys may go.
+    /// Whether a ledger's base chain and its other partitions have recorded each other's handovers, and siblings trust each
+    /// other's keys no more, so that the old keys may go.
     pub fn handovers_have_arrived(&self, ledger: LedgerId) -> Verdict {
         let (partitions, epoch) = (self.partitions_of(ledger), self.chains.latest_set(ledger).id.epoch);
         for (&from, &to) in partitions.iter().flat_map(|from| partitions.iter().map(move |to| (from, to))) {
-            let known =
-                self.replica(self.gateway_seat(to)).map(|replica| replica.app().channel(ledger, from).peer_epoch);
-            ensure!(from == to || known >= Some(epoch), "partition {to} knows epoch {known:?} of {from}'s {epoch}");
+            let app = self.replica(self.gateway_seat(to)).ok_or_else(|| format!("g0 doesn't run in {to}"))?.app();
+            let known = app.channel(ledger, from).peer_epoch;
+            match [from, to].contains(&self.network.base_chain(ledger)) {
+                true => ensure!(from == to || known >= epoch, "partition {to} knows epoch {known} of {from}'s {epoch}"),
+                false => {
+                    ensure!(app.peers(ledger).all(|peer| peer != from), "the channel from {from} to {to} is in use")
+                }
+            }
         }
         Ok(())
     }

@@ -346,6 +346,7 @@ impl World {
             self.await_transfers("transfers arrive", ledger)?;
             self.await_sweeps(ledger, sweeps)?;
             self.demand("idle units go home", |world| world.idle_units_are_home(ledger))?;
+            self.forget_seen_pulls(ledger);
             self.await_transfers("they arrive", ledger)?;
             self.demand("handovers are recorded", |world| world.handovers_have_arrived(ledger))?;
             for partition in self.partitions_of(ledger) {

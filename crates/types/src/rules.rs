@@ -109,6 +109,12 @@ impl Rules {
         self >= Rules::V4
     }
 
+    /// Whether all that a ledger's shared partitions send each other passes through its base chain, which tells only a pool's
+    /// holders of it. Before, each had a channel to each other, and all heard of every pool that any did.
+    pub fn forms_a_star(self) -> bool {
+        self >= Rules::V4
+    }
+
     // Reads and extracts.
 
     /// A side records between which times a recovery has cut its chain, and begins the cut after the last block that is known

@@ -10,7 +10,7 @@ use std::time::Instant;
 use chimera_consensus::{Output, Refusal};
 use chimera_inventory::Receipts;
 use chimera_ops::wire::{Body, Key};
-use chimera_ops::{Assurance, Author, BatchSigner, BookingState, OpError, Reason};
+use chimera_ops::{Assurance, Author, BatchSigner, BookingState, OpError, Reach, Reason};
 use chimera_types::{Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
 
 pub use self::write::{Pulling, Vetted, Write};
@@ -116,13 +116,12 @@ impl Batcher {
     }
 
     pub fn enqueue(&mut self, mut write: Box<Write>, context: &mut Context) {
-        let app = context.replica.app();
         // A refusal would use up the key. A repeated key goes through, to get its first outcome.
         if context.lacks_overlap && self.is_new_booking(&write, context) {
             return fail(vec![write], &errors::lacks_overlap(), context);
         }
         // It would hold up the others in its batch, and its permit would be missed by those for other channels.
-        if let Some(peer) = self.operator().and_then(|ledger| app.congested_for(ledger, &write.command.body)) {
+        if let Some(peer) = self.operator().and_then(|ledger| congested_for(ledger, &write.command.body, context)) {
             return fail(vec![write], &errors::congested(context.network.partition_name(peer)), context);
         }
         write.wait_ms += context.now_ms;
@@ -411,6 +410,17 @@ impl Batch {
             }
         }
     }
+}
+
+/// The partition whose channel an operator's write must wait for, here or where the base chain would pass its units on.
+fn congested_for(ledger: LedgerId, body: &Body, context: &Context) -> Option<PartitionId> {
+    let base = context.network.base_chain(ledger);
+    context.replica.app().congested_for(ledger, body).or_else(|| match body.reach() {
+        Reach::UnitsTo(to) if ![context.partition, to].contains(&base) => {
+            Some(to).filter(|&to| !context.shared.destinations.include(ledger, to))
+        }
+        _ => None,
+    })
 }
 
 fn fail(writes: Writes, error: &OpError, context: &mut Context) {

@@ -60,7 +60,7 @@ impl PullTask {
         sources.extend(own);
         self.steps.extend([(self.home, last), (self.home, Step::AddClosed)]);
         let bases = sources.iter().filter(|&&(source, ledger)| source == context.network.base_chain(ledger));
-        self.steps.extend(bases.map(|&(base, ledger)| (base, Step::FollowGrant(ledger))));
+        self.steps.extend(bases.map(|&(base, ledger)| (base, Step::FollowOn(ledger))));
         let ask = |(source, ledger)| (source, Step::Ask(ledger, Ask::Quota(capped[&ledger].clone())));
         let first = self.pulling().busiest.take().filter(|source| sources.contains(source));
         self.round.first = first;

@@ -87,8 +87,8 @@ pub(super) enum Step {
     Await(Transit),
     /// Waits until the arrival is decided.
     AwaitDecided(Transit),
-    /// At a base chain: follows what that has granted.
-    FollowGrant(LedgerId),
+    /// At a base chain: follows what that has granted or passed on.
+    FollowOn(LedgerId),
     BookWithQuota,
     Forecast,
 }
@@ -166,10 +166,10 @@ impl PullTask {
                 && (context.network.ledgers_of(source).iter().any(is_foreign)
                     || context.shared.health.is_turned_away_from(source))
         };
-        let (app, begun) = (context.replica.app(), self.pulling().begun);
+        let begun = self.pulling().begun;
         let is_proven = |source| context.shared.exclusions.inquire((source, needed), begun, self.home);
-        for source @ (partition, ledger) in ledgers.flat_map(|ledger| app.peers(ledger).map(move |peer| (peer, ledger)))
-        {
+        let all = ledgers.flat_map(|ledger| context.view().other_partitions(ledger).map(move |peer| (peer, ledger)));
+        for source @ (partition, ledger) in all {
             let is_suspect = seems_closed(partition);
             if is_suspect && is_proven(source) {
                 self.round.closed.push(source);
@@ -212,14 +212,16 @@ impl PullTask {
                 Step::Decide => self.decide(peers, context),
                 Step::Forecast => self.note_forecast(),
                 Step::Ask(ledger, ask) if can_pull(senders, ledger, context) => self.ask(ledger, ask, senders, context),
-                Step::Hear(ledger, ticket) => ticket.get().into_iter().for_each(|own| self.hear(ledger, own, context)),
+                Step::Hear(ledger, ticket) => {
+                    ticket.get().into_iter().for_each(|own| self.hear_of_units(ledger, own, context))
+                }
                 Step::Count(ledger, pools, ticket) => self.count(ledger, &pools, ticket.get(), context),
                 Step::DateCounts(ledger) => self.date_counts(ledger, context),
                 Step::HearTally(ledger, ticket) => {
                     ticket.get().into_iter().for_each(|own| self.hear_tally(ledger, own))
                 }
                 Step::AddClosed => self.add_closed(),
-                Step::FollowGrant(ledger) if self.round.has_hope => {
+                Step::FollowOn(ledger) if self.round.has_hope => {
                     self.steps.push((self.home, Step::Await(context.replica.app().sent_so_far(ledger, self.home))))
                 }
                 Step::BookWithQuota => self.advise_on_quota(),
@@ -290,7 +292,8 @@ impl PullTask {
     }
 
     fn ask(&mut self, ledger: LedgerId, mut ask: Ask, senders: &mut Senders, context: &Context) {
-        let first_stop = if matches!(ask, Ask::Units(_)) { self.home } else { context.network.base_chain(ledger) };
+        let base = context.network.base_chain(ledger);
+        let first_stop = if matches!(ask, Ask::Units(_)) && context.partition == base { self.home } else { base };
         let (to, Pulling { seniority, pulls, .. }) = (self.home, self.pulling());
         // A pull counts only near the time of its block, however long the booking has waited and whatever the clock says.
         let time_ms = context.replica.app().latest_time_ms(ledger);

@@ -2,6 +2,7 @@
 //!
 //! A booking is let be refused only if no choice serves it even when every unit in doubt counts as free: those of blocks
 //! that may be dropped or voided, those on their way, and all of a source whose present state the gateway hasn't seen.
+//! Only a pool's holders can have any, so it looks at the base chain first, which names those.
 //! It can't see a source that is closed to the account, so the ledger's validators look at that in its place.
 
 use chimera_inventory::{Headrooms, Sight, Supply, Transit, plan, short_leg};
@@ -9,7 +10,8 @@ use chimera_ops::wire::PoolRef;
 use chimera_ops::{Ask, Grounds, Reason, Units};
 use chimera_types::{LedgerId, PartitionId};
 
-use super::task::{Peers, PullTask, Step};
+use super::sender::Heard;
+use super::task::{Peers, PullTask, Round, Step};
 use crate::shared::{Closure, Looks};
 use crate::view::Context;
 
@@ -22,9 +24,36 @@ impl PullTask {
         let (app, mut ledgers) = (context.replica.app(), context.ledgers().to_vec());
         ledgers.retain(|&ledger| !app.shared_pools(self.bundle(), ledger).is_empty());
         let mut sources = self.begin_round(ledgers.into_iter(), Closure::Confirmed, peers, context);
-        sources.sort_unstable();
+        sources.sort_unstable_by_key(|&(source, ledger)| (source != context.network.base_chain(ledger), source));
         self.steps.push((self.home, Step::Decide));
         self.steps.extend(sources.into_iter().rev().map(|(source, ledger)| (source, Step::Look(ledger))));
+        if let &[ledger] = context.ledgers() {
+            self.keep_to_holders(ledger, context);
+        }
+    }
+
+    /// At a base chain: makes the holders of the booking's shared pools the round's only other sources for that ledger.
+    ///
+    /// They must be those of the very look that a refusal rests on, or a unit could have left for a new one in between.
+    fn keep_to_holders(&mut self, ledger: LedgerId, context: &Context) {
+        let holders = context.replica.app().holders_of_shared(self.bundle(), ledger);
+        let counts = |&(source, own): &(PartitionId, LedgerId)| {
+            own != ledger || source == context.partition || holders.contains(&source)
+        };
+        let Round { sources, followed, suspects, closed, .. } = &mut self.round;
+        let unlisted = holders.iter().map(|&holder| (holder, ledger));
+        let unlisted = unlisted.filter(|new| new.0 != self.home && !sources.contains(new) && !closed.contains(new));
+        sources.extend(Vec::from_iter(unlisted));
+        [sources, followed, suspects, closed].into_iter().for_each(|list| list.retain(counts));
+        self.steps.retain(|(source, step)| !matches!(*step, Step::Look(own) if !counts(&(*source, own))));
+    }
+
+    /// A sibling's units come by way of the base chain.
+    pub(super) fn hear_of_units(&mut self, ledger: LedgerId, heard: &Heard, context: &Context) {
+        let stop = heard.result.ok().map(|transit| (transit.to, ledger));
+        let stop = stop.filter(|stop| self.round.followed.contains(stop));
+        self.steps.extend(stop.map(|(base, _)| (base, Step::FollowOn(ledger))));
+        self.hear(ledger, heard, context);
     }
 
     pub(super) fn look(&mut self, ledger: LedgerId, can_pull: bool, context: &mut Context) {
@@ -43,8 +72,12 @@ impl PullTask {
         if counts {
             round.transits.extend(transits);
             let received = |from| ((ledger, from, here), app.channel(ledger, from).received);
-            round.received.extend(app.peers(ledger).map(received));
+            round.received.extend(app.planned_peers(ledger).map(received));
         }
+        if counts && here == context.network.base_chain(ledger) {
+            self.keep_to_holders(ledger, context);
+        }
+        let round = &mut self.round;
         if here == self.home {
             return;
         }

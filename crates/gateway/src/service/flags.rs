@@ -75,6 +75,7 @@ impl Flags {
         context.is_shut_out = self.is_shut_out;
         route.shut_out.store(self.is_shut_out, Relaxed);
         publish_admissions(context);
+        publish_destinations(context);
         true
     }
 }
@@ -83,4 +84,12 @@ pub(super) fn publish_admissions(context: &Context) {
     let has_started = context.ledgers().iter().any(|&ledger| context.view().is_ready(Some(ledger)));
     let can_testify = has_started && !context.is_lagging && !context.shared.authority.is_gateway();
     context.shared.exclusions.publish(context.partition, can_testify.then(|| context.replica.app().admissions()));
+}
+
+pub(super) fn publish_destinations(context: &Context) {
+    if let &[ledger] = context.ledgers()
+        && context.shared.authority.signers.get(&Some(ledger)).is_some()
+    {
+        context.shared.destinations.publish(ledger, context.replica.app().destinations(ledger));
+    }
 }

@@ -143,6 +143,7 @@ impl Turn<'_> {
             (&mut *self.parts, &mut self.context);
         if let Output::RollCall { from, bytes } = output {
             if appellant.receive(*from, bytes, context) {
+                flags::publish_destinations(context);
                 queries.unblock();
             }
             fellows::receive(*from, bytes, self.router, roster, context);

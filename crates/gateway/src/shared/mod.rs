@@ -2,6 +2,7 @@
 
 mod appeals;
 mod authority;
+mod destinations;
 mod drain;
 mod exclusions;
 mod health;
@@ -18,6 +19,7 @@ use parking_lot::RwLock;
 use self::appeals::Appeals;
 pub use self::appeals::{Claim, Ruling};
 pub use self::authority::Authority;
+use self::destinations::Destinations;
 pub use self::drain::{Drain, Phase};
 pub use self::exclusions::Closure;
 use self::exclusions::Exclusions;
@@ -31,6 +33,7 @@ use crate::status::Role;
 
 pub struct Shared {
     pub authority: Authority,
+    pub destinations: Destinations,
     pub drain: Drain,
     pub exclusions: Exclusions,
     pub surveys: Surveys,
@@ -46,6 +49,7 @@ impl Shared {
         let (drain, exclusions, surveys, appeals, hearings, node) = Default::default();
         Ok(Shared {
             authority,
+            destinations: Destinations::default(),
             drain,
             exclusions,
             surveys,

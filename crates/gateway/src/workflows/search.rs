@@ -1,12 +1,14 @@
 //! Adds to a page of a search what is free in the ledger's other partitions, and leaves free only what is for sale.
 //!
-//! Each partition is counted at its own moment. A unit shows twice only if it moved in between, and then some
+//! It visits the base chain, and then the holders of the page's pools that this names. Each is counted at its own moment.
+//! A unit shows twice only if it moved in between, and then some
 //! partition has received more transfers than their source had sent. In that case the search waits for the source to
 //! catch up, and starts over. If that fails, or a partition can't be counted here, the page goes out without.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_inventory::{Counts, View};
+use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Consistency, Outcome, Tally};
 use chimera_types::{LedgerId, PartitionId};
 
@@ -49,7 +51,8 @@ struct Lag {
 impl Search {
     pub(super) fn begin(read: Read, ledger: LedgerId, state: View, page: Outcome, view: ReadView) -> Step<Stage> {
         let now_ms = read.begun_ms.max(view.replica.app().latest_time_ms(ledger));
-        let (home, unvisited) = (view.partition, view.peers(ledger).collect());
+        let (home, base) = (view.partition, view.network.base_chain(ledger));
+        let unvisited = Vec::from_iter((home != base).then_some(base));
         let (channels, free) = Default::default();
         let mut search = Box::new(Search { read, ledger, home, page, now_ms, unvisited, channels, free, lag: None });
         if view.lacks_partition_of(ledger) {
@@ -97,8 +100,25 @@ impl Search {
     }
 
     fn note_channels(&mut self, state: View, view: ReadView) {
-        for peer in view.peers(self.ledger) {
-            self.channels.insert((view.partition, peer), view.replica.app().channel_in(state, self.ledger, peer));
+        let (app, ledger) = (view.replica.app(), self.ledger);
+        for peer in app.planned_peers(ledger) {
+            self.channels.insert((view.partition, peer), app.channel_in(state, ledger, peer));
+        }
+        if view.partition == view.network.base_chain(ledger) {
+            self.find_holders(view);
+        }
+    }
+
+    fn find_holders(&mut self, view: ReadView) {
+        let pools = self.page.pools.as_deref().unwrap_or_default();
+        let holders =
+            pools.iter().flat_map(|pool| view.replica.app().holders(self.ledger, &PoolDigest::of(&pool.pool)));
+        let holders = BTreeSet::from_iter(holders);
+        for peer in view.peers(self.ledger).filter(|&peer| peer != self.home) {
+            match holders.contains(&peer) {
+                true => self.unvisited.push(peer),
+                false => _ = self.free.insert(view.network.partition_name(peer).into(), vec![0; pools.len()]),
+            }
         }
     }
 
@@ -107,6 +127,8 @@ impl Search {
             return Step::Forward(next, Stage::Counting(self));
         }
         self.lag = self.channels.iter().find_map(|(&(to, source), counts)| {
+            // One that wasn't visited has had none of these units.
+            self.channels.range((source, 0)..=(source, PartitionId::MAX)).next()?;
             let sent = self.channels.get(&(source, to)).map_or(0, |counts| counts.sent);
             (counts.received > sent).then_some(Lag { source, to, count: counts.received })
         });

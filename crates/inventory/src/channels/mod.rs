@@ -83,6 +83,10 @@ pub enum Item {
     EndOfNews(Hash),
     /// Follows a unit that goes home unbooked. It keeps the unit for nobody, and only says who has pulled it in vain.
     SpentClaim(PoolDigest, u16, Claim),
+    /// Units for the base chain to [pass on](crate::state::relay) to that partition. If they were pulled, each has a claim.
+    Onward(PartitionId, Lot, Vec<Claim>),
+    /// Follows the units of a move between siblings, with the other end and the move's count.
+    EndOfMove(PartitionId, u64),
 }
 
 /// Where the news of a recovery's closure goes.
@@ -103,6 +107,12 @@ impl Item {
             Item::Account(name, account) => name.len() <= KEY_BYTES_MAX && account.identities.len() <= IDENTITIES_MAX,
             Item::Operators(identities) => identities.len() <= IDENTITIES_MAX,
             Item::Rules(_) | Item::Fence(_) | Item::EndOfNews(_) => true,
+            // Half of the counts are left, so that none can overflow.
+            Item::EndOfMove(_, count) => *count <= u64::MAX / 2,
+            Item::Onward(_, lot, claims) => {
+                let fits = claims.is_empty() || claims.len() == lot.units.len();
+                POOL_NAME.allows(lot.pool.len()) && fits && claims.iter().all(Claim::is_valid)
+            }
             Item::Open(introduction) => introduction.is_valid(),
             Item::Sealed(sealed) => sealed.is_valid(),
             Item::Policy(pool, policy) | Item::FirstPolicy(pool, policy) | Item::Restated(pool, policy) => {
@@ -127,7 +137,7 @@ impl Item {
         match self {
             Item::Quota(.., news) => !news.is_for_base(),
             Item::Units(_) | Item::Withdrawn(_) | Item::Claim(..) | Item::FirstPolicy(..) => false,
-            Item::Withheld(..) | Item::Kept(_) | Item::SpentClaim(..) => false,
+            Item::Withheld(..) | Item::Kept(_) | Item::SpentClaim(..) | Item::Onward(..) => false,
             _ => true,
         }
     }
@@ -269,6 +279,10 @@ impl Channel {
         self.head.sent.saturating_sub(self.backlog().0)
     }
 
+    pub fn is_acknowledged(&self) -> bool {
+        self.mirrored.map_or(self.outbox.is_empty(), |status| status.unacknowledged == 0)
+    }
+
     /// Whether the outbox holds more than `times` its limit.
     pub fn is_beyond(&self, times: usize) -> bool {
         let (transfers, bytes) = self.backlog();
@@ -286,7 +300,7 @@ impl Channel {
     pub fn holds_up(&self, body: &Body, to_base: bool) -> bool {
         match body.reach() {
             Reach::Nowhere => false,
-            Reach::UnitsTo(to) => to == self.peer_sets.partition() && self.is_beyond(1),
+            Reach::UnitsTo(to) => (to_base || to == self.peer_sets.partition()) && self.is_beyond(1),
             Reach::UnitsHome => to_base && self.is_beyond(1),
             Reach::Pools => self.is_beyond(1),
             Reach::Policy => self.is_beyond(POLICY_HEADROOM),

@@ -136,6 +136,12 @@ impl Inventory {
         }
         let place = self.enter(draft, rules)?;
         let Place { ref parts, trades, follows_merge } = place;
+        for part in parts {
+            let track = &mut self.sides[part.slot];
+            if rules.forms_a_star() && !track.start().summary.rules.forms_a_star() {
+                track.state.leave_mesh();
+            }
+        }
         let (pace, mut pruned) = (if entries.is_empty() { Pace::Idle } else { Pace::Busy }, 0);
         if trades {
             let mut market = self.market(draft);

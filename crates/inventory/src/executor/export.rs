@@ -124,7 +124,12 @@ impl Inventory {
     /// A replica that is behind may still have the channel of a proposal that was given up, with other ledgers.
     fn channel_for(&self, export: &Export) -> Option<&Channel> {
         let channel = self.side(export.ledger)?.decided().summary.channels.get(&export.from)?;
-        (channel.peer_sets.ledgers() == export.sets.ledgers() || channel.is_open).then_some(channel)
+        let fits = channel.peer_sets.ledgers() == export.sets.ledgers() || channel.is_open;
+        (fits && !self.has_drained(export)).then_some(channel)
+    }
+
+    fn has_drained(&self, export: &Export) -> bool {
+        self.side(export.ledger).is_some_and(|side| side.decided().summary.is_drained(export.from))
     }
 
     /// Whether this partition and the export's source have been shown different sets of some ledger.
@@ -137,7 +142,8 @@ impl Inventory {
     /// Whether the export has more handovers for this partition than [`Inventory::imports`] gives at once, or its channel
     /// has yet to open here.
     pub fn lags_behind(&self, export: &Export) -> bool {
-        self.channel_for(export).is_none_or(|channel| Page::new(export.ledger, &export.sets, channel).is_partial())
+        let is_partial = |channel| Page::new(export.ledger, &export.sets, channel).is_partial();
+        !self.has_drained(export) && self.channel_for(export).is_none_or(is_partial)
     }
 
     /// The next entries, in order, that bring this partition up to date with an export. Often there are none.

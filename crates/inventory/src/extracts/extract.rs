@@ -18,8 +18,10 @@ use chimera_types::{Hash, Identity, Rules, ValidatorSet};
 use crate::channels::ChannelStatus;
 use crate::extracts::sparse::Sparse;
 use crate::policy::authority::Authority;
+use crate::policy::holders::HolderNews;
 use crate::policy::policies::Policy;
 use crate::policy::recount::Recount;
+use crate::policy::siblings::Sibling;
 use crate::records::format::Pruned;
 use crate::records::receipts::{Placed, Proven};
 use crate::state::deadlines::Changes;
@@ -56,6 +58,9 @@ impl BorshSerialize for Public {
         if let Some(book) = self.book.as_ref().filter(|_| self.rules.passes_over_capped_options()) {
             Some(book.recount).filter(|recount| recount.begun_ms > 0).serialize(writer)?;
         }
+        for side in self.sides.iter().filter(|_| self.rules.forms_a_star()) {
+            Some(&side.star).filter(|&star| *star != StarNews::default()).serialize(writer)?;
+        }
         if self.sides.iter().any(|side| side.is_retold) {
             (RETOLD_TAG, Vec::from_iter(self.sides.iter().map(|side| side.is_retold))).serialize(writer)?;
         }
@@ -68,6 +73,9 @@ impl BorshDeserialize for Public {
         let (rules, mut sides, mut book) = <(Rules, Vec<SideNews>, Option<BookNews>)>::deserialize_reader(reader)?;
         if let Some(book) = book.as_mut().filter(|_| rules.passes_over_capped_options()) {
             book.recount = Option::deserialize_reader(reader)?.unwrap_or_default();
+        }
+        for side in sides.iter_mut().filter(|_| rules.forms_a_star()) {
+            side.star = Option::deserialize_reader(reader)?.unwrap_or_default();
         }
         let mut tag = [u8::deserialize_reader(reader)?];
         if tag == [RETOLD_TAG] {
@@ -116,6 +124,15 @@ pub struct SideNews {
     /// Whether the base chain's retelling after a recovery ends with this block.
     #[borsh(skip)]
     pub is_retold: bool,
+    /// It follows the book's news, from rules 4 on.
+    #[borsh(skip)]
+    pub star: StarNews,
+}
+
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct StarNews {
+    pub siblings: Vec<(u16, Sibling)>,
+    pub holders: HolderNews,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -12,7 +12,7 @@ use chimera_types::{Hash, Height, LedgerId, ValidatorSet};
 
 use crate::extracts::effects::Packer;
 use crate::extracts::extract;
-use crate::extracts::extract::{Keys, Part, SideNews};
+use crate::extracts::extract::{Keys, Part, SideNews, StarNews};
 use crate::extracts::recent::{Recent, Retired};
 use crate::extracts::sparse::{self, Sparse};
 use crate::policy::authority::Authority;
@@ -186,6 +186,7 @@ impl Side {
             policies: new.v2.policies.changes(),
             orders: Var(new.v2.orders.count()),
             pruned: self.pools.pruned_since(before.pools),
+            star: StarNews { siblings: new.siblings.news(&old.siblings), holders: new.holders.news(&old.holders) },
             is_retold: awaits_retelling(&old.rewinds) && !awaits_retelling(&new.rewinds),
         }
     }

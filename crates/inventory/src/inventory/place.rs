@@ -44,6 +44,8 @@ impl Inventory {
             side.state.pools.time_ms = draft.time_ms;
             side.state.upgrade(rules)?;
             side.state.summary.v2.policies.begin_block();
+            side.state.summary.holders.begin_block();
+            side.state.summary.kept.clear();
             side.state.summary.runs_sent_home = 0;
             parts.push(Part { slot, journal: 0, next_set: None });
         }

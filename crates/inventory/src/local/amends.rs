@@ -24,6 +24,8 @@ const FULL_FORM_TAG: u8 = 2;
 const RESTORING_TAG: u8 = 4;
 /// It comes first of all, with [`Amends::decided`].
 const DECIDED_TAG: u8 = 6;
+/// It comes before the full form, with [`Amends::moves`].
+const MOVES_TAG: u8 = 5;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Amends {
@@ -55,6 +57,15 @@ pub struct Amends {
     pub decided: Option<Height>,
     /// The hash of the first page of what the side [restores](crate::policy::restoring).
     pub first_page: Option<Hash>,
+    pub moves: Vec<Moves>,
+}
+
+/// The highest counts that any partition remembers of the [moves](crate::state::relay) to a sibling, and from it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Moves {
+    pub sibling: PartitionId,
+    pub sent: u64,
+    pub received: u64,
 }
 
 impl Amends {
@@ -177,9 +188,13 @@ impl BorshSerialize for Amends {
             last_epoch,
             decided,
             first_page,
+            moves,
         } = self;
         decided.iter().try_for_each(|height| (DECIDED_TAG, height).serialize(writer))?;
         first_page.iter().try_for_each(|page| (RESTORING_TAG, page).serialize(writer))?;
+        if !moves.is_empty() {
+            (MOVES_TAG, moves).serialize(writer)?;
+        }
         match self.is_short() {
             true => approved.serialize(writer),
             false => (
@@ -210,6 +225,10 @@ impl BorshDeserialize for Amends {
         }
         if tag == [RESTORING_TAG] {
             (first_page, tag) = (Some(Hash::deserialize_reader(reader)?), [u8::deserialize_reader(reader)?]);
+        }
+        let mut moves = Vec::new();
+        if tag == [MOVES_TAG] {
+            (moves, tag) = BorshDeserialize::deserialize_reader(reader)?;
         }
         if tag != [FULL_FORM_TAG] {
             return Ok(Amends { approved: Option::deserialize_reader(&mut tag.chain(reader))?, ..Amends::default() });
@@ -243,6 +262,7 @@ impl BorshDeserialize for Amends {
             last_epoch,
             decided,
             first_page,
+            moves,
         })
     }
 }

@@ -89,6 +89,7 @@ impl Import {
 
     pub fn work(&self) -> u64 {
         let weight = |item: &Item| match item {
+            Item::Onward(.., claims) => 1 + claims.len() / 16,
             Item::Revoke(pools, ..) => 1 + pools.len() / 16,
             Item::Quota(.., News::Yield(_, accounts)) => 1 + accounts.len() / 32,
             _ => 1,
@@ -144,7 +145,8 @@ pub fn predates(quorum: &Quorum, present: SetId) -> bool {
 impl Side {
     pub fn import(&mut self, network: &Network, import: Import, checks: Checks) {
         let (rules, from_base) = (self.summary.rules, import.source() == network.base_chain(self.ledger));
-        let Some(channel) = self.summary.channels.get_mut(&import.source()) else { return };
+        let is_live = !self.summary.is_drained(import.source());
+        let Some(channel) = self.summary.channels.get_mut(&import.source()).filter(|_| is_live) else { return };
         if !(import.is_news(channel, rules) && import.is_ready(channel, &self.summary.set)) {
             return;
         }
@@ -177,6 +179,7 @@ impl Side {
                 Item::Rules(GREETING) => self.forget_wishes_of(source),
                 Item::Rules(NO_PULLS) if !from_base => self.heed_wish_for_no_pulls(source),
                 Item::Fence(fence) => self.on_fence(source, fence),
+                Item::EndOfMove(peer, count) => self.on_end_of_move(source, peer, count),
                 Item::EndOfNews(plan) => self.on_end_of_news(source, plan),
                 item if from_base || self.heeds(source, &item) => self.receive(item),
                 _ => {}

@@ -93,6 +93,8 @@ impl<'a> Opened<'a> {
     /// For a carried entry: whether it has something that this state lacks. Its channel may be yet to open.
     pub fn is_news(&self, side: &SideSummary) -> bool {
         match self {
+            Opened::Import(import) if side.is_drained(import.source()) => false,
+            Opened::PeerHandover(carried) if side.is_drained(carried.handover.header.draft.partition) => false,
             Opened::Import(import) => {
                 side.channels.get(&import.source()).is_none_or(|channel| import.is_news(channel, Rules::LATEST))
             }

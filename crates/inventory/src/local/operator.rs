@@ -71,6 +71,9 @@ impl Local<'_> {
             return Err(Reason::Unsettled);
         }
         let side = &mut *self.side;
+        if let Some(&Sent { to, count }) = report.business.sent.iter().find(|sent| side.relays_to(sent.to)) {
+            side.end_move(to, count);
+        }
         answer.verdict.business = Some(Box::new(report.business));
         answer.holds.extend(report.holds);
         answer.others.extend(side.named_pools(body).into_iter().map(|pool| (side.ledger, Var(pool.into()))));
@@ -132,7 +135,7 @@ impl Local<'_> {
             }
             Body::Approve(approval) => self.side.approve(approval),
             Body::Upgrade(UpgradeBody { rules }) => {
-                self.broadcast(Item::Rules(*rules), report);
+                self.deliver_to_all(self.side.peers(), Item::Rules(*rules), report);
                 Ok(())
             }
             Body::Close(CloseBody { pools, units, closes }) => self.close(pools, units, *closes, report),
@@ -162,6 +165,10 @@ impl Local<'_> {
             return self.side.receive(item);
         }
         let count = match item {
+            Item::Units(lot) if self.side.relays_to(to) => {
+                self.side.send(self.side.base, &Item::Onward(to, lot, Vec::new()));
+                self.side.next_move_count(to)
+            }
             Item::Units(lot) if let Some(pool) = self.side.pools.find(&PoolDigest::of(&lot.pool)) => {
                 self.side.send_units(to, pool, lot)
             }
@@ -172,14 +179,14 @@ impl Local<'_> {
         sent.push(Sent { to, count });
     }
 
-    /// Delivers an item to every partition of the ledger.
-    pub fn broadcast(&mut self, item: Item, report: &mut Report) {
-        self.side.peers().into_iter().chain([self.partition]).for_each(|to| self.deliver(to, item.clone(), report));
+    /// Delivers an item to these partitions, and to this one.
+    pub fn deliver_to_all(&mut self, others: Vec<PartitionId>, item: Item, report: &mut Report) {
+        others.into_iter().chain([self.partition]).for_each(|to| self.deliver(to, item.clone(), report));
     }
 
-    /// Delivers an item to every partition that may know of the pool.
+    /// Delivers an item to every partition that has been told of the pool.
     pub fn announce(&mut self, pool: u32, item: Item, report: &mut Report) {
-        if self.side.is_private(pool) { self.side.receive(item) } else { self.broadcast(item, report) }
+        self.deliver_to_all(self.side.told_of(pool), item, report);
     }
 
     fn retire(&mut self, digests: &[PoolDigest], report: &mut Report) -> Result<(), Reason> {
@@ -192,9 +199,9 @@ impl Local<'_> {
             }
         }
         pools.into_iter().for_each(|pool| self.announce(pool, Item::Retire(self.side.pools.name_text(pool)), report));
-        if prunes && !report.business.sent.is_empty() {
+        if prunes && !self.side.summary.rules.forms_a_star() && !report.business.sent.is_empty() {
             let fence = Item::Fence(self.side.summary.v2.fences.next());
-            self.broadcast(fence, report);
+            self.deliver_to_all(self.side.peers(), fence, report);
         }
         Ok(())
     }
@@ -240,7 +247,7 @@ impl Local<'_> {
         for name in names {
             let is_new = self.side.pools.find(&PoolDigest::of(name)).is_none();
             let pool = self.side.pools.find_or_create(name);
-            if is_new && self.side.summary.rules.discloses_on_need() {
+            if is_new && self.side.summary.rules.discloses_on_need() && !self.side.summary.rules.forms_a_star() {
                 self.side.summary.v2.private_pools.set(pool, to == self.partition);
             }
             self.side.pools.change(pool, Change::Issue, units);

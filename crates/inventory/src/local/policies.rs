@@ -70,9 +70,9 @@ impl Local<'_> {
     fn create_pools(&mut self, names: &[String]) -> Vec<PoolDigest> {
         let digests = Vec::from_iter(names.iter().map(|name| PoolDigest::of(name)));
         for (name, digest) in names.iter().zip(&digests) {
-            let is_private =
-                self.side.summary.rules.creates_pools_privately() && self.side.pools.find(digest).is_none();
-            if let Some(pool) = self.side.pool_for(name).filter(|_| is_private) {
+            let (own, is_new) = (self.side.summary.rules, self.side.pools.find(digest).is_none());
+            let is_marked = is_new && own.creates_pools_privately() && !own.forms_a_star();
+            if let Some(pool) = self.side.find_or_make_pool(name).filter(|_| is_marked) {
                 self.side.summary.v2.private_pools.set(pool, true);
             }
         }
@@ -88,10 +88,8 @@ impl Local<'_> {
     ) -> Result<(), Reason> {
         for pool in self.pools_on_sale(pools)? {
             let rules = change(self.side.summary.v2.policies.get_or_default(pool).rules);
-            if rules.shared {
-                self.side.disclose(pool);
-            }
-            self.announce(pool, Item::PoolRules(self.side.pools.name_text(pool), rules), report);
+            let told = self.side.prepare_for_rules(pool, rules.shared);
+            self.deliver_to_all(told, Item::PoolRules(self.side.pools.name_text(pool), rules), report);
             self.side.new_round(pool).into_iter().for_each(|begin| self.announce(pool, begin, report));
         }
         Ok(())

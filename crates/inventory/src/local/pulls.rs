@@ -7,7 +7,6 @@ use chimera_ops::wire::{Body, Command, PoolDigest};
 use chimera_ops::{Ask, Author, CountQuery, Held, Need, Pull, Reason, Seniority, Units};
 use chimera_types::Hash;
 
-use crate::channels::Item;
 use crate::local::{Local, Report};
 use crate::policy::claims::{PULL_LIFE_MS, Puller, puller};
 use crate::pools::change::Change;
@@ -73,7 +72,8 @@ impl Local<'_> {
         let wants_units = matches!(pull.ask, Ask::Units(_));
         // Quota goes by way of the base chain.
         let base = self.network.base_chain(pull.ledger);
-        let first_hop = if wants_units || self.partition == base { pull.to } else { base };
+        let first_hop = if wants_units || self.partition == base { self.side.first_stop(pull.to) } else { base };
+        let summary = &self.side.summary;
         let is_suspended = summary.authority.accounts.get(account).is_none_or(|account| account.suspended);
         let refusals = [
             (pull.seniority.since_ms.abs_diff(now_ms) >= PULL_LIFE_MS, Reason::Expired),
@@ -121,11 +121,9 @@ impl Local<'_> {
         }
         for held in &report.holds {
             let (pool, lot) = (held.pool.0 as u32, self.side.lot(held));
-            self.side.send_units(pull.to, pool, lot);
-            for unit in held.units.iter() {
-                let claim = self.side.summary.v2.pulls.claim_leaving((pool, unit), claimant);
-                self.side.send(pull.to, &Item::Claim(self.side.pools.digest(pool), unit, claim));
-            }
+            let claims = held.units.iter().map(|unit| self.side.summary.v2.pulls.claim_leaving((pool, unit), claimant));
+            let claims = claims.collect();
+            self.side.send_pulled(pull.to, pool, lot, claims);
         }
         self.side.summary.v2.pulls.urgent_sends += 1;
         Ok(())

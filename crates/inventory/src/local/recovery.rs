@@ -1,5 +1,6 @@
 //! The entry that begins a new epoch after a ledger has lost disks, and brings one of its sides in line with the others.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -117,6 +118,11 @@ impl Side {
         recovery.next_set.check_shape().map_err(|problem| problem.to_string())?;
         let (repair, base) = (&recovery.repair, network.base_chain(self.ledger));
         repair.open.iter().for_each(|introduction| self.reopen(introduction));
+        if draft.partition == base && self.summary.rules.forms_a_star() {
+            // Lost blocks may have made any partition a holder.
+            self.summary.v2.private_pools = Default::default();
+            self.presume_all_holders();
+        }
         let retold = self.summary.channels.get(&base).filter(|_| repair.amends.retelling.is_some());
         let untold = retold.map(|channel| (base, channel.head.received));
         self.save_undelivered_orders(&repair.amends);
@@ -174,7 +180,12 @@ impl Side {
     }
 
     fn note_cut(&mut self, height: Height, end: u64, recovery: &Recovery, untold: Option<(PartitionId, u64)>) {
-        let received = self.summary.channels.iter().map(|(&peer, channel)| (peer, channel.head.received)).collect();
+        let mut received = BTreeMap::from_iter(recovery.repair.amends.moves.iter().map(|of| (of.sibling, of.received)));
+        for (&peer, channel) in &self.summary.channels {
+            let count = received.entry(peer).or_default();
+            *count = channel.head.received.max(*count);
+        }
+        let received = received.into_iter().collect();
         let epoch = recovery.next_set.id.previous().epoch.max(recovery.repair.amends.last_epoch);
         // Not every replica knows where the records ended at a lower height, so no older cursor then passes.
         let decided = recovery.repair.amends.decided.filter(|&decided| decided < height - 1);
@@ -206,6 +217,17 @@ impl Side {
             if let Some(&(_, next)) = repair.received.iter().find(|(from, _)| from == peer) {
                 channel.head.received = next.min(u64::MAX / 2).max(channel.head.received);
             }
+        }
+        // That ends an old channel between siblings, whose last fence may be among what is dropped.
+        for &(peer, _) in &repair.sent {
+            self.relays_to(peer).then(|| self.sending.remove(&peer));
+        }
+        for &(peer, _) in &repair.received {
+            self.relays_to(peer).then(|| self.note_end_of(peer));
+        }
+        // It follows the moves that are kept, and stands for those that are dropped.
+        for moves in repair.amends.moves.iter().filter(|moves| moves.sent > 0) {
+            self.relays_to(moves.sibling).then(|| self.end_move(moves.sibling, moves.sent.min(u64::MAX / 4)));
         }
     }
 

@@ -1,5 +1,7 @@
 //! Takes an operator's order to revoke bookings, which joint blocks then carry out.
 
+use std::collections::BTreeMap;
+
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Key, PoolDigest};
 use chimera_ops::{Reason, Sent, Units};
@@ -22,11 +24,14 @@ impl Local<'_> {
         reason: &str,
         report: &mut Report,
     ) -> Result<(), Reason> {
-        let numbers = self.known_pools(pools)?.into_iter();
-        let known: Vec<_> =
-            numbers.zip(pools).filter(|(pool, _)| !self.side.is_private(*pool)).map(|(_, digest)| *digest).collect();
-        for to in self.side.peers().into_iter().filter(|_| !known.is_empty()) {
-            self.deliver(to, Item::Revoke(known.clone(), units.clone(), reason.into()), report);
+        let (mut known, mut by_holder) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (pool, &digest) in self.known_pools(pools)?.into_iter().zip(pools) {
+            let holders = self.side.holders(pool);
+            known.extend((!holders.is_empty()).then_some(digest));
+            holders.into_iter().for_each(|holder| by_holder.entry(holder).or_default().push(digest));
+        }
+        for (to, held) in by_holder {
+            self.deliver(to, Item::Revoke(held, units.clone(), reason.into()), report);
         }
         if self.side.summary.rules.recovery_compares_policies() && !report.business.sent.is_empty() {
             let (transfers, all) = (report.business.sent.to_vec(), &self.side.pools);

@@ -1,4 +1,5 @@
-//! Tells a shared partition when no unit of a retired pool can reach it any more.
+//! Tells a shared partition when no unit of a retired pool can reach it any more, while it has channels to its siblings.
+//! Rules 4 [end those](crate::state::fences).
 //!
 //! Only a base chain keeps tombstones, and units can pass between two other partitions. So the base chain sends a
 //! numbered *fence* after its retirements, and each partition passes that on to the others. A channel keeps its order, so

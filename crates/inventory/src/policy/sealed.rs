@@ -29,7 +29,7 @@ pub fn id_of(key: &Hash) -> Hash {
     Hash::of("chimera/2/seal-id", key)
 }
 
-/// A bitmap by pool number. Only a base chain has any.
+/// A bitmap by pool number. Only a base chain has any. Rules 4 add none, and list [holders](super::holders) instead.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct PrivatePools(Tree<u32, u128>);
 

@@ -11,6 +11,7 @@ use chimera_types::{BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, Partitio
 
 use crate::channels::Item;
 use crate::inventory::Inventory;
+use crate::local::amends::Moves;
 use crate::local::recovery::{Approved, Repair, covering};
 use crate::policy::mending::Retelling;
 use crate::policy::policies::Policy;
@@ -75,9 +76,13 @@ pub fn reconcile(
         }
         retelling = Some(Retelling { informant: policies.informant() });
     }
+    let moves = last_moves(sides, base);
     for (&at, Repair { amends, .. }) in &mut audit.repairs {
         amends.awaited = if at == base { sides.keys().copied().filter(|&at| at != base).collect() } else { vec![base] };
         amends.retelling = retelling;
+        let siblings = sides.keys().copied().filter(|&sibling| at != base && ![at, base].contains(&sibling));
+        let counts = |sibling| Moves { sibling, sent: moves[&(at, sibling)], received: moves[&(sibling, at)] };
+        amends.moves = siblings.map(counts).collect();
         amends.last_epoch = sides.values().map(|side| side.set.id.epoch).max().unwrap_or_default();
     }
     let last = network.additions().last().map(|addition| (addition.partition, addition.hash()));
@@ -89,6 +94,22 @@ pub fn reconcile(
     audit
 }
 
+/// By source and destination, the highest count of a move that any side remembers.
+fn last_moves(sides: &BTreeMap<PartitionId, Census>, base: PartitionId) -> BTreeMap<(PartitionId, PartitionId), u64> {
+    let mut last = BTreeMap::new();
+    for (&to, side) in sides {
+        let known =
+            |from: PartitionId| sides[&from].siblings.get(to).moves_sent.max(side.siblings.get(from).moves_received);
+        last.extend(sides.keys().map(|&from| ((from, to), known(from))));
+        for item in sides[&base].undelivered(to, side.received(base)) {
+            if let Item::EndOfMove(from, count) = item {
+                last.entry((from, to)).and_modify(|last| *last = count.max(*last));
+            }
+        }
+    }
+    last
+}
+
 fn compare_units(
     sides: &BTreeMap<PartitionId, Census>,
     base: PartitionId,
@@ -97,7 +118,7 @@ fn compare_units(
 ) -> Audit {
     let repair = |&partition| (partition, Repair { withdraw_all: doubtful.contains(&partition), ..Repair::default() });
     let mut audit = Audit { repairs: sides.keys().map(repair).collect(), ..Audit::default() };
-    let mut transits = audit.join_channels(sides, doubtful);
+    let mut transits = audit.join_channels(sides, base, doubtful);
     let names: BTreeSet<_> =
         sides.values().flat_map(|side| side.pools.keys()).chain(transits.keys()).cloned().collect();
     for name in names {
@@ -151,11 +172,12 @@ impl Audit {
         }
     }
 
-    /// Makes both ends of each channel open and agree. What can't be delivered, may have been sold on arrival, or would open
-    /// units that the recovery closes, is dropped.
+    /// Makes both ends of each channel open and agree. What can't be delivered, may have been sold on arrival, or would undo
+    /// the closures that the recovery settles on, is dropped.
     fn join_channels(
         &mut self,
         sides: &BTreeMap<PartitionId, Census>,
+        base: PartitionId,
         doubtful: &BTreeSet<PartitionId>,
     ) -> BTreeMap<String, Transit> {
         let mut transits = BTreeMap::<String, Transit>::new();
@@ -163,6 +185,13 @@ impl Audit {
             for (&to, peer) in sides.iter().filter(|(to, _)| **to != from) {
                 let received = peer.received(from);
                 let Some(channel) = side.open_channel(to) else {
+                    // Siblings need one only to end the other half of what older rules have begun.
+                    let is_introduction = |item| matches!(item, Item::Open(other) if other.peer() == from);
+                    let is_begun = peer.open_channel(from).is_some()
+                        || sides[&base].undelivered(to, peer.received(base)).any(is_introduction);
+                    if !(is_begun || [from, to].contains(&base)) {
+                        continue;
+                    }
                     self.repair(from).open.push(peer.introduction.clone());
                     // A greeting may still be on its way, so its number isn't used again.
                     self.renumber(from, to, side.sent(to).max(received));
@@ -172,13 +201,22 @@ impl Audit {
                 let is_whole = (channel.acknowledged()..=sent).contains(&received);
                 let reopens = |item| matches!(item, Item::Close(_, false) | Item::Restated(..));
                 let would_reopen = !doubtful.is_empty() && side.undelivered(to, received).any(reopens);
-                let is_kept = is_whole && (received == sent || !(doubtful.contains(&to) || would_reopen));
+                // A lost block may have reopened those units, and no later word of their policy would.
+                let closes = |item| match item {
+                    Item::Policy(_, policy) => !policy.closed.is_empty(),
+                    other => matches!(other, Item::Close(_, true)),
+                };
+                let would_close = doubtful.contains(&from) && side.undelivered(to, received).any(closes);
+                let is_kept =
+                    is_whole && (received == sent || !(doubtful.contains(&to) || would_reopen || would_close));
                 if !is_kept {
                     self.renumber(from, to, sent.max(received));
                 }
                 for item in side.undelivered(to, received) {
                     match item {
-                        Item::Units(lot) if is_kept => transits.entry(lot.pool).or_default().arriving.push(lot.units),
+                        Item::Units(lot) | Item::Onward(_, lot, _) if is_kept => {
+                            transits.entry(lot.pool).or_default().arriving.push(lot.units)
+                        }
                         Item::Withdrawn(lot) => {
                             let transit = transits.entry(lot.pool).or_default();
                             add(if is_kept { &mut transit.withdrawn } else { &mut transit.forgotten }, &lot.units)
@@ -292,6 +330,19 @@ impl Inventory {
         let sent = pools.effects(end - count..end).map(|effect| (pools.name_text(effect.pool), effect.run)).collect();
         side.rest();
         sent
+    }
+
+    /// The units that an executed block of a base chain has kept, and not passed on. No outcome shows that either.
+    pub fn kept_home(&mut self, ledger: LedgerId, block: Hash) -> Vec<Lot> {
+        let Some(side) = self.slot(ledger).map(|slot| &mut self.sides[slot]) else { return Vec::new() };
+        let kept = side.mark(&block).map(|mark| mark.summary.kept.clone()).unwrap_or_default();
+        if kept.is_empty() || !side.seek(block) {
+            return Vec::new();
+        }
+        let lots =
+            kept.into_iter().map(|(pool, units)| Lot { pool: side.state.pools.name_text(pool), units }).collect();
+        side.rest();
+        lots
     }
 
     /// The keys of the ledger's operator as of a block, which must have been executed, and not pruned.

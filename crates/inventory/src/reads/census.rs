@@ -15,6 +15,7 @@ use crate::policy::mending::Mending;
 use crate::policy::orders::SentOrder;
 use crate::policy::policies::Policy;
 use crate::policy::quotas::Round;
+use crate::policy::siblings::Siblings;
 
 /// One side's state at one block.
 pub struct Census {
@@ -28,6 +29,7 @@ pub struct Census {
     pub(super) newest_round: Round,
     pub(super) last_fence: u64,
     pub(super) secret: Hash,
+    pub(super) siblings: Siblings,
     channels: BTreeMap<PartitionId, Channel>,
     sent_orders: Vec<SentOrder>,
     pub(super) pools: BTreeMap<String, Holding>,
@@ -126,6 +128,7 @@ impl Inventory {
                 authority: side.summary.authority.clone(),
                 newest_round: side.summary.v2.quotas.newest_round,
                 last_fence: side.summary.v2.fences.last(),
+                siblings: side.summary.siblings.clone(),
                 secret: side.summary.v2.secret,
                 introduction: Introduction::of(sets),
                 approved: side.summary.v2.approved,

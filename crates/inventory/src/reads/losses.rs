@@ -25,7 +25,9 @@ pub enum Fate {
 
 impl SideSummary {
     pub(crate) fn has_received(&self, source: PartitionId, count: u64) -> bool {
-        self.channels.get(&source).map_or(0, |channel| channel.head.received) >= count
+        // A move by way of the base chain can overtake earlier ones on an old channel.
+        let moves = if self.awaits_last_fence(source) { 0 } else { self.siblings.get(source).moves_received };
+        self.channels.get(&source).map_or(0, |channel| channel.head.received).max(moves) >= count
             && !self.rewinds.iter().any(|cut| cut.awaits(source, count))
     }
 }

@@ -121,6 +121,12 @@ impl Inventory {
         self.side(ledger).into_iter().flat_map(|side| side.decided().summary.peers())
     }
 
+    /// Those of them whose channels aren't congested.
+    pub fn destinations(&self, ledger: LedgerId) -> Vec<PartitionId> {
+        let channels = self.side(ledger).into_iter().flat_map(|side| &side.decided().summary.channels);
+        channels.filter(|(_, channel)| channel.is_open && !channel.is_beyond(1)).map(|(&peer, _)| peer).collect()
+    }
+
     /// Whether a decided block has answered this key of the ledger's operator.
     pub fn has_operator_key(&self, ledger: LedgerId, key: Key) -> bool {
         let name = Name { account: Var(0), key };
@@ -149,7 +155,7 @@ impl Inventory {
         self.side(ledger).is_none_or(|side| self.book.height(&side.decided().summary.book) != Some(0))
     }
 
-    /// Those too that it has approved, and not yet heard from.
+    /// Those too that it has approved and not yet heard from, and those whose old channels are drained.
     pub fn planned_peers(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
         self.side(ledger).into_iter().flat_map(|side| side.decided().summary.channels.keys().copied())
     }

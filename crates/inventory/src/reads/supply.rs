@@ -1,7 +1,7 @@
 //! What a gateway sees of a booking's pools in one partition. It plans by the latest block, decided or not, since
 //! validators check a pull. It lets a booking be refused only if no block that may yet be dropped has the units.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Bundle, Key, PoolDigest, PoolRef, Want};
@@ -257,6 +257,18 @@ impl Inventory {
             sight.transits.extend(side.summary.departures.of(pool).chain(acknowledged).map(transit));
         }
         sight
+    }
+
+    /// At a base chain: the other partitions that may have units of a pool.
+    pub fn holders(&self, ledger: LedgerId, pool: &PoolDigest) -> Vec<PartitionId> {
+        self.find_pool(ledger, pool).map(|(side, pool)| side.holders(pool)).unwrap_or_default()
+    }
+
+    /// The same for any of a booking's shared pools.
+    pub fn holders_of_shared(&self, bundle: &Bundle, ledger: LedgerId) -> BTreeSet<PartitionId> {
+        let pools = self.find_pools(bundle).flatten();
+        let shared = pools.filter(|(side, pool)| side.ledger == ledger && side.is_shared(*pool));
+        shared.flat_map(|(side, pool)| side.holders(pool)).collect()
     }
 
     /// The positions of a booking's shared pools on `ledger`.

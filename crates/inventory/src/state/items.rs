@@ -35,7 +35,8 @@ impl Side {
                 }
             }
             Item::Retire(name) => self.retire(&name),
-            Item::Fence(_) | Item::EndOfNews(_) => {}
+            Item::Onward(to, lot, claims) if self.partition == self.base => self.pass_on(to, lot, claims),
+            Item::Onward(..) | Item::EndOfMove(..) | Item::Fence(_) | Item::EndOfNews(_) => {}
             Item::Account(name, account) => {
                 let accounts = &mut Arc::make_mut(&mut self.summary.authority).accounts;
                 if accounts.len() < ACCOUNTS_MAX || accounts.contains_key(&name) {

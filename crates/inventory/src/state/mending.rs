@@ -65,8 +65,10 @@ impl Side {
                 self.edit_doubts(pool, |units| units.union(&closed));
             }
             self.retell(&peers, true);
-            let fence = Item::Fence(self.summary.v2.fences.next());
-            peers.iter().for_each(|&peer| _ = self.send(peer, &fence));
+            if !self.summary.rules.forms_a_star() {
+                let fence = Item::Fence(self.summary.v2.fences.next());
+                self.send_all(&peers, vec![fence]);
+            }
             self.restart_caps();
             self.tell_policy(&peers);
         }

@@ -17,15 +17,18 @@ use crate::state::side::{Side, SideSummary};
 
 /// A side opens no more than this, so that a faulty ledger can't fill its partners' validators with channels.
 const CHANNELS_MAX: usize = 32;
+/// A base chain has no partners. Each of its imports shows the heads of all its channels.
+const BASE_CHANNELS_MAX: usize = 256;
 
 /// A channel that its side didn't begin with, as a snapshot has it.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Added(Introduction, bool);
 
 impl SideSummary {
-    /// The partitions to which the side can send.
+    /// The partitions whose channels are open, and not [drained](crate::state::fences).
     pub fn peers(&self) -> impl Iterator<Item = PartitionId> {
-        self.channels.iter().filter(|(_, channel)| channel.is_open).map(|(&peer, _)| peer)
+        let open = self.channels.iter().filter(|(_, channel)| channel.is_open);
+        open.map(|(&peer, _)| peer).filter(|&peer| !self.is_drained(peer))
     }
 
     pub fn reaches(&self, peer: PartitionId) -> bool {
@@ -43,7 +46,7 @@ impl Side {
     /// The partition that an operation sends units to, if there is no open channel to it.
     pub fn unreached_by(&self, body: &Body) -> Option<PartitionId> {
         let Reach::UnitsTo(to) = body.reach() else { return None };
-        Some(to).filter(|&to| to != self.partition && !self.summary.reaches(to))
+        Some(to).filter(|&to| to != self.partition && !self.summary.reaches(self.first_stop(to)))
     }
 
     pub fn approve(&mut self, approval: &Approval) -> Result<(), Reason> {
@@ -104,7 +107,7 @@ impl Side {
 
     /// Greets a partition that starts with these sets, over a new closed channel.
     fn begin_channel(&mut self, peer: PartitionId, mut first: Vec<Arc<ValidatorSet>>) -> Result<(), Reason> {
-        if self.summary.channels.len() >= CHANNELS_MAX {
+        if !self.has_room_for_channel() {
             return Err(Reason::TooComplex);
         }
         first.sort_by_key(|set| set.id);
@@ -129,10 +132,19 @@ impl Side {
     pub fn meet(&mut self, introduction: Introduction) {
         let Introduction { peer, first, .. } = &introduction;
         let is_new = *peer != self.partition && !self.summary.channels.contains_key(peer);
-        if is_new && self.summary.channels.len() < CHANNELS_MAX && first.iter().any(|set| set.id.ledger == self.ledger)
-        {
+        if is_new && self.has_room_for_channel() && first.iter().any(|set| set.id.ledger == self.ledger) {
+            let peer = *peer;
             self.add_channel(Added(introduction, true));
+            // Older rules have introduced it, and it may have sent something under those.
+            if self.relays_to(peer) {
+                self.send_last_fence(peer);
+            }
         }
+    }
+
+    fn has_room_for_channel(&self) -> bool {
+        let is_hub = self.summary.rules.forms_a_star() && self.partition == self.base;
+        self.summary.channels.len() < if is_hub { BASE_CHANNELS_MAX } else { CHANNELS_MAX }
     }
 
     /// In a recovery, opens a channel that is missing or closed. A closed one may be left from another proposal, so it

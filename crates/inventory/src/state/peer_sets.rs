@@ -20,7 +20,8 @@ impl Side {
     pub fn learn(&mut self, network: &Network, handover: &Arc<Handover>) -> bool {
         let (forgets, own) = (self.summary.rules.forgets_old_sets(), self.summary.set.id);
         let (source, too_new) = (handover.header.draft.partition, self.summary.is_too_new(network, handover));
-        let channel = self.summary.channels.get_mut(&source).filter(|_| !(forgets && too_new));
+        let counts = !((forgets && too_new) || self.summary.is_drained(source));
+        let channel = self.summary.channels.get_mut(&source).filter(|_| counts);
         let Some((mut sets, channel)) = channel.and_then(|channel| Some((channel.after(handover)?, channel))) else {
             return false;
         };

@@ -22,10 +22,10 @@ impl Side {
     /// The same for every pool that isn't private.
     pub fn pool_policy_items(&self) -> Vec<Item> {
         let pools = self.summary.v2.policies.in_order().into_iter().map(|(&pool, _)| pool);
-        pools.filter(|&pool| !self.is_private(pool)).flat_map(|pool| self.policy_items(pool)).collect()
+        pools.filter(|&pool| !self.told_of(pool).is_empty()).flat_map(|pool| self.policy_items(pool)).collect()
     }
 
-    /// What a shared partition says of a pool may arrive before the base chain's word of its policy, so that goes ahead.
+    /// Under older rules, what a sibling says of a pool may arrive before the base chain's word of its policy.
     pub fn introduce_pool(&mut self, to: PartitionId, pool: u32) {
         let policy = self.summary.v2.policies.get(pool).filter(|_| ![self.partition, to].contains(&self.base));
         if let Some(policy) = policy.cloned() {
@@ -52,8 +52,10 @@ impl Side {
     /// Closes what a recovery has closed, and tells the other partitions.
     pub fn withhold_everywhere(&mut self, lot: &Lot, spread: &Spread) {
         let pool = self.pools.find(&PoolDigest::of(&lot.pool));
+        let is_hub = self.partition == self.base && self.summary.rules.forms_a_star();
+        let told = pool.filter(|_| is_hub).map_or_else(|| self.peers(), |pool| self.told_of(pool));
         // The base chain may have sent the origin a reopening before it heard of this.
-        let peers = self.peers().into_iter().filter(|&peer| peer != spread.origin || self.partition == self.base);
+        let peers = told.into_iter().filter(|&peer| peer != spread.origin || self.partition == self.base);
         let (older, newer): (Vec<_>, Vec<_>) = peers.partition(|peer| spread.older.binary_search(peer).is_ok());
         for peer in newer {
             pool.into_iter().for_each(|pool| self.introduce_pool(peer, pool));

@@ -65,6 +65,7 @@ impl Side {
             self.pools.prune(page);
             self.summary.kept_pages.remove_mut(&page);
             pools_of(page).for_each(|pool| self.summary.v2.private_pools.set(pool, false));
+            pools_of(page).for_each(|pool| self.summary.holders.forget(pool));
         }
         if first == 0 {
             self.summary.v2.clearing.informed_ms = self.informed_ms(bookings);
@@ -87,6 +88,16 @@ impl Side {
 
     /// The pool for something that has arrived, which is created if need be. There is none for one that was pruned.
     pub fn pool_for(&mut self, name: &str) -> Option<u32> {
+        let (count, pool) = (self.pools.mark().count, self.find_or_make_pool(name)?);
+        // A base chain that hears of a pool from elsewhere has forgotten it, and so whom it has told.
+        if pool >= count && self.partition == self.base && self.summary.rules.forms_a_star() {
+            self.make_all_holders(pool);
+        }
+        Some(pool)
+    }
+
+    /// The same for the operator's own word.
+    pub fn find_or_make_pool(&mut self, name: &str) -> Option<u32> {
         let digest = PoolDigest::of(name);
         if let Some(pool) = self.pools.find(&digest) {
             return Some(pool);
@@ -104,7 +115,7 @@ impl Side {
         // Units of it may still be on their way from a third partition.
         let creates = !rules.prunes_pools() || self.partition == self.base;
         let pool = if creates { self.pool_for(name) } else { self.pools.find(&digest) };
-        if !creates {
+        if !creates && self.may_get_late_units() {
             self.summary.v2.fences.note(self.pools.time_ms, pool.is_none().then_some(digest));
         }
         if let Some(pool) = pool {

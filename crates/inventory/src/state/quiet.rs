@@ -8,7 +8,7 @@ use crate::state::side::Side;
 impl Side {
     /// Answers units that were pulled from `source`. No booking could use them before the merge.
     pub fn discourage_pulls(&mut self, source: PartitionId) {
-        if self.summary.outage.wants_no_pulls {
+        if self.summary.outage.wants_no_pulls && !self.relays_to(source) {
             self.send(source, &Item::Rules(NO_PULLS));
             self.summary.outage.discouraged.insert_mut(source, ());
             self.summary.v2.pulls.urgent_sends += 1;
@@ -16,7 +16,7 @@ impl Side {
     }
 
     pub fn heed_wish_for_no_pulls(&mut self, source: PartitionId) {
-        if self.summary.rules.proves_refusals() {
+        if self.summary.rules.proves_refusals() && !self.relays_to(source) {
             self.summary.v2.quotas.counts.without_pulls.insert_mut(source, ());
         }
     }
@@ -27,7 +27,9 @@ impl Side {
         if !std::mem::take(&mut outage.wants_no_pulls) {
             return;
         }
-        let peers = Vec::from_iter(outage.discouraged.keys().copied().chain(outage.quiet_ms.take().map(|_| self.base)));
+        let mut peers =
+            Vec::from_iter(outage.discouraged.keys().copied().chain(outage.quiet_ms.take().map(|_| self.base)));
+        peers.retain(|&peer| !self.relays_to(peer));
         for peer in peers {
             self.greet(peer);
             self.summary.v2.pulls.urgent_sends += 1;

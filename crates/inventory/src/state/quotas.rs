@@ -14,6 +14,9 @@ use crate::pools::work::{RUNS_PER_WORK, lookup_work};
 use crate::state::book::BookSummary;
 use crate::state::side::Side;
 
+/// A shared partition doesn't know its siblings, so it takes one turn in so many to gather a cap.
+const TURNS: u64 = 3;
+
 impl Side {
     pub fn cap_of(&self, pool: u32) -> Option<u32> {
         self.summary.v2.policies.get(pool)?.rules.max_per_account
@@ -30,9 +33,13 @@ impl Side {
     /// On the base chain, after a recovery: begins a new round here for every cap. Its other partitions must be told.
     pub fn restart_caps(&mut self) {
         for pool in Vec::from_iter(self.summary.v2.policies.in_order().into_iter().map(|(&pool, _)| pool)) {
-            self.summary.v2.quotas.lift(pool);
-            self.new_round(pool).into_iter().for_each(|item| self.receive(item));
+            self.restart_cap(pool);
         }
+    }
+
+    pub fn restart_cap(&mut self, pool: u32) {
+        self.summary.v2.quotas.lift(pool);
+        self.new_round(pool).into_iter().for_each(|item| self.receive(item));
     }
 
     /// The units of a pool that are booked, and those that a merge may give back to their bookings.
@@ -161,7 +168,8 @@ impl Side {
                     self.merge_alias(&account, &mut cap);
                 }
                 let remainder = cap.remainder(&account).saturating_add(units.into());
-                let can_grant = to == self.partition || self.may_grant_to(to);
+                let knows_pool = !self.summary.rules.forms_a_star() || self.told_of(pool).contains(&to);
+                let can_grant = to == self.partition || (knows_pool && self.may_grant_to(to));
                 let granted = if can_grant { remainder.clamp(0, u32::MAX.into()) } else { 0 };
                 cap.remainders.insert_mut(account.clone(), remainder - granted);
                 if granted > 0 {
@@ -193,12 +201,16 @@ impl Side {
 
     /// Those that know of the pool.
     fn partitions(&self, pool: u32) -> BTreeSet<PartitionId> {
-        self.summary.peers().filter(|_| !self.is_private(pool)).chain([self.partition]).collect()
+        self.told_of(pool).into_iter().chain([self.partition]).collect()
     }
 
     /// A turn is long enough for what is released elsewhere to arrive by way of the base chain.
     pub fn has_turn_to_gather(&self, pool: u32) -> bool {
         let (all, turn) = (self.partitions(pool), self.pools.time_ms / (2 * TRANSIT_MS));
+        if self.summary.rules.forms_a_star() {
+            let is_private = self.partition == self.base && all.len() == 1;
+            return is_private || (turn + u64::from(self.partition)).is_multiple_of(TURNS);
+        }
         all.iter().nth((turn % all.len() as u64) as usize) == Some(&self.partition)
     }
 

@@ -38,6 +38,8 @@ pub const PUBLIC_BOOK: Layout<BookSummary> = sections! {};
 
 /// The same for a side.
 pub const PUBLIC_SIDE: Layout<SideSummary> = sections! {
+    "holders" => holders,
     "pauses" => pauses,
     "rewinds" => rewinds,
+    "siblings" => siblings,
 };

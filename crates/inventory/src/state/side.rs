@@ -17,6 +17,7 @@ use crate::policy::departures::Departures;
 use crate::policy::expiry::Lapses;
 use crate::policy::fences::Fences;
 use crate::policy::heard::Heard;
+use crate::policy::holders::Holders;
 use crate::policy::mending::Mending;
 use crate::policy::orders::Orders;
 use crate::policy::outage::Outage;
@@ -29,6 +30,7 @@ use crate::policy::restoring::Restoring;
 use crate::policy::retention::{Clearing, Pass, Sweep};
 use crate::policy::rewinds::{Pauses, Rewinds};
 use crate::policy::sealed::{PrivatePools, Seals};
+use crate::policy::siblings::Siblings;
 use crate::pools::{Pools, PoolsMark, PoolsStash};
 use crate::records::format::Pruned;
 use crate::records::{Records, RecordsMark, RecordsStash};
@@ -83,8 +85,13 @@ pub struct SideSummary {
     pub authority: Arc<Authority>,
     /// The validators of the next block.
     pub set: Arc<ValidatorSet>,
-    /// One for each of the ledger's other partitions.
+    /// A base chain has one to each of the ledger's other partitions. Those may still have [old ones](crate::state::fences) to
+    /// each other.
     pub channels: BTreeMap<PartitionId, Channel>,
+    pub siblings: Siblings,
+    pub holders: Holders,
+    /// On a base chain, the units that the last block has kept, and not [passed on](crate::state::relay).
+    pub kept: Vec<(u32, Units)>,
     /// On a base chain, those that it is [welcoming](crate::state::welcome), each with the next pool to tell it of.
     pub newcomers: BTreeMap<PartitionId, u32>,
     /// Of the operator's keys.
@@ -188,6 +195,9 @@ impl Side {
             authority: Arc::new(authority),
             set: network.first_set(partition, ledger).clone(),
             channels: Side::first_channels(network, partition, ledger),
+            siblings: Siblings::default(),
+            holders: Holders::default(),
+            kept: Vec::new(),
             newcomers: BTreeMap::new(),
             sweep: Sweep::default(),
             solo_work: 0,
@@ -264,13 +274,14 @@ impl Side {
         }
     }
 
-    /// [`SideSummary::peers`], for a loop that sends to them.
+    /// Those of the [`SideSummary::peers`] to which it may send.
     pub fn peers(&self) -> Vec<PartitionId> {
-        self.summary.peers().collect()
+        self.summary.peers().filter(|&peer| !self.relays_to(peer)).collect()
     }
 
     /// Queues an item for another partition, and returns how many transfers that must receive to have it.
     pub fn send(&mut self, to: PartitionId, item: &Item) -> u64 {
+        debug_assert!(!self.relays_to(to), "nothing may follow a last fence");
         let Some(channel) = self.summary.channels.get_mut(&to) else { return 0 };
         let open = self.sending.entry(to).or_default();
         if open.is_full() {

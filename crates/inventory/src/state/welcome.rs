@@ -1,7 +1,7 @@
 //! How a base chain tells a new partition the ledger's policy, some pools in each block.
 //!
-//! The keys come last, and so do the introductions between it and the ledger's other partitions. Until then nobody books
-//! there, and units come only from the base chain, which sends their pool's policy ahead of them.
+//! The keys come last. Until then nobody books there, and any unit that is sent has its pool's policy go ahead. Older rules
+//! then introduced it and the ledger's other partitions to each other.
 
 use chimera_types::PartitionId;
 
@@ -40,7 +40,7 @@ impl Side {
         let count = if self.summary.v2.policies.bytes() == 0 { 0 } else { self.pools.mark().count };
         let (end, mut items) = (count.min(next + STEP_POOLS), Vec::new());
         while next < end && items.len() < STEP_ITEMS {
-            if !self.is_private(next) {
+            if self.summary.v2.policies.get(next).is_some() && self.told_of(next).contains(&newcomer) {
                 items.extend(self.policy_items(next));
             }
             next += 1;
@@ -63,6 +63,9 @@ impl Side {
     }
 
     fn introduce(&mut self, newcomer: PartitionId) {
+        if self.summary.rules.forms_a_star() {
+            return;
+        }
         let mut others = self.peers();
         others.retain(|peer| *peer != newcomer && !self.summary.newcomers.contains_key(peer));
         for other in others {
@@ -76,6 +79,9 @@ impl Side {
 
     /// Sends a base chain's whole policy to some of its other partitions, at once.
     pub fn tell_policy(&mut self, peers: &[PartitionId]) {
+        if self.summary.rules.forms_a_star() {
+            self.presume_all_holders();
+        }
         for items in [self.key_items(), self.consent_items(), self.pool_policy_items()] {
             self.send_all(peers, items);
         }
@@ -92,7 +98,7 @@ impl Side {
         Vec::from_iter((self.summary.v2.consent > 0).then_some(Item::Rules(self.summary.v2.consent)))
     }
 
-    fn send_all(&mut self, peers: &[PartitionId], items: Vec<Item>) {
+    pub fn send_all(&mut self, peers: &[PartitionId], items: Vec<Item>) {
         items.iter().for_each(|item| peers.iter().for_each(|&peer| _ = self.send(peer, item)));
     }
 }

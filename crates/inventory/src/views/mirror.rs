@@ -55,6 +55,8 @@ impl Side {
         news.keys.into_iter().for_each(|keys| keys.apply(Arc::make_mut(&mut summary.authority)));
         news.policies.into_iter().for_each(|(pool, policy)| summary.v2.policies.set(pool, policy));
         summary.v2.orders = Orders::counted(news.orders.0);
+        news.star.siblings.into_iter().for_each(|(peer, sibling)| *summary.siblings.get_mut(peer) = sibling);
+        summary.holders.mirror(news.star.holders);
         if news.is_retold {
             end_retelling(&mut summary.rewinds);
         }

@@ -149,6 +149,8 @@ fn what_was_cancelled_is_booked_again_at_once_while_half_of_the_cap_stays_booked
     set_rules(&mut world, &["room"], json!({"max_per_account": 4}));
     [trip("a", 2), rooms_by_air("kept", 2)].into_iter().for_each(|op| assert_eq!(book_capped(&mut world, op), None));
     world.send(amend("cancel", "n", "a"));
+    // Its turn to gather the cap is over.
+    world.main().time_ms += 2_000;
     assert!(world.send(trip("b", 1)).is_final(), "a rush waits for a pull after each cancellation");
 }
 

@@ -45,9 +45,22 @@ fn an_operator_keeps_its_base_chain_while_a_channel_is_congested() {
 }
 
 #[test]
-fn units_go_home_from_a_partition_whose_channel_to_another_is_congested() {
+fn units_go_home_from_a_partition_whose_moves_have_congested_the_way_to_another() {
+    let mut world = World::stocked();
+    world.stock("hotel", "room", "10-5999", "hotel+rail");
+    for number in 0..4_100 {
+        world.order(move_rooms(&number.to_string(), 1, "hotel+rail", "air+hotel"));
+        world.deliver("hotel+rail", "hotel");
+        world.deliver("hotel", "hotel+rail");
+    }
+    let stuck = world.chain("air+hotel").id;
+    assert!(!world.chain("hotel").app.destinations(HOTEL).contains(&stuck));
+    assert_eq!(world.order(move_rooms("home", 1, "hotel+rail", "hotel")).status, Status::Committed);
+}
+
+#[test]
+fn moves_to_a_sibling_wait_while_the_way_to_the_base_chain_is_congested() {
     let mut world = World::stocked();
     world.stock("hotel", "room", "10-5999", "hotel+rail");
     congest(world.main(), |number| move_rooms(&number.to_string(), 1, "hotel+rail", "air+hotel"));
-    assert_eq!(world.order(move_rooms("home", 1, "hotel+rail", "hotel")).status, Status::Committed);
 }

@@ -59,15 +59,14 @@ fn a_pool_that_never_leaves_its_base_chain_is_known_nowhere_else() {
 }
 
 #[test]
-fn a_closure_holds_for_units_that_overtake_the_base_chains_word() {
+fn a_closure_goes_ahead_of_the_units_and_nowhere_else() {
     let mut world = World::new(u64::MAX);
     world.stock("hotel", "room", "0-9", "hotel");
     by(&mut world, "hotel", json!({"op": "close", "pools": ["room"], "units": "0-1"}));
     by(&mut world, "hotel", json!({"op": "set_rules", "pools": ["room"], "rules": {"min_pools": 2}}));
     let mut hop = |key, from, to| {
         world.order(json!({"op": "move", "key": key, "ledger": "hotel", "pools": ["room"], "units": "0-3", "from": from, "to": to}));
-        let entries = world.imports(HOTEL, from, to);
-        world.chain(to).commit(entries);
+        world.deliver(from, to);
         let pool = world.chain(to).app.read_pool(View::Decided, HOTEL, "room");
         assert_eq!(
             ([pool.free, pool.closed].map(String::from), pool.rules.min_pools),
@@ -79,8 +78,7 @@ fn a_closure_holds_for_units_that_overtake_the_base_chains_word() {
 
     by(&mut world, "hotel", json!({"op": "reopen", "pools": ["room"], "units": "0-0"}));
     assert_eq!(world.main().pool(HOTEL, "room")[0], "0-0,2-3".parse::<Units>().map(String::from).unwrap());
-    assert_eq!(String::from(world.chain("air+hotel+rail").app.read_pool(View::Decided, HOTEL, "room").closed), "");
-    assert_eq!(world.chain("air+hotel+rail").app.read_pool(View::Decided, HOTEL, "room").rules.min_pools, Some(2));
+    assert!(!was_told(&mut world, "air+hotel+rail", b"room"));
 }
 
 #[test]

@@ -350,6 +350,14 @@ impl World {
         own.flat_map(|export| [destination.app.imports(export), destination.app.reveals(export)].concat()).collect()
     }
 
+    /// Commits what the hotel has sent from one partition to another, by way of its base chain if they are siblings.
+    pub fn deliver(&mut self, from: &str, to: &str) {
+        let is_direct = [from, to].contains(&"hotel");
+        for (from, to) in if is_direct { vec![(from, to)] } else { vec![(from, to), (from, "hotel"), ("hotel", to)] } {
+            self.imports(HOTEL, from, to).into_iter().for_each(|entry| _ = self.chain(to).commit(vec![entry]));
+        }
+    }
+
     /// Carries transfers, acknowledgements and handovers until no partition has news for another.
     pub fn carry(&mut self) {
         let mut busy = true;

@@ -1,4 +1,4 @@
-//! Channels that begin with an introduction, and so lack the sets before it.
+//! Channels that older rules began with an introduction, and that so lack the sets before it.
 
 use chimera_types::*;
 use serde_json::json;
@@ -18,6 +18,7 @@ fn hand_over(world: &mut World, ledger: LedgerId, weight: u32) -> Entry {
 #[test]
 fn a_channel_follows_a_handover_that_cites_a_set_from_before_its_introduction() {
     let mut world = World::new(1);
+    world.set_rules(Rules::V3);
     for (ledgers, weight) in [(&[HOTEL][..], 4), (&[AIR, HOTEL], 5)] {
         let entries = ledgers.iter().map(|&ledger| hand_over(&mut world, ledger, weight)).collect();
         world.chain("air+hotel").commit(entries);
@@ -28,6 +29,7 @@ fn a_channel_follows_a_handover_that_cites_a_set_from_before_its_introduction() 
     let addition = proposal(&world, &[AIR, RAIL]);
     assert_eq!(approve(&mut world, &addition, "a", false), None);
     world.chains.push(Chain::at_origin(&NETWORK.with(addition.into()).unwrap(), ADDED, 1));
+    world.set_rules(Rules::V3);
     for (from, to) in [(BASE, ADDED), (ADDED, BASE), (BASE, ADDED), (BASE, OLD)] {
         carry(&mut world, from, to);
     }

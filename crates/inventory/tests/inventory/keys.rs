@@ -50,7 +50,9 @@ fn a_retired_set_proves_nothing_on_any_channel_even_one_that_was_never_used() {
         let (forged, source) = (forge(&mut world, from, to), world.chain(from).id);
         let chain = world.chain(to);
         let before = (chain.app.channel(HOTEL, source), chain.pool(HOTEL, "room"));
-        assert_eq!(before.0.peer_epoch, 1, "{from} to {to}");
+        let is_drained = chain.app.peers(HOTEL).all(|peer| peer != source);
+        assert_eq!(is_drained, ![from, to].contains(&"hotel"));
+        assert!(is_drained || before.0.peer_epoch == 1, "{from} to {to}");
         assert_eq!(chain.app.admit(&forged), Err(Rejection::Stale));
         chain.commit(vec![forged]);
         assert_eq!((chain.app.channel(HOTEL, source), chain.pool(HOTEL, "room")), before);
@@ -61,14 +63,14 @@ fn a_retired_set_proves_nothing_on_any_channel_even_one_that_was_never_used() {
 #[test]
 fn what_the_old_set_had_sent_arrives_on_the_strength_of_its_handover() {
     let mut world = World::stocked();
-    world.order(move_rooms("m", 3, "hotel+rail", "air+hotel"));
-    let early = world.imports(HOTEL, "hotel+rail", "air+hotel");
+    world.order(move_rooms("m", 3, "hotel+rail", "hotel"));
+    let early = world.imports(HOTEL, "hotel+rail", "hotel");
     world.order(replace_hotel_validators());
     let handover = Entry::Handover(world.chain("hotel").sets.history()[0].clone());
     world.main().commit(vec![handover]);
-    let [record, import] = <[Entry; 2]>::try_from(world.imports(HOTEL, "hotel+rail", "air+hotel")).unwrap();
+    let [record, import] = <[Entry; 2]>::try_from(world.imports(HOTEL, "hotel+rail", "hotel")).unwrap();
 
-    let chain = world.chain("air+hotel");
+    let chain = world.chain("hotel");
     chain.commit(vec![record]);
     assert_eq!(chain.app.admit(&early[0]), Err(Rejection::Stale));
     chain.commit(vec![import]);

@@ -40,6 +40,7 @@ mod revoking_legs;
 mod rewinding;
 mod room;
 mod stalls;
+mod star;
 mod suppliers;
 mod tombstones;
 mod upgrading;

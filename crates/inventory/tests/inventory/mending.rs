@@ -10,10 +10,6 @@ use crate::capping::{PARTITIONS, book_capped, capped_world};
 use crate::harness::*;
 use crate::pulling::set_rules;
 
-fn deliver(world: &mut World, from: &str, to: &str) {
-    world.imports(HOTEL, from, to).into_iter().for_each(|entry| _ = world.chain(to).commit(vec![entry]));
-}
-
 fn on_pools(op: &str, key: &str, pools: impl Into<Value>) -> Value {
     json!({"op": op, "key": key, "ledger": "hotel", "pools": pools.into()})
 }
@@ -58,7 +54,7 @@ fn a_base_chain_that_counts_anew_stocks_no_unit_that_is_booked_elsewhere() {
         let mut world = rolled_back(&["hotel"], |_| (), after);
         repair_all(&mut world, &["hotel"]);
         second.into_iter().for_each(|doubtful| _ = repair_all(&mut world, doubtful));
-        deliver(&mut world, "air+hotel", "hotel");
+        world.deliver("air+hotel", "hotel");
         let base = world.chain("hotel");
         let block = base.commit(Vec::new());
         base.app.restore(&base.blocks[&block].header, &mut base.snapshots[&block].iter().cloned()).unwrap();
@@ -103,7 +99,7 @@ fn a_pool_that_is_reopened_right_after_a_recovery_sells_nothing_that_this_has_cl
     repair_all(&mut world, &["hotel+rail"]);
     world.order(amend("cancel", "undo", "held"));
     world.order(on_pools("reopen", "all", vec!["room"]));
-    deliver(&mut world, "hotel", "hotel+rail");
+    world.deliver("hotel", "hotel+rail");
     assert_eq!(world.order(trip("again", 1)).reason, Some(Reason::SoldOut));
 }
 
@@ -119,7 +115,7 @@ fn a_reopening_that_was_on_its_way_opens_nothing_that_a_recovery_has_closed() {
     world.order(amend("cancel", "undo", "held"));
     world.main().commit(Vec::new());
     assert_eq!(world.order(move_rooms("m", 1, "hotel+rail", "air+hotel")).reason, None);
-    ["hotel+rail", "hotel"].into_iter().for_each(|from| deliver(&mut world, from, "air+hotel"));
+    ["hotel+rail", "hotel"].into_iter().for_each(|from| world.deliver(from, "air+hotel"));
     assert_eq!(closed(&mut world, "air+hotel"), "0");
 }
 
@@ -128,7 +124,7 @@ fn late_news_of_a_recoverys_closure_undoes_no_reopening() {
     let mut world = rolled_back(&[], |world| _ = world.send(trip("held", 1)), |_| ());
     repair_all(&mut world, &["hotel+rail"]);
     world.order(amend("cancel", "undo", "held"));
-    ["hotel+rail", "air+hotel", "air+hotel+rail"].into_iter().for_each(|from| deliver(&mut world, from, "hotel"));
+    ["hotel+rail", "air+hotel", "air+hotel+rail"].into_iter().for_each(|from| world.deliver(from, "hotel"));
     assert_eq!(world.order(on_rooms("reopen", &[0])).reason, None);
     world.carry();
     assert_eq!(units(&world.send(trip("again", 1))), [[0], [0]]);
@@ -140,7 +136,7 @@ fn a_kept_reopening_stands_although_the_base_chain_forgot_hearing_from_a_partiti
         world.send(move_rooms("home", 1, "air+hotel", "hotel"));
         world.send(on_rooms("close", &[0]));
         world.order(on_rooms("reopen", &[0]));
-        deliver(world, "hotel", "hotel+rail");
+        world.deliver("hotel", "hotel+rail");
     };
     for was_recovered in [false, true] {
         let before = |world: &mut World| {

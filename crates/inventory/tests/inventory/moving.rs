@@ -22,11 +22,13 @@ fn a_move_takes_only_free_units_and_arrives_exactly_once() {
     world.send(trip("a", 7));
     let outcome = world.order(move_rooms("m", 5, "hotel+rail", "air+hotel"));
     assert_eq!(units(&outcome), [[7, 8, 9]]);
-    let (source, to) = (world.main().id, world.chain("air+hotel").id);
-    assert_eq!(outcome.certificate.unwrap().sent, [Sent { to, count: 1 }]);
-    assert_eq!(world.main().app.channel(HOTEL, to).unacknowledged, 1);
+    let (source, to) = (world.chain("hotel").id, world.chain("air+hotel").id);
+    assert_eq!(outcome.certificate.unwrap().sent, [Sent { to, count: 3 }]);
+    assert_eq!(world.main().app.channel(HOTEL, source).unacknowledged, 1);
 
-    let import = world.imports(HOTEL, "hotel+rail", "air+hotel").remove(0);
+    let first_hop = world.imports(HOTEL, "hotel+rail", "hotel").remove(0);
+    world.chain("hotel").commit(vec![first_hop.clone(), first_hop]);
+    let import = world.imports(HOTEL, "hotel", "air+hotel").remove(0);
     let chain = world.chain("air+hotel");
     let block = chain.joint(vec![import.clone(), import.clone()]);
     assert_eq!((chain.app.admit(&import), chain.app.channel(HOTEL, source).received), (Err(Rejection::Early), 0));
@@ -36,7 +38,7 @@ fn a_move_takes_only_free_units_and_arrives_exactly_once() {
     world.send(move_rooms("on", 1, "air+hotel", "hotel"));
     world.chain("air+hotel").commit(vec![import]);
     assert_eq!(world.chain("air+hotel").pool(HOTEL, "room"), ["8-9", "", ""]);
-    assert_eq!(world.main().app.channel(HOTEL, to).unacknowledged, 0);
+    assert_eq!(world.main().app.channel(HOTEL, source).unacknowledged, 0);
     assert_eq!(world.send(move_rooms("none", 1, "hotel+rail", "hotel")).reason, Some(Reason::SoldOut));
     assert_eq!(units(&world.send(move_rooms("m", 5, "hotel+rail", "air+hotel"))), [[7, 8, 9]]);
 }

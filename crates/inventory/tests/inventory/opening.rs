@@ -106,13 +106,13 @@ fn nothing_is_sent_to_a_partition_until_it_has_answered() {
     world.chain("air").commit(vec![batch]);
     carry(&mut world, 0, ADDED);
     carry(&mut world, 0, 3);
-    assert!(signs(&world) && is_open(&world, ADDED, 3) && is_open(&world, 3, ADDED));
+    assert!(signs(&world) && is_open(&world, 0, ADDED) && !is_open(&world, ADDED, 3) && !is_open(&world, 3, ADDED));
     assert_eq!(world.chains[6].pool(AIR, "seat")[0], "0-9");
     let rival = proposal(&world, &[HOTEL, RAIL]);
     assert_eq!(approve(&mut world, &rival, "too late", true), Some(Reason::RivalAddition));
 
     // A process that has never heard of the partition restores the channel to it all the same.
-    let (chain, mut restored) = (&world.chains[3], inventory(3, 2, 1));
+    let (chain, mut restored) = (&world.chains[0], inventory(0, 2, 1));
     let tip = chain.tips[&AIR];
     restored.restore(&chain.blocks[&tip].header, &mut chain.snapshots[&tip].iter().cloned()).unwrap();
     assert!(restored.peers(AIR).any(|peer| peer == ADDED));
@@ -315,7 +315,7 @@ fn a_new_partition_is_sent_the_policy_in_steps() {
     assert_eq!((&restored.execute(draft, &[]).unwrap().results, chain.app.due_ms()), (results, None));
     carry(&mut world, 0, ADDED);
     let is_shared = |page| world.chains[6].app.read_pool(0, AIR, &format!("{page}/255")).rules.shared;
-    assert!((0..64).all(is_shared) && is_open(&world, ADDED, 3));
+    assert!((0..64).all(is_shared) && world.chains[6].app.knows_operators_of(AIR));
 }
 
 #[test]
@@ -338,7 +338,7 @@ fn until_a_new_partition_has_the_whole_policy_nobody_books_there_and_no_unit_arr
         carry(&mut world, 0, ADDED);
         assert_eq!(world.chains[6].pool(AIR, "23/0")[0], "5-9");
         let books = world.chains[6].app.read_account(AIR, ACCOUNT).is_some();
-        assert_eq!([books, is_open(&world, ADDED, 3)], [is_done; 2]);
+        assert_eq!(books, is_done);
     }
 }
 

@@ -22,7 +22,7 @@ const MARK: &str = "confidential";
 
 type Role = (Author, u8);
 
-fn acme() -> Role {
+pub fn acme() -> Role {
     (Author::Account(ACCOUNT.into()), ACCOUNT_SEED)
 }
 
@@ -38,9 +38,9 @@ fn mentions(bytes: &[u8], text: &str) -> bool {
     bytes.windows(text.len()).any(|window| window == text.as_bytes())
 }
 
-/// A gateway of `hotel+rail`.
-struct Gateway {
-    app: Inventory,
+/// A gateway, of `hotel+rail` unless another partition is named.
+pub struct Gateway {
+    pub app: Inventory,
     roles: Vec<Role>,
     height: Height,
     received: Vec<u8>,
@@ -48,6 +48,10 @@ struct Gateway {
 
 impl Gateway {
     fn new(roles: &[Role]) -> Gateway {
+        Gateway::of("hotel+rail", roles)
+    }
+
+    pub fn of(partition: &str, roles: &[Role]) -> Gateway {
         let config = Config {
             seed: [9; 16],
             keep_receipts: true,
@@ -57,7 +61,7 @@ impl Gateway {
             cold: None,
         };
         let keys = roles.iter().map(|(author, seed)| (author.clone(), secret(*seed).identity())).collect();
-        let app = Inventory::mirror(NETWORK.clone(), NETWORK.partition_named("hotel+rail").unwrap(), config, keys);
+        let app = Inventory::mirror(NETWORK.clone(), NETWORK.partition_named(partition).unwrap(), config, keys);
         Gateway { app, roles: roles.into(), height: 0, received: Vec::new() }
     }
 
@@ -66,20 +70,20 @@ impl Gateway {
     }
 
     /// Applies the chain's blocks up to `last`, which are all committed.
-    fn follow(&mut self, chain: &Chain, last: Height) {
+    pub fn follow(&mut self, chain: &Chain, last: Height) {
         while self.height < last {
             self.height += 1;
             let header = header_at(chain, self.height);
             let extract = chain.app.extract(&header.hash(), &self.keys()).unwrap();
             self.app.apply(header, &extract).unwrap();
-            [HOTEL, RAIL].into_iter().for_each(|ledger| self.app.decide(ledger, &header.hash()));
+            chain.ledgers().into_iter().for_each(|ledger| self.app.decide(ledger, &header.hash()));
             self.app.prune(&header.hash());
             self.received.extend(extract);
         }
     }
 
     /// Starts from the chain's last snapshot but `back`.
-    fn restore(&mut self, chain: &mut Chain, back: usize) {
+    pub fn restore(&mut self, chain: &mut Chain, back: usize) {
         let mut blocks: Vec<_> = chain.snapshots.keys().map(|block| (chain.height(block), *block)).collect();
         blocks.sort();
         let (height, block) = blocks[blocks.len() - 1 - back];

@@ -82,13 +82,11 @@ fn no_moves_take_a_unit_ahead_of_the_news_that_a_recovery_has_closed_it() {
     recover(world.main());
     world.order(amend("cancel", "undo", "kept"));
     world.main().commit(Vec::new());
-    // The base chain hears nothing.
     for (from, to) in [("hotel+rail", "air+hotel"), ("air+hotel", "air+hotel+rail"), ("air+hotel+rail", "hotel")] {
         let mut op = with(move_rooms(to, 1, from, to), "units", vec![0]);
         op.as_object_mut().unwrap().remove("count");
         assert_eq!(world.order(op).reason, None);
-        let imports = world.imports(HOTEL, from, to);
-        imports.into_iter().for_each(|entry| _ = world.chain(to).commit(vec![entry]));
+        world.deliver(from, to);
         world.chain(to).commit(Vec::new());
     }
     let mut alone = trip("again", 1);

@@ -121,11 +121,26 @@ fn a_pool_stays_for_as_long_as_a_booking_that_holds_it() {
 
 #[test]
 fn units_that_are_held_up_for_a_month_find_their_pool_still_retired() {
-    let (mut world, _) = stocked();
+    hold_units_up_for_a_month(Rules::V3, Rules::V3);
+}
+
+#[test]
+fn so_they_do_on_an_old_channel_after_the_upgrade() {
+    hold_units_up_for_a_month(Rules::V3, Rules::V4);
+}
+
+#[test]
+fn the_base_chain_passes_on_no_unit_of_a_pruned_pool() {
+    hold_units_up_for_a_month(Rules::V4, Rules::V4);
+}
+
+fn hold_units_up_for_a_month(sent_under: Rules, retired_under: Rules) {
+    let (mut world, _) = stocked_under(sent_under);
     let away = |key: &str, pool: &str, from: &str, to: &str| json!({"op": "move", "key": key, "ledger": "hotel", "pools": [pool], "count": 2, "from": from, "to": to});
     world.send(away("there", "h1/day-0", "hotel+rail", "air+hotel"));
     world.order(away("back", "h1/day-0", "air+hotel", "hotel+rail"));
     world.order(away("new", "h2/day-0", "hotel+rail", "air+hotel"));
+    world.set_rules(retired_under);
     order_retirement(&mut world);
     for partition in ["hotel+rail", "air+hotel"] {
         for entry in world.imports(HOTEL, "hotel", partition) {
@@ -133,7 +148,8 @@ fn units_that_are_held_up_for_a_month_find_their_pool_still_retired() {
         }
     }
     pass_days(&mut world, 30);
-    assert!(!has(&mut world, "hotel", "h1/day-0") && has(&mut world, "hotel+rail", "h1/day-0"));
+    assert!(!has(&mut world, "hotel", "h1/day-0"));
+    assert_eq!(has(&mut world, "hotel+rail", "h1/day-0"), sent_under == Rules::V3);
     world.carry();
     assert_eq!(world.main().pool(HOTEL, "h1/day-0"), ["", "", ""]);
     assert_eq!(world.chain("air+hotel").pool(HOTEL, "h2/day-0"), ["", "", ""]);

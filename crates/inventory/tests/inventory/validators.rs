@@ -71,11 +71,12 @@ fn a_move_is_proven_after_both_ledgers_of_its_source_have_changed_their_sets() {
     let chain = world.main();
     assert_eq!(chain.pool(HOTEL, "room")[0], "0-3");
 
+    let chain = world.chain("hotel");
     let tip = chain.tips[&HOTEL];
     chain.app = inventory(chain.id, 2, 1);
     chain.app.restore(&chain.blocks[&tip].header, &mut chain.snapshots[&tip].iter().cloned()).unwrap();
     world.order(move_rooms("n", 4, "air+hotel", "hotel+rail"));
-    assert_eq!(world.imports(HOTEL, "air+hotel", "hotel+rail").len(), 1);
+    assert_eq!(world.imports(HOTEL, "air+hotel", "hotel").len(), 1);
     world.carry();
     assert_eq!(world.main().pool(HOTEL, "room")[0], "0-7");
 }

@@ -39,7 +39,7 @@ pub(super) fn answer(from: Identity, number: u64, pools: &[Pool], context: &mut 
     if shared.exclusions.admissions(context.partition).is_none() {
         return;
     }
-    let peers = context.ledgers().iter().flat_map(|&ledger| app.peers(ledger));
+    let peers = context.ledgers().iter().flat_map(|&ledger| context.view().other_partitions(ledger));
     let closed = Vec::from_iter(peers.filter(|&peer| shared.exclusions.excludes(peer, account)));
     let may_know = !pools.is_empty() && pools.iter().all(|(ledger, pool)| app.is_shared(*ledger, pool));
     for &peer in &closed {
@@ -78,7 +78,7 @@ impl Inquirer {
         if self.count_due_ms.take_if(|due_ms| *due_ms <= context.now_ms).is_some() {
             self.answers.retain(|(from, _), _| context.replica.is_validator(from));
             for &ledger in context.ledgers() {
-                for peer in context.replica.app().peers(ledger) {
+                for peer in context.view().other_partitions(ledger) {
                     for how in [Closure::InEffect, Closure::Confirmed] {
                         let time = closed_as_of((peer, how), context.replica.sets().latest(ledger), &self.answers);
                         time.into_iter().for_each(|time| context.shared.exclusions.attest(((peer, ledger), how), time));

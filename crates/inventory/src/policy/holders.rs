@@ -1,0 +1,95 @@
+//! Which of a ledger's partitions may have units of each pool. Only its base chain keeps this, since all units pass there.
+//!
+//! A partition stays a *holder* until the pool is pruned. That it has no unit left proves nothing, since the next may be on
+//! its way. See journal/star.md.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::PartitionId;
+
+use crate::storage::Tree;
+
+/// 128 neighbouring pools, and a partition.
+type Word = (u32, PartitionId);
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Holders {
+    /// A bit for each pool.
+    words: Tree<Word, u128>,
+    /// These count as holders of all pools below a number, since nobody knows which they have had: before rules 4, or
+    /// before a recovery.
+    presumed: Arc<BTreeMap<PartitionId, u32>>,
+    /// Those that this block has set.
+    #[borsh(skip)]
+    changed: Arc<BTreeSet<Word>>,
+}
+
+/// What a block has changed.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct HolderNews {
+    words: Vec<(Word, u128)>,
+    presumed: Option<Arc<BTreeMap<PartitionId, u32>>>,
+}
+
+fn bit(pool: u32) -> u128 {
+    1 << (pool % u128::BITS)
+}
+
+impl Holders {
+    /// Those that have been made holders of this very pool.
+    pub fn listed(&self, pool: u32) -> impl Iterator<Item = PartitionId> {
+        let words = self.words.range((pool / u128::BITS, 0)..=(pool / u128::BITS, PartitionId::MAX));
+        words.filter(move |(_, bits)| **bits & bit(pool) != 0).map(|(&(_, partition), _)| partition)
+    }
+
+    pub fn presumed(&self, pool: u32) -> impl Iterator<Item = PartitionId> {
+        self.presumed.iter().filter(move |(_, end)| pool < **end).map(|(&partition, _)| partition)
+    }
+
+    pub fn add(&mut self, pool: u32, partition: PartitionId) {
+        self.edit((pool / u128::BITS, partition), |bits| bits | bit(pool));
+    }
+
+    /// Presumes that these partitions hold all of the first `count` pools.
+    pub fn presume(&mut self, partitions: impl Iterator<Item = PartitionId>, count: u32) {
+        self.presumed = Arc::new(partitions.filter(|_| count > 0).map(|partition| (partition, count)).collect());
+    }
+
+    /// For a pool that is pruned.
+    pub fn forget(&mut self, pool: u32) {
+        for partition in Vec::from_iter(self.listed(pool)) {
+            self.edit((pool / u128::BITS, partition), |bits| bits & !bit(pool));
+        }
+    }
+
+    fn edit(&mut self, word: Word, edit: impl FnOnce(u128) -> u128) {
+        let old = self.words.get(&word).copied().unwrap_or(0);
+        match edit(old) {
+            new if new == old => return,
+            0 => _ = self.words.remove_mut(&word),
+            new => self.words.insert_mut(word, new),
+        }
+        Arc::make_mut(&mut self.changed).insert(word);
+    }
+
+    pub fn begin_block(&mut self) {
+        if !self.changed.is_empty() {
+            self.changed = Arc::default();
+        }
+    }
+
+    /// `before` are those of the block's parent.
+    pub fn news(&self, before: &Holders) -> HolderNews {
+        HolderNews {
+            words: self.changed.iter().map(|word| (*word, self.words.get(word).copied().unwrap_or(0))).collect(),
+            presumed: (self.presumed != before.presumed).then(|| self.presumed.clone()),
+        }
+    }
+
+    pub fn mirror(&mut self, news: HolderNews) {
+        news.words.into_iter().for_each(|(word, bits)| self.edit(word, |_| bits));
+        news.presumed.into_iter().for_each(|presumed| self.presumed = presumed);
+    }
+}
