@@ -14,7 +14,7 @@ use crate::policy::restoring::{Page, PoolWork, Story};
 use crate::reads::audit::Audit;
 
 /// A page takes nothing more once it has this size. Validators take only a megabyte at once from a peer that they don't know.
-const PAGE_BYTES_FULL: usize = 256 << 10;
+const PAGE_BYTES_FULL: usize = 512 << 10;
 
 type ByPool = BTreeMap<PoolDigest, Units>;
 

@@ -16,6 +16,7 @@ use crate::inventory::{Executed, Inventory};
 use crate::joint::{Market, Permissions};
 use crate::local::import::Checks;
 use crate::local::opened::Opened;
+use crate::local::recovery::Approved;
 use crate::local::{Local, validators};
 use crate::policy::expiry::LAPSE_BYTES;
 use crate::policy::replays::REMEMBERED_BYTES;
@@ -143,13 +144,15 @@ impl Inventory {
             }
         }
         let (pace, mut pruned) = (if entries.is_empty() { Pace::Idle } else { Pace::Busy }, 0);
+        // A recovery may bring the confirmations of holds that are overdue by its time.
+        let is_recovery = rules.restores_bookings() && entries.iter().any(Approved::is_entry);
         if trades {
             let mut market = self.market(draft);
             market.end_lapsed_holds(follows_merge);
             if pace == Pace::Busy {
                 market.book.summary.busy_ms = draft.time_ms;
             }
-            if !(market.has_lapsed_holds() || market.may_restore_confirmations()) {
+            if !(market.has_lapsed_holds() || market.may_restore_confirmations() || is_recovery) {
                 pruned = if market.prune(pace) { pace.records() } else { 0 };
                 market.recount(pace);
                 market.expire();
@@ -161,7 +164,7 @@ impl Inventory {
         let mut footprint = Footprint::default();
         if parts.len() < self.sides.len()
             && rules.lets_holds_lapse()
-            && self.sides[parts[0].slot].state.summary.restoring.is_none()
+            && !(is_recovery || self.sides[parts[0].slot].state.summary.restoring.is_some())
         {
             let side = &mut self.sides[parts[0].slot].state;
             let extent = |side: &Side| side.extent() + side.summary.lapses.count() * LAPSE_BYTES;

@@ -87,6 +87,10 @@ impl Recovery {
 }
 
 impl Approved {
+    pub(crate) fn is_entry(entry: &Entry) -> bool {
+        matches!(entry, Entry::Application(bytes) if bytes.first() == Some(&RECOVERY_TAG))
+    }
+
     pub fn entry(&self) -> Entry {
         Entry::Application(encode(&(RECOVERY_TAG, self)).into())
     }

@@ -49,6 +49,15 @@ pub fn certificates<'a>(outcomes: impl IntoIterator<Item = &'a Outcome>) -> Pape
     all.into_iter().collect()
 }
 
+pub fn certificates_with_operations(history: &[(Value, Outcome)]) -> Papers {
+    let mut papers = certificates(history.iter().map(|(_, outcome)| outcome));
+    for (op, outcome) in history {
+        let (op, own) = (operation(op.clone()), outcome.certificate.as_ref().unwrap());
+        papers.iter_mut().for_each(|(_, dossier)| dossier.add_operation(&NETWORK, &op, own.salt, own.operation));
+    }
+    papers
+}
+
 pub fn account() -> (Author, Identity) {
     (Author::Account(ACCOUNT.into()), secret(ACCOUNT_SEED).identity())
 }

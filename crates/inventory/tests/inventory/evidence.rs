@@ -110,19 +110,10 @@ fn assert_is_whole(disaster: &mut Disaster, history: &[(Value, Outcome)], has_al
     }
 }
 
-fn with_operations(history: &[(Value, Outcome)]) -> Papers {
-    let mut papers = certificates(history.iter().map(|(_, outcome)| outcome));
-    for (op, outcome) in history {
-        let certificate = outcome.certificate.as_ref().unwrap();
-        papers[0].1.add_operation(&NETWORK, &operation(op.clone()), certificate.salt, certificate.operation);
-    }
-    papers
-}
-
 #[test]
 fn certificates_with_their_operations_restore_all_that_happened() {
     let (mut disaster, history) = eventful();
-    let plan = disaster.recover(&with_operations(&history));
+    let plan = disaster.recover(&certificates_with_operations(&history));
     disaster.load_lists(&plan);
     assert_eq!(on_sale(&mut disaster.kept, "hotel+rail", "room"), on_sale(&mut disaster.lost, "hotel+rail", "room"));
     assert_is_whole(&mut disaster, &history, true);
@@ -428,7 +419,7 @@ fn a_revocation_by_leg_that_only_its_ledger_lists_leaves_the_other_legs() {
             "booking": key, "reason": "strike"})
     };
     let lines = [by_leg("lost"), revoke("kept"), revoke("lost")].map(|op| (op.clone(), disaster.lose(op)));
-    disaster.recover_each(&with_operations(&lines[..1]), &with_operations(&lines));
+    disaster.recover_each(&certificates_with_operations(&lines[..1]), &certificates_with_operations(&lines));
     for key in ["kept", "lost"] {
         let booking = disaster.kept.main().app.read_booking(ACCOUNT, key);
         assert_eq!(

@@ -26,6 +26,7 @@ mod mending;
 mod merging;
 mod moving;
 mod opening;
+mod partial_evidence;
 mod privacy;
 mod properties;
 mod pruning;
