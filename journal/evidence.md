@@ -19,7 +19,7 @@ None of the rejected designs was built.
 | All ledgers sign one list | Two operators' gateways that are one block apart give different lists, and then nothing comes back. |
 | **Each ledger signs a list of its own legs, and joint blocks compare the lists key by key** | Chosen. The recovery commits to a chain of pages, so anybody can deliver them and `finish` keeps no state. Two operators' gateways restore a bundle that neither has whole. |
 
-The price is that a bundle which only one ledger's plan proves stays lost. Its units are closed.
+The price is that a bundle which only one ledger's plan proves stays lost, and so does a confirmation. That ledger keeps the units off sale.
 
 While a list is open, accounts' operations are put off. Otherwise a client's retry would use up the key as `sold_out`, and a cancellation would find nothing. Holds don't expire, since the list may confirm them.
 My first version froze the whole side until the end. A partner that never came back would then have kept the restocked units for ever, and one that withheld its pages would have stopped all expiries.
@@ -42,6 +42,9 @@ possible bodies, so it needs its operation, or a unit in common.
 
 If two proven bookings have one unit, the earlier gave it up. It may have released only that leg, or have been cancelled or replaced. Releasing the leg could leave half of a cancelled bundle, and `cancelled`
 could be false. So it is revoked whole, the plan names it, and its other units stay off sale. A later hold of the same account is taken for its held replacement, which ends right either way if it is confirmed.
+
+Random histories with some certificates hidden found two mistakes of mine. A recovery's own block let a hold expire just before its confirmation came back. And when the railway saw a seat sold again
+and ended the bundle, the hotel, which had seen nothing, reopened the room. That took 2,137 histories.
 
 Facts are ordered by their blocks' times, not by heights, so that two forks which were lost one after the other need no rule of their own.
 

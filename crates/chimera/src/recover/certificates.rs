@@ -18,7 +18,7 @@ pub struct Collector<'a> {
     dossiers: BTreeMap<PartitionId, Dossier>,
     /// A stream gives each block's proof only once, and these came before theirs.
     waiting: Vec<(PartitionId, Outcome)>,
-    /// By key, the operations that name a booking, and what the certificates say of theirs.
+    /// By key, the operations that tell more than their outcomes, and what the certificates say of theirs.
     operations: Vec<(String, Operation)>,
     digests: BTreeMap<String, Vec<(PartitionId, Option<Salt>, Hash)>>,
     /// How many certificates there were, and for each reason how many of those are of no use.
@@ -74,8 +74,8 @@ impl Collector<'_> {
                 let beside =
                     Vec::from_iter(fields.iter().filter(|(_, field)| field.is_object()).map(|(name, _)| name.clone()));
                 beside.iter().filter_map(|name| fields.remove(name)).for_each(|field| self.walk(field));
-                let names_booking = ["replaces", "booking"].iter().any(|name| fields.contains_key(*name));
-                let key = fields.get("key").and_then(Value::as_str).filter(|_| names_booking).map(String::from);
+                let tells_more = ["replaces", "booking", "on_revoke"].iter().any(|name| fields.contains_key(*name));
+                let key = fields.get("key").and_then(Value::as_str).filter(|_| tells_more).map(String::from);
                 let parse = |key| Some((key, Request::from_value(fields.into()).ok()?.op));
                 self.operations.extend(key.and_then(parse));
             }

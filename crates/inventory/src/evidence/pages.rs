@@ -98,7 +98,10 @@ impl Claims {
                 let elsewhere = if is_base { others } else { others.intersection(&of(bound, pool)) };
                 let closed = if is_base || !own.is_empty() { closed.clone() } else { Units::default() };
                 if !(own.is_empty() && elsewhere.is_empty() && closed.is_empty()) {
-                    lists.of(partition).pools.push((name.clone(), PoolWork { taken: own, elsewhere, closed }));
+                    lists
+                        .of(partition)
+                        .pools
+                        .push((name.clone(), PoolWork { taken: own, elsewhere, closed, ..PoolWork::default() }));
                 }
             }
             // What stays closed must not be too scattered either.

@@ -3,7 +3,7 @@
 //! Each ledger's quorum has signed its own list, which has only its own legs. A booking, a confirmation or a release
 //! of legs comes back only if every ledger lists it. So no bundle comes back in part, and no ledger can put one on another.
 //! One ledger's word ends a booking, or its own legs of one, as its revocation could.
-//! Where a ledger is overruled, its units are closed.
+//! Where a ledger is overruled, its units stay off sale.
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Key, Want};
@@ -52,8 +52,10 @@ fn agreed_fate(versions: &Versions, kept: Option<&Live>, ledgers: &[LedgerId]) -
             released |= legs & legs_revoked_singly(versions, kept, ledger, is_confirmed);
         }
     }
-    // Its ledger may have sold such a leg again, and may not take a bundle apart on its own word.
-    let disputed = releases().position(|own| own & !released != 0).map(|slot| End::unseen(ledgers[slot]));
+    // A ledger may have sold a released leg again, and may not take a bundle apart or make it last on its own word.
+    let is_alone = |Story { fate, .. }: &Story| fate.released & !released != 0 || fate.is_confirmed != is_confirmed;
+    let disputed =
+        versions.iter().position(|story| story.as_ref().is_some_and(is_alone)).map(|slot| End::unseen(ledgers[slot]));
     // Any end says more than that of a ledger which hasn't seen one.
     let end = fates().filter_map(|fate| fate.end.clone()).min_by_key(|end| end.state == BookingState::Revoked);
     Fate {
@@ -93,7 +95,7 @@ impl Market<'_> {
             places[slot] = list.place_of(places[slot]);
             let side = &mut self.sides[slot].state;
             if places[slot].finished_at.is_some_and(|height| lists.len() == 1 || height <= side.summary.settled) {
-                side.end_restoring();
+                side.end_restoring(self.height);
             }
         }
         let read = |slot: usize, at| lists[slot].as_ref()?.read(at);
@@ -133,15 +135,20 @@ impl Market<'_> {
         if title.is_lost && self.restore_answer((title, key.clone()), versions, &fate, index).is_some() {
             booking = find(self);
         }
+        let unchanged = Fate::default();
         for (side, story) in self.sides.iter_mut().map(|side| &mut side.state).zip(versions) {
-            let Some(Story { made, fate: own, .. }) = story else { continue };
-            let is_overruled = booking.is_none() || own.is_confirmed != fate.is_confirmed;
+            // A ledger that knew of no change is overruled only by a revocation, which may stand for an unseen end.
+            let is_revoked = fate.end.as_ref().is_some_and(|end| end.state == BookingState::Revoked);
+            let Some(own) = story.as_ref().map(|story| &story.fate).or(is_revoked.then_some(&unchanged)) else {
+                continue;
+            };
+            let made = story.as_ref().and_then(|story| story.made.as_ref());
             let kept = booking.iter().flat_map(Live::holds).filter(|held| made.is_none() && held.ledger == side.ledger);
             let kept = Vec::from_iter(kept.map(|held| (held.leg, side.lot(held))));
             let lost = made.iter().flat_map(|made| &made.holds).map(|held| (held.leg, &held.pool, &held.units));
             for (leg, pool, units) in lost.chain(kept.iter().map(|(leg, lot)| (*leg, &lot.pool, &lot.units))) {
-                if own.keeps(leg) && (is_overruled || !fate.keeps(leg)) {
-                    side.withhold(pool, units);
+                if own.keeps(leg) && (booking.is_none() || !fate.keeps(leg)) {
+                    side.keep_off_sale(pool, units);
                 }
             }
         }

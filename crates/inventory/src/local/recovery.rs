@@ -236,7 +236,7 @@ impl Side {
     }
 
     /// Puts them in the ledger's feed, in records no larger than an operator's own. No earlier key can name `parent`.
-    fn record_withdrawals(&mut self, height: Height, parent: Hash, withdrawn: Vec<(u32, Units)>) {
+    pub(super) fn record_withdrawals(&mut self, height: Height, parent: Hash, withdrawn: Vec<(u32, Units)>) {
         let mut lots = withdrawn.into_iter().filter(|(_, units)| !units.is_empty()).peekable();
         while lots.peek().is_some() {
             let (mut answer, mut ranges) = (Answer::default(), 0);

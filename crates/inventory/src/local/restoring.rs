@@ -3,7 +3,7 @@
 use chimera_ops::limits::POOL_NAME;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Lot, OpKind, Units};
-use chimera_types::encode;
+use chimera_types::{Height, encode};
 
 use crate::channels::Item;
 use crate::policy::authority::Account;
@@ -28,8 +28,8 @@ impl Side {
         }
         // Only a verdict lets more units leave. Those that are put away come back with their bookings.
         if list.put_away_at.replace(self.summary.settled) != Some(self.summary.settled) {
-            for (name, PoolWork { taken, elsewhere, .. }) in list.pools.clone().iter() {
-                self.put_away(name, &taken.union(elsewhere));
+            for (name, PoolWork { taken, elsewhere, overruled, .. }) in list.pools.clone().iter() {
+                self.put_away(name, &taken.union(elsewhere).union(overruled));
             }
         }
         false
@@ -41,6 +41,24 @@ impl Side {
         let (releases, _) = self.pools.releases(pool, self.summary.unsettled_above(0).unwrap_or(self.block_start));
         let unsettled: Units = releases.into_iter().map(|(_, run)| run).collect();
         self.pools.change(pool, Change::Leave, &self.pools.free(pool).intersection(units).without(&unsettled));
+    }
+
+    /// For the units of a booking that this ledger would have let stand. The operator's lists reopen those that are here
+    /// already, so they are withdrawn in the end.
+    pub fn keep_off_sale(&mut self, name: &str, units: &Units) {
+        let here = self.among_present(name, units);
+        self.withhold(name, &units.without(&here));
+        if let Some(list) = self.summary.restoring.as_mut().filter(|_| !here.is_empty()) {
+            let work = list.pools.get(name).cloned().unwrap_or_default();
+            list.pools.insert_mut(name.into(), PoolWork { overruled: work.overruled.union(&here), ..work });
+        }
+    }
+
+    fn among_present(&self, name: &str, units: &Units) -> Units {
+        self.pools
+            .find(&PoolDigest::of(name))
+            .map(|pool| self.pools.present(pool).intersection(units))
+            .unwrap_or_default()
     }
 
     pub fn take_page(&mut self, page: Page) {
@@ -75,17 +93,25 @@ impl Side {
     }
 
     /// Opens the side again, once its list is carried out for good.
-    pub fn end_restoring(&mut self) {
+    pub fn end_restoring(&mut self, height: Height) {
         // News of withdrawn units may still be on its way, and would take them out of the count again.
         let is_base = self.partition == self.base;
         let awaits_news = is_base && self.summary.mending.is_under_way();
         let Some(list) = self.summary.restoring.take_if(|_| !awaits_news) else { return };
-        for (name, PoolWork { taken, elsewhere, .. }) in list.pools.iter() {
-            self.put_away(name, elsewhere);
-            // The base chain counts these as stocked, even if their booking didn't come back. They are closed then.
-            self.pools.find(&PoolDigest::of(name)).into_iter().for_each(|pool| _ = self.pools.supply(pool, taken));
+        let mut withdrawn = Vec::new();
+        for (name, PoolWork { taken, elsewhere, overruled, .. }) in list.pools.iter() {
             self.learn_of(&Lot { pool: name.clone(), units: taken.union(elsewhere) });
+            let Some(pool) = self.pools.find(&PoolDigest::of(name)) else { continue };
+            // The base chain counts these as stocked, even if their booking didn't come back. They are closed then.
+            self.pools.supply(pool, &taken.without(overruled));
+            self.put_away(name, &elsewhere.union(overruled));
+            let units = overruled.without(elsewhere).without(&self.among_present(name, overruled));
+            if !units.is_empty() {
+                self.send(self.base, &Item::Withdrawn(Lot { pool: name.clone(), units: units.clone() }));
+                withdrawn.push((pool, units));
+            }
         }
+        self.record_withdrawals(height, list.plan, withdrawn);
         if is_base {
             self.restart_caps();
             self.tell_policy(&self.peers());

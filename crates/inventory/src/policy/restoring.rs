@@ -66,9 +66,9 @@ pub struct End {
 }
 
 impl End {
-    /// A ledger ends a booking that had given up a unit, in a way that isn't proven to all.
+    /// A ledger ends a booking that has changed in a way that isn't proven to all.
     pub fn unseen(ledger: LedgerId) -> End {
-        let reason = "its end was lost in a recovery, and its units had been given up".into();
+        let reason = "what became of it was lost in a recovery".into();
         End { state: BookingState::Revoked, revocation: Some(Revocation { ledger, reason }), replaced_by: None }
     }
 }
@@ -149,6 +149,8 @@ pub struct PoolWork {
     /// Those that bookings get back in other partitions. A copy that is free here goes, and a base chain counts them as stocked.
     pub elsewhere: Units,
     pub closed: Units,
+    /// Those of kept bookings that only another ledger has ended. No page lists any.
+    pub overruled: Units,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

@@ -152,8 +152,8 @@ fn what_only_one_ledger_lists_binds_no_other_and_its_units_stay_off_sale() {
     let ops = [amend("confirm", "pay", "paid"), trip("half", 1), amend("cancel", "undo", "gone")];
     let papers = certificates(&ops.map(|op| disaster.lose(op)));
     let plan = disaster.recover_each(&papers, &Vec::new());
-    assert_eq!(["paid", "half", "gone"].map(|key| disaster.kept.main().state(key)), [Held, Unknown, Cancelled]);
-    assert_eq!(disaster.kept.main().pool(RAIL, "seat")[1], "0");
+    assert_eq!(["paid", "half", "gone"].map(|key| disaster.kept.main().state(key)), [Revoked, Unknown, Cancelled]);
+    assert_eq!(disaster.kept.main().pool(RAIL, "seat")[1], "");
     disaster.load_lists(&plan);
     assert_eq!(on_sale(&mut disaster.kept, "hotel+rail", "room"), "1,3-9");
 }
@@ -164,6 +164,18 @@ fn a_release_of_legs_that_only_one_ledger_lists_ends_the_whole_bundle() {
     let shortened = disaster.lose(with(amend("cancel", "shorten", "cut"), "legs", vec![0]));
     disaster.recover_each(&certificates([&shortened]), &Vec::new());
     assert_eq!(disaster.kept.main().state("cut"), Revoked);
+}
+
+#[test]
+fn a_room_stays_off_sale_if_its_bundle_ends_only_because_the_seat_was_sold_again() {
+    let mut disaster = Disaster::after(|world| _ = world.send(trip("cut", 1)));
+    disaster.lose(with(amend("cancel", "unseen", "cut"), "legs", vec![1]));
+    let papers = certificates([&disaster.lose(trip("next", 1))]);
+    let plan = disaster.recover(&papers);
+    disaster.load_lists(&plan);
+    assert_eq!(["cut", "next"].map(|key| disaster.kept.main().state(key)), [Revoked, Booked]);
+    assert_eq!(on_sale(&mut disaster.kept, "hotel+rail", "room"), "2-9");
+    assert_eq!(disaster.kept.stock("hotel", "room", "0-0", "hotel").reason, None);
 }
 
 #[test]
