@@ -57,7 +57,8 @@ groups:
         annotations:
           summary: "{{ $labels.ledger }} and {{ $labels.toward }} overlap too little, and were connected a day ago."
       - alert: ChimeraMovesUnfinished
-        expr: min_over_time(chimera_status_unfinished_moves[5m]) > 0
+        expr: chimera_status_unfinished_moves > 0
+        for: 5m
         labels: { severity: ticket }
         annotations:
           summary: "Units have been on their way between partitions for five minutes."
