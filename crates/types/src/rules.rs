@@ -94,6 +94,11 @@ impl Rules {
         self >= Rules::V4
     }
 
+    /// Whether one pass over the records serves several orders to revoke. Before, each had its own.
+    pub fn revokes_in_one_pass(self) -> bool {
+        self >= Rules::V4
+    }
+
     // Pools' rules.
 
     /// Whether `set_rules` can change some rules and leave the others. Before, it replaced them all.

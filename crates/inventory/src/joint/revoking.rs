@@ -1,7 +1,12 @@
 //! Carries out operators' orders to revoke bookings, a step in each block.
+//!
+//! An order on pools takes a pass over all records, unless none of its units is booked. A pass also serves the orders that
+//! follow in the queue, so that most of those find nothing left to do.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_ops::codec::Var;
-use chimera_ops::{Author, BookingState, Held, Reason};
+use chimera_ops::{Author, BookingState, Held, Reason, Units};
 use chimera_types::LedgerId;
 
 use crate::joint::Market;
@@ -10,6 +15,38 @@ use crate::policy::expiry::EXPIRY_POOLS_MAX;
 use crate::policy::orders::{Covered, Order, Progress};
 use crate::records::format::{Ordinal, Revocation};
 use crate::records::live::{Live, legs_of};
+
+/// A pass takes no further order along once it has this many pools.
+const PASS_POOLS_MAX: usize = 4_096;
+
+/// The orders that one pass serves, in their turn. No two have a pool in common.
+struct Pass<'a> {
+    ledger: LedgerId,
+    orders: Vec<(&'a Units, &'a String)>,
+    turn_by_pool: BTreeMap<u32, usize>,
+}
+
+impl<'a> Pass<'a> {
+    fn new(ledger: LedgerId, queue: impl Iterator<Item = &'a Order>) -> Pass<'a> {
+        let (mut orders, mut turn_by_pool) = (Vec::new(), BTreeMap::new());
+        for order in queue {
+            let Covered::Units { pools, units } = &order.covered else { break };
+            let is_full = turn_by_pool.len().max(orders.len()) >= PASS_POOLS_MAX;
+            if is_full || pools.iter().any(|pool| turn_by_pool.contains_key(pool)) {
+                break;
+            }
+            turn_by_pool.extend(pools.iter().map(|&pool| (pool, orders.len())));
+            orders.push((units, &order.reason));
+        }
+        Pass { ledger, orders, turn_by_pool }
+    }
+
+    /// The turn of the order that covers these units.
+    fn covering(&self, held: &Held<Var>) -> Option<usize> {
+        let &turn = self.turn_by_pool.get(&(held.pool.0 as u32)).filter(|_| held.ledger == self.ledger)?;
+        (!self.orders[turn].0.intersection(&held.units).is_empty()).then_some(turn)
+    }
+}
 
 impl Market<'_> {
     /// At the end of a joint block: goes on with each side's orders.
@@ -22,7 +59,9 @@ impl Market<'_> {
                 && progress.done < due
                 && let Some(order) = orders.queue.get(&progress.done)
             {
-                let next = self.step(self.ledgers[slot], order, progress.next, &mut spent);
+                let until = if self.book.summary.rules.revokes_in_one_pass() { due } else { progress.done + 1 };
+                let later = (progress.done + 1..until).map_while(|number| orders.queue.get(&number));
+                let next = self.step(self.ledgers[slot], order, later, progress.next, &mut spent);
                 progress =
                     next.map_or(Progress { done: progress.done + 1, next: 0 }, |next| Progress { next, ..progress });
             }
@@ -67,7 +106,14 @@ impl Market<'_> {
     }
 
     /// Returns where to go on, unless the order is carried out. It is once no booking stands that it covers.
-    fn step(&mut self, ledger: LedgerId, order: &Order, start: Ordinal, spent: &mut usize) -> Option<Ordinal> {
+    fn step<'a>(
+        &mut self,
+        ledger: LedgerId,
+        order: &'a Order,
+        later: impl Iterator<Item = &'a Order>,
+        start: Ordinal,
+        spent: &mut usize,
+    ) -> Option<Ordinal> {
         let revocation = Revocation { ledger, reason: order.reason.clone() };
         let (pools, units) = match &order.covered {
             Covered::Units { pools, units } => (pools, units),
@@ -83,26 +129,36 @@ impl Market<'_> {
         let is_open = !self.book.summary.rules.revokes_past_pruned_pools();
         let own = self.pools_mut(ledger);
         own.lookups.met_pruned |= is_open && pools.iter().any(|&pool| own.is_pruned(pool));
-        let is_booked = |&pool: &u32| own.free(pool).intersection(units) != own.present(pool).intersection(units);
         // A pruned pool's units stay in memory for a while, except after a restore.
         let if_pruned = if is_open { own.lookups.pruned_seem_booked } else { Some(false) };
-        pools.iter().find(|pool| if_pruned.filter(|_| own.is_pruned(**pool)).unwrap_or_else(|| is_booked(pool)))?;
-        let covers = |held: &Held<Var>| {
-            held.ledger == ledger
-                && pools.contains(&(held.pool.0 as u32))
-                && !units.intersection(&held.units).is_empty()
+        let is_booked = |pool: u32, units: &Units| {
+            let lacks_units = || own.free(pool).intersection(units) != own.present(pool).intersection(units);
+            if_pruned.filter(|_| own.is_pruned(pool)).unwrap_or_else(lacks_units)
         };
+        let is_done = !pools.iter().any(|&pool| is_booked(pool, units));
+        if is_done && start == 0 {
+            return None;
+        }
+        // A pass that has begun goes on for the later orders, which would otherwise start over.
+        let pass = Pass::new(ledger, std::iter::once(order).chain(later));
+        if is_done && !pass.turn_by_pool.iter().any(|(&pool, &turn)| turn > 0 && is_booked(pool, pass.orders[turn].0)) {
+            return None;
+        }
         let (mut found, mut planned) = (Vec::new(), *spent);
         let end = self.book.records.len();
         let next = self.book.records.visit_bookings(start..end, |ordinal, _, answer| {
-            if answer.holds.iter().any(covers) {
-                found.push(ordinal);
+            for turn in BTreeSet::from_iter(answer.holds.iter().filter_map(|held| pass.covering(held))) {
+                found.push((ordinal, turn));
+            }
+            if found.last().is_some_and(|&(last, _)| last == ordinal) {
                 planned += answer.holds.len();
             }
             planned < EXPIRY_POOLS_MAX
         });
         *spent += CHUNK_POOLS * (next - start) as usize / crate::storage::CHUNK_ITEMS as usize;
-        for ordinal in found {
+        for (ordinal, turn) in found {
+            let covers = |held: &Held<Var>| pass.covering(held) == Some(turn);
+            let revocation = Revocation { ledger, reason: pass.orders[turn].1.clone() };
             let booking =
                 Live::at(&self.book.records, ordinal, Ordinal::MAX).filter(|live| live.holds().iter().any(covers));
             *spent += 1 + booking.map_or(0, |booking| self.revoke(booking, covers, &revocation));

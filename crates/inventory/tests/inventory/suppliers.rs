@@ -215,6 +215,37 @@ fn many_bookings_are_revoked_whole_a_step_at_a_time_through_a_restore() {
 }
 
 #[test]
+fn an_order_for_each_pool_takes_no_more_blocks_than_one_for_all() {
+    let nights = Vec::from_iter((0..20).map(|night| format!("night-{night}")));
+    let blocks = |pools_per_order| {
+        let mut world = World::new(1);
+        nights.iter().for_each(|night| _ = world.stock("hotel", night, "0-999", "hotel+rail"));
+        world.stock("rail", "seat", "0-19999", "hotel+rail");
+        let chain = world.main();
+        for night in &nights {
+            let mut trips = Vec::from_iter((0..1_000).map(|n| trip(&format!("{night}/{n}"), 1)));
+            trips.iter_mut().for_each(|trip| trip["legs"][0]["pools"] = json!([night]));
+            chain.commit(vec![chain.batch(&trips)]);
+        }
+        for pools in nights.chunks(pools_per_order) {
+            let order = with(with(on_rooms("revoke", &pools[0]), "pools", pools), "reason", "flood");
+            world.order(with(order, "units", [7]));
+        }
+        let imports = world.imports(HOTEL, "hotel", "hotel+rail");
+        let (chain, mut blocks) = (world.main(), 1);
+        chain.commit(imports);
+        while nights.iter().any(|night| chain.state(&format!("{night}/7")) != BookingState::Revoked) {
+            chain.commit(vec![]);
+            blocks += 1;
+            assert!(blocks < 100);
+        }
+        assert!(nights.iter().all(|night| chain.pool(HOTEL, night)[1] == "0-6,8-999"));
+        blocks
+    };
+    assert_eq!(blocks(1), blocks(nights.len()));
+}
+
+#[test]
 fn a_booking_cannot_be_replaced_while_its_revocation_waits() {
     let mut world = World::stocked();
     for op in [stay("a", &[0]), stay("b", &[1]), stay("c", &[2]), stay("d", &[3])] {
