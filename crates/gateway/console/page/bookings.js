@@ -107,7 +107,7 @@ export class Bookings {
     const rows = [...latest.values()].reverse().map((change) => {
       const { account, booking, state, holds } = change;
       const open = Object.assign(element("button", "link", visible(booking)), { onclick: () => this.#find(booking) });
-      const pools = element("span", "", poolsOf(holds), " ", muted(explainChange(change)));
+      const pools = element("span", "", poolsOf(holds), muted(explainChange(change)));
       return [this.#ledger ? `${account}: ${visible(booking)}` : open, stateBadge(state), pools];
     });
     const note = hasGaps
@@ -211,7 +211,7 @@ const poolsOf = (holds) => `${holds.at(-1)?.pool ?? ""}${holds.length > 1 ? ` an
 
 /** @param {Change} change */
 function explainChange({ released, revoked_by, reason, replaced_by }) {
-  if (revoked_by) return `(${revoked_by} revoked ${released ? poolsOf(released) : "it"}: ${reason})`;
-  if (released) return `(released ${poolsOf(released)})`;
-  return replaced_by ? `(now ${visible(replaced_by)})` : "";
+  if (revoked_by) return ` (${revoked_by} revoked ${released ? poolsOf(released) : "it"}: ${reason})`;
+  if (released) return ` (released ${poolsOf(released)})`;
+  return replaced_by ? ` (now ${visible(replaced_by)})` : "";
 }
