@@ -67,12 +67,12 @@ def supply(op: Json) -> None:
     net = json.loads((NET / "localnet.json").read_bytes())
     genesis, gateways = json.loads(Path(net["genesis"]).read_bytes()), [net["gateways"][0]["url"]]
     with Client(genesis, gateways, net["operator_tokens"][op["ledger"]]) as operator:
-        assert operator.send(op | {"key": uuid.uuid4().hex, "partition": "hotel+rail"})["status"] == "committed"
+        assert operator.send(op | {"key": uuid.uuid4().hex})["status"] == "committed"
 
 
 def stock(trains: list[str], nights: list[str]) -> None:
-    supply({"op": "stock", "ledger": "rail", "pools": trains, "units": "0-9"})
-    supply({"op": "stock", "ledger": "hotel", "pools": nights, "units": "0-1"})
+    supply({"op": "stock", "ledger": "rail", "pools": trains, "units": "0-9", "partition": "hotel+rail"})
+    supply({"op": "stock", "ledger": "hotel", "pools": nights, "units": "0-1", "partition": "hotel+rail"})
 
 
 def test_search_hold_pay_change_cancel_and_reconcile(tmp_path: Path) -> None:
