@@ -74,9 +74,12 @@ def spelled_out(schema: Schema) -> Schema:
         rules = combination["properties"].items()
         absent = {name: False for name, rule in rules if rule in ({"type": "null"}, {"maxItems": 0})}
         fixed = {name: rule for name, rule in rules if "const" in rule}
-        return only(schema, schema["properties"], combination["required"], **absent, **fixed)
+        return only(schema, schema["properties"], combination.get("required", []), **absent, **fixed)
 
-    members = [member(one) for one in schema.get("x-combinations", [])] or [schema]
+    members = [member(one) for one in schema.get("x-combinations", [])]
+    # A combination whose rules no type can hold lets everything through.
+    if not members or only(schema, schema["properties"]) in members:
+        return schema
     return {"description": schema.get("description", ""), **(members[0] if len(members) == 1 else {"oneOf": members})}
 
 
