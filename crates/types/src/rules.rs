@@ -122,8 +122,8 @@ impl Rules {
 
     // Reads and extracts.
 
-    /// A side records between which times a recovery has cut its chain, and begins the cut after the last block that is known
-    /// to be decided. Under `V3` a read could pass with the token or certificate of a lost block.
+    /// A side records between which times a recovery has cut its chain, and is told the last heights that were decided
+    /// and kept. Under `V3` a read could pass with the cursor or certificate of a lost block.
     pub fn recovery_records_times(self) -> bool {
         self >= Rules::V4
     }

@@ -188,7 +188,7 @@ impl Plan {
 
     pub fn recovery(&self, partition: PartitionId) -> Recovery {
         let Part { anchor, mut repair, next_set, .. } = self.parts[&partition].clone();
-        repair.amends.decided = repair.withdraw_all.then_some(anchor.decided);
+        repair.amends.last_heights = repair.withdraw_all.then_some((anchor.decided, anchor.height));
         Recovery { ledger: self.ledger, parent: anchor.block, plan: self.digest(), repair, next_set }
     }
 

@@ -22,8 +22,8 @@ use crate::state::side::Side;
 const FULL_FORM_TAG: u8 = 2;
 /// It comes before the full form, with [`Amends::first_page`].
 const RESTORING_TAG: u8 = 4;
-/// It comes first of all, with [`Amends::decided`].
-const DECIDED_TAG: u8 = 6;
+/// It comes first of all, with [`Amends::last_heights`].
+const HEIGHTS_TAG: u8 = 6;
 /// It comes before the full form, with [`Amends::moves`].
 const MOVES_TAG: u8 = 5;
 
@@ -53,8 +53,8 @@ pub struct Amends {
     pub retelling: Option<Retelling>,
     /// The last epoch of any of the ledger's partitions. Lost blocks of one that is kept further back may have reached it.
     pub last_epoch: Epoch,
-    /// The last block that is known to be decided. Lost blocks may have had the heights of the kept ones beyond it.
-    pub decided: Option<Height>,
+    /// The heights of the last block that is known to be decided, and of the last that is kept.
+    pub last_heights: Option<(Height, Height)>,
     /// The hash of the first page of what the side [restores](crate::policy::restoring).
     pub first_page: Option<Hash>,
     pub moves: Vec<Moves>,
@@ -97,7 +97,7 @@ impl Side {
         let rules = self.summary.rules;
         let is_known = rules.recovery_compares_policies()
             && (amends.first_page.is_none() || rules.restores_bookings())
-            && (amends.decided.is_none() || rules.recovery_records_times());
+            && (amends.last_heights.is_none() || rules.recovery_records_times());
         if !(amends.is_short() || (is_known && amends.is_valid())) {
             return Err("the recovery is malformed".into());
         }
@@ -186,11 +186,11 @@ impl BorshSerialize for Amends {
             awaited,
             retelling,
             last_epoch,
-            decided,
+            last_heights,
             first_page,
             moves,
         } = self;
-        decided.iter().try_for_each(|height| (DECIDED_TAG, height).serialize(writer))?;
+        last_heights.iter().try_for_each(|heights| (HEIGHTS_TAG, heights).serialize(writer))?;
         first_page.iter().try_for_each(|page| (RESTORING_TAG, page).serialize(writer))?;
         if !moves.is_empty() {
             (MOVES_TAG, moves).serialize(writer)?;
@@ -219,9 +219,10 @@ impl BorshSerialize for Amends {
 
 impl BorshDeserialize for Amends {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Amends> {
-        let (mut tag, mut decided, mut first_page) = ([u8::deserialize_reader(reader)?], None, None);
-        if tag == [DECIDED_TAG] {
-            (decided, tag) = (Some(Height::deserialize_reader(reader)?), [u8::deserialize_reader(reader)?]);
+        let (mut tag, mut last_heights, mut first_page) = ([u8::deserialize_reader(reader)?], None, None);
+        if tag == [HEIGHTS_TAG] {
+            (last_heights, tag) =
+                (Some(BorshDeserialize::deserialize_reader(reader)?), [u8::deserialize_reader(reader)?]);
         }
         if tag == [RESTORING_TAG] {
             (first_page, tag) = (Some(Hash::deserialize_reader(reader)?), [u8::deserialize_reader(reader)?]);
@@ -260,7 +261,7 @@ impl BorshDeserialize for Amends {
             awaited,
             retelling,
             last_epoch,
-            decided,
+            last_heights,
             first_page,
             moves,
         })

@@ -191,9 +191,10 @@ impl Side {
         }
         let received = received.into_iter().collect();
         let epoch = recovery.next_set.id.previous().epoch.max(recovery.repair.amends.last_epoch);
-        // Not every replica knows where the records ended at a lower height, so no older cursor then passes.
-        let decided = recovery.repair.amends.decided.filter(|&decided| decided < height - 1);
-        let (height, end) = decided.map_or((height, end), |decided| (decided + 1, 0));
+        let (decided, kept) = recovery.repair.amends.last_heights.unwrap_or((height, height));
+        // Lost blocks may have replaced undecided ones. Not every replica knows where the records ended before those, so no
+        // older cursor then passes.
+        let (height, end) = (height.min(kept.saturating_add(1)), if decided < kept { 0 } else { end });
         let cut = Cut { end, plan: recovery.plan, height, epoch, received, untold };
         Arc::make_mut(&mut self.summary.rewinds).push(cut);
     }

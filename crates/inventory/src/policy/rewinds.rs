@@ -12,7 +12,7 @@ pub struct Cut {
     pub end: u64,
     /// It tells two recoveries from one backup apart.
     pub plan: Hash,
-    /// The least that a lost block may have had. Before rules 4 it is that of the recovery's own block.
+    /// The next after that of the last kept block.
     pub height: Height,
     /// The last that any lost block of the ledger may have had.
     pub epoch: Epoch,

@@ -345,16 +345,31 @@ fn a_place_that_a_handover_has_taken_is_refused_before_the_second_plan_too() {
     assert!(refuses_last_place(&mut world, &mut lost), "the token passes");
 }
 
-#[test]
-fn a_place_whose_height_a_plan_has_given_to_an_undecided_block_is_refused() {
+/// The first has a booking at the height of a block that the second's plan has kept undecided.
+fn booked_or_only_proposed() -> [World; 2] {
     let [mut lost, mut world] = [(); 2].map(|()| World::stocked());
-    let mut changes = Repair { withdraw_all: true, ..Repair::default() };
-    changes.amends.decided = Some(world.main().app.height(Some(HOTEL)));
+    let (mut changes, decided) = (Repair { withdraw_all: true, ..Repair::default() }, world.main().app.height(None));
+    lost.main().time_ms += 150;
     lost.order(trip("lost", 1));
     world.order(trip("only proposed", 1));
+    changes.amends.last_heights = Some((decided, world.main().app.height(None)));
     repair(world.main(), changes);
+    [lost, world]
+}
+
+#[test]
+#[should_panic(expected = "the token passes")]
+fn a_place_whose_height_a_plan_has_given_to_an_undecided_block_is_refused() {
+    let [mut lost, mut world] = booked_or_only_proposed();
     assert!(refuses_last_place(&mut world, &mut lost), "the token passes");
+}
+
+#[test]
+fn the_certificate_and_the_cursor_of_a_block_that_had_replaced_an_undecided_one_are_refused() {
+    let [mut lost, mut world] = booked_or_only_proposed();
     assert!(refuses_last_block(world.main(), lost.main()), "the certificate passes");
     assert!(world.main().app.feed(Audience::Account(ACCOUNT), book(&mut lost, &[]), 100).is_cursor_dropped);
-    assert!(!refuses_last_place(&mut world, &mut World::stocked()));
+    let mut kept = World::stocked();
+    kept.order(trip("only proposed", 1));
+    assert!(!refuses_last_place(&mut world, &mut kept) && !refuses_last_block(world.main(), kept.main()));
 }
