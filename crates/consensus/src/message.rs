@@ -12,7 +12,8 @@ use chimera_types::{
 use crate::acceptor::Mark;
 use crate::{Manifest, Permit};
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Message {
     /// The 1a.
     Proposal(Arc<Proposal>),

@@ -32,7 +32,7 @@ pub use crate::executor::export::Export;
 pub use crate::inventory::Inventory;
 pub use crate::joint::headroom::Headrooms;
 pub use crate::joint::rivalry::may_compete;
-pub use crate::local::import::ExportVersion;
+pub use crate::local::import::{ExportVersion, IMPORT_TAG};
 pub use crate::local::recovery::{Approved, Recovery, Repair};
 pub use crate::local::validators::changed as changed_set;
 pub use crate::policy::claims::PULL_LIFE_MS;

@@ -19,6 +19,7 @@ mod handle;
 mod handover_store;
 mod hearsay;
 mod hook;
+mod kinds;
 mod label;
 mod last_votes;
 mod launcher;

@@ -6,6 +6,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::kinds::Kinds;
+
 type Labels = [(&'static str, String); 1];
 
 fn seconds() -> Histogram {
@@ -16,6 +18,7 @@ fn seconds() -> Histogram {
 macro_rules! metrics {
     ($($name:ident: $kind:ty = $new:expr, $help:literal;)*) => {
         pub(crate) struct Metrics {
+            pub kinds: Kinds,
             $($name: Family<Labels, $kind>,)*
         }
 
@@ -26,10 +29,11 @@ macro_rules! metrics {
 
         impl Metrics {
             pub fn new() -> Metrics {
-                Metrics { $($name: Family::new_with_constructor($new),)* }
+                Metrics { kinds: Kinds::default(), $($name: Family::new_with_constructor($new),)* }
             }
 
             pub fn register(&self, registry: &mut Registry) {
+                self.kinds.register(registry);
                 $(registry.register(concat!("chimera_", stringify!($name)), $help, self.$name.clone());)*
             }
 

@@ -17,6 +17,7 @@ use parking_lot::{ArcMutexGuard, RawMutex};
 use crate::additions::Sighting;
 use crate::frames::Frames;
 use crate::handover_store::{DiskHandovers, FOREIGN_BYTES_MAX};
+use crate::kinds::KindCounter;
 use crate::last_votes::LastVotes;
 use crate::launcher::Launcher;
 use crate::load::Load;
@@ -54,6 +55,7 @@ pub(crate) struct Partition<H: Hook> {
     load: Load,
     /// Messages from the replica to itself.
     own_messages: Vec<Message>,
+    kinds: KindCounter,
     diverged_at: Option<Height>,
 }
 
@@ -157,6 +159,7 @@ impl<H: Hook> Partition<H> {
             report: Report::new(meters, id, shared.connected.clone()),
             load: Load::new(shared.loads.clone(), id),
             own_messages: Vec::new(),
+            kinds: shared.metrics.kinds.counter(shared.identity, shared.network().ledgers_of(id).len()),
             diverged_at: None,
             launcher,
         })
@@ -358,7 +361,9 @@ impl<H: Hook> Partition<H> {
         for &peer in to.iter().filter(|peer| **peer != self.identity) {
             self.endpoint.send_in(lane, peer, frame.get_or_insert_with(|| self.frames.encode(&message)).clone());
         }
-        self.own_messages.extend(to.contains(&self.identity).then_some(message));
+        let is_for_me = to.contains(&self.identity);
+        self.kinds.sent(&message, to.len() - usize::from(is_for_me));
+        self.own_messages.extend(is_for_me.then_some(message));
     }
 
     fn exchange_parcels(&mut self, now: Now) {
