@@ -1,6 +1,7 @@
 //! `chimera localnet`: a whole network of real processes on loopback.
 
 mod control;
+mod generate;
 mod plan;
 mod ports;
 mod process;
@@ -36,6 +37,8 @@ const BLOCK_INTERVAL_MS_MAX: u64 = 1_000;
 pub enum Command {
     /// Runs a network until interrupted, with a gateway in each region. An existing directory resumes
     Up(Up),
+    /// Prints a network file with many uneven ledgers that partly overlap, for `up --network`
+    Generate(generate::Generate),
     /// Cuts validators, gateways or whole regions off from the rest, in place of any earlier cut
     Cut {
         #[arg(long, env = "CHIMERA_DIR")]
@@ -68,7 +71,7 @@ pub struct Up {
     inventory: Option<PathBuf>,
     #[command(flatten)]
     columns: Columns,
-    /// Deals the regions' gateways among this many accounts, and gives each operator a gateway of its own
+    /// Makes this many accounts, and gives each of them and each operator gateways of their own
     #[arg(long, value_name = "N")]
     marketplaces: Option<std::num::NonZeroUsize>,
     /// Gives each ledger an archive, from now on
@@ -94,6 +97,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Up(args) => {
             Interrupt::listen()?.or(up(args)).await.transpose()?;
         }
+        Command::Generate(args) => print!("{}", args.csv()?),
         Command::Cut { dir, names } => {
             Localnet::open(&dir)?.cut(&names)?;
             println!("Cut off: {}", names.join(", "));

@@ -187,19 +187,14 @@ impl Site {
         // Commands try the gateways in this order, so the most central comes first.
         let mut regions: Vec<_> = topology.regions().into_iter().collect();
         regions.sort_by_key(|region| trips.get(*region).map(|trips| trips.values().sum::<u32>()));
-        ensure!(marketplaces <= regions.len(), "each marketplace needs a region, and there are {}", regions.len());
         let others: Vec<_> = (2..=marketplaces).map(|number| format!("{ACCOUNT}-{number}")).collect();
         for name in others.iter().cloned() {
             keygen::generate(&Holder::Account { name }, &layout.keys())?;
         }
-        let dealt = regions.iter().enumerate().map(|(nth, region)| {
-            let account = (nth % marketplaces).checked_sub(1).map(|other| others[other].clone());
-            (format!("gateway-{region}"), *region, account, None)
-        });
         // A gateway with an operator's key is sent every account's legs, so rivals' gateways get none.
         let operators = topology.ledgers.iter().filter(|_| marketplaces > 1);
         let operators = operators.map(|ledger| (format!("operator-{ledger}"), regions[0], None, Some(ledger.clone())));
-        for (name, region, account, operator) in dealt.chain(operators) {
+        for (name, region, account, operator) in marketplace_gateways(&regions, &others).chain(operators) {
             ensure!(members.iter().all(|member| member.name != name), "{name} is the name of a localnet's gateway");
             let identity = keygen::generate(&Holder::Gateway { name: name.clone() }, &layout.keys())?.identity();
             let (region, api) = (region.into(), ports.take()?);
@@ -415,6 +410,18 @@ impl Site {
     fn save(&self) -> Result<()> {
         files::replace(&self.layout.plan(), &files::json_text(&self.plan)?, PRIVATE)
     }
+}
+
+/// A gateway's name and region, with its [`Member::account`] and [`Member::operator`].
+type Placed<'a> = (String, &'a str, Option<String>, Option<String>);
+
+/// Deals the regions among the marketplaces. If they are too few, the first has them all, and each rival gets a further gateway.
+fn marketplace_gateways<'a>(regions: &[&'a str], rivals: &[String]) -> impl Iterator<Item = Placed<'a>> {
+    let (dealt, further) = rivals.split_at(if rivals.len() < regions.len() { rivals.len() } else { 0 });
+    let accounts = std::iter::once(None).chain(dealt.iter().cloned().map(Some)).cycle();
+    let regional = regions.iter().zip(accounts).map(|(&at, account)| (format!("gateway-{at}"), at, account, None));
+    let further = further.iter().zip(regions.iter().cycle().skip(1));
+    regional.chain(further.map(|(account, &at)| (format!("gateway-{account}"), at, Some(account.clone()), None)))
 }
 
 /// Validators accept the first marketplace's token and the operators'. If it has `rivals`, each party also gets a file with
