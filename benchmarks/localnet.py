@@ -17,11 +17,13 @@ from typing import Any
 Json = dict[str, Any]
 
 PARTITION = "hotel+rail"
+LARGEST = "s01"  # Of a generated network.
 START_TIMEOUT_S = 120
 REJOIN_TIMEOUT_S = 90
 THROTTLE_TIMEOUT_S = 15
 FAULTS = ["kill-leader", "stop-leader", "pause-leader", "slow-leader", "cut-region", "kill-other", "wipe-other"]
 FAULTS += ["half-the-cores", "restart-other", "restart-all", "damage-other", "replace-hotel"]
+FAULTS += ["kill-host", "dark-ledger"]
 SIGNALS = {"stop-leader": signal.SIGTERM, "pause-leader": signal.SIGSTOP}
 HALVED_FOR_S = 10
 PAGE_BYTES = 4096
@@ -62,16 +64,16 @@ class Localnet:
             return self.replace_validators("hotel")
         leaders = self.leaders()
         validators = self.manifest()["validators"]
-        if fault.endswith("-other"):
+        if fault == "kill-host":
+            victim = max(validators, key=lambda v: len(v["weights"]))
+        elif fault.endswith("-other"):
             others = (v for v in validators if v["name"] not in leaders.values())
             victim = max(others, key=lambda v: v["weights"].get("hotel", 0) + v["weights"].get("rail", 0))
         else:
-            victim = next(v for v in validators if v["name"] == leaders[PARTITION])
+            victim = next(v for v in validators if v["name"] == leaders.get(PARTITION, leaders.get(LARGEST)))
         if fault == "cut-region":
             # The region's gateway stays connected: its clients could not be served at all otherwise.
-            names = [v["name"] for v in validators if v["region"] == victim["region"]]
-            command: list[str | Path] = [self.chimera, "localnet", "cut", "--dir", self.directory, *names]
-            subprocess.run(command, check=True, capture_output=True)
+            self.control("cut", *(v["name"] for v in validators if v["region"] == victim["region"]))
             return str(victim["region"])
         if fault.startswith("restart-"):
             return self.restart(validators if fault == "restart-all" else [victim])
@@ -81,6 +83,23 @@ class Localnet:
             return self.throttle(victim)
         os.kill(victim["pid"], SIGNALS.get(fault, signal.SIGKILL))
         return self.restart_wiped(victim) if fault == "wipe-other" else str(victim["name"])
+
+    def control(self, verb: str, *names: str) -> None:
+        command: list[str | Path] = [self.chimera, "localnet", verb, "--dir", self.directory, *names]
+        subprocess.run(command, check=True, capture_output=True)
+
+    def darken(self, seconds: float) -> str:
+        """Cuts off a third of the largest ledger's weight for a while, taking those that serve the fewest others."""
+        members = [v for v in self.manifest()["validators"] if LARGEST in v["weights"]]
+        lacking, names = sum(v["weights"][LARGEST] for v in members) / 3, []
+        for member in sorted(members, key=lambda v: len(v["weights"])):
+            if lacking >= 0:
+                names.append(member["name"])
+                lacking -= member["weights"][LARGEST]
+        self.control("cut", *names)
+        time.sleep(seconds)
+        self.control("heal")
+        return ",".join(names)
 
     def halve_the_cores(self) -> str:
         """Confines validators and gateways to half of the cores for a while, and says how many leaders that cost."""

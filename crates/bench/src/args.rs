@@ -45,6 +45,12 @@ pub struct Args {
     /// Starts the load at this Unix time, and writes Unix times in the history
     #[arg(long, value_name = "SECONDS")]
     pub start_at: Option<u32>,
+    /// How long pulled units get to come home, before shared pools are read for the history. With less, the checker can't tell a lost unit
+    #[arg(long, value_name = "SECONDS", default_value_t = 61, requires = "history")]
+    pub audit_after: u16,
+    /// In combinations: lists the partitions that the network lacks, the most wanted first, and sends no load
+    #[arg(long, conflicts_with_all = ["trace", "merge", "history", "report"])]
+    pub list_unserved: bool,
 }
 
 #[derive(Debug, Clone, clap::Args)]
@@ -66,13 +72,16 @@ pub struct TargetArgs {
     #[arg(long = "region-token", value_name = "REGION=TOKEN", value_parser = pair, value_delimiter = ',')]
     #[arg(env = "CHIMERA_REGION_TOKENS", hide_env_values = true)]
     pub region_tokens: Vec<(String, String)>,
-    /// An operator's bearer token. Workloads need those of air, hotel and rail
+    /// An operator's bearer token. Workloads need those of the ledgers that they book
     #[arg(long = "operator-token", value_name = "LEDGER=TOKEN", value_parser = pair, value_delimiter = ',')]
     #[arg(env = "CHIMERA_OPERATOR_TOKENS", hide_env_values = true)]
     pub operator_tokens: Vec<(String, String)>,
     /// Where an operator's operations go, if not to the gateways above
     #[arg(long = "operator-gateway", value_name = "LEDGER=URL", value_parser = pair, requires = "gateways")]
     pub operator_gateways: Vec<(String, String)>,
+    /// A validator or gateway of a real network, whose blocks and messages are to be counted
+    #[arg(long, value_name = "URL", value_delimiter = ',', requires = "gateways")]
+    pub metrics: Vec<String>,
     /// Certificate authorities for HTTPS, in place of the system's
     #[arg(long, value_name = "FILE")]
     pub ca: Option<PathBuf>,
@@ -111,6 +120,9 @@ pub struct Shape {
     /// In flood and giants: the bookings a second that flood air+hotel [default: four times the rate, and 200]
     #[arg(long, value_name = "RATE", value_parser = between(0.0, 1e7))]
     pub flood_rate: Option<f64>,
+    /// In flash-sale: the guests a second that come on top during the sale [default: seven times the rate]
+    #[arg(long, value_name = "RATE", value_parser = between(0.0, 1e7))]
+    pub sale_rate: Option<f64>,
     /// Runs as generator I of N, with an Nth of the rates and pools of its own
     #[arg(long, value_name = "I/N", default_value = "1/1", value_parser = fraction, conflicts_with = "trace")]
     pub generator: (u32, u32),
@@ -132,6 +144,12 @@ pub enum Workload {
     Flood,
     /// Holiday, while other clients flood air+hotel with the largest bundles allowed
     Giants,
+    /// Holiday with holds, and for the middle third of the run an impatient crowd in hotel+rail
+    FlashSale,
+    /// Holiday, where every trip begins as a hold and a third are bought
+    Checkout,
+    /// Bundles of up to four of all the network's ledgers, on shared pools, of which a fifth must pull
+    Combinations,
 }
 
 fn between(least: f64, most: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {

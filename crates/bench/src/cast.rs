@@ -25,6 +25,10 @@ impl FromStr for Cast {
 }
 
 impl Cast {
+    pub fn is_plain(&self) -> bool {
+        self.0 == LEDGERS
+    }
+
     /// The real name of a workload's ledger or partition.
     pub fn name(&self, part: &str) -> String {
         let actor = |part| {
@@ -50,7 +54,7 @@ impl Cast {
     }
 
     pub fn lane(&self, lane: Lane) -> Lane {
-        if self.0 == LEDGERS {
+        if self.is_plain() {
             return lane;
         }
         let route = match lane.route {
@@ -76,5 +80,9 @@ impl Source for Recast {
 
     fn committed(&mut self, op: &Operation, at: Duration) {
         self.1.committed(op, at);
+    }
+
+    fn refused(&mut self, op: &Operation) {
+        self.1.refused(op);
     }
 }

@@ -46,7 +46,7 @@ pub struct Churn<'a> {
 impl<'a> Churn<'a> {
     pub fn new(session: &'a Session, run: &'a str, seed: u64) -> Result<Churn<'a>> {
         let localnet = session.routes.localnet.as_ref().context("churn starts validators, so it needs --dir")?;
-        let (runtime, client) = (runtime()?, session.unmeasured_client(&Route::Gateways)?);
+        let (runtime, client) = (runtime()?, session.routes.unmeasured_client(&Route::Gateways)?);
         let current = |name| -> Result<ValidatorSet> {
             let ledger = client.network().ledger_named(name).context("a ledger is missing")?;
             let sets = runtime.block_on(client.sets(client.network().base_chain(ledger)))?;

@@ -44,7 +44,8 @@ struct Ticket {
 struct Running<'a> {
     session: &'a Session,
     start: Instant,
-    floods: bool,
+    /// Its bookings are left out of the report's.
+    is_apart: bool,
     sources: Vec<Box<dyn Source>>,
     stream: Stream<Ticket>,
     recorder: Recorder<'a>,
@@ -58,12 +59,12 @@ impl Lane {
             let running = Running {
                 session,
                 start,
-                floods: self.route == Route::Flood,
+                is_apart: matches!(self.route, Route::Flood | Route::Crowd),
                 sources: self.sources,
-                stream: Client::new(session.routes.config(self.region, &self.route)?)?
+                stream: Client::new(session.routes.config(self.origin, &self.route)?)?
                     .stream()
                     .always_from_first_gateway(),
-                recorder: session.recorder(self.region),
+                recorder: session.recorder(self.origin),
                 groups: BTreeMap::new(),
                 findings: Findings::default(),
             };
@@ -109,7 +110,7 @@ impl Running<'_> {
             }
             let (request, tag) = self.sources[source].take();
             let partition = request.op.partition(self.session.routes.network()).ok();
-            let class = if self.floods || tag == REPEAT_TAG { Class::Other } else { class_of(&request) };
+            let class = if self.is_apart || tag == REPEAT_TAG { Class::Other } else { class_of(&request) };
             let ticket = Ticket { due, source, group: self.group(class, tag), partition };
             if self.stream.submit(request, ticket).is_err() {
                 bump(&mut self.findings.groups[ticket.group].tally.missed, "too_many_in_flight", 1);
@@ -154,10 +155,16 @@ impl Running<'_> {
         if answered {
             self.findings.last_answer = done;
         }
-        if let (Ok(Outcome { status: Status::Committed, .. }), Some(source)) =
-            (&attempt.result, self.sources.get_mut(source))
+        let (Ok(outcome), Some(source)) = (&attempt.result, self.sources.get_mut(source)) else { return };
+        match outcome.status {
+            Status::Committed => source.committed(&attempt.call.request.op, done),
+            Status::Refused => return source.refused(&attempt.call.request.op),
+            _ => return,
+        }
+        if let Group { class: Class::Booking, tally, .. } = &mut self.findings.groups[group]
+            && let Some(was_pulled) = source.was_pulled(outcome)
         {
-            source.committed(&attempt.call.request.op, done);
+            if was_pulled { &mut tally.pulled } else { &mut tally.in_place }.record(attempt.done - due);
         }
     }
 }

@@ -13,7 +13,9 @@ pub mod report;
 pub mod routes;
 mod session;
 pub mod source;
+mod survey;
 mod trace;
+mod traffic;
 pub mod workload;
 
 use std::fs::File;
@@ -44,6 +46,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let routes = Routes::new(&args.target, Duration::from_millis(args.patience_ms))?;
+    if args.list_unserved {
+        ensure!(args.workload == Some(args::Workload::Combinations), "--list-unserved is for --workload combinations");
+        let mix = survey::mix(&routes, args.shape.seed)?;
+        mix.combinations.iter().filter(|wanted| !wanted.is_served).for_each(|wanted| println!("{}", wanted.name));
+        return Ok(ExitCode::SUCCESS);
+    }
     let load = load::Load::prepare(&args, &routes)?;
     let report_file = args.report.as_deref().map(create_report).transpose()?;
     let mut session = Session {

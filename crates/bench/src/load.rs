@@ -1,5 +1,6 @@
 //! The course of a run: stock, offer the load while watching the processors, and audit.
 
+use std::collections::BTreeMap;
 use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
@@ -7,16 +8,17 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::args::{Args, Workload};
+use crate::args::{Args, Shape, Workload};
 use crate::churn::Churn;
 use crate::cpu::{self, Meter};
-use crate::lane::Findings;
-use crate::report::{Effort, Measurements};
+use crate::lane::{Findings, Group};
+use crate::report::{Class, Coverage, Effort, Measurements};
 use crate::routes::Routes;
 use crate::session::{STOP_CHECK_EVERY, Session};
 use crate::source::{Lane, Route};
-use crate::trace;
-use crate::workload::{LEDGERS, PARTITIONS, Plan, Pools};
+use crate::traffic::{METRICS_WAIT_MAX, Reading};
+use crate::workload::{PARTITIONS, Plan, Pools};
+use crate::{survey, trace};
 
 /// Time for the lanes to connect before anything is due.
 const LEAD_IN: Duration = Duration::from_millis(300);
@@ -30,6 +32,7 @@ pub struct Load<'a> {
     length: Duration,
     /// A trace has none of its own.
     pools: Option<Pools>,
+    coverage: BTreeMap<String, Coverage>,
 }
 
 impl<'a> Load<'a> {
@@ -37,25 +40,21 @@ impl<'a> Load<'a> {
     pub fn prepare(args: &'a Args, routes: &Routes) -> Result<Load<'a>> {
         let Some(workload) = args.workload else {
             let (lanes, length) = trace::load(args.trace.as_deref().context("give a workload or a trace")?, routes)?;
-            return Ok(Load { args, lanes, length, pools: None });
+            return Ok(Load { args, lanes, length, pools: None, coverage: BTreeMap::new() });
         };
-        for name in PARTITIONS.map(|part| args.shape.ledgers.name(part)) {
-            ensure!(routes.network().partition_named(&name).is_some(), "workloads need a network with {name}");
-        }
-        ensure!(workload != Workload::Churn || routes.localnet.is_some(), "churn starts validators, so it needs --dir");
-        let Plan { lanes, pools } = Plan::new(workload, &args.shape, routes.regions.len(), fastrand::u32(..));
-        let operators = LEDGERS.map(|ledger| Route::Operator(args.shape.ledgers.name(ledger)));
+        let Plan { lanes, pools, coverage } = plan(workload, &args.shape, routes)?;
+        let operators = Vec::from_iter(pools.ledgers().iter().map(|ledger| Route::Operator(pools.cast.name(ledger))));
         for route in lanes.iter().map(|lane| &lane.route).chain(&operators) {
             routes.config(0, route)?;
         }
-        Ok(Load { args, lanes, length: Duration::from_secs_f64(args.shape.seconds), pools: Some(pools) })
+        Ok(Load { args, lanes, length: Duration::from_secs_f64(args.shape.seconds), pools: Some(pools), coverage })
     }
 
     /// Returns the measurements, and apart from them whatever went wrong once the load had begun.
     pub fn run(self, session: &mut Session) -> Result<(Measurements, Result<()>)> {
-        let Load { args, lanes, length, pools } = self;
+        let Load { args, lanes, length, pools, coverage } = self;
         pools.as_ref().map_or(Ok(()), |pools| stock(session, pools))?;
-        let start = start_time(session, args.start_at)?;
+        let (start, before) = begin(session, args.start_at)?;
         if pools.is_none() {
             // So that the history's `due_ms` is the trace's `at_ms`.
             session.clock.restart_at(start);
@@ -77,15 +76,31 @@ impl<'a> Load<'a> {
             origin_unix_ms: session.clock.zero_unix().as_millis() as u64,
             start_unix_ms: session.clock.unix(start).as_millis() as u64,
             changes,
-            accounts: session.routes.accounts().into_iter().map(String::from).collect(),
+            coverage,
+            traffic: Reading::take(&session.routes)?.since(&before),
             ..measured?
         };
         let aftermath = churned.and_then(|()| {
             ensure!(!session.is_interrupted(), "interrupted");
-            pools.filter(|_| session.history.is_some()).map_or(Ok(()), |pools| audit(session, &pools))
+            pools.filter(|_| session.history.is_some()).map_or(Ok(()), |pools| audit(session, &pools, args.audit_after))
         });
         Ok((measurements, aftermath))
     }
+}
+
+fn plan(workload: Workload, shape: &Shape, routes: &Routes) -> Result<Plan> {
+    let run = fastrand::u32(..);
+    if workload == Workload::Combinations {
+        let is_plain = shape.ledgers.is_plain() && shape.validator_reads == 0.0;
+        ensure!(is_plain, "combinations takes neither --ledgers nor --validator-reads");
+        let marketplaces = Vec::from_iter(routes.origins.iter().map(|origin| origin.marketplace));
+        return Ok(Plan::of_mix(survey::mix(routes, shape.seed)?, shape, &marketplaces, run));
+    }
+    for name in PARTITIONS.map(|part| shape.ledgers.name(part)) {
+        ensure!(routes.network().partition_named(&name).is_some(), "workloads need a network with {name}");
+    }
+    ensure!(workload != Workload::Churn || routes.localnet.is_some(), "churn starts validators, so it needs --dir");
+    Ok(Plan::new(workload, shape, routes.regions.len(), run))
 }
 
 fn joined<T>(thread: ScopedJoinHandle<'_, T>) -> T {
@@ -100,7 +115,8 @@ fn progress(announcement: String, steps: u64) -> ProgressBar {
 }
 
 fn stock(session: &Session, pools: &Pools) -> Result<()> {
-    let stockings = LEDGERS.map(|ledger| (pools.cast.name(ledger), pools.stocking(ledger)));
+    let stockings =
+        Vec::from_iter(pools.ledgers().iter().map(|ledger| (pools.cast.name(ledger), pools.stocking(ledger))));
     let steps = stockings.iter().map(|(_, requests)| requests.len() as u64).sum();
     let bar = progress(format!("Stocking pools whose names start with {}/", pools.run()), steps);
     let stock_ledger = |ledger: &str, requests: Vec<_>| {
@@ -114,22 +130,33 @@ fn stock(session: &Session, pools: &Pools) -> Result<()> {
         stocked.with_context(|| format!("cannot stock {ledger}"))
     };
     std::thread::scope(|scope| {
-        let threads = stockings.map(|(ledger, requests)| scope.spawn(move || stock_ledger(&ledger, requests)));
-        threads.into_iter().try_for_each(joined)
+        let threads =
+            stockings.into_iter().map(|(ledger, requests)| scope.spawn(move || stock_ledger(&ledger, requests)));
+        Vec::from_iter(threads).into_iter().try_for_each(joined)
     })
 }
 
-fn audit(session: &Session, pools: &Pools) -> Result<()> {
+fn audit(session: &Session, pools: &Pools, after_s: u16) -> Result<()> {
+    if pools.are_shared() && after_s > 0 {
+        eprintln!("Waiting {after_s} s for pulled units to come home");
+        session.sleep_until(Instant::now() + Duration::from_secs(after_s.into()));
+    }
     let bar = progress("Reading every pool again, for the history".into(), pools.audit_length() as u64);
     let audited = session.run_unmeasured(&Route::Gateways, "audit", pools.audit(), AUDITS_IN_FLIGHT, &bar);
     audited.context("the history lacks the closing reads of some pools")
 }
 
-fn start_time(session: &Session, start_at: Option<u32>) -> Result<Instant> {
-    let now = Instant::now();
-    let Some(start_at) = start_at else { return Ok(now + LEAD_IN) };
-    let wait = Duration::from_secs(start_at.into()).checked_sub(session.clock.unix(now));
-    Ok(now + wait.context("--start-at had passed by the time the generator was ready: choose a later time")?)
+/// When the load starts, and the metrics just before that.
+fn begin(session: &Session, start_at: Option<u32>) -> Result<(Instant, Reading)> {
+    let fixed = start_at.map(|start_at| {
+        let now = Instant::now();
+        let wait = Duration::from_secs(start_at.into()).checked_sub(session.clock.unix(now));
+        let wait = wait.context("--start-at had passed by the time the generator was ready: choose a later time")?;
+        session.sleep_until(now + wait.saturating_sub(METRICS_WAIT_MAX + LEAD_IN));
+        anyhow::Ok(now + wait)
+    });
+    let (fixed, reading) = (fixed.transpose()?, Reading::take(&session.routes)?);
+    Ok((fixed.unwrap_or_else(|| Instant::now() + LEAD_IN), reading))
 }
 
 fn offer(session: &Session, lanes: Vec<Lane>, start: Instant, length: Duration) -> Result<Measurements> {
@@ -138,7 +165,7 @@ fn offer(session: &Session, lanes: Vec<Lane>, start: Instant, length: Duration) 
     let (mut meter, used_before) = (Meter::default(), cpu::seconds_used(std::process::id()));
     let mut effort = Effort { hardware: cpu::hardware(), threads: lanes.len(), ..Effort::default() };
     let findings = std::thread::scope(|scope| {
-        let spawn = |lane: Lane| (lane.region, scope.spawn(move || lane.run(session, start)));
+        let spawn = |lane: Lane| (&session.routes.origins[lane.origin], scope.spawn(move || lane.run(session, start)));
         let threads: Vec<_> = lanes.into_iter().map(spawn).collect();
         let mut next_sample = start;
         loop {
@@ -155,7 +182,7 @@ fn offer(session: &Session, lanes: Vec<Lane>, start: Instant, length: Duration) 
             if finished {
                 break threads
                     .into_iter()
-                    .map(|(region, thread)| Ok((region, joined(thread)?)))
+                    .map(|(origin, thread)| Ok((origin, joined(thread)?)))
                     .collect::<Result<Vec<_>>>();
             }
             bar.set_position(start.elapsed().as_millis() as u64);
@@ -171,10 +198,14 @@ fn offer(session: &Session, lanes: Vec<Lane>, start: Instant, length: Duration) 
         gateway_cpu_s: meter.gateways(),
         ..Measurements::default()
     };
-    for (region, Findings { groups, lag, by_time, last_answer, unverified, starved_s }) in findings {
-        groups
-            .iter()
-            .for_each(|group| run.record(group.class, &group.tag, &session.routes.regions[region], &group.tally));
+    for (origin, Findings { groups, lag, by_time, last_answer, unverified, starved_s }) in findings {
+        for Group { class, tag, tally } in &groups {
+            run.record(*class, tag, &origin.region, tally);
+            if let Some(account) = origin.account().filter(|_| *class == Class::Booking) {
+                run.by_marketplace.entry(account.into()).or_default().add(tally);
+            }
+        }
+        run.accounts.extend(origin.account().map(String::from));
         run.by_time.add(&by_time);
         effort.lag.add(&lag);
         effort.starved_s = effort.starved_s.into_iter().chain(starved_s).reduce(f64::max);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use chimera_client::{Config, ReadTokens};
+use chimera_client::{Client, Config, Connections, ReadTokens};
 use chimera_harness::{Endpoint, Target};
 use chimera_localnet::Localnet;
 use chimera_types::Network;
@@ -14,20 +14,42 @@ use crate::args::TargetArgs;
 pub use crate::source::Route;
 
 const ACCOUNT_WAIT_MAX: Duration = Duration::from_secs(3);
+/// Setting up and auditing are not measured, and outlast a fault whatever patience the load has.
+const UNMEASURED_PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Routes {
     pub localnet: Option<Localnet>,
     pub regions: Vec<String>,
+    /// One for each region, in their order, and then one for each further marketplace that has a gateway in a region.
+    pub origins: Vec<Origin>,
+    /// The processes whose blocks and messages are counted.
+    pub metrics_urls: Vec<String>,
     target: Target,
-    /// By region. A region's clients share their read tokens, and all regions share the blocks that were verified.
-    configs: Vec<Config>,
+}
+
+/// One marketplace's clients in one region. They share their read tokens, and all origins share the blocks that were verified.
+pub struct Origin {
+    pub region: String,
+    /// Its number, in the order in which the gateways were given.
+    pub marketplace: usize,
+    config: Config,
+}
+
+impl Origin {
+    pub fn account(&self) -> Option<&str> {
+        self.config.account.as_deref()
+    }
 }
 
 impl Routes {
     pub fn new(args: &TargetArgs, patience: Duration) -> Result<Routes> {
         let localnet = args.dir.as_deref().map(Localnet::open).transpose()?;
+        let mut metrics_urls = Vec::from_iter(args.metrics.iter().map(|url| Endpoint::at(url).url));
         let target = match localnet.as_ref().map(Localnet::manifest).transpose()? {
             Some(manifest) => {
+                let others = manifest.other_gateways.iter().chain(manifest.operator_gateways.values());
+                metrics_urls.extend(manifest.gateways.iter().chain(others).map(|gateway| gateway.url.clone()));
+                metrics_urls.extend(manifest.validators.iter().map(|validator| validator.url.clone()));
                 let gateways = manifest.gateways.iter().chain(&manifest.other_gateways).map(Endpoint::from).collect();
                 Target { gateways, ..Target::from(&manifest) }
             }
@@ -37,50 +59,36 @@ impl Routes {
         let regions = BTreeSet::from_iter(target.gateways.iter().map(|gateway| gateway.region.clone()));
         ensure!(!regions.is_empty(), "the network has no gateway");
 
-        // A key means nothing at another marketplace's gateway, so a region's clients keep to those of their own.
-        let accounts = accounts_of(&target)?;
-        let known: BTreeSet<_> = accounts.iter().flatten().collect();
-        let gateways: Vec<_> = target.gateways.iter().zip(&accounts).collect();
-        let config = |region: &String| {
-            let mut local = gateways.iter().filter(|(gateway, _)| gateway.region == *region);
-            let token = local.clone().find_map(|(gateway, _)| gateway.token.as_ref()).unwrap_or(&target.token);
-            let account =
-                local.find_map(|(_, account)| account.as_ref()).or(known.first().copied().filter(|_| known.len() == 1));
-            ensure!(account.is_some() || known.is_empty(), "no gateway in {region} says whose it is");
-            let own = gateways.iter().filter(|(_, theirs)| known.len() <= 1 || theirs.as_ref() == account);
-            Ok(Config {
-                gateways: nearest_first(shared.verifier.network(), region, own.map(|(gateway, _)| *gateway)),
-                token: token.clone(),
-                account: account.cloned(),
-                read_tokens: Arc::new(ReadTokens::new(shared.verifier.network().clone())),
-                ..shared.clone()
-            })
-        };
-        let configs = regions.iter().map(config).collect::<Result<_>>()?;
-        Ok(Routes { localnet, regions: regions.into_iter().collect(), target, configs })
+        let (regions, accounts) = (Vec::from_iter(regions), accounts_of(&target)?);
+        let origins = origins(&target, &regions, &accounts, &shared)?;
+        Ok(Routes { localnet, regions, origins, metrics_urls, target })
     }
 
-    pub fn account(&self, region: usize) -> Option<&str> {
-        self.configs[region].account.as_deref()
+    pub fn has_rivals(&self) -> bool {
+        self.origins.iter().any(|origin| origin.marketplace > 0)
     }
 
-    pub fn accounts(&self) -> BTreeSet<&str> {
-        (0..self.regions.len()).filter_map(|region| self.account(region)).collect()
+    pub fn connections(&self) -> Result<Connections> {
+        self.target.connections()
+    }
+
+    pub fn unmeasured_client(&self, route: &Route) -> Result<Client> {
+        Ok(Client::new(Config { patience: UNMEASURED_PATIENCE, ..self.config(0, route)? })?)
     }
 
     pub fn network(&self) -> &Arc<Network> {
-        self.configs[0].verifier.network()
+        self.origins[0].config.verifier.network()
     }
 
-    pub fn config(&self, region: usize, route: &Route) -> Result<Config> {
-        let mut config = self.configs[region].clone();
+    pub fn config(&self, origin: usize, route: &Route) -> Result<Config> {
+        let mut config = self.origins[origin].config.clone();
         match route {
-            Route::Gateways => {}
+            Route::Gateways | Route::Crowd => {}
             Route::Flood => config.patience = Duration::ZERO,
             Route::HotelValidators => {
                 config.token = self.target.token.clone();
                 let of_hotel = self.target.validators.iter().filter(|validator| validator.serves("hotel"));
-                config.gateways = nearest_first(self.network(), &self.regions[region], of_hotel);
+                config.gateways = nearest_first(self.network(), &self.origins[origin].region, of_hotel);
                 ensure!(!config.gateways.is_empty(), "--validator-reads needs --dir");
             }
             Route::Operator(ledger) => {
@@ -94,6 +102,35 @@ impl Routes {
         }
         Ok(config)
     }
+}
+
+/// `accounts` has that of each gateway that answers.
+fn origins(target: &Target, regions: &[String], accounts: &[Option<String>], shared: &Config) -> Result<Vec<Origin>> {
+    let (gateways, mut seen) = (Vec::from_iter(target.gateways.iter().zip(accounts)), BTreeSet::new());
+    let known = Vec::from_iter(accounts.iter().flatten().filter(|&account| seen.insert(account)));
+    // A key means nothing at another marketplace's gateway, so clients keep to those of their own.
+    let origin = |&(gateway, account): &(&Endpoint, &Option<String>)| {
+        let (region, account) =
+            (&gateway.region, account.as_ref().or(known.first().copied().filter(|_| known.len() == 1)));
+        ensure!(account.is_some() || known.is_empty(), "no gateway in {region} says whose it is");
+        let own = gateways.iter().filter(|(_, theirs)| known.len() <= 1 || theirs.as_ref() == account);
+        let config = Config {
+            gateways: nearest_first(shared.verifier.network(), region, own.map(|(gateway, _)| *gateway)),
+            token: gateway.token.as_ref().unwrap_or(&target.token).clone(),
+            account: account.cloned(),
+            read_tokens: Arc::new(ReadTokens::new(shared.verifier.network().clone())),
+            ..shared.clone()
+        };
+        let marketplace = known.iter().position(|&known| Some(known) == account).unwrap_or(0);
+        Ok(Origin { region: region.clone(), marketplace, config })
+    };
+    let first_in = |region: &String| {
+        let local = gateways.iter().filter(|(gateway, _)| gateway.region == *region);
+        local.min_by_key(|(_, account)| account.is_none()).expect("each region is a gateway's")
+    };
+    let (answering, mut seen) = (gateways.iter().filter(|(_, account)| account.is_some()), BTreeSet::new());
+    let all = regions.iter().map(first_in).chain(answering);
+    all.filter(|(gateway, account)| seen.insert((&gateway.region, *account))).map(origin).collect()
 }
 
 fn remote(args: &TargetArgs) -> Result<Target> {

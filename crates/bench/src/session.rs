@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail, ensure};
-use chimera_client::{Attempt, Client, Config, Error};
+use chimera_client::{Attempt, Error};
 use chimera_harness::{History, Line, Writer};
 use chimera_ops::{Outcome, Request, Status};
 use indicatif::ProgressBar;
@@ -13,8 +13,6 @@ use serde::Serialize;
 
 use crate::routes::{Route, Routes, runtime};
 
-/// Setting up and auditing are not measured, and outlast a fault whatever patience the load has.
-const UNMEASURED_PATIENCE: Duration = Duration::from_secs(60);
 /// How soon a waiting thread notices an interrupt.
 pub const STOP_CHECK_EVERY: Duration = Duration::from_millis(100);
 
@@ -75,17 +73,14 @@ impl Session {
         !self.is_interrupted()
     }
 
-    pub fn recorder(&self, region: usize) -> Recorder<'_> {
+    pub fn recorder(&self, origin: usize) -> Recorder<'_> {
+        let origin = &self.routes.origins[origin];
         Recorder {
             session: self,
-            region: &self.routes.regions[region],
-            account: self.routes.account(region).filter(|_| self.routes.accounts().len() > 1),
+            region: &origin.region,
+            account: origin.account().filter(|_| self.routes.has_rivals()),
             writer: self.history.as_ref().map(History::writer),
         }
-    }
-
-    pub fn unmeasured_client(&self, route: &Route) -> Result<Client> {
-        Ok(Client::new(Config { patience: UNMEASURED_PATIENCE, ..self.routes.config(0, route)? })?)
     }
 
     /// Sends operations that are no part of the load, `window` at a time. Each must succeed.
@@ -98,7 +93,7 @@ impl Session {
         progress: &ProgressBar,
     ) -> Result<()> {
         runtime()?.block_on(async {
-            let (mut stream, mut recorder) = (self.unmeasured_client(route)?.stream(), self.recorder(0));
+            let (mut stream, mut recorder) = (self.routes.unmeasured_client(route)?.stream(), self.recorder(0));
             let mut failure = None;
             loop {
                 if failure.is_some() || self.is_interrupted() {

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use chimera_ops::{Operation, Request};
+use chimera_ops::{Operation, Outcome, Request};
 
 pub type Tag = Cow<'static, str>;
 
@@ -20,6 +20,13 @@ pub trait Source: Send {
 
     /// Hears that one of its operations has committed.
     fn committed(&mut self, _op: &Operation, _at: Duration) {}
+
+    fn refused(&mut self, _op: &Operation) {}
+
+    /// Whether a committed booking got units that were stocked in another partition, if its pools are shared.
+    fn was_pulled(&self, _booked: &Outcome) -> Option<bool> {
+        None
+    }
 }
 
 /// Whom a client talks to, and as whom.
@@ -28,6 +35,8 @@ pub enum Route {
     Gateways,
     /// To the gateways, with one attempt for each operation, and apart from the report's bookings.
     Flood,
+    /// To the gateways, and apart from the report's bookings.
+    Crowd,
     /// The hotel's validators, which have every partition with hotel rooms.
     HotelValidators,
     Operator(String),
@@ -35,7 +44,8 @@ pub enum Route {
 
 /// One thread's work. Reads have lanes of their own, so that they never wait behind a pairing.
 pub struct Lane {
-    pub region: usize,
+    /// Where its clients are, and whose: a number among the routes' origins.
+    pub origin: usize,
     pub route: Route,
     pub sources: Vec<Box<dyn Source>>,
 }

@@ -69,7 +69,7 @@ pub fn load(path: &Path, routes: &Routes) -> Result<(Vec<Lane>, Duration)> {
     ensure!(!lanes.is_empty(), "{} has no operations", path.display());
     let lanes = lanes.into_iter().map(|((region, route, _), mut operations)| {
         operations.sort_by_key(|(due, ..)| *due);
-        Lane { region, route, sources: vec![Box::new(Replay(operations.into()))] }
+        Lane { origin: region, route, sources: vec![Box::new(Replay(operations.into()))] }
     });
     Ok((lanes.collect(), length))
 }

@@ -1,6 +1,7 @@
 //! The report: figures computed from [`Measurements`], as JSON and as a table.
 
 mod gaps;
+mod network;
 mod periods;
 mod tally;
 mod waits;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 pub use gaps::Timeline;
+pub use network::{Coverage, Traffic};
 pub use periods::*;
 pub use tally::*;
 pub use waits::Waits;
@@ -38,6 +40,20 @@ impl Quantiles {
     }
 }
 
+/// Some of the committed bookings.
+#[derive(Debug, Serialize)]
+pub struct Part {
+    pub count: u64,
+    #[serde(flatten)]
+    pub waits: Quantiles,
+}
+
+impl Part {
+    fn of(waits: &Waits) -> Option<Part> {
+        (waits.count() > 0).then(|| Part { count: waits.count(), waits: Quantiles::of(waits, 0) })
+    }
+}
+
 #[derive(Debug, Serialize)]
 pub struct Figures {
     pub offered_per_s: f64,
@@ -53,6 +69,10 @@ pub struct Figures {
     pub attempts: u64,
     pub commit_waits: Quantiles,
     pub refusal_waits: Quantiles,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pulled: Option<Part>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub in_place: Option<Part>,
     pub refused_by_reason: BTreeMap<String, u64>,
     pub missed_by_cause: BTreeMap<String, u64>,
 }
@@ -80,6 +100,8 @@ impl Figures {
             attempts: tally.attempts,
             commit_waits: Quantiles::of(&tally.committed, 0),
             refusal_waits: Quantiles::of(&tally.refused, 0),
+            pulled: Part::of(&tally.pulled),
+            in_place: Part::of(&tally.in_place),
             refused_by_reason: tally.reasons.clone(),
             missed_by_cause: tally.missed.clone(),
         }
@@ -145,6 +167,12 @@ pub struct Report {
     #[serde(flatten)]
     pub bookings: RegionalFigures,
     pub by_tag: BTreeMap<String, Figures>,
+    pub by_marketplace: BTreeMap<String, Figures>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub coverage: BTreeMap<String, Coverage>,
+    /// Of the bundles that were wanted.
+    pub unserved_percent: f64,
+    pub traffic: Option<Traffic>,
     pub by_minute: Vec<PeriodFigures>,
     pub by_second: Vec<PeriodFigures>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -168,13 +196,22 @@ impl Report {
             starved_s: effort.starved_s.map(rounded),
             lag: Quantiles::of(&effort.lag, 0),
         };
+        let figures = |groups: &BTreeMap<String, Tally>| {
+            groups.iter().map(|(name, tally)| (name.clone(), Figures::of(tally, &run, None))).collect()
+        };
+        let mut all = Coverage::default();
+        run.coverage.values().for_each(|coverage| all.add(coverage));
         Report {
             format: REPORT_FORMAT,
             workload: run.workload.clone(),
             seconds: run.seconds,
             marketplaces: run.accounts.len().max(1),
             bookings: RegionalFigures::of(&run.bookings, &run),
-            by_tag: run.by_tag.iter().map(|(tag, tally)| (tag.clone(), Figures::of(tally, &run, None))).collect(),
+            by_tag: figures(&run.by_tag),
+            by_marketplace: figures(&run.by_marketplace),
+            coverage: run.coverage.clone(),
+            unserved_percent: 100.0 * all.unserved_bundles as f64 / all.bundles.max(1) as f64,
+            traffic: run.traffic.clone(),
             by_minute: run.by_time.by_minute.iter().map(PeriodFigures::of).collect(),
             by_second: run.by_time.by_second.iter().map(PeriodFigures::of).collect(),
             from: None,
@@ -227,6 +264,13 @@ fn shown(value: Option<f64>) -> String {
     value.map_or("-".into(), |value| format!("{value:.1}"))
 }
 
+impl fmt::Display for Quantiles {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [p50, p99, p999] = [self.p50_ms, self.p99_ms, self.p999_ms].map(shown);
+        write!(f, "p50 {p50}, p99 {p99}, p99.9 {p999} ms")
+    }
+}
+
 fn row(f: &mut fmt::Formatter<'_>, name: &str, figures: &Figures) -> fmt::Result {
     if figures.offered == 0 {
         return Ok(());
@@ -250,14 +294,27 @@ impl fmt::Display for Report {
         )?;
         row(f, "bookings", &self.bookings.all)?;
         self.bookings.by_region.iter().try_for_each(|(name, figures)| row(f, &format!("  from {name}"), figures))?;
+        for (name, figures) in self.by_marketplace.iter().filter(|_| self.marketplaces > 1) {
+            row(f, &format!("  of {name}"), figures)?;
+        }
         self.by_tag.iter().try_for_each(|(name, figures)| row(f, &format!("tag {name}"), figures))?;
         if let Some(Tail { second, figures: PeriodFigures { waits, missed, .. } }) = &self.from {
-            let [p50, p99, p999] = [waits.p50_ms, waits.p99_ms, waits.p999_ms].map(shown);
+            writeln!(f, "Bookings due from {second} s on: {waits}, and {missed} missed.")?;
+        }
+        for (how, part) in [("in place", &self.bookings.all.in_place), ("pulled", &self.bookings.all.pulled)] {
+            part.iter().try_for_each(|Part { count, waits }| {
+                writeln!(f, "{count} bookings had their units {how}: {waits}.")
+            })?;
+        }
+        self.coverage.iter().try_for_each(|(tag, coverage)| writeln!(f, "Wanted as {tag:?}: {coverage}."))?;
+        if self.unserved_percent > 0.0 {
+            let percent = self.unserved_percent;
             writeln!(
                 f,
-                "Bookings due from {second} s on: p50 {p50}, p99 {p99}, p99.9 {p999} ms, and {missed} missed."
+                "The network has no partition for {percent:.2}% of the bundles. They are in none of the waits."
             )?;
         }
+        self.traffic.iter().try_for_each(|traffic| write!(f, "{traffic}"))?;
         for (tag, figures) in self.by_tag.iter().filter(|(_, figures)| figures.missed > 0) {
             writeln!(f, "Missed under {tag:?}: {:?}", figures.missed_by_cause)?;
         }

@@ -6,6 +6,7 @@ use chimera_types::PartitionId;
 use serde::{Deserialize, Serialize};
 
 use super::gaps::Timeline;
+use super::network::{Coverage, Traffic};
 use super::periods::ByTime;
 use super::waits::Waits;
 
@@ -13,6 +14,11 @@ use super::waits::Waits;
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Tally {
     pub committed: Waits,
+    /// The committed bookings of shared pools, by whether their units came from another partition.
+    #[serde(default)]
+    pub pulled: Waits,
+    #[serde(default)]
+    pub in_place: Waits,
     pub refused: Waits,
     /// Reads that were answered.
     pub ok: Waits,
@@ -30,6 +36,8 @@ pub struct Tally {
 impl Tally {
     pub fn add(&mut self, other: &Tally) {
         self.committed.add(&other.committed);
+        self.pulled.add(&other.pulled);
+        self.in_place.add(&other.in_place);
         self.refused.add(&other.refused);
         self.ok.add(&other.ok);
         self.attempts += other.attempts;
@@ -125,9 +133,16 @@ pub struct Measurements {
     pub gateway_cpu_s: Option<f64>,
     pub generators: Vec<Effort>,
     pub changes: Vec<Change>,
-    /// The marketplaces that the gateways act for.
+    /// The marketplaces that the load came from.
     #[serde(default)]
     pub accounts: BTreeSet<String>,
+    /// Of bookings.
+    #[serde(default)]
+    pub by_marketplace: BTreeMap<String, Tally>,
+    /// By tag.
+    #[serde(default)]
+    pub coverage: BTreeMap<String, Coverage>,
+    pub traffic: Option<Traffic>,
 }
 
 /// One change of validators that the `churn` workload made.
@@ -155,7 +170,7 @@ impl Measurements {
     /// Ends recording.
     pub fn close(&mut self) {
         [&mut self.bookings, &mut self.linearizable_reads, &mut self.local_reads].into_iter().for_each(Regional::close);
-        self.by_tag.values_mut().for_each(Tally::close);
+        self.by_tag.values_mut().chain(self.by_marketplace.values_mut()).for_each(Tally::close);
     }
 
     /// Adds a generator that ran at the same time. The gap becomes the longest that any one generator saw.
@@ -166,12 +181,15 @@ impl Measurements {
         self.linearizable_reads.add(&other.linearizable_reads);
         self.local_reads.add(&other.local_reads);
         add_groups(&mut self.by_tag, &other.by_tag);
+        add_groups(&mut self.by_marketplace, &other.by_marketplace);
+        other.coverage.iter().for_each(|(tag, coverage)| self.coverage.entry(tag.clone()).or_default().add(coverage));
         self.by_time.add(&other.by_time);
         self.unverified += other.unverified;
         // Generators that can see the processes all see the same ones.
         if self.validator_cpu_s.is_empty() {
             (self.validator_cpu_s, self.gateway_cpu_s) = (other.validator_cpu_s.clone(), other.gateway_cpu_s);
         }
+        self.traffic = self.traffic.take().or_else(|| other.traffic.clone());
         self.generators.extend_from_slice(&other.generators);
         self.accounts.extend(other.accounts.iter().cloned());
         self.changes.extend_from_slice(&other.changes);

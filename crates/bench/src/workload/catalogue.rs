@@ -49,7 +49,7 @@ pub enum Ledger {
 }
 
 impl Ledger {
-    const ALL: [Ledger; 3] = [Ledger::Air, Ledger::Hotel, Ledger::Rail];
+    pub const ALL: [Ledger; 3] = [Ledger::Air, Ledger::Hotel, Ledger::Rail];
 
     pub fn name(self) -> &'static str {
         ["air", "hotel", "rail"][self as usize]
@@ -94,8 +94,13 @@ impl Pool {
         Ledger::ALL[self.0 / DAYS / OFFERS_PER_CITY % Ledger::ALL.len()]
     }
 
+    /// The name of one of its copies.
+    pub fn wing(self, run: &str, wing: u64) -> String {
+        self.name(run) + &if wing == 0 { String::new() } else { format!("#{wing}") }
+    }
+
     /// About 45 bytes, with a run's eight.
-    pub fn name(self, run: &str) -> String {
+    fn name(self, run: &str) -> String {
         let (day, offer) = (self.0 % DAYS, self.0 / DAYS % OFFERS_PER_CITY);
         let city = self.0 / POOLS_PER_CITY;
         let district = if city < NAMED_CITIES { String::new() } else { format!(" {}", city / NAMED_CITIES) };
@@ -151,20 +156,25 @@ impl Trip {
     }
 }
 
-/// Zipf's distribution with exponent 1, as running sums.
+/// Shares that fall with the rank, as running sums.
 #[derive(Debug, Clone)]
-struct Zipf(Vec<f32>);
+pub struct Zipf(Vec<f32>);
 
 impl Zipf {
+    /// With the exponent 1.
     fn new(count: usize) -> Zipf {
-        let sums = (1..=count).scan(0.0, |sum, rank| {
-            *sum += 1.0 / rank as f32;
+        Zipf::of((1..=count).map(|rank| 1.0 / rank as f32))
+    }
+
+    pub fn of(shares: impl IntoIterator<Item = f32>) -> Zipf {
+        let sums = shares.into_iter().scan(0.0, |sum, share| {
+            *sum += share;
             Some(*sum)
         });
         Zipf(sums.collect())
     }
 
-    fn draw(&self, rng: &mut Rng) -> usize {
+    pub fn draw(&self, rng: &mut Rng) -> usize {
         let last = self.0.len() - 1;
         let point = rng.f32() * self.0[last];
         self.0[..last].partition_point(|&sum| sum <= point)
@@ -187,6 +197,12 @@ impl Travelers {
 
     pub fn pool_count(&self) -> usize {
         self.cities.0.len() * POOLS_PER_CITY
+    }
+
+    /// The next leg on a ledger of this kind.
+    pub fn next_leg(&mut self, ledger: Ledger) -> Leg {
+        let mut legs = std::iter::repeat_with(|| self.next_trip()).flat_map(|trip| trip.legs());
+        legs.find(|leg| leg.ledger() == ledger).expect("trips never end")
     }
 
     pub fn next_trip(&mut self) -> Trip {

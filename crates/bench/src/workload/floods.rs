@@ -32,7 +32,7 @@ impl FloodPools {
     }
 
     pub fn groups(&self) -> impl Iterator<Item = PoolGroup> {
-        let group = |ledger, size, pools| PoolGroup { ledger, partition: PARTITION, first: 0, size, pools };
+        let group = |ledger, size, pools| PoolGroup::new(ledger, PARTITION, size, pools);
         let both = move |ledger| {
             [group(ledger, UNITS_PER_POOL_MAX as u32, self.ample.to_vec()), group(ledger, 1, vec![self.scant.clone()])]
         };

@@ -83,11 +83,28 @@ impl Source for Bookings {
     }
 }
 
+/// Draws a read.
+pub type Questions = Arc<dyn Fn(&mut Rng) -> Operation + Send + Sync>;
+
+/// Reads of these pools, if there are any.
+pub fn pool_reads(stock: Arc<Stock>, choices: Vec<(Pool, Product)>) -> Option<Questions> {
+    let has_any = !choices.is_empty();
+    let draw = move |rng: &mut Rng| {
+        let (pool, product) = choices[rng.usize(..choices.len())];
+        Operation::ReadPool(ReadPool {
+            partition: product.partition(pool.ledger()).into(),
+            ledger: pool.ledger().name().into(),
+            pool: stock.name(pool, rng.u32(..)).clone(),
+            counts: true,
+        })
+    };
+    has_any.then(|| Arc::new(draw) as Questions)
+}
+
 pub struct Reads {
     pub arrivals: Arrivals,
     pub rng: Rng,
-    pub stock: Arc<Stock>,
-    pub choices: Arc<[(Pool, Product)]>,
+    pub questions: Questions,
     pub local_share: f64,
     /// For linearizable reads, and for local ones.
     pub tags: [&'static str; 2],
@@ -95,18 +112,12 @@ pub struct Reads {
 
 impl Source for Reads {
     fn due(&self) -> Option<Duration> {
-        self.arrivals.peek().filter(|_| !self.choices.is_empty())
+        self.arrivals.peek()
     }
 
     fn take(&mut self) -> (Request, Tag) {
         self.arrivals.advance();
-        let (pool, product) = self.choices[self.rng.usize(..self.choices.len())];
-        let read = Operation::ReadPool(ReadPool {
-            partition: product.partition(pool.ledger()).into(),
-            ledger: pool.ledger().name().into(),
-            pool: self.stock.name(pool, self.rng.u32(..)).clone(),
-            counts: true,
-        });
+        let read = (self.questions)(&mut self.rng);
         let local = self.rng.f64() < self.local_share;
         (
             Request { consistency: local.then_some(Consistency::Local), ..read.into() },

@@ -34,7 +34,7 @@ impl HotCity {
     }
 
     pub fn groups(&self) -> [PoolGroup; 2] {
-        let group = |ledger, size, pools| PoolGroup { ledger, partition: PARTITION, first: 0, size, pools };
+        let group = |ledger, size, pools| PoolGroup::new(ledger, PARTITION, size, pools);
         [group("rail", SEATS, vec![self.train.clone()]), group("hotel", ROOMS_PER_HOTEL, self.hotels.clone())]
     }
 }

@@ -2,32 +2,42 @@
 
 mod arrivals;
 mod catalogue;
+mod combinations;
 mod floods;
 mod holiday;
 mod hot;
+mod mix;
 mod moves;
+mod pools;
 mod rush;
+mod sale;
 mod stock;
+mod trips;
 mod weather;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_ops::{Operation, ReadPool, Request};
 use fastrand::Rng;
 
 use crate::args::{Shape, Workload};
 pub use crate::cast::{Cast, LEDGERS};
+use crate::report::Coverage;
 use crate::source::{Lane, Route, Source};
 use arrivals::{Arrivals, Profile, portions};
 use catalogue::{Ledger, NAMED_CITIES, Pool, Travelers};
+use combinations::{Placement, Tourists, Tours};
 use floods::{Flood, FloodPools};
-use holiday::{Bookings, Reads};
+use holiday::{Bookings, Questions, Reads, pool_reads};
 use hot::{Fight, HotCity};
+pub use mix::{Combination, Mix};
 use moves::{MOVED_POOLS, Moves};
-use rush::{Crowd, Festivals, Trips};
-use stock::{Demand, PoolGroup, Stock};
+pub use pools::Pools;
+use rush::{Crowd, Festivals, Holidays};
+use sale::{Guests, Regulars};
+use stock::{Demand, Stock};
+use trips::{Habits, Trips, Wishes};
 use weather::Weather;
 
 pub const PARTITIONS: [&str; 2] = ["air+hotel", "hotel+rail"];
@@ -36,10 +46,11 @@ const FLOOD_PER_BOOKING_DEFAULT: f64 = 4.0;
 const GIANTS_RATE_DEFAULT: f64 = 200.0;
 /// Each keeps a lane, and the gateway's task that serves its stream, below half of a core.
 const BOOKINGS_PER_LANE_MAX: f64 = 10_000.0;
+/// Bursts and follow-ups bring a lane several times its mean.
+const TRIPS_PER_LANE_MAX: f64 = BOOKINGS_PER_LANE_MAX / 2.0;
 const READS_PER_LANE_MAX: f64 = 30_000.0;
 const FLOOD_PER_LANE_MAX: f64 = 30_000.0;
 const GIANTS_PER_LANE_MAX: f64 = 200.0;
-const POOLS_PER_STOCKING: usize = 256;
 /// In `moves`: how often the hotel moves rooms, and of how many pools.
 const LARGE_MOVES: (Duration, usize) = (Duration::from_millis(100), 32);
 /// In `rush`: the cities of all generators together, each with 2,016 pools.
@@ -48,75 +59,101 @@ const RUSH_MOVES_PER_BOOKING: f64 = 0.012;
 const RUSH_POOLS_PER_MOVE: usize = 2;
 /// In `rush`: the weights of regions in the order of their names, and of generators in the order of their numbers.
 const RUSH_WEIGHTS: [u64; 5] = [10, 18, 27, 30, 15];
+const GUESTS_PER_BOOKING_DEFAULT: f64 = 7.0;
+/// In `combinations`: the shares of the largest marketplaces, and that of all others together.
+const LARGEST_SHARES: [f64; 3] = [0.68, 0.16, 0.07];
+const TAIL_SHARE: f64 = 0.09;
 
 pub struct Plan {
     pub lanes: Vec<Lane>,
     pub pools: Pools,
-}
-
-/// What a run stocks, and reads again when it is over.
-pub struct Pools {
-    run: String,
-    pub cast: Cast,
-    ample: Vec<PoolGroup>,
-    scarce: Vec<PoolGroup>,
+    /// By tag. Only `combinations` has any.
+    pub coverage: BTreeMap<String, Coverage>,
 }
 
 struct Planner<'a> {
     shape: &'a Shape,
-    regions: usize,
-    /// Of regions and of generators, repeated as needed.
-    weights: &'static [u64],
+    origin_weights: Vec<u64>,
+    generator_weights: Vec<u64>,
     profile: Profile,
     length: Duration,
     rng: Rng,
     keys: Rng,
     lanes: Vec<Lane>,
+    pools: Pools,
 }
 
 impl Plan {
-    /// `run` is unique to this run. It is part of every pool's name, and decides the keys.
+    /// A workload of three ledgers. `run` is unique to this run. It is part of every pool's name, and decides the keys.
     pub fn new(workload: Workload, shape: &Shape, regions: usize, run: u32) -> Plan {
-        let rng = Rng::with_seed(shape.seed ^ u64::from(shape.generator.0 - 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        let (keys, run) = (Rng::with_seed(run.into()), format!("{run:08x}"));
-        let length = Duration::from_secs_f64(shape.seconds);
         let weights: &[u64] = if workload == Workload::Rush { &RUSH_WEIGHTS } else { &[1] };
-        let profile = Profile::even();
-        let mut planner = Planner { shape, regions, weights, profile, length, rng, keys, lanes: Vec::new() };
-        let (stock, scarce) = match workload {
-            Workload::Rush => planner.add_rush(&run),
-            _ => planner.add_holiday(workload, &run),
+        let mut planner = Planner::new(shape, weights.iter().copied().cycle().take(regions).collect(), weights, run);
+        let stock = match workload {
+            Workload::Rush => planner.add_rush(),
+            Workload::FlashSale => planner.add_sale(),
+            Workload::Checkout => planner.add_holidays(Habits::CHECKOUT, |holidays| holidays),
+            Workload::Combinations => panic!("combinations needs a mix"),
+            _ => planner.add_holiday(workload),
         };
         let read_rate = shape.rate * shape.reads_per_booking;
-        planner.add_reads(Route::Gateways, read_rate * (1.0 - shape.validator_reads), &stock);
-        planner.add_reads(Route::HotelValidators, read_rate * shape.validator_reads, &stock);
-        let mut ample = stock.groups();
+        planner.add_pool_reads(Route::Gateways, read_rate * (1.0 - shape.validator_reads), &stock);
+        planner.add_pool_reads(Route::HotelValidators, read_rate * shape.validator_reads, &stock);
+        planner.pools.ample = stock.groups();
         if matches!(workload, Workload::Flood | Workload::Giants) {
-            let pools = FloodPools::new(&run);
-            ample.extend(pools.groups());
-            planner.add_flood(&pools, workload == Workload::Giants);
+            planner.add_flood(workload == Workload::Giants);
         }
-        let lanes = planner.lanes.into_iter().map(|lane| shape.ledgers.lane(lane)).collect();
-        Plan { lanes, pools: Pools { run, cast: shape.ledgers.clone(), ample, scarce } }
+        Plan {
+            lanes: planner.lanes.into_iter().map(|lane| shape.ledgers.lane(lane)).collect(),
+            pools: planner.pools,
+            coverage: BTreeMap::new(),
+        }
+    }
+
+    /// The workload `combinations`. Each origin has the number of its marketplace, where 0 is the largest.
+    pub fn of_mix(mix: Mix, shape: &Shape, marketplaces: &[usize], run: u32) -> Plan {
+        let mut planner = Planner::new(shape, market_shares(marketplaces), &[1], run);
+        let coverage = planner.add_tours(mix.into());
+        Plan { lanes: planner.lanes, pools: planner.pools, coverage }
     }
 }
 
-impl Planner<'_> {
-    fn weights(&self, count: usize) -> Vec<u64> {
-        self.weights.iter().copied().cycle().take(count).collect()
+/// Each origin's weight. A marketplace's share is divided evenly among its origins, and the tail's falls with the rank.
+fn market_shares(marketplaces: &[usize]) -> Vec<u64> {
+    let in_tail = |number: usize| (number as f64).powi(-2);
+    let tail: f64 = (LARGEST_SHARES.len()..=marketplaces.iter().copied().max().unwrap_or(0)).map(in_tail).sum();
+    let weight = |&number: &usize| {
+        let share = LARGEST_SHARES.get(number).copied().unwrap_or_else(|| TAIL_SHARE * in_tail(number) / tail);
+        (1e9 * share) as u64 / marketplaces.iter().filter(|&&other| other == number).count() as u64
+    };
+    marketplaces.iter().map(weight).collect()
+}
+
+impl<'a> Planner<'a> {
+    /// The weights of generators are repeated as needed.
+    fn new(shape: &'a Shape, origin_weights: Vec<u64>, generator_weights: &[u64], run: u32) -> Planner<'a> {
+        Planner {
+            shape,
+            origin_weights,
+            generator_weights: generator_weights.iter().copied().cycle().take(shape.generator.1 as usize).collect(),
+            profile: Profile::even(),
+            length: Duration::from_secs_f64(shape.seconds),
+            rng: Rng::with_seed(shape.seed ^ u64::from(shape.generator.0 - 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)),
+            keys: Rng::with_seed(run.into()),
+            lanes: Vec::new(),
+            pools: Pools::new(format!("{run:08x}"), shape.ledgers.clone()),
+        }
     }
 
     fn own_rate(&self, rate: f64) -> f64 {
-        let (nth, count) = self.shape.generator;
-        let weights = self.weights(count as usize);
-        rate * weights[nth as usize - 1] as f64 / weights.iter().sum::<u64>() as f64
+        let weights = &self.generator_weights;
+        rate * weights[self.shape.generator.0 as usize - 1] as f64 / weights.iter().sum::<u64>() as f64
     }
 
-    /// As many lanes in each region as the busiest needs.
+    /// As many lanes at each origin as the busiest needs.
     fn lanes_for(&self, rate: f64, lane_rate_max: f64) -> usize {
-        let weights = self.weights(self.regions);
+        let weights = &self.origin_weights;
         let (most, all) = (weights.iter().max().map_or(1.0, |&most| most as f64), weights.iter().sum::<u64>() as f64);
-        self.regions * (self.own_rate(rate) * most / all / lane_rate_max).ceil() as usize
+        weights.len() * (self.own_rate(rate) * most / all / lane_rate_max).ceil() as usize
     }
 
     fn total(&self, rate: f64) -> u64 {
@@ -125,7 +162,7 @@ impl Planner<'_> {
 
     /// How many of these operations each lane sends.
     fn portions(&self, total: u64, lanes: usize) -> Vec<u64> {
-        portions(total, &Vec::from_iter(self.weights(self.regions).into_iter().cycle().take(lanes)))
+        portions(total, &Vec::from_iter(self.origin_weights.iter().copied().cycle().take(lanes)))
     }
 
     fn arrivals(&mut self, count: u64) -> Arrivals {
@@ -133,70 +170,135 @@ impl Planner<'_> {
     }
 
     /// Each lane's trips, and the stock that they need.
-    fn rehearse(&mut self, trips: Vec<u64>, cities: usize, run: &str) -> (Vec<(Travelers, u64)>, Arc<Stock>) {
+    fn rehearse(&mut self, trips: Vec<u64>, cities: usize) -> (Vec<(Travelers, u64)>, Arc<Stock>) {
         let sequences: Vec<_> =
             trips.into_iter().map(|trips| (Travelers::new(self.rng.fork(), cities), trips)).collect();
-        let stock = Arc::new(Stock::new(Demand::of(&sequences), run));
+        let stock = Arc::new(Stock::new(Demand::of(&sequences), self.pools.run()));
         (sequences, stock)
     }
 
-    /// Adds the writes of `holiday` or a variant, and returns their ample and their scarce stock.
-    fn add_holiday(&mut self, workload: Workload, run: &str) -> (Arc<Stock>, Vec<PoolGroup>) {
+    /// Adds the writes of `holiday` or a variant, and returns their ample stock.
+    fn add_holiday(&mut self, workload: Workload) -> Arc<Stock> {
         let Shape { rate, hot_rate, .. } = *self.shape;
         let hot_rate = match workload {
             Workload::HotCity => hot_rate.unwrap_or(HOT_RATE_DEFAULT.min(rate / 2.0)).min(rate),
             _ => 0.0,
         };
         let trips = self.portions(self.total(rate - hot_rate), self.lanes_for(rate, BOOKINGS_PER_LANE_MAX));
-        let (sequences, stock) = self.rehearse(trips, NAMED_CITIES, run);
+        let (sequences, stock) = self.rehearse(trips, NAMED_CITIES);
         let moved = stock.busiest_rooms(if workload == Workload::Moves { MOVED_POOLS } else { 0 });
         self.add_bookings(sequences, &stock, &moved);
-        let mut scarce = Vec::new();
         if hot_rate > 0.0 {
-            let city = HotCity::new(run);
-            scarce.extend(city.groups());
+            let city = HotCity::new(self.pools.run());
+            self.pools.scarce.extend(city.groups());
             self.add_fight(&city, hot_rate);
         }
         self.add_moves(&stock, &moved, LARGE_MOVES);
-        (stock, scarce)
+        stock
     }
 
     /// The same for `rush`. Reads that are added afterwards follow its bursts.
-    fn add_rush(&mut self, run: &str) -> (Arc<Stock>, Vec<PoolGroup>) {
-        let (Shape { rate, seed, overlap, generator, .. }, length) = (self.shape.clone(), self.length);
+    fn add_rush(&mut self) -> Arc<Stock> {
+        let (Shape { rate, seed, generator, .. }, length) = (self.shape.clone(), self.length);
         let weather = Weather::new(seed, length);
         self.profile = weather.trips.clone();
-        // Bursts and follow-ups bring a lane several times its mean.
-        let lanes = self.lanes_for(rate, BOOKINGS_PER_LANE_MAX / 2.0);
+        let lanes = self.lanes_for(rate, TRIPS_PER_LANE_MAX);
         let guests = self.total(rate * weather.sale_share);
         let trips = self.portions(self.total(rate) - guests, lanes);
         let cities = RUSH_CITIES.div_ceil(generator.1 as usize).max(NAMED_CITIES);
-        let (sequences, stock) = self.rehearse(trips, cities, run);
-        let festivals = Festivals { run: run.into(), weather: weather.clone() };
+        let (sequences, stock) = self.rehearse(trips, cities);
+        let festivals = self.add_festivals(weather.sale_count, guests);
         for (nth, ((travelers, trips), guests)) in sequences.into_iter().zip(self.portions(guests, lanes)).enumerate() {
-            let trips = Trips {
-                arrivals: self.arrivals(trips),
-                length,
-                weather: weather.clone(),
-                travelers,
-                rng: self.rng.fork(),
-                keys: self.keys.fork(),
-                stock: stock.clone(),
-                overlap_share: overlap,
-                agenda: Default::default(),
-            };
-            self.add_lane(nth, Route::Gateways, trips);
+            let holidays = Holidays { travelers, stock: stock.clone(), weather: Some(weather.clone()) };
+            self.add_trips(nth, Route::Gateways, trips, Habits::USUAL, holidays);
             let arrivals = Arrivals::new(self.rng.fork(), guests, length, weather.sales.clone());
-            let crowd = Crowd { festivals: festivals.clone(), arrivals, rng: self.rng.fork(), keys: self.keys.fork() };
+            let (festivals, weather) = (festivals.clone(), weather.clone());
+            let crowd = Crowd { festivals, weather, arrivals, rng: self.rng.fork(), keys: self.keys.fork() };
             self.lanes[nth].sources.push(Box::new(crowd));
         }
         let every = Duration::from_secs_f64(1.0 / self.own_rate(rate * RUSH_MOVES_PER_BOOKING));
         self.add_moves(&stock, &stock.busiest_rooms(MOVED_POOLS), (every, RUSH_POOLS_PER_MOVE));
-        (stock, festivals.groups(guests).into())
+        stock
+    }
+
+    /// The same for `flash-sale`. The crowd has streams of its own.
+    fn add_sale(&mut self) -> Arc<Stock> {
+        let (length, rate) =
+            (self.length, self.shape.sale_rate.unwrap_or(GUESTS_PER_BOOKING_DEFAULT * self.shape.rate));
+        let stock = self.add_holidays(Habits::USUAL, |holidays| Regulars { holidays, length });
+        let (guests, lanes) = (self.total(rate / 3.0), self.lanes_for(rate, TRIPS_PER_LANE_MAX));
+        let festivals = self.add_festivals(1, guests);
+        let usual = std::mem::replace(&mut self.profile, sale::middle_third());
+        for (nth, count) in self.portions(guests, lanes).into_iter().enumerate() {
+            let guests = Guests { festivals: festivals.clone(), rng: self.rng.fork() };
+            self.add_trips(nth, Route::Crowd, count, Habits::CROWD, guests);
+        }
+        self.profile = usual;
+        stock
+    }
+
+    fn add_festivals(&mut self, sales: usize, guests: u64) -> Festivals {
+        let festivals = Festivals { run: self.pools.run().into(), sales };
+        self.pools.scarce.extend(festivals.groups(guests));
+        festivals
+    }
+
+    /// Adds the trips of `holiday` for travelers with these habits, and returns their stock.
+    fn add_holidays<W: Wishes + 'static>(&mut self, habits: Habits, wishes: impl Fn(Holidays) -> W) -> Arc<Stock> {
+        let trips = self.portions(self.total(self.shape.rate), self.lanes_for(self.shape.rate, TRIPS_PER_LANE_MAX));
+        let (sequences, stock) = self.rehearse(trips, NAMED_CITIES);
+        for (nth, (travelers, count)) in sequences.into_iter().enumerate() {
+            let holidays = Holidays { travelers, stock: stock.clone(), weather: None };
+            self.add_trips(nth, Route::Gateways, count, habits, wishes(holidays));
+        }
+        stock
+    }
+
+    /// Adds all of `combinations`. A tour that the network can't serve is left out, with its searches.
+    fn add_tours(&mut self, mix: Arc<Mix>) -> BTreeMap<String, Coverage> {
+        let (rate, total) = (self.shape.rate, self.total(self.shape.rate));
+        let counts = self.portions(total, self.lanes_for(rate, TRIPS_PER_LANE_MAX));
+        let sequence = |count| (Tours::new(mix.clone(), total, self.rng.fork()), count);
+        let mut sequences = Vec::from_iter(counts.into_iter().map(sequence));
+        let placement = Arc::new(Placement::rehearse(mix, &mut sequences, self.pools.run()));
+        let served: u64 = sequences.iter().map(|(_, count)| count).sum();
+        for (nth, (tours, count)) in sequences.into_iter().enumerate() {
+            self.add_trips(
+                nth,
+                Route::Gateways,
+                count,
+                Habits::USUAL,
+                Tourists { tours, placement: placement.clone() },
+            );
+        }
+        self.pools.shared = placement.groups();
+        let coverage = placement.coverage();
+        let read_rate = rate * self.shape.reads_per_booking * served as f64 / total.max(1) as f64;
+        self.add_reads(
+            Route::Gateways,
+            read_rate,
+            Arc::new(move |rng| placement.search(rng)),
+            ["search", "search-local"],
+        );
+        coverage
+    }
+
+    fn add_trips(&mut self, nth: usize, route: Route, count: u64, habits: Habits, wishes: impl Wishes + 'static) {
+        let trips = Trips {
+            arrivals: self.arrivals(count),
+            length: self.length,
+            wishes,
+            habits,
+            rng: self.rng.fork(),
+            keys: self.keys.fork(),
+            overlap_share: self.shape.overlap,
+            agenda: Default::default(),
+        };
+        self.add_lane(nth, route, trips);
     }
 
     fn add_lane(&mut self, nth: usize, route: Route, source: impl Source + 'static) {
-        self.lanes.push(Lane { region: nth % self.regions, route, sources: vec![Box::new(source)] });
+        self.lanes.push(Lane { origin: nth % self.origin_weights.len(), route, sources: vec![Box::new(source)] });
     }
 
     fn add_bookings(&mut self, sequences: Vec<(Travelers, u64)>, stock: &Arc<Stock>, moved: &[Pool]) {
@@ -227,7 +329,9 @@ impl Planner<'_> {
         }
     }
 
-    fn add_flood(&mut self, pools: &FloodPools, largest: bool) {
+    fn add_flood(&mut self, largest: bool) {
+        let pools = FloodPools::new(self.pools.run());
+        self.pools.ample.extend(pools.groups());
         let (usual, lane_rate_max) = match largest {
             true => (GIANTS_RATE_DEFAULT, GIANTS_PER_LANE_MAX),
             false => (FLOOD_PER_BOOKING_DEFAULT * self.shape.rate, FLOOD_PER_LANE_MAX),
@@ -248,58 +352,25 @@ impl Planner<'_> {
         }
     }
 
-    fn add_reads(&mut self, route: Route, rate: f64, stock: &Arc<Stock>) {
+    fn add_pool_reads(&mut self, route: Route, rate: f64, stock: &Arc<Stock>) {
         let at_gateways = route == Route::Gateways;
         let servable = stock.samples().iter().filter(|(pool, _)| at_gateways || pool.ledger() == Ledger::Hotel);
-        let choices: Arc<[_]> = servable.copied().collect();
+        let tags = if at_gateways { ["read", "read-local"] } else { ["validator-read", "validator-local"] };
+        if let Some(questions) = pool_reads(stock.clone(), servable.copied().collect()) {
+            self.add_reads(route, rate, questions, tags);
+        }
+    }
+
+    fn add_reads(&mut self, route: Route, rate: f64, questions: Questions, tags: [&'static str; 2]) {
         for (nth, count) in
             self.portions(self.total(rate), self.lanes_for(rate, READS_PER_LANE_MAX)).into_iter().enumerate()
         {
-            let reads = Reads {
-                arrivals: self.arrivals(count),
-                rng: self.rng.fork(),
-                stock: stock.clone(),
-                choices: choices.clone(),
-                local_share: self.shape.local_reads,
-                tags: if at_gateways { ["read", "read-local"] } else { ["validator-read", "validator-local"] },
-            };
-            self.add_lane(nth, route.clone(), reads);
+            let (arrivals, rng, questions) = (self.arrivals(count), self.rng.fork(), questions.clone());
+            self.add_lane(
+                nth,
+                route.clone(),
+                Reads { arrivals, rng, questions, local_share: self.shape.local_reads, tags },
+            );
         }
-    }
-}
-
-impl Pools {
-    pub fn run(&self) -> &str {
-        &self.run
-    }
-
-    /// The operations with which a ledger's operator stocks its part.
-    pub fn stocking(&self, ledger: &str) -> Vec<Request> {
-        let groups = self.ample.iter().chain(&self.scarce).filter(|group| group.ledger == ledger);
-        let parts = groups.flat_map(|group| group.pools.chunks(POOLS_PER_STOCKING).map(move |pools| (group, pools)));
-        let stock = |(number, (group, pools)): (usize, (&PoolGroup, &[String]))| chimera_ops::Stock {
-            key: format!("stock-{}-{number}", self.run),
-            ledger: ledger.into(),
-            pool: None,
-            pools: pools.to_vec(),
-            units: format!("{}-{}", group.first, group.first + group.size - 1),
-            partition: group.partition.into(),
-        };
-        parts.enumerate().map(stock).map(|stock| self.cast.request(Operation::Stock(stock).into())).collect()
-    }
-
-    /// A read of each pool in each of its partitions. Scarce pools list their units.
-    pub fn audit(&self) -> impl Iterator<Item = Request> {
-        let groups = self.ample.iter().map(|group| (group, true)).chain(self.scarce.iter().map(|group| (group, false)));
-        groups.flat_map(move |(group, counts)| {
-            group.pools.iter().cloned().map(move |pool| {
-                let read = ReadPool { partition: group.partition.into(), ledger: group.ledger.into(), pool, counts };
-                self.cast.request(Operation::ReadPool(read).into())
-            })
-        })
-    }
-
-    pub fn audit_length(&self) -> usize {
-        self.ample.iter().chain(&self.scarce).map(|group| group.pools.len()).sum()
     }
 }

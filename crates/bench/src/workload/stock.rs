@@ -8,7 +8,7 @@ use super::catalogue::{Ledger, Leg, Pool, Product, Travelers, Trip};
 const SPANS: [(u32, u32); 3] = [(0, 28_672), (28_672, 28_672), (57_344, 8_192)];
 /// No partition gets fewer units of a pool, which also leaves room for moves.
 const UNITS_MIN: u32 = 32;
-const SAMPLES_MAX: usize = 1 << 16;
+pub const SAMPLES_MAX: usize = 1 << 16;
 
 /// The units that a run will want of each pool, by product.
 pub struct Demand {
@@ -57,11 +57,23 @@ fn rehearse(mut travelers: Travelers, trips: u64, samples_max: usize) -> Demand 
 /// Pools that get the same units in the same partition.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PoolGroup {
-    pub ledger: &'static str,
-    pub partition: &'static str,
+    pub ledger: String,
+    pub partition: String,
     pub first: u32,
     pub size: u32,
     pub pools: Vec<String>,
+}
+
+impl PoolGroup {
+    /// With units from 0.
+    pub fn new(ledger: &str, partition: &str, size: u32, pools: Vec<String>) -> PoolGroup {
+        PoolGroup { ledger: ledger.into(), partition: partition.into(), first: 0, size, pools }
+    }
+}
+
+/// Units for this demand, with a quarter to spare. There are few sizes, so that many pools are stocked together.
+pub fn ample(demand: u32) -> u32 {
+    (demand + demand / 4 + UNITS_MIN / 2).next_power_of_two().max(UNITS_MIN)
 }
 
 /// One run's pools.
@@ -75,8 +87,7 @@ impl Stock {
     pub fn new(demand: Demand, run: &str) -> Stock {
         let wings = |(index, units): (usize, &[u64; 3])| {
             let count = units.iter().zip(SPANS).map(|(units, (_, room))| units.div_ceil(u64::from(room) * 3 / 4)).max();
-            let name = |wing| Pool(index).name(run) + &if wing == 0 { String::new() } else { format!("#{wing}") };
-            (0..count.unwrap_or(0)).map(name).collect()
+            (0..count.unwrap_or(0)).map(|wing| Pool(index).wing(run, wing)).collect()
         };
         Stock { names: demand.units.iter().enumerate().map(wings).collect(), demand }
     }
@@ -125,14 +136,17 @@ impl Stock {
             for product in Product::ALL.into_iter().filter(|&product| units[product as usize] > 0) {
                 let (first, room) = SPANS[product as usize];
                 let each = (units[product as usize] / wings.len() as u64) as u32;
-                let size = (each + each / 4 + UNITS_MIN / 2).next_power_of_two().clamp(UNITS_MIN, room);
+                let size = ample(each).min(room);
                 groups
                     .entry((ledger.name(), product.partition(ledger), first, size))
                     .or_default()
                     .extend_from_slice(wings);
             }
         }
-        let group = |((ledger, partition, first, size), pools)| PoolGroup { ledger, partition, first, size, pools };
+        let group = |((ledger, partition, first, size), pools)| PoolGroup {
+            first,
+            ..PoolGroup::new(ledger, partition, size, pools)
+        };
         groups.into_iter().map(group).collect()
     }
 }

@@ -1,5 +1,7 @@
 //! The workloads' traffic, taken from their sources with no network.
 
+mod combinations;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
@@ -17,9 +19,13 @@ struct Command {
     args: Args,
 }
 
-fn plan(flags: &str, run: u32) -> Plan {
+fn args(flags: &str) -> Args {
     let target = "--gateway here=none --genesis none --token none";
-    let args = Command::parse_from(format!("bench {target} --workload {flags}").split(' ')).args;
+    Command::parse_from(format!("bench {target} --workload {flags}").split(' ')).args
+}
+
+fn plan(flags: &str, run: u32) -> Plan {
+    let args = args(flags);
     Plan::new(args.workload.unwrap(), &args.shape, REGIONS, run)
 }
 
@@ -30,7 +36,7 @@ fn for_each(plan: Plan, mut visit: impl FnMut(usize, Duration, Request, Tag)) {
             while let Some(due) = source.due() {
                 assert!(std::mem::replace(&mut before, due) <= due);
                 let (request, tag) = source.take();
-                visit(lane.region, due, request, tag);
+                visit(lane.origin, due, request, tag);
             }
         }
     }
@@ -48,18 +54,18 @@ fn partition(book: &Book) -> String {
     ledgers.join("+")
 }
 
-/// The units of each partition's pools. No unit may be stocked twice.
-fn stocked(plan: &Plan) -> HashMap<(String, String), usize> {
+/// The units by partition, ledger and pool. No unit may be stocked twice.
+fn stocked(plan: &Plan) -> HashMap<(String, String, String), usize> {
     let (mut counts, mut known) = (HashMap::new(), HashMap::<_, Units>::new());
-    for request in LEDGERS.into_iter().flat_map(|ledger| plan.pools.stocking(ledger)) {
+    for request in plan.pools.ledgers().into_iter().flat_map(|ledger| plan.pools.stocking(ledger)) {
         request.op.validate().unwrap();
-        let Operation::Stock(stock) = request.op else { panic!("stocking is made of stock operations") };
+        let Operation::Stock(stock) = request.op else { continue };
         let units: Units = stock.units.parse().unwrap();
         for pool in stock.pools {
-            let known = known.entry(pool.clone()).or_default();
+            let known = known.entry((stock.ledger.clone(), pool.clone())).or_default();
             assert!(known.intersection(&units).is_empty());
             known.insert(units.runs()[0]);
-            counts.insert((stock.partition.clone(), pool), units.len());
+            counts.insert((stock.partition.clone(), stock.ledger.clone(), pool), units.len());
         }
     }
     counts
@@ -125,20 +131,21 @@ fn a_seed_fixes_the_traffic_but_runs_share_no_key_or_pool() {
 fn stock_is_ample_when_demand_outgrows_a_pool() {
     let plan = plan("holiday --rate 200000 --seconds 15 --reads-per-booking 0.01", 1);
     let mut left = stocked(&plan);
-    assert!(left.keys().any(|(_, pool)| pool.ends_with("#1")));
+    assert!(left.keys().any(|(.., pool)| pool.ends_with("#1")));
     let units: usize = left.values().sum();
     for_each(plan, |_, _, request, _| match request.op {
         Operation::Book(book) => {
-            let mut place = (partition(&book), String::new());
+            let mut place = (partition(&book), String::new(), String::new());
             for leg in book.legs {
+                place.1 = leg.ledger;
                 for pool in leg.pools {
-                    place.1 = pool;
+                    place.2 = pool;
                     let left = left.get_mut(&place).unwrap();
                     *left = left.checked_sub(leg.count.unwrap() as usize).unwrap();
                 }
             }
         }
-        Operation::ReadPool(read) => assert!(left.contains_key(&(read.partition, read.pool))),
+        Operation::ReadPool(read) => assert!(left.contains_key(&(read.partition, read.ledger, read.pool))),
         _ => {}
     });
     assert!(left.values().sum::<usize>() < units * 2 / 3, "most of the stock was never needed");
@@ -153,7 +160,11 @@ fn hot_bundles_want_200_rooms_and_winners_give_them_back() {
     assert_eq!(all.iter().filter(|(.., request, _)| matches!(request.op, Operation::Book(_))).count(), 40_000);
     let Operation::Book(book) = hot[0] else { panic!("hot operations are bookings") };
     assert_eq!(
-        book.legs[1].any_of.iter().map(|option| stock[&(partition(book), option.pools[0].clone())]).sum::<usize>(),
+        book.legs[1]
+            .any_of
+            .iter()
+            .map(|option| stock[&(partition(book), "hotel".into(), option.pools[0].clone())])
+            .sum::<usize>(),
         200
     );
 
@@ -218,14 +229,14 @@ fn a_giant_is_valid_and_reaches_every_limit_of_a_bundle() {
 }
 
 /// The traffic if every booking commits after 300 ms.
-fn answered_traffic(flags: &str) -> Vec<(usize, Duration, Request, Tag)> {
+fn answered(plan: Plan) -> Vec<(usize, Duration, Request, Tag)> {
     let mut all = Vec::new();
-    for lane in plan(flags, 1).lanes {
+    for lane in plan.lanes {
         for mut source in lane.sources {
             while let Some(due) = source.due() {
                 let (request, tag) = source.take();
                 source.committed(&request.op, due + Duration::from_millis(300));
-                all.push((lane.region, due, request, tag));
+                all.push((lane.origin, due, request, tag));
             }
         }
     }
@@ -242,7 +253,7 @@ fn by_quarter<'a>(dues: impl Iterator<Item = &'a Duration>) -> Vec<usize> {
 #[test]
 fn rush_has_the_traits_of_real_traffic() {
     let flags = "rush --rate 10000 --seconds 30 --reads-per-booking 0";
-    let (all, stock) = (answered_traffic(flags), stocked(&plan(flags, 1)));
+    let (all, stock) = (answered(plan(flags, 1)), stocked(&plan(flags, 1)));
     let tagged = |wanted: &'static str| all.iter().filter(move |(.., tag)| tag == wanted);
     let is_booking = |request: &Request, tag: &Tag| matches!(request.op, Operation::Book(_)) && tag != "retry";
     let bookings: Vec<_> = all.iter().filter(|(.., request, tag)| is_booking(request, tag)).collect();
@@ -256,9 +267,9 @@ fn rush_has_the_traits_of_real_traffic() {
     let rates = by_quarter(bookings.iter().map(|(_, due, ..)| due));
     let bursts = rates.iter().filter(|&&count| (5_000..7_800).contains(&count)).count();
     assert!(bursts >= 5 && rates[40] > 7_800 && rates.iter().max() == Some(&rates[40]), "{rates:?}");
-    let rooms: usize = stock.iter().filter(|((_, pool), _)| pool.contains("/Inn ")).map(|(_, units)| units).sum();
+    let rooms: usize = stock.iter().filter(|((.., pool), _)| pool.contains("/Inn ")).map(|(_, units)| units).sum();
     assert_near(rooms, tagged("sale").count(), 1.0 / 3.0);
-    assert!(stock.keys().map(|(_, pool)| pool).collect::<HashSet<_>>().len() > 150_000);
+    assert!(stock.keys().map(|(.., pool)| pool).collect::<HashSet<_>>().len() > 150_000);
 
     assert_near(tagged("hold").count(), 300_000, 0.39);
     assert_near(tagged("confirm").count(), tagged("hold").count(), 0.72);
@@ -271,10 +282,38 @@ fn rush_has_the_traits_of_real_traffic() {
 
     for (.., request, _) in bookings {
         let Operation::Book(book) = &request.op else { continue };
-        let mut pools = book.legs.iter().flat_map(|leg| leg.options()).flat_map(|option| option.pools);
-        assert!(
-            request.op.validate().is_ok() && pools.all(|pool| stock.contains_key(&(partition(book), pool.clone())))
-        );
+        request.op.validate().unwrap();
+        for leg in &book.legs {
+            let mut pools = leg.options().flat_map(|option| option.pools);
+            assert!(pools.all(|pool| stock.contains_key(&(partition(book), leg.ledger.clone(), pool.clone()))));
+        }
+    }
+}
+
+#[test]
+fn at_the_checkout_every_trip_is_held_and_a_third_are_bought() {
+    let all = answered(plan("checkout --rate 100 --seconds 200 --reads-per-booking 0", 1));
+    let count = |wanted: fn(&Operation) -> bool| all.iter().filter(|(.., request, _)| wanted(&request.op)).count();
+    assert_eq!(count(|op| matches!(op, Operation::Book(Book { hold_ms: Some(_), .. }))), 20_000);
+    assert_near(count(|op| matches!(op, Operation::Confirm(_))), 20_000, 1.0 / 3.0);
+}
+
+#[test]
+fn a_crowd_comes_at_seven_times_the_rate_and_repeats_only_what_has_no_answer() {
+    let flags = "flash-sale --rate 300 --seconds 30 --reads-per-booking 0";
+    let (served, ignored) = (answered(plan(flags, 1)), traffic(flags, 1));
+    let count = |all: &[(_, _, _, Tag)], wanted| all.iter().filter(|(.., tag)| tag == wanted).count();
+    assert_eq!([count(&served, "crowd"), count(&served, "retry"), count(&ignored, "retry")], [21_000, 0, 42_000]);
+    assert_near(count(&served, "bystander") + count(&served, "neighbour"), 10, 300.0);
+    for (_, due, request, tag) in &served {
+        let name = match &request.op {
+            Operation::Book(book) => partition(book),
+            Operation::Confirm(confirm) if tag != "crowd-payment" => confirm.partition.clone(),
+            _ => continue,
+        };
+        let (who, when) = tag.split_once('-').unwrap_or((tag, "during"));
+        assert_eq!(when, ["before", "during", "after"][due.as_secs() as usize / 10]);
+        assert_eq!(name == "hotel+rail", ["crowd", "neighbour", "payment"].contains(&who));
     }
 }
 

@@ -138,8 +138,18 @@ impl Net {
         Net { supervisor: Net::supervise(home.path(), flags), home }
     }
 
+    /// Without the reference inventory.
+    pub fn up_empty(flags: &[&str]) -> Net {
+        let home = tempfile::tempdir().unwrap();
+        Net { supervisor: Net::supervise_empty(home.path(), flags), home }
+    }
+
     pub fn supervise(home: &Path, flags: &[&str]) -> Guard {
-        let up = ["localnet", "up", "--dir", "net", "--inventory", &reference("inventory.csv")];
+        Net::supervise_empty(home, &[&["--inventory", &reference("inventory.csv")], flags].concat())
+    }
+
+    fn supervise_empty(home: &Path, flags: &[&str]) -> Guard {
+        let up = ["localnet", "up", "--dir", "net"];
         let mut supervisor = Guard(command(home).args(up).args(flags).stdout(Stdio::null()).spawn().unwrap());
         eventually("localnet.json", || {
             assert_eq!(supervisor.0.try_wait().unwrap(), None, "the supervisor stopped");
