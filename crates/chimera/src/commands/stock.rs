@@ -39,7 +39,7 @@ pub enum Command {
         /// Only checks the file
         #[arg(long)]
         dry_run: bool,
-        /// Puts rows back on sale that were withdrawn
+        /// Puts all of a row's units on sale that the ledger lacks, even if they were withdrawn
         #[arg(long)]
         restock: bool,
         #[command(flatten)]
@@ -246,13 +246,8 @@ impl Import<'_> {
         }
         let (mut rows, mut to_restock) = (self.find_lost(ledger, rows).await, Lacking::new());
         if withdrawn == Withdrawn::Restock {
-            let pools = rows.iter().map(|(row, _)| &*row.pool).collect();
-            match Departures::new(self.connection, ledger, None).read(&pools, Kind::Withdrawal).await {
-                Ok(gone) => to_restock.extend(rows.extract_if(.., |(row, missing)| {
-                    *missing != row.units && gone.get(&row.pool).is_some_and(|all| missing.without(all).is_empty())
-                })),
-                Err(error) => rows.drain(..).for_each(|(row, _)| self.fail(&[row], &error)),
-            }
+            // No feed need show that they left, since a recovery may have lost their stocking and restored the others.
+            to_restock.extend(rows.extract_if(.., |(row, missing)| *missing != row.units));
         }
         for (row, missing) in rows {
             let why = past.among(&row.pool, &missing).map_or_else(

@@ -226,7 +226,9 @@ fn a_unit_that_was_sold_again_goes_to_the_later_booking_in_whichever_partition()
     let world = &mut disaster.kept;
     assert_eq!((on_sale(world, "hotel", "home"), world.main().state("bundle")), ("4-9".into(), Booked));
     assert_eq!(world.stock("hotel", "home", "0-0", "hotel").reason, Some(Reason::AlreadyStocked));
-    world.send(amend("cancel", "undo", "bundle"));
+    world.send(
+        json!({"op": "revoke", "key": "k", "ledger": "hotel", "pools": ["home"], "units": [0], "reason": "leak"}),
+    );
     assert_eq!(on_sale(world, "hotel+rail", "home"), "0");
 }
 

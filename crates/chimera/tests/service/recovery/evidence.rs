@@ -33,10 +33,14 @@ fn amendment(op: &str, booking: &str, partition: &str) -> Value {
 impl Site {
     /// Nothing if the gateway is gone.
     fn post(&self, op: &Value) -> Option<Value> {
-        let (mut socket, body) = (self.connect(GATEWAY)?, op.to_string());
-        let head = self.head("POST", "/v1/ops");
+        serde_json::from_str(&self.send("account", "/v1/ops", &op.to_string())?).ok()
+    }
+
+    fn send(&self, role: &str, path: &str, body: &str) -> Option<String> {
+        let [usual, own] = ["account", role].map(|role| self.read(&format!("../{role}.token")));
+        let (mut socket, head) = (self.connect(GATEWAY)?, self.head("POST", path).replace(usual.trim(), own.trim()));
         write!(socket, "{head}content-length: {}\r\nconnection: close\r\n\r\n{body}", body.len()).ok()?;
-        serde_json::from_str(&answer(socket)?.1).ok()
+        Some(answer(socket)?.1)
     }
 
     #[track_caller]
@@ -125,6 +129,58 @@ fn certificates_as_people_keep_them_restore_bundles_that_both_ledgers_have_lost(
         [("paid", "hotel+rail"), ("single", "hotel"), ("instead", "hotel")].map(|(key, at)| site.state(key, at));
     assert_eq!(states, ["booked", "replaced", "booked"]);
     assert_eq!(site.book("next")["holds"][0]["units"], json!([6]));
+}
+
+#[test]
+fn a_gateway_proves_the_bookings_that_only_its_snapshots_have() {
+    let mut site = Site::generate_with(&[("a", 1, 0), ("r", 0, 1)]);
+    site.first_start();
+    site.back_up("a");
+    site.write("suite.csv", "ledger,pool,units,partition\nhotel,suite,0-1,hotel");
+    site.run("hotel", "stock import suite.csv").ok();
+    site.run("account", "book --key early hotel:suite").ok();
+    let records = |site: &Site| {
+        let mut store = Store::open_read_only(&site.path("data/gateway/hotel.store")).ok()?;
+        store.recovered().into_iter().map(|at| Record::read(&mut store, at)).collect::<Option<Vec<_>>>()
+    };
+    let has = |site: &Site, is_it: fn(&Record) -> bool| records(site).is_some_and(|all| all.iter().any(is_it));
+    // A move of an empty page changes nothing, but counts as much work.
+    let busywork = |key| json!({"op": "move", "key": format!("{key}"), "ledger": "hotel", "all": true, "page": 9, "from": "hotel", "to": "hotel+rail"});
+    for first in (0..4_500).step_by(30) {
+        site.send(
+            "hotel",
+            "/v1/stream",
+            &String::from_iter((first..first + 30).map(|key: u32| format!("{}\n", busywork(key)))),
+        );
+    }
+    eventually("the validators' word", || {
+        has(&site, |record| matches!(record, Record::Endorsement { .. })).then_some(())
+    });
+    site.stop(GATEWAY);
+    site.kill("a");
+
+    // As it would after another snapshot, the log loses its blocks.
+    let (kept, path) = (records(&site).unwrap(), site.path("data/gateway/hotel.store"));
+    let is_log = |file: &std::path::PathBuf| file.extension().is_some_and(|own| own == "log" || own == "header");
+    path.read_dir()
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .filter(is_log)
+        .for_each(|file| std::fs::remove_file(file).unwrap());
+    let mut store = Store::open(&path, Durability::Synced).unwrap();
+    kept.iter()
+        .filter(|record| !matches!(record, Record::Block(_)))
+        .for_each(|record| _ = record.append_to(&mut store));
+    store.close().unwrap();
+
+    site.replace_disk("a", Some("a.backup"));
+    eventually("its API", || site.get("a", "/healthz"));
+    site.without("a", &format!("{PLAN} --out hotel.plan --evidence data/gateway")).ok();
+    site.carry_through("hotel", &["a"]);
+    site.replace_disk(GATEWAY, None);
+    site.await_ready(GATEWAY);
+    site.run("hotel", "stock import suite.csv --restock").ok();
+    assert_eq!((site.state("early", "hotel"), site.free("suite", "hotel")), (json!("booked"), json!([1])));
 }
 
 /// Books, holds, confirms and cancels until the network is gone, and keeps every operation with its outcome if that came.
