@@ -137,8 +137,11 @@ impl Inventory {
     /// The partition whose channel an operator's operation must wait for, because it has too much unacknowledged or isn't open.
     pub fn congested_for(&self, ledger: LedgerId, body: &Body) -> Option<PartitionId> {
         let side = &self.side(ledger)?.state;
-        let congested =
-            side.summary.channels.iter().find(|&(&peer, channel)| channel.holds_up(body, peer == side.base));
+        let congested = side
+            .summary
+            .channels
+            .iter()
+            .find(|&(&peer, channel)| channel.holds_up(body, peer == side.base) && side.may_concern(body, peer));
         congested.map(|(&peer, _)| peer).or_else(|| side.unreached_by(body))
     }
 

@@ -5,5 +5,6 @@
 
 mod guessing;
 mod inferring;
+mod mesh;
 mod search;
 mod snapshots;

@@ -56,7 +56,7 @@ impl Side {
         }
     }
 
-    fn old_siblings(&self) -> Vec<PartitionId> {
+    pub fn old_siblings(&self) -> Vec<PartitionId> {
         self.summary.channels.keys().copied().filter(|&peer| peer != self.base).collect()
     }
 
@@ -65,9 +65,7 @@ impl Side {
         if self.relays_to(source) && fence == LAST_FENCE {
             self.note_end_of(source);
         } else if self.partition != self.base && !self.summary.rules.forms_a_star() {
-            let (others, is_base) = (self.old_siblings(), source == self.base);
-            others.iter().filter(|_| is_base).for_each(|&peer| _ = self.send(peer, &Item::Fence(fence)));
-            self.summary.v2.fences.on_fence(source, fence, is_base, &others);
+            self.on_numbered_fence(source, fence);
         }
     }
 }

@@ -8,7 +8,8 @@
 
 use std::collections::BTreeSet;
 
-use chimera_ops::Lot;
+use chimera_ops::wire::Body;
+use chimera_ops::{Lot, OpKind, Pools, Reach};
 use chimera_types::PartitionId;
 
 use crate::channels::Item;
@@ -29,6 +30,17 @@ impl Side {
     /// The other partitions that are told of a pool's policy and its retirement, in order.
     pub fn told_of(&self, pool: u32) -> Vec<PartitionId> {
         if self.summary.rules.forms_a_star() && self.is_shared(pool) { self.peers() } else { self.holders(pool) }
+    }
+
+    /// Whether an operator's operation may send that partition anything. New rules may share a pool with all.
+    pub fn may_concern(&self, body: &Body, peer: PartitionId) -> bool {
+        match (body.reach(), body.pools()) {
+            (Reach::Pools, Pools::Digests(digests)) if body.kind() != OpKind::SetRules => digests
+                .iter()
+                .filter_map(|digest| self.pools.find(digest))
+                .any(|pool| self.told_of(pool).contains(&peer)),
+            _ => true,
+        }
     }
 
     /// Like [`Side::send`], for units of `pool`.
@@ -86,14 +98,5 @@ impl Side {
     pub fn presume_all_holders(&mut self) {
         let (peers, count) = (self.peers(), self.pools.mark().count);
         self.summary.holders.presume(peers.into_iter(), count);
-    }
-
-    /// Under older rules, tells every other partition of a private pool's policy.
-    fn disclose_to_mesh(&mut self, pool: u32) {
-        if self.summary.v2.private_pools.contains(pool) {
-            self.summary.v2.private_pools.set(pool, false);
-            self.restart_cap(pool);
-            self.send_all(&self.peers(), self.policy_items(pool));
-        }
     }
 }

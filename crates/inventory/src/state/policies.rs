@@ -2,12 +2,10 @@
 
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Lot, PoolRules, Units};
-use chimera_types::PartitionId;
 
 use crate::channels::{Item, Spread};
 use crate::policy::policies::Policy;
 use crate::policy::quotas::News;
-use crate::pools::work::RUNS_PER_WORK;
 use crate::state::side::{Side, SideV2};
 
 impl Side {
@@ -23,15 +21,6 @@ impl Side {
     pub fn pool_policy_items(&self) -> Vec<Item> {
         let pools = self.summary.v2.policies.in_order().into_iter().map(|(&pool, _)| pool);
         pools.filter(|&pool| !self.told_of(pool).is_empty()).flat_map(|pool| self.policy_items(pool)).collect()
-    }
-
-    /// Under older rules, what a sibling says of a pool may arrive before the base chain's word of its policy.
-    pub fn introduce_pool(&mut self, to: PartitionId, pool: u32) {
-        let policy = self.summary.v2.policies.get(pool).filter(|_| ![self.partition, to].contains(&self.base));
-        if let Some(policy) = policy.cloned() {
-            self.pools.work += (policy.closed.runs().len() / RUNS_PER_WORK) as u64;
-            self.send(to, &Item::FirstPolicy(self.pools.name_text(pool), policy));
-        }
     }
 
     pub fn replace_policy(&mut self, name: &str, Policy { closed, rules }: Policy) {

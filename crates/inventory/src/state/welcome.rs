@@ -6,7 +6,6 @@
 use chimera_types::PartitionId;
 
 use crate::channels::Item;
-use crate::channels::introduction::Introduction;
 use crate::state::side::{Side, SideSummary};
 
 /// One step looks at so many pools, and sends so many items.
@@ -51,7 +50,9 @@ impl Side {
         } else {
             self.summary.newcomers.remove(&newcomer);
             self.send_all(&[newcomer], self.key_items());
-            self.introduce(newcomer);
+            if !self.summary.rules.forms_a_star() {
+                self.introduce(newcomer);
+            }
         }
     }
 
@@ -59,21 +60,6 @@ impl Side {
     pub fn tell_ahead(&mut self, peer: PartitionId, pool: u32) {
         if self.summary.newcomers.get(&peer).is_some_and(|&next| next <= pool) {
             self.send_all(&[peer], self.policy_items(pool));
-        }
-    }
-
-    fn introduce(&mut self, newcomer: PartitionId) {
-        if self.summary.rules.forms_a_star() {
-            return;
-        }
-        let mut others = self.peers();
-        others.retain(|peer| *peer != newcomer && !self.summary.newcomers.contains_key(peer));
-        for other in others {
-            let [old, new] = [other, newcomer].map(|peer| Introduction::of(&self.summary.channels[&peer].peer_sets));
-            if old.is_valid() && new.is_valid() {
-                self.send(newcomer, &Item::Open(old.into()));
-                self.send(other, &Item::Open(new.into()));
-            }
         }
     }
 

@@ -33,6 +33,8 @@ fn an_operator_keeps_its_base_chain_while_a_channel_is_congested() {
         stock("home", "hotel"),
         stock("elsewhere", "air+hotel"),
         json!({"op": "withdraw", "key": "w", "ledger": "hotel", "pools": ["home"], "count": 1, "partition": "hotel"}),
+        json!({"op": "close", "key": "c", "ledger": "hotel", "pools": ["home", "elsewhere"]}),
+        json!({"op": "revoke", "key": "x", "ledger": "hotel", "pools": ["elsewhere"], "reason": "flood"}),
         json!({"op": "suspend_account", "key": "s", "ledger": "hotel", "account": ACCOUNT, "suspended": true}),
         json!({"op": "rotate_operator", "key": "r", "ledger": "hotel", "identities": [own, secret(120).identity()]}),
         json!({"op": "set_validators", "key": "v", "ledger": "hotel", "validators": [{"name": "v0", "weight": 4}]}),
@@ -40,6 +42,7 @@ fn an_operator_keeps_its_base_chain_while_a_channel_is_congested() {
         assert_eq!(world.order(op.clone()).status, Status::Committed, "{op}");
     }
     assert!(waits(world.chain("hotel"), &stock("more", "hotel+rail")));
+    assert!(waits(world.chain("hotel"), &json!({"op": "close", "key": "d", "ledger": "hotel", "pools": ["room"]})));
     world.carry();
     assert_eq!(world.send(stock("more", "hotel+rail")).status, Status::Committed);
 }
