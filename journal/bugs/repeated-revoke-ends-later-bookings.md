@@ -8,6 +8,6 @@
 
 **Other ways.** Chunks that end at certain names, as in the import, still act again around a new pool. Keys by position turn the repeat into `key_reused`, and leave the rest undone. A file of the first run's pools is lost with its machine.
 
-**Cost.** Each order used to take its own pass over the partition's records, so a pass now serves the orders behind it too. The operations remain: closing and revoking 49,000 pools took 13 s in a development build on a busy machine, in one run.
+**Cost.** Each order used to take its own pass over the partition's records, so a pass now serves the orders behind it too. The operations remain: closing and revoking 49,000 pools took 13 and 22 s in two runs of a development build on a busy machine. In an outage each windowful of them waited out its own timeout, so after the first the rest now wait only 3 s.
 
 **Test.** `a_command_that_is_repeated_with_its_key_acts_once_on_each_pool`.

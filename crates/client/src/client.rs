@@ -47,6 +47,11 @@ impl Client {
         Ok(Client { combiner: Combiner::new(http.clone()), http, ..self.clone() })
     }
 
+    /// The same client, with another time for which a request keeps trying.
+    pub fn with_patience(&self, patience: Duration) -> Client {
+        Client { config: Arc::new(Config { patience, ..Config::clone(&self.config) }), ..self.clone() }
+    }
+
     pub fn verifier(&self) -> &Arc<Verifier> {
         &self.config.verifier
     }

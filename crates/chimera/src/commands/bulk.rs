@@ -1,16 +1,18 @@
 //! Sends many of an operator's operations side by side.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use chimera_client::{Client, Error};
 use chimera_gateway::admission;
 use chimera_ops::limits::OPERATION_BYTES_MAX;
-use chimera_ops::{Operation, Outcome};
+use chimera_ops::{Operation, Outcome, Request, Status};
 use chimera_types::Network;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 
 use super::ending::{Undone, is_pending, unanswered};
 use super::output::failure;
-use super::target::Connection;
+use super::target::{Connection, QUORUM_WAIT_MS};
 use crate::progress;
 
 /// This many of the longest names, with every byte escaped, fit in an operation.
@@ -27,11 +29,15 @@ fn work(operation: &Operation, network: &Network) -> u64 {
 }
 
 /// Reports each operation by its position as it ends.
+///
+/// Once one has stayed pending for the whole timeout, as in an outage, the rest wait only briefly. They are still sent, for
+/// what they can do in the partitions that are up.
 pub async fn send(
     client: &Client,
     operations: impl IntoIterator<Item = Operation>,
     mut ended: impl FnMut(usize, Result<Outcome, Error>),
 ) {
+    let (hasty, mut is_stalled) = (client.with_patience(Duration::from_millis(QUORUM_WAIT_MS)), false);
     let (mut calls, mut operations, mut in_flight) = (FuturesUnordered::new(), operations.into_iter().enumerate(), 0);
     loop {
         while in_flight < WORK_IN_FLIGHT_MAX
@@ -39,10 +45,12 @@ pub async fn send(
         {
             let work = work(&operation, client.network());
             in_flight += work;
-            calls.push(async move { (position, work, client.send(operation).await) });
+            let (client, wait_ms) = if is_stalled { (&hasty, Some(QUORUM_WAIT_MS)) } else { (client, None) };
+            calls.push(async move { (position, work, client.send(Request { wait_ms, ..operation.into() }).await) });
         }
         let Some((position, work, result)) = calls.next().await else { return };
         in_flight -= work;
+        is_stalled |= result.as_ref().is_ok_and(|outcome| outcome.status == Status::Pending);
         ended(position, result);
     }
 }
