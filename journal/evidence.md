@@ -52,7 +52,18 @@ A restored outcome can't keep its height. A verifier refuses one above its block
 
 ## Measured
 
-MEASURED
+These are single runs of the development build on 32 cores at a load of 60 to 290, so they show only that it scales. Each ledger had four validators, which lost every disk. A booking had two nights on each ledger,
+a twentieth of the bookings were cancelled, and a third of the 3,000 pools were stocked after the backup.
+
+| Lost | Evidence | `plan` | Each `sign` | `finish` | Memory | Plan's file |
+|---|---|--:|--:|--:|--:|--:|
+| 1,000,000 bookings | the marketplace's gateway, 248 MB | 17 s | 14 s | 92 s | 2.0 GB | 272 MB |
+| 300,000 bookings | certificates, 394 MB | 12 s | 5 s | 24 s | 1.0 GB | 191 MB |
+| 400,000 bundles, on both ledgers | each operator's own gateway | 8 s | 7 to 11 s | 41 s, and 74 s for the second ledger | 1.0 GB | 87 MB |
+
+In the last run `finish` and all validators were killed once among the pages, and one validator stayed down. The first had pages of 256 KiB, and the others of 512 KiB. Pages go one at a time, which is most of `finish`.
+
+Afterwards every key was repeated, and each booking gave its first units. So did each cancellation its first effect, except in the last run. An operator's gateway isn't told the keys of cancellations, so those said `already_cancelled`.
 
 ## Not done
 
