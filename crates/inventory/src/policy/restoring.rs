@@ -222,7 +222,8 @@ impl Restoring {
     pub fn read(&self, mut at: Bookmark) -> Option<(Story, Bookmark)> {
         loop {
             let page = self.stories.get(&at.page)?;
-            let mut rest = &page[at.offset as usize..];
+            // A faulty ledger can give two lists the same plan, and so the same bookmark.
+            let mut rest = page.get(at.offset as usize..).unwrap_or_default();
             match Story::deserialize(&mut rest) {
                 Ok(story) => return Some((story, Bookmark { offset: (page.len() - rest.len()) as u32, ..at })),
                 Err(_) => (at.page, at.offset) = (at.page + 1, 0),

@@ -15,6 +15,7 @@ mod counting;
 mod disaster;
 mod disclosing;
 mod evidence;
+mod false_lists;
 mod harness;
 mod holds;
 mod homing;
