@@ -71,6 +71,20 @@ fn a_proposal_that_was_given_up_says_nothing_of_the_next() {
 }
 
 #[test]
+fn a_base_chain_that_has_approved_under_rules_2_never_claims_to_list_that_epochs_approvals() {
+    for (rules, listed) in [(Rules::V2, None), (Rules::V3, Some(2))] {
+        let mut world = World::new(u64::MAX);
+        world.set_rules(rules);
+        let [first, rival] = [[AIR, RAIL], [HOTEL, RAIL]].map(|ledgers| proposal(&world, &ledgers));
+        assert_eq!(approve(&mut world, &first, "first", false), None);
+        world.set_rules(Rules::FLOOR);
+        assert_eq!(approve(&mut world, &rival, "rival", true), None);
+        let approvals = world.chain("air").app.approvals_in(SetId { ledger: AIR, epoch: 0 });
+        assert_eq!(approvals.map(|all| all.len()), listed);
+    }
+}
+
+#[test]
 fn a_base_chain_approves_one_addition_in_each_place_and_only_with_its_present_validators() {
     let mut world = World::new(u64::MAX);
     let stale = proposal(&world, &[AIR, RAIL]);
