@@ -160,13 +160,19 @@ pub fn check_replacements(writes: &[Write], rules: &Rulebook, report: &mut Repor
                 if confirm.is_unresolved { confirm.sent_ms <= write.known_ms } else { confirm.place < write.place }
             };
             let is_held = made.expires_ms.is_some() && !confirms.get(&key).into_iter().flatten().any(precedes);
+            let is_confirmed = confirms
+                .get(&key)
+                .into_iter()
+                .flatten()
+                .any(|confirm| confirm.committed().is_some() && precedes(confirm));
             let binds = |leg| {
                 keeping::deadlines(writes, rules, original, leg).is_none_or(|all| all.concat().contains(&expires_ms))
             };
             let is_right = match write.hold_ms() == write.op.hold_ms {
                 true => !is_held || expires_ms <= made.expires_ms,
                 false => {
-                    expires_ms == made.expires_ms || (!is_held && keeping::given_up(write.op, original).any(binds))
+                    (!is_confirmed && expires_ms == made.expires_ms)
+                        || (!is_held && keeping::given_up(write.op, original).any(binds))
                 }
             };
             report.require(Promise::ExactExpiry, is_right, write.line, || {

@@ -27,7 +27,10 @@ fn sell_a_suite(net: &Net, url: &str) {
 }
 
 fn has_free_suites(net: &Net, url: &str) -> bool {
-    net.run("pool suite --json --ledger hotel --partition hotel+rail --url", &[url]).json()["free"][0].is_u64()
+    let ran = net.run("pool suite --json --ledger hotel --partition hotel+rail --url", &[url]);
+    // Until the first move the partition may not know the pool.
+    assert!(matches!(ran.code, 0 | 3), "{ran:?}");
+    ran.json()["free"][0].is_u64()
 }
 
 #[test]

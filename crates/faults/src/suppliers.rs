@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use fastrand::Rng;
 use futures_util::future::try_join_all;
 use serde_json::{Value, json};
@@ -23,7 +23,7 @@ const CAP: u32 = 5;
 const WING: &str = "wing";
 const WING_UNITS: u32 = 8_000;
 const SCARCE_UNITS: u32 = 4;
-/// The checker calls a unit lost once no pull can be under way, which is a little sooner.
+/// No pull can be under way for this long.
 const CENSUS_MAX: Duration = Duration::from_secs(42);
 
 pub async fn stock(session: &Session, rng: &mut Rng) -> Result<()> {
@@ -54,23 +54,29 @@ pub fn share(ledger: &str, pools: &[String], cap: Option<u32>) -> Value {
     op
 }
 
-/// Once the clients have stopped: reads each shared pool in every partition, until all of its units have shown or the
-/// checker will know that some are lost.
+/// Once the clients have stopped: reads each shared pool in every partition, until each of its units has shown once.
+///
+/// It fails by itself if that never happens. The checker sees only the last reads, and must allow for units that go home.
 pub async fn take_census(session: &Session, rng: &mut Rng) -> Result<()> {
     let started = Instant::now();
     let count = async |ledger: &String, name: &str, mut rng: Rng| {
         let partitions = Vec::from_iter(session.partitions_of(ledger));
         let stocked = if name == WING { WING_UNITS } else { SCARCE_UNITS * partitions.len() as u32 };
         loop {
-            let (is_last, mut shown) = (started.elapsed() > CENSUS_MAX, 0);
+            let (is_last, mut shown) = (started.elapsed() > CENSUS_MAX, Vec::new());
             for partition in &partitions {
                 let read =
                     probes::insist(session, &read_pool(partition, ledger, &session.pool(name)), &mut rng).await?;
-                shown += ["free", "booked", "pending"].iter().flat_map(|state| entries(&read[state])).count();
+                let units = ["free", "booked", "pending", "closed"].iter().flat_map(|state| entries(&read[state]));
+                shown.extend(units.filter_map(Value::as_u64));
             }
-            if is_last || shown == stocked as usize {
-                return anyhow::Ok(());
+            shown.sort_unstable();
+            let missing = Vec::from_iter((0..stocked.into()).filter(|unit| shown.binary_search(unit).is_err()));
+            let surplus = shown.len() + missing.len() - stocked as usize;
+            if missing.is_empty() && surplus == 0 {
+                return Ok(());
             }
+            ensure!(!is_last, "{ledger}'s pool {name} lacks the units {missing:?}, and has {surplus} too many");
             sleep(Duration::from_secs(1)).await;
         }
     };

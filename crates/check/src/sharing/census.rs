@@ -64,17 +64,20 @@ impl<'a> Uses<'a> {
 
     /// By when the pulled units have gone home that may have been free before `read_ms`, if any may have been pulled.
     fn home_by_ms(&self, pool: Pool, pulled_ms: f64, read_ms: f64) -> Option<f64> {
-        let away = self.bookings_of(pool).filter(|(_, write)| write.chain.partition != pool.0);
-        let free_ms = away.map(|(number, write)| {
+        let mut away = self.bookings_of(pool).filter(|(_, write)| write.chain.partition != pool.0).peekable();
+        away.peek()?;
+        let holds = away.flat_map(|(number, write)| holds_of(write, pool).map(move |hold| (number, write, hold)));
+        let free_ms = holds.filter_map(|(number, write, hold)| {
             let fate = self.fates.of[number];
-            if holds_of(write, pool).all(|hold| read_ms < held_until_ms(self.writes, write, fate, hold)) {
-                return pulled_ms;
-            }
+            (held_until_ms(self.writes, write, fate, hold) <= read_ms).then_some(())?;
             let hold_ms = write.op.hold_ms.filter(|_| fate.overdue_ms.is_finite());
-            let expired_ms = hold_ms.map_or(f64::INFINITY, |hold_ms| write.done_ms + hold_ms as f64 + CLOCK_SLACK_MS);
-            self.ended_ms(number).min(expired_ms).max(pulled_ms)
+            let expired_ms = hold_ms.map(|hold_ms| write.done_ms + hold_ms as f64 + CLOCK_SLACK_MS);
+            let cancels = write.losses.iter().flat_map(|losses| &losses.known).filter(|(_, legs, _)| legs.has(hold));
+            let cancelled_ms = cancels.map(|&(.., cancel)| self.writes[cancel].done_ms);
+            let revoked_ms = [write.revoked_ms[1], write.leg_revoked_ms(hold.leg)[1]];
+            Some(cancelled_ms.chain(revoked_ms).chain(expired_ms).fold(self.ended_ms(number), f64::min))
         });
-        free_ms.reduce(f64::max).map(|free_ms| free_ms + HOMING_OVER_MS)
+        Some(free_ms.fold(pulled_ms, f64::max) + HOMING_OVER_MS)
     }
 
     /// After the pool's last write, the last reads of its partitions show each unit once.

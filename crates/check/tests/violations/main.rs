@@ -264,6 +264,7 @@ fn a_held_replacement_lasts_no_longer_than_its_original_allows() {
     };
     passes(&[hold("a", 1, 5_000), change(1_005_000)]);
     passes(&[hold("a", 1, 5_000), about("confirm", "a", 2, "confirmed"), change(1_060_000)]);
+    breaks(Promise::ExactExpiry, &[hold("a", 1, 5_000), about("confirm", "a", 2, "confirmed"), change(1_005_000)]);
     breaks(Promise::ExactExpiry, &[hold("a", 1, 5_000), change(1_060_000)]);
     breaks(Promise::ExactExpiry, &[hold("a", 1, 5_000), change(1_004_000)]);
     let bound = control::order("set_rules", 2, json!({"rules": {"cancel_until_ms": 1_007_000}}));

@@ -156,6 +156,21 @@ fn a_unit_may_be_on_its_way_home_only_for_a_while_after_its_hold() {
 }
 
 #[test]
+fn nor_for_long_after_its_leg_was_cancelled_or_revoked() {
+    let (booking, revoke) = (book("a", 1, &[0], &[0]), order("revoke", 3, json!({})));
+    let by_leg = with(booking.clone(), json!({"op": {"on_revoke": "leg"}}));
+    let cancel = with(about("cancel", "a", 2, "released"), json!({"op": {"legs": [0]}}));
+    for story in [[booking.clone(), cancel], [booking, revoke.clone()], [by_leg, revoke]] {
+        let census = |home: Value| {
+            let reads = [read(9, json!([1, 2, 3]), json!([])), read_home(9, home)].map(|read| after(61, read));
+            [&[rules(json!({"shared": true}))], &story[..], &reads[..]].concat()
+        };
+        passes(&census(json!([0])));
+        breaks(Promise::UnitsConserved, &census(json!([])));
+    }
+}
+
+#[test]
 fn a_search_counts_the_units_that_are_free_in_all() {
     let found = |in_all: u32| {
         let rows = ["next", "room"].map(|pool| json!({"pool": pool, "free": 4, "booked": 0, "pending": 0}));
