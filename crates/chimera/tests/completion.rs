@@ -56,9 +56,8 @@ fn a_row_that_was_withdrawn_in_part_can_be_restocked() {
     import(&net, ["hotel,wing,0-9,hotel+rail", "hotel,annex,0-9,hotel+rail"]).ok();
     net.run("withdraw --ledger hotel --partition hotel+rail --units 2-3,7 wing annex", &[]).ok();
     import(&net, ["hotel,wing,0-9,hotel+rail", "hotel,annex,0-11,hotel+rail"]).fails_with("--restock");
-    let ran = net.run("stock import stock.csv --restock", &[]).exits(1);
-    assert!(ran.out.contains("1 loaded") && ran.err.contains("row 3: the ledger has these units but for"), "{ran:?}");
-    assert_eq!(["wing", "annex"].map(|pool| net.free_rooms(pool, "hotel+rail")), [10, 7]);
+    assert!(net.run("stock import stock.csv --restock", &[]).ok().out.contains("2 loaded"));
+    assert_eq!(["wing", "annex"].map(|pool| net.free_rooms(pool, "hotel+rail")), [10, 12]);
 }
 
 #[test]
