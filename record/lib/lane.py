@@ -21,9 +21,10 @@ Place = tuple[str, str]  # A ledger and a pool.
 NIGHTS = ("2027-02-27", "2027-02-28", "2027-03-01")
 
 
-def stay(pools: Collection[str]) -> int:
-    """What one or two pools count for `min_pools`. The first night and the last don't adjoin."""
-    return 1 if {name.split("/")[-1] for name in pools} == set(NIGHTS[::2]) else len(pools)
+def is_too_short(pools: Collection[str], rules: Json) -> bool:
+    """For one or two pools. The first night and the last don't adjoin."""
+    nights = 1 if {name.split("/")[-1] for name in pools} == set(NIGHTS[::2]) else len(pools)
+    return bool(len(pools) < rules.get("min_pools", 0) or nights < rules.get("min_nights", 0))
 
 
 def with_rivals(legs: list[Json], number: int) -> list[Json]:
@@ -122,7 +123,7 @@ class Lane:
         leg = legs[0]
         for option in leg["any_of"]:
             places = [(leg["ledger"], pool) for pool in option["pools"]]
-            if any(stay(option["pools"]) < self.pools[place].rules.get("min_pools", 0) for place in places):
+            if any(is_too_short(option["pools"], self.pools[place].rules) for place in places):
                 continue
             if "units" in option:
                 choices: Any = (
@@ -260,8 +261,8 @@ class Lane:
             )
             return self.expect(
                 "a refusal has a true reason",
-                out["reason"]
-                in ("sold_out", "unit_unavailable", "max_per_account", "min_pools", *["unknown_pool"] * lacks_pools),
+                out["reason"] in ("sold_out", "unit_unavailable", "max_per_account", "min_pools", "min_nights")
+                or (out["reason"] == "unknown_pool" and lacks_pools),
             )
         booking = Booking(
             out["key"], who, partition, out["holds"], "held" if hold_ms else "booked", old if hold_ms else None
@@ -277,7 +278,7 @@ class Lane:
                     for o in each["any_of"]
                 )
                 and (not each["same_units"] or len(set(map(tuple, got.values()))) == 1)
-                and all(stay(got) >= self.pools[each["ledger"], name].rules.get("min_pools", 0) for name in got),
+                and not any(is_too_short(got, self.pools[each["ledger"], name].rules) for name in got),
             )
         for place, pool in self.pools.items():
             units, listed = (
@@ -365,6 +366,7 @@ class Lane:
                 "shared": pool.rules.get("shared") or rng.random() < 0.7,
                 "max_per_account": rng.choice((0, 0, 1, 2, 3, 4)),
                 "min_pools": rng.choice((*[0] * 9, 2)),
+                "min_nights": self.is_current and rng.choice((*[0] * 9, 2)),
             }
             pool.rules = {rule: value for rule, value in rules.items() if value}
             await self.write(ledger, what, **named, rules=pool.rules, create=True)

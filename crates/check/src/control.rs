@@ -11,7 +11,6 @@ use crate::placement::held_until_ms;
 use crate::report::{Promise, Report};
 use crate::rulebook::{Rulebook, by_pool, in_force};
 use crate::rules::Rules;
-use crate::stays;
 use crate::stock::{Origins, Pool};
 
 pub fn covers(order: &Request, unit: u16) -> bool {
@@ -38,7 +37,7 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
                 in_force(orders, write.span()).any(|order| order.is_none_or(|order| order.op == Kind::Reopen))
             };
             let allows = |rules: Rules| {
-                rules.min_pools.is_none_or(|least| stays::length(hold.pool, &pools()) >= least)
+                rules.unmet_minimums(hold.pool, &pools()).is_empty()
                     && rules.max_hold_ms.is_none_or(|most| write.op.hold_ms.unwrap_or(0) <= most)
                     && is_past(rules.sell_until_ms) != Some(true)
             };
@@ -51,8 +50,10 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         }
         let bars: &dyn Fn((&Wanted, Name), Rules) -> bool = match outcome.reason() {
             // See `keeping`.
-            "min_pools" if outcome.leg.is_some_and(|leg| write.op.keep(leg).is_some()) => continue,
-            "min_pools" => &|(option, pool), rules| rules.min_pools > Some(stays::length(pool, &option.pools)),
+            "min_pools" | "min_nights" if outcome.leg.is_some_and(|leg| write.op.keep(leg).is_some()) => continue,
+            "min_pools" | "min_nights" => {
+                &|(option, pool), rules| rules.unmet_minimums(pool, &option.pools).contains(&outcome.reason())
+            }
             "max_hold_ms" => &|_, rules| rules.max_hold_ms.is_some_and(|most| write.op.hold_ms > Some(most)),
             "sell_until_ms" => &|_, rules| rules.sell_until_ms.is_some() && is_past(rules.sell_until_ms) != Some(false),
             "max_per_account" => &|_, rules| rules.max_per_account.is_some(),

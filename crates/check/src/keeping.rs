@@ -8,7 +8,6 @@ use crate::keys::{Legs, Write, bookings_by_key};
 use crate::report::{Promise, Report};
 use crate::rulebook::Rulebook;
 use crate::rules::Rules;
-use crate::stays;
 
 fn keeps(op: &Request) -> impl Iterator<Item = (usize, &Leg, &Keep)> {
     op.legs.iter().enumerate().filter_map(|(number, leg)| Some((number, leg, leg.keep.as_deref()?)))
@@ -120,7 +119,9 @@ fn check_leg(
 
     let (pools, is_narrowed) =
         (Vec::from_iter(chosen().map(|hold| hold.pool)), given_up(write.op, original).any(|own| own == keep.from));
-    let is_short = |pool, rules: Rules| is_narrowed && rules.min_pools > Some(stays::length(pool, &pools));
+    let is_short = |pool, rules: Rules| {
+        is_narrowed && rules.unmet_minimums(pool, &pools).into_iter().any(|rule| ["", rule].contains(&outcome.reason()))
+    };
     let mut shortages = pools
         .iter()
         .map(|&pool| rules.between((leg.ledger, pool), write.span()).map(move |rules| is_short(pool, rules)));
@@ -136,7 +137,9 @@ fn check_leg(
         _ if outcome.leg != Some(number) => return,
         "unknown_leg" => (Promise::JustifiedRefusals, may_be_gone),
         "not_in_leg" => (Promise::JustifiedRefusals, !fits),
-        "min_pools" => (Promise::OperatorControl, shortages.any(|mut possible| possible.any(|is_short| is_short))),
+        "min_pools" | "min_nights" => {
+            (Promise::OperatorControl, shortages.any(|mut possible| possible.any(|is_short| is_short)))
+        }
         "retired" => (Promise::JustifiedRefusals, original.op.hold_ms.is_some() && write.op.hold_ms.is_none()),
         _ => return,
     };

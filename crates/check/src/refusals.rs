@@ -26,7 +26,7 @@ fn is_possible(Write { op, chain, given_up_ms, known_ms, .. }: &Write, outcome: 
     match outcome.reason() {
         // Only a deadline goes by the number of the old booking's leg.
         reason if leg.is_some_and(|leg| leg.keep.is_some()) => {
-            matches!(reason, "unknown_leg" | "not_in_leg" | "min_pools" | "retired" | "cancel_until_ms")
+            matches!(reason, "unknown_leg" | "not_in_leg" | "min_pools" | "min_nights" | "retired" | "cancel_until_ms")
         }
         "not_in_leg" => false,
         "unit_unavailable" if is_bundle => leg.is_some_and(|leg| leg.options.iter().any(|one| one.units.is_some())),

@@ -5,15 +5,28 @@ use std::collections::BTreeSet;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
+use crate::name::Name;
+use crate::stays;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub struct Rules {
     #[serde(default)]
     pub shared: bool,
     pub max_per_account: Option<usize>,
     pub min_pools: Option<usize>,
+    pub min_nights: Option<usize>,
     pub max_hold_ms: Option<u64>,
     pub sell_until_ms: Option<u64>,
     pub cancel_until_ms: Option<u64>,
+}
+
+impl Rules {
+    /// The names of the minimums of `pool` that an option with these `pools` falls short of.
+    pub fn unmet_minimums(self, pool: Name, pools: &[Name]) -> Vec<&'static str> {
+        let few_pools = self.min_pools > Some(pools.len());
+        let few_nights = self.min_nights.is_some_and(|least| stays::length(pool, pools) < least);
+        few_pools.then_some("min_pools").into_iter().chain(few_nights.then_some("min_nights")).collect()
+    }
 }
 
 /// The `rules` of a request. Those that it lifts are among the `names` too.
@@ -39,6 +52,7 @@ impl GivenRules {
             shared: source("shared").shared,
             max_per_account: source("max_per_account").max_per_account,
             min_pools: source("min_pools").min_pools,
+            min_nights: source("min_nights").min_nights,
             max_hold_ms: source("max_hold_ms").max_hold_ms,
             sell_until_ms: source("sell_until_ms").sell_until_ms,
             cancel_until_ms: source("cancel_until_ms").cancel_until_ms,

@@ -1,4 +1,4 @@
-//! What counts toward a pool's `min_pools`: the adjoining nights if its name ends with a date, and otherwise any pool.
+//! What counts toward a pool's `min_nights`: the adjoining nights if its name ends with a date, and otherwise any pool.
 
 use jiff::civil::Date;
 

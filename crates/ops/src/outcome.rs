@@ -97,6 +97,8 @@ words! {
         GivenUp,
         /// The leg to keep lacks some of those pools or units.
         NotInLeg,
+        /// Another rule of a pool.
+        MinNights,
     }
 
     /// Whose decision makes an outcome final.

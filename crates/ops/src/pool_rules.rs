@@ -11,7 +11,9 @@ use serde::ser::SerializeMap;
 use crate::sections::{Flagged, Layout};
 
 /// The tagged rules, each under its name in JSON.
-const TAGGED: Layout<PoolRules> = crate::sections! {};
+const TAGGED: Layout<PoolRules> = crate::sections! {
+    "min_nights" => min_nights,
+};
 
 /// A booking that breaks one is refused with that rule's name as the reason.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -21,7 +23,7 @@ pub struct PoolRules {
     /// A booking may take the pool's free units from any of the ledger's partitions.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub shared: bool,
-    /// The fewest pools in an option that has this one: a minimum stay.
+    /// The fewest pools in an option that has this one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_pools: Option<u8>,
     /// The longest `hold_ms`.
@@ -36,6 +38,9 @@ pub struct PoolRules {
     /// The most units of the pool that one account may hold, in all partitions together.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_per_account: Option<u32>,
+    /// A minimum stay: the fewest adjoining nights in an option that has this one, by the dates that end their names.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_nights: Option<u8>,
 }
 
 impl BorshSerialize for PoolRules {
@@ -93,7 +98,8 @@ pool_rules! {
     MaxHoldMs max_hold_ms,
     SellUntilMs sell_until_ms,
     CancelUntilMs cancel_until_ms,
-    MaxPerAccount max_per_account
+    MaxPerAccount max_per_account,
+    MinNights min_nights
 }
 
 impl PoolRule {

@@ -178,6 +178,7 @@ impl World {
                     shared: self.dice.percent(70),
                     max_per_account: self.dice.pick(&[None, Some(1), Some(3), Some(6)]),
                     sell_until_ms: self.dice.percent(10).then_some(1),
+                    min_nights: None,
                 };
                 Operation::SetRules(SetRules { key, ledger, pools, rules: rules.into(), merge: false, create: false })
             }

@@ -12,7 +12,6 @@ use crate::legs::demand;
 use crate::name::Name;
 use crate::report::{Promise, Report};
 use crate::rules::Rules;
-use crate::stays;
 use crate::stock::Pool;
 
 /// What other bookings may have had of a pool at some time in a span.
@@ -124,7 +123,7 @@ impl Uses<'_> {
         minds_caps: bool,
     ) -> Option<Offer<'w>> {
         let allows = |name, rules: Rules| {
-            rules.min_pools.is_none_or(|least| stays::length(name, &wanted.pools) >= least)
+            rules.unmet_minimums(name, &wanted.pools).is_empty()
                 && rules.max_hold_ms.is_none_or(|most| write.op.hold_ms.unwrap_or(0) <= most)
                 && rules.sell_until_ms.is_none_or(|until_ms| outcome.time_ms.is_some_and(|now_ms| now_ms < until_ms))
         };

@@ -48,12 +48,14 @@ fn only_adjoining_nights_make_a_minimum_stay() {
         let mut stay = book("a", 1, &[0], &[0]);
         stay["op"]["legs"][0]["pools"] = json!([NIGHT, other]);
         stay["outcome"]["holds"].as_array_mut().unwrap().splice(..1, holds);
-        let rule = order("set_rules", 4, json!({"pools": [NIGHT], "rules": {"min_pools": 2}}));
-        let after =
-            |line| [stock("n", "hotel", NIGHT, "0-0", 2), stock("o", "hotel", other, "0-0", 3), rule.clone(), line];
-        let answers = [refused(stay.clone(), "min_pools"), stay];
-        passes(&after(answers[usize::from(counts)].clone()));
-        breaks(Promise::OperatorControl, &after(answers[usize::from(!counts)].clone()));
+        for (name, counts) in [("min_nights", counts), ("min_pools", true)] {
+            let rule = order("set_rules", 4, json!({"pools": [NIGHT], "rules": {name: 2}}));
+            let after =
+                |line| [stock("n", "hotel", NIGHT, "0-0", 2), stock("o", "hotel", other, "0-0", 3), rule.clone(), line];
+            let answers = [refused(stay.clone(), name), stay.clone()];
+            passes(&after(answers[usize::from(counts)].clone()));
+            breaks(Promise::OperatorControl, &after(answers[usize::from(!counts)].clone()));
+        }
     }
 }
 

@@ -235,7 +235,10 @@ pub struct RulesArgs {
     /// The most units of each pool that one account may hold, in all partitions together
     #[arg(long, group = "rules", value_name = "COUNT")]
     max_per_account: Option<u32>,
-    /// A minimum stay: the fewest pools in a leg
+    /// A minimum stay: the fewest adjoining nights in a leg, by the dates that end the pools' names
+    #[arg(long, group = "rules", value_name = "COUNT")]
+    min_nights: Option<u8>,
+    /// The fewest pools of any kind in a leg
     #[arg(long, group = "rules", value_name = "COUNT")]
     min_pools: Option<u8>,
     /// The longest hold
@@ -254,7 +257,7 @@ pub struct RulesArgs {
     #[arg(long)]
     replace: bool,
     /// Lifts every rule
-    #[arg(long, group = "rules", conflicts_with_all = ["shared", "max_per_account", "min_pools", "max_hold_ms", "sell_until", "cancel_until"])]
+    #[arg(long, group = "rules", conflicts_with_all = ["shared", "max_per_account", "min_nights", "min_pools", "max_hold_ms", "sell_until", "cancel_until"])]
     none: bool,
     #[command(flatten)]
     selection: Selection,
@@ -273,6 +276,7 @@ pub async fn rules(args: RulesArgs) -> Result<ExitCode> {
     let RulesArgs {
         shared,
         max_per_account,
+        min_nights,
         min_pools,
         max_hold_ms,
         sell_until: sell_until_ms,
@@ -282,8 +286,15 @@ pub async fn rules(args: RulesArgs) -> Result<ExitCode> {
         none,
         selection,
     } = args;
-    let given =
-        NamedRules::from(PoolRules { shared, min_pools, max_hold_ms, sell_until_ms, cancel_until_ms, max_per_account });
+    let given = NamedRules::from(PoolRules {
+        shared,
+        min_pools,
+        max_hold_ms,
+        sell_until_ms,
+        cancel_until_ms,
+        max_per_account,
+        min_nights,
+    });
     if let Some(rule) = lift.iter().find(|&&rule| given.has(rule)) {
         bail!("{} is both set and lifted", rule.name());
     }

@@ -8,8 +8,8 @@ use chimera_ops::{NamedRules, PoolRule, PoolRules};
 
 use super::reader::{Row, Table};
 
-const COLUMNS: [&str; 6] =
-    ["shared", "min_pools", "max_per_account", "max_hold_ms", "sell_until_ms", "cancel_until_ms"];
+const COLUMNS: [&str; 7] =
+    ["shared", "min_pools", "min_nights", "max_per_account", "max_hold_ms", "sell_until_ms", "cancel_until_ms"];
 
 /// From 2001 to 2286. Any other number is in another unit: seconds, microseconds, a spreadsheet's days, or a date's digits.
 const MS_DIGITS: usize = 13;
@@ -62,12 +62,10 @@ impl RuleColumns {
                 _ => row.whole_number(column, name)?.into(),
             });
         }
-        let [_, min_pools, ..] = cells.values;
-        ensure!(
-            min_pools.is_none_or(|least| OPTION_POOLS.allows(least as usize)),
-            "min_pools takes 1 to {}",
-            OPTION_POOLS.most
-        );
+        for (least, name) in cells.values.iter().zip(COLUMNS).filter(|(_, name)| name.starts_with("min_")) {
+            let fits = least.is_none_or(|least| OPTION_POOLS.allows(least as usize));
+            ensure!(fits, "{name} takes 1 to {}", OPTION_POOLS.most);
+        }
         Ok(cells.values.iter().any(Option::is_some).then(|| cells.into()))
     }
 }
@@ -88,11 +86,11 @@ impl RuleCells {
 
     /// The file has a say only on the rules that it has columns for.
     pub fn rules(&self) -> NamedRules {
-        let [shared, min_pools, max_per_account, max_hold_ms, sell_until_ms, cancel_until_ms] = self.values;
-        let (min_pools, max_per_account) =
-            (min_pools.map(|least| least as u8), max_per_account.map(|most| most as u32));
-        let shared = shared == Some(1);
-        let rules = PoolRules { shared, min_pools, max_hold_ms, sell_until_ms, cancel_until_ms, max_per_account };
+        let [shared, min_pools, min_nights, max_per_account, max_hold_ms, sell_until_ms, cancel_until_ms] = self.values;
+        let [min_pools, min_nights] = [min_pools, min_nights].map(|least| least.map(|least| least as u8));
+        let (shared, max_per_account) = (shared == Some(1), max_per_account.map(|most| most as u32));
+        let rules =
+            PoolRules { shared, min_pools, max_hold_ms, sell_until_ms, cancel_until_ms, max_per_account, min_nights };
         let columns = COLUMNS.into_iter().zip(self.has_column).filter(|&(_, is_there)| is_there);
         columns.map(|(name, _)| PoolRule::named(name).expect("it is a rule's")).fold(rules.into(), NamedRules::naming)
     }

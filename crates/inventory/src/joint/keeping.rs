@@ -21,8 +21,10 @@ impl Market<'_> {
             self.pools_mut(ledger).work +=
                 holds.iter().map(|held| option_work(1, held.units.len()) as u64).sum::<u64>();
             self.await_orders_on(ledger, holds).map_err(|reason| (reason, None))?;
-            if kept.narrowed >> leg & 1 == 1 && self.sides[self.slot(ledger)].state.is_too_short(holds) {
-                return Err((Reason::MinPools, Some(leg)));
+            if kept.narrowed >> leg & 1 == 1
+                && let Some(reason) = self.sides[self.slot(ledger)].state.unmet_minimum(holds)
+            {
+                return Err((reason, Some(leg)));
             }
             // Keeping a hold's leg for good confirms it.
             if old.hold_until.0 > 0 && bundle.hold_ms.0 == 0 && holds.iter().any(|held| self.retired_ms(held).is_some())

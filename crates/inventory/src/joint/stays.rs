@@ -1,4 +1,4 @@
-//! What counts toward a pool's `min_pools`.
+//! What counts toward a pool's `min_nights`.
 //!
 //! A pool whose name ends with a date, such as `Graz/Double/2027-07-14`, is a *night*. Its *stay* is the unbroken run of
 //! nights around it in the option, whose names differ only in that date. For any other pool, all of the option's count.
@@ -20,22 +20,19 @@ impl Side {
     pub fn broken_rule(&self, bundle: &Bundle, numbers: &[u32], now_ms: u64) -> Option<Reason> {
         // Such a pool may have no name here, and is itself what the option fails for.
         let is_off_sale = |&pool: &u32| pool == UNKNOWN_POOL || self.pools.get(pool).is_retired();
-        let by_name = || {
-            (self.summary.rules.counts_adjoining_nights() && !numbers.iter().any(is_off_sale))
-                .then(|| stays(&self.pools, numbers))
-        };
+        let by_name = || (!numbers.iter().any(is_off_sale)).then(|| stays(&self.pools, numbers));
         let mut lengths = None;
         numbers.iter().enumerate().find_map(|(at, &pool)| {
             let stay = || lengths.get_or_insert_with(by_name).as_ref().map_or(numbers.len(), |lengths| lengths[at]);
-            self.summary.v2.policies.get(pool)?.broken_rule(bundle, stay, now_ms)
+            self.summary.v2.policies.get(pool)?.broken_rule(bundle, numbers.len(), stay, now_ms)
         })
     }
 
-    /// Whether what is left of a leg is less than one of its pools demands. Some of them may be retired.
-    pub fn is_too_short(&self, holds: &[Held<Var>]) -> bool {
+    /// The first minimum that what is left of a leg falls short of. Some of its pools may be retired.
+    pub fn unmet_minimum(&self, holds: &[Held<Var>]) -> Option<Reason> {
         let numbers = Short::from_iter(holds.iter().map(|held| held.pool.0 as u32));
-        let minimums = numbers.iter().map(|&pool| self.summary.v2.policies.get(pool)?.rules.min_pools);
-        minimums.zip(stays(&self.pools, &numbers)).any(|(least, stay)| least.is_some_and(|least| stay < least.into()))
+        let mut stays = numbers.iter().zip(stays(&self.pools, &numbers));
+        stays.find_map(|(&pool, stay)| self.summary.v2.policies.get(pool)?.unmet_minimum(numbers.len(), || stay))
     }
 }
 

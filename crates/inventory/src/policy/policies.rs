@@ -45,13 +45,22 @@ impl Policy {
     }
 
     /// The first of its rules that an option breaks, at this time.
-    pub fn broken_rule(&self, bundle: &Bundle, stay: impl FnOnce() -> usize, now_ms: u64) -> Option<Reason> {
-        let verdicts = [
-            (self.rules.sell_until_ms.is_some_and(|until_ms| until_ms <= now_ms), Reason::SellUntilMs),
-            (self.rules.min_pools.is_some_and(|least| stay() < least.into()), Reason::MinPools),
-            (self.rules.max_hold_ms.is_some_and(|most| bundle.hold_ms.0 > most), Reason::MaxHoldMs),
-        ];
-        verdicts.into_iter().find_map(|(is_broken, reason)| is_broken.then_some(reason))
+    pub fn broken_rule(
+        &self,
+        bundle: &Bundle,
+        pools: usize,
+        nights: impl FnOnce() -> usize,
+        now_ms: u64,
+    ) -> Option<Reason> {
+        let ended = self.rules.sell_until_ms.is_some_and(|until_ms| until_ms <= now_ms).then_some(Reason::SellUntilMs);
+        let overlong = self.rules.max_hold_ms.is_some_and(|most| bundle.hold_ms.0 > most).then_some(Reason::MaxHoldMs);
+        ended.or_else(|| self.unmet_minimum(pools, nights)).or(overlong)
+    }
+
+    /// For an option of so many `pools`, which has this one in a stay of so many `nights`.
+    pub fn unmet_minimum(&self, pools: usize, nights: impl FnOnce() -> usize) -> Option<Reason> {
+        let few = self.rules.min_pools.is_some_and(|least| pools < least.into()).then_some(Reason::MinPools);
+        few.or_else(|| self.rules.min_nights.is_some_and(|least| nights() < least.into()).then_some(Reason::MinNights))
     }
 
     /// The work of hiding the closed units from a booking, if the pool's free ones have this many runs.

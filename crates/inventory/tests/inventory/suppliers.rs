@@ -104,20 +104,38 @@ fn only_the_adjoining_nights_of_one_room_make_a_minimum_stay() {
     for pool in [EVE, "Graz/2027-12-30", "Graz/2028-01-01", "Graz/2028-01-02", "Graz/2027-12-32", "Wien/2028-01-01"] {
         world.stock("hotel", pool, "0-9", "hotel+rail");
     }
-    crate::pulling::set_rules(&mut world, &[EVE], json!({"min_pools": 3}));
+    crate::pulling::set_rules(&mut world, &[EVE], json!({"min_nights": 3}));
     for (others, reason) in [
         (&["Graz/2028-01-02", "Graz/2028-01-01"][..], None),
         (&["Graz/2028-01-01", "room", "Graz/2027-12-30"], None),
-        (&["Graz/2027-12-30", "Graz/2028-01-02"], Some(Reason::MinPools)),
-        (&["Graz/2027-12-30", "Wien/2028-01-01"], Some(Reason::MinPools)),
-        (&["Graz/2027-12-30", "Graz/2027-12-32", "room"], Some(Reason::MinPools)),
+        (&["Graz/2027-12-30", "Graz/2028-01-02"], Some(Reason::MinNights)),
+        (&["Graz/2027-12-30", "Wien/2028-01-01"], Some(Reason::MinNights)),
+        (&["Graz/2027-12-30", "Graz/2027-12-32", "room"], Some(Reason::MinNights)),
         (&["Graz/2027-12-30", "Graz/2027-12-29"], Some(Reason::UnknownPool)),
     ] {
         let mut op = trip(&others.concat(), 1);
         op["legs"][0]["pools"] = json!([&[EVE], others].concat());
         let supply = world.main().app.own_supply(ACCOUNT, &crate::pulling::compile(&op).1);
         assert_eq!(world.send(op).reason, reason, "{others:?}");
-        assert_eq!(supply[0].is_none(), reason == Some(Reason::MinPools), "a gateway goes by the same rule");
+        assert_eq!(supply[0].is_none(), reason == Some(Reason::MinNights), "a gateway goes by the same rule");
+    }
+}
+
+#[test]
+fn dated_pools_that_are_no_nights_count_toward_min_pools() {
+    let mut world = World::stocked();
+    for pools in [
+        ["Chalet/2027-07-03", "Chalet/2027-07-10"],
+        ["Wien-Linz/2027-07-14", "Linz-Salzburg/2027-07-14"],
+        ["Wien-Graz/2027-07-14", "Graz-Wien/2027-07-19"],
+    ] {
+        pools.iter().for_each(|pool| _ = world.stock("hotel", pool, "0-9", "hotel+rail"));
+        crate::pulling::set_rules(&mut world, &pools, json!({"min_pools": 2}));
+        for (pools, reason) in [(&pools[..1], Some(Reason::MinPools)), (&pools[..], None)] {
+            let mut op = trip(&pools.concat(), 1);
+            op["legs"][0]["pools"] = json!(pools);
+            assert_eq!(world.send(op).reason, reason, "{pools:?}");
+        }
     }
 }
 

@@ -41,11 +41,14 @@ forms! {
 impl Json for SetRules {
     fn check(&self) -> Checked {
         distinct_pools(&self.pools, POOLS)?;
-        self.rules.values.min_pools.map_or(Ok(()), |least| within("rules.min_pools", least.into(), OPTION_POOLS))
+        let PoolRules { min_pools, min_nights, .. } = self.rules.values;
+        min_pools.map_or(Ok(()), |least| within("rules.min_pools", least.into(), OPTION_POOLS))?;
+        min_nights.map_or(Ok(()), |least| within("rules.min_nights", least.into(), OPTION_POOLS))
     }
 
     fn constraints() -> Constraints {
-        let rules = Constraints::default().field("min_pools", between(OPTION_POOLS));
+        let rules =
+            Constraints::default().field("min_pools", between(OPTION_POOLS)).field("min_nights", between(OPTION_POOLS));
         Constraints::default().any_of([given(&["pools"], &[])]).part("PoolRules", rules)
     }
 
@@ -81,6 +84,10 @@ impl Form for SetRulesBody {
         site.is_base_chain() && POOLS.allows(self.pools.len())
     }
 
+    fn is_known_to(&self, rules: chimera_types::Rules) -> bool {
+        self.rules.min_nights.is_none() || rules.counts_adjoining_nights()
+    }
+
     fn pools(&self) -> Pools<'_> {
         Pools::Digests(&self.pools)
     }
@@ -97,6 +104,10 @@ impl Form for CreateWithRulesBody {
 
     fn is_valid(&self, site: Site) -> bool {
         site.is_base_chain() && are_pool_names(&self.pools)
+    }
+
+    fn is_known_to(&self, rules: chimera_types::Rules) -> bool {
+        self.rules.min_nights.is_none() || rules.counts_adjoining_nights()
     }
 
     fn pools(&self) -> Pools<'_> {
