@@ -257,9 +257,7 @@ parts! {
 impl PoolCounts {
     /// Counts the free units as closed if the rules refuse every booking at this time. Returns whether they do.
     pub fn close_if_off_sale(&mut self, now_ms: u64) -> bool {
-        let is_off_sale = self.rules.as_ref().is_some_and(|rules| {
-            rules.sell_until_ms.is_some_and(|until_ms| until_ms <= now_ms) || rules.max_per_account == Some(0)
-        });
+        let is_off_sale = self.rules.as_ref().is_some_and(|rules| rules.bar_all_sales(now_ms));
         if is_off_sale {
             self.closed += std::mem::take(&mut self.free);
             self.elsewhere.values_mut().for_each(|free| *free = 0);

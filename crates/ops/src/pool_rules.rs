@@ -43,6 +43,12 @@ pub struct PoolRules {
     pub min_nights: Option<u8>,
 }
 
+impl PoolRules {
+    pub fn bar_all_sales(&self, now_ms: u64) -> bool {
+        self.sell_until_ms.is_some_and(|until_ms| until_ms <= now_ms) || self.max_per_account == Some(0)
+    }
+}
+
 impl BorshSerialize for PoolRules {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         Flagged(self.shared, (TAGGED.save)(self)).serialize(writer)?;

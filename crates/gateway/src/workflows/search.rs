@@ -73,9 +73,12 @@ impl Search {
                 Step::Answer(self.into_page().into())
             }
             None => {
-                let pools = self.page.pools.iter().flatten();
-                let free =
-                    pools.map(|pool| app.read_pool(View::Decided, ledger, &pool.pool).free.len() as u32).collect();
+                let pools =
+                    self.page.pools.iter().flatten().map(|pool| app.read_pool(View::Decided, ledger, &pool.pool));
+                // The page's own partition lacks the rules of a pool that it has never had.
+                let free = pools
+                    .map(|pool| if pool.rules.bar_all_sales(self.now_ms) { 0 } else { pool.free.len() as u32 })
+                    .collect();
                 self.free.insert(view.network.partition_name(view.partition).into(), free);
                 self.note_channels(View::Decided, view);
                 self.go_on()

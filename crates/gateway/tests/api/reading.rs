@@ -27,6 +27,18 @@ fn a_search_offers_no_unit_that_the_pools_rules_keep_from_sale() {
 }
 
 #[test]
+fn nor_does_it_in_a_partition_that_has_never_had_the_pool() {
+    let cluster = Cluster::start();
+    let room = |op| with(op, json!({"ledger": "hotel", "pools": ["room"]}));
+    cluster.commit(HOTEL, &room(json!({"op": "stock", "key": "stock", "units": "0-2", "partition": "hotel"})));
+    for (key, until_ms, free) in [("later", 1u64 << 50, 3), ("ended", 1, 0)] {
+        cluster.commit(HOTEL, &room(json!({"op": "set_rules", "key": key, "rules": {"sell_until_ms": until_ms}})));
+        let page = cluster.send(&room(json!({"op": "search", "partition": SHARED})));
+        assert_eq!(or_null(&page, "/pools/0/elsewhere/hotel"), json!(free), "{key}");
+    }
+}
+
+#[test]
 fn a_cursor_goes_on_only_in_the_read_that_gave_it() {
     let cluster = Cluster::start();
     cluster.stock("0-9");
