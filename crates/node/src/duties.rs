@@ -34,6 +34,11 @@ impl Duties {
             if validates { config.served_ledgers(&network, identity)? } else { Vec::from_iter(role.archived()) };
         if validates {
             allowed.retain(|&partition| network.ledgers_of(partition).iter().any(|ledger| served.contains(ledger)));
+        } else {
+            // Units pass between two of a ledger's partitions through its base chain, and pulled ones go home to it.
+            let spans = |ledger| network.partitions_of(ledger).filter(|own| allowed.contains(own)).count() > 1;
+            let is_between = |partition| matches!(*network.ledgers_of(partition), [ledger] if spans(ledger));
+            allowed = network.partitions().filter(|&one| allowed.contains(&one) || is_between(one)).collect();
         }
         Ok(Duties { network, role, allowed, served })
     }

@@ -86,6 +86,20 @@ fn a_configuration_is_strict_and_listens_on_loopback() {
     }
 }
 
+#[test]
+fn a_gateway_follows_the_base_chain_between_two_of_its_partitions() {
+    let mut cluster = Cluster::new(&[0], &[0]);
+    let (mut config, mut genesis) = (cluster.config(GATEWAY), cluster.network.genesis().clone());
+    let mut tram = chimera_types::Ledger { name: "tram".into(), ..genesis.ledgers[1].clone() };
+    Arc::make_mut(&mut tram.set).id.ledger = 2;
+    genesis.ledgers.push(tram);
+    genesis.partitions = vec![vec![0], vec![1], vec![2], vec![0, 1], vec![0, 2]];
+    std::fs::write(&config.genesis, serde_json::to_vec(&genesis).unwrap()).unwrap();
+    config.partitions = Some(vec!["hotel+rail".into(), "hotel+tram".into()]);
+    cluster.start_with(GATEWAY, &config);
+    assert_eq!([HOTEL, RAIL].map(|base| cluster.ask(GATEWAY, base, |_| ()).is_some()), [true, false]);
+}
+
 /// Notes whether any entry was decided. A leader opens its term with an empty block.
 struct Witness(Arc<AtomicBool>);
 
