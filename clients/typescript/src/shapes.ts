@@ -227,7 +227,8 @@ export type Reason =
   | "rival_addition"
   | "preempted"
   | "given_up"
-  | "not_in_leg";
+  | "not_in_leg"
+  | "min_nights";
 /**
  * One item of a list of bookings.
  *
@@ -1203,7 +1204,11 @@ export interface PoolRules {
    */
   max_per_account?: number;
   /**
-   * The fewest pools in an option that has this one: a minimum stay.
+   * A minimum stay: the fewest adjoining nights in an option that has this one, by the dates that end their names.
+   */
+  min_nights?: number;
+  /**
+   * The fewest pools in an option that has this one.
    */
   min_pools?: number;
   /**

@@ -209,8 +209,11 @@ class PoolRules(TypedDict):
     max_per_account: NotRequired[int]
     """The most units of the pool that one account may hold, in all partitions together."""
 
+    min_nights: NotRequired[int]
+    """A minimum stay: the fewest adjoining nights in an option that has this one, by the dates that end their names."""
+
     min_pools: NotRequired[int]
-    """The fewest pools in an option that has this one: a minimum stay."""
+    """The fewest pools in an option that has this one."""
 
     sell_until_ms: NotRequired[int]
     """When sales end, in milliseconds since 1970."""
@@ -254,6 +257,7 @@ Reason: TypeAlias = Literal[
     "preempted",
     "given_up",
     "not_in_leg",
+    "min_nights",
 ]
 
 
