@@ -6,6 +6,8 @@
 
 **Fix.** A replica whose blocks all of its ledgers have dropped fetches, executes and installs nothing. One ledger's word still isn't enough for a follower, or a faulty partner could stop it.
 
-**Left.** A gateway that starts with other keys empties its folder before it can know of a recovery.
+**Two more ways.** A gateway that started with other keys emptied its folder before it could know of a recovery. It now moves that to `former/`, and removes it once every ledger has confirmed a chain that has never lost a block.
+And a follower went on where only one ledger had dropped its blocks. It must, so it first copies its folder there. Refusing to start, or stopping, would have made a routine rotation of keys or a faulty partner an outage.
+Starting afresh in place of the copy would have let that partner repeat it.
 
-**Test.** `a_disk_with_dropped_blocks_keeps_them_however_far_the_chain_has_gone_on` in `crates/consensus/tests/scenarios/recoveries.rs`.
+**Tests.** `crates/chimera/tests/service/recovery/former.rs`, and `a_disk_with_dropped_blocks_keeps_them_however_far_the_chain_has_gone_on` in `crates/consensus/tests/scenarios/recoveries.rs`.

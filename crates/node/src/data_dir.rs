@@ -9,6 +9,7 @@
 //! PARTITION.store/    a partition's log and snapshot, and in `owner.toml` whose they are
 //!   parties           in a gateway's, a digest of the accounts and operators whose records it has
 //! PARTITION.handovers/  its handovers, and their `owner.toml`
+//! former/             partitions' folders that may have bookings which a recovery has lost
 //! ```
 
 use std::collections::BTreeSet;
@@ -25,6 +26,7 @@ use chimera_types::{Disk, HandoverStore, Hash, Identity, LedgerId, Network, Part
 use parking_lot::RwLock;
 
 use crate::files::{self, Existing, PRIVATE, Stored};
+use crate::former::Former;
 use crate::label::{self, Age};
 use crate::owner;
 
@@ -47,7 +49,7 @@ pub(crate) struct DataDir {
     _lock: FolderLock,
 }
 
-fn names_in(folder: &Path) -> Result<BTreeSet<OsString>> {
+pub(crate) fn names_in(folder: &Path) -> Result<BTreeSet<OsString>> {
     let list = || std::fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<Result<_>>();
     list().with_context(|| format!("cannot list {}", folder.display()))
 }
@@ -293,7 +295,7 @@ impl DataDir {
     }
 
     /// A partition's folder at a gateway, which keeps only what concerns these parties. A folder that was filled for other keys, or by
-    /// 0.1.0 with everybody's bookings, is emptied. Validators have all that it held, but only its handovers lead to them.
+    /// 0.1.0 with everybody's bookings, is set aside. Only its handovers lead to the validators, so those stay.
     pub fn mirror_store(
         &self,
         partition: PartitionId,
@@ -304,14 +306,16 @@ impl DataDir {
         if Stored::read(&path.join(PARTIES), |found| Some(found == parties.as_bytes()))? == Stored::Whole(true) {
             return Ok(path);
         }
-        keep_handovers(&path, Sets::new(self.network(), partition).with_store(handovers, 1))?;
-        std::fs::remove_dir_all(&path).with_context(|| format!("cannot empty {}", path.display()))?;
-        files::sync_name(&path)?;
+        // A new folder has only its owner's name.
+        if names_in(&path)?.len() > 1 {
+            keep_handovers(&path, Sets::new(self.network(), partition).with_store(handovers, 1))?;
+            Former::of(&path).set_aside()?;
+        }
         files::write_file(&self.store(partition)?.join(PARTIES), parties.as_bytes(), PRIVATE, Existing::Replace)?;
         Ok(path)
     }
 
-    /// Has a gateway's folder emptied when it is next opened.
+    /// Has a gateway's folder set aside when it is next opened.
     pub fn disown_mirror(&self, partition: PartitionId) -> Result<()> {
         files::write_file(&self.store(partition)?.join(PARTIES), b"", PRIVATE, Existing::Replace)
     }

@@ -13,6 +13,7 @@ mod directory;
 mod duties;
 mod evidence;
 mod files;
+mod former;
 mod frames;
 mod gateway_log;
 mod handle;
@@ -52,6 +53,7 @@ pub use files::{
     Existing, PRIVATE, PUBLIC, check_private, random, read_checkpoint, read_genesis, read_key, read_text, read_toml,
     sync_name, sync_path, write_file, write_key,
 };
+pub use former::former_stores;
 pub use gateway_log::read_gateways_store;
 pub use handle::{Handle, REQUESTS_QUEUED_MAX, Refused};
 pub use hearsay::{Hearsay, Heeded};

@@ -1,5 +1,6 @@
 //! The loop of one partition's thread.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Acquire;
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, PoisonError};
@@ -15,6 +16,7 @@ use chimera_types::{Disk, Hash, Height, Identity, LedgerId, PartitionId};
 use parking_lot::{ArcMutexGuard, RawMutex};
 
 use crate::additions::Sighting;
+use crate::former::Former;
 use crate::frames::Frames;
 use crate::handover_store::{DiskHandovers, FOREIGN_BYTES_MAX};
 use crate::kinds::KindCounter;
@@ -57,6 +59,9 @@ pub(crate) struct Partition<H: Hook> {
     own_messages: Vec<Message>,
     kinds: KindCounter,
     diverged_at: Option<Height>,
+    has_cleared_former: bool,
+    /// By ledger, the last dropped block for which a copy of the folder was kept.
+    kept_drops: BTreeMap<LedgerId, Hash>,
 }
 
 pub(crate) fn read_clocks(started: Instant) -> Now {
@@ -66,8 +71,11 @@ pub(crate) fn read_clocks(started: Instant) -> Now {
 
 /// Whether a gateway lacks records that it may have again. Until it has caught up, it can't tell which keys are accepted.
 pub fn must_start_afresh(replica: &Replica) -> bool {
-    let has_started = || replica.sets().ledgers().iter().all(|&ledger| replica.has_started(ledger));
-    replica.has_lost_its_share() || (replica.app().has_gap_to_fill() && has_started())
+    replica.has_lost_its_share() || (replica.app().has_gap_to_fill() && has_started(replica))
+}
+
+fn has_started(replica: &Replica) -> bool {
+    replica.sets().ledgers().iter().all(|&ledger| replica.has_started(ledger))
 }
 
 fn open_replica<H: Hook>(
@@ -161,6 +169,8 @@ impl<H: Hook> Partition<H> {
             own_messages: Vec::new(),
             kinds: shared.metrics.kinds.counter(shared.identity, shared.network().ledgers_of(id).len()),
             diverged_at: None,
+            has_cleared_former: !launcher.mirrors(),
+            kept_drops: BTreeMap::new(),
             launcher,
         })
     }
@@ -183,6 +193,7 @@ impl<H: Hook> Partition<H> {
     fn repeat_turns(&mut self) -> Result<()> {
         let (mut events, mut probation_end) = (Vec::new(), Some(self.now().monotonic + PROBATION));
         while !self.launcher.shared.shutdown.has_ended() {
+            self.tend_former()?;
             let unfinished = self.turn()?;
             let now = self.started.elapsed();
             if probation_end.take_if(|end| *end <= now).is_some() && !self.launcher.is_wanted(self.id) {
@@ -205,6 +216,27 @@ impl<H: Hook> Partition<H> {
             }
             let due = if unfinished { now } else { self.deadline() };
             self.take_inputs_until(due, &mut events)?;
+        }
+        Ok(())
+    }
+
+    /// A follower stops only if all ledgers have dropped its blocks, or a faulty one could stop it. If just some have, it
+    /// keeps a copy before it fetches what replaces them.
+    fn tend_former(&mut self) -> Result<()> {
+        if self.launcher.validates() {
+            return Ok(());
+        }
+        let (replica, former) = (&*self.replica, || Former::of(&self.launcher.data.store_path(self.id)));
+        for &ledger in replica.sets().ledgers() {
+            let last = replica.decided(ledger).1;
+            let moves_on = replica.has_dropped_blocks(ledger) && !replica.is_on_dropped_fork(ledger);
+            if moves_on && self.kept_drops.insert(ledger, last) != Some(last) {
+                former().keep_dropped(last)?;
+            }
+        }
+        if !self.has_cleared_former && has_started(replica) {
+            self.has_cleared_former = true;
+            former().clear(replica.app().known_cuts(None).count > 0)?;
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use chimera_consensus::witnesses::Loss;
 use chimera_gateway::ValidatorConfig;
 use chimera_inventory::{Appraisal, Dossier, Edge, Flaw};
-use chimera_node::{is_mirror, read_gateways_store, take_evidence};
+use chimera_node::{former_stores, is_mirror, read_gateways_store, take_evidence};
 use chimera_ops::SetHistory;
 use chimera_types::{Handover, LedgerId, Network, PartitionId};
 
@@ -39,6 +39,9 @@ impl Source {
     pub fn find(path: &Path) -> Result<Source> {
         let mut source = Source { path: path.into(), ..Source::default() };
         source.add(path).with_context(|| format!("cannot read the evidence {}", path.display()))?;
+        for disk in &source.disks {
+            source.stores.extend(former_stores(disk)?);
+        }
         Ok(source)
     }
 

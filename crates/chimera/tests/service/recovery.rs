@@ -5,6 +5,7 @@ mod archives;
 mod backups;
 mod damage;
 mod evidence;
+mod former;
 mod mishaps;
 mod tokens;
 
