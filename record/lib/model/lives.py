@@ -233,14 +233,13 @@ class Lives(State):
             retired = [
                 self.possible(hold["ledger"], "retired", hold["pool"], self.moment(write)) for hold in booking.holds
             ]
+            # Confirming the original takes no time from a replacement that was made while that was held.
+            binds = (old := booking.original) and old.write.out.get("expires_ms", 0) <= out["time_ms"]
             gates += [
                 ({booking.state == "booked"}, "already_confirmed"),
                 (self.suspended(write), "account_suspended"),
                 ({any(map(any, retired)), any(map(all, retired))}, "retired"),
-                (
-                    self.too_late(booking.original, range(8), out["time_ms"]) if booking.original else {False},
-                    "cancel_until_ms",
-                ),
+                (self.too_late(old, range(8), out["time_ms"]) if old and binds else {False}, "cancel_until_ms"),
                 ({True}, "confirmed"),
             ]
         self.gates("a confirmation says what it found", write, gates)

@@ -145,7 +145,12 @@ impl Market<'_> {
             return Err(Reason::Retired);
         }
         if let Some(original) = self.partner(hold).filter(|partner| hold.replaces(partner)) {
-            self.check_cancel_deadline(&original, !spared).map_err(|(reason, _)| reason)?;
+            // The replacement of a hold was certified with no regard to that deadline, so confirming the hold can't bring it in.
+            let summary = &self.book.summary;
+            let might_be_held = original.answer.verdict.expires_ms.is_some_and(|end_ms| summary.time_ms < end_ms);
+            if !(might_be_held && summary.rules.shortens_held_replacements()) {
+                self.check_cancel_deadline(&original, !spared).map_err(|(reason, _)| reason)?;
+            }
             self.await_orders(permissions.author, &original)?;
             self.supersede(&original, hold);
         }

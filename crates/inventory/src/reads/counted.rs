@@ -171,8 +171,11 @@ impl Inventory {
 
     /// The time by which holds are overdue for a read. Whatever its clock says, those that a ledger has let lapse are.
     pub(super) fn overdue_at_ms(&self, at: Moment) -> Option<u64> {
-        let standing = self.last_standing(at.view).1;
+        let (book, standing) = self.last_standing(at.view);
         let lapses = self.sides.iter().filter_map(|side| side.decided().summary.lapses.overdue_at_ms(standing));
+        // Rules 2 told gateways a held replacement's own deadline, so any hold may have lapsed with an earlier one.
+        let is_blind = self.mirror.is_some() && !book.summary.rules.lapses_replacements();
+        let lapses = lapses.map(|overdue_ms| if is_blind { u64::MAX } else { overdue_ms });
         at.now_ms.map(|now_ms| lapses.fold(now_ms, u64::max))
     }
 

@@ -287,6 +287,27 @@ fn so_it_is_of_one_that_was_made_under_rules_2() {
 }
 
 #[test]
+fn no_gateway_shows_half_of_such_a_replacement_if_it_lapses_before_the_first_merge() {
+    let mut world = World::stocked_under(chimera_types::Rules::V2);
+    let (chain, mut gateway) = (world.main(), Gateway::new(&[acme()]));
+    order(chain, acme(), with(stay("old", &[0]), "hold_ms", 5_000));
+    order(chain, acme(), change("new", &[1], "old", 3_600_000));
+    gateway.follow(chain, tip(chain));
+    chain.rules = chimera_types::Rules::LATEST;
+    chain.time_ms += 60_000;
+    for _ in 0..2 {
+        let block = chain.solo(RAIL, Vec::new());
+        let extract = chain.app.extract(&block, &gateway.keys()).unwrap();
+        gateway.app.apply(&chain.blocks[&block].header, &extract).unwrap();
+        gateway.app.decide(RAIL, &block);
+    }
+    for app in [&chain.app, &gateway.app] {
+        let pool = |ledger, name| app.read_pool(chain.time_ms, ledger, name);
+        assert_eq!([pool(RAIL, "seat").free, pool(HOTEL, "room").pending].map(String::from), ["0-9", "0-1"]);
+    }
+}
+
+#[test]
 fn an_operators_gateway_reads_a_held_replacement_as_pending_once_its_original_is_overdue() {
     let mut world = World::stocked_under(chimera_types::Rules::V3);
     let (chain, mut gateway) = (world.main(), Gateway::new(&[operator(HOTEL)]));

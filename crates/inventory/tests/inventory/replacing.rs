@@ -158,3 +158,18 @@ fn a_held_replacement_can_be_confirmed_until_it_expires_though_its_original_has_
         assert_eq!(world.send(amend("confirm", "y", "b")).effect, Some(Effect::Confirmed));
     }
 }
+
+#[test]
+fn confirming_a_hold_takes_no_time_from_its_held_replacement() {
+    let mut world = World::stocked();
+    let deadline = world.main().time_ms + 100;
+    crate::pulling::set_rules(&mut world, &["room"], json!({"cancel_until_ms": deadline}));
+    world.send(with(stay("a", &[0]), "hold_ms", 900));
+    let expires_ms = world.send(change("b", &[1], "a", 500)).expires_ms.unwrap();
+    assert_eq!(world.send(amend("confirm", "x", "a")).effect, Some(Effect::Confirmed));
+    world.main().time_ms = expires_ms - 10;
+    for late in [amend("cancel", "n", "a"), with(stay("c", &[2]), "replaces", "a")] {
+        assert_eq!(world.send(late).reason, Some(Reason::CancelUntilMs));
+    }
+    assert_eq!(world.send(amend("confirm", "y", "b")).effect, Some(Effect::Confirmed));
+}
