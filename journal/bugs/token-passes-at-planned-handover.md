@@ -12,11 +12,6 @@ under rules 2 and between the plans too. A token has only a height, so it is ref
 **Cost.** If a backup ends exactly with a handover, a token of that block from before the recovery gets `cursor_pruned` though the block stands. So does one of the last kept block at a process that lacks the handover before it.
 A client reports that once. Nothing that is stored changes.
 
-**What stays.** Each has a test that is expected to fail.
-
-| Case | Why | Test |
-|---|---|---|
-| A token passes between the two plans. | The chain is then the same as after an ordinary handover, and the token the same as that handover's own. Refusing it would fail reads after every change of validators. | `a_place_that_a_handover_has_taken_is_refused_before_the_second_plan_too` |
-| A plan also keeps other blocks that have only a polka, and lost blocks may have replaced those too. | The recovery's block doesn't say which were known to be decided, and its format is fixed. Found by reading, and no fix was built. | `a_place_whose_height_a_plan_has_given_to_an_undecided_block_is_refused` |
+**Since then** [the two cases that this left](token-of-lost-recoveries-passes.md) are closed: a token between the two plans, and one of any other undecided block that a plan keeps.
 
 **Tests.** `a_place_whose_height_a_plan_has_given_to_a_handover_is_refused` and those after it in `inventory/tests/inventory/rewinding.rs`.

@@ -33,6 +33,10 @@ pub struct Anchor {
     pub time_ms: u64,
     /// The last block that is known to be decided.
     pub decided: Height,
+    /// The last that no lost block can have replaced. A handover's decision doesn't show that, since a plan may have made it.
+    pub sure: Height,
+    /// The blocks beyond that one, the last first, as far as this replica has them.
+    pub unsure: Vec<Hash>,
     /// The operator gives up blocks up to this height, which are missing or lie beyond such. No quorum need then prove this one.
     pub given_up: Option<Height>,
     /// How many handovers lie among those. The recovery leaps over them.
@@ -174,11 +178,16 @@ pub(crate) fn anchor_at(facts: Facts, ledger: LedgerId, node: &Node) -> Result<A
     let round = if cx.ledgers().len() > 1 { round.max(1) } else { 0 };
     let (ballot, time_ms) = (Ballot { term, round, sets: vec![set] }, node.draft().time_ms);
     let quorums = chain.highest_quorums(ledger).cloned().collect();
+    let is_handover = cx.sets().last_handover(ledger).is_some_and(|last| last.header.hash() == block);
+    let sure = if is_handover && !node.concerns.is_recovery { node.draft().settled.min(decided.0) } else { decided.0 };
+    let unsure = chain.tree().chain(ledger, &block).take_while(|node| node.height() > sure);
     Ok(Anchor {
         height,
         block,
         time_ms,
         decided: decided.0,
+        sure,
+        unsure: unsure.map(|node| node.hash).collect(),
         given_up: None,
         passed,
         is_witnessed: false,

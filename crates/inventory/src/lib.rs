@@ -40,6 +40,7 @@ pub use crate::policy::departures::Transit;
 pub use crate::policy::expiry::LAPSE_WAIT_MS;
 pub use crate::policy::restoring::Page;
 pub use crate::policy::retention::{PREEMPTION_MS, RETENTION_MS};
+pub use crate::policy::rewinds::Tail;
 pub use crate::pools::PoolView;
 pub use crate::reads::admissions::Admissions;
 pub use crate::reads::audit::{Audit, reconcile};

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_consensus::Anchor;
 use chimera_consensus::witnesses::{Loss, is_quorum};
 use chimera_inventory::{
-    Approved, Audit, Census, Dossier, Facts, Page, Recovery, Repair, Restoration, Restored, reconcile, weigh,
+    Approved, Audit, Census, Dossier, Facts, Page, Recovery, Repair, Restoration, Restored, Tail, reconcile, weigh,
 };
 use chimera_node::{Existing, PUBLIC, write_file};
 use chimera_ops::Lot;
@@ -187,8 +187,14 @@ impl Plan {
     }
 
     pub fn recovery(&self, partition: PartitionId) -> Recovery {
-        let Part { anchor, mut repair, next_set, .. } = self.parts[&partition].clone();
-        repair.amends.last_heights = repair.withdraw_all.then_some((anchor.decided, anchor.height));
+        let Part { anchor, mut repair, next_set, loss, .. } = self.parts[&partition].clone();
+        repair.amends.tail = repair.withdraw_all.then(|| Tail {
+            sure: anchor.sure,
+            kept: anchor.height,
+            blocks: anchor.unsure.into_iter().take(Tail::BLOCKS_MAX).collect(),
+            has_joint_blocks: loss != Loss::AnyBlock,
+            kept_ms: self.parts.iter().map(|(&partition, part)| (partition, part.anchor.time_ms)).collect(),
+        });
         Recovery { ledger: self.ledger, parent: anchor.block, plan: self.digest(), repair, next_set }
     }
 

@@ -192,6 +192,10 @@ impl Read {
         if let Some(refusal) = self.cited.refusal(&self.after, view) {
             return Progress::Answer(refusal.into());
         }
+        if self.may_be_amid_a_recovery(view) {
+            self.awaits_partners = true;
+            return Progress::Wait(self);
+        }
         self.deliveries.retain_mut(|delivery| delivery.place(view).map(|place| self.after.push(place)).is_none());
         if !self.deliveries.is_empty() {
             return Progress::Wait(self);
@@ -269,6 +273,12 @@ impl Read {
         let of_cursor = cursor.filter(|cursor| view.replica.app().is_cursor_ahead(cursor)).map(|_| None);
         let mut chains = self.cited.unknown(&self.after, view).map(|place| place.ledger).chain(of_cursor);
         chains.any(|ledger| !self.is_confirmed_by(ledger, view))
+    }
+
+    /// Between two plans a chain looks as it does just after any handover. Only the new set's quorum can tell which it is.
+    fn may_be_amid_a_recovery(&self, view: ReadView) -> bool {
+        let is_doubted = |place: &&Place| view.replica.app().may_await_a_cut(place, view.replica.sets());
+        self.after.iter().filter(is_doubted).any(|place| !self.is_confirmed_by(place.ledger, view))
     }
 
     /// Whether the answer would include all that `after` names.

@@ -184,3 +184,22 @@ fn a_newcomer_counts_only_under_rules_that_it_knows() {
     cluster.start_validator("h");
     assert_eq!(is_too_old(&cluster), [None, Some(true)]);
 }
+
+/// A chain looks just so between a plan that has decided a handover in place of a lost block, and the next plan.
+#[test]
+fn a_local_read_passes_with_a_handovers_token_only_once_the_new_set_answers() {
+    let cluster = Cluster::start();
+    let read = |token: &Outcome, wait_ms: u64| {
+        let more = json!({"consistency": "local", "after": [token.token], "wait_ms": wait_ms});
+        or_null(&cluster.post("gateway", HOTEL, &with(read_rooms("hotel"), more)), "/error/code")
+    };
+    let answered = settle(&cluster, "gateway", &change("heavy", json!({"name": "h", "weight": 2})));
+    assert_eq!(read(&answered, 30_000), Value::Null);
+    eventually("every partition has handed over", || {
+        cluster.get::<Value>("gateway", "/v1/status")["handovers"] == json!([])
+    });
+    let card = Card::new("absent".into(), "here".into(), "127.0.0.1:1".into(), &secret("absent"));
+    let absent = change("absent", json!({"name": "absent", "weight": 9, "card": card}));
+    let silent = settle(&cluster, "gateway", &with(absent, json!({"force": true})));
+    assert_eq!((silent.epoch, read(&silent, 300)), (Some(2), json!("behind")));
+}

@@ -49,7 +49,7 @@ pub struct Public {
     pub sequel: Sequel,
 }
 
-/// It follows the tags of a [`Sequel`]. Only a block that ends a retelling has it, with each side's flag, before its sequel.
+/// No [`Sequel`] has this tag. Only a block that ends a retelling has it, with each side's flag, before its sequel.
 const RETOLD_TAG: u8 = 4;
 
 impl BorshSerialize for Public {
@@ -89,6 +89,8 @@ impl BorshDeserialize for Public {
 
 /// What else a follower must know of a block. The first two are encoded as older releases encode a `bool`.
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Sequel {
     Nothing,
     Snapshot,
@@ -96,12 +98,14 @@ pub enum Sequel {
     Rewind(crate::policy::rewinds::Cut),
     /// It is a solo block that changes some account's cap or suspension.
     Standings,
+    /// It is a [`Sequel::Rewind`] whose plan says how the kept chains ended.
+    RewindTo(crate::policy::rewinds::Cut, crate::policy::rewinds::Tail) = RETOLD_TAG + 1,
 }
 
 impl Sequel {
     /// Whether every account has a part even if the block is solo.
     pub fn concerns_accounts(&self) -> bool {
-        matches!(self, Sequel::Rewind(_) | Sequel::Standings)
+        matches!(self, Sequel::Rewind(_) | Sequel::RewindTo(..) | Sequel::Standings)
     }
 }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::limits::{CLOSED_RANGES, POOL_NAME};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Sent, Units};
-use chimera_types::{Epoch, Hash, Height, PartitionId};
+use chimera_types::{Epoch, Hash, PartitionId};
 
 use crate::channels::Item;
 use crate::policy::authority::{ACCOUNTS_MAX, Account};
@@ -15,6 +15,7 @@ use crate::policy::mending::Retelling;
 use crate::policy::orders::SentOrder;
 use crate::policy::policies::Policy;
 use crate::policy::quotas::Round;
+use crate::policy::rewinds::Tail;
 use crate::policy::sealed::id_of;
 use crate::state::side::Side;
 
@@ -22,8 +23,8 @@ use crate::state::side::Side;
 const FULL_FORM_TAG: u8 = 2;
 /// It comes before the full form, with [`Amends::first_page`].
 const RESTORING_TAG: u8 = 4;
-/// It comes first of all, with [`Amends::last_heights`].
-const HEIGHTS_TAG: u8 = 6;
+/// It comes first of all, with [`Amends::tail`].
+const TAIL_TAG: u8 = 6;
 /// It comes before the full form, with [`Amends::moves`].
 const MOVES_TAG: u8 = 5;
 
@@ -53,8 +54,7 @@ pub struct Amends {
     pub retelling: Option<Retelling>,
     /// The last epoch of any of the ledger's partitions. Lost blocks of one that is kept further back may have reached it.
     pub last_epoch: Epoch,
-    /// The heights of the last block that is known to be decided, and of the last that is kept.
-    pub last_heights: Option<(Height, Height)>,
+    pub tail: Option<Tail>,
     /// The hash of the first page of what the side [restores](crate::policy::restoring).
     pub first_page: Option<Hash>,
     pub moves: Vec<Moves>,
@@ -86,6 +86,7 @@ impl Amends {
         };
         self.older.is_sorted_by(|a, b| a < b)
             && self.reorders.is_sorted_by(|a, b| a.0 < b.0)
+            && self.tail.as_ref().is_none_or(|tail| tail.blocks.len() <= Tail::BLOCKS_MAX)
             && self.policies.iter().all(is_valid)
             && self.items().all(|item| item.is_valid())
     }
@@ -97,7 +98,7 @@ impl Side {
         let rules = self.summary.rules;
         let is_known = rules.recovery_compares_policies()
             && (amends.first_page.is_none() || rules.restores_bookings())
-            && (amends.last_heights.is_none() || rules.recovery_records_times());
+            && (amends.tail.is_none() || rules.recovery_records_times());
         if !(amends.is_short() || (is_known && amends.is_valid())) {
             return Err("the recovery is malformed".into());
         }
@@ -186,11 +187,11 @@ impl BorshSerialize for Amends {
             awaited,
             retelling,
             last_epoch,
-            last_heights,
+            tail,
             first_page,
             moves,
         } = self;
-        last_heights.iter().try_for_each(|heights| (HEIGHTS_TAG, heights).serialize(writer))?;
+        tail.iter().try_for_each(|tail| (TAIL_TAG, tail).serialize(writer))?;
         first_page.iter().try_for_each(|page| (RESTORING_TAG, page).serialize(writer))?;
         if !moves.is_empty() {
             (MOVES_TAG, moves).serialize(writer)?;
@@ -219,10 +220,9 @@ impl BorshSerialize for Amends {
 
 impl BorshDeserialize for Amends {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Amends> {
-        let (mut tag, mut last_heights, mut first_page) = ([u8::deserialize_reader(reader)?], None, None);
-        if tag == [HEIGHTS_TAG] {
-            (last_heights, tag) =
-                (Some(BorshDeserialize::deserialize_reader(reader)?), [u8::deserialize_reader(reader)?]);
+        let (mut tag, mut tail, mut first_page) = ([u8::deserialize_reader(reader)?], None, None);
+        if tag == [TAIL_TAG] {
+            (tail, tag) = (Some(BorshDeserialize::deserialize_reader(reader)?), [u8::deserialize_reader(reader)?]);
         }
         if tag == [RESTORING_TAG] {
             (first_page, tag) = (Some(Hash::deserialize_reader(reader)?), [u8::deserialize_reader(reader)?]);
@@ -261,7 +261,7 @@ impl BorshDeserialize for Amends {
             awaited,
             retelling,
             last_epoch,
-            last_heights,
+            tail,
             first_page,
             moves,
         })

@@ -189,12 +189,17 @@ impl Side {
             let count = received.entry(peer).or_default();
             *count = channel.head.received.max(*count);
         }
+        let tail = recovery.repair.amends.tail.as_ref();
+        if let Some(mut tail) = tail.cloned() {
+            tail.kept_ms.retain(|peer, _| received.contains_key(peer));
+            Arc::make_mut(&mut self.summary.tails).insert(recovery.plan, tail);
+        }
         let received = received.into_iter().collect();
         let epoch = recovery.next_set.id.previous().epoch.max(recovery.repair.amends.last_epoch);
-        let (decided, kept) = recovery.repair.amends.last_heights.unwrap_or((height, height));
+        let (sure, kept) = tail.map_or((height, height), |tail| (tail.sure, tail.kept));
         // Lost blocks may have replaced undecided ones. Not every replica knows where the records ended before those, so no
         // older cursor then passes.
-        let (height, end) = (height.min(kept.saturating_add(1)), if decided < kept { 0 } else { end });
+        let (height, end) = (height.min(kept.saturating_add(1)), if sure < kept { 0 } else { end });
         let cut = Cut { end, plan: recovery.plan, height, epoch, received, untold };
         Arc::make_mut(&mut self.summary.rewinds).push(cut);
     }

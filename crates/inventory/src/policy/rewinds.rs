@@ -1,5 +1,6 @@
 //! Where recoveries may have cut a chain short. Later blocks, records and transfers reuse the numbers of the lost ones.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -30,6 +31,33 @@ impl Cut {
             && self.received.iter().any(|&(peer, received)| peer == source && count <= received)
     }
 }
+
+/// How the chains ended that a recovery has kept. Lost blocks may have had the heights of the last kept ones.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tail {
+    /// The last block that no lost one can have replaced.
+    pub sure: Height,
+    pub kept: Height,
+    /// The hashes of the blocks after the sure one, the last first.
+    pub blocks: Vec<Hash>,
+    /// A partner is witness that no committed joint block is lost.
+    pub has_joint_blocks: bool,
+    /// The time of the last kept block in each of the ledger's partitions.
+    pub kept_ms: BTreeMap<PartitionId, u64>,
+}
+
+impl Tail {
+    /// Only damage leaves more than a few. Any further ones count as lost.
+    pub const BLOCKS_MAX: usize = 256;
+
+    /// Whether a block has the height of one of these, and isn't that one.
+    pub fn has_replaced(&self, height: Height, block: &Hash) -> bool {
+        self.sure < height && height <= self.kept && !self.blocks.contains(block)
+    }
+}
+
+/// Those of one side's cuts, by plan. Older rules have recorded none.
+pub type Tails = Arc<BTreeMap<Hash, Tail>>;
 
 /// When a cut's chain stood still. A block of a later time below the cut is lost, and so is one of an earlier time above it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -9,7 +9,7 @@ use chimera_ops::{Cuts, Place};
 use chimera_types::{Draft, Header, Height, LedgerId, PartitionId, SetId, Sets};
 
 use crate::inventory::Inventory;
-use crate::policy::rewinds::{Cut, Pause};
+use crate::policy::rewinds::{Cut, Pause, Tail};
 use crate::state::side::SideSummary;
 
 /// What recoveries have done to a token's place.
@@ -55,6 +55,10 @@ impl Inventory {
         })
     }
 
+    fn tail(&self, ledger: LedgerId, cut: &Cut) -> Option<&Tail> {
+        self.side(ledger)?.decided().summary.tails.get(&cut.plan)
+    }
+
     /// The [`Place::cuts`] of the blocks that this replica has on that chain.
     pub fn known_cuts(&self, ledger: Option<LedgerId>) -> Cuts {
         sum(self.cuts(ledger))
@@ -74,14 +78,35 @@ impl Inventory {
         let mut readings = BTreeSet::from([(Cuts::default(), Fate::Kept)]);
         for ledger in self.chains(place.ledger) {
             let (cuts, so_far) = (|| self.cuts(Some(ledger)), std::mem::take(&mut readings));
+            let loses_it = |cut: &Cut| {
+                // A place can't tell a block that is kept from one that had replaced it.
+                let tail = self.tail(ledger, cut).filter(|tail| place.ledger.is_some() || !tail.has_joint_blocks);
+                tail.is_some_and(|tail| tail.sure < place.height)
+                    || self.first_doubted(ledger, cut, sets) <= place.height
+            };
             for known in 0..=cuts().count().min(place.cuts.count.into()) {
-                let is_lost = cuts().skip(known).any(|cut| self.first_doubted(ledger, cut, sets) <= place.height);
+                let is_lost = cuts().skip(known).any(loses_it);
                 let (named, fate) = (sum(cuts().take(known)), if is_lost { Fate::Lost } else { Fate::Kept });
                 readings.extend(so_far.iter().map(|&(others, worst)| (others.and(named), worst.max(fate))));
             }
         }
         let fitting = readings.into_iter().filter(|(named, _)| place.cuts.matches(named));
         fitting.map(|(_, fate)| fate).max().unwrap_or(Fate::Unknown)
+    }
+
+    /// Whether a place is among the last blocks of a chain that ends with a handover. A plan may have decided those in place
+    /// of lost ones, and only the next plan records a cut. Until then the new set decides and confirms nothing.
+    pub fn may_await_a_cut(&self, place: &Place, sets: &Sets) -> bool {
+        let ends_there = |ledger| {
+            sets.last_handover(ledger).is_some_and(|last| {
+                let Draft { settled, height, .. } = last.header.draft;
+                settled < place.height && place.height.max(self.height(Some(ledger))) <= height
+            })
+        };
+        // Any one ledger can vouch for a block that all have decided, so no partner can put that in doubt.
+        let is_committed = place.ledger.is_none() && place.height <= self.height(None);
+        let mut chains = self.chains(place.ledger);
+        place.partition == self.partition && if is_committed { chains.all(ends_there) } else { chains.any(ends_there) }
     }
 
     /// The least height that a block which the cut has lost may have had. If the cut was made on a handover, an earlier plan
@@ -112,7 +137,9 @@ impl Inventory {
                 false => has_reached && time_ms < pause.resumed_ms,
             })
         };
+        let mut tails = self.cuts(Some(set.ledger)).filter_map(|cut| self.tail(set.ledger, cut));
         self.has_lost_block(set, height)
+            || tails.any(|tail| tail.has_replaced(height, &header.hash()))
             || self.timed_cuts(set.ledger).any(is_out_of_time)
             || self.is_of_lost_era(height, time_ms)
             || sets.has_ended_without(set, header)
@@ -138,14 +165,19 @@ impl Inventory {
         count == 0 || self.side(ledger).is_some_and(|side| side.decided().summary.has_received(source, count))
     }
 
-    /// Whether both ends of a channel have lost the last of `count` transfers, which this set of `source` sent at that time.
+    /// Whether a recovery has lost the last of `count` transfers, which this set of `source` sent at that time.
     pub fn has_lost_transfer(&self, set: SetId, (source, count): (PartitionId, u64), time_ms: u64) -> bool {
         let has_arrived = self.has_received(set.ledger, source, count);
         self.timed_cuts(set.ledger).any(|(cut, pause)| {
             let is_early = has_arrived && pause.is_some_and(|pause| time_ms < pause.resumed_ms);
-            let mut counts = cut.received.iter().filter(|&&(peer, _)| peer == source);
-            counts
-                .any(|&(_, kept)| if kept < count { set.epoch <= cut.epoch || is_early } else { set.epoch > cut.epoch })
+            let kept_ms = self.tail(set.ledger, cut).and_then(|tail| tail.kept_ms.get(&source));
+            let is_late = kept_ms.is_some_and(|&kept_ms| time_ms > kept_ms);
+            cut.received.iter().filter(|&&(peer, _)| peer == source).any(|&(_, kept)| match kept < count {
+                true => set.epoch <= cut.epoch || is_early,
+                // A repeat of a kept write has a new block, and its first count.
+                false if set.epoch > cut.epoch => is_early,
+                false => is_late,
+            })
         })
     }
 }

@@ -42,4 +42,5 @@ pub const PUBLIC_SIDE: Layout<SideSummary> = sections! {
     "pauses" => pauses,
     "rewinds" => rewinds,
     "siblings" => siblings,
+    "tails" => tails,
 };

@@ -28,7 +28,7 @@ use crate::policy::quotas::Quotas;
 use crate::policy::replays::Replays;
 use crate::policy::restoring::Restoring;
 use crate::policy::retention::{Clearing, Pass, Sweep};
-use crate::policy::rewinds::{Pauses, Rewinds};
+use crate::policy::rewinds::{Pauses, Rewinds, Tails};
 use crate::policy::sealed::{PrivatePools, Seals};
 use crate::policy::siblings::Siblings;
 use crate::pools::{Pools, PoolsMark, PoolsStash};
@@ -113,6 +113,7 @@ pub struct SideSummary {
     pub solo_owners: Option<Owners>,
     pub rewinds: Rewinds,
     pub pauses: Pauses,
+    pub tails: Tails,
     pub heard: Heard,
     pub mending: Mending,
     pub restoring: Option<Restoring>,
@@ -212,6 +213,7 @@ impl Side {
             solo_owners: None,
             rewinds: Rewinds::default(),
             pauses: Pauses::default(),
+            tails: Tails::default(),
             heard: Heard::default(),
             mending: Mending::default(),
             restoring: None,

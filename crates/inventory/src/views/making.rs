@@ -74,6 +74,9 @@ impl Inventory {
             false => Vec::new(),
         };
         let sequel = match rewind {
+            Some(cut) if let Some(tail) = first.state.summary.tails.get(&cut.plan) => {
+                Sequel::RewindTo(cut.clone(), tail.clone())
+            }
             Some(cut) => Sequel::Rewind(cut.clone()),
             None if is_solo && !standings.is_empty() => Sequel::Standings,
             None => Sequel::Nothing,

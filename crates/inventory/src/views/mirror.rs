@@ -122,7 +122,10 @@ impl Inventory {
         for (part, news) in place.parts.iter().zip(sides) {
             self.sides[part.slot].state.mirror(news)?;
         }
-        if let Sequel::Rewind(cut) = &sequel {
+        if let Sequel::RewindTo(cut, tail) = &sequel {
+            Arc::make_mut(&mut self.sides[place.parts[0].slot].state.summary.tails).insert(cut.plan, tail.clone());
+        }
+        if let Sequel::Rewind(cut) | Sequel::RewindTo(cut, _) = &sequel {
             Arc::make_mut(&mut self.sides[place.parts[0].slot].state.summary.rewinds).push(cut.clone());
         }
         let heads = self.heads(place.parts.iter().map(|part| part.slot));

@@ -1,12 +1,13 @@
 //! What a recovery from a backup tells the readers of feeds, and the other partitions.
 
-use chimera_inventory::{Audience, Fate, Repair};
+use chimera_inventory::{Audience, Fate, Repair, Tail};
 use chimera_ops::{Cuts, Feed, FeedCursor, Place, Reason, Token};
 use chimera_types::*;
 
 use crate::amending::repair_all;
 use crate::harness::*;
 use crate::mending::rolled_back;
+use crate::privacy::{Gateway, acme};
 
 fn book(world: &mut World, keys: &[&str]) -> FeedCursor {
     keys.iter().for_each(|key| _ = world.send(trip(key, 1)));
@@ -296,10 +297,12 @@ fn a_partition_that_is_kept_an_epoch_behind_may_have_lost_blocks_and_transfers_o
     repair_all(&mut world, &["hotel", "hotel+rail"]);
     let app = &world.main().app;
     for (set, beyond, is_lost) in [(set, 5, true), (set, 0, false), (set.next(), 5, false), (set.next(), 0, true)] {
+        let time_ms = if beyond == 0 { 0 } else { u64::MAX };
         let answers =
-            [app.has_lost_block(set, kept + beyond), app.has_lost_transfer(set, (base, received + beyond), u64::MAX)];
+            [app.has_lost_block(set, kept + beyond), app.has_lost_transfer(set, (base, received + beyond), time_ms)];
         assert_eq!(answers, [is_lost; 2]);
     }
+    assert!(!app.has_lost_transfer(set.next(), (base, received), u64::MAX), "the repeat of a kept write is refused");
 }
 
 /// The first has a booking at the height of the second's handover.
@@ -339,37 +342,85 @@ fn a_handovers_certificate_passes_and_that_of_a_block_in_its_place_does_not() {
 }
 
 #[test]
-#[should_panic(expected = "the token passes")]
-fn a_place_that_a_handover_has_taken_is_refused_before_the_second_plan_too() {
+fn a_place_that_a_handover_may_have_taken_is_in_doubt_until_the_new_set_has_decided_a_block() {
     let [mut lost, mut world] = booked_or_handed_over();
-    assert!(refuses_last_place(&mut world, &mut lost), "the token passes");
+    let doubts =
+        |chain: &Chain, ledger, height| chain.app.may_await_a_cut(&Place::new(chain.id, ledger, height), &chain.sets);
+    let (chain, height) = (world.main(), lost.main().app.height(None));
+    // The rail has decided that block too, so it can't have committed another.
+    assert_eq!([Some(HOTEL), Some(RAIL), None].map(|ledger| doubts(chain, ledger, height)), [true, false, false]);
+    assert!(!doubts(chain, Some(HOTEL), height - 1));
+    let chain = world.chain("hotel");
+    let height = chain.app.height(None);
+    assert!(doubts(chain, None, height));
+    chain.commit(Vec::new());
+    assert!(!doubts(chain, None, height));
 }
 
-/// The first has a booking at the height of a block that the second's plan has kept undecided.
-fn booked_or_only_proposed() -> [World; 2] {
+/// The first has a booking at the height of a block that the second's plan has kept undecided. Both have the same time.
+fn booked_or_only_proposed(has_joint_blocks: bool) -> [World; 2] {
     let [mut lost, mut world] = [(); 2].map(|()| World::stocked());
-    let (mut changes, decided) = (Repair { withdraw_all: true, ..Repair::default() }, world.main().app.height(None));
-    lost.main().time_ms += 150;
+    let (mut changes, sure) = (Repair { withdraw_all: true, ..Repair::default() }, world.main().app.height(None));
     lost.order(trip("lost", 1));
     world.order(trip("only proposed", 1));
-    changes.amends.last_heights = Some((decided, world.main().app.height(None)));
+    let blocks = vec![world.main().tips[&HOTEL]];
+    changes.amends.tail = Some(Tail { sure, kept: sure + 1, blocks, has_joint_blocks, ..Tail::default() });
     repair(world.main(), changes);
     [lost, world]
 }
 
 #[test]
-#[should_panic(expected = "the token passes")]
-fn a_place_whose_height_a_plan_has_given_to_an_undecided_block_is_refused() {
-    let [mut lost, mut world] = booked_or_only_proposed();
-    assert!(refuses_last_place(&mut world, &mut lost), "the token passes");
+fn a_place_whose_height_a_plan_has_given_to_an_undecided_block_is_refused_unless_a_partner_is_witness() {
+    for is_witnessed in [false, true] {
+        let [mut lost, mut world] = booked_or_only_proposed(is_witnessed);
+        assert_eq!(refuses_last_place(&mut world, &mut lost), !is_witnessed);
+        assert!(!refuses_last_place(&mut world, &mut World::stocked()));
+    }
 }
 
 #[test]
 fn the_certificate_and_the_cursor_of_a_block_that_had_replaced_an_undecided_one_are_refused() {
-    let [mut lost, mut world] = booked_or_only_proposed();
+    let [mut lost, mut world] = booked_or_only_proposed(false);
     assert!(refuses_last_block(world.main(), lost.main()), "the certificate passes");
     assert!(world.main().app.feed(Audience::Account(ACCOUNT), book(&mut lost, &[]), 100).is_cursor_dropped);
     let mut kept = World::stocked();
     kept.order(trip("only proposed", 1));
-    assert!(!refuses_last_place(&mut world, &mut kept) && !refuses_last_block(world.main(), kept.main()));
+    assert!(!refuses_last_block(world.main(), kept.main()));
+}
+
+#[test]
+fn gateways_and_snapshots_know_which_kept_blocks_were_undecided() {
+    let mut world = World::new(1);
+    world.stock("hotel", "room", "0-9", "hotel");
+    let (chain, mut changes) = (world.chain("hotel"), Repair { withdraw_all: true, ..Repair::default() });
+    let kept = chain.app.height(None);
+    changes.amends.tail = Some(Tail { sure: kept - 1, kept, ..Tail::default() });
+    repair(chain, changes);
+    world.stock("hotel", "suite", "0-9", "hotel");
+    let chain = world.chain("hotel");
+    let [mut following, mut restored] = [(); 2].map(|()| Gateway::of("hotel", &[acme()]));
+    following.follow(chain, chain.app.height(None));
+    restored.restore(chain, 0);
+    for app in [&chain.app, &following.app, &restored.app] {
+        let fates = [kept - 1, kept].map(|height| app.fate_of(&Place::new(chain.id, None, height), &chain.sets));
+        assert_eq!(fates, [Fate::Kept, Fate::Lost]);
+    }
+}
+
+#[test]
+fn a_transfer_is_lost_with_a_recovery_that_goes_back_to_a_longer_rival_of_its_chain() {
+    let [(mut world, kept_ms), (_, lost_ms)] = [1, 2].map(|plan| {
+        let mut world = recovered_by(&[plan], 60_000 * u64::from(plan));
+        world.stock("hotel", &format!("suite {plan}"), "0-9", "hotel+rail");
+        let time_ms = world.chain("hotel").time_ms;
+        (world, time_ms)
+    });
+    let (base, set) = (world.chain("hotel").id, world.chain("hotel").sets.latest(HOTEL).id);
+    let (chain, mut changes) = (world.main(), Repair { withdraw_all: true, ..Repair::default() });
+    let (transfers, kept) = ((base, chain.app.channel(HOTEL, base).received), chain.app.height(None));
+    let kept_ms = kept_ms.max(chain.time_ms);
+    changes.amends.tail = Some(Tail { sure: kept, kept, kept_ms: [(base, kept_ms)].into(), ..Tail::default() });
+    chain.time_ms += 180_000;
+    repair(chain, changes);
+    assert_eq!([lost_ms, kept_ms].map(|time_ms| chain.app.has_lost_transfer(set, transfers, time_ms)), [true, false]);
 }
