@@ -92,15 +92,16 @@ impl Application for Inventory {
         let awaits_upgrade = !book.summary.rules.has_extracts() && book.summary.time_ms > 0;
         let now = (self.after_merge || awaits_upgrade || book.summary.next_lapsed.is_some()).then_some(0);
         let lists = || self.sides.iter().filter_map(|side| side.state.summary.restoring.as_ref());
+        let idle = self.sides.iter().filter_map(|side| side.state.idle_units_due_ms()).min();
         if lists().any(|list| list.awaited.is_some()) {
             // All else waits for the pages.
-            return now.or(book.first_deadline_ms().filter(|_| lists().count() < self.sides.len()));
+            let deadline = book.first_deadline_ms().filter(|_| lists().count() < self.sides.len());
+            return [now, idle, deadline].into_iter().flatten().min();
         }
         let now = now.or(lists().next().map(|_| book.summary.time_ms));
         let welcomes = self.sides.iter().any(|side| side.state.summary.next_newcomer().is_some());
         let passing =
             (welcomes || self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
-        let idle = self.sides.iter().filter_map(|side| side.state.idle_units_due_ms()).min();
         [self.pruning_due_ms(), now, passing, idle, book.first_deadline_ms()].into_iter().flatten().min()
     }
 

@@ -13,6 +13,7 @@ use serde_json::json;
 use crate::harness::*;
 use crate::keeping::rebook;
 use crate::privacy::{Gateway, acme};
+use crate::pulling::{any_rooms, pull, send, set_rules};
 use crate::revoking_legs::by_leg;
 
 const KEYS: [&str; 5] = ["plain", "hold", "by leg", "changing", "change"];
@@ -38,13 +39,17 @@ fn story(key: &str, time_ms: u64, (is_confirmed, released, is_revoked, end): Fat
     encode(&((false, time_ms, 0u8, ACCOUNT, key), None::<u8>, (is_confirmed, released, revoked, end)))
 }
 
-/// Rail recovers with one page, always under the same plan.
+/// Rail recovers, always under the same plan.
+fn announce(chain: &mut Chain, first_page: Hash) {
+    let mut repair = Repair::default();
+    repair.amends.first_page = Some(first_page);
+    chain.recover(RAIL, Hash::ZERO, repair);
+}
+
 fn restore(chain: &mut Chain, pools: Vec<PoolWork>, stories: Vec<u8>) {
     let pools = Vec::from_iter(pools.into_iter().map(|(name, lists)| (name, lists.map(Units::from_iter))));
     let page: Page = borsh::from_slice(&encode(&(RAIL, pools, stories, None::<Hash>))).unwrap();
-    let mut repair = Repair::default();
-    repair.amends.first_page = Some(page.hash());
-    chain.recover(RAIL, Hash::ZERO, repair);
+    announce(chain, page.hash());
     chain.solo(RAIL, vec![page.entry()]);
     for _ in 0..6 {
         let block = chain.commit(Vec::new());
@@ -52,6 +57,25 @@ fn restore(chain: &mut Chain, pools: Vec<PoolWork>, stories: Vec<u8>) {
             inventory(chain.id, 2, 1).restore(&chain.blocks[&block].header, &mut pieces.iter().cloned()).unwrap();
         }
     }
+}
+
+#[test]
+fn a_ledger_that_withholds_its_pages_keeps_no_idle_units_of_its_partner_from_going_home() {
+    let mut world = World::new(u64::MAX);
+    world.stock("hotel", "room", "0-3", "hotel");
+    set_rules(&mut world, &["room"], json!({"shared": true}));
+    let now_ms = world.chain("hotel").time_ms;
+    assert_eq!(send(&mut world, "hotel", pull("all", "hotel+rail", now_ms, any_rooms(4))), None);
+    let chain = world.main();
+    announce(chain, Hash::ZERO);
+    chain.commit(Vec::new());
+    while let Some(due_ms) = chain.app.due_ms() {
+        chain.time_ms = chain.time_ms.max(due_ms);
+        let block = chain.commit(Vec::new());
+        assert!(chain.height(&block) < 20);
+    }
+    world.carry();
+    assert_eq!(world.chain("hotel").pool(HOTEL, "room")[0], "0-3");
 }
 
 proptest! {
