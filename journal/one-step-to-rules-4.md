@@ -51,3 +51,11 @@ Networks of eight validators were killed under load on 0.1.0, 0.2.0 and 0.3.0, e
 Every certified answer was repeated unchanged, every token and a feed's cursor still worked, and each unit was in one place. Both ledgers were also recovered from backups that 0.2.0 and 0.3.0 had made.
 
 Consent to later rules is again tested only between older ones, since there is nothing yet to consent to.
+
+## Replaying what 0.3.0's tests make
+
+The fixtures cover few paths, so a reviewer once had the harness of 0.3.0 write down every block of its 342 inventory tests,
+and executed those on the code with rules 4. All 118,013 blocks (211 of rules 1, 9,882 of rules 2) gave the same results,
+footprints and extracts, and 34,551 snapshots had the same bytes and could be restored. Of the 19,790 chains, 27 were cut short
+at a block that 0.3.0 can't replay either, since their tests reach into the state or lower the budget of work.
+The two patches to the harness, of about 60 lines, were not kept.
