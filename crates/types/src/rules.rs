@@ -120,6 +120,11 @@ impl Rules {
         self >= Rules::V4
     }
 
+    /// Whether an account's budget pays only for the units that it pulls in vain. Before, it paid for all.
+    pub fn charges_pulls_in_vain(self) -> bool {
+        self >= Rules::V4
+    }
+
     // Reads and extracts.
 
     /// A side records between which times a recovery has cut its chain, and is told the last heights that were decided

@@ -79,7 +79,7 @@ impl Local<'_> {
             (pull.seniority.since_ms.abs_diff(now_ms) >= PULL_LIFE_MS, Reason::Expired),
             (summary.v2.pulls.has_served(&key), Reason::KeyReused),
             (is_suspended, Reason::AccountSuspended),
-            (!summary.v2.pulls.can_afford(puller, most), Reason::AccountLimit),
+            (!summary.v2.pulls.can_afford(puller, most, now_ms), Reason::AccountLimit),
             (first_hop != self.partition && !summary.serves_pulls_to(first_hop), Reason::Busy),
             (wants_units && summary.v2.quotas.counts.without_pulls.contains_key(&pull.to), Reason::Busy),
         ];
@@ -100,7 +100,12 @@ impl Local<'_> {
                 return Err(Reason::MaxPerAccount);
             }
         }
-        self.side.summary.v2.pulls.note_served(key, puller, most);
+        let summary = &mut self.side.summary;
+        summary.v2.pulls.note_served(key);
+        match wants_units && summary.rules.charges_pulls_in_vain() {
+            true => summary.v2.pulls.take_deposit(puller, most, now_ms),
+            false => summary.v2.pulls.charge(puller, most),
+        }
         Ok(())
     }
 

@@ -1,17 +1,23 @@
 //! What a side remembers of recent pulls: their keys, each account's spending, and the claims on units that arrived.
+//!
+//! An account pays only for the units that it pulls in vain. That shows seconds later, and only on the base chain, to
+//! which they come back. Until then each pulled unit takes a *deposit* out of the same budget.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::{Author, Seniority, Units};
 use chimera_types::Hash;
 
+use crate::policy::pulled::IDLE_MS;
 use crate::storage::Tree;
 
 /// A pull counts only in a block whose time is this close to its booking's.
 pub const PULL_LIFE_MS: u64 = 30_000;
 /// Everything is remembered for one or two of these, so a key outlives its pull.
 const GENERATION_MS: u64 = 2 * PULL_LIFE_MS;
-/// The units that one account may pull from a side in a generation.
+/// The units that one account may spend at a side in a generation, with its deposits.
 const BUDGET_UNITS: u64 = 1 << 18;
+/// By then a unit that nobody has booked has had two looks, and has travelled home.
+const DEPOSIT_S: u64 = 2 * IDLE_MS / 1_000 + 2;
 /// How long a unit waits for its booking, which a far gateway sends one round trip after the unit's arrival.
 const CLAIM_MS: u64 = 1_000;
 /// How often one account may pull a unit that nobody books in between.
@@ -56,6 +62,9 @@ pub struct Pulls {
     generations: [Generation; 2],
     /// Grows whenever the side sends something that a booking waits for.
     pub urgent_sends: u64,
+    /// By the second of the pull. Snapshots have them in a section.
+    #[borsh(skip)]
+    pub deposits: Tree<(u64, Puller), u64>,
 }
 
 impl Pulls {
@@ -67,25 +76,62 @@ impl Pulls {
             self.generations[1] = if passed == 1 { newer } else { Generation::default() };
             self.begun_ms += passed * GENERATION_MS;
         }
+        while let Some((&old, _)) = self.deposits.first().filter(|((second, _), _)| second + DEPOSIT_S < now_ms / 1_000)
+        {
+            self.deposits.remove_mut(&old);
+        }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.generations.iter().map(|own| (own.keys.size() + own.claims.size()) as u64 * ITEM_BYTES).sum()
+        let items: usize = self.generations.iter().map(|own| own.keys.size() + own.claims.size()).sum();
+        (items + self.deposits.size()) as u64 * ITEM_BYTES
     }
 
     pub fn has_served(&self, key: &Hash) -> bool {
         self.generations.iter().any(|generation| generation.keys.contains_key(key))
     }
 
-    pub fn can_afford(&self, puller: Puller, units: u64) -> bool {
-        self.generations[0].spent.get(&puller).unwrap_or(&0) + units <= BUDGET_UNITS
+    fn spent(&self, puller: Puller) -> u64 {
+        *self.generations[0].spent.get(&puller).unwrap_or(&0)
     }
 
-    pub fn note_served(&mut self, key: Hash, puller: Puller, units: u64) {
-        let Generation { keys, spent, .. } = &mut self.generations[0];
-        let total = spent.get(&puller).unwrap_or(&0) + units;
-        keys.insert_mut(key, ());
-        spent.insert_mut(puller, total);
+    pub fn can_afford(&self, puller: Puller, units: u64, now_ms: u64) -> bool {
+        let seconds = (now_ms / 1_000).saturating_sub(DEPOSIT_S)..=now_ms / 1_000;
+        let deposited: u64 = seconds.filter_map(|second| self.deposits.get(&(second, puller))).sum();
+        self.spent(puller) + deposited + units <= BUDGET_UNITS
+    }
+
+    /// Whether the base chain passes on the units of one pull. Their deposit is with their source.
+    pub fn lets_through(&self, claims: &[Claim]) -> bool {
+        let puller = claims.first().and_then(|claim| claim.pullers.last());
+        puller.is_none_or(|&puller| self.spent(puller) + claims.len() as u64 <= BUDGET_UNITS)
+    }
+
+    pub fn note_served(&mut self, key: Hash) {
+        self.generations[0].keys.insert_mut(key, ());
+    }
+
+    pub fn charge(&mut self, puller: Puller, units: u64) {
+        let total = self.spent(puller) + units;
+        self.generations[0].spent.insert_mut(puller, total);
+    }
+
+    pub fn take_deposit(&mut self, puller: Puller, units: u64, now_ms: u64) {
+        let place = (now_ms / 1_000, puller);
+        let total = self.deposits.get(&place).unwrap_or(&0) + units;
+        self.deposits.insert_mut(place, total);
+    }
+
+    fn charge_last_puller(&mut self, claim: &Claim) {
+        claim.pullers.last().into_iter().for_each(|&puller| self.charge(puller, 1));
+    }
+
+    /// A pull brings a unit to the base chain, or through it. If an earlier one was in vain, this one keeps that from
+    /// showing, and so pays for it.
+    pub fn note_passage(&mut self, claim: &Claim) {
+        if claim.pullers.len() > 1 {
+            self.charge_last_puller(claim);
+        }
     }
 
     /// The units of a pool that await a booking senior to this one, or that `puller` has pulled in vain too often. Also how
@@ -113,8 +159,9 @@ impl Pulls {
         self.generations[0].claims.insert_mut(place, (claim, now_ms));
     }
 
-    /// The unit waits for no booking, as if it had arrived long ago.
+    /// The unit has come home unbooked. It waits for no booking, as if it had arrived long ago.
     pub fn note_spent(&mut self, place: (u32, u16), claim: Claim) {
+        self.charge_last_puller(&claim);
         self.note_arrival(place, claim, 0);
     }
 

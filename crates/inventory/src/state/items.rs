@@ -55,6 +55,9 @@ impl Side {
             Item::Revoke(pools, units, reason) => self.order_revocation(&pools, units, reason),
             Item::Claim(digest, unit, claim) => {
                 let Some(pool) = pools.find(&digest) else { return };
+                if self.partition == self.base && self.summary.rules.charges_pulls_in_vain() {
+                    self.summary.v2.pulls.note_passage(&claim);
+                }
                 self.summary.v2.pulls.note_arrival((pool, unit), claim, pools.time_ms);
                 let is_away = self.partition != self.base && !pools.get(pool).is_retired();
                 if is_away && self.summary.rules.sends_idle_units_home() {

@@ -68,7 +68,8 @@ impl Side {
                 !has_twins && summary.serves_pulls_to(to) && !summary.v2.quotas.counts.without_pulls.contains_key(&to)
             }
         };
-        if goes_on && !self.pools.get(pool).is_retired() {
+        if goes_on && summary.v2.pulls.lets_through(&claims) && !self.pools.get(pool).is_retired() {
+            claims.iter().for_each(|claim| summary.v2.pulls.note_passage(claim));
             summary.v2.pulls.urgent_sends += 1;
             // Gateways see by this that the units are on their way.
             self.pools.change(pool, Change::Leave, &lot.units);
