@@ -262,7 +262,9 @@ where
         carried.remove(0);
     }
     let bytes: usize = carried.iter().map(|(_, bytes)| bytes).sum();
-    if carried.len() >= EXPORTS_CARRIED_MAX || bytes >= EXPORT_BYTES_CARRIED_MAX {
+    let counts = Vec::from_iter(carried.iter().map(|(export, _)| export.sent()));
+    let ordered = inventory.received_so_far(export.ledger, export.from);
+    if !has_room(&counts, ordered, export.sent()) || bytes >= EXPORT_BYTES_CARRIED_MAX {
         return false;
     }
     let (mut bytes, lags) = (0, inventory.lags_behind(export));
@@ -278,6 +280,29 @@ where
     !lags
 }
 
+/// Whether the `next` export may join the `carried` ones, when blocks have imported so many transfers. Each export is given
+/// as its count of transfers.
+///
+/// Only a leader learns each decision at once. So a new transfer waits for no export that is `ordered` already.
+fn has_room(carried: &[u64], ordered: u64, next: u64) -> bool {
+    let is_new = next > ordered && carried.iter().all(|&sent| sent < next);
+    carried.iter().filter(|&&sent| !is_new || sent > ordered).count() < EXPORTS_CARRIED_MAX
+}
+
 fn only(ledgers: &[LedgerId]) -> Option<LedgerId> {
     ledgers.first().copied().filter(|_| ledgers.len() == 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_transfer_waits_for_no_decision_and_a_stuck_partition_is_given_no_more() {
+        let full = EXPORTS_CARRIED_MAX as u64;
+        let carried = Vec::from_iter(1..=full);
+        assert!(has_room(&carried, 1, full + 1));
+        assert!(!has_room(&carried, 0, full + 1));
+        assert!(!has_room(&carried, full, full) && has_room(&carried[1..], full, full));
+    }
 }

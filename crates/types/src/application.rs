@@ -73,13 +73,15 @@ pub struct Served {
     pub may_be_replay: bool,
 }
 
-/// What a faulty leader could abuse in a valid block.
+/// What consensus must know of a valid block: what a faulty leader could abuse in it, and who waits for it.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Concerns {
     /// Validators sign it only by hand.
     pub is_recovery: bool,
     /// It drops records, which reads then miss although it isn't decided.
     pub prunes: bool,
+    /// It sends another partition what a booking waits for. A validator can carry that only once it has the decision.
+    pub is_urgent: bool,
 }
 
 /// About how many bytes the application holds for a block until it is pruned.

@@ -25,6 +25,8 @@ pub enum Command {
     Pruning,
     /// A bundle that takes so many milliseconds to execute.
     Slow(u64),
+    /// A bundle whose block sends what another partition waits for.
+    Urgent(u64),
 }
 
 impl Command {
@@ -103,7 +105,7 @@ impl Frozen for Tape {
 impl Application for Tape {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let (owner, author, work) = match Command::of(entry).ok_or(Rejection::Invalid)? {
-            Command::Bundle(_) | Command::Large(..) | Command::Pruning | Command::Slow(_) => {
+            Command::Bundle(_) | Command::Large(..) | Command::Pruning | Command::Slow(_) | Command::Urgent(_) => {
                 (None, Party::account("account"), 1)
             }
             Command::Rivals(_, work) => (None, Party::account("rival"), work),
@@ -133,6 +135,7 @@ impl Application for Tape {
         let concerns = Concerns {
             is_recovery: has(|command| matches!(command, Command::Recovery(_))),
             prunes: has(|command| matches!(command, Command::Pruning)),
+            is_urgent: has(|command| matches!(command, Command::Urgent(_))),
         };
         let outcome_count = (self.flaw == Some(Flaw::InResults) || self.differs_at == Some(draft.height)).into();
         let results = Results { outcomes: draft.body, outcome_count, channels: Hash::ZERO, handovers };

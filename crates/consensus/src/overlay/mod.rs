@@ -124,7 +124,7 @@ impl Overlay {
             *route = Route { aggregators: std::mem::take(&mut route.aggregators), ..Route::default() };
         }
         self.streams.retain(|ballot, _| current.contains(ballot));
-        self.held.release(outbox, |_, _| true);
+        self.release_all(outbox);
     }
 
     /// Takes the leader's route for a current ballot's blocks up to `height`. Returns whether the aggregators changed.
@@ -279,6 +279,10 @@ impl Overlay {
     /// Sends what was held back from a member.
     pub fn release(&mut self, outbox: &mut Outbox, to: &Identity) {
         self.held.release(outbox, |member, _| member == to);
+    }
+
+    pub fn release_all(&mut self, outbox: &mut Outbox) {
+        self.held.release(outbox, |_, _| true);
     }
 
     pub fn on_timer(&mut self, cx: &Context, outbox: &mut Outbox, decided: impl Fn(&Ballot) -> Height) {

@@ -69,6 +69,11 @@ impl Node {
         self.draft().height
     }
 
+    /// Validators spend a pairing on a decision only if no later proposal will bring them one, or they have something to carry.
+    pub fn decision_can_wait(&self) -> bool {
+        self.followed && !self.concerns.is_urgent
+    }
+
     /// Where the log has this block and its decisions.
     pub fn positions(&self) -> impl Iterator<Item = Position> {
         std::iter::once(self.position).chain(self.decisions.iter().map(|decision| decision.position))

@@ -88,6 +88,10 @@ impl<D: Disk> Deciding<'_, D> {
         if quorum.statement.kind == Kind::OneB {
             self.mempool.on_polka(self.cx, &quorum.statement.block);
         }
+        // A standby here may lead the partition that waits.
+        if self.chain.tree().get(&quorum.statement.block).is_some_and(|node| node.concerns.is_urgent) {
+            self.overlay.release_all(self.outbox);
+        }
         gathering!(self).announce(quorum, ledgers);
     }
 

@@ -13,6 +13,7 @@ use crate::outbox::Outbox;
 use crate::penalties::Penalties;
 use crate::safety::certs::{Authenticated, Verified};
 use crate::safety::timeliness::is_doubtful;
+use crate::safety::tree::Node;
 use crate::{Message, Output, WINDOW, authenticators};
 
 /// Good MACs can hide a bad signature, so an aggregator audits one in this many polkas, chosen in secret.
@@ -64,8 +65,11 @@ impl Gathering<'_> {
         if !self.aggregator.add(from, vote, Some(macs).filter(is_whole), cx.sets(), cx.now.monotonic) {
             return Sum::Short;
         }
+        // A validator holds a bad sum against its sender.
+        let may_skip_audit =
+            |node: &Node| if statement.kind == Kind::OneB { node.followed } else { node.decision_can_wait() };
         if authenticators::suffice(cx, chain, pacemaker, statement)
-            && chain.tree().get(&statement.block).is_some_and(|node| node.followed)
+            && chain.tree().get(&statement.block).is_some_and(may_skip_audit)
             && let Some(sum) = self.aggregator.pass_on(statement, cx.sets())
         {
             return Sum::Unaudited(sum);
@@ -145,8 +149,7 @@ impl Gathering<'_> {
         let (Facts { cx, chain, overlay, followers, .. }, statement) = (self.facts, &quorum.statement);
         let (node, is_polka) = (chain.tree().get(&statement.block), statement.kind == Kind::OneB);
         let (partial, mut to) = (ledgers.len() < statement.ballot.sets.len(), Vec::new());
-        // Validators spend a pairing on a decision only when no later proposal will bring them one.
-        if is_polka || partial || !node.is_some_and(|node| node.followed) {
+        if is_polka || partial || !node.is_some_and(Node::decision_can_wait) {
             let aggregates = |&ledger: &LedgerId| overlay.route(ledger).aggregators.contains(&cx.me);
             if let Some(ledger) = statement.ballot.ledgers().filter(aggregates).last() {
                 let (route, ballot) = (overlay.route(ledger), self.facts.ballot(ledger));

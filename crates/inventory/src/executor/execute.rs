@@ -469,7 +469,7 @@ impl Inventory {
         }
         let block = Header { draft: draft.clone(), results: results.clone() }.hash();
 
-        let concerns = Concerns { prunes: self.has_pruned(&place), ..concerns };
+        let concerns = Concerns { prunes: self.has_pruned(&place), is_urgent: self.is_urgent(&place), ..concerns };
         self.note_block(&place, draft, block);
         let frozen = commitment.extracts.filter(|_| freezes).map(|extracts| self.freeze(draft.height, extracts));
         let tree = self.history.recent.feeds_gateway().then_some(tree);

@@ -69,6 +69,11 @@ pub struct Export {
 }
 
 impl Export {
+    /// How many transfers it proves to have been sent.
+    pub fn sent(&self) -> u64 {
+        self.commitment.heads.get(self.ledger, self.to).map_or(0, |head| head.sent)
+    }
+
     pub fn may_reveal(&self) -> bool {
         self.seal_keys.is_some()
     }

@@ -108,6 +108,12 @@ impl Inventory {
             || place.parts.iter().any(in_keys)
     }
 
+    /// Whether the block has sent something that a booking waits for.
+    pub(crate) fn is_urgent(&self, place: &Place) -> bool {
+        let mut sides = place.parts.iter().map(|part| &self.sides[part.slot]);
+        sides.any(|side| side.state.summary.v2.pulls.urgent_sends != side.start().summary.v2.pulls.urgent_sends)
+    }
+
     /// Records a block in its sides once its effects are complete. A joint one then awaits its verdict.
     pub(crate) fn note_block(&mut self, place: &Place, draft: &Draft, block: Hash) {
         let can_be_voided = self.sides.len() > 1;

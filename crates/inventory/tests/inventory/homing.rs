@@ -1,12 +1,13 @@
 //! Pulled units that nobody uses go home.
 
-use chimera_ops::{Reason, Status};
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Ask, Reason, Status};
 use chimera_types::{Application, Rules};
 use serde_json::json;
 
 use crate::harness::*;
 use crate::merging::split;
-use crate::pulling::{any_rooms, book, pull, send, set_rules};
+use crate::pulling::{any_rooms, batch, book, pull, send, set_rules};
 
 /// Rooms 0 and 1 are placed in `hotel+rail`, and 2 to 5 are on the base chain.
 fn world_with(snapshot_work: u64, rules: Rules) -> World {
@@ -149,4 +150,102 @@ fn blocks_of_rules_3_send_none() {
     wait(&mut world, 60_000);
     world.main().commit(vec![]);
     assert_eq!(free(&mut world), ["0-5", ""]);
+}
+
+/// How many of [`pull_widely`]'s pulls fit a budget of 262,144 units.
+const WIDE_PULLS: usize = (1 << 18) / (31 * 16);
+
+/// Plenty of rooms on the base chain, at the start of a budget's minute.
+fn large_world(rules: Rules) -> World {
+    let mut world = World::new(u64::MAX);
+    world.set_rules(rules);
+    world.stock("rail", "seat", "0-29999", "hotel+rail");
+    world.stock("hotel", "room", "0-29999", "hotel");
+    set_rules(&mut world, &["room"], json!({"shared": true}));
+    wait(&mut world, 21_000);
+    world
+}
+
+/// Sends pulls that could take 16 units of 31 pools, and do take those of `rooms`, until the account is at its limit.
+/// Returns how many were served.
+fn pull_widely(world: &mut World, rooms: &[&str], (from, to): (&str, &str)) -> usize {
+    let Ask::Units(mut needs) = any_rooms(16) else { unreachable!() };
+    let others = (rooms.len()..31).map(|number| PoolDigest::of(&format!("other/{number}")));
+    needs[0].pools = rooms.iter().map(|room| PoolDigest::of(room)).chain(others).collect();
+    needs[0].candidates[0].lacking = (1 << rooms.len()) - 1;
+    let is_served = |_: &usize| {
+        let now_ms = world.chain(from).time_ms;
+        let refusal = send(world, from, pull(&now_ms.to_string(), to, now_ms, Ask::Units(needs.clone())));
+        assert!(matches!(refusal, None | Some(Reason::AccountLimit)), "{refusal:?}");
+        refusal.is_none()
+    };
+    (0..2 * WIDE_PULLS).take_while(is_served).count()
+}
+
+const OUTWARD: (&str, &str) = ("hotel", "hotel+rail");
+
+#[test]
+fn an_account_pays_nothing_for_pulled_units_that_are_booked() {
+    for (rules, later) in [(Rules::V3, 0), (Rules::LATEST, WIDE_PULLS)] {
+        let mut world = large_world(rules);
+        assert_eq!(pull_widely(&mut world, &["room"], OUTWARD), WIDE_PULLS);
+        for number in 0..WIDE_PULLS {
+            assert_eq!(book(&mut world, trip(&number.to_string(), 16)).0.status, Status::Committed);
+        }
+        wait(&mut world, 9_000);
+        assert_eq!(pull_widely(&mut world, &["room"], OUTWARD), 0, "they may yet come home");
+        wait(&mut world, 5_000);
+        assert_eq!(pull_widely(&mut world, &["room"], OUTWARD), later);
+    }
+}
+
+#[test]
+fn it_pays_for_those_that_go_home_or_that_it_pulls_back() {
+    for pulls_back in [false, true] {
+        let mut world = large_world(Rules::LATEST);
+        pull_widely(&mut world, &["room"], OUTWARD);
+        if pulls_back {
+            wait(&mut world, 1_000);
+            assert_eq!(pull_widely(&mut world, &["room"], ("hotel+rail", "hotel")), WIDE_PULLS);
+        }
+        wait(&mut world, 15_000);
+        assert_eq!(pull_widely(&mut world, &["room"], OUTWARD), ((1 << 18) - 16 * WIDE_PULLS) / (31 * 16));
+    }
+}
+
+#[test]
+fn an_account_that_has_wasted_its_budget_gets_no_units_from_any_partition_until_the_next_minute() {
+    let (mut world, names) = (large_world(Rules::LATEST), Vec::from_iter((0..31).map(|at| format!("night/{at}"))));
+    let nights = Vec::from_iter(names.iter().map(String::as_str));
+    nights.iter().for_each(|night| _ = world.stock("hotel", night, "0-9999", "hotel"));
+    world.stock("hotel", "room", "30000-30001", "air+hotel");
+    set_rules(&mut world, &nights, json!({"shared": true}));
+    let pull_rooms = |world: &mut World, from, count| {
+        let now_ms = world.chain(from).time_ms;
+        send(world, from, pull(&now_ms.to_string(), "hotel+rail", now_ms, any_rooms(count)))
+    };
+    assert_eq!(pull_widely(&mut world, &nights, OUTWARD), WIDE_PULLS);
+    while pull_rooms(&mut world, "hotel", 16).is_none() {}
+    wait(&mut world, 15_000);
+    assert_eq!(pull_rooms(&mut world, "hotel", 1), Some(Reason::AccountLimit));
+    pull_rooms(&mut world, "air+hotel", 1);
+    assert_eq!(free(&mut world), ["", "0-30000"]);
+    wait(&mut world, 45_000);
+    pull_rooms(&mut world, "air+hotel", 1);
+    assert_eq!(free(&mut world)[0], "30001");
+}
+
+#[test]
+fn only_the_blocks_that_send_a_pulled_unit_on_its_way_are_urgent() {
+    let mut world = world();
+    let source = world.main();
+    source.commit(vec![batch(source, &[pull("p", "air+hotel", source.time_ms, any_rooms(1))])]);
+    assert!(source.concerns.is_urgent);
+    world.order(trip("a", 1));
+    assert!(!world.main().concerns.is_urgent);
+    for (from, to) in [("hotel+rail", "hotel"), ("hotel", "air+hotel")] {
+        let imports = world.imports(HOTEL, from, to);
+        world.chain(to).commit(imports);
+        assert_eq!(world.chain(to).concerns.is_urgent, to == "hotel");
+    }
 }
