@@ -79,3 +79,76 @@ A silent source is passed over after 3 s, and the refusal was a plain `sold_out`
 
 The last was chosen, as `passed_over`. It also lets the checker judge the other refusals. No history shows a pull, so it asks only whether all partitions together had units that nobody
 held, or may have held, in the 30 s before. A gateway goes by what it last saw of a source, and asking a quorum first would add a round trip to every refusal.
+
+## A pull from a busy source
+
+With no WAN one took 485 ms, or 45 if one validator led both partitions. A transfer is carried by the destination's leader, or by two stand-ins if that is no validator of the ledger. All others wait 400 ms or more.
+The carrier takes the proof from its own replica of the source, and three things held it up:
+
+1. Only the source's leader and its gateways had each decision at once. The others got one with the next verdict, up to 800 ms later, or on a quiet chain with the empty block that follows after 100 ms. A pull from a sibling paid that on both hops.
+2. A carrier that is a standby in the source got the block itself up to 300 ms late.
+3. A relayer gave its replica eight exports, and no more until one was *decided* there. Pulls make one every 25 ms, and a stand-in hears late of the destination's decisions too. This was found by reading, and its share was not measured.
+
+| Option | Against |
+|---|---|
+| Send every decision to all | Every validator would pay a pairing for every block. |
+| A block with a pull promises no other | It would wake all standbys, lose the MACs, and change the route twice. |
+| The source's leader or the gateway carries | The leader may be no member of the destination, and a gateway doesn't have the transfers. |
+| Tell only the carriers | A replica doesn't know who leads another partition. |
+| Execution marks the block as urgent, and aggregators send its decision to all | Every validator pays a pairing for such a block, a partner's too. |
+
+The last was chosen. The mark is in no header or message, so it needs no new rules. Aggregators also let go of the standbys' blocks at its polka, and a new transfer no longer waits for exports that a block has imported.
+An operator's move is urgent only where the base chain passes it on. If nearly every block has a pull, decisions are no longer lazy. That cost was not measured, and telling only the carriers would be the cure.
+
+In the consensus scenarios, with 14 validators, 20 ms for each message and a virtual clock, validators had a decision this much later than the gateway:
+
+| Median / most, in ms | Before | With the decision only | With the standbys' blocks too |
+|---|--:|--:|--:|
+| An urgent block of a busy partition | 304 / 714 | 0 / 194 | 0 / 0 |
+| One of a quiet base chain | 80 / 80 | 0 / 0 | 0 / 0 |
+| An ordinary block of a busy partition | 304 / 714 | | 304 / 714 |
+
+`benchmarks/pulls --no-wan from:hotel+rail from:hotel` sends 50 bookings a second that pull, beside 200 that don't. These are development builds and the release 0.3.0, with data in memory, on 32 shared cores at a load average of
+120 to 500. **That load sets most of each figure**, so read each p50 / p99 against the ordinary bookings' median in brackets, and repeat them on a quiet machine.
+
+| Network | Build | From a sibling | From the base chain |
+|---|---|--:|--:|
+| Four validators of all ledgers. One leads both siblings, and another the base chain. | 0.3.0, without the star | 71 / 163 (20), 163 / 334 (48) | 229 / 398 (21), 272 / 485 (29) |
+| | Before | 358 / 573 (19), 457 / 705 (45), 653 / 1,099 (99) | 238 / 408 (23), 234 / 474 (28), 396 / 1,022 (82) |
+| | Without the relayer's change | 147 / 311 (37) | 107 / 212 (30) |
+| | After | 248 / 576 (71), 246 / 430 (65) | 131 / 431 (39), 175 / 388 (47) |
+| Five of the hotel and four of its partners, so stand-ins carry | 0.3.0 | 323 / 561 (51) | 243 / 892 (62) |
+| | Before | 469 / 891 (88), 469 / 827 (77), 344 / 579 (43) | 344 / 691 (98), 233 / 667 (74), 233 / 500 (52) |
+| | Without the relayer's change | 488 / 853 (137) | 396 / 1,213 (105) |
+| | After | 357 / 828 (108), 326 / 579 (90) | 278 / 812 (84), 283 / 499 (83) |
+| `small`, with WAN delay. The leaders differed between the runs. | Before | 1,158 / 1,846 (321) | 865 / 1,821 (362) |
+| | After | 974 / 1,384 (312) | 937 / 1,390 (372) |
+
+With no WAN, a booking that pulls now takes 3.3 to 3.8 ordinary ones, where it took 3 to 19. No gain shows where stand-ins carry from the base chain, probably since one of them leads it.
+
+## The budget
+
+An account could pull 262,144 units a minute from a source, booked or not, which is 4,400 a second. Only pulls in vain harm others, but that shows up to 11 s later.
+
+| Option | Against |
+|---|---|
+| Charge only when a unit comes home | Until then an account could take any number. |
+| Charge at once, and refund at the booking | Each booking of a pulled unit would send a transfer, from a block that may be voided. |
+| Charge when it comes home, and hold a deposit for 12 s | It still limits the rate, to about 20,000 a second from each source. |
+
+The last was chosen, and needs no new item. What an account has wasted in a minute and what it still may, together, stay within the old number at the base chain. Pulling an unbooked pulled unit onward is charged too, or two accounts could keep units from ever coming home.
+A shared partition hears of no charge, and holds only deposits. So an account can send its free units to the base chain five times as fast as before, and have it remember as many more keys. But each unit goes once, the base chain passes none on for an account that has spent its budget, and all others can have them there.
+Units whose way home takes longer than 12 s are charged late. Pulls of a cap's parts are charged as before.
+
+## Next: sending the booking with its pull
+
+This isn't built. A booking now waits in `Step::Await` until its gateway sees the import, and only then travels to the leader. The steps, in today's code:
+
+1. **The batch says what it awaits.** `PullTask::hear` has the `Transit` as soon as the source has executed the pull, which is two rounds of votes before anybody can carry it. From a sibling, `Step::FollowOn` has the base chain's. Put the ledger and that count in `Advice`, which is no part of the digest.
+   Execution ignores them, and `may_pull` stays set, so a block that takes the booking too early only puts it off.
+2. **The leader keeps it back.** `Admission` gains the awaited count. `Mempool::pick` passes such a batch over until the parent has imported that many transfers, or an import that it has just picked does, and puts it after that import. `has_work_for` must agree. It can't be `Rejection::Early`, since `on_submit` keeps none of those.
+   The account's share of the queue bounds the bytes. After a second, which is a claim's life, the batch is ordinary.
+3. **Nobody is blamed.** `is_ignored` and `Tracked::owed_since` start a second later for such a batch.
+4. **The gateway seals it apart** from its chain of batches, as `Sender` does with pulls, or all later bookings would wait behind it. If it is put off, the task's next round begins. A copy may still commit, so from then on a timeout is `pending` and never an `error`.
+
+A pull that brings nothing has no `Transit`, so a rush adds no waiting batches. `URGENT_EXPORT_GAP`, of up to 25 ms on each hop, is the next thing to look at.

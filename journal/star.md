@@ -73,4 +73,4 @@ Bookings that pulled from a sibling had a p50 / p99 of 745 / 1,285 ms, against 5
 5. **Imports that voters check**, by the ballot's own set. It is a rule of voting, so `modelcheck` comes first. It would end `peer_sets`, and bring a handover from four blocks in each partition to one or two.
 6. **Recovery** makes every partition a holder of every pool, and lists counts for each pair of siblings. Instead each partition should send `Item::Kept` for its pools before its mark, and the base chain tell the policies once it has all marks.
 7. **Drained channels** stay in the state and in each header, and are still exported within a process. One end can't know that the other has its acknowledgement. Partitions that open by themselves will have none.
-8. **Pulls.** A booking isn't yet sent with its pull, and the budget and the slow pull from a busy source are as they were.
+8. **Pulls.** A booking isn't yet [sent with its pull](pulls.md#next-sending-the-booking-with-its-pull).
