@@ -109,7 +109,7 @@ In the consensus scenarios, with 14 validators, 20 ms for each message and a vir
 | An ordinary block of a busy partition | 304 / 714 | | 304 / 714 |
 
 `benchmarks/pulls --no-wan from:hotel+rail from:hotel` sends 50 bookings a second that pull, beside 200 that don't. These are development builds and the release 0.3.0, with data in memory, on 32 shared cores at a load average of
-120 to 500. **That load sets most of each figure**, so read each p50 / p99 against the ordinary bookings' median in brackets, and repeat them on a quiet machine.
+120 to 500. **That load sets most of each figure**, so read each p50 / p99 against the ordinary bookings' median in brackets.
 
 | Network | Build | From a sibling | From the base chain |
 |---|---|--:|--:|
@@ -124,7 +124,19 @@ In the consensus scenarios, with 14 validators, 20 ms for each message and a vir
 | `small`, with WAN delay. The leaders differed between the runs. | Before | 1,158 / 1,846 (321) | 865 / 1,821 (362) |
 | | After | 974 / 1,384 (312) | 937 / 1,390 (372) |
 
-With no WAN, a booking that pulls now takes 3.3 to 3.8 ordinary ones, where it took 3 to 19. No gain shows where stand-ins carry from the base chain, probably since one of them leads it.
+One more run of each, at a load of 50 to 60, is clearer:
+
+| Network | Build | From a sibling | From the base chain |
+|---|---|--:|--:|
+| Four validators | Before | 318 / 493 (10) | 186 / 346 (10) |
+| | After | 67 / 276 (14) | 49 / 199 (13) |
+| Stand-ins carry | Before | 275 / 538 (23) | 65 / 359 (18) |
+| | After | 60 / 281 (15) | 42 / 304 (12) |
+| `small`, with WAN delay and one leader for all | Before | 573 / 797 (222) | 443 / 671 (218) |
+| | After | 563 / 749 (221) | 569 / 1,017 (255) |
+
+Stand-ins were quick from the base chain before, probably since one of them leads it. One leader for all never had the defect, so nothing is gained there. The last figure is worse, in a run whose ordinary bookings
+were slower too, with a p99 of 525 ms against 335. That may be the machine, but one run can't tell.
 
 ## The budget
 
