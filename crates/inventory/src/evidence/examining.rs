@@ -30,6 +30,8 @@ pub struct Edge {
     pub block: Hash,
     /// The height of the last that is known to be decided. Lost blocks may have had any later one.
     pub decided: Height,
+    /// Whether no ledger's witnesses vouch for the bookings.
+    pub may_lack_bookings: bool,
 }
 
 /// Why some papers prove nothing.
@@ -77,6 +79,7 @@ struct Examiner<'a> {
     edge: Edge,
     kept: &'a SideMark,
     kept_height: Height,
+    sure_up_to: Option<Height>,
     known: &'a Sets,
     /// By the sets that a header links.
     signers: BTreeMap<Vec<SetId>, Result<Sets, Flaw>>,
@@ -89,16 +92,24 @@ impl Inventory {
     /// The height above which a block may be lost, to this recovery or an earlier one.
     pub fn whole_up_to(&self, edge: Edge) -> Option<Height> {
         let cuts = &self.side(edge.ledger)?.mark(&edge.block)?.summary.rewinds;
-        Some(cuts.iter().map(|cut| cut.height - 1).fold(edge.decided, Height::min))
+        Some(cuts.iter().map(|cut| cut.height - 1).chain(self.sure_up_to(edge)).fold(edge.decided, Height::min))
+    }
+
+    /// The height above which a partner's recovery may keep fewer blocks. A merge then voids them, so they count as lost too.
+    pub(super) fn sure_up_to(&self, edge: Edge) -> Option<Height> {
+        let kept = self.side(edge.ledger)?.mark(&edge.block)?;
+        (edge.may_lack_bookings && self.sides.len() > 1).then_some(kept.summary.settled)
     }
 
     /// Takes all that proves nothing out of the dossiers, and returns what the rest proves. `sets` are this partition's.
     pub fn examine(&self, edge: Edge, sets: &Sets, dossiers: &mut [Dossier]) -> Option<(Facts, Vec<Appraisal>)> {
         let side = self.side(edge.ledger)?;
         let (kept, kept_height) = side.mark(&edge.block).zip(side.height(&edge.block))?;
-        let facts = Facts { ledger: edge.ledger, ..Facts::default() };
+        let facts = Facts { ledger: edge.ledger, may_lack_bookings: edge.may_lack_bookings, ..Facts::default() };
         let (signers, numberings, appraisal) = Default::default();
-        let mut examiner = Examiner { edge, kept, kept_height, known: sets, signers, numberings, facts, appraisal };
+        let sure_up_to = self.sure_up_to(edge);
+        let mut examiner =
+            Examiner { edge, kept, kept_height, sure_up_to, known: sets, signers, numberings, facts, appraisal };
         if !dossiers.is_empty() {
             let pools = side.is_applied(&edge.block).then_some(&side.state.pools)?;
             let name = |pool| if pools.is_pruned(pool) { String::new() } else { pools.name_text(pool) };
@@ -126,10 +137,15 @@ impl Examiner<'_> {
     }
 
     /// Whether the kept chain may lack the block at this height on the chain of `header`.
-    fn is_lost(&self, header: &Header, height: Height) -> bool {
+    fn may_lack(&self, header: &Header, height: Height) -> bool {
         let Some(epoch) = header.draft.link(self.edge.ledger).map(|link| link.set.epoch) else { return false };
         (epoch >= self.kept.summary.set.id.epoch && height > self.edge.decided)
             || self.kept.summary.rewinds.iter().any(|cut| cut.epoch >= epoch && cut.height <= height)
+    }
+
+    /// The same, or that a merge may void it.
+    fn is_lost(&self, header: &Header, height: Height) -> bool {
+        self.may_lack(header, height) || self.sure_up_to.is_some_and(|sure| height > sure)
     }
 
     /// The sets that a header names, as if they had always served. A recovery has ended their epochs below a lost block.
@@ -222,11 +238,12 @@ impl Examiner<'_> {
         self.appraisal.note(Flaw::Altered, before - leaves.len());
         for leaf in leaves.iter().filter_map(|leaf| Leaf::read(&leaf.bytes)) {
             // A repeated key's leaf has the height of its first answer.
+            match self.may_lack(header, leaf.height.0) {
+                true => self.appraisal.proven += 1,
+                false => self.appraisal.stale += 1,
+            }
             if self.is_lost(header, leaf.height.0) {
-                self.appraisal.proven += 1;
                 self.facts.read_leaf(leaf, header.draft.time_ms);
-            } else {
-                self.appraisal.stale += 1;
             }
         }
     }
@@ -284,13 +301,16 @@ impl Examiner<'_> {
         records: &[u8],
         name: impl Fn(u64) -> Option<&'n String>,
     ) {
-        let numbering = self.numberings.get(&header.hash()).cloned().unwrap_or_default();
+        // A pool keeps its number in all later blocks.
+        let block = if self.may_lack(header, header.draft.height) { header.hash() } else { self.edge.block };
+        let numbering = self.numberings.get(&block).cloned().unwrap_or_default();
         let (pool, mut context) = (|number: u64| numbering.pools.get(number as usize).copied(), Context::default());
         for (_, record) in sparse::records(records) {
             let head = head_of(record).filter(|head| self.is_lost(header, head.height.0));
+            let is_lacking = head.as_ref().is_some_and(|head| self.may_lack(header, head.height.0));
             let Some(account) = head.and_then(|head| name(head.name.account.0)) else { continue };
             match self.facts.read_record((account, sight), record, pool, &mut context) {
-                Some(()) => self.appraisal.proven += 1,
+                Some(()) => self.appraisal.proven += u64::from(is_lacking),
                 None => self.appraisal.note(Flaw::UnknownPool, 1),
             }
         }

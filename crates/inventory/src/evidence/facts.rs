@@ -64,6 +64,8 @@ pub struct History {
     /// The booking that it replaces or amends.
     pub refers_to: Option<String>,
     pub kept: Option<Kept>,
+    /// Its answer is in a kept block that a merge may void.
+    pub may_be_kept: bool,
 }
 
 impl History {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Bundle, Key, PoolDigest};
 use chimera_ops::{BookingState, CancelLegsBody, Effect, Held, Reason, Units, Verdict};
+use chimera_types::Height;
 
 use crate::evidence::examining::Edge;
 use crate::evidence::facts::{Change, Facts, Kept, Named};
@@ -79,20 +80,13 @@ impl Inventory {
     }
 
     /// `contested` are the units of the lost bookings in all of the ledger's partitions.
-    pub fn add_kept(
-        &mut self,
-        edge: Edge,
-        facts: &mut Facts,
-        contested: &BTreeMap<PoolDigest, Units>,
-        may_lack_bookings: bool,
-    ) -> Option<()> {
-        let slot = self.slot(edge.ledger)?;
+    pub fn add_kept(&mut self, edge: Edge, facts: &mut Facts, contested: &BTreeMap<PoolDigest, Units>) -> Option<()> {
+        let (slot, sure_up_to) = (self.slot(edge.ledger)?, self.sure_up_to(edge).unwrap_or(Height::MAX));
         let side = &mut self.sides[slot];
         let is_there = side.seek(edge.block) && self.book.seek(side.state.summary.book);
         if is_there {
-            facts.may_lack_bookings = may_lack_bookings;
             let touched = facts.search(&side.state, &self.book.state, contested);
-            facts.compare(&side.state, &self.book.state, touched);
+            facts.compare(&side.state, &self.book.state, touched, sure_up_to);
         }
         self.end_block(true);
         is_there.then_some(())
@@ -160,14 +154,24 @@ impl Facts {
         touched
     }
 
-    fn compare(&mut self, side: &Side, book: &Book, mut touched: BTreeSet<Ordinal>) {
+    fn compare(&mut self, side: &Side, book: &Book, mut touched: BTreeSet<Ordinal>, sure_up_to: Height) {
         let records = &book.records;
+        let is_sure = |&ordinal: &Ordinal| records.head(ordinal).is_some_and(|head| head.height.0 <= sure_up_to);
+        let sure = (0..records.len()).rfind(is_sure).map_or(0, |last| last + 1);
         for (named, history) in &mut self.keys {
             let account = book.summary.accounts.get(&named.0).map(|&number| Var(number.into()));
             let Some((account, key)) = account.zip(Key::new(&named.1)) else { continue };
-            let found = records.find(&Name { account, key }, Ordinal::MAX);
-            history.is_preempted &= !found.preempted && found.first.is_none();
-            let Some((ordinal, _)) = found.first else { continue };
+            let name = Name { account, key };
+            let found = records.find(&name, Ordinal::MAX);
+            let is_proven = |ordinal| {
+                let both = history.answered.as_ref().zip(records.answer(ordinal));
+                both.is_some_and(|(proven, kept)| proven.moment.0 == kept.time_ms.0)
+            };
+            history.may_be_kept =
+                found.first.as_ref().is_some_and(|&(ordinal, _)| ordinal >= sure && is_proven(ordinal));
+            let first = found.first.filter(|_| !history.may_be_kept);
+            history.is_preempted &= first.is_none() && !(found.preempted && records.find(&name, sure).preempted);
+            let Some((ordinal, _)) = first else { continue };
             touched.insert(ordinal);
             let lost = history.answered.take().filter(|lost| !lost.made.holds.is_empty());
             if let Some((lost, kept)) = lost.zip(records.answer(ordinal))
@@ -183,8 +187,12 @@ impl Facts {
             }
         }
         let accounts = account_names(book);
-        let standing = touched.into_iter().filter_map(|ordinal| Live::at(records, ordinal, Ordinal::MAX));
-        for booking in standing.flat_map(|booking| [booking.partner(records, Ordinal::MAX), Some(booking)]).flatten() {
+        // A merge may undo the later changes of a sure booking.
+        let at = |ordinal| Live::at(records, ordinal, if ordinal < sure { sure } else { Ordinal::MAX });
+        let partner = |booking: &Live| at(booking.link?.other(booking.ordinal)?);
+        for booking in
+            touched.into_iter().filter_map(at).flat_map(|booking| [partner(&booking), Some(booking)]).flatten()
+        {
             let name = |&Held { leg, ledger, pool, ref units }: &Held<Var>| {
                 let digest = side.pools.digest(pool.0 as u32);
                 self.pools.entry(digest).or_insert_with(|| side.pools.name_text(pool.0 as u32));
@@ -193,8 +201,12 @@ impl Facts {
             let holds = booking.holds().iter().filter(|held| held.ledger == side.ledger).map(name).collect();
             let height = records.head(booking.ordinal).map_or(0, |head| head.height.0);
             let moment = (booking.answer.time_ms.0, height, booking.answer.index.0);
-            let original = booking.partner(records, Ordinal::MAX).filter(|partner| booking.replaces(partner));
+            let original = partner(&booking).filter(|partner| booking.replaces(partner));
             let history = self.of((accounts[&booking.name.account].into(), booking.name.key.to_string()));
+            if history.may_be_kept {
+                history.refers_to = history.refers_to.take().or(original.map(|original| original.name.key.to_string()));
+                continue;
+            }
             let (is_revoked_by_leg, released) = (booking.answer.trailer.legs.are_revoked_singly, booking.released);
             history.kept = Some(Kept { moment, hold_until: booking.hold_until.0, is_revoked_by_leg, holds, released });
             history.refers_to = original.map(|original| original.name.key.to_string());

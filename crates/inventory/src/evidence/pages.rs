@@ -39,6 +39,9 @@ pub struct Claims {
     names: BTreeMap<PoolDigest, String>,
     /// Those that lost bookings get back.
     taken: BTreeMap<PartitionId, ByPool>,
+    /// Those of the kept bookings that were weighed, and those that these still have.
+    had: BTreeMap<PartitionId, ByPool>,
+    retained: BTreeMap<PartitionId, ByPool>,
     doubtful: BTreeMap<PartitionId, ByPool>,
     /// Those of bookings that are proven to stand and need no confirmation, which leaves no doubt.
     vouched_for: ByPool,
@@ -62,6 +65,38 @@ impl Claims {
         add(self.taken.entry(partition).or_default(), holds);
     }
 
+    pub fn retain<'a>(
+        &mut self,
+        partition: PartitionId,
+        holds: impl Iterator<Item = &'a Held<PoolDigest>>,
+        of: &[Held<PoolDigest>],
+    ) {
+        add(self.retained.entry(partition).or_default(), holds);
+        add(self.had.entry(partition).or_default(), of.iter());
+    }
+
+    /// For units that several kept chains have booked: the copies that come free and must go, and the units that still have two.
+    fn spare(
+        &self,
+        pool: &PoolDigest,
+        copies: &[(Option<PartitionId>, Units)],
+    ) -> (BTreeMap<PartitionId, Units>, Units) {
+        let own = |sides: &BTreeMap<_, ByPool>, at| sides.get(&at).map(|pools| of(pools, pool)).unwrap_or_default();
+        let freed =
+            |at: Option<_>| at.map(|at| own(&self.had, at).without(&own(&self.retained, at))).unwrap_or_default();
+        let (mut placed, mut twice, mut spare) = (Units::default(), Units::default(), BTreeMap::new());
+        for (at, units) in copies {
+            let units = units.without(&freed(*at));
+            (twice, placed) = (twice.union(&placed.intersection(&units)), placed.union(&units));
+        }
+        for (at, units) in copies {
+            let units = units.intersection(&freed(*at));
+            spare.extend(at.map(|at| (at, units.intersection(&placed))));
+            placed = placed.union(&units);
+        }
+        (spare, twice)
+    }
+
     pub fn doubt<'a>(&mut self, partition: PartitionId, holds: impl Iterator<Item = &'a Held<PoolDigest>>) {
         add(self.doubtful.entry(partition).or_default(), holds);
     }
@@ -79,9 +114,16 @@ impl Claims {
             *units = units.union(&lot.units);
         }
         let (mut listed, mut withheld) = (Vec::new(), ByPool::new());
-        for pool in BTreeSet::from_iter(self.taken.values().chain(self.doubtful.values()).flat_map(ByPool::keys)) {
-            let (name, taken, closing) = (self.name(pool), anywhere(&self.taken, pool), of(&closing, pool));
-            let doubtful = anywhere(&self.doubtful, pool).without(&of(&self.vouched_for, pool));
+        let copied = BTreeMap::from_iter(audit.copies.keys().map(|name| (PoolDigest::of(name), name.clone())));
+        audit.booked_twice.retain(|lot| !audit.copies.contains_key(&lot.pool));
+        let claimed = self.taken.values().chain(self.doubtful.values()).flat_map(ByPool::keys);
+        for pool in BTreeSet::from_iter(claimed.chain(copied.keys())) {
+            let name = copied.get(pool).cloned().unwrap_or_else(|| self.name(pool));
+            let (taken, closing) = (anywhere(&self.taken, pool), of(&closing, pool));
+            let (mut spare, twice) = self.spare(pool, audit.copies.get(&name).map_or(&[], |copies| copies));
+            let twice = twice.without(&taken);
+            let doubtful = anywhere(&self.doubtful, pool).without(&of(&self.vouched_for, pool)).union(&twice);
+            audit.booked_twice.extend((!twice.is_empty()).then(|| Lot { pool: name.clone(), units: twice }));
             let closed = covering(doubtful.without(&closing));
             let earlier = anywhere(&self.closed, pool);
             if !closed.is_empty()
@@ -96,6 +138,7 @@ impl Claims {
                 let own = self.taken.get(&partition).map(|pools| of(pools, pool)).unwrap_or_default();
                 let (is_base, others) = (partition == base, taken.without(&own));
                 let elsewhere = if is_base { others } else { others.intersection(&of(bound, pool)) };
+                let elsewhere = elsewhere.union(&spare.remove(&partition).unwrap_or_default().without(&own));
                 let closed = if is_base || !own.is_empty() { closed.clone() } else { Units::default() };
                 if !(own.is_empty() && elsewhere.is_empty() && closed.is_empty()) {
                     lists

@@ -52,6 +52,8 @@ struct Booking {
     ended_ms: Option<u64>,
     replaces: Option<String>,
     is_overtaken: bool,
+    /// As in [`History`].
+    may_be_kept: bool,
     /// It is permanent, and has asked to lose no more legs than it must.
     is_revoked_by_leg: bool,
 }
@@ -210,6 +212,7 @@ fn sort_out(
         ended_ms,
         replaces,
         is_overtaken: false,
+        may_be_kept: history.may_be_kept,
         is_revoked_by_leg,
     })
 }
@@ -229,10 +232,11 @@ pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut A
     let (mut restored, mut unwitnessed) = (BTreeMap::<_, Restored>::new(), Vec::new());
     for (partition, mut facts) in all {
         for (named, history) in std::mem::take(&mut facts.keys) {
+            let count = u64::from(!history.may_be_kept);
             match sort_out(partition, named, history) {
                 Ok(booking) => bookings.push(booking),
                 Err(Some(story)) => {
-                    restored.entry(partition).or_default().other_keys += 1;
+                    restored.entry(partition).or_default().other_keys += count;
                     lists.add(partition, *story);
                 }
                 Err(None) => {}
@@ -260,17 +264,25 @@ pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut A
         } else if is_lost || unwitnessed.contains(&partition) {
             claims.doubt(partition, booking.standing());
         }
-        claims.take(partition, booking.standing().filter(|_| is_lost));
-        let Booking { title, holds, made, fate, replaces, is_overtaken, .. } = booking;
-        if !(is_lost || fate.is_confirmed || fate.released != 0 || fate.end.is_some()) {
+        match is_lost {
+            true => claims.take(partition, booking.standing()),
+            false => claims.retain(partition, booking.standing(), &booking.holds),
+        }
+        let Booking { title, holds, made, fate, replaces, is_overtaken, may_be_kept, .. } = booking;
+        let has_changed = fate.is_confirmed || fate.released != 0 || fate.end.is_some();
+        if !(is_lost || has_changed) {
             continue;
+        } else if may_be_kept && has_changed {
+            // Only one of its two stories takes effect.
+            let title = Title { is_lost: false, kind: Kind::Booking, ..title.clone() };
+            lists.add(partition, Story { title, made: None, fate: fate.clone() });
         }
         let counts = restored.entry(partition).or_default();
-        *match (is_lost, &fate.end) {
+        *match (is_lost && !may_be_kept, &fate.end) {
             (true, None) => &mut counts.standing,
             (true, Some(_)) => &mut counts.ended,
             (false, _) => &mut counts.changed,
-        } += 1;
+        } += u64::from(has_changed || !may_be_kept);
         counts.overtaken.extend(is_overtaken.then(|| (title.account.clone(), title.key.clone())));
         let name = |Held { leg, ledger, pool, units }| Held { leg, ledger, pool: claims.name(&pool), units };
         let made = made.map(|made| made.with(holds.into_iter().map(name).collect(), replaces));

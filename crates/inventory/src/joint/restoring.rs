@@ -44,16 +44,18 @@ fn legs_revoked_singly(versions: &Versions, kept: Option<&Live>, ledger: LedgerI
 
 fn agreed_fate(versions: &Versions, kept: Option<&Live>, ledgers: &[LedgerId]) -> Fate {
     let fates = || versions.iter().flatten().map(|story| &story.fate);
-    let is_confirmed = fates().filter(|fate| fate.is_confirmed).count() == versions.len();
+    // A ledger that was sure of a kept block lists none of its changes.
+    let is_confirmed = fates().filter(|fate| fate.is_confirmed).count() == versions.len()
+        || kept.is_some_and(|kept| kept.hold_until.0 == 0);
     let releases = || versions.iter().map(|story| story.as_ref().map_or(0, |story| story.fate.released));
-    let mut released = releases().fold(u8::MAX, |all, own| all & own);
+    let mut released = releases().fold(u8::MAX, |all, own| all & own) | kept.map_or(0, |kept| kept.released);
     for (story, &ledger) in versions.iter().zip(ledgers) {
         for (legs, _) in story.iter().flat_map(|story| &story.fate.revoked) {
             released |= legs & legs_revoked_singly(versions, kept, ledger, is_confirmed);
         }
     }
     // A ledger may have sold a released leg again, and may not take a bundle apart or make it last on its own word.
-    let is_alone = |Story { fate, .. }: &Story| fate.released & !released != 0 || fate.is_confirmed != is_confirmed;
+    let is_alone = |Story { fate, .. }: &Story| fate.released & !released != 0 || (fate.is_confirmed && !is_confirmed);
     let disputed =
         versions.iter().position(|story| story.as_ref().is_some_and(is_alone)).map(|slot| End::unseen(ledgers[slot]));
     // Any end says more than that of a ledger which hasn't seen one.
@@ -124,10 +126,16 @@ impl Market<'_> {
 
     fn restore_key(&mut self, title: &Title, versions: &Versions, index: Var) {
         let Some(key) = Key::new(&title.key) else { return };
+        let name = |market: &Self| {
+            Some(Name { account: Var((*market.book.summary.accounts.get(&title.account)?).into()), key: key.clone() })
+        };
+        let answer = || self.book.records.answer(self.book.records.find(&name(self)?, Ordinal::MAX).first?.0);
+        if title.is_lost && answer().is_some_and(|answer| answer.time_ms.0 == title.time_ms) {
+            // Every ledger has kept its block after all.
+            return;
+        }
         let find = |market: &Self| {
-            let name =
-                Name { account: Var((*market.book.summary.accounts.get(&title.account)?).into()), key: key.clone() };
-            let booking = Live::find(&market.book.records, name, Ordinal::MAX).ok();
+            let booking = Live::find(&market.book.records, name(market)?, Ordinal::MAX).ok();
             booking.filter(|booking| booking.answer.time_ms.0 == title.time_ms)
         };
         let mut booking = if title.is_lost { None } else { find(self) };

@@ -34,6 +34,8 @@ pub struct Audit {
     pub on_sale: Vec<Lot>,
     /// Units that two partitions have booked.
     pub booked_twice: Vec<Lot>,
+    /// By pool, where those are. Some may be on their way.
+    pub copies: BTreeMap<String, Vec<(Option<PartitionId>, Units)>>,
 }
 
 /// A pool's units that channels will still deliver.
@@ -290,6 +292,11 @@ impl Audit {
         }
         let issued =
             holdings.iter().find(|(at, _)| *at == base).map(|(_, holding)| holding.issued.clone()).unwrap_or_default();
+        if !twice.is_empty() {
+            let bound = holdings.iter().map(|(at, holding)| (Some(*at), &holding.bound));
+            let all = transit.arriving.iter().map(|units| (None, units)).chain(bound);
+            self.copies.insert(name.into(), all.map(|(at, units)| (at, units.intersection(&twice))).collect());
+        }
         self.list_closures((name, closed), &holdings, &twice, base, doubtful);
         let all_bound = kept.clone();
         let mut listed = Units::default();

@@ -128,8 +128,12 @@ impl Disaster {
     pub fn begin(&mut self, ledger: LedgerId, papers: &Papers) -> Recovered {
         let (now_ms, mut sides, mut facts) = (self.now_ms(), BTreeMap::new(), BTreeMap::new());
         let (mut contested, mut appraisals) = (BTreeMap::new(), Vec::new());
-        let edge =
-            |chain: &Chain| Edge { ledger, block: chain.tips[&ledger], decided: chain.height(&chain.tips[&ledger]) };
+        let edge = |chain: &Chain| Edge {
+            ledger,
+            block: chain.tips[&ledger],
+            decided: chain.height(&chain.tips[&ledger]),
+            may_lack_bookings: true,
+        };
         let mut chains = Vec::from_iter(self.kept.chains.iter_mut().filter(|chain| chain.tips.contains_key(&ledger)));
         for chain in &mut chains {
             let mut own = Vec::from_iter(papers.iter().filter(|(at, _)| *at == chain.id).map(|(_, own)| own.clone()));
@@ -142,7 +146,7 @@ impl Disaster {
             sides.insert(chain.id, chain.app.census(ledger, chain.tips[&ledger], &chain.sets).unwrap());
         }
         for chain in &mut chains {
-            chain.app.add_kept(edge(chain), facts.get_mut(&chain.id).unwrap(), &contested, true).unwrap();
+            chain.app.add_kept(edge(chain), facts.get_mut(&chain.id).unwrap(), &contested).unwrap();
         }
         let doubtful = BTreeSet::from(LOST.map(|name| NETWORK.partition_named(name).unwrap()));
         let mut audit = reconcile(&NETWORK, &sides, NETWORK.base_chain(ledger), &doubtful);
