@@ -71,6 +71,12 @@ impl Leaps {
         }
     }
 
+    /// Whether a block is from the epochs that one of them ends, and later than its parent.
+    pub fn pass_over(&self, Header { draft, .. }: &Header) -> bool {
+        let is_ended = |leap: &&Leap| draft.link(leap.set.ledger).is_some_and(|link| link.set <= leap.set);
+        self.0.iter().filter(is_ended).any(|leap| draft.time_ms > leap.time_ms)
+    }
+
     pub fn have_dropped(&self, tree: &Tree, ledger: LedgerId, block: &Hash) -> bool {
         self.0.iter().any(|leap| leap.set.ledger == ledger && leap.drops(tree, block))
     }

@@ -36,6 +36,12 @@ pub struct Testimony<'a> {
 }
 
 impl Testimony<'_> {
+    /// Whether the partner has too few witnesses, or has had a recovery since the two chains parted.
+    pub fn has_lost_blocks(&self) -> bool {
+        !is_in_every_quorum(self.set, |validator| self.intact.contains(validator))
+            || self.beyond.iter().flatten().any(|&stride| stride == Stride::Recovery)
+    }
+
     fn vouches_for_bundles(&self) -> bool {
         is_in_every_quorum(self.set, |validator| self.intact.contains(validator))
             && self.beyond.as_ref().is_some_and(|beyond| beyond.iter().all(|&stride| stride == Stride::Solo))

@@ -55,10 +55,13 @@ fn take_partition(config: &Config, data: &DataDir, other: &Path, partition: Part
         let job = (own.buffered_bytes() >= BUFFER_BYTES_MAX).then(|| own.take_job()).flatten();
         job.map_or(anyhow::Ok(()), |job| Ok(job.run().map(drop)?))
     };
-    let Reach { whole, last } = graft(&mut own, &mut Store::open_read_only(&store)?, &sets, write)?;
+    let (Reach { whole, last }, dropped) = graft(&mut own, &mut Store::open_read_only(&store)?, &sets, write)?;
     own.close()?;
     Ok(Some(match last > whole {
         true => format!("up to height {whole}. Blocks are missing after that, so those up to {last} are of no use"),
+        false if dropped > 0 => {
+            format!("up to height {whole}, and {dropped} blocks that a handover or a recovery has dropped")
+        }
         false => format!("up to height {whole}"),
     }))
 }

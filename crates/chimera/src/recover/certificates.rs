@@ -39,11 +39,12 @@ impl Collector<'_> {
             text = text.replace("\"\"", "\"").into();
         }
         self.scan(&text);
-        let marks = text.matches(&format!("\"{MARK}\"")).count().min(text.matches("\"operation\"").count());
-        let cut_off = text.matches("\"certificate\"").count().min(text.matches("\"format\"").count());
+        // However they are quoted, so that a form which can't be read isn't passed over in silence.
+        let fields = |name| text.split(name).skip(1).filter(|rest| rest.starts_with(['"', '\'', '\\', '&'])).count();
+        let (marks, cut_off) = (fields(MARK).min(fields("operation")), fields("certificate").min(fields("format")));
         for _unread in self.count - before..marks.max(cut_off) {
             self.count += 1;
-            self.note("it is cut off or damaged, or was saved without the rest of its outcome".into());
+            self.note("it is cut off, damaged or no JSON, or was saved without the rest of its outcome".into());
         }
     }
 
@@ -54,12 +55,15 @@ impl Collector<'_> {
     /// Takes every JSON object in the text, whatever lies between them.
     fn scan(&mut self, mut text: &str) {
         while let Some(start) = text.find('{') {
-            let mut values = serde_json::Deserializer::from_str(&text[start..]).into_iter();
-            let length = values.next().and_then(Result::ok).map_or(1, |value| {
-                self.walk(value);
-                values.byte_offset()
-            });
-            text = &text[start + length..];
+            let parse = |from: usize| {
+                let mut values = serde_json::Deserializer::from_str(&text[from..]).into_iter();
+                Some((values.next()?.ok()?, from + values.byte_offset()))
+            };
+            // A log may have it as a quoted string.
+            let is_quoted = text[..start].ends_with('"') && text[start..].starts_with("{\\");
+            let (value, end) = parse(start - usize::from(is_quoted)).unwrap_or((Value::Null, start + 1));
+            self.walk(value);
+            text = &text[end..];
         }
     }
 

@@ -17,6 +17,7 @@ use super::plan::{AllFacts, Dossiers, HEADING, Part, PlanFile};
 use super::runner::Runner;
 
 const GONE: &str = "the last block's state is gone";
+const UNPACK: &str = "Unpack it if it is compressed, and export a database as JSON or CSV";
 
 /// What lies under one path that was given.
 #[derive(Default)]
@@ -88,7 +89,7 @@ impl Source {
                 continue;
             }
             let partition = store.file_stem().and_then(|name| network.partition_named(name.to_str()?));
-            let Some((&partition, &(edge, _))) = partition.and_then(|at| edges.parts.get_key_value(&at)) else {
+            let Some((&partition, &edge)) = partition.and_then(|at| edges.parts.get_key_value(&at)) else {
                 continue;
             };
             let kept = runner.on(partition, move |replica, _| replica.app().whole_up_to(edge))?.context(GONE)?;
@@ -105,13 +106,16 @@ impl Source {
                 dossiers.extend(earlier.flat_map(|(partition, all)| all.into_iter().map(move |one| (partition, one))));
                 has_plan = true;
             } else {
+                let before = collector.count;
                 collector.read(&file);
+                remarks.extend(
+                    (collector.count == before).then(|| format!("{} has no certificate. {UNPACK}.", path.display())),
+                );
             }
         }
         ensure!(
             collector.count > 0 || has_plan || !self.stores.is_empty() || !self.histories.is_empty(),
-            "{} has no certificate, and is no process's data directory. Unpack it if it is compressed, and export a \
-             database as JSON or CSV",
+            "{} has no certificate, and is no process's data directory. {UNPACK}",
             self.path.display()
         );
         let (certified, problems) = collector.finish();
@@ -123,16 +127,24 @@ impl Source {
     }
 }
 
-/// Where a plan cuts each of its ledger's chains, and whether bookings may be lost there.
+/// Where a plan cuts each of its ledger's chains.
 pub struct Edges {
     ledger: LedgerId,
-    parts: BTreeMap<PartitionId, (Edge, bool)>,
+    parts: BTreeMap<PartitionId, Edge>,
 }
 
 impl Edges {
     pub fn of<'a>(ledger: LedgerId, parts: impl IntoIterator<Item = (&'a PartitionId, &'a Part)>) -> Edges {
         let edge = |(&partition, Part { anchor, loss, .. }): (_, &Part)| {
-            (partition, (Edge { ledger, block: anchor.block, decided: anchor.decided }, *loss == Loss::AnyBlock))
+            (
+                partition,
+                Edge {
+                    ledger,
+                    block: anchor.block,
+                    decided: anchor.decided,
+                    may_lack_bookings: *loss == Loss::AnyBlock,
+                },
+            )
         };
         Edges { ledger, parts: parts.into_iter().map(edge).collect() }
     }
@@ -144,7 +156,7 @@ impl Edges {
         all: &mut Dossiers,
     ) -> Result<(AllFacts, BTreeMap<PartitionId, Vec<Appraisal>>)> {
         let (mut proven, mut appraisals, mut contested) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
-        for (&partition, &(edge, _)) in &self.parts {
+        for (&partition, &edge) in &self.parts {
             let mut dossiers = all.remove(&partition).unwrap_or_default();
             let (found, dossiers) = runner.on(partition, move |replica, _| {
                 (replica.app().examine(edge, replica.sets(), &mut dossiers), dossiers)
@@ -156,10 +168,10 @@ impl Edges {
             proven.push(facts);
         }
         let (contested, mut all_facts) = (Arc::new(contested), AllFacts::new());
-        for ((&partition, &(edge, may_lack_bookings)), mut facts) in self.parts.iter().zip(proven) {
+        for ((&partition, &edge), mut facts) in self.parts.iter().zip(proven) {
             let contested = contested.clone();
             let facts = runner.on(partition, move |replica, _| {
-                replica.app_mut().add_kept(edge, &mut facts, &contested, may_lack_bookings).map(|()| facts)
+                replica.app_mut().add_kept(edge, &mut facts, &contested).map(|()| facts)
             });
             all_facts.insert(partition, facts?.context(GONE)?);
         }
@@ -187,7 +199,7 @@ impl Edges {
                 println!("Evidence in {}:\n  {}\n", source.path.display(), remarks.join("\n  "));
             }
         }
-        for (&partition, &(edge, _)) in &self.parts {
+        for (&partition, &edge) in &self.parts {
             if runner.on(partition, move |replica, _| replica.app().is_restoring_at(edge))? {
                 println!(
                     "The last recovery has not finished restoring bookings in {}, and this plan takes its place. Make sure that \

@@ -11,7 +11,7 @@ use chimera_consensus::witnesses::{Loss, is_quorum};
 use chimera_inventory::{
     Approved, Audit, Census, Dossier, Facts, Page, Recovery, Repair, Restoration, Restored, Tail, reconcile, weigh,
 };
-use chimera_node::{Existing, PUBLIC, write_file};
+use chimera_node::{Existing, PRIVATE, PUBLIC, write_file};
 use chimera_ops::Lot;
 use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Sets, Signature, ValidatorSet, encode};
 
@@ -100,7 +100,7 @@ impl PlanFile {
     }
 
     pub fn write(&self, path: &Path, existing: Existing) -> Result<()> {
-        write_file(path, &[HEADING, &encode(self)].concat(), PUBLIC, existing)
+        write_file(path, &[HEADING, &encode(self)].concat(), PRIVATE, existing)
     }
 
     pub fn approved(&self, network: &Network, partition: PartitionId) -> Result<Approved> {

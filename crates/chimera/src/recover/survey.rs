@@ -54,7 +54,7 @@ fn examine(
     let (witnesses, unheard) = (members(&set, Some(false), without), members(&set, None, &[]));
     let is_witnessed = is_in_every_quorum(&set, |validator| witnesses.contains(validator));
     let (gives_up, leap) = (has_waited && may_give_up, replica.anchor_past_handovers(ledger).filter(|_| has_waited));
-    let whole = replica.anchor_of_plan(ledger, is_witnessed).or_else(|problem| leap.ok_or(problem));
+    let whole = replica.anchor_of_plan(ledger, is_witnessed).or_else(|problem| leap.clone().ok_or(problem));
     let anchor = whole.or_else(|problem| match replica.anchor_despite_missing(ledger) {
         Ok(rest) if gives_up => Ok(rest),
         Ok(rest) => {
@@ -86,16 +86,19 @@ fn examine(
         intact: members(set, Some(false), without),
         beyond: replica.beyond_anchor(ledger, &anchor, set.id.ledger),
     }));
+    // A partner that has lost the way to a handover too restores its bundles from evidence, as this ledger does.
+    let is_leap = leap.is_some_and(|leap| leap.block == anchor.block);
+    let heeded = || testimonies.iter().filter(|own| anchor.given_up.is_some() && !(is_leap && own.has_lost_blocks()));
     // A missing block's decision hides the polkas below it, and those of bundles may be known only to a partner.
     let has_bundles = |testimony: &&Testimony| testimony.beyond.iter().flatten().any(|&stride| stride == Stride::Joint);
-    if let Some(Testimony { set, .. }) = testimonies.iter().find(has_bundles).filter(|_| anchor.given_up.is_some()) {
+    if let Some(Testimony { set, .. }) = heeded().find(has_bundles) {
         return Err(format!(
             "the missing blocks can't be given up, since {} has bundles that may lie below them. Stop all validators of \
              this partition, restore the backup again, and start them",
             name_of(set)
         ));
     }
-    let unknown = testimonies.iter().filter(|testimony| testimony.beyond.is_none() && anchor.given_up.is_some());
+    let unknown = heeded().filter(|testimony| testimony.beyond.is_none());
     if let Some(partner) = unknown.map(|testimony| name_of(testimony.set)).find(|partner| !without.contains(partner)) {
         return Err(format!(
             "the missing blocks can't be given up, since {partner} may have decided bundles in them or beyond them. To \

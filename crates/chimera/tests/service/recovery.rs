@@ -7,6 +7,7 @@ mod damage;
 mod evidence;
 mod former;
 mod mishaps;
+mod partners;
 mod tokens;
 
 use std::collections::BTreeSet;

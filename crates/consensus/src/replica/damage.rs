@@ -3,7 +3,7 @@
 //! A quorum proves a block through its descendants, and a log can have a block long before any quorum. So damage can hide
 //! that whole blocks were decided, on either side of it.
 
-use chimera_types::{Application, CLOCK_TOLERANCE_MS, Disk, Hash, Height, LedgerId, Rules, Statement};
+use chimera_types::{Application, CLOCK_TOLERANCE_MS, Disk, Hash, Height, LedgerId, Rules, SetId, Statement};
 
 use super::Replica;
 use crate::acceptor::{Chains, Mark};
@@ -46,8 +46,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// always lacks the later blocks, and only handovers are proof of them that outlives the disks.
     pub fn anchor_past_handovers(&self, ledger: LedgerId) -> Option<Anchor> {
         self.check_damage_hides_nothing(ledger, false).ok()?;
-        let handed_over = self.sets().last_handover(ledger).map(|last| last.header.draft.height);
-        self.anchor_despite_missing(ledger).ok().filter(|anchor| anchor.passed > 0 && anchor.given_up <= handed_over)
+        let (anchor, sets) = (self.anchor_despite_missing(ledger).ok()?, self.sets());
+        let later = |latest: SetId| {
+            let all = (1..=latest.epoch).rev().map_while(move |epoch| sets.handover(SetId { epoch, ..latest }));
+            all.take_while(|handover| handover.header.draft.height > anchor.height)
+        };
+        // A partner's counts too if its block was joint.
+        let own = sets.latest_ids().into_iter().flat_map(later).filter(|to| to.header.draft.link(ledger).is_some());
+        let handed_over = own.map(|handover| handover.header.draft.height).max();
+        (anchor.given_up <= handed_over).then_some(anchor)
     }
 
     /// This replica's anchor on the terms of a plan.

@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use chimera_types::{Disk, Draft, Hash, Height, Kind, Position, Quorum, Sets};
+use chimera_types::{Disk, Entry, Hash, Header, Height, Kind, Position, Quorum, Rules, Sets};
 
 use super::{OpenError, Record, Survey};
+use crate::leaps::Leaps;
 use crate::{Manifest, Timing};
 
 /// How far a log's decided blocks go.
@@ -23,7 +24,7 @@ pub struct Reach {
 /// The chain in a log, without the blocks' entries.
 struct Outline {
     survey: Survey,
-    blocks: BTreeMap<Hash, (Draft, Position)>,
+    blocks: BTreeMap<Hash, (Header, Position)>,
     decisions: Vec<(Quorum, Position)>,
 }
 
@@ -33,7 +34,7 @@ impl Outline {
         for &(position, _) in &outline.survey.chain {
             match Record::read(disk, position) {
                 Some(Record::Block(block)) => {
-                    outline.blocks.entry(block.header.hash()).or_insert((block.header.draft.clone(), position));
+                    outline.blocks.entry(block.header.hash()).or_insert((block.header.clone(), position));
                 }
                 Some(Record::Quorum(quorum)) if quorum.statement.kind == Kind::TwoA => {
                     outline.decisions.push((quorum, position));
@@ -55,8 +56,8 @@ impl Outline {
     /// Adds every block whose parents are among these, or are added.
     fn descendants(&self, mut known: BTreeMap<Hash, Height>) -> BTreeMap<Hash, Height> {
         let mut blocks = Vec::from_iter(&self.blocks);
-        blocks.sort_by_key(|(_, (draft, _))| draft.height);
-        for (&hash, (draft, _)) in blocks {
+        blocks.sort_by_key(|(_, (header, _))| header.draft.height);
+        for (&hash, (Header { draft, .. }, _)) in blocks {
             if draft.links.iter().all(|link| known.contains_key(&link.parent)) {
                 known.insert(hash, draft.height);
             }
@@ -69,18 +70,25 @@ impl Outline {
         let base = reached.values().min();
         let whole = decided().filter_map(|block| reached.get(block)).chain(base).copied().max().unwrap_or(0);
         let snapshots = self.survey.certified().map(|(manifest, _)| manifest.header.draft.height);
-        let held = decided().filter_map(|block| Some(self.blocks.get(block)?.0.height));
+        let held = decided().filter_map(|block| Some(self.blocks.get(block)?.0.draft.height));
         Reach { whole, last: held.chain(snapshots).fold(whole, Height::max) }
     }
 
     /// The newest snapshot above a height that every ledger has signed, and whose pieces are all sound.
-    fn snapshot_above(&self, disk: &mut impl Disk, sets: &Sets, height: Height) -> Option<(&Arc<Manifest>, &Quorum)> {
+    fn snapshot_above(
+        &self,
+        disk: &mut impl Disk,
+        sets: &Sets,
+        height: Height,
+        is_dropped: impl Fn(&Header) -> bool,
+    ) -> Option<(&Arc<Manifest>, &Quorum)> {
         let is_certified = |quorum: &Quorum| {
             let signatories = sets.signatories(quorum).map(|voters| voters.quorate(quorum.signers.iter()));
             signatories.is_ok_and(|ledgers| ledgers == sets.ledgers()) && sets.verify(quorum).is_ok()
         };
         self.survey.certified().rfind(|(manifest, quorum)| {
             manifest.header.draft.height > height
+                && !is_dropped(&manifest.header)
                 && is_certified(quorum)
                 && manifest.pieces.iter().all(|piece| disk.piece(piece).is_some())
         })
@@ -95,7 +103,8 @@ impl Reach {
     }
 }
 
-/// Appends to `own` what it lacks of `other`, as far as that follows on without a hole. Returns how far `other` then goes.
+/// Appends to `own` what it lacks of `other`, as far as that follows on without a hole. Returns how far `other` then goes,
+/// and how many of its blocks a recovery has dropped.
 ///
 /// `sets` must have the handovers of both. `write` is called after each record and piece, so that few are in memory.
 pub fn graft<D: Disk, E: From<OpenError>>(
@@ -103,10 +112,20 @@ pub fn graft<D: Disk, E: From<OpenError>>(
     other: &mut impl Disk,
     sets: &Sets,
     mut write: impl FnMut(&mut D) -> Result<(), E>,
-) -> Result<Reach, E> {
+) -> Result<(Reach, usize), E> {
     let (stock, mut scion) = (Outline::of(own)?, Outline::of(other)?);
+    // A partner's recovery may have kept less, and no merge could void the rest once it is settled.
+    let mut leaps = Leaps::default();
+    sets.first_ids().into_iter().for_each(|first| leaps.note_from(sets, first));
+    let is_dropped = |header: &Header| {
+        header.draft.links.iter().any(|link| sets.has_ended_without(link.set, header)) || leaps.pass_over(header)
+    };
+    let before = scion.blocks.len();
+    scion.blocks.retain(|_, (header, _)| !is_dropped(header));
+    let dropped = before - scion.blocks.len();
+
     let mut held = stock.reached(own, sets);
-    if let Some((manifest, quorum)) = scion.snapshot_above(other, sets, stock.reach(&held).whole) {
+    if let Some((manifest, quorum)) = scion.snapshot_above(other, sets, stock.reach(&held).whole, is_dropped) {
         for &hash in &manifest.pieces {
             if own.piece(&hash).is_none() {
                 let gone = || OpenError::Unread("a snapshot was replaced while it was read; repeat this".into());
@@ -134,8 +153,15 @@ pub fn graft<D: Disk, E: From<OpenError>>(
     let decisions = scion.decisions.iter().filter(|(quorum, _)| is_due(quorum)).map(|&(_, position)| position);
     for position in BTreeSet::from_iter(blocks.chain(decisions)) {
         let gone = || OpenError::Unread("a part of the log went while it was read; repeat this".into());
-        own.append(other.read(position).ok_or_else(gone)?);
+        let record = Record::read(other, position).ok_or_else(gone)?;
+        // A replay believes its own log, and would stop for good at such a block.
+        if let Record::Block(block) = &record
+            && Rules::of(&block.header.draft, &Vec::from_iter(block.entries.iter().map(Entry::hash))).is_none()
+        {
+            return Err(OpenError::Altered { height: block.header.draft.height }.into());
+        }
+        record.append_to(own);
         write(own)?;
     }
-    Ok(scion.reach(&reached))
+    Ok((scion.reach(&reached), dropped))
 }

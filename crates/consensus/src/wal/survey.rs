@@ -23,6 +23,8 @@ pub enum OpenError {
          that wrote the log; nothing was changed"
     )]
     Mismatch { height: Height },
+    #[error("its block at height {height} has been altered, or it is a gateway's folder that lacks the file `parties`")]
+    Altered { height: Height },
     /// A read couldn't be made. Another start may succeed.
     #[error("{0}")]
     Unread(String),

@@ -81,8 +81,10 @@ fn certificates_as_people_keep_them_restore_bundles_that_both_ledgers_have_lost(
 
     altered["holds"][0]["units"] = json!([77]);
     std::fs::create_dir_all(site.path("orders/2027")).unwrap();
-    site.write("orders/2027/pretty.json", format!("\u{feff}{:#}", json!([old, payment, pretty, single, altered])));
+    site.write("orders/2027/pretty.json", format!("\u{feff}{:#}", json!([old, pretty, single, altered])));
     site.write("orders/2027/notes.txt", "no {certificates} here");
+    site.write("orders/payments.log", format!("level=info outcome={:?}", payment.to_string()));
+    site.write("orders/python.log", old.to_string().replace('"', "'"));
     let log = json!({"request": replacing, "response": instead});
     site.write(
         "orders/shop.log",
@@ -91,16 +93,21 @@ fn certificates_as_people_keep_them_restore_bundles_that_both_ledgers_have_lost(
     site.write("orders/export.csv", format!("id,outcome\n1,\"{}\"\n", tabled.to_string().replace('"', "\"\"")));
     site.write("orders/rows.jsonl", json!({"id": 1, "outcome": quoted.to_string()}).to_string());
     site.write("windows.txt", Vec::from_iter(format!("\u{feff}{windows}").encode_utf16().flat_map(u16::to_le_bytes)));
-    [GATEWAY, "a", "r"].iter().for_each(|name| site.kill(name));
+    site.stop(GATEWAY);
+    ["a", "r"].iter().for_each(|name| site.kill(name));
     ["a", "r"].iter().for_each(|name| site.replace_disk(name, Some(&format!("{name}.backup"))));
 
     eventually("its API", || site.get("a", "/healthz"));
     site.local(&format!("{PLAN} --evidence nowhere")).fails_with("cannot read the evidence nowhere");
     site.without("a", &format!("{PLAN} --evidence genesis.json")).fails_with("genesis.json has no certificate");
+    // Its extracts then pass for blocks, with true headers and decisions.
+    std::fs::remove_file(site.path(&format!("data/{GATEWAY}/hotel+rail.store/parties"))).unwrap();
+    site.without("a", &format!("{PLAN} --evidence data/{GATEWAY}")).fails_with("has been altered");
     let plan = site.without("a", &format!("{PLAN} --out hotel.plan --evidence orders --evidence windows.txt")).ok().out;
     for words in [
         "altered or damaged, and don't match their blocks: 1",
-        "rest of its outcome: 1",
+        "rest of its outcome: 2",
+        "notes.txt has no certificate",
         "not needed: 1",
         "5 bookings that stand",
     ] {
