@@ -52,6 +52,8 @@ enum Partner {
 
 struct Past {
     world: World,
+    /// How many blocks each place had before the room was stocked.
+    first: [usize; 2],
     /// The key and partition of each booking.
     bookings: Vec<(String, &'static str)>,
 }
@@ -64,12 +66,12 @@ fn with_seats(rules: Rules) -> World {
     world
 }
 
-/// The hotel's chain in a partition, after the block that brings the seats.
+/// The hotel's chain in a partition.
 fn blocks(chain: &Chain) -> Vec<Block> {
     let parent = |block: &&Block| chain.blocks.get(&block.header.draft.link(HOTEL)?.parent);
     let mut blocks = Vec::from_iter(std::iter::successors(chain.blocks.get(&chain.tips[&HOTEL]), parent).cloned());
     blocks.reverse();
-    blocks.split_off(usize::from(chain.tips.contains_key(&RAIL)))
+    blocks
 }
 
 /// Commits an operation, and returns whether it took effect. A marketplace's at home leaves an outage as it is.
@@ -103,13 +105,15 @@ fn amendment(op: &str, key: &str, (booking, place): &(String, &str)) -> Value {
 impl Past {
     /// There is none if a step has no effect.
     fn of(steps: &[Step], rules: Rules) -> Option<Past> {
-        let mut past = Past { world: with_seats(rules), bookings: Vec::new() };
+        let mut world = with_seats(rules);
+        let first = PLACES.map(|place| blocks(world.chain(place)).len());
+        let mut past = Past { world, first, bookings: Vec::new() };
         past.world.stock("hotel", "room", "0-0", SHARED);
         steps.iter().enumerate().all(|(at, &step)| past.take(step, &format!("k{at}"))).then_some(past)
     }
 
     fn take(&mut self, step: Step, key: &str) -> bool {
-        let Past { world, bookings } = self;
+        let Past { world, bookings, .. } = self;
         let last = bookings.last().cloned();
         let state = last.as_ref().map(|(key, place)| world.chain(place).state(key));
         match (step, last) {
@@ -140,6 +144,11 @@ impl Past {
             (Step::SendOut, _) => order(world, move_rooms(key, 1, HOME, SHARED)),
             _ => false,
         }
+    }
+
+    /// The blocks of each place since the room was stocked.
+    fn blocks(&mut self) -> [Vec<Block>; 2] {
+        std::array::from_fn(|at| blocks(self.world.chain(PLACES[at])).split_off(self.first[at]))
     }
 
     /// The booking whose traveler has paid for the room.
@@ -227,7 +236,7 @@ fn verdicts(all: &[Block], kept: usize, partners: &[Partner]) -> Result<Vec<Loss
 
 /// Returns how many recoveries of this history it has tried.
 fn check(steps: &[Step], mut past: Past, rules: Rules, doubts: fn(Loss) -> bool) -> Result<usize, String> {
-    let ([home, shared], owner, mut tried) = (PLACES.map(|place| blocks(past.world.chain(place))), past.owner(), 0);
+    let ([home, shared], owner, mut tried) = (past.blocks(), past.owner(), 0);
     let choices = |all: &[Block], partners| {
         let of_prefix = |kept| verdicts(all, kept, partners).map(|losses| (kept, losses));
         let prefixes = (0..=all.len()).map(of_prefix).collect::<Result<Vec<_>, _>>()?;
