@@ -134,13 +134,18 @@ impl Trace {
         true
     }
 
-    /// Those who stayed through the handover are likeliest to have the past, then those who left.
+    /// Those who stayed through the handover are likeliest to have the past, then those who left. Every third turn is a
+    /// partner's, who alone has it if the ledger has lost its disks.
     fn next_peer(&mut self, cx: &Context, ledger: LedgerId) -> Identity {
         let (new, me) = (cx.sets().latest(ledger), usize::from(cx.me.0[0]));
         let old = &cx.sets().get(new.id.previous()).unwrap_or_else(|| new.clone());
         (self.turn, self.turn_ends_at) = (self.turn + 1, cx.now.monotonic + SOURCE_TURN[0]);
-        let members = &[new, old][self.turn % 2].validators;
-        members[(self.turn / 2 + me) % members.len()].card.identity
+        let partners = cx.ledgers().iter().filter(|&&other| other != ledger);
+        let partners = Vec::from_iter(partners.flat_map(|&other| &cx.sets().latest(other).validators));
+        let mut groups = vec![Vec::from_iter(&old.validators), Vec::from_iter(&new.validators), partners];
+        groups.retain(|group| !group.is_empty());
+        let members = &groups[(self.turn - 1) % groups.len()];
+        members[(self.turn / groups.len() + me) % members.len()].card.identity
     }
 }
 
@@ -190,6 +195,13 @@ mod tests {
     #[test]
     fn a_peer_that_sends_one_header_at_a_time_is_not_the_only_one_asked() {
         assert!(trace(HEADERS_TIMEOUT * 4 / 5).0 > 1);
+    }
+
+    #[test]
+    fn a_partners_validators_are_asked_too() {
+        let (mut trace, cx) = (Trace::default(), context(1));
+        let asked = BTreeSet::from_iter((0..24).map(|_| trace.next_peer(&cx, A)));
+        assert_eq!(asked.len(), 8);
     }
 
     #[test]
