@@ -170,6 +170,10 @@ impl Facts {
             history.may_be_kept =
                 found.first.as_ref().is_some_and(|&(ordinal, _)| ordinal >= sure && is_proven(ordinal));
             let first = found.first.filter(|_| !history.may_be_kept);
+            // The account cancelled it while an earlier recovery had lost it.
+            if first.is_none() && (found.preempted || history.is_preempted) {
+                history.changes.push((u64::MAX, Change::to(BookingState::Cancelled)));
+            }
             history.is_preempted &= first.is_none() && !(found.preempted && records.find(&name, sure).preempted);
             let Some((ordinal, _)) = first else { continue };
             touched.insert(ordinal);

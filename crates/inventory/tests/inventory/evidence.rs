@@ -14,15 +14,15 @@ use crate::revoking_legs::{by_leg, cancel_train};
 
 const HOUR_MS: u64 = 3_600_000;
 
-fn home(key: &str, units: &[u16]) -> Value {
+pub fn home(key: &str, units: &[u16]) -> Value {
     json!({"op": "book", "key": key, "legs": [{"ledger": "hotel", "pools": ["home"], "units": units}]})
 }
 
-fn held(op: Value) -> Value {
+pub fn held(op: Value) -> Value {
     with(op, "hold_ms", HOUR_MS)
 }
 
-fn at_home(op: &str, key: &str, booking: &str) -> Value {
+pub fn at_home(op: &str, key: &str, booking: &str) -> Value {
     with(amend(op, key, booking), "partition", "hotel")
 }
 
@@ -31,11 +31,11 @@ fn on_spare(mut op: Value) -> Value {
     op
 }
 
-fn on_sale(world: &mut World, partition: &str, pool: &str) -> String {
+pub fn on_sale(world: &mut World, partition: &str, pool: &str) -> String {
     world.chain(partition).app.read_pool(View::Decided, HOTEL, pool).free.into()
 }
 
-fn feed(world: &mut World) -> Vec<Change> {
+pub fn feed(world: &mut World) -> Vec<Change> {
     world.main().app.feed(Audience::Account(ACCOUNT), FeedCursor::default(), 1_000).changes
 }
 
@@ -81,7 +81,7 @@ fn eventful() -> (Disaster, Vec<(Value, Outcome)>) {
 }
 
 /// Reads, the feed, limits and repeats all show the bookings that were lost.
-fn assert_is_whole(disaster: &mut Disaster, history: &[(Value, Outcome)], has_all_keys: bool) {
+pub fn assert_is_whole(disaster: &mut Disaster, history: &[(Value, Outcome)], has_all_keys: bool) {
     let Disaster { lost, kept } = disaster;
     let told = |world: &mut World| {
         let mut changes =
@@ -440,71 +440,5 @@ fn a_revocation_by_leg_that_only_its_ledger_lists_leaves_the_other_legs() {
             (booking.state, Vec::from_iter(booking.holds.iter().map(|hold| &*hold.pool))),
             (Booked, vec!["room"])
         );
-    }
-}
-
-#[test]
-fn a_proven_block_counts_once_whichever_ledgers_have_kept_it() {
-    for railways_blocks in 0..3 {
-        let mut disaster = Disaster::after(|world| {
-            [held(trip("paid", 1)), trip("gone", 1), trip("cut", 1)].into_iter().for_each(|op| _ = world.send(op))
-        });
-        let ops = [
-            trip("new", 1),
-            held(trip("paid-later", 1)),
-            trip("gone-later", 1),
-            amend("confirm", "pay", "paid"),
-            amend("cancel", "undo", "gone"),
-            with(amend("cancel", "shorten", "cut"), "legs", vec![1]),
-            amend("cancel", "early", "never"),
-        ];
-        let (lost, kept) = (disaster.lost.main(), disaster.kept.main());
-        lost.commit(vec![lost.batch(&ops)]);
-        let (before, block) = (kept.tips[&RAIL], kept.joint(vec![kept.batch(&ops)]));
-        kept.decide(&[HOTEL, RAIL][..railways_blocks.min(1) + 1], block);
-        match railways_blocks {
-            0 => _ = kept.tips.insert(RAIL, before),
-            1 => {}
-            _ => {
-                kept.settled = kept.height(&block);
-                kept.solo(RAIL, Vec::new());
-            }
-        }
-        let later = [amend("confirm", "a", "paid-later"), amend("cancel", "b", "gone-later"), trip("again", 2)];
-        let history = Vec::from_iter(ops.into_iter().chain(later).map(|op| (op.clone(), disaster.lose(op))));
-        let papers = disaster.gateway(account(), |_| ());
-        let plan = disaster.recover(&papers);
-        disaster.load_lists(&plan);
-        let [now, then] = [&mut disaster.kept, &mut disaster.lost].map(|world| on_sale(world, "hotel+rail", "room"));
-        assert_eq!(now, then, "{railways_blocks}");
-        assert_is_whole(&mut disaster, &history, true);
-    }
-}
-
-#[test]
-fn a_unit_that_two_kept_chains_have_booked_never_goes_on_sale_in_both() {
-    let resold = || {
-        let mut disaster = Disaster::after(|world| _ = world.send(home("first", &[0])));
-        let shown = vec![disaster.lose(at_home("cancel", "undo", "first"))];
-        disaster.lose(with(move_rooms("out", 1, "hotel", "hotel+rail"), "pools", vec!["home"]));
-        let mut bundle = trip("bundle", 1);
-        bundle["legs"][0]["pools"] = json!(["home"]);
-        disaster.lose(bundle);
-        (disaster, shown)
-    };
-    for ends in 0..3 {
-        let (mut disaster, mut shown) = resold();
-        // The railway has kept the shared partition.
-        std::mem::swap(disaster.kept.main(), resold().0.lost.main());
-        shown.push(disaster.lose(amend("cancel", "undo", "bundle")));
-        let plan = disaster.recover(&certificates(&shown[..ends]));
-        disaster.load_lists(&plan);
-        let world = &mut disaster.kept;
-        [at_home("cancel", "late", "first"), amend("cancel", "late", "bundle")]
-            .into_iter()
-            .for_each(|op| _ = world.send(op));
-        let free = ["hotel", "hotel+rail"].map(|partition| on_sale(world, partition, "home"));
-        assert_eq!(free, [["1-9", ""], ["1-9", "0"], ["0-9", ""]][ends]);
-        assert_eq!(plan.audit.booked_twice.is_empty(), ends > 0);
     }
 }

@@ -45,5 +45,6 @@ mod stalls;
 mod star;
 mod suppliers;
 mod tombstones;
+mod uneven_losses;
 mod upgrading;
 mod validators;

@@ -10,6 +10,7 @@ use proptest::prelude::*;
 use serde_json::Value;
 
 use crate::disaster::*;
+use crate::evidence::feed;
 use crate::harness::*;
 
 const PARTITIONS: [&str; 2] = ["hotel", "hotel+rail"];
@@ -93,6 +94,12 @@ proptest! {
         }
         prop_assert!(sold.intersection(&on_sale).is_empty());
         let doubtful = plan.restoration.doubtful.iter().filter(|(_, lot)| lot.pool == "room");
-        prop_assert_eq!(doubtful.fold(everywhere, |all, (_, lot)| all.union(&lot.units)).to_string(), "0-15");
+        let listed = doubtful.fold(everywhere, |all, (_, lot)| all.union(&lot.units));
+        // The hotel's plan can't list the rooms of a bundle that only the railway's ends. They are withdrawn.
+        let ended = feed(&mut kept).into_iter().filter(|change| change.revoked_by.as_deref() == Some("rail"));
+        let rooms = ended.flat_map(|change| change.holds).filter(|hold| hold.pool == "room");
+        let withdrawn = Units::from_iter(rooms.flat_map(|hold| hold.units)).without(&listed);
+        prop_assert_eq!(listed.union(&withdrawn).to_string(), "0-15");
+        prop_assert!(withdrawn.is_empty() || kept.stock("hotel", "room", &withdrawn.to_string(), "hotel").reason.is_none());
     }
 }
