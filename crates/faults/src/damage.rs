@@ -106,9 +106,36 @@ fn change_page(spot: &Spot, change: impl FnOnce(&mut [u8])) -> Result<()> {
 
 /// One of a validator's metrics, summed over its partitions.
 pub async fn metric(session: &Session, at: &Endpoint, name: &str) -> Result<f64> {
+    Ok(samples(session, at, name).await?.iter().map(|(_, value)| value).sum())
+}
+
+/// Each value of one of a validator's metrics, with its partition.
+pub async fn samples(session: &Session, at: &Endpoint, name: &str) -> Result<Vec<(String, f64)>> {
     let text = String::from_utf8(session.get(at, "/metrics").await?)?;
-    let samples = text.lines().filter(|line| line.strip_prefix(name).is_some_and(|labels| labels.starts_with('{')));
-    samples
-        .map(|line| line.rsplit(' ').next().unwrap_or_default().parse::<f64>().context("a metric is no number"))
-        .sum()
+    let sample = |line: &str| {
+        let (partition, rest) = line.split_once("partition=\"")?.1.split_once('"')?;
+        Some((partition.to_owned(), rest.rsplit(' ').next()?.parse().ok()?))
+    };
+    let lines = text.lines().filter(|line| line.strip_prefix(name).is_some_and(|labels| labels.starts_with('{')));
+    lines.map(|line| sample(line).with_context(|| format!("{line:?} is no partition's number"))).collect()
+}
+
+/// Whether a copy must show no damage at its next start, after its validator has reported these `repairs`. Peers don't
+/// serve one that has left the partition, so that copy stays damaged, unless it says otherwise.
+pub fn must_be_whole(partition: &str, validates: impl Fn(&str) -> bool, repairs: &[(String, f64)]) -> bool {
+    ledgers_of(partition).any(validates)
+        || repairs.iter().any(|(repaired, count)| repaired == partition && *count > 0.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_copy_that_was_left_and_never_repaired_may_stay_damaged() {
+        let repairs = [("air".to_owned(), 0.0), ("rail".to_owned(), 1.0)];
+        let partitions = ["hotel", "air+hotel", "rail", "air", "air+rail"];
+        let whole = partitions.map(|partition| must_be_whole(partition, |ledger| ledger == "hotel", &repairs));
+        assert_eq!(whole, [true, true, true, false, false]);
+    }
 }

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use chimera_localnet::Request;
 use fastrand::Rng;
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
-use crate::damage::metric;
+use crate::damage::{metric, must_be_whole, samples};
 use crate::faults::{Fault, Kind, Striker, name_of};
 use crate::probes;
 use crate::summary::Round;
-use crate::target::{Target, ledgers_of};
+use crate::target::{Endpoint, Target, ledgers_of};
 
 const CALM: Duration = Duration::from_secs(1);
 
@@ -65,10 +65,11 @@ impl<'a, 'b> Scene<'a, 'b> {
     /// The damage is found and repaired, and the logs show none at the next start.
     async fn check_repairs(&mut self, victims: &[String]) -> Result<()> {
         let Striker { session, cluster, .. } = *self.striker;
+        let target = session.target();
+        let damaged = Vec::from_iter(target.validators.iter().filter(|validator| victims.contains(&validator.name)));
+        let each = async |name: &str| try_join_all(damaged.iter().map(|at| samples(session, at, name))).await;
         let total = async |name: &str| {
-            let target = session.target();
-            let damaged = target.validators.iter().filter(|validator| victims.contains(&validator.name));
-            anyhow::Ok(try_join_all(damaged.map(|at| metric(session, at, name))).await?.into_iter().sum::<f64>())
+            anyhow::Ok(try_join_all(damaged.iter().map(|at| metric(session, at, name))).await?.into_iter().sum::<f64>())
         };
         let is_whole = async || total("chimera_disk_damage_unrepaired").await.ok().filter(|&left| left == 0.0);
         probes::wait_for("the repair of all damage", is_whole).await?;
@@ -77,13 +78,22 @@ impl<'a, 'b> Scene<'a, 'b> {
         {
             self.note(what, total(name).await? as usize);
         }
+        let repairs = each("chimera_disk_repairs_total").await?;
         // The record of a repair waits for the next write.
         sleep(CALM).await;
         cluster.each(victims, Request::Kill).await?;
         cluster.mend().await?;
         probes::recover(session).await?;
-        let again = total("chimera_log_gaps_found_total").await?;
-        ensure!(again == 0.0, "damage that had been repaired was found again, in {again} places");
+        let (found, members) = (each("chimera_log_gaps_found_total").await?, self.striker.members()?);
+        for ((Endpoint { name, .. }, found), repairs) in damaged.iter().zip(found).zip(repairs) {
+            let member = members.all().iter().find(|member| member.name == *name).context("a victim is no member")?;
+            for (partition, again) in found {
+                ensure!(
+                    again == 0.0 || !must_be_whole(&partition, |ledger| member.weights.contains_key(ledger), &repairs),
+                    "damage that had been repaired was found again, in {again} places of {partition} on {name}"
+                );
+            }
+        }
         probes::still_members(session, victims).await
     }
 
