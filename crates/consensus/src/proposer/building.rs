@@ -6,6 +6,7 @@ use std::time::Duration;
 use chimera_types::{Application, Ballot, Block, Draft, Entry, Hash, Header, Height, LedgerId, Link, Quorum, Rules};
 
 use super::Lead;
+use super::dating::holds_blocks;
 use super::opening::{Opening, Tip, can_inherit};
 use crate::acceptor::{Chains, Mark};
 use crate::durations::progress_deadline;
@@ -121,10 +122,11 @@ impl Lead {
     }
 
     /// While a validator waits for the chain to grow, empty blocks go just ahead of the next, and one vote covers them all.
-    /// They must leave room for the block with entries.
+    /// They must leave room for the block with entries, and one that is held would take its turn.
     pub fn needs_filler(&self, facts: Facts, ballot: &Ballot) -> bool {
         let next = self.tip(facts).map(|tip| tip.height() + 1);
-        next.is_some_and(|next| is_padding(facts, ballot, next) && next < height_limit(facts, ballot))
+        !holds_blocks(facts)
+            && next.is_some_and(|next| is_padding(facts, ballot, next) && next < height_limit(facts, ballot))
     }
 
     /// The links of a block on top of the last proposal.

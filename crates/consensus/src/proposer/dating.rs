@@ -30,11 +30,15 @@ pub(crate) enum Release {
     Adopt(Box<Built>),
 }
 
+/// Whether stalls are so long that a leader makes only one block in a turn, and holds it.
+pub(super) fn holds_blocks(facts: Facts) -> bool {
+    facts.detector.margin(facts.cx) > MARGIN_MAX
+}
+
 impl Lead {
     /// Returns whether the block that was just built must wait for [`Lead::release`].
     pub fn hold(&mut self, facts: Facts, block: &Block) -> bool {
-        let are_stalls_long = facts.detector.margin(facts.cx) > MARGIN_MAX;
-        self.held = are_stalls_long.then(|| Held { block: block.header.hash(), executions: 1 });
+        self.held = holds_blocks(facts).then(|| Held { block: block.header.hash(), executions: 1 });
         self.held.is_some()
     }
 

@@ -1,5 +1,8 @@
 //! Blocks that take every validator longer than the clocks' tolerance.
 
+use std::time::Duration;
+
+use chimera_consensus::Timing;
 use chimera_types::CLOCK_TOLERANCE_MS;
 
 use crate::cluster::{A, Cluster};
@@ -77,7 +80,7 @@ fn a_ledger_whose_partner_is_dark_forgets_the_stalls_of_its_leaders() {
 fn a_restarted_validator_soon_votes_again_although_every_turn_is_late() {
     let mut cluster = Cluster::base_chain(0..4);
     let turn = |cluster: &mut Cluster| {
-        cluster.now += std::time::Duration::from_millis(500);
+        cluster.now += Duration::from_millis(500);
         cluster.run(1);
     };
     (0..20).for_each(|_| turn(&mut cluster));
@@ -89,4 +92,25 @@ fn a_restarted_validator_soon_votes_again_although_every_turn_is_late() {
         !cluster.replica(restarted).is_lost(A)
     });
     assert!(turns.is_some_and(|turns| turns <= 30), "{turns:?}");
+}
+
+#[test]
+fn a_leader_that_has_stalled_takes_entries_while_a_validator_waits_for_heights() {
+    let mut cluster = disjoint();
+    cluster.restart_with(Timing { block_interval: Duration::from_millis(100), ..Timing::default() });
+    cluster.run(20_000);
+    for _ in 0..6 {
+        cluster.now += Duration::from_secs(3);
+        cluster.run(300);
+    }
+    let restarted = (cluster.leader() + 1) % 4;
+    cluster.disks[restarted] = Default::default();
+    cluster.start(restarted);
+    let mut while_lost = 0;
+    for number in 0..10 {
+        commit(&mut cluster, Command::Bundle(number), 1_000);
+        while_lost += usize::from(cluster.replica(restarted).is_lost(A));
+        cluster.run(1_000);
+    }
+    assert!(while_lost > 1 && !cluster.replica(restarted).is_lost(A), "{while_lost}");
 }
