@@ -59,3 +59,19 @@ and executed those on the code with rules 4. All 118,013 blocks (211 of rules 1,
 footprints and extracts, and 34,551 snapshots had the same bytes and could be restored. Of the 19,790 chains, 27 were cut short
 at a block that 0.3.0 can't replay either, since their tests reach into the state or lower the budget of work.
 The two patches to the harness, of about 60 lines, were not kept.
+
+## The main job afterwards
+
+f61b5b3b has rules 4, the table of operations, the star and `keep`. It ran in turn with 0.3.0, both as release builds, on a 32-core virtual machine that ran nothing else:
+`benchmarks/measure --network tessera --workload holiday --rate 25000 --seconds 30 --check`. All six histories passed, and no booking went unanswered.
+
+| Run, in order | p50 / p99, ms | Validators' cores | CPU that the host took back |
+|---|--:|--:|--:|
+| 0.3.0 | 2,609 / 17,531 | 20.9 | 5% |
+| f61b5b3b | 484 / 992 | 20.6 | 0% |
+| 0.3.0 | 458 / 880 | 20.6 | 0% |
+| f61b5b3b | 421 / 851 | 20.6 | 0% |
+| 0.3.0 | 2,439 / 14,836 | 21.5 | 10% |
+| f61b5b3b | 2,220 / 10,428 | 21.2 | 5% |
+
+So these runs show neither a cost nor a gain, and would hide one of 10%. They do show how little headroom there is: with 5% less CPU, both programs fall seconds behind.

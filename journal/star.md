@@ -56,7 +56,11 @@ with their data in memory, on 32 shared cores at a load average of 230 to 340.
 | A booking that pulls from a sibling | 274, 275, 274 | 386, 400, 386 |
 
 So the price is one more commit, of about 115 ms. The resort's stays of `benchmarks/pulls` ran once with each of those builds, side by side, at a load of 300 to 540. The star refused 48, and 0.3.0 refused 45; [earlier runs](pulls.md#figures) had 44 to 48.
-Bookings that pulled from a sibling had a p50 / p99 of 745 / 1,285 ms, against 521 / 881. The aim was a p99 no worse than before, so that is a miss until a booking is sent with its pull. Repeat it on a quiet machine.
+Bookings that pulled from a sibling had a p50 / p99 of 745 / 1,285 ms, against 521 / 881. The aim was a p99 no worse than before, so that is a miss until a booking is sent with its pull.
+
+Much of that was [a pull's wait at a busy source](pulls.md#a-pull-from-a-busy-source), paid on both hops. With it mended, f61b5b3b ran `benchmarks/pulls from:hotel+rail from:hotel` three times, as a release build on a 32-core machine that ran nothing else.
+A pull from a sibling had 542 / 687, 539 / 686 and 544 / 699 ms, within the aim of 560 / 720. One from the base chain had 426 / 575, 420 / 567 and 428 / 580, and misses the aim of a p99 of 480. One validator led all partitions,
+which is the best case, and neither 0.3.0 nor the resort's stays were run beside it.
 
 ## What is left
 
