@@ -283,7 +283,7 @@ impl Plan {
                     );
                 }
                 for (keys, fate) in [
-                    (overtaken, "gave up a unit, though nothing shows how, and so end whole"),
+                    (overtaken, "gave up a unit, though no evidence shows how, and so may end whole"),
                     (displaced, "can't be restored, since their keys have had another answer"),
                 ] {
                     let keys = keys

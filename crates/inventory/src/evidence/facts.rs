@@ -55,6 +55,15 @@ pub struct Kept {
     pub released: u8,
 }
 
+/// What a booking has undergone by the last kept block. A merge may void that, so it is no proof.
+#[derive(Clone, Copy, Default)]
+pub struct AtTip {
+    pub has_ended: bool,
+    /// These two are told only of one that stands.
+    pub is_confirmed: bool,
+    pub released: u8,
+}
+
 #[derive(Default)]
 pub struct History {
     pub answered: Option<Answered>,
@@ -66,6 +75,7 @@ pub struct History {
     pub kept: Option<Kept>,
     /// Its answer is in a kept block that a merge may void.
     pub may_be_kept: bool,
+    pub at_tip: AtTip,
 }
 
 impl History {

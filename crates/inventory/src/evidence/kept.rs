@@ -8,7 +8,7 @@ use chimera_ops::{BookingState, CancelLegsBody, Effect, Held, Reason, Units, Ver
 use chimera_types::Height;
 
 use crate::evidence::examining::Edge;
-use crate::evidence::facts::{Change, Facts, Kept, Named};
+use crate::evidence::facts::{AtTip, Change, Facts, Kept, Named};
 use crate::inventory::Inventory;
 use crate::policy::restoring::{Kind, UNKNOWN_OPERATION};
 use crate::records::format::{LegNotes, Name, Ordinal};
@@ -158,6 +158,10 @@ impl Facts {
         let records = &book.records;
         let is_sure = |&ordinal: &Ordinal| records.head(ordinal).is_some_and(|head| head.height.0 <= sure_up_to);
         let sure = (0..records.len()).rfind(is_sure).map_or(0, |last| last + 1);
+        let at_tip = |ordinal| match Live::at(records, ordinal, Ordinal::MAX) {
+            Some(last) => AtTip { has_ended: false, is_confirmed: last.hold_until.0 == 0, released: last.released },
+            None => AtTip { has_ended: true, ..AtTip::default() },
+        };
         for (named, history) in &mut self.keys {
             let account = book.summary.accounts.get(&named.0).map(|&number| Var(number.into()));
             let Some((account, key)) = account.zip(Key::new(&named.1)) else { continue };
@@ -169,6 +173,9 @@ impl Facts {
             };
             history.may_be_kept =
                 found.first.as_ref().is_some_and(|&(ordinal, _)| ordinal >= sure && is_proven(ordinal));
+            if let Some(&(ordinal, _)) = found.first.as_ref().filter(|_| history.may_be_kept) {
+                history.at_tip = at_tip(ordinal);
+            }
             let first = found.first.filter(|_| !history.may_be_kept);
             // The account cancelled it while an earlier recovery had lost it.
             if first.is_none() && (found.preempted || history.is_preempted) {
@@ -207,6 +214,7 @@ impl Facts {
             let moment = (booking.answer.time_ms.0, height, booking.answer.index.0);
             let original = partner(&booking).filter(|partner| booking.replaces(partner));
             let history = self.of((accounts[&booking.name.account].into(), booking.name.key.to_string()));
+            history.at_tip = at_tip(booking.ordinal);
             if history.may_be_kept {
                 history.refers_to = history.refers_to.take().or(original.map(|original| original.name.key.to_string()));
                 continue;

@@ -11,7 +11,7 @@ use chimera_ops::wire::PoolDigest;
 use chimera_ops::{BookingState, Held, Lot, Units};
 use chimera_types::{LedgerId, PartitionId};
 
-use crate::evidence::facts::{Answered, Facts, History, Kept, Moment, Named};
+use crate::evidence::facts::{Answered, AtTip, Facts, History, Kept, Moment, Named};
 use crate::evidence::pages::{Claims, Lists};
 use crate::policy::restoring::{End, Fate, Kind, Made, Page, Story, Title};
 use crate::reads::audit::Audit;
@@ -54,6 +54,7 @@ struct Booking {
     is_overtaken: bool,
     /// As in [`History`].
     may_be_kept: bool,
+    at_tip: AtTip,
     /// It is permanent, and has asked to lose no more legs than it must.
     is_revoked_by_leg: bool,
 }
@@ -79,9 +80,18 @@ impl Booking {
         self.fate.end.get_or_insert(if has_run_out { expiry } else { End::unseen(ledger) });
     }
 
-    /// The same for the units of these legs.
+    /// It is no open replacement any more. If a merge voids its confirmation, the partner's list disputes that and ends it,
+    /// so its units stay in doubt.
+    fn close_replacement(&mut self, ledger: LedgerId, time_ms: u64) {
+        match self.at_tip.is_confirmed {
+            true => (self.fate.is_confirmed, self.is_overtaken) = (true, true),
+            false => self.overtake(ledger, time_ms),
+        }
+    }
+
+    /// It had given up the units of these legs. If a merge voids their release, that is disputed too.
     fn overtake_legs(&mut self, legs: u8, ledger: LedgerId, time_ms: u64) {
-        if legs != 0 && self.is_revoked_by_leg {
+        if legs != 0 && (self.is_revoked_by_leg || legs & !self.at_tip.released == 0) {
             self.is_overtaken = true;
             self.fate.release(legs, End::unseen(ledger).revocation.as_ref());
         } else if legs != 0 {
@@ -96,11 +106,12 @@ impl Booking {
 
     /// Whether this may be a held replacement of `earlier`. Only such two can have one unit at one time.
     fn may_stand_beside(&self, earlier: &Booking) -> bool {
-        let had_run_out =
-            earlier.is_unconfirmed() && (earlier.hold_until <= self.moment.0 || earlier.replaces.is_some());
+        let had_ended = earlier.at_tip.has_ended && !self.at_tip.is_confirmed;
+        let had_run_out = (earlier.is_unconfirmed() && !earlier.at_tip.is_confirmed)
+            && (earlier.hold_until <= self.moment.0 || earlier.replaces.is_some());
         ((self.partition, &self.title.account) == (earlier.partition, &earlier.title.account))
             && (self.is_unconfirmed() && !had_run_out)
-            && self.replaces.as_ref().is_none_or(|key| *key == earlier.title.key)
+            && self.replaces.as_ref().map_or(!had_ended, |key| *key == earlier.title.key)
     }
 }
 
@@ -129,11 +140,14 @@ fn follow_replacements(bookings: &mut [Booking], ledger: LedgerId) {
             _ if new.fate.end.is_some() => {}
             // It may be what has replaced it.
             Some(End { state: BookingState::Replaced, replaced_by: None, .. }) => {}
-            Some(_) if old.is_overtaken => new.overtake(ledger, time_ms),
+            Some(_) if old.is_overtaken => new.close_replacement(ledger, time_ms),
             Some(end) => new.fate.end = Some(end.clone()),
             // A list can't put it before its original.
-            None if new.title < old.title && new.title.is_lost => new.overtake(ledger, time_ms),
-            None => open.insert(old_at, at).into_iter().for_each(|earlier| bookings[earlier].overtake(ledger, time_ms)),
+            None if new.title < old.title && new.title.is_lost => new.close_replacement(ledger, time_ms),
+            None => open
+                .insert(old_at, at)
+                .into_iter()
+                .for_each(|earlier| bookings[earlier].close_replacement(ledger, time_ms)),
         }
     }
 }
@@ -150,9 +164,10 @@ fn settle_units(bookings: &mut [Booking], ledger: LedgerId, on_sale: &BTreeMap<P
                 // Within one block the order isn't always known. The comparison of partitions reports two kept bookings.
                 let is_no_rival = booking.ended_ms.is_some_and(|ended_ms| ended_ms <= holder.moment.0)
                     || !(booking.title.is_lost || holder.title.is_lost);
+                let is_released = holder.leg_with(unit) & holder.at_tip.released != 0;
                 match holder.leg_with(unit) == 0 || is_no_rival {
                     true => {}
-                    false if booking.title.is_lost && booking.may_stand_beside(holder) => {
+                    false if booking.title.is_lost && !is_released && booking.may_stand_beside(holder) => {
                         booking.replaces = Some(holder.title.key.clone())
                     }
                     false => holder.overtake_legs(holder.leg_with(unit), ledger, booking.moment.0),
@@ -196,7 +211,8 @@ fn sort_out(
             return Err(history.is_preempted.then(|| story.into()));
         }
     };
-    let is_revoked_by_leg = by_leg && (hold_until == 0 || history.fate(moment.0, None).0.is_confirmed);
+    let is_revoked_by_leg =
+        by_leg && (hold_until == 0 || history.at_tip.is_confirmed || history.fate(moment.0, None).0.is_confirmed);
     let ((mut fate, ended_ms), replaces) =
         (history.fate(moment.0, is_revoked_by_leg.then_some(&holds)), history.refers_to);
     fate.is_confirmed &= hold_until > 0;
@@ -213,6 +229,7 @@ fn sort_out(
         replaces,
         is_overtaken: false,
         may_be_kept: history.may_be_kept,
+        at_tip: history.at_tip,
         is_revoked_by_leg,
     })
 }

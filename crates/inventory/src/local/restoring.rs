@@ -107,7 +107,11 @@ impl Side {
             self.put_away(name, &elsewhere.union(overruled));
             let units = overruled.without(elsewhere).without(&self.among_present(name, overruled));
             if !units.is_empty() {
-                self.send(self.base, &Item::Withdrawn(Lot { pool: name.clone(), units: units.clone() }));
+                let news = Item::Withdrawn(Lot { pool: name.clone(), units: units.clone() });
+                match is_base {
+                    true => self.receive(news),
+                    false => _ = self.send(self.base, &news),
+                }
                 withdrawn.push((pool, units));
             }
         }

@@ -1,12 +1,13 @@
 //! Evidence for chains that were kept up to different moments.
 
-use chimera_ops::BookingState::Cancelled;
+use chimera_ops::BookingState::{Booked, Cancelled, Held, Replaced, Revoked, Unknown};
 use chimera_ops::Reason;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::disaster::*;
 use crate::evidence::{assert_is_whole, at_home, held, home, on_sale};
 use crate::harness::*;
+use crate::revoking_legs::by_leg;
 
 #[test]
 fn a_proven_block_counts_once_whichever_ledgers_have_kept_it() {
@@ -82,4 +83,119 @@ fn a_booking_that_was_cancelled_while_it_was_lost_comes_back_cancelled() {
     assert_eq!(disaster.kept.send(at_home("cancel", "undo", "late")).reason, Some(Reason::Preempted));
     disaster.recover(&certificates([&late]));
     assert_eq!(disaster.kept.chain("hotel").state("late"), Cancelled);
+}
+
+fn trip_in(key: &str, unit: u16) -> Value {
+    let leg = |ledger, pool| json!({"ledger": ledger, "pools": [pool], "units": [unit]});
+    json!({"op": "book", "key": key, "legs": [leg("hotel", "room"), leg("rail", "seat")]})
+}
+
+/// Recovers from backups that end with the `unsettled` blocks, which the railway's may lack. The last of those is the only
+/// operation whose certificate isn't shown.
+fn recovered(settled: &[Value], unsettled: &[Value], lost: &[Value], has_railway_kept: bool) -> World {
+    let mut disaster = Disaster::after(|world| settled.iter().for_each(|op| _ = world.send(op.clone())));
+    let (before, mut shown) = (disaster.kept.main().tips[&RAIL], Vec::new());
+    for op in unsettled {
+        shown.push((op.clone(), disaster.lost.order(op.clone())));
+        let kept = disaster.kept.main();
+        let block = kept.joint(vec![kept.batch(std::slice::from_ref(op))]);
+        kept.decide(&[HOTEL, RAIL][..1 + usize::from(has_railway_kept)], block);
+    }
+    if !has_railway_kept {
+        disaster.kept.main().tips.insert(RAIL, before);
+    }
+    shown.extend(lost.iter().map(|op| (op.clone(), disaster.lose(op.clone()))));
+    assert!(shown.iter().all(|(_, outcome)| outcome.reason.is_none()));
+    shown.remove(unsettled.len() - 1);
+    let plan = disaster.recover(&certificates_with_operations(&shown));
+    disaster.load_lists(&plan);
+    disaster.kept
+}
+
+#[test]
+fn a_kept_release_of_a_leg_needs_no_certificate() {
+    for (leg, settled) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let ops = [trip("cut", 1), with(amend("cancel", "shorten", "cut"), "legs", vec![leg])];
+        for (is_kept, state) in [(false, Revoked), (true, Booked)] {
+            let mut world = recovered(&ops[..settled], &ops[settled..], &[trip("next", 1)], is_kept);
+            assert_eq!(["cut", "next"].map(|key| world.main().state(key)), [state, Booked]);
+            assert_eq!(on_sale(&mut world, "hotel+rail", "room"), ["1-9", "2-9"][leg]);
+        }
+    }
+}
+
+#[test]
+fn a_kept_confirmation_of_a_replacement_needs_no_certificate() {
+    let ops = [trip_in("old", 0), with(held(trip_in("new", 1)), "replaces", "old"), amend("confirm", "pay", "new")];
+    for settled in 0..3 {
+        for (is_kept, states) in [(false, [Revoked, Revoked, Booked]), (true, [Replaced, Booked, Booked])] {
+            let mut world = recovered(&ops[..settled], &ops[settled..], &[trip_in("next", 0)], is_kept);
+            assert_eq!(["old", "new", "next"].map(|key| world.main().state(key)), states);
+            assert_eq!(on_sale(&mut world, "hotel+rail", "room"), "2-9");
+        }
+    }
+}
+
+#[test]
+fn a_lost_hold_of_a_unit_that_a_kept_block_has_freed_ends_no_booking() {
+    let cut = vec![trip_in("own", 0), with(amend("cancel", "shorten", "own"), "legs", vec![0])];
+    let paid =
+        vec![trip_in("old", 0), with(held(trip_in("own", 1)), "replaces", "old"), amend("confirm", "pay", "own")];
+    for ops in [cut, paid] {
+        for settled in 0..ops.len() {
+            let mut world = recovered(&ops[..settled], &ops[settled..], &[held(trip("next", 1))], true);
+            world.send(amend("confirm", "pay-next", "next"));
+            assert_eq!(["own", "next"].map(|key| world.main().state(key)), [Booked; 2]);
+        }
+    }
+}
+
+#[test]
+fn lost_holds_pass_for_no_replacements_of_a_booking_that_a_kept_block_has_ended() {
+    let ops = [trip("gone", 2), amend("cancel", "undo", "gone")];
+    for settled in 0..2 {
+        let mut world = recovered(&ops[..settled], &ops[settled..], &["a", "b"].map(|key| held(trip(key, 1))), true);
+        assert_eq!(["gone", "a", "b"].map(|key| world.main().state(key)), [Cancelled, Held, Held]);
+    }
+}
+
+#[test]
+fn a_booking_whose_confirmation_is_kept_stands_beside_its_held_replacement() {
+    let replacing = |key, old| with(held(trip_in(key, 1)), "replaces", old);
+    let ops = [trip_in("old", 0), replacing("paid", "old"), amend("confirm", "pay", "paid")];
+    for settled in 0..3 {
+        let mut world = recovered(&ops[..settled], &ops[settled..], &[replacing("next", "paid")], false);
+        assert_eq!(["paid", "next"].map(|key| world.main().state(key)), [Revoked; 2]);
+        let mut world = recovered(&ops[..settled], &ops[settled..], &[replacing("next", "paid")], true);
+        assert_eq!(["paid", "next"].map(|key| world.main().state(key)), [Booked, Held]);
+    }
+}
+
+#[test]
+fn a_booking_whose_confirmation_is_kept_is_revoked_by_leg() {
+    let ops = [held(by_leg("paid")), amend("confirm", "pay", "paid")];
+    let revoke = json!({"op": "revoke", "key": "k", "ledger": "rail", "partition": "hotel+rail", "account": ACCOUNT,
+        "booking": "paid", "reason": "strike"});
+    for settled in 0..2 {
+        for (is_kept, state) in [(false, Revoked), (true, Booked)] {
+            let mut world = recovered(&ops[..settled], &ops[settled..], std::slice::from_ref(&revoke), is_kept);
+            assert_eq!(world.main().state("paid"), state);
+        }
+    }
+}
+
+#[test]
+fn a_unit_that_a_base_chain_withdraws_in_the_end_can_be_restocked() {
+    let mut disaster = Disaster::after(|world| _ = [world.send(home("old", &[0])), world.send(home("gone", &[1]))]);
+    let leg = |units: &[u16]| home("", units)["legs"][0].take();
+    let new = with(with(held(home("new", &[])), "legs", vec![leg(&[0, 1]), leg(&[2])]), "replaces", "old");
+    let shorten = with(at_home("cancel", "shorten", "new"), "legs", vec![1]);
+    let [undo, new, _unseen, shorten] =
+        [at_home("cancel", "undo", "gone"), new, at_home("confirm", "pay", "new"), shorten].map(|op| disaster.lose(op));
+    let plan = disaster.recover(&certificates([&undo, &new, &shorten]));
+    disaster.load_lists(&plan);
+    let world = &mut disaster.kept;
+    assert_eq!(["old", "new"].map(|key| world.chain("hotel").state(key)), [Booked, Unknown]);
+    assert_eq!(on_sale(world, "hotel", "home"), "2-9");
+    assert_eq!(world.stock("hotel", "home", "1-1", "hotel").reason, None);
 }
