@@ -7,3 +7,7 @@ The plan now also notes each booking's state at the last kept block, and uses it
 disputed if it is voided. Listing every such change would revoke bundles that nothing contests. My first version took the confirmation for proof, and a voided block then put a paid room on sale. So those units stay doubtful.
 
 A base chain also sent the news of its overruled units to itself, over no channel. They stayed counted as stocked, and couldn't be restocked.
+
+One case is open. A held replacement that shares a unit with its original is dropped if a leg's release is proven and its confirmation isn't; the last test of `uneven_losses.rs` sets that up.
+An open replacement can release no leg, so the release seems to prove the confirmation. But `shown_by` also reads a release into a cancel that names every leg, or that finds the booking cancelled already,
+and an abandoned replacement can have both. Taking those for a confirmation would end an original that stands. A fix must count only a release that left other legs.
