@@ -179,8 +179,10 @@ pub const CARRY_DELAY: Duration = ms(400);
 /// The least and the most time over which the others then take their turns.
 pub const CARRY_SPREAD: Duration = ms(2_000);
 pub const CARRY_SPREAD_MAX: Duration = ms(30_000);
-/// The throttle's rate falls while polkas take this much longer than the quickest.
-pub const THROTTLED_FROM: Duration = ms(20);
+/// Accounts are held back while validators are this far behind.
+pub const THROTTLED_FROM: Duration = ms(15);
+/// The time over which an account's present rate is taken.
+pub const ACCOUNT_RATE_SPAN: Duration = ms(500);
 /// How long an account counts as active after one of its batches was ordered.
 pub const ACCOUNT_ACTIVE_FOR: Duration = ms(2_000);
 /// A flow may save up its rate for this long, which covers the time between blocks.

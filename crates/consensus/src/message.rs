@@ -145,6 +145,8 @@ pub enum Message {
     Outline(Box<Outline>),
     /// An archive's credentials, in place of [`Message::Introduce`].
     Permit(Permit),
+    /// The leader has dropped the entry with this hash, since its sender has too much waiting.
+    NoRoom(Hash),
 }
 
 /// Stands for a [`Message::Snapshot`] or [`Message::Export`] that no frame holds.
@@ -273,6 +275,8 @@ pub struct Heartbeat {
     pub stalled: bool,
     /// The leader gives way to the leader of this many terms later.
     pub handoff: Option<u32>,
+    /// The work a second to which it holds each account, if it does. Its successor begins there.
+    pub account_rate: Option<u32>,
     /// The newest polka, and the decision on a tip that nothing follows. In a stall, all that a voter may need.
     pub quorums: Vec<Quorum>,
 }

@@ -134,6 +134,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Spoiled(statement) => gathering!(self).on_spoiled(&statement),
             Message::PartialPolka(votes) => voting!(self).on_partial_polka(from, votes),
             Message::Submit(entry) => submitting!(self).on_submit(from, entry),
+            Message::NoRoom(hash) => submitting!(self).on_no_room(from, &hash),
             Message::Complain(entry) => submitting!(self).on_complaint(from, entry),
             Message::Unknown => self.credentials.show_again(&from),
             Message::Follow { proposals, dormant } => contacts!(self).on_follow(from, proposals, dormant),

@@ -33,6 +33,7 @@ impl Mempool {
         let waited = now.saturating_sub(offered_at) * u32::from(route.heir.is_none());
         let pause = (route.timeout / 2).max(waited.min(QUEUED_ENTRY_LIFETIME / 2));
         item.offer_at = now + pause + item.repeat_delay(cx) + ORDERING_TIME_PER_BYTE * self.tracked_bytes as u32;
+        item.was_dropped = false;
         let mut to: Vec<_> = [cx.members.leader(&route.ballot)].into_iter().chain(route.heir).collect();
         // The leader may stay although the heir has lost it too. Then the others are tried, until entries stop waiting.
         if route.heir.is_some() && cx.mine().is_empty() {
@@ -47,6 +48,22 @@ impl Mempool {
             self.queue.push(Queued { entry, hash: *hash, bytes, admission, sender, submitter, carried, born_at: now });
         }
         around.outbox.send(to, Message::Submit(item.entry.clone()));
+    }
+
+    /// The leader has dropped an entry, which so waits behind no other. That excuses nothing: its time runs on.
+    pub fn on_no_room(&mut self, around: &Surroundings, from: Identity, hash: &Hash) {
+        let cx = around.cx;
+        if let Some(item) = self.get_mut(hash)
+            && from == cx.members.leader(&around.routes[&item.ledger(cx)].ballot)
+        {
+            item.was_dropped = true;
+        }
+    }
+
+    /// So many own entries have left the leader's queue, which has room for as many of those that it dropped.
+    pub(super) fn refill(&mut self, count: usize, now: Duration) {
+        let dropped = self.tracked.values_mut().filter(|item| item.was_dropped && item.offer_at > now);
+        dropped.take(count).for_each(|item| item.offer_at = now);
     }
 
     /// Offers again what no block holds, since somebody else is about to lead.
@@ -71,7 +88,6 @@ impl Mempool {
             (item.offered_at, item.offer_at, item.included_in) = (None, now + delay, None);
         }
         self.arrears.clear();
-        self.queue.throttle = Default::default();
         self.on_timer(around);
     }
 
@@ -98,7 +114,7 @@ impl Mempool {
                 // on, or a leader that kept it a little behind would never be complained of.
                 item.offered_at = item.offered_at.filter(|_| around.cx.mine().is_empty()).or(Some(now));
             } else if item.included_in.is_none()
-                && ((now >= item.offer_at && !is_queued) || item.may_be_done(around.cx))
+                && ((now >= item.offer_at && (item.was_dropped || !is_queued)) || item.may_be_done(around.cx))
             {
                 due.push(item.hash);
             }

@@ -32,8 +32,6 @@ use crate::safety::tree::{Node, Tree};
 
 /// What a leader queues for one submitter, and what a replica holds of its own. The work takes about two seconds.
 const QUEUED_MAX: Usage = Usage { count: 1 << 17, bytes: 64 << 20, cost: 10_000_000 };
-/// Screening far more than a throttled account can get ordered would hold the others up.
-const QUEUED_THROTTLED_MAX: Usage = Usage { cost: 250_000, ..QUEUED_MAX };
 /// A correct sender complains only of its oldest entry for each ledger. Each complaint makes every validator send it on,
 /// and screen it again whenever it does.
 const WATCHED_MAX: Usage = Usage { count: 16, bytes: BLOCK_BYTES_MAX, cost: BLOCK_WORK_AIM };
@@ -244,11 +242,16 @@ impl Mempool {
 
     /// The sender offers an entry again if it is refused. So one that is early isn't kept, to be screened again and again.
     pub fn on_submit(&mut self, around: &mut Surroundings, from: Identity, submitter: Submitter, entry: Entry) {
-        let limit = if self.queue.throttle.applies_to(submitter) { QUEUED_THROTTLED_MAX } else { QUEUED_MAX };
-        if !self.queue.usage_of(&submitter).is_below(limit) || !around.may_send(&from, &entry) {
+        if !around.may_send(&from, &entry) {
             return;
         }
-        let hash = entry.hash();
+        let (hash, room) = (entry.hash(), self.queue.throttle.room_for(submitter, around.cx.now.monotonic));
+        if !self.queue.usage_of(&submitter).is_below(room) {
+            if around.leads() && !self.queue.contains(&hash) {
+                around.outbox.send([from], Message::NoRoom(hash));
+            }
+            return;
+        }
         if self.queue.contains(&hash) {
             self.queue.push_again(&hash, from, submitter, around.cx.now.monotonic);
         } else if self.get_mut(&hash).is_none_or(|item| item.included_in.is_none())
@@ -371,9 +374,18 @@ impl Mempool {
         self.queue.pick(ballot, essential_only, aim, cx.now.monotonic)
     }
 
-    /// A polka has formed, which shows a leader how well validators keep up.
-    pub fn on_polka(&mut self, cx: &Context, block: &Hash) {
-        self.queue.throttle.on_polka(block, cx.now.monotonic);
+    /// A polka has shown this leader how far `behind` the validators are.
+    pub fn on_polka(&mut self, cx: &Context, behind: Duration) {
+        self.queue.throttle.adjust(behind, cx.now.monotonic);
+    }
+
+    /// The work a second to which this leader holds each account, if it does.
+    pub fn account_rate(&self) -> Option<u32> {
+        self.queue.throttle.rate()
+    }
+
+    pub fn inherit_account_rate(&mut self, cx: &Context, rate: Option<u32>) {
+        self.queue.throttle.inherit(rate, cx.now.monotonic);
     }
 
     /// Raises a block's work to what the leader's throttle has charged for it, where a complaint is judged by that.
@@ -395,10 +407,11 @@ impl Mempool {
     pub fn on_block(&mut self, cx: &Context, block: Hash, entries: &[Hash], work: &[Served]) {
         // A backlog isn't censorship: own entries aren't repeated or complained of while older ones are being ordered.
         let is_awaited = |arrival: &u64| self.tracked[arrival].is_own() && self.tracked[arrival].included_in.is_none();
-        let served = entries.iter().filter_map(|hash| self.by_hash.get(hash).copied()).filter(is_awaited).min();
-        self.served = served.map_or(self.served, |arrival| (arrival, cx.now.monotonic));
+        let served = entries.iter().filter_map(|hash| self.by_hash.get(hash).copied()).filter(is_awaited);
+        let (count, oldest) = (served.clone().count(), served.min());
+        self.served = oldest.map_or(self.served, |arrival| (arrival, cx.now.monotonic));
+        self.refill(count, cx.now.monotonic);
         self.mark_included(entries, block);
-        self.queue.throttle.on_block(block, cx.now.monotonic);
         for item in self.tracked.values_mut().filter(|item| item.work_ahead > 0) {
             item.excuse(work, cx.now.monotonic);
         }

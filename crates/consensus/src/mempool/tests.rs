@@ -256,3 +256,33 @@ fn the_throttle_holds_no_complaint_back_for_a_timeout() {
     (0..3).for_each(|number| bench.relay(bench.peers()[0], Stub::batch(1, 0, BLOCK_WORK_MAX, number)));
     assert_eq!(bench.drain().len(), 4);
 }
+
+#[test]
+fn a_second_account_does_not_hold_the_first_back_while_validators_keep_up() {
+    let mut bench = Bench::new(true);
+    bench.submit(GATEWAY + 1, Stub::batch(2, 0, 100, 0));
+    for number in 0..50 {
+        bench.submit(GATEWAY, Stub::batch(1, 0, 20_000, number));
+        bench.wait(TIMEOUT / 50);
+        bench.mempool.pick(&bench.cx, &joint_ballot(0), false, Aim::new(usize::MAX, Duration::ZERO), [].into_iter());
+        assert!(bench.mempool.is_empty(), "batch {number} waits");
+    }
+}
+
+#[test]
+fn a_leader_says_what_it_drops_and_that_is_offered_again_as_soon_as_there_is_room() {
+    let (mut leader, mut sender) = (Bench::new(true), Bench::new(false));
+    let entries = Vec::from_iter((0..102).map(|number| Stub::batch(1, 0, 100_000, number)));
+    for entry in &entries {
+        sender.with(|mempool, around| assert!(mempool.submit(around, entry.clone()).is_ok()));
+        leader.submit(GATEWAY, entry.clone());
+    }
+    let sent = |bench: &mut Bench| Vec::from_iter(bench.outbox.take_messages().into_iter().map(|(_, message)| message));
+    let dropped = [100, 101].map(|index| entries[index].hash());
+    assert_eq!(sent(&mut leader), dropped.map(Message::NoRoom));
+    sent(&mut sender);
+    dropped.iter().for_each(|hash| sender.with(|mempool, around| mempool.on_no_room(around, leader.cx.me, hash)));
+    sender.mempool.on_block(&sender.cx, Hash::ZERO, &[entries[0].hash()], &[]);
+    sender.wait(TIMEOUT / 50);
+    assert_eq!(sent(&mut sender), [Message::Submit(entries[100].clone())]);
+}

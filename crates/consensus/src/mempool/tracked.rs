@@ -38,6 +38,8 @@ pub(super) struct Tracked {
     /// Since when the current leader owes it.
     pub offered_at: Option<Duration>,
     pub offer_at: Duration,
+    /// The leader has said that it had no room for the last offer.
+    pub was_dropped: bool,
     pub screened_at: Duration,
     /// Until when the last complaint of it, or the first by another replica, will do.
     pub raised_until: Option<Duration>,
@@ -59,6 +61,7 @@ impl Tracked {
             born_at: now,
             offered_at: None,
             offer_at: now,
+            was_dropped: false,
             screened_at: now,
             raised_until: None,
             included_in: None,

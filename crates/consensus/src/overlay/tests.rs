@@ -190,6 +190,7 @@ fn a_member_that_lacks_an_announced_proposal_asks_its_aggregator_and_later_the_l
         bulky: false,
         stalled: false,
         handoff: None,
+        account_rate: None,
         quorums,
     };
     let mut asked = Vec::new();

@@ -27,7 +27,7 @@ impl Proposer {
         route
     }
 
-    /// A led ballot's next heartbeat, which has yet to get its [`Proposer::quorums`].
+    /// A led ballot's next heartbeat, which has yet to get its [`Proposer::quorums`] and the accounts' rate.
     pub fn heartbeat(&mut self, traffic: &mut Traffic, ballot: Ballot) -> Option<Heartbeat> {
         let (cx, lead) = (traffic.cx, self.leads.get_mut(&ballot)?);
         let stalled = lead.check_for_stall(cx, traffic.detector, traffic.chain.decided_in(&ballot));
@@ -55,6 +55,7 @@ impl Proposer {
             bulky,
             stalled,
             handoff,
+            account_rate: None,
             quorums,
         })
     }

@@ -99,6 +99,11 @@ impl Lead {
         self.window.is_bulky(cx.now.monotonic)
     }
 
+    /// How much later than they could all recent polkas have come.
+    pub fn lateness(&self) -> Duration {
+        self.tempo.lateness()
+    }
+
     pub fn is_new(&self) -> bool {
         self.is_new
     }

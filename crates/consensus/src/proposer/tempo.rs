@@ -43,8 +43,8 @@ pub(super) struct Tempo {
     on_one_host: bool,
     /// Recent proposals, when they went out, and the time that their size explains.
     sent: VecDeque<(Height, Duration, Duration)>,
-    /// How much longer than the round trip and their size the last polkas took, and when the last came.
-    excesses: VecDeque<Duration>,
+    /// How much longer than the round trip the last polkas took, with what their size explains, and when the last came.
+    excesses: VecDeque<(Duration, Duration)>,
     measured_at: Duration,
     /// The least excess of the last window and of this one, and when this one began.
     baselines: ([Option<Duration>; 2], Duration),
@@ -73,11 +73,9 @@ impl Tempo {
     pub fn on_polka(&mut self, height: Height, round_trip: Duration, now: Duration) {
         let Some(&(_, at, for_size)) = self.sent.iter().rev().find(|&&(sent, ..)| sent == height) else { return };
         // A polka that beats the round trip had voters who were thought to be late, and would spoil the baseline.
-        let Some(excess) = now.checked_sub(at + round_trip).map(|excess| excess.saturating_sub(for_size)) else {
-            return;
-        };
+        let Some(excess) = now.checked_sub(at + round_trip) else { return };
         self.excesses.drain(..self.excesses.len().saturating_sub(POLKAS_PER_MEASURE - 1));
-        self.excesses.push_back(excess);
+        self.excesses.push_back((excess, for_size));
         self.measured_at = now;
         if now >= self.baselines.1 + BASELINE_WINDOW {
             self.baselines = ([self.baselines.0[1], None], now);
@@ -87,12 +85,22 @@ impl Tempo {
         }
     }
 
-    /// How far behind the validators are. The baseline is bounded, so that a lasting overload never becomes it.
-    fn queue(&self) -> Duration {
+    /// The least of the last polkas by this measure, beyond a baseline. That is bounded, so that no lasting overload becomes it.
+    fn standing(&self, measure: impl Fn((Duration, Duration)) -> Duration) -> Duration {
         let baseline = self.baselines.0.iter().flatten().min().map_or(BASELINE_MAX, |&least| least.min(BASELINE_MAX));
+        let least = self.excesses.iter().copied().map(measure).min();
+        least.filter(|_| self.excesses.len() == POLKAS_PER_MEASURE).unwrap_or_default().saturating_sub(baseline)
+    }
+
+    /// How far behind the validators are.
+    fn queue(&self) -> Duration {
         let ignored = if self.on_one_host { SHARED_QUEUE_IGNORED } else { QUEUE_IGNORED };
-        let standing = self.excesses.iter().min().filter(|_| self.excesses.len() == POLKAS_PER_MEASURE);
-        standing.map_or(Duration::ZERO, |standing| standing.saturating_sub(baseline + ignored))
+        self.standing(|(excess, for_size)| excess.saturating_sub(for_size + ignored))
+    }
+
+    /// How much later than the best all recent polkas have come, also for their blocks' size. Less load would mend that.
+    pub fn lateness(&self) -> Duration {
+        self.standing(|(excess, _)| excess)
     }
 
     /// The least time after a block of this size. A small block costs as much as a full one and keeps fewer clients

@@ -85,8 +85,10 @@ impl<D: Disk> Deciding<'_, D> {
         // A leader's window may have opened.
         self.schedule.want_tick_if(self.proposer.leads_any());
         self.proposer.on_quorum(self.cx, &quorum.statement);
-        if quorum.statement.kind == Kind::OneB {
-            self.mempool.on_polka(self.cx, &quorum.statement.block);
+        if quorum.statement.kind == Kind::OneB
+            && let Some(lead) = self.proposer.get(&quorum.statement.ballot)
+        {
+            self.mempool.on_polka(self.cx, lead.lateness());
         }
         // A standby here may lead the partition that waits.
         if self.chain.tree().get(&quorum.statement.block).is_some_and(|node| node.concerns.is_urgent) {

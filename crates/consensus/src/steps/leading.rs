@@ -125,7 +125,8 @@ impl<D: Disk> Leading<'_, D> {
             if heartbeat.stalled {
                 deciding!(self).prove_locks();
             }
-            heartbeats.push(Heartbeat { quorums: self.proposer.quorums(facts!(self), &heartbeat), ..heartbeat });
+            let quorums = self.proposer.quorums(facts!(self), &heartbeat);
+            heartbeats.push(Heartbeat { quorums, account_rate: self.mempool.account_rate(), ..heartbeat });
         }
         self.proposer.send_heartbeats(facts!(self), self.outbox, heartbeats);
     }

@@ -80,6 +80,9 @@ impl<D: Disk> Receiving<'_, D> {
             return gossiping!(self).prompt(from);
         }
         let Some(chores) = traffic!(self).on_heartbeat(from, heartbeat) else { return };
+        if !self.proposer.leads_any() {
+            self.mempool.inherit_account_rate(self.cx, heartbeat.account_rate);
+        }
         if heartbeat.handoff.is_some() {
             self.schedule.step_at(self.cx.now.monotonic);
         }

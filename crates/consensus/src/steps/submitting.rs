@@ -47,6 +47,10 @@ impl<D: Disk> Submitting<'_, D> {
         }
     }
 
+    pub fn on_no_room(&mut self, from: Identity, hash: &Hash) {
+        self.with_mempool(|mempool, around| mempool.on_no_room(around, from, hash));
+    }
+
     pub fn on_complaint(&mut self, from: Identity, entry: Entry) {
         let hash = entry.hash();
         if gossip::should_tell_complainer(self.cx, &from, &hash) {

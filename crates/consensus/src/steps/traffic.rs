@@ -179,6 +179,7 @@ mod tests {
             bulky: false,
             stalled: false,
             handoff: None,
+            account_rate: None,
             quorums: Vec::new(),
         };
         let other = [peer(1), peer(2)].into_iter().find(|other| *other != leader).unwrap();
