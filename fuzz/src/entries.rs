@@ -23,7 +23,7 @@ pub fn entries(input: &[u8]) {
         }
         let drawn = if tape.below(4) > 0 { draw_batch(&mut world, tape) } else { draw_import(&mut world, tape) };
         let Some((partition, mut entry)) = drawn else { continue };
-        let chain = &mut world.chains[usize::from(partition)];
+        let chain = &mut world.chains[partition.index()];
         (0..tape.pick(&[0, 0, 1, 1, 2, 3])).for_each(|_| bend_entry(&mut entry, partition, tape));
         chain.time_ms += tape.pick(&[0, 0, 2_000, 8 * 86_400_000]);
         order(chain, entry, tape);
@@ -33,7 +33,7 @@ pub fn entries(input: &[u8]) {
 fn draw_batch(world: &mut World, tape: &mut Tape) -> Option<(PartitionId, Entry)> {
     let json = bent_example(tape);
     let op = Request::from_value(json.clone()).ok()?.op;
-    let chain = &world.chains[usize::from(op.partition(&NETWORK).ok()?)];
+    let chain = &world.chains[op.partition(&NETWORK).ok()?.index()];
     if let Operation::Search(search) = &op {
         chain.app.search(View::Decided, NETWORK.ledger_named(&search.ledger)?, search);
     }

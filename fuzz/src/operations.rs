@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use chimera_ops::*;
-use chimera_types::Entry;
+use chimera_types::{Entry, PartitionId};
 use serde_json::{Value, json};
 
 use crate::bend;
@@ -17,7 +17,7 @@ pub static EXAMPLES: LazyLock<Vec<Value>> = LazyLock::new(|| {
     let options =
         json!([{"pools": ["suite", "room"], "units": [3]}, {"pools": ["room"], "count": 2, "same_units": true}]);
     let legs = json!([{"ledger": "hotel", "any_of": options}, {"ledger": "rail", "pools": ["seat"], "units": [4, 5]}]);
-    let token = Token::new(&NETWORK, [Place::new(4, None, 1)]);
+    let token = Token::new(&NETWORK, [Place::new(PartitionId::listed(4), None, 1)]);
     vec![
         trip("trip", 1),
         with(trip("hold", 2), "hold_ms", 1_000),

@@ -39,7 +39,7 @@ static ENTRIES: LazyLock<Vec<Vec<Entry>>> = LazyLock::new(|| {
 pub fn peers(input: &[u8]) {
     let tape = &mut Tape(input);
     let partition = NETWORK.partition_named(tape.pick(&["hotel+rail", "hotel+rail", "hotel"])).unwrap();
-    let (cluster, entries) = (&mut Cluster::new(partition), &ENTRIES[usize::from(partition)]);
+    let (cluster, entries) = (&mut Cluster::new(partition), &ENTRIES[partition.index()]);
     for entry in &entries[..2] {
         cluster.replicas[0].submit(entry.clone()).ok();
     }
@@ -100,7 +100,7 @@ fn send_forgery(cluster: &mut Cluster, seat: usize, tape: &mut Tape) -> Option<(
 }
 
 fn bend_message(message: &mut Message, cluster: &Cluster, tape: &mut Tape) {
-    let (blocks, entries) = (&cluster.blocks[..], &ENTRIES[usize::from(cluster.partition)]);
+    let (blocks, entries) = (&cluster.blocks[..], &ENTRIES[cluster.partition.index()]);
     let bend_quorums = |quorums: &mut Vec<Quorum>, tape: &mut Tape| match quorums.get_mut(tape.below(4)) {
         Some(quorum) => forge::bend_quorum(quorum, blocks, tape),
         None => bend::list(quorums, tape),

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
-use chimera_types::{Ballot, Evidence, Hash, Kind, Scheme, Secret, Statement, Vote};
+use chimera_types::{Ballot, Evidence, Hash, Kind, PartitionId, Scheme, Secret, Statement, Vote};
 use common::*;
 use rustix::process::Signal;
 
@@ -205,16 +205,18 @@ fn evidence_of_double_signing_is_verified_offline() {
     let vote = |(height, block)| {
         let ballot = Ballot { term: 1, round: 0, sets: vec![network.ledger(0).set.id] };
         let statement = Statement { kind: Kind::OneB, ballot, height, block: Hash([block; 32]) };
-        Vote { share: secret.share(Scheme::Bls, &statement.digest(&network, 0)), statement }
+        Vote { share: secret.share(Scheme::Bls, &statement.digest(&network, PartitionId::listed(0))), statement }
     };
     let verify = |partition, votes: [(u64, u8); 2]| {
         let evidence = Evidence { partition, offender: secret.vote_key(), votes: votes.map(vote) };
         std::fs::write(home.path().join("evidence.json"), serde_json::to_vec(&evidence).unwrap()).unwrap();
         chimera("verify --genesis genesis.json evidence.json")
     };
-    assert!(verify(0, [(5, 1), (5, 2)]).ok().out.contains("twin voted for two blocks at height 5"));
-    verify(0, [(5, 1), (6, 2)]).fails_with("not two conflicting votes");
-    verify(9, [(5, 1), (5, 2)]).fails_with("no such partition");
+    assert!(
+        verify(PartitionId::listed(0), [(5, 1), (5, 2)]).ok().out.contains("twin voted for two blocks at height 5")
+    );
+    verify(PartitionId::listed(0), [(5, 1), (6, 2)]).fails_with("not two conflicting votes");
+    verify(PartitionId::listed(9), [(5, 1), (5, 2)]).fails_with("no such partition");
 }
 
 #[test]

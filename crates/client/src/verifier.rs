@@ -101,7 +101,7 @@ impl Verifier {
     fn publish(&self, network: Arc<Network>, awaited: &mut BTreeMap<String, Vec<Step>>) {
         for id in network.partitions().skip(self.partitions.count()) {
             let mut sets = Sets::new(network.clone(), id);
-            sets.skip_to(&awaited.remove(network.partition_name(id)).unwrap_or_default());
+            sets.skip_to(&awaited.remove(&*network.partition_name(id)).unwrap_or_default());
             let sets = Mutex::new(Arc::new(sets));
             let proving = Kept { last: SETS_KEPT, recalled: VecDeque::new() }.into();
             self.partitions.push(Partition { sets, advances: Mutex::default(), proving });
@@ -128,7 +128,7 @@ impl Verifier {
 
     /// Panics on a partition that is not of this network.
     pub fn sets(&self, partition: PartitionId) -> Arc<Sets> {
-        lock(&self.partitions[usize::from(partition)].sets).clone()
+        lock(&self.partitions[partition.index()].sets).clone()
     }
 
     /// Verifies the additions and handovers that aren't known, and keeps them for good, up to the first that fails.
@@ -210,7 +210,7 @@ impl Verifier {
     }
 
     fn change_sets<T>(&self, id: PartitionId, change: impl FnOnce(&mut Sets, &mut Kept) -> T) -> T {
-        let partition = &self.partitions[usize::from(id)];
+        let partition = &self.partitions[id.index()];
         let (mut kept, before) = (lock(&partition.proving), self.sets(id));
         let mut sets = Sets::clone(&before);
         let result = change(&mut sets, &mut kept);
@@ -308,7 +308,7 @@ impl Verifier {
     }
 
     fn partition_of(&self, certificate: &Certificate) -> Option<&Partition> {
-        self.partitions.get(usize::from(certificate.proof.as_ref()?.header.draft.partition))
+        self.partitions.get(usize::from(certificate.proof.as_ref()?.header.draft.partition.number()?))
     }
 
     pub(crate) fn has_proof_of(&self, block: Hash) -> bool {
@@ -336,7 +336,9 @@ impl Verifier {
             return Ok(known);
         }
         let id = proof.header.draft.partition;
-        let _proving = lock(&self.partitions.get(usize::from(id)).ok_or(ProofError::Malformed)?.proving);
+        let _proving = lock(
+            &id.number().and_then(|number| self.partitions.get(number.into())).ok_or(ProofError::Malformed)?.proving,
+        );
         if let Some(known) = sufficient() {
             return Ok(known);
         }

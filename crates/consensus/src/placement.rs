@@ -196,6 +196,9 @@ mod tests {
             let order = in_turn(&NETWORK, partition, false, committee.members().iter().collect());
             Vec::from_iter(order.iter().flat_map(|&identity| (0..4).find(|&n| secret(n).identity() == identity)))
         };
-        assert_eq!([JOINT, 0, 1].map(order), [[0, 1, 2, 3], [2, 0, 1, 3], [2, 0, 1, 3]]);
+        assert_eq!(
+            [JOINT, PartitionId::listed(0), PartitionId::listed(1)].map(order),
+            [[0, 1, 2, 3], [2, 0, 1, 3], [2, 0, 1, 3]]
+        );
     }
 }

@@ -21,7 +21,7 @@ use crate::{Config, Now, fakes};
 
 pub const A: LedgerId = 0;
 pub const B: LedgerId = 1;
-pub const JOINT: PartitionId = 2;
+pub const JOINT: PartitionId = PartitionId::listed(2);
 
 pub fn secret(index: u8) -> &'static Secret {
     static SECRETS: LazyLock<Vec<Secret>> = LazyLock::new(|| (0..16).map(|n| Secret::from_seed([n; 32])).collect());

@@ -146,7 +146,7 @@ impl Answer {
     }
 
     pub fn pending(network: &Network, partition: PartitionId, key: &Key) -> Answer {
-        Outcome::pending(&key.to_string(), network.partition_name(partition)).into()
+        Outcome::pending(&key.to_string(), &network.partition_name(partition)).into()
     }
 
     /// About the length of its JSON, as far as that can be much more than its request's.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chimera_types::{CLOCK_TOLERANCE_MS, Epoch, Hash, Height, Identity, LedgerId, Network, ValidatorSet};
+use chimera_types::{CLOCK_TOLERANCE_MS, Epoch, Hash, Height, Identity, LedgerId, Network, PartitionId, ValidatorSet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -55,7 +55,11 @@ pub struct OwnSeat {
 
 impl Status {
     /// The names of the ledger's partitions that it says nothing of.
-    pub fn unseen_partitions<'a>(&'a self, network: &'a Network, ledger: LedgerId) -> impl Iterator<Item = &'a str> {
+    pub fn unseen_partitions<'a>(
+        &'a self,
+        network: &'a Network,
+        ledger: LedgerId,
+    ) -> impl Iterator<Item = std::borrow::Cow<'a, str>> {
         let names = network.partitions_of(ledger).map(|partition| network.partition_name(partition));
         names.filter(|name| self.partitions.iter().all(|seen| seen.name != *name))
     }
@@ -212,7 +216,8 @@ pub struct LedgerStatus {
     pub testimony: Option<Testimony>,
     /// The number of the last partition that its chains have opened, which this node's directory may lack.
     #[serde(default)]
-    pub last_partition: u16,
+    #[schema(value_type = u16)]
+    pub last_partition: PartitionId,
     /// The number of the rules that its base chain has taken up, or 0 if this node doesn't follow that.
     #[serde(default)]
     pub rules: u32,
@@ -232,7 +237,8 @@ pub struct Testimony {
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct ApprovedAddition {
     /// The number of the new partition.
-    pub partition: u16,
+    #[schema(value_type = u16)]
+    pub partition: PartitionId,
     #[schema(value_type = String)]
     pub addition: Hash,
     /// The set that each of its ledgers starts it with. It is empty unless this ledger would share the partition.

@@ -57,7 +57,7 @@ pub fn troubles(shared: &Shared) -> Vec<Trouble> {
     }
     for (&partition, vitals) in &partitions {
         let name = network.partition_name(partition);
-        let mut add = |kind, text| add(kind, Some(name), text);
+        let mut add = |kind, text| add(kind, Some(&name), text);
         if vitals.at.elapsed() > TURN_GAP_MAX {
             add(Stalled, format!("{name} has stood still on this node for seconds"));
         } else if vitals.stuck_since.is_some_and(|since| since.elapsed() > STANDSTILL_MAX) {

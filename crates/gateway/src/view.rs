@@ -36,7 +36,7 @@ pub struct Context<'a> {
 }
 
 impl<'a> ReadView<'a> {
-    pub fn ledgers(self) -> &'a [LedgerId] {
+    pub fn ledgers(self) -> chimera_types::Members {
         self.network.ledgers_of(self.partition)
     }
 
@@ -78,14 +78,14 @@ impl<'a> ReadView<'a> {
     /// Whether the replica has caught up with one ledger since it started, or for `None` with all.
     pub fn is_ready(self, side: Option<LedgerId>) -> bool {
         side.as_ref()
-            .map_or(self.ledgers(), std::slice::from_ref)
+            .map_or(&*self.ledgers(), std::slice::from_ref)
             .iter()
             .all(|&ledger| self.replica.has_started(ledger))
     }
 }
 
 impl<'a> Context<'a> {
-    pub fn ledgers(&self) -> &'a [LedgerId] {
+    pub fn ledgers(&self) -> chimera_types::Members {
         self.network.ledgers_of(self.partition)
     }
 

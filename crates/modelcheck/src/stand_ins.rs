@@ -12,7 +12,7 @@ use chimera_types::{
 };
 
 /// The partition of all the ledgers, in a network from [`network`].
-pub const PARTITION: PartitionId = 0;
+pub const PARTITION: PartitionId = PartitionId::listed(0);
 
 pub fn secret(name: &str) -> Secret {
     Secret::from_seed(Hash::of("stand-in", name).0)

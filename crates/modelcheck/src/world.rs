@@ -153,7 +153,7 @@ impl World {
         self.scenario.byzantine.contains(&name)
     }
 
-    pub fn ledgers(&self) -> &[LedgerId] {
+    pub fn ledgers(&self) -> chimera_types::Members {
         self.network.ledgers_of(PARTITION)
     }
 

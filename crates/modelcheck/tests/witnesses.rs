@@ -259,7 +259,7 @@ fn check(steps: &[Step], mut past: Past, rules: Rules, doubts: fn(Loss) -> bool)
                 // The plan's lists bring it back, unless the base chain has forgotten stocking it.
                 (false, None) if at_home.0 > 0 => {
                     for (partition, _) in &audit.off_sale {
-                        world.stock("hotel", "room", "0-0", NETWORK.partition_name(*partition));
+                        world.stock("hotel", "room", "0-0", &NETWORK.partition_name(*partition));
                     }
                     for (_, lot) in &audit.closed {
                         order(

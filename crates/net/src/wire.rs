@@ -34,13 +34,13 @@ pub(crate) fn preamble(network: &Hash, partition: PartitionId) -> Preamble {
     bytes[..7].copy_from_slice(MAGIC);
     bytes[7] = PROTOCOL;
     bytes[8..40].copy_from_slice(&network.0);
-    bytes[40..].copy_from_slice(&partition.to_le_bytes());
+    bytes[40..].copy_from_slice(&chimera_types::encode(&partition));
     bytes
 }
 
 /// The partition that a preamble asks for, if it is of this version and network.
 pub(crate) fn partition_in(bytes: &Preamble, network: &Hash) -> Option<PartitionId> {
-    let partition = PartitionId::from_le_bytes([bytes[40], bytes[41]]);
+    let partition = PartitionId::listed(u16::from_le_bytes([bytes[40], bytes[41]]));
     (*bytes == preamble(network, partition)).then_some(partition)
 }
 

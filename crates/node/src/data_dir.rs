@@ -143,7 +143,7 @@ impl DataDir {
     /// A backup has that word in every log.
     pub fn is_unbroken(&self, partition: PartitionId) -> Result<bool> {
         let (path, network) = (self.store_path(partition), self.network());
-        if !owner::check(&path, network.id(), network.partition_name(partition), Some(self.identity))? {
+        if !owner::check(&path, network.id(), &network.partition_name(partition), Some(self.identity))? {
             return Ok(false);
         }
         let mut store = Store::open(&path, Durability::Synced)?;

@@ -42,7 +42,7 @@ pub fn take_evidence(config: &Config, other: &Path) -> Result<Vec<String>> {
 fn take_partition(config: &Config, data: &DataDir, other: &Path, partition: PartitionId) -> Result<Option<String>> {
     let network = data.network();
     let store = data_dir::store_in(other, &network, partition);
-    owner::check(&store, network.id(), network.partition_name(partition), None)?;
+    owner::check(&store, network.id(), &network.partition_name(partition), None)?;
     let handovers = data_dir::handovers_in(other, &network, partition);
     let sets = take_handovers(config, data, &handovers, partition)?;
     if is_on_another_line(&sets, &handovers)? {

@@ -51,7 +51,14 @@ mod tests {
     use super::*;
 
     fn proposal(bytes: usize) -> Message {
-        let draft = Draft { partition: 0, height: 1, links: Vec::new(), time_ms: 0, settled: 0, body: Hash::ZERO };
+        let draft = Draft {
+            partition: chimera_types::PartitionId::listed(0),
+            height: 1,
+            links: Vec::new(),
+            time_ms: 0,
+            settled: 0,
+            body: Hash::ZERO,
+        };
         let results = Results { outcomes: Hash::ZERO, outcome_count: 0, channels: Hash::ZERO, handovers: Vec::new() };
         let entries = vec![Entry::Application(vec![7; bytes].into())];
         Message::Proposal(Arc::new(Proposal {

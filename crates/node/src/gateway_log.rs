@@ -17,7 +17,7 @@ pub fn read_gateways_store(
     (network, partition): (&Arc<Network>, PartitionId),
     kept: Height,
 ) -> Result<(Dossier, Vec<String>)> {
-    owner::check(path, network.id(), network.partition_name(partition), None)?;
+    owner::check(path, network.id(), &network.partition_name(partition), None)?;
     let (mut store, mut log, mut listed) = (Store::open_read_only(path)?, GatewayLog::default(), Vec::new());
     for position in store.recovered() {
         match Record::read(&mut store, position) {

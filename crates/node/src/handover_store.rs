@@ -254,7 +254,14 @@ mod tests {
     fn step(ledger: LedgerId, epoch: Epoch) -> Step {
         let set =
             ValidatorSet { id: SetId { ledger, epoch }, validators: Vec::new(), min_margin: 1, require_overlap: false };
-        let draft = Draft { partition: 0, height: 1, links: Vec::new(), time_ms: 0, settled: 0, body: Hash::ZERO };
+        let draft = Draft {
+            partition: chimera_types::PartitionId::listed(0),
+            height: 1,
+            links: Vec::new(),
+            time_ms: 0,
+            settled: 0,
+            body: Hash::ZERO,
+        };
         let results = Results { outcomes: Hash::ZERO, outcome_count: 0, channels: Hash::ZERO, handovers: Vec::new() };
         let ballot = Ballot { term: 0, round: 0, sets: Vec::new() };
         let statement = Statement { kind: Kind::TwoA, ballot, height: 1, block: Hash::ZERO };

@@ -29,7 +29,7 @@ pub(crate) struct LastVotes {
 }
 
 fn path_of(data_dir: &Path, network: &Network, partition: PartitionId) -> Result<PathBuf> {
-    Ok(std::path::absolute(data_dir)?.with_added_extension("votes").join(network.partition_name(partition)))
+    Ok(std::path::absolute(data_dir)?.with_added_extension("votes").join(&*network.partition_name(partition)))
 }
 
 /// Their signatures haven't been checked.

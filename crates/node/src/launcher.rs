@@ -186,8 +186,8 @@ impl<H: Hook> Launcher<H> {
             launcher.start_wanted()
         };
         // The level makes warnings name their partition even when the log shows nothing less.
-        let span = tracing::error_span!(parent: None, "replica", partition = name);
-        let handle = span.in_scope(|| shutdown.spawn(name.into(), work)).with_context(failed)?;
+        let span = tracing::error_span!(parent: None, "replica", partition = &*name);
+        let handle = span.in_scope(|| shutdown.spawn(name.to_string(), work)).with_context(failed)?;
         threads.insert(partition, Thread { handle, requests, waker });
         Ok(())
     }

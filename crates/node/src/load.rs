@@ -64,7 +64,7 @@ mod tests {
     #[test]
     fn a_partition_gives_way_only_while_another_is_busy() {
         let all = Loads::default();
-        let [mut quiet, mut other] = [0, 1].map(|partition| Load::new(all.clone(), partition));
+        let [mut quiet, mut other] = [0, 1].map(PartitionId::listed).map(|partition| Load::new(all.clone(), partition));
         let mut second = 0;
         let mut busiest = |bytes: usize| {
             second += 1;

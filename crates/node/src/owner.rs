@@ -63,8 +63,8 @@ fn adopt(folder: &Path, own: Owner, is_foreign: impl FnOnce() -> Result<bool>) -
 
 pub(crate) fn claim(folder: &Path, network: &Arc<Network>, partition: PartitionId, identity: Identity) -> Result<()> {
     let name = network.partition_name(partition);
-    if !check(folder, network.id(), name, Some(identity))? {
-        adopt(folder, Owner::new(network.id(), name, identity), || is_foreign(folder, network, partition))?;
+    if !check(folder, network.id(), &name, Some(identity))? {
+        adopt(folder, Owner::new(network.id(), &name, identity), || is_foreign(folder, network, partition))?;
     }
     if !files::has_direct_io(&folder.join(OWNER)) {
         tracing::warn!("the file system has no direct IO, so after a failed write treat this disk as damaged");
@@ -80,11 +80,11 @@ pub(crate) fn claim_handovers(
     identity: Identity,
 ) -> Result<()> {
     let name = network.partition_name(partition);
-    if check(folder, network.id(), name, None)? {
+    if check(folder, network.id(), &name, None)? {
         return Ok(());
     }
     // Those of 0.2.0 name no owner. The partition's first handover needs no other to be verified.
-    adopt(folder, Owner::new(network.id(), name, identity), || {
+    adopt(folder, Owner::new(network.id(), &name, identity), || {
         let sets = Sets::new(network.clone(), partition);
         let firsts = sets.first_ids().into_iter().map(|id| handover_store::read_in(folder, id.next()));
         let firsts: Vec<_> = firsts.filter_map(Result::transpose).collect::<Result<_>>()?;

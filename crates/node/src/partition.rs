@@ -147,7 +147,7 @@ impl<H: Hook> Partition<H> {
         let keeper = Keeper::new(handovers, &replica);
         shared.handovers.write().unwrap_or_else(PoisonError::into_inner).insert(id, keeper.handovers.clone());
         tracing::info!(seconds = started.elapsed().as_secs_f64(), "opened the log");
-        let meters = shared.metrics.of(shared.network().partition_name(id));
+        let meters = shared.metrics.of(&shared.network().partition_name(id));
         Ok(Partition {
             id,
             identity: shared.identity,

@@ -184,7 +184,7 @@ impl Relayer {
         let mut parcels = Vec::new();
         for evidence in self.evidence.drain(..) {
             // Each base chain knows best whether the offender is one of its own.
-            let bases = network.partitions().filter_map(|to| Some((to, only(network.ledgers_of(to))?)));
+            let bases = network.partitions().filter_map(|to| Some((to, only(&network.ledgers_of(to))?)));
             parcels.extend(bases.map(|(to, ledger)| (to, Parcel(Content::Evidence(ledger, evidence.clone())))));
         }
         let latest = only(sets.ledgers()).and_then(|ledger| sets.last_handover(ledger)).map(|last| last.set.id);

@@ -157,7 +157,7 @@ impl Receipt {
     ) -> Outcome {
         let Receipt { partition, block, leaf, position, path } = self;
         if leaf.is_put_off() {
-            let pending = Outcome::pending(&leaf.key.to_string(), network.partition_name(partition));
+            let pending = Outcome::pending(&leaf.key.to_string(), &network.partition_name(partition));
             return Outcome { reason: leaf.verdict.reason, ..pending };
         }
         let format = leaf.format().into();

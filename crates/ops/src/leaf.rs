@@ -2,7 +2,7 @@
 
 use borsh::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Hash, LedgerId};
+use chimera_types::{Hash, LedgerId, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{List, Var, append, push_pair};
@@ -35,7 +35,8 @@ impl<P: BorshDeserialize> BorshDeserialize for Held<P> {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Sent {
-    pub to: u16,
+    #[cfg_attr(feature = "openapi", schema(value_type = Value))]
+    pub to: PartitionId,
     pub count: u64,
 }
 

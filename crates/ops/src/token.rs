@@ -1,5 +1,7 @@
 //! Read tokens. A chain doesn't fork, so a height on it names a block, until a recovery cuts the chain short.
 
+use std::fmt::Write;
+
 use chimera_types::{Hash, Height, LedgerId, Network, PartitionId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -93,7 +95,11 @@ impl Token {
     pub fn and(mut self, Place { partition, ledger, height, cuts }: Place) -> Token {
         let [a, b, c] = &mut [itoa::Buffer::new(); 3];
         let ledger = ledger.map_or("all", |ledger| b.format(ledger));
-        self.0.extend([".", a.format(partition), "-", ledger, "-", c.format(height)]);
+        match partition.number() {
+            Some(number) => self.0.extend([".", a.format(number)]),
+            None => write!(self.0, ".{partition}").expect("writing to memory cannot fail"),
+        }
+        self.0.extend(["-", ledger, "-", c.format(height)]);
         if cuts.count > 0 {
             self.0.extend(["-", c.format(cuts.count), "-", &const_hex::encode(cuts.digest())]);
         }
@@ -120,7 +126,7 @@ impl Token {
     }
 
     pub(crate) fn is_ahead_of(&self, network: &Network) -> bool {
-        self.claimed_places(network).any(|place| place.partition >= network.partitions().end)
+        self.claimed_places(network).any(|place| !network.knows(place.partition))
     }
 
     fn parse(&self, network: &Network) -> Option<impl Iterator<Item = Option<Place>>> {
@@ -152,7 +158,7 @@ impl Place {
 
     /// It fits, or is in a partition that was added after those that are known here.
     pub(crate) fn may_fit(&self, network: &Network) -> bool {
-        self.partition >= network.partitions().end || self.fits(network)
+        !network.knows(self.partition) || self.fits(network)
     }
 
     pub(crate) fn fits(&self, network: &Network) -> bool {

@@ -203,7 +203,7 @@ fn leaf_in(
     let require = |holds: bool, problem| if holds { Ok(()) } else { Err(problem) };
     let notes = notes(outcome, certificate)?;
     require(*block == hash, "the proof is of another block")?;
-    require(partition.as_deref() == Some(network.partition_name(partition_id)), "the partition differs")?;
+    require(partition.as_deref() == Some(&network.partition_name(partition_id)), "the partition differs")?;
     require(*status == if reason.is_some() { Status::Refused } else { Status::Committed }, "the status differs")?;
     require(*reason != Some(Reason::KeyReused) && is_plain_write(outcome), "it has fields that can't be proven")?;
     let may_have_pulled = reason.is_some_and(Reason::can_be_pulled_for);

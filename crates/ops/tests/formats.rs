@@ -44,7 +44,7 @@ fn the_documented_example_has_the_documented_digests() {
 #[test]
 fn a_token_names_places_of_its_own_network_only() {
     let network = network();
-    let places = [Place::new(2, None, 412), Place::new(0, Some(0), 7)];
+    let places = [Place::new(PartitionId::listed(2), None, 412), Place::new(PartitionId::listed(0), Some(0), 7)];
     let token = Token::new(&network, places);
     assert_eq!(token.0, format!("1.{:?}.2-all-412.0-0-7", network.id()));
     assert_eq!(*token.places(&network).unwrap(), places);
@@ -77,7 +77,7 @@ fn a_place_names_its_recoveries_and_one_of_any_release_is_understood() {
     let network = network();
     let token = |place: &str| Token(format!("1.{:?}.{place}", network.id()));
     let cuts = chimera_ops::Cuts::of(&chimera_types::Hash(std::array::from_fn(|at| at as u8 + 3)));
-    let new = Token::new(&network, [Place { cuts, ..Place::new(2, None, 412) }]);
+    let new = Token::new(&network, [Place { cuts, ..Place::new(PartitionId::listed(2), None, 412) }]);
     assert_eq!(new, token("2-all-412-1-03242126000c101c"));
     let spellings =
         [("2-all-0412", "2-all-412"), ("0002-all-00412", "2-all-412-1-03"), ("2-all-412-1-03", "2-all-412-1-03")];

@@ -209,7 +209,7 @@ impl World {
     }
 
     fn disk(&self, seat: Seat) -> &MemoryDirectory {
-        &self.processes[seat.process].disks[usize::from(seat.partition)]
+        &self.processes[seat.process].disks[seat.partition.index()]
     }
 
     /// Whether each of these is on the disk of another correct validator, in each sound ledger.
@@ -358,7 +358,7 @@ mod tests {
         }
         let members = world.chains.latest_weights(0).iter().enumerate().filter(|(_, weight)| **weight > 0);
         let (process, _) = members.min_by_key(|(_, weight)| **weight).unwrap();
-        let seat = Seat { process, partition: 0 };
+        let seat = Seat { process, partition: PartitionId::listed(0) };
         let goal = world.host(seat).replica.status().committed;
 
         world.crash(process, true);

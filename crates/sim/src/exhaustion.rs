@@ -281,7 +281,7 @@ impl World {
             let held = blocks.flat_map(|block| &block.entries).map(Entry::size).sum::<usize>() as u64;
             let name = &process.name;
             ensure!(held <= MEMORY_MAX(ledgers) * quota_bytes, "P6: {name} holds {held} bytes of blocks in memory");
-            let copy = Arc::new(process.disks[usize::from(partition)].copy());
+            let copy = Arc::new(process.disks[partition.index()].copy());
             let mut log = Store::open_in(copy, Durability::Lazy).map_err(|error| error.to_string())?;
             let logged: usize = log.recovered().into_iter().filter_map(|at| log.read(at)).map(|r| r.len()).sum();
             ensure!(logged as u64 <= LOG_MAX(ledgers) * quota_bytes, "P6: {name} has {logged} bytes in its log");
@@ -304,7 +304,9 @@ mod tests {
             world.churn()?;
             world.calm_down()?;
             let blocks = world.chains.blocks.values().map(|known| &*known.block);
-            let told = blocks.filter(|block| block.header.draft.partition == 0 && handovers_for(0, block).count() > 0);
+            let told = blocks.filter(|block| {
+                block.header.draft.partition == PartitionId::listed(0) && handovers_for(0, block).count() > 0
+            });
             if let Some(first) = told.min_by_key(|block| block.header.draft.height) {
                 break first.clone();
             }

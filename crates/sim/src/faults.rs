@@ -187,7 +187,8 @@ impl World {
     fn cut(&mut self, victim: ProcessId, until: Micros) {
         let camp = group((0..self.processes.len()).filter(|&id| self.processes[id].camp));
         let choices = [group([victim]), self.some(), camp];
-        let (side, partition) = (self.dice.pick(&choices), self.dice.any(self.network.partitions()).unwrap_or(0));
+        let (side, partition) =
+            (self.dice.pick(&choices), self.dice.any(self.network.partitions()).unwrap_or(PartitionId::listed(0)));
         let traffic = if self.dice.percent(20) { Traffic::Partition(partition) } else { Traffic::All };
         let harm = Harm::Lose { percent: 100, refused: false };
         match self.dice.below(4) {

@@ -89,7 +89,7 @@ impl World {
     }
 
     fn take_on(&mut self, network: Arc<Network>) -> Verdict {
-        let partition = network.partitions().end - 1;
+        let partition = network.partitions().next_back().unwrap();
         self.trace(|| format!("{} is added", network.partition_name(partition)));
         (self.network, self.cast.network) = (network.clone(), network.clone());
         self.chains.add(&self.cast, partition);

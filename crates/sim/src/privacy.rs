@@ -47,7 +47,7 @@ impl World {
         let is_new = || self.network.addition_of(seat.partition).is_some() && (is_about_to_refill || awaits_keys());
         // Validators reveal an account only after its last admission has arrived. `check_keys` sees that they do.
         let awaits_reveal = || {
-            let (Author::Account(name), ledgers @ [_, _, ..]) = (author, self.network.ledgers_of(seat.partition))
+            let (Author::Account(name), ledgers @ [_, _, ..]) = (author, &*self.network.ledgers_of(seat.partition))
             else {
                 return false;
             };
@@ -220,7 +220,7 @@ impl World {
         }
         self.coverage.reach(Path::StartedAfresh);
         self.crash(seat.process, false);
-        self.processes[seat.process].disks[usize::from(seat.partition)] = MemoryDirectory::default();
+        self.processes[seat.process].disks[seat.partition.index()] = MemoryDirectory::default();
         self.start(seat.process)
     }
 }

@@ -124,7 +124,7 @@ impl Process {
 
     /// A node always starts from its store of handovers too. Here a rollback leaves that alone, which would give it away.
     pub fn checkpoint(&self, partition: PartitionId) -> Option<Vec<Step>> {
-        (!self.tampered).then(|| self.handovers[usize::from(partition)].newest())
+        (!self.tampered).then(|| self.handovers[partition.index()].newest())
     }
 
     pub fn now(&self, now: Micros) -> Now {
@@ -206,9 +206,9 @@ impl World {
     pub fn open(&mut self, Seat { process: id, partition }: Seat) -> Verdict {
         let process = &mut self.processes[id];
         let durability = if process.validator.is_some() { Durability::Synced } else { Durability::Lazy };
-        let directory = Arc::new(process.disks[usize::from(partition)].clone());
+        let directory = Arc::new(process.disks[partition.index()].clone());
         let store = Store::open_in(directory, durability).map_err(|error| error.to_string())?;
-        let (seat, contents) = (Seat { process: id, partition }, Contents::of(&process.disks[usize::from(partition)]));
+        let (seat, contents) = (Seat { process: id, partition }, Contents::of(&process.disks[partition.index()]));
         if store.damaged() {
             ensure!(process.tampered || process.decayed, "{} took a torn write for damage", process.name);
             self.coverage.reach(Path::DamagedLog);
@@ -290,7 +290,7 @@ impl World {
             nonce,
             seeds: Vec::new(),
             // A short tail makes replicas use the store of handovers.
-            history: History { store: process.handovers[usize::from(partition)].clone(), tail: 1, checkpoint },
+            history: History { store: process.handovers[partition.index()].clone(), tail: 1, checkpoint },
             timing: self.timing,
         };
         let replica =
@@ -307,7 +307,7 @@ impl World {
         let process = &mut self.processes[id];
         (process.life, process.paused_until, process.parcels) = (process.life + 1, 0, Vec::new());
         for (partition, host) in std::mem::take(&mut process.hosts) {
-            let disk = &process.disks[usize::from(partition)];
+            let disk = &process.disks[partition.index()];
             disk.fail_after(self.dice.below(4), std::io::ErrorKind::Other);
             if host.job.is_some_and(|job| job.run().is_err()) && power_lost {
                 self.coverage.reach(Path::TornWrite);

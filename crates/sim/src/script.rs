@@ -111,7 +111,7 @@ impl World {
         let partition = self.any_partition();
         self.fill_a_chunk(partition, None)?;
         if self.dice.percent(50) {
-            let ledger = self.dice.pick(self.network.ledgers_of(partition));
+            let ledger = self.dice.pick(&self.network.ledgers_of(partition));
             self.fill_a_chunk(partition, Some(ledger))?;
         }
         self.let_days_pass();

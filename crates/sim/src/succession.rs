@@ -51,7 +51,7 @@ impl World {
         let (offer, until) = (Message::Snapshot { manifest, quorum }, self.now + 5 * SECOND);
         self.false_state = Some(FalseState { victim: Seat { process: victim, partition }, latest: latest.id, offer });
         self.crash_until(victim, self.now + MS);
-        self.processes[victim].disks[usize::from(partition)] = MemoryDirectory::default();
+        self.processes[victim].disks[partition.index()] = MemoryDirectory::default();
         let (others, harm) = (!group([liar, victim]), Harm::Lose { percent: 100, refused: true });
         self.trouble(1 << victim, others, Traffic::Partition(partition), harm, until);
         self.trouble(others, 1 << victim, Traffic::Partition(partition), harm, until);

@@ -44,7 +44,9 @@ impl World {
     pub fn order_a_sweep(&mut self, ledger: LedgerId) {
         let pools = Vec::from_iter(self.dice.any(POOLS.into_iter().filter(|&pool| pool != PAST)).map(String::from));
         let count = self.dice.pick(&[1, 3, 8]);
-        let units = Some(UnitList::Numbers((0..8).flat_map(|partition| stock_of(partition).take(count)).collect()));
+        let units = Some(UnitList::Numbers(
+            (0..8).map(PartitionId::listed).flat_map(|partition| stock_of(partition).take(count)).collect(),
+        ));
         let (key, ledger) = (self.clients.next_key(), self.network.ledger(ledger).name.clone());
         self.order(Operation::Revoke(Revoke { key, ledger, pools, units, reason: REASON.into(), ..Revoke::default() }));
     }

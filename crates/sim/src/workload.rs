@@ -26,7 +26,8 @@ pub fn pool_named(name: &str) -> usize {
 
 /// The units of each pool that start in a partition.
 pub fn stock_of(partition: PartitionId) -> RangeInclusive<u16> {
-    partition * UNITS_PER_PARTITION..=(partition + 1) * UNITS_PER_PARTITION - 1
+    let number = partition.index() as u16;
+    number * UNITS_PER_PARTITION..=(number + 1) * UNITS_PER_PARTITION - 1
 }
 
 impl World {
@@ -57,13 +58,13 @@ impl World {
 
     /// Shared partitions get most of the traffic.
     pub fn any_partition(&mut self) -> PartitionId {
-        let draws = [(); 2].map(|()| self.dice.any(self.network.partitions()).unwrap_or(0));
-        draws.into_iter().max_by_key(|&draw| self.network.ledgers_of(draw).len()).unwrap_or(0)
+        let draws = [(); 2].map(|()| self.dice.any(self.network.partitions()).unwrap_or(PartitionId::listed(0)));
+        draws.into_iter().max_by_key(|&draw| self.network.ledgers_of(draw).len()).unwrap_or(PartitionId::listed(0))
     }
 
     pub fn order_something(&mut self) -> Verdict {
         let partition = self.any_partition();
-        let ledger = self.dice.pick(self.network.ledgers_of(partition));
+        let ledger = self.dice.pick(&self.network.ledgers_of(partition));
         match self.dice.below(100) {
             56..62 => return self.order_a_pull(ledger, partition),
             0..56 => self.order_for_an_account(partition),
@@ -165,7 +166,9 @@ impl World {
         let (key, ledger) = (self.clients.next_key(), self.network.ledger(id).name.clone());
         let account = self.dice.pick(&[ACCOUNTS[1], ACCOUNTS[1], ACCOUNTS[2]]).to_string();
         let (pools, first) = (vec![RULED.to_string()], self.dice.below(4) as u16);
-        let units = Some(UnitList::Numbers((0..8).map(|partition| stock_of(partition).start() + first).collect()));
+        let units = Some(UnitList::Numbers(
+            (0..8).map(PartitionId::listed).map(|partition| stock_of(partition).start() + first).collect(),
+        ));
         let operation = match self.dice.below(14) {
             9 => Operation::Close(Close { key, ledger, pools, units }),
             10 => Operation::Reopen(Close { key, ledger, pools, units }),

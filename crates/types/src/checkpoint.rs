@@ -47,7 +47,7 @@ impl Checkpoint {
     }
 
     pub fn steps(&self, network: &Network, partition: PartitionId) -> &[Step] {
-        self.partitions.get(network.partition_name(partition)).map_or(&[], Vec::as_slice)
+        self.partitions.get(&*network.partition_name(partition)).map_or(&[], Vec::as_slice)
     }
 }
 

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Identity, LedgerId, PartitionId, Scheme, SetId, ValidatorSet};
+use crate::{
+    Identity, LEDGERS_MAX, LEDGERS_PER_PARTITION_MAX, LISTED_MAX, LedgerId, Members, Scheme, SetId, ValidatorSet,
+};
 
 /// Formats 1 and 2 have the same fields and meaning.
 pub const GENESIS_FORMAT: u32 = 2;
-pub const LEDGERS_MAX: usize = 255;
-pub const LEDGERS_PER_PARTITION_MAX: usize = 8;
 
 /// The public starting point of a network. Its hash is the network's name in every signature.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ impl Genesis {
         }
         let distinct =
             self.partitions.iter().filter(|p| is_partition(p, self.ledgers.len())).collect::<BTreeSet<_>>().len();
-        if distinct != self.partitions.len() || distinct > usize::from(PartitionId::MAX) {
+        if distinct != self.partitions.len() || distinct > usize::from(LISTED_MAX) {
             return Err(format!("each partition is listed once, as 1 to {LEDGERS_PER_PARTITION_MAX} ledgers in order"));
         }
         Ok(())
@@ -86,9 +86,7 @@ impl Ledger {
 
 /// Whether these can be the ledgers of a partition, in a network with `count` ledgers.
 pub(crate) fn is_partition(ledgers: &[LedgerId], count: usize) -> bool {
-    (1..=LEDGERS_PER_PARTITION_MAX).contains(&ledgers.len())
-        && ledgers.is_sorted_by(|a, b| a < b)
-        && ledgers.iter().all(|&ledger| usize::from(ledger) < count)
+    Members::new(ledgers).is_some() && ledgers.iter().all(|&ledger| usize::from(ledger) < count)
 }
 
 pub(crate) fn check_cards(ledgers: &[Ledger], scheme: Scheme) -> Result<(), String> {

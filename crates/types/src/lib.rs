@@ -16,6 +16,7 @@ mod mac;
 mod manifest;
 pub mod merkle;
 mod network;
+mod partition;
 mod proof;
 mod rules;
 mod sets;
@@ -40,6 +41,7 @@ pub use keys::*;
 pub use mac::*;
 pub use manifest::Manifest;
 pub use network::*;
+pub use partition::*;
 pub use proof::*;
 pub use rules::*;
 pub use sets::*;
@@ -48,10 +50,6 @@ pub use views::*;
 pub use vote::*;
 pub use workers::*;
 
-/// A ledger's position in [`Network::ledgers`].
-pub type LedgerId = u8;
-/// A partition's position in [`Genesis::partitions`]. Added ones take the next numbers.
-pub type PartitionId = u16;
 /// The number of a ledger's validator set. The genesis holds set 0.
 pub type Epoch = u32;
 /// A block's highest parent's height plus one. The origin of a partition has height 0.

@@ -1,8 +1,10 @@
 //! A network's ledgers and partitions: those of its genesis, and those that were added since.
 //!
 //! The list only grows, so an id keeps its meaning. Processes learn of an addition at different times, so executing a block
-//! may rest only on what was known when its own partition began.
+//! may rest only on what was known when its own partition began. Opened partitions are on no list: their ids describe them.
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::genesis::{check_cards, is_partition};
 use crate::{
-    Genesis, Hash, LEDGERS_MAX, LEDGERS_PER_PARTITION_MAX, Ledger, LedgerId, PartitionId, Scheme, ValidatorSet,
+    Genesis, Hash, LEDGERS_MAX, LEDGERS_PER_PARTITION_MAX, LISTED_MAX, Ledger, LedgerId, Listed, Members, PartitionId,
+    Scheme, ValidatorSet,
 };
 
 /// One more partition: the base chain of a new ledger, or a partition that ledgers of the network share.
@@ -47,8 +50,10 @@ pub struct Network {
     scheme: Scheme,
     additions: Vec<Arc<Addition>>,
     ledgers: Vec<Ledger>,
-    partitions: Vec<Vec<LedgerId>>,
-    partition_names: Vec<String>,
+    ledgers_by_name: BTreeMap<String, LedgerId>,
+    /// The listed ones, with their names.
+    partitions: Vec<(Members, String)>,
+    by_members: BTreeMap<Members, PartitionId>,
 }
 
 impl Network {
@@ -58,10 +63,19 @@ impl Network {
 
     pub fn with_scheme(genesis: Genesis, scheme: Scheme) -> Result<Arc<Network>, String> {
         genesis.check_shape()?;
-        let (id, ledgers, partitions) =
-            (Hash::of("chimera/1/genesis", &genesis), genesis.ledgers.clone(), genesis.partitions.clone());
-        let partition_names = partitions.iter().map(|members| name_of(members, &ledgers)).collect();
-        Ok(Arc::new(Network { genesis, id, scheme, additions: Vec::new(), ledgers, partitions, partition_names }))
+        let mut network = Network {
+            id: Hash::of("chimera/1/genesis", &genesis),
+            genesis: genesis.clone(),
+            scheme,
+            additions: Vec::new(),
+            ledgers: Vec::new(),
+            ledgers_by_name: BTreeMap::new(),
+            partitions: Vec::new(),
+            by_members: BTreeMap::new(),
+        };
+        genesis.ledgers.iter().for_each(|ledger| network.push_ledger(ledger));
+        genesis.partitions.iter().for_each(|ledgers| network.push_partition(ledgers));
+        Ok(Arc::new(network))
     }
 
     /// The next addition: a partition of `ledgers`, or else the base chain of a `newcomer`.
@@ -79,7 +93,9 @@ impl Network {
     /// The network with one more partition. Whether the ledgers have approved it is for the caller to check.
     pub fn with(&self, addition: Arc<Addition>) -> Result<Arc<Network>, String> {
         let Addition { previous, partition, ledgers, newcomer, sets } = &*addition;
-        if (*previous, *partition) != (self.head(), self.partitions().end) || *partition == PartitionId::MAX {
+        if (*previous, *partition) != (self.head(), self.partitions().end)
+            || *partition == PartitionId::listed(LISTED_MAX)
+        {
             return Err("the addition does not follow the network's last one".into());
         }
         if !sets.iter().map(|set| usize::from(set.id.ledger)).eq(0..self.ledgers.len()) {
@@ -96,7 +112,7 @@ impl Network {
                 return Err(format!("a new ledger comes with its base chain, and there are at most {LEDGERS_MAX}"));
             }
             newcomer.check_shape(id)?;
-            next.ledgers.push(newcomer.clone());
+            next.push_ledger(newcomer);
         }
         if !is_partition(ledgers, next.ledgers.len()) {
             return Err(format!(
@@ -107,15 +123,27 @@ impl Network {
         if self.partition_of(ledgers).is_some() {
             return Err(format!("the network has a partition {name} already"));
         }
-        next.partition_names.push(name);
-        next.partitions.push(ledgers.clone());
+        next.push_partition(ledgers);
         next.additions.push(addition);
         Ok(Arc::new(next))
     }
 
-    /// Without what was added after this partition, so that all of its replicas have the same.
+    fn push_ledger(&mut self, ledger: &Ledger) {
+        self.ledgers_by_name.insert(ledger.name.clone(), self.ledgers.len() as LedgerId);
+        self.ledgers.push(ledger.clone());
+    }
+
+    fn push_partition(&mut self, ledgers: &[LedgerId]) {
+        let members = Members::new(ledgers).expect("its shape was checked");
+        self.by_members.insert(members, self.partitions().end);
+        self.partitions.push((members, name_of(ledgers, &self.ledgers)));
+    }
+
+    /// Without what was added after this partition, or after an opened one's newest ledger, so that all of its replicas
+    /// have the same.
     pub fn as_of(self: &Arc<Network>, partition: PartitionId) -> Arc<Network> {
-        let count = self.genesis.partitions.len().max(usize::from(partition) + 1);
+        let last = partition.members().map_or(partition, |members| self.base_chain(members[members.len() - 1]));
+        let count = self.genesis.partitions.len().max(last.index() + 1);
         if count >= self.partitions.len() {
             return self.clone();
         }
@@ -123,7 +151,8 @@ impl Network {
         let later = earlier.additions.split_off(count - self.genesis.partitions.len());
         earlier.ledgers.truncate(self.ledgers.len() - later.iter().filter(|added| added.newcomer.is_some()).count());
         earlier.partitions.truncate(count);
-        earlier.partition_names.truncate(count);
+        earlier.by_members.retain(|_, listed| listed.index() < count);
+        earlier.ledgers_by_name.retain(|_, ledger| usize::from(*ledger) < earlier.ledgers.len());
         Arc::new(earlier)
     }
 
@@ -144,8 +173,17 @@ impl Network {
         self.scheme
     }
 
-    pub fn partitions(&self) -> std::ops::Range<PartitionId> {
-        0..self.partitions.len() as PartitionId
+    /// The listed partitions. Only base chains know which others have opened.
+    pub fn partitions(&self) -> Listed {
+        Listed { start: PartitionId::MIN, end: PartitionId::listed(self.partitions.len() as u16) }
+    }
+
+    /// Whether the partition is listed, or could be opened by ledgers of this network.
+    pub fn knows(&self, partition: PartitionId) -> bool {
+        match partition.members() {
+            Some(members) => self.combination(&members).is_some_and(PartitionId::is_opened),
+            None => self.partitions().contains(&partition),
+        }
     }
 
     /// By id.
@@ -153,14 +191,17 @@ impl Network {
         &self.ledgers
     }
 
-    /// The partitions that have this ledger.
+    /// The listed partitions that have this ledger.
     pub fn partitions_of(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
         self.partitions().filter(move |&partition| self.ledgers_of(partition).contains(&ledger))
     }
 
-    /// Whether a partition can have this ledger, as far as the genesis tells. Every process gives the same answer.
+    /// Whether a partition can have this ledger, as far as its id and the genesis tell. Every process gives the same answer.
     pub fn may_have(&self, partition: PartitionId, ledger: LedgerId) -> bool {
-        self.genesis.partitions.get(usize::from(partition)).is_none_or(|ledgers| ledgers.contains(&ledger))
+        match partition.members() {
+            Some(members) => members.contains(&ledger),
+            None => self.genesis.partitions.get(partition.index()).is_none_or(|ledgers| ledgers.contains(&ledger)),
+        }
     }
 
     /// Oldest first.
@@ -170,7 +211,7 @@ impl Network {
 
     /// The addition that brought in a partition, unless the genesis did.
     pub fn addition_of(&self, partition: PartitionId) -> Option<&Arc<Addition>> {
-        self.additions.get(usize::from(partition).checked_sub(self.genesis.partitions.len())?)
+        self.additions.get(usize::from(partition.number()?).checked_sub(self.genesis.partitions.len())?)
     }
 
     /// The set that one of a partition's ledgers begins it with.
@@ -181,7 +222,7 @@ impl Network {
 
     /// A ledger's set at the last addition, or else its first.
     pub fn newest_set(&self, ledger: LedgerId) -> &Arc<ValidatorSet> {
-        self.first_set(self.partitions().end - 1, ledger)
+        self.first_set(self.partitions().next_back().expect("there is a base chain"), ledger)
     }
 
     /// Panics on an id that isn't from this network, like the other look-ups by id.
@@ -189,26 +230,50 @@ impl Network {
         &self.ledgers[usize::from(id)]
     }
 
-    pub fn ledgers_of(&self, partition: PartitionId) -> &[LedgerId] {
-        &self.partitions[usize::from(partition)]
+    pub fn ledgers_of(&self, partition: PartitionId) -> Members {
+        partition.members().unwrap_or_else(|| self.partitions[partition.index()].0)
     }
 
-    /// A chain can name a partition of which this process has yet to learn.
-    pub fn partition_name(&self, partition: PartitionId) -> &str {
-        self.partition_names.get(usize::from(partition)).map_or("(unknown)", String::as_str)
+    /// A chain can name a partition of which this process has yet to learn. All serials have the same name.
+    pub fn partition_name(&self, partition: PartitionId) -> Cow<'_, str> {
+        let name = match partition.members() {
+            Some(members) => {
+                is_partition(&members, self.ledgers.len()).then(|| name_of(&members, &self.ledgers).into())
+            }
+            None => self.partitions.get(partition.index()).map(|(_, name)| name.into()),
+        };
+        name.unwrap_or(Cow::Borrowed("(unknown)"))
     }
 
     pub fn ledger_named(&self, name: &str) -> Option<LedgerId> {
-        self.ledgers.iter().position(|ledger| ledger.name == name).map(|id| id as LedgerId)
+        self.ledgers_by_name.get(name).copied()
     }
 
+    /// The listed partition of this name.
     pub fn partition_named(&self, name: &str) -> Option<PartitionId> {
-        self.partition_names.iter().position(|known| known == name).map(|id| id as PartitionId)
+        self.combination_named(name).filter(|partition| !partition.is_opened())
     }
 
-    /// The partition of exactly these ledgers, given in ascending order.
+    /// The listed partition of exactly these ledgers, given in ascending order.
     pub fn partition_of(&self, ledgers: &[LedgerId]) -> Option<PartitionId> {
-        self.partitions.iter().position(|known| known == ledgers).map(|id| id as PartitionId)
+        self.by_members.get(&Members::new(ledgers)?).copied()
+    }
+
+    /// The listed partition of these ledgers, or else the first that they would open.
+    pub fn combination(&self, ledgers: &[LedgerId]) -> Option<PartitionId> {
+        let opened = || PartitionId::opened(ledgers, 0).filter(|_| is_partition(ledgers, self.ledgers.len()));
+        self.partition_of(ledgers).or_else(opened)
+    }
+
+    /// The [`Network::combination`] of the ledgers in a partition's name.
+    pub fn combination_named(&self, name: &str) -> Option<PartitionId> {
+        let (mut ledgers, mut count) = ([0; LEDGERS_PER_PARTITION_MAX], 0);
+        for part in name.split('+') {
+            *ledgers.get_mut(count)? = self.ledger_named(part)?;
+            count += 1;
+        }
+        ledgers[..count].sort_unstable();
+        self.combination(&ledgers[..count]).filter(|_| name.split('+').is_sorted())
     }
 
     pub fn base_chain(&self, ledger: LedgerId) -> PartitionId {

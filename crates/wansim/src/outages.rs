@@ -35,7 +35,7 @@ impl World {
     pub fn darken_partner(&mut self) {
         self.note_unmet();
         let (partition, processes) = (self.partitions[0].0, &self.layout.processes);
-        let &[own, .., partner] = self.layout.network.ledgers_of(partition) else { return };
+        let [own, .., partner] = self.layout.network.ledgers_of(partition)[..] else { return };
         let weight = |process: usize, ledger: LedgerId| u64::from(processes[process].weights[usize::from(ledger)]);
         let total: u64 = (0..processes.len()).map(|process| weight(process, partner)).sum();
         let mut members: Vec<_> = (0..processes.len()).filter(|&process| weight(process, partner) > 0).collect();

@@ -10,7 +10,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_gateway::status::{Status, TroubleKind};
 use chimera_localnet::{Localnet, Request};
 use chimera_ops::{Approve, Approved, Directory, Operation, Outcome, Proposal, Reason};
-use chimera_types::{Addition, Card, Ledger, LedgerId, MIN_MARGIN_DEFAULT, Network, SetId, Validator, ValidatorSet};
+use chimera_types::{
+    Addition, Card, Ledger, LedgerId, MIN_MARGIN_DEFAULT, Network, PartitionId, SetId, Validator, ValidatorSet,
+};
 use serde_json::json;
 
 use super::output::{print_json, printable, show};
@@ -255,7 +257,7 @@ impl Draft<'_> {
         }
         files::replace(&Layout(dir.clone()).proposal(), &files::json_text(&proposal)?, PUBLIC)?;
         Localnet::open(dir)?.ask(Request::InstallProposal)?;
-        let is_ready = self.await_start(name).await?;
+        let is_ready = self.await_start(&name).await?;
         match (json, is_ready) {
             (true, _) => print_json(&json!({ "partition": name, "ready": is_ready }))?,
             (false, true) => println!("Added {name}. It is ready for stock and bookings."),
@@ -321,7 +323,7 @@ async fn ensure_keys_are_live(connection: &Connection, addition: &Addition) -> R
 /// An approval that was given up still verifies. If the others install that addition, the ledger has to approve it again.
 fn network_before(network: &Arc<Network>, addition: &Arc<Addition>) -> Arc<Network> {
     match network.additions().contains(addition) {
-        true => network.as_of(addition.partition - 1),
+        true => network.as_of(PartitionId::listed(addition.partition.index() as u16 - 1)),
         false => network.clone(),
     }
 }

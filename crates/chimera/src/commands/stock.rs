@@ -336,7 +336,7 @@ impl Import<'_> {
     /// Counts the rows whose units the ledger has, and returns the others with what they lack.
     async fn find_absent<'r>(&mut self, ledger: LedgerId, rows: Lacking<'r>) -> Lacking<'r> {
         let network = self.connection.network.clone();
-        let own_partition = |row: &StockRow| vec![network.partition_name(row.partition).to_owned()];
+        let own_partition = |row: &StockRow| vec![network.partition_name(row.partition).into_owned()];
         let not_in_place = self.drop_present(ledger, rows, own_partition).await;
         let everywhere = self.connection.partitions_of(ledger);
         self.drop_present(ledger, not_in_place, |_| everywhere.clone()).await

@@ -8,14 +8,14 @@ use super::output::succeeded;
 use super::target::{Connection, QUORUM_WAIT_MS};
 
 /// Another partition in which the booking stands. Fails if none shows it and some can't be read.
-pub async fn stands_elsewhere<'a>(connection: &'a Connection, named: &str, booking: &str) -> Result<Option<&'a str>> {
+pub async fn stands_elsewhere(connection: &Connection, named: &str, booking: &str) -> Result<Option<String>> {
     let network = &connection.network;
-    let others = network.partitions().map(|id| network.partition_name(id)).filter(|&name| name != named);
+    let others = Vec::from_iter(network.partitions().map(|id| network.partition_name(id)).filter(|name| name != named));
     let look = async |other| (other, stands_in(connection, other, booking).await);
-    let (mut looks, mut unread) = (FuturesUnordered::from_iter(others.map(&look)), Vec::new());
+    let (mut looks, mut unread) = (FuturesUnordered::from_iter(others.iter().map(|name| look(name))), Vec::new());
     while let Some((other, stands)) = looks.next().await {
         match stands {
-            Ok(true) => return Ok(Some(other)),
+            Ok(true) => return Ok(Some(other.to_owned())),
             Ok(false) => {}
             Err(error) => unread.push(format!("\n  {other}: {error:#}")),
         }

@@ -246,7 +246,7 @@ impl Plan {
             }
             let witnesses = names([set], |validator| witnesses.contains(validator));
             println!("  Witnesses, whose disks are intact and who must sign: {witnesses}.");
-            let name_of = |to| if network.partitions().contains(&to) { network.partition_name(to) } else { "?" };
+            let name_of = |to| if network.partitions().contains(&to) { network.partition_name(to) } else { "?".into() };
             for introduction in &repair.open {
                 println!("  It opens a channel to {}, which it lacks.", name_of(introduction.peer()));
             }

@@ -141,7 +141,7 @@ pub fn write_inventory(network: &Network, ledger: &str, lots: &[(PartitionId, Lo
         let (pool, encoding) = if is_plain(pool) { (pool.clone(), "") } else { (serde_json::to_string(pool)?, "json") };
         for &run @ Run { first, last } in units.runs() {
             let range = if may_be_date(run) { format!("{first}-99,100-{last}") } else { format!("{first}-{last}") };
-            table.write_record(&[ledger, &pool, &range, network.partition_name(*partition), encoding][..width])?;
+            table.write_record(&[ledger, &pool, &range, &network.partition_name(*partition), encoding][..width])?;
         }
     }
     Ok(table.into_inner()?)

@@ -305,7 +305,10 @@ fn a_checkpoint_keeps_retired_keys_from_approving_an_addition() {
         verifier
     };
     let verifier = trusting(&[], None);
-    assert_eq!([0, 1].map(|base| verifier.sets(base).latest_ids()[0].epoch), [1, 1]);
+    assert_eq!(
+        [0, 1].map(chimera_types::PartitionId::listed).map(|base| verifier.sets(base).latest_ids()[0].epoch),
+        [1, 1]
+    );
     assert!(verifier.extend(&directory).is_err(), "retired keys have added a partition");
     let restarted = Verifier::new(first.clone());
     restarted.trust(&verifier.checkpoint()).unwrap();

@@ -108,7 +108,7 @@ fn operators(cases: &mut Cases) {
         (op["key"], op["ledger"]) = ("k".into(), "hotel".into());
         let mut record = Record::of(op.clone());
         let business = record.verdict.business.as_mut().unwrap();
-        business.sent.push(Sent { to: 3, count: 70_000 });
+        business.sent.push(Sent { to: PartitionId::listed(3), count: 70_000 });
         match &record.op {
             Operation::Move(Move { all: true, .. }) => {
                 (business.moved, business.pages) =
@@ -275,7 +275,9 @@ fn quorums(cases: &mut Cases) {
     cases.proven("one ledger's quorum", "invalid", &bundle, full, |header| forge.decided(header, HOTEL_ONLY));
     cases.proven("own business by its ledger", "valid", &moved, full, |header| forge.decided(header, HOTEL_ONLY));
     cases.proven("own business by the other", "invalid", &moved, full, |header| forge.decided(header, RAIL_ONLY));
-    for (name, kind, partition) in [("a polka alone", Kind::OneB, HOTEL_RAIL), ("another partition", Kind::TwoA, 3)] {
+    for (name, kind, partition) in
+        [("a polka alone", Kind::OneB, HOTEL_RAIL), ("another partition", Kind::TwoA, PartitionId::listed(3))]
+    {
         cases.proven(name, "invalid", &bundle, full, |header| {
             let quorums = vec![forge.sign(partition, statement(kind, &header), EVERYONE)];
             Proof { header, descendants: Vec::new(), quorums }

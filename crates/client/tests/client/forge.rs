@@ -10,7 +10,7 @@ use chimera_types::*;
 
 pub const HOTEL: LedgerId = 1;
 pub const RAIL: LedgerId = 2;
-pub const HOTEL_RAIL: PartitionId = 4;
+pub const HOTEL_RAIL: PartitionId = PartitionId::listed(4);
 /// Validators 0 to 3 serve the hotel and rail, 4 and 5 the hotel, 6 and 7 rail, and 8 to 10 air.
 pub const EVERYONE: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13];
 /// A quorum of the hotel's first set that is none of rail's, and the reverse.

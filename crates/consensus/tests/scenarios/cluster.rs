@@ -16,7 +16,7 @@ pub const A: LedgerId = 0;
 pub const B: LedgerId = 1;
 /// The processes: validators and spares, then the gateway.
 pub const GATEWAY: usize = 14;
-const JOINT: PartitionId = 2;
+const JOINT: PartitionId = PartitionId::listed(2);
 
 type Tamper = fn(&mut Message, Duration) -> Duration;
 
@@ -89,7 +89,7 @@ impl Cluster {
 
     /// A's base chain, in place of the joint partition.
     pub fn base_chain(a: impl IntoIterator<Item = usize>) -> Cluster {
-        Cluster::of(A.into(), a, 0..1, BTreeMap::new())
+        Cluster::of(PartitionId::listed(A.into()), a, 0..1, BTreeMap::new())
     }
 
     pub fn placed(

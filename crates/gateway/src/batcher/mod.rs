@@ -122,7 +122,7 @@ impl Batcher {
         }
         // It would hold up the others in its batch, and its permit would be missed by those for other channels.
         if let Some(peer) = self.operator().and_then(|ledger| congested_for(ledger, &write.command.body, context)) {
-            return fail(vec![write], &errors::congested(context.network.partition_name(peer)), context);
+            return fail(vec![write], &errors::congested(&context.network.partition_name(peer)), context);
         }
         write.wait_ms += context.now_ms;
         self.queued.push(write);

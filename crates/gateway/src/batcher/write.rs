@@ -95,7 +95,7 @@ impl Write {
         let Some(pulling) = &self.pulling else { return Answer::pending(network, partition, &self.command.key) };
         let known = pulling.passed_over.iter().filter(|source| network.partitions().contains(source));
         let passed_over = known.map(|&source| network.partition_name(source).into()).collect();
-        let plain = Outcome::pending(&self.command.key.to_string(), network.partition_name(partition));
+        let plain = Outcome::pending(&self.command.key.to_string(), &network.partition_name(partition));
         Outcome { reason: Some(pulling.doubt), passed_over, ..plain }.into()
     }
 
@@ -192,7 +192,8 @@ mod tests {
     #[test]
     fn a_write_that_was_put_off_and_cannot_be_sent_again_says_why_it_is_pending() {
         let answers = [None, Some((7, Reason::Unsettled))].map(|put_off| {
-            let write = Write { put_off, ..awaited(Body::MoveAll(MoveAllBody { page: 0, to: 0 })) };
+            let write =
+                Write { put_off, ..awaited(Body::MoveAll(MoveAllBody { page: 0, to: PartitionId::listed(0) })) };
             let Some((_, Answer::Ready(outcome))) = write.fail(crate::errors::solo()) else { panic!("no outcome") };
             (outcome.status, outcome.reason)
         });

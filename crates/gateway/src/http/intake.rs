@@ -86,17 +86,17 @@ impl<'a> Intake<'a> {
         let Scratch { by_partition, outbox } = self.scratch;
         for (partition, Bucket { jobs, inline_reads }) in (0..).zip(by_partition) {
             if !inline_reads.is_empty() {
-                self.router.read_inline((&self.network, partition), inline_reads, jobs, outbox);
+                self.router.read_inline((&self.network, PartitionId::listed(partition)), inline_reads, jobs, outbox);
             }
             if !jobs.is_empty() {
-                self.router.send(partition, jobs, outbox);
+                self.router.send(PartitionId::listed(partition), jobs, outbox);
             }
         }
         outbox.flush();
     }
 
     fn bucket(&mut self, partition: PartitionId) -> &mut Bucket {
-        &mut self.scratch.by_partition[usize::from(partition)]
+        &mut self.scratch.by_partition[partition.index()]
     }
 
     fn reply(&self, line: u64, class: Class) -> Reply {

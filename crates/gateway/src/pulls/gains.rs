@@ -99,16 +99,21 @@ mod tests {
             quota_bytes,
             cold: None,
         };
-        let (mut app, mut parent, mut height) = (Inventory::new(network.clone(), 0, config), network.origin(0), 0);
+        let (mut app, mut parent, mut height) = (
+            Inventory::new(network.clone(), PartitionId::listed(0), config),
+            network.origin(PartitionId::listed(0)),
+            0,
+        );
         let mut run = |gains: &mut Gains, op: Value| {
             let op = Request::from_value(op).unwrap().op;
             let author = op.operator().map_or(Author::Account("market".into()), |_| Author::Operator(0));
-            let mut signer = BatchSigner::new(network.clone(), 0, author, secret.clone());
+            let mut signer = BatchSigner::new(network.clone(), PartitionId::listed(0), author, secret.clone());
             let (entry, _) = signer.seal(0, &[op.compile(&network, None).unwrap()]);
             let (links, body) =
                 (vec![Link { set: SetId { ledger: 0, epoch: 0 }, parent }], Rules::LATEST.body_digest(&[entry.hash()]));
             height += 1;
-            let draft = Draft { partition: 0, height, links, time_ms: height, settled: height - 1, body };
+            let draft =
+                Draft { partition: PartitionId::listed(0), height, links, time_ms: height, settled: height - 1, body };
             let results = app.execute(&draft, &[entry]).unwrap().results;
             parent = Header { draft, results }.hash();
             gains.add(app.receipts(&parent).as_deref(), height);

@@ -27,7 +27,7 @@ impl PullTask {
         sources.sort_unstable_by_key(|&(source, ledger)| (source != context.network.base_chain(ledger), source));
         self.steps.push((self.home, Step::Decide));
         self.steps.extend(sources.into_iter().rev().map(|(source, ledger)| (source, Step::Look(ledger))));
-        if let &[ledger] = context.ledgers() {
+        if let [ledger] = *context.ledgers() {
             self.keep_to_holders(ledger, context);
         }
     }

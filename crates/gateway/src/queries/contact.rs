@@ -39,7 +39,8 @@ impl Contact {
     /// Whether one ledger's quorum has been silent for seconds, or for `None` that of every ledger.
     pub fn is_lost(&self, ledger: Option<LedgerId>, context: &Context) -> bool {
         let is_old = |&(_, begun_ms): &(u64, u64)| context.now_ms > begun_ms + SILENCE_MAX.as_millis() as u64;
-        let ledgers = ledger.as_ref().map_or(context.ledgers(), std::slice::from_ref);
+        let members = context.ledgers();
+        let ledgers = ledger.as_ref().map_or(&*members, std::slice::from_ref);
         ledgers.iter().all(|ledger| self.unconfirmed.get(ledger).is_some_and(is_old))
     }
 }

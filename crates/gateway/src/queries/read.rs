@@ -262,7 +262,8 @@ impl Read {
 
     /// Whether one ledger has confirmed its barrier, or for `None` every ledger.
     fn is_confirmed_by(&self, ledger: Option<LedgerId>, view: ReadView) -> bool {
-        let ledgers = ledger.as_ref().map_or(view.ledgers(), std::slice::from_ref);
+        let members = view.ledgers();
+        let ledgers = ledger.as_ref().map_or(&*members, std::slice::from_ref);
         self.barrier.is_some_and(|barrier| ledgers.iter().all(|&ledger| view.replica.read_is_fresh(barrier, ledger)))
     }
 
@@ -296,7 +297,7 @@ impl Read {
             return false;
         }
         // Before rules 3 a revocation's token names only the block with the order, and later blocks may carry that out.
-        let &[ledger] = view.ledgers() else { return true };
+        let [ledger] = *view.ledgers() else { return true };
         let (ordered, done) = app.revocations(ledger);
         done >= *self.orders.get_or_insert(ordered)
     }

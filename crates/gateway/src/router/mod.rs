@@ -44,7 +44,7 @@ impl Router {
         let mut added = network.partitions().skip(self.routes.count()).peekable();
         if added.peek().is_some() {
             for partition in added {
-                self.routes.push(Route::new(network.ledgers_of(partition)));
+                self.routes.push(Route::new(&network.ledgers_of(partition)));
             }
             self.shared.publish(network);
         }
@@ -55,7 +55,7 @@ impl Router {
     }
 
     pub fn route(&self, partition: PartitionId) -> &Route {
-        &self.routes[usize::from(partition)]
+        &self.routes[partition.index()]
     }
 
     /// A party's gates in the partition, if that is ready for it.
@@ -178,7 +178,7 @@ impl Router {
     /// Hands jobs to a partition's service, or else answers them.
     pub fn send(&self, partition: PartitionId, jobs: &mut Vec<Job>, outbox: &mut Outbox) {
         // A chain can send to a partition that this process's directory lacks.
-        let Some(Route { inbox, .. }) = self.routes.get(partition.into()) else {
+        let Some(Route { inbox, .. }) = partition.number().and_then(|number| self.routes.get(number.into())) else {
             return self.turn_away(jobs, errors::behind, outbox);
         };
         let must_wake = inbox.put(jobs);
@@ -274,27 +274,27 @@ mod tests {
     #[test]
     fn a_partition_that_had_caught_up_is_awaited_again_once_it_has_been_behind_for_seconds() {
         let router = Router::new(Shared::new(network(&[&[0], &[1]]), Default::default()).unwrap().into());
-        router.route(1).parties[&None].ready.store(true, Relaxed);
+        router.route(PartitionId::listed(1)).parties[&None].ready.store(true, Relaxed);
         let awaited = |behind_s| {
             let behind_since = Some(Instant::now() - Duration::from_secs(behind_s));
             let vitals = Vitals { behind_since, ..Vitals::sound() };
-            router.shared.health.update(1, Some(vitals));
-            router.awaited_among(&[1])
+            router.shared.health.update(PartitionId::listed(1), Some(vitals));
+            router.awaited_among(&[PartitionId::listed(1)])
         };
-        assert_eq!([0, 5].map(awaited), [vec![], vec![1]]);
+        assert_eq!([0, 5].map(awaited), [vec![], vec![PartitionId::listed(1)]]);
     }
 
     #[test]
     fn so_is_one_that_has_caught_up_only_with_the_ledger_that_is_not_dark() {
         let authority = Authority::operating(1, Secret::from_seed([1; 32]));
         let router = Router::new(Shared::new(network(&[&[0], &[1], &[0, 1]]), authority).unwrap().into());
-        router.route(1).parties[&None].ready.store(true, Relaxed);
-        router.route(2).parties[&Some(1)].ready.store(true, Relaxed);
-        router.route(2).solo.store(true, Relaxed);
-        assert!(router.awaited_among(&[1, 2]).is_empty());
+        router.route(PartitionId::listed(1)).parties[&None].ready.store(true, Relaxed);
+        router.route(PartitionId::listed(2)).parties[&Some(1)].ready.store(true, Relaxed);
+        router.route(PartitionId::listed(2)).solo.store(true, Relaxed);
+        assert!(router.awaited_among(&[PartitionId::listed(1), PartitionId::listed(2)]).is_empty());
         let behind_since = Some(Instant::now() - Duration::from_secs(5));
-        router.shared.health.update(2, Some(Vitals { behind_since, ..Vitals::sound() }));
-        assert_eq!(router.awaited_among(&[1, 2]), [2]);
+        router.shared.health.update(PartitionId::listed(2), Some(Vitals { behind_since, ..Vitals::sound() }));
+        assert_eq!(router.awaited_among(&[PartitionId::listed(1), PartitionId::listed(2)]), [PartitionId::listed(2)]);
     }
 
     #[test]
@@ -302,17 +302,19 @@ mod tests {
         let authority = Authority::operating(1, Secret::from_seed([1; 32]));
         let router = Router::new(Shared::new(network(&[&[0], &[1], &[0, 1]]), authority).unwrap().into());
         let (running, behind_since) = ([2, 1], Some(Instant::now() - Duration::from_secs(5)));
-        running.iter().for_each(|&partition| router.route(partition).parties[&None].ready.store(true, Relaxed));
-        let awaited = running.map(|partition| {
-            router
-                .shared
-                .health
-                .update(partition, Some(Vitals { behind_since, follows_outage: true, ..Vitals::sound() }));
-            router.shared.health.forget_start();
-            assert!(router.has_fallen_behind_in(partition));
-            router.awaited_among(&running)
+        running.iter().for_each(|&partition| {
+            router.route(PartitionId::listed(partition)).parties[&None].ready.store(true, Relaxed)
         });
-        assert_eq!(awaited, [vec![], vec![2, 1]]);
+        let awaited = running.map(|partition| {
+            router.shared.health.update(
+                PartitionId::listed(partition),
+                Some(Vitals { behind_since, follows_outage: true, ..Vitals::sound() }),
+            );
+            router.shared.health.forget_start();
+            assert!(router.has_fallen_behind_in(PartitionId::listed(partition)));
+            router.awaited_among(&running.map(PartitionId::listed))
+        });
+        assert_eq!(awaited, [vec![], vec![PartitionId::listed(2), PartitionId::listed(1)]]);
     }
 
     #[test]
@@ -320,7 +322,7 @@ mod tests {
         let shared = Shared::new(network(&[&[0], &[1], &[0, 1]]), Default::default()).unwrap();
         let at = Instant::now() - Duration::from_secs(6);
         for is_excused in [false, true] {
-            shared.health.update(2, Some(Vitals { at, is_excused, ..Vitals::sound() }));
+            shared.health.update(PartitionId::listed(2), Some(Vitals { at, is_excused, ..Vitals::sound() }));
             let found = troubles::troubles(&shared);
             let found =
                 Vec::from_iter(found.iter().map(|trouble| (trouble.kind, troubles::disables(&shared, trouble))));
@@ -333,7 +335,7 @@ mod tests {
         let shared = Shared::new(network(&[&[0], &[1], &[0, 1]]), Default::default()).unwrap();
         let (excused, at) = (Vitals { is_excused: true, ..Vitals::sound() }, Instant::now() - Duration::from_secs(61));
         for vitals in [Vitals { at, ..excused }, Vitals { stuck_since: Some(at), ..excused }] {
-            shared.health.update(2, Some(vitals));
+            shared.health.update(PartitionId::listed(2), Some(vitals));
             assert!(troubles::troubles(&shared).iter().any(|trouble| troubles::disables(&shared, trouble)));
         }
     }
@@ -342,14 +344,14 @@ mod tests {
     fn a_gateway_that_started_in_an_outage_stays_in_service_when_the_partner_returns() {
         let authority = Authority::operating(1, Secret::from_seed([1; 32]));
         let router = Router::new(Shared::new(network(&[&[0], &[1], &[0, 1]]), authority).unwrap().into());
-        router.route(1).parties[&None].ready.store(true, Relaxed);
-        router.route(2).parties[&Some(1)].ready.store(true, Relaxed);
+        router.route(PartitionId::listed(1)).parties[&None].ready.store(true, Relaxed);
+        router.route(PartitionId::listed(2)).parties[&Some(1)].ready.store(true, Relaxed);
         router.shared.health.forget_start();
         let awaited = [false, true, false].map(|is_solo| {
-            router.route(2).solo.store(is_solo, Relaxed);
-            router.awaited_among(&[1, 2])
+            router.route(PartitionId::listed(2)).solo.store(is_solo, Relaxed);
+            router.awaited_among(&[PartitionId::listed(1), PartitionId::listed(2)])
         });
-        assert_eq!(awaited, [vec![2], vec![], vec![]]);
+        assert_eq!(awaited, [vec![PartitionId::listed(2)], vec![], vec![]]);
     }
 
     /// A gateway that has just started, and has caught up with these partitions.
@@ -376,47 +378,62 @@ mod tests {
     #[test]
     fn a_gateway_that_reached_no_ledgers_quorum_was_away_although_a_validator_answered() {
         let awaited = [&[0][..], &[0, 1]].map(|unreached| {
-            let router = gateway(&[0, 1, 2]);
+            let router = gateway(&[PartitionId::listed(0), PartitionId::listed(1), PartitionId::listed(2)]);
             (0..2).for_each(|ledger| watch(&router, ledger, 0, false));
             router.shared.health.forget_start();
             unreached.iter().for_each(|&ledger| watch(&router, ledger, -1, true));
             (0..2).for_each(|ledger| watch(&router, ledger, 0, false));
-            router.shared.health.update(2, Some(behind_after_outage()));
-            router.awaited_among(&[0, 1, 2])
+            router.shared.health.update(PartitionId::listed(2), Some(behind_after_outage()));
+            router.awaited_among(&[PartitionId::listed(0), PartitionId::listed(1), PartitionId::listed(2)])
         });
-        assert_eq!(awaited, [vec![], vec![2]]);
+        assert_eq!(awaited, [vec![], vec![PartitionId::listed(2)]]);
     }
 
     #[test]
     fn a_young_gateway_stays_in_service_at_a_return_unless_it_may_have_been_the_absent_one() {
         let awaited = [(true, false), (false, false), (true, true)].map(|(has_waited, was_cut_off)| {
-            let router = gateway(&[1]);
-            router.route(2).parties[&Some(1)].ready.store(true, Relaxed);
+            let router = gateway(&[PartitionId::listed(1)]);
+            router.route(PartitionId::listed(2)).parties[&Some(1)].ready.store(true, Relaxed);
             watch(&router, 1, -i64::from(was_cut_off), was_cut_off);
             watch(&router, 0, -1, has_waited);
             watch(&router, 1, 0, false);
-            assert!(router.awaited_among(&[0, 1, 2]).is_empty());
+            assert!(
+                router
+                    .awaited_among(&[PartitionId::listed(0), PartitionId::listed(1), PartitionId::listed(2)])
+                    .is_empty()
+            );
             watch(&router, 0, 0, false);
-            router.awaited_among(&[0, 1, 2])
+            router.awaited_among(&[PartitionId::listed(0), PartitionId::listed(1), PartitionId::listed(2)])
         });
-        assert_eq!(awaited, [vec![], vec![0, 2], vec![0, 2]]);
+        assert_eq!(
+            awaited,
+            [
+                vec![],
+                vec![PartitionId::listed(0), PartitionId::listed(2)],
+                vec![PartitionId::listed(0), PartitionId::listed(2)]
+            ]
+        );
     }
 
     /// Whether each of two gateways that were never away is ready, with these vitals in the shared partition.
     fn readiness(vitals: [Vitals; 2]) -> [bool; 2] {
         let routers = vitals.map(|vitals| {
-            let router = gateway(&[0, 1, 2]);
-            router.shared.health.update(2, Some(vitals));
+            let router = gateway(&[PartitionId::listed(0), PartitionId::listed(1), PartitionId::listed(2)]);
+            router.shared.health.update(PartitionId::listed(2), Some(vitals));
             router.shared.health.forget_start();
             router
         });
         [0, 1].map(|own| {
             let (router, fellow, shared) = (&routers[own], &routers[1 - own], routers[own].shared());
-            if router.needs_relief(&[0, 1, 2]).is_some_and(|partitions| fellow.can_relieve(&partitions)) {
+            if router
+                .needs_relief(&[PartitionId::listed(0), PartitionId::listed(1), PartitionId::listed(2)])
+                .is_some_and(|partitions| fellow.can_relieve(&partitions))
+            {
                 shared.health.note_fellow(Fellow::ReadyNearby);
             }
             let is_disabled = troubles::troubles(shared).iter().any(|trouble| troubles::disables(shared, trouble));
-            router.awaited_among(&[0, 1, 2]).is_empty() && !is_disabled
+            router.awaited_among(&[PartitionId::listed(0), PartitionId::listed(1), PartitionId::listed(2)]).is_empty()
+                && !is_disabled
         })
     }
 
@@ -445,12 +462,12 @@ mod tests {
 
     #[test]
     fn a_regions_gateways_that_are_behind_together_do_not_give_way_to_another_region() {
-        let router = gateway(&[0, 1, 2]);
-        router.shared.health.update(2, Some(behind_after_outage()));
+        let router = gateway(&[PartitionId::listed(0), PartitionId::listed(1), PartitionId::listed(2)]);
+        router.shared.health.update(PartitionId::listed(2), Some(behind_after_outage()));
         let readiness = [Fellow::ReadyElsewhere, Fellow::BehindNearby, Fellow::ReadyNearby].map(|fellow| {
             router.shared.health.forget_start();
             router.shared.health.note_fellow(fellow);
-            router.awaited_among(&[0, 1, 2]).is_empty()
+            router.awaited_among(&[PartitionId::listed(0), PartitionId::listed(1), PartitionId::listed(2)]).is_empty()
         });
         assert_eq!(readiness, [false, true, false]);
     }
@@ -458,11 +475,13 @@ mod tests {
     #[test]
     fn a_gateway_that_has_yet_to_catch_up_after_its_start_tells_its_fellows() {
         let questions = [&[1][..], &[0, 1, 2]].map(|ready| {
-            let router = gateway(ready);
-            (0..3).for_each(|partition| router.shared.health.update(partition, Some(Vitals::sound())));
-            router.needs_relief(&[0, 1, 2])
+            let router = gateway(&Vec::from_iter(ready.iter().copied().map(PartitionId::listed)));
+            (0..3).for_each(|partition| {
+                router.shared.health.update(PartitionId::listed(partition), Some(Vitals::sound()))
+            });
+            router.needs_relief(&[PartitionId::listed(0), PartitionId::listed(1), PartitionId::listed(2)])
         });
-        assert_eq!(questions, [Some(vec![1]), None]);
+        assert_eq!(questions, [Some(vec![PartitionId::listed(1)]), None]);
     }
 
     /// A known issue. No gateway could both say so and stay in service for the other partitions.
@@ -483,12 +502,15 @@ mod tests {
     fn a_router_takes_on_partitions_and_never_forgets_one() {
         let (old, new) = (network(&[&[0], &[1]]), network(&[&[0], &[1], &[0, 1]]));
         let router = Router::new(Shared::new(old.clone(), Default::default()).unwrap().into());
-        router.route(1).parties[&Some(1)].ready.store(true, Relaxed);
+        router.route(PartitionId::listed(1)).parties[&Some(1)].ready.store(true, Relaxed);
         router.grow(new);
         router.grow(old);
-        assert_eq!(router.shared().network().partition_named("air+hotel"), Some(2));
-        assert_eq!(Vec::from_iter(router.route(2).parties.keys().copied()), [None, Some(0), Some(1)]);
-        assert!(router.gates(1, Some(1)).is_ok());
-        assert_eq!(router.gates(2, None).err().unwrap().code, ErrorCode::PartitionUnavailable);
+        assert_eq!(router.shared().network().partition_named("air+hotel"), Some(PartitionId::listed(2)));
+        assert_eq!(
+            Vec::from_iter(router.route(PartitionId::listed(2)).parties.keys().copied()),
+            [None, Some(0), Some(1)]
+        );
+        assert!(router.gates(PartitionId::listed(1), Some(1)).is_ok());
+        assert_eq!(router.gates(PartitionId::listed(2), None).err().unwrap().code, ErrorCode::PartitionUnavailable);
     }
 }

@@ -87,7 +87,7 @@ pub(super) fn publish_admissions(context: &Context) {
 }
 
 pub(super) fn publish_destinations(context: &Context) {
-    if let &[ledger] = context.ledgers()
+    if let [ledger] = *context.ledgers()
         && context.shared.authority.signers.get(&Some(ledger)).is_some()
     {
         context.shared.destinations.publish(ledger, context.replica.app().destinations(ledger));

@@ -27,7 +27,8 @@ mod tests {
         let (ledgers, partitions, round_trips_ms) = (vec![hotel], vec![vec![0]], Default::default());
         let genesis = Genesis { format: GENESIS_FORMAT, name: "n".into(), ledgers, partitions, round_trips_ms };
         let network = Network::new(genesis).unwrap();
-        let first_batch = || batch_signer(&network, 0, Author::Operator(0), key.clone()).seal(0, []).0;
+        let first_batch =
+            || batch_signer(&network, PartitionId::listed(0), Author::Operator(0), key.clone()).seal(0, []).0;
         assert_ne!(first_batch(), first_batch());
     }
 }

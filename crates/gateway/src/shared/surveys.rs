@@ -99,7 +99,8 @@ mod tests {
 
     /// For one partition, what it has sent to others and received from them.
     type Channels<'a> = &'a [(PartitionId, (u64, u64))];
-    const SETTLED: [Channels; 2] = [&[(0, (2, 5)), (2, (3, 0))], &[(1, (0, 3))]];
+    const SETTLED: [Channels; 2] =
+        [&[(PartitionId::listed(0), (2, 5)), (PartitionId::listed(2), (3, 0))], &[(PartitionId::listed(1), (0, 3))]];
 
     /// The gateway has seen partition 0 send five transfers to partition 1 and receive two. Up to four validators survey
     /// partitions 1 and 2, for an inquiry that was sent `early` by so much.
@@ -112,13 +113,23 @@ mod tests {
         for (validator, both) in set.validators.iter().zip(said) {
             for (partition, channels) in (1..).zip(both) {
                 let (exhausted, channels) = (exhausted.into(), channels.iter().copied().collect());
-                let survey = Survey { number: 0, partition, ledger: 0, exhausted, channels };
+                let survey =
+                    Survey { number: 0, partition: PartitionId::listed(partition), ledger: 0, exhausted, channels };
                 surveys.note(validator.card.identity, (asked, &pools), survey);
             }
         }
-        let (transits, received) = (&[Transit { ledger: 0, from: 0, to: 1, count: 5 }], &[((0, 1, 0), 2)].into());
+        let (transits, received) = (
+            &[Transit { ledger: 0, from: PartitionId::listed(0), to: PartitionId::listed(1), count: 5 }],
+            &[((0, PartitionId::listed(1), PartitionId::listed(0)), 2)].into(),
+        );
         surveys.complete(
-            &Looks { since: asked + early, seen: &[0], unseen: &[1, 2], transits, received },
+            &Looks {
+                since: asked + early,
+                seen: &[PartitionId::listed(0)],
+                unseen: &[PartitionId::listed(1), PartitionId::listed(2)],
+                transits,
+                received,
+            },
             pools[0],
             &set,
         )
@@ -134,8 +145,11 @@ mod tests {
 
     #[test]
     fn it_is_not_while_units_may_be_on_their_way_to_or_from_a_surveyed_partition() {
-        let [arriving, leaving, passing]: [Channels; 3] =
-            [&[(0, (2, 4)), (2, (3, 0))], &[(0, (3, 5)), (2, (3, 0))], &[(0, (2, 5)), (2, (4, 0))]];
+        let [arriving, leaving, passing]: [Channels; 3] = [
+            &[(PartitionId::listed(0), (2, 4)), (PartitionId::listed(2), (3, 0))],
+            &[(PartitionId::listed(0), (3, 5)), (PartitionId::listed(2), (3, 0))],
+            &[(PartitionId::listed(0), (2, 5)), (PartitionId::listed(2), (4, 0))],
+        ];
         for moving in [arriving, leaving, passing, &[]].map(|first| [first, SETTLED[1]]) {
             assert!(!is_complete(&[SETTLED, SETTLED, moving, moving], &[0], Duration::ZERO), "{moving:?}");
             assert!(is_complete(&[SETTLED, SETTLED, SETTLED, moving], &[0], Duration::ZERO), "{moving:?}");

@@ -131,7 +131,7 @@ impl Search {
         }
         self.lag = self.channels.iter().find_map(|(&(to, source), counts)| {
             // One that wasn't visited has had none of these units.
-            self.channels.range((source, 0)..=(source, PartitionId::MAX)).next()?;
+            self.channels.range((source, PartitionId::MIN)..=(source, PartitionId::MAX)).next()?;
             let sent = self.channels.get(&(source, to)).map_or(0, |counts| counts.sent);
             (counts.received > sent).then_some(Lag { source, to, count: counts.received })
         });

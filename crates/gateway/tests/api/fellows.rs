@@ -5,7 +5,7 @@ use std::time::Duration;
 use chimera_consensus::Message;
 use chimera_net::{Event, Settings, Transport};
 use chimera_node::roll::{Call, RollCall};
-use chimera_types::encode;
+use chimera_types::{PartitionId, encode};
 
 use crate::cluster::*;
 
@@ -17,11 +17,15 @@ fn validators_bring_a_straggler_the_answer_of_a_gateway_with_its_keys() {
         config.node.region = Some("here".into());
     });
     let transport = Transport::new(Settings::new(cluster.network.id(), secret("market"))).unwrap();
-    let (mut endpoint, me) = (transport.endpoint(0).unwrap(), secret("market").identity());
+    let (mut endpoint, me) = (transport.endpoint(PartitionId::listed(0)).unwrap(), secret("market").identity());
     let cards = cluster.network.ledger(0).set.validators.iter().map(|validator| &validator.card);
     cards.clone().for_each(|card| endpoint.know(card.identity, vec![card.address.clone()]));
-    let question =
-        RollCall::Straggler { gateway: me, region: "east".into(), parties: vec![None], partitions: vec![0, 1, 2] };
+    let question = RollCall::Straggler {
+        gateway: me,
+        region: "east".into(),
+        parties: vec![None],
+        partitions: vec![PartitionId::listed(0), PartitionId::listed(1), PartitionId::listed(2)],
+    };
     let frame = |message: &RollCall| encode(&Message::RollCall(message.encode()));
     let answer = frame(&RollCall::Relief(me, "here".into()));
     eventually("it is relieved", || {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use chimera_consensus::Message;
 use chimera_net::{Endpoint, Event, Listener, Settings, Transport};
 use chimera_node::roll::{Presence, RollCall};
-use chimera_types::encode;
+use chimera_types::{PartitionId, encode};
 use serde_json::Value;
 
 use crate::cluster::*;
@@ -22,7 +22,7 @@ impl Accuser {
     fn new(cluster: &Cluster, name: &str) -> Accuser {
         let own = cluster.network.ledger(0).set.validators.iter().find(|own| own.card.name == name).unwrap();
         let transport = Transport::new(Settings::new(cluster.network.id(), secret(name))).unwrap();
-        let endpoint = transport.endpoint(0).unwrap();
+        let endpoint = transport.endpoint(PartitionId::listed(0)).unwrap();
         let _listener = transport.listen(TcpListener::bind(&own.card.address).unwrap(), |_| {}).unwrap();
         Accuser { endpoint, answers: Vec::new(), _listener }
     }

@@ -60,11 +60,15 @@ fn a_read_never_answers_from_before_its_token() {
     let cluster = Cluster::start();
     let future = |partition| Token::new(&cluster.network, [Place::new(partition, None, 1 << 40)]);
     let read = |token| with(read_rooms(SHARED), json!({"after": [token], "wait_ms": 100, "consistency": "local"}));
-    assert_eq!(at(&cluster.send(&read(future(2))), "/error/code"), "behind");
-    assert_eq!(at(&cluster.send(&read(future(0))), "/status"), "ok", "another partition's token is ignored");
+    assert_eq!(at(&cluster.send(&read(future(chimera_types::PartitionId::listed(2)))), "/error/code"), "behind");
+    assert_eq!(
+        at(&cluster.send(&read(future(chimera_types::PartitionId::listed(0)))), "/status"),
+        "ok",
+        "another partition's token is ignored"
+    );
     let added = cluster.network.partitions().end;
     assert_eq!(at(&cluster.send(&read(future(added))), "/status"), "ok", "even if this node lacks that partition");
-    let both = future(added).and(Place::new(2, None, 1 << 40));
+    let both = future(added).and(Place::new(chimera_types::PartitionId::listed(2), None, 1 << 40));
     assert_eq!(at(&cluster.send(&read(both)), "/error/code"), "behind");
     assert_eq!(at(&cluster.send(&read(Token("junk".into()))), "/error/field"), "after[0]");
 }

@@ -145,7 +145,7 @@ fn begin(cluster: &Cluster, token: &str, op: &serde_json::Value) -> TcpStream {
 
 /// A feed that waits for a block which never comes, and keeps the room for a whole page.
 fn out_of_reach(cluster: &Cluster) -> serde_json::Value {
-    let token = Token::new(&cluster.network, [Place::new(2, None, 1 << 40)]);
+    let token = Token::new(&cluster.network, [Place::new(chimera_types::PartitionId::listed(2), None, 1 << 40)]);
     with(follow(), json!({"after": [token]}))
 }
 

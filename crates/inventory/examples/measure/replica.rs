@@ -12,7 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
 
 pub const LEDGERS: [&str; 2] = ["hotel", "rail"];
-pub const JOINT: PartitionId = 2;
+pub const JOINT: PartitionId = PartitionId::listed(2);
 
 pub fn cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()

@@ -88,7 +88,7 @@ impl Inventory {
             let ordinals = first..records.len().min(first + CHUNK_ITEMS);
             if ordinals.clone().rev().find_map(|ordinal| records.head(ordinal)).is_some_and(|last| last.height.0 > kept)
             {
-                let blobs = shares::blobs(CHUNK_ITEMS, self.network.ledgers_of(self.partition), |owners| {
+                let blobs = shares::blobs(CHUNK_ITEMS, &self.network.ledgers_of(self.partition), |owners| {
                     records.for_each_raw(ordinals, |ordinal, record| owners.add(ordinal, record))
                 });
                 pieces.extend(

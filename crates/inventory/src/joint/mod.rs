@@ -39,7 +39,7 @@ pub type Refusal = (Reason, Option<u8>);
 pub struct Market<'a> {
     pub book: &'a mut Book,
     pub sides: &'a mut [Track<Side>],
-    pub ledgers: &'a [LedgerId],
+    pub ledgers: chimera_types::Members,
     pub height: Height,
 }
 

@@ -112,7 +112,7 @@ impl Market<'_> {
                     spent += story.made.as_ref().map_or(0, |made| made.holds.len());
                     story
                 });
-                versions.push(story.filter(|story| story.is_valid(self.ledgers[slot], self.ledgers)));
+                versions.push(story.filter(|story| story.is_valid(self.ledgers[slot], &self.ledgers)));
             }
             self.restore_key(&title, &versions, Var(index));
             (spent, index) = (spent + STORY_POOLS, index + 1);
@@ -139,7 +139,7 @@ impl Market<'_> {
             booking.filter(|booking| booking.answer.time_ms.0 == title.time_ms)
         };
         let mut booking = if title.is_lost { None } else { find(self) };
-        let fate = agreed_fate(versions, booking.as_ref(), self.ledgers);
+        let fate = agreed_fate(versions, booking.as_ref(), &self.ledgers);
         if title.is_lost && self.restore_answer((title, key.clone()), versions, &fate, index).is_some() {
             booking = find(self);
         }

@@ -30,7 +30,7 @@ impl<'a> Opened<'a> {
     /// Fails on an entry that is malformed or doesn't belong in the partition.
     pub fn new(network: &Network, partition: PartitionId, entry: &'a Entry) -> Option<Opened<'a>> {
         let ledgers = network.ledgers_of(partition);
-        let opened = match (entry, ledgers) {
+        let opened = match (entry, &*ledgers) {
             (Entry::Application(bytes), _) => match bytes.split_first()? {
                 (&BATCH_TAG, _) => Opened::Batch(Batch::open(network, partition, bytes)?),
                 (&IMPORT_TAG, rest) => Opened::Import(Box::new(Import::open(rest, partition)?)),

@@ -47,7 +47,7 @@ impl Departures {
 
     /// Where units of a pool may be going, each with that count.
     pub fn of(&self, pool: u32) -> impl Iterator<Item = (PartitionId, u64)> {
-        let all = [pool, ANY_POOL].map(|pool| self.by_pool.range((pool, 0)..=(pool, PartitionId::MAX)));
+        let all = [pool, ANY_POOL].map(|pool| self.by_pool.range((pool, PartitionId::MIN)..=(pool, PartitionId::MAX)));
         all.into_iter().flatten().map(|(&(_, to), &count)| (to, count))
     }
 }
@@ -59,12 +59,12 @@ mod tests {
     #[test]
     fn units_are_on_their_way_until_they_are_acknowledged_however_long_that_takes() {
         let mut departures = Departures::default();
-        departures.note(7, 2, 5);
-        departures.note(8, 2, 6);
-        departures.note_unseen(3, 9);
+        departures.note(7, PartitionId::listed(2), 5);
+        departures.note(8, PartitionId::listed(2), 6);
+        departures.note_unseen(PartitionId::listed(3), 9);
         departures.sweep(1_000_000, |_| 4);
-        assert_eq!(Vec::from_iter(departures.of(7)), [(2, 5), (3, 9)]);
-        departures.sweep(2_000_000, |to| if to == 2 { 5 } else { 9 });
-        assert_eq!([7, 8].map(|pool| Vec::from_iter(departures.of(pool))), [vec![], vec![(2, 6)]]);
+        assert_eq!(Vec::from_iter(departures.of(7)), [(PartitionId::listed(2), 5), (PartitionId::listed(3), 9)]);
+        departures.sweep(2_000_000, |to| if to == PartitionId::listed(2) { 5 } else { 9 });
+        assert_eq!([7, 8].map(|pool| Vec::from_iter(departures.of(pool))), [vec![], vec![(PartitionId::listed(2), 6)]]);
     }
 }

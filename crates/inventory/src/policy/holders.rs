@@ -40,7 +40,7 @@ fn bit(pool: u32) -> u128 {
 impl Holders {
     /// Those that have been made holders of this very pool.
     pub fn listed(&self, pool: u32) -> impl Iterator<Item = PartitionId> {
-        let words = self.words.range((pool / u128::BITS, 0)..=(pool / u128::BITS, PartitionId::MAX));
+        let words = self.words.range((pool / u128::BITS, PartitionId::MIN)..=(pool / u128::BITS, PartitionId::MAX));
         words.filter(move |(_, bits)| **bits & bit(pool) != 0).map(|(&(_, partition), _)| partition)
     }
 

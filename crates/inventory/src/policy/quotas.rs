@@ -178,7 +178,8 @@ impl Quotas {
     }
 
     pub fn lift(&mut self, pool: u32) {
-        let counted = self.counts.latest.range((pool, String::new(), 0)..).take_while(|(key, _)| key.0 == pool);
+        let counted =
+            self.counts.latest.range((pool, String::new(), PartitionId::MIN)..).take_while(|(key, _)| key.0 == pool);
         for key in Vec::from_iter(counted.map(|(key, _)| key.clone())) {
             self.counts.latest.remove_mut(&key);
         }

@@ -390,9 +390,9 @@ mod tests {
         let (holdings, mut audit) = (sides.map(holding), Audit::default());
         audit.place_units(
             ("p", Units::default()),
-            (0..).zip(&holdings).collect(),
+            (0..).map(PartitionId::listed).zip(&holdings).collect(),
             transit,
-            0,
+            PartitionId::listed(0),
             &doubtful.iter().copied().collect(),
         );
         audit
@@ -424,19 +424,22 @@ mod tests {
         };
         let audit = place("0-9", [("0-1", ""), ("1-4", ""), ("", "2")], transit, &[]);
         assert_eq!(
-            [0, 1].map(|side| all(&audit.repairs[&side].strike)),
+            [0, 1].map(|side| all(&audit.repairs[&PartitionId::listed(side)].strike)),
             [Units::default().to_string(), units("1-2,4").to_string()]
         );
-        assert_eq!(all(&audit.repairs[&0].revoke), units("7-9").to_string());
-        assert_eq!(off_sale(&audit), [(0, units("8-9").to_string())]);
+        assert_eq!(all(&audit.repairs[&PartitionId::listed(0)].revoke), units("7-9").to_string());
+        assert_eq!(off_sale(&audit), [(PartitionId::listed(0), units("8-9").to_string())]);
         assert!(audit.booked_twice.is_empty());
     }
 
     #[test]
     fn a_base_chain_that_forgot_its_stock_learns_of_what_is_booked_and_the_rest_goes_off_sale() {
-        let audit = place("0-1", [("0-1", ""), ("1-4", "5"), ("4", "")], Transit::default(), &[0]);
-        assert_eq!(all(&audit.repairs[&0].issue), units("5").to_string());
-        assert_eq!(all(&audit.repairs[&0].strike), units("1").to_string());
-        assert_eq!(off_sale(&audit), [(1, units("2-4").to_string()), (0, units("0").to_string())]);
+        let audit = place("0-1", [("0-1", ""), ("1-4", "5"), ("4", "")], Transit::default(), &[PartitionId::listed(0)]);
+        assert_eq!(all(&audit.repairs[&PartitionId::listed(0)].issue), units("5").to_string());
+        assert_eq!(all(&audit.repairs[&PartitionId::listed(0)].strike), units("1").to_string());
+        assert_eq!(
+            off_sale(&audit),
+            [(PartitionId::listed(1), units("2-4").to_string()), (PartitionId::listed(0), units("0").to_string())]
+        );
     }
 }

@@ -62,7 +62,7 @@ impl Side {
         if last == Some(place) {
             return Ok(());
         }
-        let follows = |(at, hash): (PartitionId, Hash)| (at.checked_add(1), hash) == (Some(*partition), *previous);
+        let follows = |(at, hash): (PartitionId, Hash)| (at.index() + 1, hash) == (partition.index(), *previous);
         let given_up = last.filter(|&last| !follows(last)).map(|(at, _)| at);
         let undecided = given_up.map_or(*partition, |at| at.min(*partition));
         if (given_up.is_some() && !replace) || self.summary.peers().chain([self.partition]).any(|at| at >= undecided) {

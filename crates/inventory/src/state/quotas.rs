@@ -209,7 +209,7 @@ impl Side {
         let (all, turn) = (self.partitions(pool), self.pools.time_ms / (2 * TRANSIT_MS));
         if self.summary.rules.forms_a_star() {
             let is_private = self.partition == self.base && all.len() == 1;
-            return is_private || (turn + u64::from(self.partition)).is_multiple_of(TURNS);
+            return is_private || (turn + self.partition.spread()).is_multiple_of(TURNS);
         }
         all.iter().nth((turn % all.len() as u64) as usize) == Some(&self.partition)
     }

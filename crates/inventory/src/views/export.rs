@@ -161,7 +161,7 @@ impl Inventory {
         let index = &export.indexes[index as usize];
         let (reader, share) = (index.reader, &index.shares[share as usize]);
         let chunk = Chunk::from(read_blob(share.sources.iter(), disk)?);
-        let blobs = shares::blobs_of(&chunk, share.chunk * CHUNK_ITEMS, self.network.ledgers_of(self.partition));
+        let blobs = shares::blobs_of(&chunk, share.chunk * CHUNK_ITEMS, &self.network.ledgers_of(self.partition));
         let (_, blob) = blobs.into_iter().find(|(of, _)| Some(*of) == reader)?;
         blob.pieces().nth(share.pieces.iter().position(|hash| hash == piece)?)
     }

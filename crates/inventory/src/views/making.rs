@@ -100,7 +100,7 @@ impl Inventory {
         let own =
             source.book.as_ref().map_or_else(OwnRecords::new, |book| self.records_in_book(book, &BTreeMap::new()));
         let mut lists = std::mem::take(&mut self.history.lists);
-        let made = Parts::new(&source, &own, self.network.ledgers_of(self.partition)).all(&mut lists);
+        let made = Parts::new(&source, &own, &self.network.ledgers_of(self.partition)).all(&mut lists);
         self.history.lists = lists.into_iter().filter(|list| list.capacity() <= BUFFER_BYTES_MAX).collect();
         Making { made, source }
     }
@@ -201,7 +201,7 @@ impl Inventory {
             Some(Made { parts, tree, .. }) => {
                 (tree.siblings(&positions), positions[1..].iter().map(|&at| parts[at as usize - 1].clone()).collect())
             }
-            None => Parts::new(source, &own, ledgers).some(&positions, crown),
+            None => Parts::new(source, &own, &ledgers).some(&positions, crown),
         };
         let mut parts = Vec::from_iter(positions[1..].iter().copied().zip(parts));
         let accounts: Vec<String> = parts.iter().filter_map(|(_, part)| part.account().map(Into::into)).collect();

@@ -24,7 +24,7 @@ pub fn audit(world: &mut World, doubtful: &[&str]) -> Audit {
 /// No partition hears from another yet.
 pub fn repair_all(world: &mut World, doubtful: &[&str]) -> Audit {
     let audit = audit(world, doubtful);
-    audit.repairs.iter().for_each(|(&at, own)| repair(&mut world.chains[usize::from(at)], own.clone()));
+    audit.repairs.iter().for_each(|(&at, own)| repair(&mut world.chains[at.index()], own.clone()));
     audit
 }
 

@@ -24,7 +24,7 @@ fn try_capped(world: &mut World, op: Value, sources: &[&str]) -> Outcome {
     let (home, mut held) =
         (NETWORK.partition_name(operation(op.clone()).partition(&NETWORK).unwrap()), Holding::default());
     for round in 0.. {
-        let ((key, mut bundle), chain) = (compile(&op), world.chain(home));
+        let ((key, mut bundle), chain) = (compile(&op), world.chain(&home));
         let wanted = chain.app.capped_pools(ACCOUNT, &bundle, &Default::default()).unwrap().remove(&HOTEL).unwrap();
         let advice = Advice { held: Some(vec![((HOTEL, PoolDigest::of("room")), held)]), ..Advice::default() };
         bundle.advice = Some(advice.into());
@@ -32,7 +32,7 @@ fn try_capped(world: &mut World, op: Value, sources: &[&str]) -> Outcome {
         if outcome.is_final() || round == 4 {
             return outcome;
         }
-        let ask = pull(&format!("{key}/{round}"), home, 1_000_000, Ask::Quota(wanted));
+        let ask = pull(&format!("{key}/{round}"), &home, 1_000_000, Ask::Quota(wanted));
         held = Holding::default();
         for &from in sources {
             let chain = world.chain(from);

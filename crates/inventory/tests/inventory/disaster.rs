@@ -161,7 +161,7 @@ impl Disaster {
     /// Gives each side its pages while it is solo.
     pub fn deliver(&mut self, recovered: &Recovered) {
         for (&partition, pages) in &recovered.restoration.pages {
-            let chain = &mut self.kept.chains[usize::from(partition)];
+            let chain = &mut self.kept.chains[partition.index()];
             for page in pages {
                 chain.app.admit(&page.entry()).unwrap();
                 chain.solo(recovered.ledger, vec![page.entry(), page.entry()]);
@@ -201,7 +201,7 @@ impl Disaster {
     /// Restocks and reopens the hotel's lists as they are.
     pub fn load_lists(&mut self, Recovered { audit, .. }: &Recovered) {
         for (partition, Lot { pool, units }) in &audit.off_sale {
-            let outcome = self.kept.stock("hotel", pool, &units.to_string(), NETWORK.partition_name(*partition));
+            let outcome = self.kept.stock("hotel", pool, &units.to_string(), &NETWORK.partition_name(*partition));
             assert_eq!(outcome.reason, None);
         }
         for (number, (_, Lot { pool, units })) in audit.closed.iter().enumerate() {

@@ -312,7 +312,7 @@ impl World {
     }
 
     pub fn chain(&mut self, name: &str) -> &mut Chain {
-        &mut self.chains[usize::from(NETWORK.partition_named(name).unwrap())]
+        &mut self.chains[NETWORK.partition_named(name).unwrap().index()]
     }
 
     pub fn main(&mut self) -> &mut Chain {
@@ -328,7 +328,7 @@ impl World {
 
     /// Commits an operation, and carries nothing to other partitions.
     pub fn order(&mut self, op: Value) -> Outcome {
-        let chain = &mut self.chains[usize::from(operation(op.clone()).partition(&NETWORK).unwrap())];
+        let chain = &mut self.chains[operation(op.clone()).partition(&NETWORK).unwrap().index()];
         chain.send_batch(chain.batch(std::slice::from_ref(&op)), &op)
     }
 
@@ -364,8 +364,8 @@ impl World {
         while std::mem::take(&mut busy) {
             for (from, to) in NETWORK.partitions().flat_map(|from| NETWORK.partitions().map(move |to| (from, to))) {
                 for &ledger in NETWORK.ledgers_of(from).iter().filter(|l| NETWORK.ledgers_of(to).contains(l)) {
-                    let mut entries = self.imports(ledger, NETWORK.partition_name(from), NETWORK.partition_name(to));
-                    let [source, destination] = [from, to].map(|id| &self.chains[usize::from(id)].sets);
+                    let mut entries = self.imports(ledger, &NETWORK.partition_name(from), &NETWORK.partition_name(to));
+                    let [source, destination] = [from, to].map(|id| &self.chains[id.index()].sets);
                     if from == NETWORK.base_chain(ledger) {
                         entries.extend(
                             source
@@ -374,7 +374,7 @@ impl World {
                         );
                     }
                     for entry in entries {
-                        let chain = &mut self.chains[usize::from(to)];
+                        let chain = &mut self.chains[to.index()];
                         let admission = chain.app.admit(&entry).unwrap();
                         assert!(admission.owner == Some(ledger) && entry.size() <= BLOCK_BYTES_MAX);
                         chain.commit(vec![entry.clone()]);

@@ -6,8 +6,8 @@ use serde_json::json;
 use crate::harness::*;
 use crate::opening::{ADDED, approve, carry, news, proposal};
 
-const BASE: PartitionId = 0;
-const OLD: PartitionId = 3;
+const BASE: PartitionId = PartitionId::listed(0);
+const OLD: PartitionId = PartitionId::listed(3);
 
 fn hand_over(world: &mut World, ledger: LedgerId, weight: u32) -> Entry {
     let (name, validators) = (&NETWORK.ledger(ledger).name, [json!({"name": "v0", "weight": weight})]);
@@ -33,7 +33,7 @@ fn a_channel_follows_a_handover_that_cites_a_set_from_before_its_introduction() 
     for (from, to) in [(BASE, ADDED), (ADDED, BASE), (BASE, ADDED), (BASE, OLD)] {
         carry(&mut world, from, to);
     }
-    let epoch = |world: &World| world.chains[usize::from(ADDED)].app.channel(AIR, OLD).peer_epoch;
+    let epoch = |world: &World| world.chains[ADDED.index()].app.channel(AIR, OLD).peer_epoch;
     assert_eq!(epoch(&world), 0);
     carry(&mut world, OLD, ADDED);
     assert_eq!(epoch(&world), 1);

@@ -10,10 +10,10 @@ use serde_json::json;
 
 use crate::harness::*;
 
-pub const ADDED: PartitionId = 6;
+pub const ADDED: PartitionId = PartitionId::listed(6);
 
 pub fn proposal(world: &World, ledgers: &[LedgerId]) -> Addition {
-    let present = |ledger| world.chains[usize::from(NETWORK.base_chain(ledger))].sets.latest(ledger).clone();
+    let present = |ledger| world.chains[NETWORK.base_chain(ledger).index()].sets.latest(ledger).clone();
     NETWORK.propose(ledgers.into(), None, [AIR, HOTEL, RAIL].map(present).into())
 }
 
@@ -27,30 +27,30 @@ fn greeted() -> World {
     let addition = proposal(&world, &[AIR, RAIL]);
     assert_eq!(approve(&mut world, &addition, "a", false), None);
     world.chains.push(Chain::at_origin(&NETWORK.with(addition.into()).unwrap(), ADDED, 1));
-    carry(&mut world, 0, ADDED);
+    carry(&mut world, PartitionId::listed(0), ADDED);
     world
 }
 
 /// What air's side of one partition has for another.
 fn exports(world: &World, from: PartitionId, to: PartitionId) -> impl Iterator<Item = Export> + use<> {
-    let source = &world.chains[usize::from(from)];
+    let source = &world.chains[from.index()];
     let exports = source.app.exports(AIR, &source.proof(source.tips[&AIR], &source.ledgers()), &source.sets);
     exports.into_iter().filter(move |export| export.to == to)
 }
 
 pub fn news(world: &World, from: PartitionId, to: PartitionId) -> Vec<Entry> {
-    exports(world, from, to).flat_map(|export| world.chains[usize::from(to)].app.imports(&export)).collect()
+    exports(world, from, to).flat_map(|export| world.chains[to.index()].app.imports(&export)).collect()
 }
 
 /// Orders it even where no correct leader would.
 pub fn carry(world: &mut World, from: PartitionId, to: PartitionId) {
     for entry in news(world, from, to) {
-        world.chains[usize::from(to)].commit(vec![entry]);
+        world.chains[to.index()].commit(vec![entry]);
     }
 }
 
 fn is_open(world: &World, from: PartitionId, to: PartitionId) -> bool {
-    world.chains[usize::from(from)].app.peers(AIR).any(|peer| peer == to)
+    world.chains[from.index()].app.peers(AIR).any(|peer| peer == to)
 }
 
 fn reweigh(world: &mut World) {
@@ -99,7 +99,7 @@ fn a_base_chain_approves_one_addition_in_each_place_and_only_with_its_present_va
     let mut rogue = first.clone();
     Arc::make_mut(&mut rogue.sets[2]).validators[2].card.vote_key = card(9).vote_key;
     assert_eq!(approve(&mut world, &rogue, "rogue", true), Some(Reason::InvalidValidators));
-    let founding = Addition { partition: 3, ..first };
+    let founding = Addition { partition: PartitionId::listed(3), ..first };
     assert_eq!(approve(&mut world, &founding, "founding", true), Some(Reason::RivalAddition));
 }
 
@@ -108,7 +108,9 @@ fn nothing_is_sent_to_a_partition_until_it_has_answered() {
     let mut world = greeted();
     let body = Body::Stock(StockBody { pools: vec!["seat".into()], units: "0-9".parse().unwrap(), to: ADDED });
     let stock = [Command { key: Key::new("s").unwrap(), body }];
-    let batch = BatchSigner::new(NETWORK.clone(), 0, Author::Operator(AIR), secret(110).clone()).seal(0, &stock).0;
+    let batch = BatchSigner::new(NETWORK.clone(), PartitionId::listed(0), Author::Operator(AIR), secret(110).clone())
+        .seal(0, &stock)
+        .0;
     assert_eq!(world.chain("air").app.admit(&batch), Err(Rejection::Early));
     world.chain("air").commit(vec![batch.clone()]);
     world.order(json!({"op": "limit_account", "key": "l", "ledger": "air", "account": ACCOUNT, "max_units": 1}));
@@ -116,17 +118,22 @@ fn nothing_is_sent_to_a_partition_until_it_has_answered() {
     let signs = |world: &World| world.chains[6].app.may_sign(&Author::Operator(AIR), &secret(110).identity());
     assert!(!signs(&world));
 
-    carry(&mut world, ADDED, 0);
+    carry(&mut world, ADDED, PartitionId::listed(0));
     world.chain("air").commit(vec![batch]);
-    carry(&mut world, 0, ADDED);
-    carry(&mut world, 0, 3);
-    assert!(signs(&world) && is_open(&world, 0, ADDED) && !is_open(&world, ADDED, 3) && !is_open(&world, 3, ADDED));
+    carry(&mut world, PartitionId::listed(0), ADDED);
+    carry(&mut world, PartitionId::listed(0), PartitionId::listed(3));
+    assert!(
+        signs(&world)
+            && is_open(&world, PartitionId::listed(0), ADDED)
+            && !is_open(&world, ADDED, PartitionId::listed(3))
+            && !is_open(&world, PartitionId::listed(3), ADDED)
+    );
     assert_eq!(world.chains[6].pool(AIR, "seat")[0], "0-9");
     let rival = proposal(&world, &[HOTEL, RAIL]);
     assert_eq!(approve(&mut world, &rival, "too late", true), Some(Reason::RivalAddition));
 
     // A process that has never heard of the partition restores the channel to it all the same.
-    let (chain, mut restored) = (&world.chains[0], inventory(0, 2, 1));
+    let (chain, mut restored) = (&world.chains[0], inventory(PartitionId::listed(0), 2, 1));
     let tip = chain.tips[&AIR];
     restored.restore(&chain.blocks[&tip].header, &mut chain.snapshots[&tip].iter().cloned()).unwrap();
     assert!(restored.peers(AIR).any(|peer| peer == ADDED));
@@ -145,8 +152,8 @@ fn denies_the_account(world: &World) -> bool {
 fn a_ledger_that_has_yet_to_join_a_partition_denies_no_account() {
     let mut world = greeted();
     let before = denies_the_account(&world);
-    carry(&mut world, ADDED, 0);
-    carry(&mut world, 0, ADDED);
+    carry(&mut world, ADDED, PartitionId::listed(0));
+    carry(&mut world, PartitionId::listed(0), ADDED);
     assert_eq!([before, denies_the_account(&world)], [false; 2]);
     let [home, added] = [0, 6].map(|chain| world.chains[chain].app.admissions());
     assert!(added.exclude_by(&[AIR], &home, "stranger", &[secret(9).identity()]));
@@ -162,8 +169,8 @@ fn joining(pages: u32) -> World {
             json!({"op": "set_rules", "key": key, "ledger": "air", "pools": pools, "create": true, "rules": rules}),
         );
     }
-    carry(&mut world, ADDED, 0);
-    carry(&mut world, 0, ADDED);
+    carry(&mut world, ADDED, PartitionId::listed(0));
+    carry(&mut world, PartitionId::listed(0), ADDED);
     world
 }
 
@@ -179,14 +186,14 @@ fn operators(world: &World) -> [bool; 2] {
 
 fn rotate_and_finish_joining(mut world: World) {
     world.order(json!({"op": "rotate_operator", "key": "r", "ledger": "air", "identities": [secret(120).identity()]}));
-    carry(&mut world, 0, ADDED);
-    assert!(!is_open(&world, ADDED, 3), "air has joined already");
+    carry(&mut world, PartitionId::listed(0), ADDED);
+    assert!(!is_open(&world, ADDED, PartitionId::listed(3)), "air has joined already");
     assert!(!denies_the_account(&world), "it is denied halfway");
     assert!(!operators(&world)[0], "the old key still signs");
     for _ in 0..4 {
-        carry(&mut world, ADDED, 0);
+        carry(&mut world, ADDED, PartitionId::listed(0));
         world.chain("air").commit(vec![]);
-        carry(&mut world, 0, ADDED);
+        carry(&mut world, PartitionId::listed(0), ADDED);
     }
     assert_eq!(operators(&world), [false, true]);
 }
@@ -206,7 +213,7 @@ fn a_key_that_a_recovery_has_sent_ahead_ends_with_its_rotation() {
     let recovery = Recovery { ledger: AIR, parent, plan: parent, repair: Repair::default(), next_set };
     let signature = NETWORK.scheme().sign(secret(110), &recovery.digest(&NETWORK));
     chain.commit(vec![Approved { recovery, operator: secret(110).identity(), signature }.entry()]);
-    (0..4).for_each(|_| carry(&mut world, 0, ADDED));
+    (0..4).for_each(|_| carry(&mut world, PartitionId::listed(0), ADDED));
     assert_eq!(operators(&world), [true, false]);
     rotate_and_finish_joining(world);
 }
@@ -214,20 +221,20 @@ fn a_key_that_a_recovery_has_sent_ahead_ends_with_its_rotation() {
 #[test]
 fn retired_validators_cannot_open_a_channel() {
     let mut world = greeted();
-    let answer = news(&world, ADDED, 0).remove(0);
+    let answer = news(&world, ADDED, PartitionId::listed(0)).remove(0);
     reweigh(&mut world);
     assert_eq!(world.chain("air").app.admit(&answer), Err(Rejection::Early));
     world.chain("air").commit(vec![answer]);
-    assert!(!is_open(&world, 0, ADDED));
+    assert!(!is_open(&world, PartitionId::listed(0), ADDED));
 
     // Once the partition has the present validators, it is greeted again.
     let handover = world.chain("air").sets.last_handover(AIR).unwrap().clone();
     world.chains[6].commit(vec![Entry::Handover(handover)]);
-    carry(&mut world, ADDED, 0);
-    assert!(!is_open(&world, 0, ADDED));
-    carry(&mut world, 0, ADDED);
-    carry(&mut world, ADDED, 0);
-    assert!(is_open(&world, 0, ADDED));
+    carry(&mut world, ADDED, PartitionId::listed(0));
+    assert!(!is_open(&world, PartitionId::listed(0), ADDED));
+    carry(&mut world, PartitionId::listed(0), ADDED);
+    carry(&mut world, ADDED, PartitionId::listed(0));
+    assert!(is_open(&world, PartitionId::listed(0), ADDED));
 }
 
 #[test]
@@ -238,20 +245,20 @@ fn an_approval_that_replaces_another_is_exported_anew() {
     reweigh(&mut world);
     let version = |world: &World| world.chains[0].app.export_version(AIR, &world.chains[0].sets);
     let (before, addition) = (version(&world), proposal(&world, &[AIR, RAIL]));
-    let outdated = exports(&world, 0, ADDED).next().unwrap();
+    let outdated = exports(&world, PartitionId::listed(0), ADDED).next().unwrap();
     assert_eq!(approve(&mut world, &addition, "second", true), None);
     world.chains.push(Chain::at_origin(&NETWORK.with(addition.into()).unwrap(), ADDED, 1));
     assert!(world.chains[6].app.imports(&outdated).is_empty());
     assert_ne!(version(&world), before);
-    carry(&mut world, 0, ADDED);
-    carry(&mut world, ADDED, 0);
-    assert!(is_open(&world, 0, ADDED));
+    carry(&mut world, PartitionId::listed(0), ADDED);
+    carry(&mut world, ADDED, PartitionId::listed(0));
+    assert!(is_open(&world, PartitionId::listed(0), ADDED));
 }
 
 #[test]
 fn an_answer_that_can_no_longer_open_a_channel_is_not_waited_for() {
     let mut world = greeted();
-    let answer = exports(&world, ADDED, 0).next().unwrap();
+    let answer = exports(&world, ADDED, PartitionId::listed(0)).next().unwrap();
     assert_eq!(world.chains[0].app.imports(&answer).len(), 1);
     reweigh(&mut world);
     assert!(world.chains[0].app.imports(&answer).is_empty());
@@ -262,7 +269,7 @@ fn an_export_waits_while_the_channel_is_that_of_a_proposal_with_other_ledgers() 
     let (ahead, mut behind) = (greeted(), World::new(1));
     let given_up = Addition { ledgers: vec![AIR, HOTEL], ..proposal(&behind, &[AIR, RAIL]) };
     assert_eq!(approve(&mut behind, &given_up, "a", false), None);
-    let (answer, app) = (exports(&ahead, ADDED, 0).next().unwrap(), &behind.chains[0].app);
+    let (answer, app) = (exports(&ahead, ADDED, PartitionId::listed(0)).next().unwrap(), &behind.chains[0].app);
     assert!(app.lags_behind(&answer) && app.imports(&answer).is_empty() && !app.disputes(&answer));
 }
 
@@ -315,19 +322,19 @@ fn a_new_partition_is_sent_the_policy_in_steps() {
     }
     assert_eq!(world.chain("air").app.channel(AIR, ADDED).sent, 1);
     world.chain("air").app.book.state.summary.work_since_snapshot = u64::MAX;
-    carry(&mut world, ADDED, 0);
+    carry(&mut world, ADDED, PartitionId::listed(0));
     // A transfer has up to 1,024 items.
     assert!(world.chain("air").app.channel(AIR, ADDED).sent < 16, "the whole policy left in one block");
 
     // A replica that is restored halfway goes on alike.
-    let (chain, mut restored) = (world.chain("air"), inventory(0, 2, 1));
+    let (chain, mut restored) = (world.chain("air"), inventory(PartitionId::listed(0), 2, 1));
     let tip = chain.tips[&AIR];
     restored.restore(&chain.blocks[&tip].header, &mut chain.snapshots[&tip].iter().cloned()).unwrap();
     assert_eq!(chain.app.due_ms(), Some(chain.time_ms));
     let block = chain.commit(vec![]);
     let Header { draft, results } = &chain.blocks[&block].header;
     assert_eq!((&restored.execute(draft, &[]).unwrap().results, chain.app.due_ms()), (results, None));
-    carry(&mut world, 0, ADDED);
+    carry(&mut world, PartitionId::listed(0), ADDED);
     let is_shared = |page| world.chains[6].app.read_pool(0, AIR, &format!("{page}/255")).rules.shared;
     assert!((0..64).all(is_shared) && world.chains[6].app.knows_operators_of(AIR));
 }
@@ -343,13 +350,15 @@ fn until_a_new_partition_has_the_whole_policy_nobody_books_there_and_no_unit_arr
         );
     }
     world.order(json!({"op": "close", "key": "c", "ledger": "air", "pools": ["23/0"], "units": "0-4"}));
-    carry(&mut world, ADDED, 0);
+    carry(&mut world, ADDED, PartitionId::listed(0));
     let body = Body::Stock(StockBody { pools: vec!["23/0".into()], units: "0-9".parse().unwrap(), to: ADDED });
     let stock = [Command { key: Key::new("s").unwrap(), body }];
-    let batch = BatchSigner::new(NETWORK.clone(), 0, Author::Operator(AIR), secret(110).clone()).seal(0, &stock).0;
+    let batch = BatchSigner::new(NETWORK.clone(), PartitionId::listed(0), Author::Operator(AIR), secret(110).clone())
+        .seal(0, &stock)
+        .0;
     for (entries, is_done) in [(vec![batch], false), (vec![], true)] {
         world.chain("air").commit(entries);
-        carry(&mut world, 0, ADDED);
+        carry(&mut world, PartitionId::listed(0), ADDED);
         assert_eq!(world.chains[6].pool(AIR, "23/0")[0], "5-9");
         let books = world.chains[6].app.read_account(AIR, ACCOUNT).is_some();
         assert_eq!(books, is_done);
@@ -367,16 +376,18 @@ fn a_new_partition_keeps_its_part_of_a_cap_that_is_divided_before_it_is_told_of_
             json!({"op": "set_rules", "key": key, "ledger": "air", "pools": pools, "create": true, "rules": rules}),
         );
     }
-    [3, 5].repeat(8).into_iter().for_each(|to| carry(&mut world, 0, to));
+    [3, 5].repeat(8).into_iter().for_each(|to| carry(&mut world, PartitionId::listed(0), PartitionId::listed(to)));
     // The channel opens, and the last reports come in.
-    let entries = [ADDED, 3, 5].map(|from| news(&world, from, 0)).concat();
+    let entries = [ADDED, PartitionId::listed(3), PartitionId::listed(5)]
+        .map(|from| news(&world, from, PartitionId::listed(0)))
+        .concat();
     world.chain("air").commit(entries);
     for _ in 0..8 {
         world.chain("air").commit(vec![]);
-        carry(&mut world, 0, ADDED);
-        carry(&mut world, ADDED, 0);
+        carry(&mut world, PartitionId::listed(0), ADDED);
+        carry(&mut world, ADDED, PartitionId::listed(0));
     }
-    let chain = &mut world.chains[usize::from(ADDED)];
+    let chain = &mut world.chains[ADDED.index()];
     let ask = crate::pulling::pull("q", "air", chain.time_ms, Ask::Quota(vec![(PoolDigest::of("25/0"), 2)]));
     let Body::Pull(pull) = ask.body else { unreachable!() };
     let ask = Command { body: Body::Pull(Pull { ledger: AIR, ..*pull }.into()), ..ask };

@@ -468,11 +468,11 @@ fn a_gateway_plans_a_change_with_the_units_of_retired_pools_that_still_count() {
     let options = [5, 4, 3, 2, 1].map(|count| json!({"pools": [format!("room{count}")], "count": count}));
     op["legs"][0] = json!({"ledger": "hotel", "any_of": options});
     let (_, change) = crate::pulling::compile(&with(with(op, "key", "new"), "replaces", "old"));
-    let elsewhere = [(0, vec![Units::every().lowest(9); change.pools.len()])];
+    let elsewhere = [(PartitionId::listed(0), vec![Units::every().lowest(9); change.pools.len()])];
     let counted_and_pulled = |Gateway { app, .. }: &Gateway| {
         let (own, limits) = (app.own_supply(ACCOUNT, &change), app.limiting_caps(ACCOUNT, &change, &BTreeMap::new()));
         let plan = chimera_inventory::plan(&change, (&own, &limits), &elsewhere, 0).unwrap();
-        (app.read_account(HOTEL, ACCOUNT).unwrap().units, plan[&(0, HOTEL)][0].count)
+        (app.read_account(HOTEL, ACCOUNT).unwrap().units, plan[&(PartitionId::listed(0), HOTEL)][0].count)
     };
     let mut gateway = Gateway::new(&[acme()]);
     for (pool, counted) in [("first", 4), ("second", 2)] {

@@ -80,7 +80,7 @@ pub fn compile(op: &Value) -> (Key, Bundle) {
 pub fn book(world: &mut World, op: Value) -> (Outcome, usize) {
     let ((key, mut bundle), home) = (compile(&op), operation(op.clone()).partition(&NETWORK).unwrap());
     let (app, name, now_ms) =
-        (|at: PartitionId| &world.chains[usize::from(at)].app, NETWORK.partition_name(home), 1_000_000);
+        (|at: PartitionId| &world.chains[at.index()].app, NETWORK.partition_name(home), 1_000_000);
     let others =
         NETWORK.partitions().filter(|&at| at != home).map(|at| (at, app(at).sight(&bundle, HOTEL, now_ms).pullable));
     let plan =
@@ -88,10 +88,10 @@ pub fn book(world: &mut World, op: Value) -> (Outcome, usize) {
             .unwrap_or_default();
     let pulls = plan.len();
     for ((from, _), needs) in plan {
-        let command = pull(&key.to_string(), name, now_ms, Ask::Units(needs));
-        assert_eq!(send(world, NETWORK.partition_name(from), command), None);
+        let command = pull(&key.to_string(), &name, now_ms, Ask::Units(needs));
+        assert_eq!(send(world, &NETWORK.partition_name(from), command), None);
     }
-    let chain = world.chain(name);
+    let chain = world.chain(&name);
     bundle.advice = chain.app.advice_for(&bundle).map(|advice| Advice { may_pull: false, ..advice }.into());
     (chain.send_batch(batch(chain, &[Command { key, body: Body::Book(bundle) }]), &op), pulls)
 }

@@ -19,7 +19,7 @@ fn id(name: &str) -> PartitionId {
     NETWORK.partition_named(name).unwrap()
 }
 
-fn sent_to(outcome: Outcome) -> Vec<&'static str> {
+fn sent_to(outcome: Outcome) -> Vec<std::borrow::Cow<'static, str>> {
     outcome.certificate.unwrap().sent.iter().map(|sent| NETWORK.partition_name(sent.to)).collect()
 }
 
@@ -169,12 +169,12 @@ impl Trial {
     }
 
     fn rooms_in(&self, partition: PartitionId) -> Units {
-        let pool = self.world.chains[usize::from(partition)].app.read_pool(View::Decided, HOTEL, "room");
+        let pool = self.world.chains[partition.index()].app.read_pool(View::Decided, HOTEL, "room");
         pool.free.union(&pool.closed)
     }
 
     fn is_received(&self, &Move { from, sent, .. }: &Move) -> bool {
-        self.world.chains[usize::from(sent.to)].app.has_received(HOTEL, from, sent.count)
+        self.world.chains[sent.to.index()].app.has_received(HOTEL, from, sent.count)
     }
 
     fn play(&mut self, part: &str, steps: &[Step]) {
@@ -231,12 +231,12 @@ impl Trial {
         restore_all(&mut self.world);
         self.world.carry();
         assert!(self.moves.iter().all(|one| self.is_received(one)), "a move is never answered");
-        let (base, mut rooms) = (&self.world.chains[usize::from(id("hotel"))].app, BTreeSet::new());
+        let (base, mut rooms) = (&self.world.chains[id("hotel").index()].app, BTreeSet::new());
         for partition in PARTITIONS.map(id) {
             assert!(self.rooms_in(partition).iter().all(|unit| rooms.insert(unit)), "a room is in two partitions");
         }
         for partition in PARTITIONS[1..].iter().map(|name| id(name)) {
-            let app = &self.world.chains[usize::from(partition)].app;
+            let app = &self.world.chains[partition.index()].app;
             assert_eq!(Vec::from_iter(app.peers(HOTEL)), [id("hotel")], "an old channel is still in use");
             if !self.rooms_in(partition).is_empty() {
                 assert!(base.holders(HOTEL, &PoolDigest::of("room")).contains(&partition));
@@ -287,7 +287,7 @@ proptest! {
         trial.world.set_rules(Rules::V4);
         recover(&mut trial.world, &losers);
         // A move that its source remembers must not stay pending, even if its units went off sale.
-        trial.moves.retain(|one| !losers.contains(&NETWORK.partition_name(one.from)));
+        trial.moves.retain(|one| !losers.contains(&&*NETWORK.partition_name(one.from)));
         trial.moves.iter_mut().for_each(|one| one.has_arrived = true);
         for (name, units) in PARTITIONS.into_iter().zip(["10-11", "12-13", "14-15", "16-17"]) {
             assert_eq!(trial.world.stock("hotel", "room", units, name).reason, None);

@@ -1,6 +1,6 @@
 use chimera_inventory::Inventory;
 use chimera_ops::*;
-use chimera_types::{Application, Draft, GENESIS_FORMAT, Genesis, LedgerId, Link, Network, Rules, Scheme};
+use chimera_types::{Application, Draft, GENESIS_FORMAT, Genesis, LedgerId, Link, Network, PartitionId, Rules, Scheme};
 use serde_json::json;
 
 use crate::harness::*;
@@ -99,11 +99,18 @@ fn a_partition_takes_up_newer_rules_once_every_ledger_has_consented() {
 fn no_block_needs_a_consent_to_rules_4_under_any_genesis() {
     for format in 1..=GENESIS_FORMAT {
         let network = Network::with_scheme(Genesis { format, ..NETWORK.genesis().clone() }, Scheme::Simulated).unwrap();
-        let chain = Chain::at_origin(&network, 4, u64::MAX);
+        let chain = Chain::at_origin(&network, PartitionId::listed(4), u64::MAX);
         for ledgers in [&[HOTEL][..], &[HOTEL, RAIL]] {
             let link = |ledger: &LedgerId| Link { set: chain.sets.latest(*ledger).id, parent: chain.tips[ledger] };
             let links = ledgers.iter().map(link).collect();
-            let draft = Draft { partition: 4, height: 1, links, time_ms: 1, settled: 0, body: network.origin(4) };
+            let draft = Draft {
+                partition: PartitionId::listed(4),
+                height: 1,
+                links,
+                time_ms: 1,
+                settled: 0,
+                body: network.origin(PartitionId::listed(4)),
+            };
             assert_eq!(Rules::numbered(chain.app.agreed_rules(&draft)), Some(Rules::V4));
         }
     }

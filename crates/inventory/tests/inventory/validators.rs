@@ -100,9 +100,16 @@ fn evidence_of_double_signing_drops_the_offender() {
         let vote = |block| {
             let ballot = Ballot { term: 1, round: 0, sets: vec![SetId { ledger: AIR, epoch: 0 }] };
             let statement = Statement { kind: Kind::OneB, ballot, height: 4, block: Hash([block; 32]) };
-            Vote { share: secret(signer).share(Scheme::Simulated, &statement.digest(&NETWORK, 0)), statement }
+            Vote {
+                share: secret(signer).share(Scheme::Simulated, &statement.digest(&NETWORK, PartitionId::listed(0))),
+                statement,
+            }
         };
-        Entry::Evidence(Arc::new(Evidence { partition: 0, offender: secret(1).vote_key(), votes: [1, 2].map(vote) }))
+        Entry::Evidence(Arc::new(Evidence {
+            partition: PartitionId::listed(0),
+            offender: secret(1).vote_key(),
+            votes: [1, 2].map(vote),
+        }))
     };
     let mut world = World::stocked();
     let base = world.chain("hotel");

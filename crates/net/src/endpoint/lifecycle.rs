@@ -278,7 +278,7 @@ impl Endpoint {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use chimera_types::{Hash, Secret};
+    use chimera_types::{Hash, PartitionId, Secret};
     use rustix::net::sockopt;
 
     use super::*;
@@ -289,7 +289,8 @@ mod tests {
         let secrets = [1, 2].map(|seed| Secret::from_seed([seed; 32]));
         let peer = secrets[1].identity();
         let transports = secrets.map(|secret| Transport::new(Settings::new(Hash([7; 32]), secret)).unwrap());
-        let [mut near, mut far] = transports.each_ref().map(|transport| transport.endpoint(0).unwrap());
+        let [mut near, mut far] =
+            transports.each_ref().map(|transport| transport.endpoint(PartitionId::listed(0)).unwrap());
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         near.know(peer, vec![listener.local_addr().unwrap().to_string()]);
         let _listener = transports[1].listen(listener, |_| {}).unwrap();

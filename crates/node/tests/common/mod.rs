@@ -14,9 +14,9 @@ use chimera_ops::{Author, BatchSigner, Request, TravelerKey};
 use chimera_types::*;
 use serde_json::{Value, json};
 
-pub const HOTEL: PartitionId = 0;
-pub const RAIL: PartitionId = 1;
-pub const BOTH: PartitionId = 2;
+pub const HOTEL: PartitionId = PartitionId::listed(0);
+pub const RAIL: PartitionId = PartitionId::listed(1);
+pub const BOTH: PartitionId = PartitionId::listed(2);
 pub const GATEWAY: u8 = 50;
 const ACCOUNT: u8 = 100;
 const OPERATOR: u8 = 101;

@@ -25,7 +25,8 @@ bodies! {
         #[cfg_attr(feature = "openapi", schema(value_type = String))]
         pub previous: Hash,
         /// The number of the new partition.
-        pub partition: u16,
+        #[cfg_attr(feature = "openapi", schema(value_type = u16))]
+        pub partition: PartitionId,
         /// The hash of this ledger's present validator set.
         #[cfg_attr(feature = "openapi", schema(value_type = String))]
         pub set: Hash,
@@ -72,7 +73,7 @@ impl Form for Approval {
     }
 
     fn is_valid(&self, site: Site) -> bool {
-        site.is_base_chain() && PARTNERS.allows(self.partners.len())
+        site.is_base_chain() && !self.partition.is_opened() && PARTNERS.allows(self.partners.len())
     }
 
     fn reach(&self) -> Reach {

@@ -140,12 +140,12 @@ pub(crate) struct Site<'a> {
 }
 
 impl Site<'_> {
-    pub fn ledgers(&self) -> &[LedgerId] {
+    pub fn ledgers(&self) -> chimera_types::Members {
         self.network.ledgers_of(self.partition)
     }
 
     pub fn is_base_chain(&self) -> bool {
-        self.ledgers() == self.operator.as_slice()
+        *self.ledgers() == *self.operator.as_slice()
     }
 
     /// Only the state can tell whether an added partition exists.

@@ -103,7 +103,7 @@ impl Draft {
         succession::shortfall(next, &prospects).is_some()
     }
 
-    fn unseen_partition(&self) -> Option<&str> {
+    fn unseen_partition(&self) -> Option<std::borrow::Cow<'_, str>> {
         self.status.unseen_partitions(&self.connection.network, self.set().id.ledger).next()
     }
 
@@ -141,7 +141,7 @@ impl Draft {
     /// Why the change, or one of its steps, could end the ledger. Those named in `unmade` are taken to be running.
     pub fn objection(&self, change: &SetValidators, unmade: &[String]) -> Result<Option<String>> {
         if let Some(unseen) = self.unseen_partition().filter(|_| !change.validators.is_empty()) {
-            return Ok(Some(self.refusal(&succession::unseen(unseen))));
+            return Ok(Some(self.refusal(&succession::unseen(&unseen))));
         }
         let (network, mut set, mut prospects) = (&self.connection.network, self.set().clone(), self.members());
         let cards = change.validators.iter().filter_map(|change| change.card.as_ref());

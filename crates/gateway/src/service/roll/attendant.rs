@@ -155,7 +155,7 @@ impl Attendant {
         }
         self.count_due_ms = now_ms + COUNT_INTERVAL_MS;
         self.callers.retain(|_, caller| now_ms < caller.called_ms + TWIN_LIFE_MS);
-        if let &[ledger] = context.ledgers() {
+        if let [ledger] = *context.ledgers() {
             let is_present = |validator: &Identity| {
                 self.callers
                     .get(validator)

@@ -91,7 +91,7 @@ fn heeded<'a>(context: &'a Context) -> Heeded<'a> {
 /// A ledger is watched on its base chain, by its own validators and by gateways.
 fn watches(ledger: LedgerId, context: &Context) -> bool {
     let is_member = |me| context.replica.sets().latest(ledger).weight_of(&me) > 0;
-    context.ledgers() == [ledger]
+    *context.ledgers() == [ledger]
         && (context.shared.authority.is_gateway() || context.shared.identity().is_some_and(is_member))
 }
 
