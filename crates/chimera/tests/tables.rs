@@ -237,7 +237,12 @@ fn a_rule_is_never_dropped_or_read_in_another_unit() {
 #[test]
 fn a_written_inventory_is_read_as_it_was() {
     let pools = [" ", " Room", "\"Room\"", "Room", "Room ", "a\nb,c,d,e", "“B”"];
-    let lots = pools.map(|pool| (0, chimera_ops::Lot { pool: pool.into(), units: "10-1999".parse().unwrap() }));
+    let lots = pools.map(|pool| {
+        (
+            chimera_types::PartitionId::listed(0),
+            chimera_ops::Lot { pool: pool.into(), units: "10-1999".parse().unwrap() },
+        )
+    });
     let read = inventory(&write_inventory(&NETWORK, "hotel", &lots).unwrap());
     assert_eq!(read, Ok(pools.map(|pool| format!("0|{pool}|10-1999|0")).into()));
 }

@@ -18,6 +18,7 @@ use crate::reply::{Answer, Reply};
 use crate::shared::Claim;
 use crate::view::ReadView;
 
+#[allow(clippy::large_enum_variant, reason = "most are reads, which should need no allocation")]
 pub enum Workflow {
     Read(Read),
     Search(Box<Search>),

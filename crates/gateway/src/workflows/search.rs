@@ -34,6 +34,7 @@ pub struct Search {
     lag: Option<Lag>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "most are reads, which should need no allocation")]
 pub enum Stage {
     Counting(Box<Search>),
     /// It reads its page again.
