@@ -8,6 +8,9 @@ disputed if it is voided. Listing every such change would revoke bundles that no
 
 A base chain also sent the news of its overruled units to itself, over no channel. They stayed counted as stocked, and couldn't be restocked.
 
-One case is open. A held replacement that shares a unit with its original is dropped if a leg's release is proven and its confirmation isn't; the last test of `uneven_losses.rs` sets that up.
-An open replacement can release no leg, so the release seems to prove the confirmation. But `shown_by` also reads a release into a cancel that names every leg, or that finds the booking cancelled already,
-and an abandoned replacement can have both. Taking those for a confirmation would end an original that stands. A fix must count only a release that left other legs.
+A held replacement that shared a unit with its original was dropped if a leg's release was proven and its confirmation wasn't. The plan let the two stand side by side, and the block that restores them knew that they can't.
+An open replacement can release no leg, so the release seems to prove the confirmation. But an abandoned one can have a cancel that names every leg, or that finds it cancelled already, and taking those for a confirmation
+would end an original that stands. So only a cancel that took effect and left other legs counts, on any ledger. Without the operation nothing shows that the hold replaced anything, and it comes back as a plain one.
+A cancel that only found legs gone leaves both readings, so the replacement ends and its units stay off sale.
+
+The random histories now also demand that no proven booking is forgotten. Running 4,000 of them found that a base chain could count a unit as stocked again after a shared partition had withdrawn it, if that partition finished first.

@@ -23,8 +23,10 @@ pub type Moment = (u64, Height, u64);
 
 pub enum Change {
     Confirmed,
-    /// These legs had gone by then. A revocation took those that no earlier change has.
+    /// A cancel or a revocation took those of these legs that no earlier change had.
     Released(u8, Option<Revocation>),
+    /// A cancel found these legs cancelled, or the whole booking.
+    FoundCancelled(u8),
     /// A ledger ordered it revoked, which took that ledger's legs or all.
     Ordered(Revocation),
     /// A cancel found these legs gone, and some of them or the whole booking revoked.
@@ -43,6 +45,8 @@ pub struct Answered {
     pub moment: Moment,
     pub kind: Kind,
     pub made: Made<PoolDigest>,
+    /// Those on any ledger, as far as they are shown.
+    pub legs: u8,
 }
 
 /// A booking that stands in the kept blocks, with only the recovering ledger's holds.
@@ -52,6 +56,8 @@ pub struct Kept {
     pub hold_until: u64,
     pub is_revoked_by_leg: bool,
     pub holds: Vec<Held<PoolDigest>>,
+    /// All that it began with, on any ledger.
+    pub legs: u8,
     pub released: u8,
 }
 
@@ -79,6 +85,12 @@ pub struct History {
 }
 
 impl History {
+    /// Whether the booking that was made at this time with these legs has released some and gone on.
+    pub fn was_cut(&self, made_ms: u64, legs: u8) -> bool {
+        let leaves_some = |change: &Change| matches!(change, Change::Released(gone, _) if legs & !gone != 0);
+        self.changes.iter().any(|(time_ms, change)| *time_ms >= made_ms && leaves_some(change))
+    }
+
     /// What became of the booking that was made at this time, and by when it had ended. Earlier changes are of an earlier
     /// use of the key. `singly` has the holds of a permanent booking whose legs are revoked singly.
     pub fn fate(&self, made_ms: u64, singly: Option<&[Held<PoolDigest>]>) -> (Fate, Option<u64>) {
@@ -90,6 +102,7 @@ impl History {
             match change {
                 Change::Confirmed => fate.is_confirmed = true,
                 Change::Released(legs, why) => fate.release(*legs, why.as_ref()),
+                Change::FoundCancelled(legs) => fate.release(*legs, None),
                 Change::Ordered(why) if let Some(holds) = singly => {
                     fate.release(legs_of(holds.iter().filter(|held| held.ledger == why.ledger)), Some(why))
                 }
@@ -164,6 +177,7 @@ impl Facts {
         };
         let twin = other.as_ref().filter(|other| other.moment.0 == best.moment.0);
         best.made.legs.are_revoked_singly |= twin.is_some_and(|twin| twin.made.legs.are_revoked_singly);
+        best.legs |= twin.map_or(0, |twin| twin.legs);
         let earlier = other.filter(|other| other.moment.0 != best.moment.0 && !other.made.holds.is_empty());
         self.displaced.extend(earlier.map(|earlier| (named, earlier.made.holds)));
         *own = Some(best);
@@ -191,11 +205,12 @@ impl Facts {
             None if !holds.is_empty() || verdict.effect.is_some() => verdict.effect.is_none(),
             _ => return,
         };
+        let (moment, legs) = ((time_ms, height.0, index.0), legs_of(holds.iter()));
         let holds = holds.iter().filter(|held| held.ledger == self.ledger).cloned().collect();
         let trailer = Trailer { remarks, ..Trailer::default() };
         let made = Made { operation, verdict, holds, legs: trailer.legs, trailer, is_whole: false, refers_to: None };
         let kind = if is_booking { kind_of_booking(&made) } else { Kind::Amendment };
-        self.add_answer((account, key.to_string()), Answered { moment: (time_ms, height.0, index.0), kind, made });
+        self.add_answer((account, key.to_string()), Answered { moment, kind, made, legs });
     }
 
     /// Reads one of an account's records, in their order. It fails if `pool` doesn't know one of a booking's pools.
@@ -226,6 +241,7 @@ impl Facts {
                 let name = |&Held { leg, ledger, pool: number, ref units }: &Held<Var>| {
                     Some(Held { leg, ledger, pool: pool(number.0)?, units: units.clone() })
                 };
+                let (moment, legs) = ((time_ms.0, head.height.0, index.0), legs_of(holds.iter()));
                 let holds = holds.iter().filter(|held| held.ledger == self.ledger).map(name).collect::<Option<_>>()?;
                 let made = Made {
                     operation,
@@ -237,7 +253,7 @@ impl Facts {
                     refers_to: None,
                 };
                 let kind = if head.role == Role::Booking { kind_of_booking(&made) } else { Kind::Amendment };
-                self.add_answer(named, Answered { moment: (time_ms.0, head.height.0, index.0), kind, made });
+                self.add_answer(named, Answered { moment, kind, made, legs });
             }
             Role::Status(state, _) => {
                 let time_ms = Var::deserialize(&mut rest).ok()?.0;

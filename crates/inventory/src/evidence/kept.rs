@@ -21,8 +21,9 @@ use crate::state::side::Side;
 fn shown_by(body: &Body, verdict: &Verdict) -> Option<Change> {
     Some(match (verdict.effect, verdict.reason) {
         (Some(Effect::Confirmed | Effect::AlreadyConfirmed), _) => Change::Confirmed,
-        (Some(Effect::Released | Effect::AlreadyCancelled), _) if let Body::CancelLegs(cancel) = body => {
-            Change::Released(cancel.legs, None)
+        (Some(Effect::Released), _) if let Body::CancelLegs(cancel) = body => Change::Released(cancel.legs, None),
+        (Some(Effect::AlreadyCancelled), _) if let Body::CancelLegs(cancel) = body => {
+            Change::FoundCancelled(cancel.legs)
         }
         (Some(Effect::AlreadyRevoked), _) if let Body::CancelLegs(cancel) = body => Change::FoundRevoked(cancel.legs),
         (Some(Effect::Released | Effect::AlreadyCancelled), _) | (_, Some(Reason::Cancelled)) => {
@@ -220,7 +221,8 @@ impl Facts {
                 continue;
             }
             let (is_revoked_by_leg, released) = (booking.answer.trailer.legs.are_revoked_singly, booking.released);
-            history.kept = Some(Kept { moment, hold_until: booking.hold_until.0, is_revoked_by_leg, holds, released });
+            let (hold_until, legs) = (booking.hold_until.0, booking.legs() | released);
+            history.kept = Some(Kept { moment, hold_until, is_revoked_by_leg, holds, legs, released });
             history.refers_to = original.map(|original| original.name.key.to_string());
         }
     }

@@ -11,7 +11,7 @@ use chimera_ops::wire::PoolDigest;
 use chimera_ops::{BookingState, Held, Lot, Units};
 use chimera_types::{LedgerId, PartitionId};
 
-use crate::evidence::facts::{Answered, AtTip, Facts, History, Kept, Moment, Named};
+use crate::evidence::facts::{Answered, AtTip, Change, Facts, History, Kept, Moment, Named};
 use crate::evidence::pages::{Claims, Lists};
 use crate::policy::restoring::{End, Fate, Kind, Made, Page, Story, Title};
 use crate::reads::audit::Audit;
@@ -52,6 +52,8 @@ struct Booking {
     ended_ms: Option<u64>,
     replaces: Option<String>,
     is_overtaken: bool,
+    /// It has released only some of its legs, which no open replacement can.
+    was_cut: bool,
     /// As in [`History`].
     may_be_kept: bool,
     at_tip: AtTip,
@@ -110,7 +112,7 @@ impl Booking {
         let had_run_out = (earlier.is_unconfirmed() && !earlier.at_tip.is_confirmed)
             && (earlier.hold_until <= self.moment.0 || earlier.replaces.is_some());
         ((self.partition, &self.title.account) == (earlier.partition, &earlier.title.account))
-            && (self.is_unconfirmed() && !had_run_out)
+            && (self.is_unconfirmed() && !self.was_cut && !had_run_out)
             && self.replaces.as_ref().map_or(!had_ended, |key| *key == earlier.title.key)
     }
 }
@@ -142,6 +144,8 @@ fn follow_replacements(bookings: &mut [Booking], ledger: LedgerId) {
             Some(End { state: BookingState::Replaced, replaced_by: None, .. }) => {}
             Some(_) if old.is_overtaken => new.close_replacement(ledger, time_ms),
             Some(end) => new.fate.end = Some(end.clone()),
+            // A cancel found some of its legs gone, so it had been either confirmed or cancelled.
+            None if new.fate.released != 0 && new.standing().next().is_some() => new.close_replacement(ledger, time_ms),
             // A list can't put it before its original.
             None if new.title < old.title && new.title.is_lost => new.close_replacement(ledger, time_ms),
             None => open
@@ -193,16 +197,17 @@ fn sort_out(
     mut history: History,
 ) -> Result<Booking, Option<Box<Story>>> {
     let released = history.kept.as_ref().map_or(0, |kept| kept.released);
+    let legs = history.kept.as_ref().map(|kept| kept.legs).or(history.answered.as_ref().map(|answered| answered.legs));
     let title = |is_lost, time_ms, kind| Title { is_lost, time_ms, kind, account, key };
     let (title, moment, hold_until, by_leg, holds, made) = match (history.kept.take(), history.answered.take()) {
         (Some(Kept { moment, hold_until, is_revoked_by_leg, holds, .. }), _) => {
             (title(false, moment.0, Kind::Booking), moment, hold_until, is_revoked_by_leg, holds, None)
         }
-        (None, Some(Answered { moment, kind, mut made })) if !made.holds.is_empty() => {
+        (None, Some(Answered { moment, kind, mut made, .. })) if !made.holds.is_empty() => {
             let (hold_until, holds) = (made.verdict.expires_ms.unwrap_or(0), std::mem::take(&mut made.holds));
             (title(true, moment.0, kind), moment, hold_until, made.legs.are_revoked_singly, holds, Some(made))
         }
-        (None, Some(Answered { moment, kind, made })) => {
+        (None, Some(Answered { moment, kind, made, .. })) => {
             let made = Some(made.with(Vec::new(), history.refers_to));
             return Err(Some(Story { title: title(true, moment.0, kind), made, fate: Fate::default() }.into()));
         }
@@ -211,6 +216,10 @@ fn sort_out(
             return Err(history.is_preempted.then(|| story.into()));
         }
     };
+    let was_cut = legs.is_some_and(|legs| history.was_cut(moment.0, legs));
+    if was_cut && history.refers_to.is_some() {
+        history.changes.push((moment.0, Change::Confirmed));
+    }
     let is_revoked_by_leg =
         by_leg && (hold_until == 0 || history.at_tip.is_confirmed || history.fate(moment.0, None).0.is_confirmed);
     let ((mut fate, ended_ms), replaces) =
@@ -228,6 +237,7 @@ fn sort_out(
         ended_ms,
         replaces,
         is_overtaken: false,
+        was_cut,
         may_be_kept: history.may_be_kept,
         at_tip: history.at_tip,
         is_revoked_by_leg,

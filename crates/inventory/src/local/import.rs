@@ -175,6 +175,7 @@ impl Side {
                 twins += self.drop_twins(lot);
             }
             was_pulled |= matches!(item, Item::Claim(..));
+            self.note_withdrawal(source, &item);
             match item {
                 Item::Rules(GREETING) => self.forget_wishes_of(source),
                 Item::Rules(NO_PULLS) if !from_base => self.heed_wish_for_no_pulls(source),

@@ -3,7 +3,7 @@
 use chimera_ops::limits::POOL_NAME;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Lot, OpKind, Units};
-use chimera_types::{Height, encode};
+use chimera_types::{Height, PartitionId, encode};
 
 use crate::channels::Item;
 use crate::policy::authority::Account;
@@ -92,6 +92,16 @@ impl Side {
         is_known(self)
     }
 
+    /// A withdrawal that follows a partition's news is later than the list, which must not undo it.
+    pub fn note_withdrawal(&mut self, source: PartitionId, item: &Item) {
+        if let (Item::Withdrawn(Lot { pool, units }), Some(list)) = (item, &mut self.summary.restoring)
+            && !self.summary.mending.awaits(source)
+        {
+            let all = list.withdrawn.get(pool).map_or(units.clone(), |earlier| earlier.union(units));
+            list.withdrawn.insert_mut(pool.clone(), all);
+        }
+    }
+
     /// Opens the side again, once its list is carried out for good.
     pub fn end_restoring(&mut self, height: Height) {
         // News of withdrawn units may still be on its way, and would take them out of the count again.
@@ -100,7 +110,8 @@ impl Side {
         let Some(list) = self.summary.restoring.take_if(|_| !awaits_news) else { return };
         let mut withdrawn = Vec::new();
         for (name, PoolWork { taken, elsewhere, overruled, .. }) in list.pools.iter() {
-            self.learn_of(&Lot { pool: name.clone(), units: taken.union(elsewhere) });
+            let gone = list.withdrawn.get(name).cloned().unwrap_or_default();
+            self.learn_of(&Lot { pool: name.clone(), units: taken.union(&elsewhere.without(&gone)) });
             let Some(pool) = self.pools.find(&PoolDigest::of(name)) else { continue };
             // The base chain counts these as stocked, even if their booking didn't come back. They are closed then.
             self.pools.supply(pool, &taken.without(overruled));

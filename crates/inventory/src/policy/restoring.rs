@@ -194,6 +194,8 @@ pub struct Restoring {
     pub bytes: u64,
     /// The side's settled height when it last put the list's free units away.
     pub put_away_at: Option<Height>,
+    /// On a base chain, what the partitions that finished before it have withdrawn since.
+    pub withdrawn: Tree<String, Units>,
 }
 
 /// How far the book has come with one side's list. A merge voids this together with the bookings.
@@ -208,8 +210,17 @@ pub struct Bookmark {
 
 impl Restoring {
     pub fn new(plan: Hash, first_page: Hash, older_orders: u64) -> Restoring {
-        let (stories, pools) = Default::default();
-        Restoring { plan, awaited: Some(first_page), stories, pools, older_orders, bytes: 0, put_away_at: None }
+        let (stories, pools, withdrawn) = Default::default();
+        Restoring {
+            plan,
+            awaited: Some(first_page),
+            stories,
+            pools,
+            older_orders,
+            bytes: 0,
+            put_away_at: None,
+            withdrawn,
+        }
     }
 
     /// A bookmark in an earlier recovery's list stands for the start of this one.

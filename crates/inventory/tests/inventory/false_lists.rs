@@ -60,6 +60,14 @@ fn restore(chain: &mut Chain, pools: Vec<PoolWork>, stories: Vec<u8>) {
 }
 
 #[test]
+fn a_unit_that_a_base_chain_withdraws_in_the_end_can_be_restocked() {
+    let mut world = World::new(u64::MAX);
+    world.stock("rail", "seat", "0-3", "rail");
+    restore(world.chain("rail"), vec![("seat", [vec![], vec![], vec![], vec![1]])], Vec::new());
+    assert_eq!(world.stock("rail", "seat", "1-1", "rail").reason, None);
+}
+
+#[test]
 fn a_ledger_that_withholds_its_pages_keeps_no_idle_units_of_its_partner_from_going_home() {
     let mut world = World::new(u64::MAX);
     world.stock("hotel", "room", "0-3", "hotel");

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chimera_inventory::View;
-use chimera_ops::BookingState::{Booked, Held};
+use chimera_ops::BookingState::{Booked, Held, Unknown};
 use chimera_ops::{Effect, Units};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -80,6 +80,9 @@ proptest! {
                 let rooms = then.holds.iter().filter(|hold| hold.pool == "room").flat_map(|hold| hold.units.clone());
                 if hidden.iter().all(|(op, _)| op["key"] != key) {
                     sold = sold.union(&rooms.collect());
+                }
+                if shown.iter().any(|(op, outcome)| op["key"] == key && !outcome.holds.is_empty()) {
+                    prop_assert_eq!(now.state == Unknown, then.state == Unknown, "{} is forgotten", key);
                 }
                 for unit in now.holds.iter().filter(|hold| hold.pool == "room").flat_map(|hold| &hold.units) {
                     taken = taken.union(&Units::from_iter([*unit]));

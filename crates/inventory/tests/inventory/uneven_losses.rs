@@ -1,6 +1,6 @@
 //! Evidence for chains that were kept up to different moments.
 
-use chimera_ops::BookingState::{Booked, Cancelled, Held, Replaced, Revoked, Unknown};
+use chimera_ops::BookingState::{Booked, Cancelled, Held, Replaced, Revoked};
 use chimera_ops::Reason;
 use serde_json::{Value, json};
 
@@ -185,17 +185,55 @@ fn a_booking_whose_confirmation_is_kept_is_revoked_by_leg() {
 }
 
 #[test]
-fn a_unit_that_a_base_chain_withdraws_in_the_end_can_be_restocked() {
-    let mut disaster = Disaster::after(|world| _ = [world.send(home("old", &[0])), world.send(home("gone", &[1]))]);
-    let leg = |units: &[u16]| home("", units)["legs"][0].take();
-    let new = with(with(held(home("new", &[])), "legs", vec![leg(&[0, 1]), leg(&[2])]), "replaces", "old");
-    let shorten = with(at_home("cancel", "shorten", "new"), "legs", vec![1]);
-    let [undo, new, _unseen, shorten] =
-        [at_home("cancel", "undo", "gone"), new, at_home("confirm", "pay", "new"), shorten].map(|op| disaster.lose(op));
-    let plan = disaster.recover(&certificates([&undo, &new, &shorten]));
+fn a_unit_that_is_withdrawn_before_the_base_chain_has_finished_can_be_restocked() {
+    let mut disaster = Disaster::after(|world| _ = world.send(trip("old", 1)));
+    let shorten = with(amend("cancel", "shorten", "new"), "legs", vec![1]);
+    let [new, _unseen, next] =
+        [with(trip("new", 2), "replaces", "old"), shorten, trip("next", 1)].map(|op| disaster.lose(op));
+    let plan = disaster.recover(&certificates([&new, &next]));
     disaster.load_lists(&plan);
-    let world = &mut disaster.kept;
-    assert_eq!(["old", "new"].map(|key| world.chain("hotel").state(key)), [Booked, Unknown]);
-    assert_eq!(on_sale(world, "hotel", "home"), "2-9");
-    assert_eq!(world.stock("hotel", "home", "1-1", "hotel").reason, None);
+    assert_eq!(disaster.kept.main().state("new"), Revoked);
+    assert_eq!(disaster.kept.stock("hotel", "room", "0-0", "hotel").reason, None);
+}
+
+/// A held replacement that shares a room with its original, then `unseen`, and then a cancel of these legs.
+fn replaced_and_cut(unseen: &Value, legs: &[u8], is_hold_kept: bool, has_operations: bool) -> World {
+    let mut new = with(held(trip_in("new", 0)), "replaces", "old");
+    new["legs"][1]["units"] = json!([1]);
+    let cut = with(amend("cancel", "shorten", "new"), "legs", legs.to_vec());
+    let (ops, kept) = ([trip_in("old", 0), new, unseen.clone(), cut], 1 + usize::from(is_hold_kept));
+    let mut disaster = Disaster::after(|world| ops[..kept].iter().for_each(|op| _ = world.send(op.clone())));
+    let mut shown = Vec::from_iter(ops[kept..].iter().map(|op| (op.clone(), disaster.lose(op.clone()))));
+    shown.retain(|(op, _)| op["key"] != "unseen");
+    let plan = disaster.recover(&match has_operations {
+        true => certificates_with_operations(&shown),
+        false => certificates(shown.iter().map(|(_, outcome)| outcome)),
+    });
+    disaster.load_lists(&plan);
+    disaster.kept
+}
+
+#[test]
+fn a_replacement_that_has_released_some_of_its_legs_was_confirmed() {
+    // Without its operation it may as well be a plain hold, which came after the other had ended.
+    for (is_hold_kept, has_operations, states) in
+        [(false, true, [Replaced, Booked]), (true, false, [Replaced, Booked]), (false, false, [Revoked, Held])]
+    {
+        let mut world = replaced_and_cut(&amend("confirm", "unseen", "new"), &[1], is_hold_kept, has_operations);
+        assert_eq!(["old", "new"].map(|key| world.main().state(key)), states);
+        assert_eq!(on_sale(&mut world, "hotel+rail", "room"), "1-9");
+    }
+}
+
+#[test]
+fn no_cancel_that_an_abandoned_replacement_can_have_ends_its_original() {
+    let [nothing, cancel] = ["never", "new"].map(|key| amend("cancel", "unseen", key));
+    for (unseen, legs, state) in
+        [(&nothing, &[0, 1][..], Cancelled), (&cancel, &[0, 1], Cancelled), (&cancel, &[1], Revoked)]
+    {
+        for (is_hold_kept, has_operations) in [(false, true), (true, false), (false, false)] {
+            let mut world = replaced_and_cut(unseen, legs, is_hold_kept, has_operations);
+            assert_eq!(["old", "new"].map(|key| world.main().state(key)), [Booked, state]);
+        }
+    }
 }
