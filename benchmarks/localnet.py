@@ -39,12 +39,15 @@ class Localnet:
         manifest: Json = json.loads((self.directory / "localnet.json").read_text())
         return manifest
 
-    def leaders(self) -> dict[str, str]:
-        manifest = self.manifest()
-        url = manifest["gateways"][0]["url"] + "/v1/status"
-        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {manifest['token']}"})
+    def get(self, gateway: Json, path: str) -> str:
+        headers = {"Authorization": f"Bearer {self.manifest()['token']}"}
+        request = urllib.request.Request(gateway["url"] + path, headers=headers)
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10) as answer:
-            return {partition["name"]: partition["leader"] for partition in json.load(answer)["partitions"]}
+            return str(answer.read().decode())
+
+    def leaders(self) -> dict[str, str]:
+        status = json.loads(self.get(self.manifest()["gateways"][0], "/v1/status"))
+        return {partition["name"]: partition["leader"] for partition in status["partitions"]}
 
     def memory_gib(self) -> tuple[float, float]:
         """The resident anonymous memory of all validators, and of all gateways."""
@@ -105,10 +108,7 @@ class Localnet:
         """Confines validators and gateways to half of the cores for a while, and says how many leaders that cost."""
         before, manifest, cores = self.leaders(), self.manifest(), sorted(os.sched_getaffinity(0))
         for allowed, seconds in [(cores[: len(cores) // 2], HALVED_FOR_S), (cores, 0)]:
-            for process in manifest["validators"] + manifest["gateways"]:
-                for thread in Path(f"/proc/{process['pid']}/task").iterdir():
-                    with suppress(ProcessLookupError):
-                        os.sched_setaffinity(int(thread.name), allowed)
+            confine(manifest["validators"] + manifest["gateways"], allowed)
             time.sleep(seconds)
         return f"all, {sum(before[name] != leader for name, leader in self.leaders().items())} leaders changed"
 
@@ -169,6 +169,13 @@ class Localnet:
             if rejoined >= sides or waited > REJOIN_TIMEOUT_S:
                 return f"{victim['name']} votes on {rejoined}/{sides} sides after {waited:.1f}s"
             time.sleep(0.2)
+
+
+def confine(processes: list[Json], cores: list[int]) -> None:
+    for process in processes:
+        for thread in Path(f"/proc/{process['pid']}/task").iterdir():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), cores)
 
 
 def damage(data: Path) -> None:

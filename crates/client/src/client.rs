@@ -14,7 +14,7 @@ use crate::combiner::Combiner;
 use crate::feed::FeedStart;
 use crate::http::Http;
 use crate::lane::Lane;
-use crate::retry::{Retry, attempt_time_max};
+use crate::retry::{Budget, Retry, attempt_time_max};
 use crate::turn::{Turns, calls_for_reconnecting};
 use crate::{Config, Error, IN_FLIGHT_MAX, Stream, Verifier, lock};
 
@@ -33,12 +33,20 @@ pub struct Client {
     pub(crate) combiner: Combiner,
     catch_ups: Arc<CatchUps>,
     pub(crate) turns: Arc<Turns>,
+    pub(crate) budget: Arc<Budget>,
 }
 
 impl Client {
     pub fn new(config: Config) -> Result<Client, Error> {
         let (http, catch_ups, turns) = (Http::new(&config)?, Arc::default(), Arc::default());
-        Ok(Client { combiner: Combiner::new(http.clone()), http, config: Arc::new(config), catch_ups, turns })
+        Ok(Client {
+            combiner: Combiner::new(http.clone()),
+            http,
+            config: Arc::new(config),
+            catch_ups,
+            turns,
+            budget: Arc::default(),
+        })
     }
 
     /// The same client with another bearer token, such as an operator's.
@@ -93,6 +101,7 @@ impl Client {
                 self.http.reconnect(gateway);
             }
             let mut pause = retry.after(&result, self.config.patience, Instant::now());
+            pause.take_if(|pause| !retry.can_afford(&self.budget, &request.op, &result, *pause));
             if attached.has_claims && retry.is_out_of_reach(&result, gateways, pause.is_none()) {
                 self.config.read_tokens.drop_claims(&mut request, std::mem::take(&mut attached));
                 (json, retry_after) = (encode(&request).into(), None);

@@ -1,10 +1,14 @@
 //! When an operation is tried again, and what its sender is told in the end.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use chimera_ops::{ErrorCode, Outcome, Request, Status};
+use chimera_ops::{ErrorCode, Operation, Outcome, Request, Status};
 
-use crate::Error;
+use crate::turn::error_code;
+use crate::{Error, lock};
 
 const PAUSE_FIRST: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -17,6 +21,26 @@ pub(crate) fn attempt_time_max(request: &Request) -> Duration {
 
 fn is_turned_away(outcome: &Outcome) -> bool {
     outcome.status == Status::Error && outcome.error.as_ref().is_some_and(|error| error.code.is_transient())
+}
+
+/// Bounds how many operations wait to try an overloaded gateway again. Without a bound, a crowd's retries grow until
+/// patience runs out, and keep the gateways full for that long after it has gone.
+#[derive(Default)]
+pub(crate) struct Budget(Mutex<BinaryHeap<Reverse<Instant>>>);
+
+/// As many as `send_all` has in flight in Python and TypeScript. A program that waits for its answers adds no load.
+const RETRIES_WAITING_MAX: usize = 2_048;
+
+impl Budget {
+    fn take(&self, pause: Duration, now: Instant) -> bool {
+        let mut due = lock(&self.0);
+        while due.peek().is_some_and(|&Reverse(at)| at <= now) {
+            due.pop();
+        }
+        let has_room = due.len() < RETRIES_WAITING_MAX;
+        due.extend(has_room.then_some(Reverse(now + pause)));
+        has_room
+    }
 }
 
 /// One operation's attempts so far.
@@ -55,6 +79,12 @@ impl Retry {
         (pause < self.time_left(patience, now)).then_some(pause)
     }
 
+    /// Whether the budget allows another attempt. Only reads, and new bookings that have had no effect, draw on it.
+    pub fn can_afford(&self, budget: &Budget, op: &Operation, last: &Result<Outcome, Error>, pause: Duration) -> bool {
+        let is_optional = op.is_read() || matches!(op, Operation::Book(book) if !book.give_up && !self.in_doubt);
+        !is_optional || error_code(last) != Some(ErrorCode::Overloaded) || budget.take(pause, Instant::now())
+    }
+
     /// Whether no gateway reaches the read's tokens: each has been asked, or there is no time to ask more.
     pub fn is_out_of_reach(&self, last: &Result<Outcome, Error>, gateways: usize, is_over: bool) -> bool {
         let has_failed = last.as_ref().ok().is_none_or(is_turned_away);
@@ -84,5 +114,32 @@ impl Retry {
             }
             _ => last,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_ops::OpError;
+
+    use super::*;
+
+    #[test]
+    fn a_crowd_uses_up_the_budget_and_payments_need_none() {
+        let (budget, pause) = (Budget::default(), Duration::from_secs(3_600));
+        let retried = |json: &str, code, in_doubt| {
+            let (op, last) =
+                (Request::parse(json.as_bytes()).unwrap().op, Ok(Outcome::error(None, OpError::new(code, ""))));
+            let retry = Retry { in_doubt, ..Retry::new(Instant::now()) };
+            (0..5_000).filter(|_| retry.can_afford(&budget, &op, &last, pause)).count()
+        };
+        let book = r#"{"op":"book","key":"k","legs":[{"ledger":"rail","pools":["p"],"count":1}]}"#;
+        assert_eq!(retried(book, ErrorCode::Overloaded, false), RETRIES_WAITING_MAX);
+        assert_eq!(retried(book, ErrorCode::Overloaded, true), 5_000);
+        assert_eq!(retried(book, ErrorCode::Behind, false), 5_000);
+        assert_eq!(
+            retried(r#"{"op":"confirm","key":"c","partition":"rail","booking":"k"}"#, ErrorCode::Overloaded, false),
+            5_000
+        );
+        assert!(budget.take(pause, Instant::now() + pause));
     }
 }

@@ -55,6 +55,6 @@ fn has_served(result: &Result<Outcome, Error>) -> bool {
         && !error_code(result).is_some_and(is_own_failing)
 }
 
-fn error_code(result: &Result<Outcome, Error>) -> Option<ErrorCode> {
+pub(crate) fn error_code(result: &Result<Outcome, Error>) -> Option<ErrorCode> {
     Some(result.as_ref().ok()?.error.as_ref()?.code)
 }

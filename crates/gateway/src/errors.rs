@@ -3,7 +3,7 @@
 use chimera_ops::{ErrorCode, OpError};
 
 pub fn overloaded() -> OpError {
-    OpError::new(ErrorCode::Overloaded, "too much is in flight in this partition; try again shortly")
+    OpError::new(ErrorCode::Overloaded, "too much is waiting; try again shortly")
 }
 
 pub fn behind() -> OpError {

@@ -5,7 +5,7 @@
 //! through a mailbox (`reply`), and become JSON in `http` again.
 
 // Each group imports only from those above it.
-pub mod admission;
+
 mod budget;
 mod config;
 mod errors;

@@ -98,6 +98,9 @@ impl Server {
             keyring,
             metrics,
             registry,
+            pending_keys: Default::default(),
+            pressure: Default::default(),
+            started: Instant::now(),
         }));
         let handles = workers.iter().map(|worker| worker.handle().clone()).collect();
         let seats = Seats::new();

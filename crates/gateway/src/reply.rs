@@ -49,6 +49,8 @@ pub enum Answer {
     Certified(Certified),
     /// A pool's free, booked and pending units.
     Counts([u32; 3], Source),
+    /// With a write's key.
+    Overloaded(Option<Box<str>>),
 }
 
 /// The blocks that an answer came from.
@@ -147,6 +149,11 @@ impl Answer {
 
     pub fn pending(network: &Network, partition: PartitionId, key: &Key) -> Answer {
         Outcome::pending(&key.to_string(), &network.partition_name(partition)).into()
+    }
+
+    /// For a repeat that is turned away.
+    pub fn still_pending(key: String) -> Answer {
+        Outcome { key: Some(key), ..Outcome::default() }.into()
     }
 
     /// About the length of its JSON, as far as that can be much more than its request's.

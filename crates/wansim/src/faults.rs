@@ -54,6 +54,8 @@ pub enum Fault {
     GatewayLink,
     /// Bookings come at three times the rate for 3 s.
     Surge,
+    /// In the first partition they come at `--times` the rate, until 2 s before waits count as settled.
+    Sale,
     /// Another account sends the leader a million ordinary bookings a second.
     FloodOfBookings,
     /// It sends few bytes, in batches that each take the work of the largest booking.
@@ -139,6 +141,9 @@ impl World {
             Fault::AggregatorDeaf => afflicted = (Health::Deaf, on(aggregators)),
             Fault::GatewayLink => self.links.severed.extend(gateway.map(|gateway| [gateway, leader])),
             Fault::Surge => self.load.surge_until = self.now + 3 * SECOND,
+            Fault::Sale => {
+                self.load.sale = self.now..self.now + self.scenario.settle_seconds.saturating_sub(2) * SECOND
+            }
             Fault::FloodOfBookings => self.flood(1_000, 1),
             Fault::FloodOfWork => self.flood(16, 250),
             Fault::Bulk => self.load.hand_out_bulk(14),

@@ -11,6 +11,7 @@ mod load;
 mod network;
 mod outages;
 mod report;
+mod sale;
 mod seat;
 mod stalls;
 mod world;
@@ -68,6 +69,12 @@ pub struct Scenario {
     /// For the fault `starve`.
     #[arg(long, default_value_t = 100)]
     pub slowness: u64,
+    /// For the fault `sale`.
+    #[arg(long, default_value_t = 20)]
+    pub times: u64,
+    /// Gateways turn bookings away as real ones do. Otherwise all wait, as for clients that never give up.
+    #[arg(long)]
+    pub admission: bool,
     /// The least time between blocks. The default is the node's.
     #[arg(long)]
     pub block_interval_ms: Option<u64>,
@@ -103,6 +110,8 @@ impl Default for Scenario {
             together: false,
             disks: false,
             slowness: 100,
+            times: 20,
+            admission: false,
             block_interval_ms: None,
             replay_ms: 0,
             seconds: 6,

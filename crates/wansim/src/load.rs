@@ -6,6 +6,7 @@ use chimera_consensus::Message;
 use chimera_types::Block;
 
 use crate::fakes::{BOOKING_WORK, RIVAL, batch, contents, import, rivals_batch};
+use crate::sale::Admission;
 use crate::world::{Event, Input, SeatId, World};
 use crate::{MS, Micros, SECOND};
 
@@ -28,6 +29,7 @@ struct Batcher {
     bulk: usize,
     seal_due: bool,
     committed_at: Micros,
+    admission: Option<Admission>,
 }
 
 #[derive(Default)]
@@ -37,6 +39,9 @@ pub struct Load {
     pub end: Micros,
     /// Until then bookings come at three times the rate.
     pub surge_until: Micros,
+    /// While the first partition is offered more.
+    pub sale: std::ops::Range<Micros>,
+    pub turned_away: usize,
     /// When each finished booking arrived, and how long it waited.
     pub waits: Vec<(Micros, Micros)>,
     /// The longest that a gateway with bookings waiting went without a commit.
@@ -71,7 +76,10 @@ impl World {
         self.load.end = end;
         for seat in 0..self.seats.len() {
             if self.layout.processes[self.seats[seat].process].is_gateway() {
-                self.load.batchers.insert(seat, Batcher::default());
+                self.load.batchers.insert(
+                    seat,
+                    Batcher { admission: self.scenario.admission.then(Admission::default), ..Batcher::default() },
+                );
                 let phase = self.draw(SEAL_INTERVAL);
                 self.schedule(self.now + phase, Event::Seal(seat));
             }
@@ -87,6 +95,8 @@ impl World {
         const TRIALS: u64 = 256;
         let share = self.partitions.iter().find(|(id, _)| *id == self.seats[seat].partition).map_or(0, |p| p.1);
         let surge = if self.now < self.load.surge_until { 3 } else { 1 };
+        let is_sale = self.load.sale.contains(&self.now) && self.seats[seat].partition == self.partitions[0].0;
+        let surge = if is_sale { self.scenario.times } else { surge };
         let per_second = surge * self.scenario.rate * share / 1_000 / self.layout.regions.len() as u64;
         // A gateway turns bundles away while a partner is dark.
         let is_open = !self.outages.have_begun() || self.seats[seat].replica.is_joint();
@@ -96,7 +106,7 @@ impl World {
         let arrivals: Vec<_> = (0..count).map(|_| self.now - self.draw(SEAL_INTERVAL)).collect();
         let batcher = self.load.batchers.entry(seat).or_default();
         batcher.queue.extend(arrivals);
-        if !batcher.queue.is_empty() {
+        if !batcher.queue.is_empty() || batcher.admission.is_some() {
             batcher.seal_due = true;
             self.wake(seat, self.now);
         }
@@ -113,6 +123,20 @@ impl World {
             self.load.batches += 1;
             replica.submit(batch(self.load.batches, BOOKINGS_PER_BULK_ENTRY)).expect("there is room for them");
             batcher.batches.insert(self.load.batches, Vec::new());
+        }
+        if let Some(admission) = &mut batcher.admission {
+            let (admitted, turned_away) = admission.release(batcher.queue.drain(..), self.now);
+            self.load.turned_away += turned_away;
+            let mut admitted = admitted.into_iter();
+            while admitted.len() > 0 {
+                self.load.batches += 1;
+                let arrivals =
+                    admission.send(self.load.batches, admitted.by_ref().take(BOOKINGS_PER_BATCH_MAX), self.now);
+                replica.submit(batch(self.load.batches, arrivals.len())).expect("there is room for it");
+                batcher.in_flight += arrivals.len();
+                batcher.batches.insert(self.load.batches, arrivals);
+            }
+            return;
         }
         let count = batcher.queue.len().min(BOOKINGS_PER_BATCH_MAX).min(BOOKINGS_IN_FLIGHT_MAX - batcher.in_flight);
         self.load.batches += 1;
@@ -161,6 +185,7 @@ impl World {
         for (number, _) in block.entries.iter().filter_map(contents) {
             let arrivals = batcher.batches.remove(&number).unwrap_or_default();
             batcher.in_flight -= arrivals.len();
+            batcher.admission.iter_mut().for_each(|admission| admission.finish(number, self.now));
             self.load.waits.extend(arrivals.into_iter().map(|arrival| (arrival, at - arrival)));
         }
         if self.load.waits.len() > finished {

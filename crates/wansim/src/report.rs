@@ -34,10 +34,13 @@ pub struct Report {
     /// What the busiest process sent.
     pub mbit_per_s: u64,
     pub cores: f64,
+    /// The bookings a second that finished from a second after the fault, until the sale or else the load ended.
+    pub committed_per_s: u64,
+    pub turned_away: usize,
 }
 
 impl Report {
-    pub const HEADINGS: &str = "   p50    p99  p99.9 longest settled   gap unfinished terms solo timeouts blocks/s messages/s Mbit/s cores alone resumed";
+    pub const HEADINGS: &str = "   p50    p99  p99.9 longest settled   gap unfinished terms solo timeouts blocks/s messages/s Mbit/s cores alone resumed booked/s  refused";
 }
 
 impl fmt::Display for Report {
@@ -49,7 +52,7 @@ impl fmt::Display for Report {
             f,
             "{solo_rounds:>4} {timeouts:>8} {blocks_per_s:>8} {messages_per_s:>10} {mbit_per_s:>6} {cores:>5.1}"
         )?;
-        write!(f, " {:>5} {:>7}", self.alone, self.resumed)
+        write!(f, " {:>5} {:>7} {:>8} {:>8}", self.alone, self.resumed, self.committed_per_s, self.turned_away)
     }
 }
 
@@ -126,7 +129,11 @@ impl World {
         let (waits, tally, elapsed) = (arrived(since..self.now), &self.tally, self.now - since);
         let solo_rounds = tally.views.difference(&tally.views_before).filter(|view| view.2 > 0).count();
         let blocks = tally.heights.get(&self.partitions[0].0).map_or(0, |(lowest, highest)| highest - lowest);
+        let busy = fault_at + SECOND..if self.load.sale.is_empty() { self.load.end } else { self.load.sale.end };
+        let committed = self.load.waits.iter().filter(|(arrival, wait)| busy.contains(&(arrival + wait))).count();
         Report {
+            committed_per_s: committed as u64 * SECOND / busy.end.saturating_sub(busy.start).max(1),
+            turned_away: self.load.turned_away,
             p50: quantile(&waits, 500),
             p99: quantile(&waits, 990),
             p999: quantile(&waits, 999),

@@ -119,3 +119,14 @@ fn a_partner_that_goes_dark_three_times_delays_own_business_no_more_each_time() 
     let report = run(&scenario, Fault::DarkPartner);
     assert!(report.alone <= 2_300 && report.resumed <= 1_500, "\n{}\n{report}", Report::HEADINGS);
 }
+
+/// The links carry about 31,000 bookings a second. Without admission, bookings wait for longer than the sale lasts.
+#[test]
+fn ten_times_what_validators_can_order_leaves_them_at_work_and_bookings_prompt() {
+    let scenario =
+        Scenario { validators: Validators::Small, mbit: 100, seconds: 9, settle_seconds: 8, times: 25, ..brief() };
+    let [open, gated] = [false, true].map(|admission| run(&Scenario { admission, ..scenario.clone() }, Fault::Sale));
+    let is_prompt = gated.p99 < 1_000 && gated.p99_settled < 400 && gated.unfinished == 0;
+    let is_at_work = gated.committed_per_s * 10 >= open.committed_per_s * 9 && gated.terms == 0;
+    assert!(is_prompt && is_at_work && open.p99 > 4_000, "\n{}\n{open}\n{gated}", Report::HEADINGS);
+}

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use chimera_client::{Client, Error};
-use chimera_gateway::admission;
 use chimera_ops::limits::OPERATION_BYTES_MAX;
 use chimera_ops::{Operation, Outcome, Request, Status};
 use chimera_types::Network;
@@ -18,7 +17,7 @@ use crate::progress;
 /// This many of the longest names, with every byte escaped, fit in an operation.
 pub const POOLS_PER_CHUNK_MAX: usize = 256;
 /// A little less than a gateway admits. Counting operations would leave the network idle when they are small.
-const WORK_IN_FLIGHT_MAX: u64 = admission::WORK_IN_FLIGHT_MAX / 4 * 3;
+const WORK_IN_FLIGHT_MAX: u64 = chimera_admission::WORK_IN_FLIGHT_MAX / 4 * 3;
 /// What a read or a small write counts as, since its request and its answer cost more than it does.
 const WORK_MIN: u64 = 48;
 

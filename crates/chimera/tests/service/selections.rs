@@ -1,8 +1,8 @@
 //! Commands on many pools: repeated, mistyped, very large, and beside a dark ledger.
 
 use chimera::commands::bulk;
+use chimera_admission::WORK_IN_FLIGHT_MAX;
 use chimera_client::{Client, Config};
-use chimera_gateway::admission::WORK_IN_FLIGHT_MAX;
 use chimera_ops::Request;
 use futures_util::FutureExt;
 use serde_json::json;

@@ -1,5 +1,6 @@
 //! One author's writes in one partition, from the queue through signed batches to their certificates.
 
+mod repeats;
 mod write;
 
 use std::collections::BTreeMap;
@@ -13,12 +14,13 @@ use chimera_ops::wire::{Body, Key};
 use chimera_ops::{Assurance, Author, BatchSigner, BookingState, OpError, Reach, Reason};
 use chimera_types::{Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
 
+use self::repeats::Repeats;
 pub use self::write::{Pulling, Vetted, Write};
-use crate::admission::{Gate, Permit, Throttle};
 use crate::errors;
 use crate::reply::{Answer, Certified, Reply, SharedProof};
 use crate::shared::batch_signer;
 use crate::view::Context;
+use chimera_admission::{Backlog, Gate, Permit, Sent};
 
 /// The least time between two batches is a share of that between two blocks, within this range. Each batch costs the
 /// leader a signature's check and every validator 140 bytes, which pays only while blocks are frequent. A write that comes
@@ -35,8 +37,9 @@ pub struct Batcher {
     author: Author,
     identity: Identity,
     signer: BatchSigner,
-    gate: Arc<Gate>,
-    throttle: Throttle,
+    /// New bookings wait here for room, and all else goes into the next batch.
+    backlog: Backlog<Box<Write>>,
+    repeats: Repeats,
     queued: Writes,
     /// By the hashes of their entries. No valid block has an altered copy of one; see [`chimera_ops::BatchHead::previous`].
     batches: BTreeMap<Hash, Batch>,
@@ -69,7 +72,7 @@ struct Batch {
     number: u64,
     writes: Writes,
     era: Height,
-    sealed_ms: u64,
+    sent: Sent,
     /// The first time at which one of its clients stops waiting.
     expires_ms: u64,
     /// The ledgers whose chain has it, or may have it in blocks that this replica skipped.
@@ -96,8 +99,8 @@ impl Batcher {
             identity: secret.identity(),
             signer: batch_signer(network, partition, author.clone(), secret),
             author,
-            gate,
-            throttle: Throttle::default(),
+            backlog: Backlog::new(gate),
+            repeats: Repeats::default(),
             queued: Vec::new(),
             batches: BTreeMap::new(),
             placements: BTreeMap::new(),
@@ -125,7 +128,41 @@ impl Batcher {
             return fail(vec![write], &errors::congested(&context.network.partition_name(peer)), context);
         }
         write.wait_ms += context.now_ms;
-        self.queued.push(write);
+        if self.stands_in(&mut write, context) {
+            return;
+        }
+        match write.waits_for_room() {
+            true => self.backlog.push(write.permit.client(), write.permit.work(), write, context.now_ms),
+            false => self.queued.push(write),
+        }
+    }
+
+    /// If it repeats a write in flight for which nobody waits any more, its client waits for that one instead.
+    fn stands_in(&mut self, repeat: &mut Write, context: &Context) -> bool {
+        let Some((hash, position)) = self.repeats.find(repeat) else { return false };
+        let Some(batch) = self.batches.get_mut(&hash).filter(|batch| !batch.abandoned) else { return false };
+        let found = batch.writes.binary_search_by_key(&position, |write| write.position);
+        let stands_in = found.is_ok_and(|index| batch.writes[index].adopt(repeat, context.replica.app()));
+        if stands_in {
+            batch.expires_ms = batch.expires_ms.min(repeat.wait_ms);
+            self.next_review_ms = self.next_review_ms.min(repeat.wait_ms);
+        }
+        stands_in
+    }
+
+    /// Queues the bookings for which there is room, and turns away those that have waited too long.
+    fn release(&mut self, context: &mut Context) {
+        // While it is solo, batches wait for the merge and not for room.
+        let is_joint = context.replica.is_joint();
+        let in_flight = self.batches.values().filter(|_| is_joint).map(|batch| batch.sent);
+        let mut release = self.backlog.release(in_flight, context.now_ms);
+        let are_mixed = !self.queued.is_empty() && !release.admitted.is_empty();
+        self.queued.append(&mut release.admitted);
+        if are_mixed {
+            // Those that leave together keep the order in which they came.
+            self.queued.sort_by_key(|write| write.reply.as_ref().map(|reply| (reply.label.received, reply.label.line)));
+        }
+        fail(release.turned_away, &errors::overloaded(), context);
     }
 
     fn is_new_booking(&self, write: &Write, context: &Context) -> bool {
@@ -137,6 +174,10 @@ impl Batcher {
 
     pub fn turn(&mut self, context: &mut Context) {
         if context.now_ms >= self.next_seal_ms {
+            if !self.backlog.is_empty() {
+                self.release(context);
+                self.next_seal_ms = context.now_ms + self.seal_interval_ms();
+            }
             self.busy = self.queued.len() > 1;
             if !self.queued.is_empty() {
                 self.seal(context);
@@ -148,12 +189,12 @@ impl Batcher {
     }
 
     fn needs_review(&self) -> bool {
-        !self.batches.is_empty() || self.throttle.is_tight()
+        !self.batches.is_empty() || self.backlog.is_narrowed()
     }
 
     /// Whether it will have a turn as soon as the next batch may leave.
     pub fn awaits_seal(&self) -> bool {
-        self.busy || !self.queued.is_empty()
+        self.busy || !self.queued.is_empty() || !self.backlog.is_empty()
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
@@ -170,7 +211,7 @@ impl Batcher {
     }
 
     pub fn oldest_sealed_ms(&self) -> Option<u64> {
-        self.batches.values().map(|batch| batch.sealed_ms).min()
+        self.batches.values().map(|batch| batch.sent.at_ms).min()
     }
 
     fn seal_interval_ms(&self) -> u64 {
@@ -209,6 +250,7 @@ impl Batcher {
         let (is_operator, account_era) = (self.operator().is_some(), app.era());
         self.signer.date_ms = Some(app.batch_date(self.operator()));
         let era_of = |write: &Write| if is_operator { write.operator_era() } else { account_era };
+        let mut ahead = self.batches.values().map(|batch| batch.sent.work).sum();
         while let Some(era) = rest.first().map(|write| era_of(write)) {
             let alike = rest.iter().take_while(|write| era_of(write) == era);
             let (entry, count) = self.signer.seal(era, alike.map(|write| &write.command));
@@ -221,9 +263,14 @@ impl Batcher {
                     let expires_ms = writes.iter().map(|write| write.wait_ms).min().unwrap_or(u64::MAX);
                     self.next_review_ms = self.next_review_ms.min(expires_ms);
                     self.sealed += 1;
+                    let sent = self.backlog.send(
+                        writes.iter().filter_map(|write| write.ordinary_work()).sum(),
+                        ahead,
+                        sealed_ms,
+                    );
+                    ahead += sent.work;
                     let (number, on_chains, abandoned) = (self.sealed, Vec::new(), false);
-                    self.batches
-                        .insert(hash, Batch { number, writes, era, sealed_ms, expires_ms, on_chains, abandoned });
+                    self.batches.insert(hash, Batch { number, writes, era, sent, expires_ms, on_chains, abandoned });
                 }
                 Err(Refusal::Overloaded) => fail(writes, &errors::overloaded(), context),
                 Err(Refusal::Rejected(_)) => fail(writes, &self.rejection(), context),
@@ -235,21 +282,19 @@ impl Batcher {
     fn review(&mut self, context: &mut Context) {
         let now_ms = context.now_ms;
         self.next_review_ms = now_ms + REVIEW_INTERVAL_MS;
-        self.batches.retain(|_, batch| {
+        self.batches.retain(|hash, batch| {
             // An abandoned batch would take effect if its key were accepted again, so its answer is no error.
             if batch.abandoned || now_ms >= batch.expires_ms {
                 batch.expire(if batch.abandoned { u64::MAX } else { now_ms }, context);
+                self.repeats.expect(*hash, &batch.writes);
             }
             self.next_review_ms = self.next_review_ms.min(batch.expires_ms.max(now_ms + SEAL_INTERVAL_MS.end()));
             !batch.abandoned
         });
         let batches = &self.batches;
         self.placements.retain(|_, placement| placement.entries.iter().any(|(_, id)| batches.contains_key(id)));
-        // An operator's writes cross two partitions, and can take longer than the target with no queue at all.
-        if self.operator().is_none() {
-            let oldest_wait_ms = self.oldest_sealed_ms().map_or(0, |sealed_ms| now_ms.saturating_sub(sealed_ms));
-            self.throttle.adjust(&self.gate, oldest_wait_ms, now_ms);
-        }
+        self.release(context);
+        fail(self.backlog.withdraw(|write| write.wait_ms <= now_ms), &errors::overloaded(), context);
     }
 
     pub fn observe(&mut self, output: &Output, context: &mut Context) {
@@ -295,7 +340,8 @@ impl Batcher {
     }
 
     /// The writes that still wait for their answers, once the partition has stopped.
-    pub fn into_writes(self) -> impl Iterator<Item = Box<Write>> {
+    pub fn into_writes(mut self) -> impl Iterator<Item = Box<Write>> {
+        self.queued.extend(self.backlog.withdraw(|_| true));
         self.queued.into_iter().chain(self.batches.into_values().flat_map(|batch| batch.writes))
     }
 
@@ -348,7 +394,8 @@ impl Batcher {
                 self.batches.get_mut(&id).into_iter().for_each(|batch| batch.abandoned = true);
                 continue;
             };
-            let writes = self.batches.remove(&id).map(|batch| batch.writes).unwrap_or_default();
+            let Some(Batch { writes, sent, .. }) = self.batches.remove(&id) else { continue };
+            self.backlog.finish(sent, context.now_ms);
             for (command, mut write) in writes.into_iter().map(|write| (write.position, write)) {
                 if let Some(reason) = receipts.put_off(entry, command)
                     && write.is_worth_resending(reason, context)
@@ -357,12 +404,14 @@ impl Batcher {
                     self.queued.push(write);
                     continue;
                 }
-                self.throttle.finish(write.permit.work());
                 if receipts.put_off(entry, command) == Some(Reason::ValidatorsChanged) {
                     fail(vec![write], &errors::validators_changed(), context);
                     continue;
                 }
-                let Some(reply) = write.reply.take() else { continue };
+                let Some(reply) = write.reply.take() else {
+                    self.repeats.keep_key_of(&mut write);
+                    continue;
+                };
                 let certified =
                     write.certify(Assurance::Full, (&receipts, entry, command), proof, context.replica.app());
                 let Some(ledger) = write.operator else {

@@ -6,13 +6,13 @@ use std::time::Instant;
 
 use chimera_inventory::{Holdings, Inventory, Receipts};
 use chimera_ops::wire::{Body, Command, PoolDigest};
-use chimera_ops::{Assurance, CountQuery, Holding, OpError, Outcome, PoolNames, Reason, Salt, Seniority};
+use chimera_ops::{Assurance, CountQuery, ErrorCode, Holding, OpError, Outcome, PoolNames, Reason, Salt, Seniority};
 use chimera_types::{Epoch, Height, LedgerId, Network, PartitionId};
 use tokio::sync::OwnedMutexGuard;
 
-use crate::admission::Permit;
 use crate::reply::{Answer, Certified, Reply, SharedProof};
 use crate::view::Context;
+use chimera_admission::{BULKY_WORK_MIN, Permit};
 
 pub struct Write {
     pub command: Command,
@@ -99,7 +99,31 @@ impl Write {
         Outcome { reason: Some(pulling.doubt), passed_over, ..plain }.into()
     }
 
-    /// One that was put off is `pending` instead, since it may yet take effect.
+    /// Bulky writes have their own gate, and take none of the others' room.
+    pub(super) fn ordinary_work(&self) -> Option<u64> {
+        Some(self.permit.work()).filter(|&work| work <= BULKY_WORK_MIN)
+    }
+
+    /// Whether it is a new booking that nothing has been done for.
+    pub(super) fn waits_for_room(&self) -> bool {
+        let is_fresh = self.put_off.is_none() && self.pulling.is_none() && self.ordinary_work().is_some();
+        is_fresh && matches!(&self.command.body, Body::Book(bundle) if !bundle.gives_up)
+    }
+
+    /// Takes over the client of a `repeat`, if it has none and they are the same. A block gives overlap assurance only once.
+    pub(super) fn adopt(&mut self, repeat: &mut Write, app: &Inventory) -> bool {
+        let mut command = repeat.command.clone();
+        app.shorten([&mut command]);
+        let is_same = (&command.key, &command.body) == (&self.command.key, &self.command.body);
+        let adopts = is_same && self.reply.is_none() && self.operator.is_none() && repeat.assurance == Assurance::Full;
+        if adopts {
+            (self.reply, self.names) = (repeat.reply.take(), std::mem::take(&mut repeat.names));
+            (self.wait_ms, self.assurance) = (repeat.wait_ms, repeat.assurance);
+        }
+        adopts
+    }
+
+    /// One that was put off is `pending` instead, since it may yet take effect. So is a repeat for which there is no room.
     pub fn fail(self, error: OpError) -> Option<(Reply, Answer)> {
         let key = self.command.key.to_string();
         let answer = match self.put_off {
@@ -109,6 +133,7 @@ impl Write {
                 ..Outcome::default()
             }
             .into(),
+            None if error.code == ErrorCode::Overloaded && self.permit.has_twin() => Answer::still_pending(key),
             None => Answer::error(Some(&key), error),
         };
         Some((self.reply?, answer))
@@ -162,8 +187,8 @@ mod tests {
     use chimera_ops::{MoveAllBody, Request, Status};
 
     use super::*;
-    use crate::admission::Gate;
     use crate::reply::{Class, Label, Mailbox};
+    use chimera_admission::Gate;
 
     fn awaited(body: Body) -> Write {
         let (names, salt, operator, assurance, wait_ms, sealed, position, put_off, pulling, vetted) =
@@ -171,7 +196,7 @@ mod tests {
         let command = Command { key: Key::new("key").unwrap(), body };
         let label = Label { line: 0, class: Class::Operator, received: Instant::now() };
         let reply = Some(Reply { mailbox: Mailbox::new(&Arc::default()), label });
-        let permit = Arc::new(Gate::with_room(1)).admit(1, 1).unwrap();
+        let permit = Arc::new(Gate::with_room(1)).admit(Default::default(), 1, 1).unwrap();
         Write {
             command,
             names,

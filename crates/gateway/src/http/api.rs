@@ -1,7 +1,9 @@
 //! What every request handler works with.
 
 use std::sync::Arc;
+use std::time::Instant;
 
+use chimera_admission::{PendingKeys, Pressure};
 use prometheus_client::registry::Registry;
 
 use super::metrics::Metrics;
@@ -15,4 +17,8 @@ pub struct Api {
     pub keyring: Keyring,
     pub metrics: Metrics,
     pub registry: Registry,
+    pub pending_keys: PendingKeys,
+    pub pressure: Pressure,
+    /// The streams' doors count their time from here.
+    pub started: Instant,
 }

@@ -7,6 +7,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use chimera_admission::Client;
 use chimera_ops::{ErrorCode, OpError, Outcome};
 
 use super::api::Api;
@@ -58,6 +59,7 @@ pub fn respond(status: u16, json: Vec<u8>) -> Response {
 pub struct Caller {
     pub credential: Credential,
     pub roles: Roles,
+    pub client: Client,
     /// What its request makes the process hold counts here.
     pub holder: Arc<Holder>,
 }
@@ -76,7 +78,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
         // Each new connection would make the process wait a little longer.
         api.shared.drain.admit().map_err(Failure)?;
         match parts.extensions.get::<Weak<Seat>>().and_then(Weak::upgrade).filter(|seat| seat.admit_client()) {
-            Some(seat) => Ok(Caller { credential, roles, holder: seat.holder().clone() }),
+            Some(seat) => Ok(Caller { credential, roles, client: seat.client(), holder: seat.holder().clone() }),
             None => Err(Failure(OpError::new(ErrorCode::Overloaded, "this node has too many connections"))),
         }
     }

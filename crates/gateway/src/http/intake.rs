@@ -1,17 +1,18 @@
 //! From a client's JSON to a job for a partition: parsing, permission and admission.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use chimera_ops::limits::OPERATION_BYTES_MAX;
+use chimera_ops::limits::{KEY_BYTES_MAX, OPERATION_BYTES_MAX};
 use chimera_ops::{ErrorCode, OpError, Operation, PoolNames, Request, Role, ledger_named};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::api::Api;
+use super::caller::Caller;
 use super::tokens::Roles;
 use super::vetting::{Checks, vet};
-use crate::admission::{BULKY_WORK_MIN, Gate};
 use crate::batcher::Write;
 use crate::errors::{self, unauthorized};
 use crate::queries::{Query, Read};
@@ -19,12 +20,15 @@ use crate::reply::{Answer, Class, Label, Mailbox, Outbox, Reply};
 use crate::router::{Job, Router};
 use crate::shared::Shared;
 use crate::workflows::Workflow;
+use chimera_admission::{BULKY_WORK_MIN, Client, Door, Gate, Glance, Rank};
 
 /// The work of reading one pool or booking.
 const READ_WORK: u64 = 5;
 
 /// Takes some requests of one client, and hands them over together.
 pub struct Intake<'a> {
+    api: &'a Api,
+    client: Client,
     shared: &'a Shared,
     router: &'a Arc<Router>,
     network: Arc<Network>,
@@ -39,6 +43,9 @@ pub struct Intake<'a> {
 pub struct Scratch {
     by_partition: Vec<Bucket>,
     outbox: Outbox,
+    pub door: Door,
+    /// The gates that have just refused ordinary bookings, by the [`Glance::destination`] of those.
+    full: BTreeMap<u64, Arc<Gate>>,
 }
 
 #[derive(Default)]
@@ -48,13 +55,33 @@ struct Bucket {
 }
 
 impl<'a> Intake<'a> {
-    pub fn new(api: &'a Api, roles: &'a Roles, mailbox: &'a Arc<Mailbox>, scratch: &'a mut Scratch) -> Intake<'a> {
+    pub fn new(api: &'a Api, caller: &'a Caller, mailbox: &'a Arc<Mailbox>, scratch: &'a mut Scratch) -> Intake<'a> {
         let network = api.shared.network();
         scratch.by_partition.resize_with(network.partitions().len(), Bucket::default);
-        Intake { shared: &api.shared, router: &api.router, network, roles, mailbox, received: Instant::now(), scratch }
+        scratch.full.clear();
+        let Caller { ref roles, client, .. } = *caller;
+        Intake {
+            api,
+            client,
+            shared: &api.shared,
+            router: &api.router,
+            network,
+            roles,
+            mailbox,
+            received: Instant::now(),
+            scratch,
+        }
     }
 
     pub fn take(&mut self, line: u64, json: &[u8]) {
+        if (self.scratch.door.lags() || !self.scratch.full.is_empty())
+            && let Some(glance) =
+                Glance::at(json).filter(|glance| glance.key.is_none_or(|key| key.len() <= KEY_BYTES_MAX))
+            && !self.admits(glance)
+        {
+            let class = if glance.key.is_some() { Class::Book } else { Class::Read };
+            return self.turn_away(self.reply(line, class), None, glance.key);
+        }
         let request = match Request::parse(json) {
             Ok(request) => request,
             Err(error) => return self.refuse(line, Class::Unparsed, key_of(json).as_deref(), error),
@@ -66,11 +93,28 @@ impl<'a> Intake<'a> {
         let (reply, bytes) = (self.reply(line, class), json.len() as u64);
         let refusal = match class {
             Class::Read => self.read(request, bytes, reply).map_err(|error| (None, error)),
-            _ => self.write(&request, bytes, reply).map_err(|error| (request.op.key(), error)),
+            _ => self.write(&request, json, reply).map_err(|error| (request.op.key(), error)),
         };
         if let Err((key, error)) = refusal {
             self.refuse(line, class, key, error);
         }
+    }
+
+    /// Whether a line is worth parsing.
+    fn admits(&mut self, glance: Glance) -> bool {
+        let (rank, Scratch { door, full, .. }) = (glance.rank(), &mut *self.scratch);
+        let gate = full.get(&glance.destination).filter(|_| rank == Rank::Booking);
+        !gate.is_some_and(|gate| gate.refuses(self.client)) && door.admits(rank, glance.destination, &self.api.pressure)
+    }
+
+    /// Answers `overloaded`, unless a write with this key may still take effect.
+    fn turn_away(&mut self, reply: Reply, operator: Option<LedgerId>, key: Option<&str>) {
+        let answer =
+            match key.filter(|key| self.api.pending_keys.contains(operator, key) && self.require(operator).is_ok()) {
+                Some(key) => Answer::still_pending(key.into()),
+                None => Answer::Overloaded(key.map(Box::from)),
+            };
+        self.scratch.outbox.post(reply, answer);
     }
 
     pub fn refuse_too_large(&mut self, line: u64) {
@@ -83,7 +127,7 @@ impl<'a> Intake<'a> {
     }
 
     pub fn dispatch(self) {
-        let Scratch { by_partition, outbox } = self.scratch;
+        let Scratch { by_partition, outbox, .. } = self.scratch;
         for (partition, Bucket { jobs, inline_reads }) in (0..).zip(by_partition) {
             if !inline_reads.is_empty() {
                 self.router.read_inline((&self.network, PartitionId::listed(partition)), inline_reads, jobs, outbox);
@@ -103,7 +147,7 @@ impl<'a> Intake<'a> {
         Reply { mailbox: self.mailbox.clone(), label: Label { line, class, received: self.received } }
     }
 
-    fn write(&mut self, request: &Request, bytes: u64, reply: Reply) -> Result<(), OpError> {
+    fn write(&mut self, request: &Request, json: &[u8], reply: Reply) -> Result<(), OpError> {
         let (network, authority) = (&*self.network, &self.shared.authority);
         let (wait_ms, assurance, op) = (request.wait_ms(), request.assurance.unwrap_or_default(), &request.op);
         let partition = op.partition(network)?;
@@ -119,8 +163,12 @@ impl<'a> Intake<'a> {
         }
         let gate = self.gate(partition, operator, op);
         // Under overload most are refused, and hashing their names first would only add to it.
-        if gate.as_ref().is_ok_and(|gate| gate.refuses()) {
-            return Err(errors::overloaded());
+        if gate.as_ref().is_ok_and(|gate| gate.refuses(self.client)) {
+            if let Some(glance) = Glance::at(json).filter(|glance| glance.rank() == Rank::Booking && !is_bulky(op)) {
+                self.scratch.full.insert(glance.destination, gate?.clone());
+            }
+            self.turn_away(reply, operator, op.key());
+            return Ok(());
         }
         let salt = authority.travelers.as_ref().and_then(|travelers| travelers.salt(op));
         let command = op.compile(network, salt)?;
@@ -128,7 +176,8 @@ impl<'a> Intake<'a> {
             return Err(OpError::invalid("op", "is beyond what a ledger accepts in one operation"));
         }
 
-        let permit = gate?.admit(command.body.work(), bytes).ok_or_else(errors::overloaded)?;
+        let mut permit = gate?.enter(self.client, command.body.work(), json.len() as u64);
+        permit.key = op.key().map(|key| self.api.pending_keys.insert(operator, key));
         let (names, sealed, reply) = (PoolNames::of_compiled(op, &command.body), None, Some(reply));
         let (position, put_off, pulling, vetted) = Default::default();
         let write = Write {
@@ -176,8 +225,12 @@ impl<'a> Intake<'a> {
             return Err(errors::solo());
         }
         let gates = self.router.gates(partition, operator)?;
-        let bulky = matches!(op, Operation::Book(book) if book.work() > BULKY_WORK_MIN);
-        Ok(if bulky { &gates.bulky_writes } else { &gates.writes })
+        Ok(match op {
+            _ if is_bulky(op) => &gates.bulky_writes,
+            Operation::Book(book) if !book.give_up => &gates.writes,
+            _ if operator.is_some() => &gates.writes,
+            _ => &gates.settlements,
+        })
     }
 
     fn read(&mut self, request: Request, bytes: u64, reply: Reply) -> Result<(), OpError> {
@@ -212,7 +265,7 @@ impl<'a> Intake<'a> {
             Some(party) if side.is_none() => &party.gates.own_reads,
             _ => &gates.reads,
         };
-        let permit = gate.admit(READ_WORK * u64::from(items), bytes).ok_or_else(errors::overloaded)?;
+        let permit = gate.admit(self.client, READ_WORK * u64::from(items), bytes).ok_or_else(errors::overloaded)?;
         let (is_inline, bucket) = (read.is_inline(), self.bucket(partition));
         let query = Query { task: Workflow::Read(read), wait_ms, reply, permit };
         if is_inline {
@@ -237,6 +290,10 @@ impl<'a> Intake<'a> {
             _ => Ok(()),
         }
     }
+}
+
+fn is_bulky(op: &Operation) -> bool {
+    matches!(op, Operation::Book(book) if book.work() > BULKY_WORK_MIN)
 }
 
 /// The key of an operation that is invalid in some other way.

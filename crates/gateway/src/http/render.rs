@@ -1,14 +1,15 @@
 //! Turns answers into JSON, away from the partitions' threads.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use chimera_ops::{Outcome, Place, Reason, Tally, Token};
 use chimera_types::{Hash, Network};
 
 use super::api::Api;
-use crate::reply::{Answer, Certified, Letter, SharedProof};
+use crate::errors;
+use crate::reply::{Answer, Certified, Label, Letter, SharedProof};
 
 /// A stream that shares proofs refers only to the last this many that it carried.
 const PROOFS_CARRIED_MAX: usize = 256;
@@ -38,6 +39,7 @@ impl Renderer {
     ) -> u16 {
         let (mut outcome, proof) = match answer {
             Answer::Ready(outcome) => (*outcome, None),
+            Answer::Overloaded(key) => return self.write_overloaded(label, key.as_deref(), json),
             Answer::Certified(certified) => {
                 self.api.metrics.time_stages(label.received, &certified, now);
                 (Renderer::outcome(&certified, network), Some(certified.proof))
@@ -69,6 +71,26 @@ impl Renderer {
         json.push(b'\n');
         self.api.metrics.count(label.class, &outcome, now - label.received);
         outcome.http_status()
+    }
+
+    /// Under overload most answers are this one, so its text is made only once.
+    fn write_overloaded(&self, label: Label, key: Option<&str>, json: &mut Vec<u8>) -> u16 {
+        static OUTCOME: LazyLock<Outcome> = LazyLock::new(|| Outcome::error(None, errors::overloaded()));
+        static JSON: LazyLock<Vec<u8>> = LazyLock::new(|| serde_json::to_vec(&*OUTCOME).expect("it has a JSON form"));
+        fn field(json: &mut Vec<u8>, name: &[u8], value: Option<impl serde::Serialize>) {
+            if let Some(value) = value {
+                json.extend_from_slice(name);
+                serde_json::to_writer(&mut *json, &value).expect("it is a number or a string");
+                json.push(b',');
+            }
+        }
+        json.push(b'{');
+        field(json, br#""line":"#, self.numbered.then_some(label.line));
+        field(json, br#""key":"#, key);
+        json.extend_from_slice(&JSON[1..]);
+        json.push(b'\n');
+        self.api.metrics.count(label.class, &OUTCOME, Default::default());
+        OUTCOME.http_status()
     }
 
     /// The outcome, with all of its certificate but the proof.

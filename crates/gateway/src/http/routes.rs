@@ -152,7 +152,8 @@ async fn operate_many(
     mut body: Body,
 ) -> Result<impl IntoResponse, Failure> {
     let Query(StreamOptions { share_proofs }) = options?;
-    if body.size_hint().exact().is_some_and(|length| length <= WHOLE_STREAM_BYTES_MAX as u64) {
+    let length = body.size_hint().exact();
+    if length.is_some_and(|length| length <= WHOLE_STREAM_BYTES_MAX as u64) {
         // A proxy such as nginx sends no more of a request once it has the response's head.
         let whole = api.shared.drain.receive(receive(body, WHOLE_STREAM_BYTES_MAX, &caller.holder)).await?;
         body = Body::from_stream(futures_util::stream::iter([whole]));
@@ -163,7 +164,7 @@ async fn operate_many(
     }
     // Without the second, nginx holds answers back until it has a buffer full.
     let headers = [(header::CONTENT_TYPE, JSON_LINES), (HeaderName::from_static("x-accel-buffering"), "no")];
-    Ok((headers, stream::open(api, caller, body, share_proofs)))
+    Ok((headers, stream::open(api, caller, body, share_proofs, length.is_none())))
 }
 
 /// The partitions and ledgers, as this node sees them.

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
+use chimera_admission::Client;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -134,6 +135,10 @@ impl Seat {
         {
             oldest.holder.evict();
         }
+    }
+
+    pub fn client(&self) -> Client {
+        Client::numbered(self.number)
     }
 
     pub fn holder(&self) -> &Arc<Holder> {

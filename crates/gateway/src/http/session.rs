@@ -1,8 +1,9 @@
 //! One request or stream of a client with a token, from its operations to their answers.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use chimera_admission::Door;
 use chimera_types::Network;
 
 use super::api::Api;
@@ -34,10 +35,15 @@ impl Session {
         self.received - self.answered
     }
 
+    /// Tells the door of its input.
+    pub fn note(&mut self, event: fn(&mut Door, Duration)) {
+        event(&mut self.scratch.door, self.api.started.elapsed());
+    }
+
     /// Hands over the lines that `read` gives to the intake. It numbers them with the counter.
     pub fn take(&mut self, read: impl FnOnce(&mut Intake, &mut u64)) {
         self.renew_roles();
-        let mut intake = Intake::new(&self.api, &self.caller.roles, &self.mailbox, &mut self.scratch);
+        let mut intake = Intake::new(&self.api, &self.caller, &self.mailbox, &mut self.scratch);
         read(&mut intake, &mut self.received);
         intake.dispatch();
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
 use bytes::Bytes;
+use chimera_admission::Door;
 use chimera_ops::limits::OPERATION_BYTES_MAX;
 use futures_util::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
@@ -36,6 +37,8 @@ const LAST_ENDING: Bytes = Bytes::from_static(b"\n");
 
 struct Stream {
     session: Session,
+    /// Its request has no stated length. The lines of one that has are all there at once, and can't come too fast.
+    is_live: bool,
     lines: Lines,
     unparsed: Bytes,
     unrendered: std::vec::IntoIter<Letter>,
@@ -59,12 +62,13 @@ impl AsRef<[u8]> for Slice {
 }
 
 /// Starts serving `input`, and returns the body of the response.
-pub fn open(api: Arc<Api>, caller: Caller, input: Body, share_proofs: bool) -> Body {
+pub fn open(api: Arc<Api>, caller: Caller, input: Body, share_proofs: bool, is_live: bool) -> Body {
     let (output, mut chunks) = mpsc::channel(1);
     let (shared, renderer) = (api.shared.clone(), Renderer::for_stream(api.clone(), share_proofs));
     let stream = Stream {
         held: caller.holder.hold(0),
         session: Session::new(api, caller, renderer),
+        is_live,
         lines: Lines::new(OPERATION_BYTES_MAX),
         unparsed: Bytes::new(),
         unrendered: Default::default(),
@@ -82,11 +86,12 @@ pub fn open(api: Arc<Api>, caller: Caller, input: Body, share_proofs: bool) -> B
 
 impl Stream {
     /// Returns whether every line was answered.
-    async fn run(mut self, shared: Arc<Shared>, mut input: BodyDataStream, output: mpsc::Sender<Bytes>) -> bool {
+    async fn run(mut self, shared: Arc<Shared>, input: BodyDataStream, output: mpsc::Sender<Bytes>) -> bool {
         let (mailbox, mut taken_at) = (self.session.mailbox.clone(), Instant::now());
         let (mut ended, mut is_cut_short) = (false, false);
         let mut watchdog = tokio::time::interval(STALL_MAX / 4);
         watchdog.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut input = std::pin::pin!(input.peekable());
         let mut drain = std::pin::pin!(shared.drain.begun());
         while !(ended && self.unparsed.is_empty() && self.session.unanswered() == 0 && self.unsent.is_empty()) {
             let has_room = self.session.unanswered() < UNANSWERED_MAX && self.unsent_bytes < UNSENT_BYTES_MAX;
@@ -127,6 +132,13 @@ impl Stream {
             if has_room && !self.unparsed.is_empty() {
                 self.parse_slice();
                 self.pause().await;
+                if self.is_live && !ended && self.unparsed.is_empty() {
+                    // The connection's own task must run before it shows whether there is more.
+                    tokio::task::yield_now().await;
+                    if input.as_mut().peek().now_or_never().is_none() {
+                        self.session.note(Door::on_running_out);
+                    }
+                }
             }
             mailbox.set_unsent(self.unsent_bytes);
             self.held.set(self.unsent_bytes + self.unparsed.len() + self.lines.held_bytes());
@@ -147,6 +159,9 @@ impl Stream {
 
     fn parse_slice(&mut self) {
         let slice = self.unparsed.split_to(self.unparsed.len().min(SLICE_BYTES_MAX));
+        if self.is_live {
+            self.session.note(Door::on_input);
+        }
         self.session.take(|intake, received| {
             self.lines.feed(&slice, |line| {
                 match line {

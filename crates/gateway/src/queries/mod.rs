@@ -19,10 +19,10 @@ pub use self::delivery::Delivery;
 use self::queue::Queue;
 pub use self::queue::TURN;
 pub use self::read::{Progress, Read};
-use crate::admission::{FOLLOWER_WORK, Permit};
 use crate::errors;
 use crate::reply::{Answer, Reply};
 use crate::view::{Context, ReadView};
+use chimera_admission::{FOLLOWER_WORK, Permit};
 
 /// Queries time out up to this late, so that many short waits cost one pass.
 const EXPIRY_INTERVAL_MS: u64 = 10;

@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 
 pub use self::job::{Job, Report, Roll, Statements};
 pub use self::route::Route;
-use crate::admission::Gates;
 use crate::queries::{Query, Step, TURN, Task};
 use crate::reply::Outbox;
 use crate::shared::Shared;
@@ -23,6 +22,7 @@ use crate::status::TroubleKind;
 use crate::view::ReadView;
 use crate::workflows::Workflow;
 use crate::{errors, troubles};
+use chimera_admission::Gates;
 
 pub struct Router {
     shared: Arc<Shared>,

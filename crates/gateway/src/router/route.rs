@@ -10,7 +10,7 @@ use chimera_types::LedgerId;
 use parking_lot::RwLock;
 
 use super::inbox::Inbox;
-use crate::admission::Gates;
+use chimera_admission::Gates;
 
 /// The partition's service keeps the flags up to date.
 #[derive(Default)]
@@ -58,6 +58,6 @@ impl Route {
     }
 
     pub fn writes_in_flight(&self) -> u64 {
-        self.parties.values().map(|Party { gates, .. }| gates.writes.in_flight() + gates.bulky_writes.in_flight()).sum()
+        self.parties.values().map(|Party { gates, .. }| gates.writes_in_flight()).sum()
     }
 }

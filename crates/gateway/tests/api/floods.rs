@@ -47,9 +47,7 @@ fn writes_are_turned_away_while_a_backlog_has_waited_long() {
     assert_eq!(at(&cluster.send(&read_rooms(SHARED)), "/booked"), json!(Vec::from_iter(0..300)));
 }
 
-/// A known limit: an operator's gate never narrows.
 #[test]
-#[should_panic = "an operator's write joins the backlog"]
 fn so_are_an_operators() {
     let mut cluster = Cluster::start();
     let stock = |number: u32, wait_ms: u64| {
@@ -82,4 +80,23 @@ fn bookings_that_wait_for_another_partition_crowd_out_no_others() {
     let answers = cluster.call("narrow", ACCOUNT, "/v1/stream", Some(&String::from_iter((0..3_000).map(book))));
     assert!(answers.body().contains("pending"));
     assert_eq!(at(&cluster.post("narrow", ACCOUNT, &room_alone("other")), "/status"), "committed");
+}
+
+#[test]
+fn a_full_gateway_takes_payments_and_never_tells_a_pending_key_that_it_had_no_effect() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-999");
+    cluster.commit(ACCOUNT, &with(bundle("held"), json!({"hold_ms": 600_000})));
+    ["s0", "s1"].iter().for_each(|name| cluster.stop(name));
+    let burst = |wait_ms: u64| {
+        let book = |number: u32| format!("{}\n", with(bundle(&number.to_string()), json!({"wait_ms": wait_ms})));
+        cluster.call("gateway", ACCOUNT, "/v1/stream", Some(&String::from_iter((0..300).map(book)))).into_body()
+    };
+    for wait_ms in [0, 0, 4_500, 0] {
+        assert_eq!(burst(wait_ms).matches("pending").count(), 300);
+    }
+    assert_eq!(cluster.get::<Status>("gateway", "/v1/status").partitions[2].in_flight, 300, "repeats were sent on");
+    assert_eq!(at(&cluster.send(&bundle("late")), "/error/code"), "overloaded");
+    let payment = json!({"op": "confirm", "key": "paid", "partition": SHARED, "booking": "held", "wait_ms": 0});
+    assert_eq!(at(&cluster.send(&payment), "/status"), "pending");
 }

@@ -1,0 +1,231 @@
+//! The new bookings that wait in a gateway, since a partition's [window](crate::window) is full.
+//!
+//! A burst or a change of leader makes a queue that goes away by itself, and is waited out. Overload makes one that stays
+//! while more keeps coming. Whoever has waited long by then is turned away, and the partition counts as *crowded*: its gate
+//! admits little more than the window, so that the rest of the crowd has its answer at once. Clients take turns, so only
+//! those that cause the load wait long.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+
+use crate::Client;
+use crate::gate::{Gate, WORK_IN_FLIGHT_MAX};
+use crate::window::{Sent, Window};
+
+/// How long a booking may wait while others finish and more arrive.
+const WAIT_MAX_MS: u64 = 250;
+/// A wait that no change of leader explains.
+const STALLED_FROM_MS: u64 = 4_000;
+/// What is admitted then: about 50 bookings.
+const STALLED_WORK: u64 = 600;
+/// A crowded partition's queue is one in this many parts of its window.
+const WINDOWS_PER_QUEUE: u64 = 4;
+/// How long it stays crowded after the last booking was turned away.
+const CROWDED_FOR_MS: u64 = 1_000;
+
+struct Waiting<T> {
+    item: T,
+    work: u64,
+    /// When it came, by the real clock and by the window's.
+    came_ms: (u64, u64),
+}
+
+pub struct Backlog<T> {
+    gate: Arc<Gate>,
+    window: Window,
+    /// None is empty.
+    queues: BTreeMap<Client, VecDeque<Waiting<T>>>,
+    last_turn: Client,
+    /// By the window's clock.
+    last_came_ms: u64,
+    crowded_until_ms: Option<u64>,
+    is_stalled: bool,
+}
+
+/// The bookings that have ended their wait.
+pub struct Release<T> {
+    pub admitted: Vec<T>,
+    pub turned_away: Vec<T>,
+}
+
+impl<T> Backlog<T> {
+    pub fn new(gate: Arc<Gate>) -> Backlog<T> {
+        gate.set_room(WORK_IN_FLIGHT_MAX, true);
+        let (window, queues, last_turn, last_came_ms, crowded_until_ms, is_stalled) = Default::default();
+        Backlog { gate, window, queues, last_turn, last_came_ms, crowded_until_ms, is_stalled }
+    }
+
+    pub fn push(&mut self, client: Client, work: u64, item: T, now_ms: u64) {
+        self.last_came_ms = self.window.served_ms(now_ms);
+        self.queues.entry(client).or_default().push_back(Waiting { item, work, came_ms: (now_ms, self.last_came_ms) });
+    }
+
+    /// Takes out what fits beside the batches `in_flight`, and what has waited too long. Then it sets the gate.
+    pub fn release(&mut self, in_flight: impl Iterator<Item = Sent>, now_ms: u64) -> Release<T> {
+        let (mut work, oldest_ms) =
+            in_flight.fold((0, now_ms), |(work, ms), sent| (work + sent.work, ms.min(sent.at_ms)));
+        self.is_stalled = now_ms - oldest_ms > STALLED_FROM_MS;
+        let (mut admitted, mut turned_away) = (Vec::new(), Vec::new());
+        let has_refused = self.gate.take_refused();
+        if has_refused {
+            self.last_came_ms = self.window.served_ms(now_ms);
+        }
+        let is_late = |&mut Waiting { came_ms, .. }: &mut Waiting<T>| {
+            self.last_came_ms > came_ms.1 + WAIT_MAX_MS || now_ms > came_ms.0 + STALLED_FROM_MS
+        };
+        self.queues.retain(|_, queue| {
+            turned_away.extend(std::iter::from_fn(|| queue.pop_front_if(is_late)).map(|waiting| waiting.item));
+            !queue.is_empty()
+        });
+        if has_refused || !turned_away.is_empty() {
+            self.crowded_until_ms = Some(now_ms + CROWDED_FOR_MS);
+        }
+        self.crowded_until_ms.take_if(|until_ms| now_ms >= *until_ms);
+
+        let window = self.window.work(self.crowded_until_ms.is_some());
+        while work < window
+            && let Some(waiting) = self.take_turn()
+        {
+            work += waiting.work;
+            admitted.push(waiting.item);
+        }
+        let room = match self.crowded_until_ms {
+            _ if self.is_stalled => STALLED_WORK,
+            Some(_) => WORK_IN_FLIGHT_MAX.min(window + window / WINDOWS_PER_QUEUE),
+            None => WORK_IN_FLIGHT_MAX,
+        };
+        self.gate.set_room(room, !self.is_stalled);
+        Release { admitted, turned_away }
+    }
+
+    fn take_turn(&mut self) -> Option<Waiting<T>> {
+        self.last_turn = *self.queues.range((Excluded(self.last_turn), Unbounded)).chain(&self.queues).next()?.0;
+        let queue = self.queues.get_mut(&self.last_turn)?;
+        let waiting = queue.pop_front();
+        if queue.is_empty() {
+            self.queues.remove(&self.last_turn);
+        }
+        waiting
+    }
+
+    /// Takes out those whose clients won't wait any longer.
+    pub fn withdraw(&mut self, is_over: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut withdrawn = Vec::new();
+        for queue in self.queues.values_mut().filter(|queue| queue.iter().any(|waiting| is_over(&waiting.item))) {
+            let (over, rest): (VecDeque<_>, _) = queue.drain(..).partition(|waiting| is_over(&waiting.item));
+            withdrawn.extend(over.into_iter().map(|waiting| waiting.item));
+            *queue = rest;
+        }
+        self.queues.retain(|_, queue| !queue.is_empty());
+        withdrawn
+    }
+
+    /// A batch with this `work` leaves, while so much is in flight `ahead` of it.
+    pub fn send(&self, work: u64, ahead: u64, now_ms: u64) -> Sent {
+        self.window.send(work, ahead, now_ms)
+    }
+
+    pub fn finish(&mut self, sent: Sent, now_ms: u64) {
+        self.window.finish(sent, self.crowded_until_ms.is_some(), now_ms);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    /// Whether the gate is narrowed, so that [`Backlog::release`] must go on although nothing is in flight.
+    pub fn is_narrowed(&self) -> bool {
+        self.is_stalled || self.crowded_until_ms.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Permit;
+
+    const WORK: u64 = 12;
+    const STEP_MS: u64 = 25;
+    const TRIP_MS: u64 = 250;
+
+    #[derive(Default)]
+    struct Seen {
+        turned_away: usize,
+        /// When each finished booking came, and how long it took.
+        waits: Vec<(u64, u64)>,
+    }
+
+    impl Seen {
+        fn longest_from(&self, since_ms: u64) -> u64 {
+            self.waits.iter().filter(|(came_ms, _)| *came_ms >= since_ms).map(|&(_, ms)| ms).max().unwrap()
+        }
+    }
+
+    /// For a minute, two clients offer so many bookings in each step, to a partition that finishes so many in each.
+    fn serve(offered: impl Fn(u64) -> [u64; 2], capacity: impl Fn(u64) -> usize) -> [Seen; 2] {
+        let (gate, mut seen) = (Arc::<Gate>::default(), <[Seen; 2]>::default());
+        let (mut backlog, mut sent) = (Backlog::new(gate.clone()), VecDeque::<(Sent, (usize, u64, Permit))>::new());
+        for now_ms in (0..60_000).step_by(STEP_MS as usize) {
+            for (index, count) in offered(now_ms).into_iter().enumerate() {
+                let client = Client::numbered(index as u64);
+                for _ in 0..count {
+                    match gate.admit(client, WORK, 0) {
+                        Some(permit) => backlog.push(client, WORK, (index, now_ms, permit), now_ms),
+                        None => seen[index].turned_away += 1,
+                    }
+                }
+            }
+            for _ in 0..capacity(now_ms) {
+                let is_due = |(batch, _): &mut (Sent, _)| now_ms >= batch.at_ms + TRIP_MS;
+                let Some((batch, (index, came_ms, _))) = sent.pop_front_if(is_due) else { break };
+                backlog.finish(batch, now_ms);
+                seen[index].waits.push((came_ms, now_ms - came_ms));
+            }
+            let release = backlog.release(sent.iter().map(|(batch, _)| *batch), now_ms);
+            release.turned_away.iter().for_each(|(index, ..)| seen[*index].turned_away += 1);
+            for booking in release.admitted {
+                sent.push_back((backlog.send(WORK, WORK * sent.len() as u64, now_ms), booking));
+            }
+        }
+        seen
+    }
+
+    #[test]
+    fn a_crowd_fills_the_partition_and_leaves_a_bystander_and_the_time_after_it_alone() {
+        for times in [2, 10] {
+            let is_sale = |now_ms| (10_000..40_000).contains(&now_ms);
+            let [crowd, bystander] = serve(|now_ms| [if is_sale(now_ms) { 200 * times } else { 50 }, 2], |_| 200);
+            assert!(crowd.waits.iter().filter(|(came_ms, _)| is_sale(*came_ms)).count() > 1_200 * 190);
+            assert!(crowd.longest_from(0) < 1_000, "{} ms", crowd.longest_from(0));
+            assert_eq!((crowd.longest_from(42_000), bystander.turned_away), (TRIP_MS, 0));
+        }
+    }
+
+    #[test]
+    fn what_a_slow_partition_cannot_finish_is_turned_away() {
+        let [crowd, _] = serve(|_| [3, 0], |_| 1);
+        assert!(crowd.longest_from(0) < 13_000, "{} ms", crowd.longest_from(0));
+        assert!(crowd.waits.len() >= 2_380, "the partition is kept busy");
+    }
+
+    #[test]
+    fn so_is_a_burst_from_its_start() {
+        assert!(serve(|_| [30, 0], |_| 1)[0].longest_from(0) < 30_000);
+    }
+
+    #[test]
+    fn a_burst_that_ends_is_waited_out() {
+        let [burst, _] = serve(|now_ms| [if (5_000..5_100).contains(&now_ms) { 10_000 } else { 0 }, 0], |_| 1_000);
+        assert_eq!(burst.waits.len(), 40_000);
+    }
+
+    #[test]
+    fn a_change_of_leader_turns_nothing_away_and_an_outage_only_while_it_lasts() {
+        let with_gap = |ms: u64| {
+            serve(|_| [12, 0], |now_ms| if (10_000..10_000 + ms).contains(&now_ms) { 0 } else { 500 })[0].turned_away
+        };
+        assert_eq!([with_gap(800), with_gap(3_700)], [0; 2]);
+        assert!((12_000..14_400).contains(&with_gap(30_000)));
+    }
+}

@@ -1,0 +1,40 @@
+//! The writes that were answered `pending`, and so will come again. Sending each repeat to the validators would multiply
+//! their load just when they are slow.
+
+use std::collections::{HashMap, VecDeque};
+
+use chimera_admission::PendingKey;
+use chimera_types::Hash;
+
+use super::write::Write;
+
+/// More than a gate lets be in flight.
+const REMEMBERED_MAX: usize = 1 << 17;
+
+#[derive(Default)]
+pub(super) struct Repeats {
+    /// Each one's batch, which may be gone, and its position there.
+    places: HashMap<u64, (Hash, usize)>,
+    /// The keys of those that have since taken effect, of which their clients know nothing yet.
+    finished: VecDeque<PendingKey>,
+}
+
+impl Repeats {
+    pub fn expect(&mut self, batch: Hash, writes: &[Box<Write>]) {
+        if self.places.len() >= REMEMBERED_MAX {
+            self.places = HashMap::new();
+        }
+        let answered = writes.iter().filter(|write| write.reply.is_none());
+        self.places
+            .extend(answered.filter_map(|write| Some((write.permit.key.as_ref()?.id(), (batch, write.position)))));
+    }
+
+    pub fn find(&mut self, repeat: &Write) -> Option<(Hash, usize)> {
+        self.places.remove(&repeat.permit.key.as_ref().filter(|key| key.is_repeat)?.id())
+    }
+
+    pub fn keep_key_of(&mut self, finished: &mut Write) {
+        self.finished.extend(finished.permit.key.take().inspect(|key| _ = self.places.remove(&key.id())));
+        self.finished.drain(..self.finished.len().saturating_sub(REMEMBERED_MAX));
+    }
+}
