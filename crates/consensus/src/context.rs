@@ -18,6 +18,8 @@ pub(crate) struct Context {
     pub mirrors: bool,
     /// `None` while none of the process's partitions is busy.
     pub busiest: Option<Busiest>,
+    /// A [`crate::Lookout`] keeps watch for this replica, so it may become dormant.
+    pub has_lookout: bool,
 }
 
 impl Context {
@@ -25,7 +27,15 @@ impl Context {
         // Replicas must agree on who leads, and they learn of later additions at different times.
         config.network = config.network.as_of(config.partition);
         let me = config.secret.identity();
-        Context { members: Membership::new(&config), me, now, config, mirrors: false, busiest: None }
+        Context {
+            members: Membership::new(&config),
+            me,
+            now,
+            config,
+            mirrors: false,
+            busiest: None,
+            has_lookout: false,
+        }
     }
 
     pub fn sets(&self) -> &Sets {

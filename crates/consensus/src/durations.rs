@@ -30,12 +30,10 @@ pub const IDLE_HEARTBEAT_PROMISED: Duration = ms(1_200);
 /// A new leader has every member's report, connections to make and blocks to hand out. So for the first time after its
 /// first heartbeat, the next may come later by the second.
 pub const TAKEOVER: [Duration; 2] = [ms(1_000), ms(400)];
-/// A joint partition is *dormant* once it has had no block for this long. Its leader then beats and promises at these
-/// paces, and the others look for news at the third, until anybody has work.
-pub const DORMANT_AFTER: Duration = ms(30_000);
-pub const DORMANT_HEARTBEAT: Duration = ms(15_000);
-pub const DORMANT_HEARTBEAT_PROMISED: Duration = ms(17_000);
-pub const DORMANT_PROBE_INTERVAL: Duration = ms(40_000);
+/// A leader that has made no block for this long says that it is *dormant*, and then beats only for those who ask.
+pub const DORMANT_AFTER: Duration = ms(1_500);
+/// A replica that its leader wakes sends no routine status or probe for this long. After a lone booking it needs none.
+pub const WAKING: Duration = ms(2_000);
 /// A leader is busy for this long after a block.
 pub const BUSY_FOR: Duration = ms(1_000);
 /// How long anything may be overdue before its sender is suspected. It grows when everyone is slow.
@@ -65,6 +63,20 @@ pub const STALL_HALF_LIFE: Duration = ms(5_000);
 pub const PROBE_INTERVAL: Duration = ms(1_000);
 /// A leader that answers this much later than others, several times in a row, is slow.
 pub const SLOW_BY: Duration = ms(120);
+
+// Between processes.
+
+/// Between a process's pulses, and how long a peer may send none before it counts as silent.
+pub const PULSE: Duration = ms(1_000);
+pub const PULSE_SILENCE: Duration = ms(2_500);
+/// Between an awake replica's digests.
+pub const DIGEST_INTERVAL: Duration = ms(5_000);
+/// How long a replica must have been dormant before another digest than its own wakes it.
+pub const DOUBTED_AFTER: Duration = ms(2_000);
+/// How long digests are kept for a follower that sends no pulse.
+pub const FOLLOWER_FORGOTTEN_AFTER: Duration = ms(60_000);
+/// How long one replica's rejoining may hold up the next.
+pub const REJOIN_TURN: Duration = ms(2_000);
 
 // The overlay.
 
@@ -287,6 +299,8 @@ mod tests {
                 &[TAIL_DELAY, SETTLE_INTERVAL, BUSY_FOR],
                 "a promised block comes, and is settled, while heartbeats are frequent",
             ),
+            (&[BUSY_FOR, DORMANT_AFTER + TAIL_DELAY, WAKING, STANDBY_SILENCE], "standbys stay present through a rest"),
+            (&[PULSE, DOUBTED_AFTER, PULSE_SILENCE], "peers' last digests come in time, and one pulse may be lost"),
             (&CROWDED_BY, "an average can reach the threshold"),
             (&[HEARTBEAT, STANDBY_HEARTBEAT, BUSY_FOR], "a standby gets the last heartbeats of a busy spell"),
             (&[RENEWAL_INTERVAL, READER_LEASE, FOLLOWER_LEASE / 2], "a subscription is renewed before it lapses"),

@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use chimera_types::{Application, Ballot, Hash, Height, LedgerId, Quorum};
 
-use crate::Standing;
 use crate::acceptor::Chains;
 use crate::context::Context;
-use crate::durations::DORMANT_AFTER;
 use crate::duties::Asker;
 use crate::executor::Executor;
 use crate::followers::Followers;
@@ -67,17 +65,6 @@ impl Facts<'_> {
 
     pub fn is_current(&self, ballot: &Ballot) -> bool {
         self.pacemaker.is_current(self.cx, ballot)
-    }
-
-    /// Whether the leader has said that nothing has happened for long, and this replica has no reason to doubt it.
-    pub fn is_dormant(&self, leads_dormant: bool) -> bool {
-        self.cx.ledgers().iter().all(|&ledger| {
-            let leader = self.pacemaker.leader(self.cx, ledger);
-            (if leader == self.cx.me { leads_dormant } else { self.detector.has_dormant_leader(self.cx, &leader) })
-                && self.pacemaker.view(ledger).1 == 0
-                && self.cx.now.monotonic >= self.pacemaker.progressed_at(ledger) + DORMANT_AFTER / 2
-                && (self.rejoin.standing(ledger) == Standing::Ready || !self.cx.mine().contains(&ledger))
-        })
     }
 
     pub fn patience(&self) -> Duration {

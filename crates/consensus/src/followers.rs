@@ -9,7 +9,7 @@ use chimera_types::{Application, Hash, Identity, LedgerId, Network, Party, Signa
 
 use crate::Permit;
 use crate::context::Context;
-use crate::durations::{DORMANT_PROBE_INTERVAL, FOLLOWER_LEASE, READER_LEASE};
+use crate::durations::{FOLLOWER_LEASE, READER_LEASE};
 use crate::mempool::Submitter;
 
 const FOLLOWERS_PER_PARTY_MAX: usize = 128;
@@ -52,6 +52,11 @@ impl Followers {
     /// Whether `peer` is a validator here, or may follow.
     pub fn knows(&self, cx: &Context, app: &dyn Application, peer: &Identity) -> bool {
         *peer == cx.me || self.submitter_of(cx, app, peer).is_some()
+    }
+
+    /// Those who have shown credentials that are still good.
+    pub fn admitted(&self, app: &dyn Application) -> impl Iterator<Item = Identity> {
+        self.sponsors.keys().copied().filter(|peer| self.party_of(app, peer).is_some())
     }
 
     /// Whether `peer` may be sent whole blocks, although it has no vote.
@@ -158,8 +163,8 @@ impl Followers {
             }
         }
         let lease = if party.is_none() && !to_proposals { READER_LEASE } else { FOLLOWER_LEASE };
-        let lease = lease + DORMANT_PROBE_INTERVAL * u32::from(dormant);
-        self.subscriptions.insert(peer, Subscription { party, until: cx.now.monotonic + lease, to_proposals });
+        let until = if dormant { Duration::MAX } else { cx.now.monotonic + lease };
+        self.subscriptions.insert(peer, Subscription { party, until, to_proposals });
     }
 
     pub fn unsubscribe(&mut self, peer: &Identity) {
@@ -168,7 +173,7 @@ impl Followers {
 
     /// Renewals may have waited for this replica's thread, for up to the `grace`.
     pub fn on_timer(&mut self, cx: &Context, grace: Duration) {
-        self.subscriptions.retain(|_, subscription| cx.now.monotonic < subscription.until + grace);
+        self.subscriptions.retain(|_, subscription| cx.now.monotonic < subscription.until.saturating_add(grace));
     }
 
     pub fn is_subscriber(&self, peer: &Identity) -> bool {

@@ -8,7 +8,8 @@
 //! 1. Call any of [`Replica::receive`], [`Replica::peer_down`], [`Replica::submit`] and the other inputs.
 //! 2. Call [`Replica::tick`].
 //! 3. Handle [`Replica::outputs`]. The blocks that they name stay in the replica and the application until the next tick.
-//! 4. Sleep until there is input, or until [`Replica::deadline`].
+//! 4. Let the process's [`Lookout`] attend the replica.
+//! 5. Sleep until there is input, or until [`Replica::deadline`].
 
 mod aggregator;
 mod authenticators;
@@ -27,6 +28,7 @@ mod followers;
 mod gossip;
 mod leaps;
 mod lines;
+mod lookout;
 mod membership;
 mod mempool;
 mod message;
@@ -59,6 +61,7 @@ pub mod witnesses;
 
 pub use config::*;
 pub use credentials::Permit;
+pub use lookout::{Errands, Lookout, Pulse};
 pub use mempool::Refusal;
 pub use message::*;
 pub use output::*;

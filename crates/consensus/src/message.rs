@@ -42,7 +42,7 @@ pub enum Message {
     /// Subscribes for a few seconds to timeout certificates and decisions, and to proposals if asked.
     Follow {
         proposals: bool,
-        /// The follower will renew it only rarely, since nothing is happening.
+        /// Nothing is happening, so it lasts until the follower renews it or its connection breaks.
         dormant: bool,
     },
     /// Asks for settled blocks above a height, or else for an unsettled block and its ancestors above it. The
@@ -265,7 +265,7 @@ pub struct Heartbeat {
     pub route: Route,
     /// The leader has nothing to do, so its next heartbeat comes later.
     pub idle: bool,
-    /// It has had nothing to do for long, so the next comes much later, unless somebody asks for news.
+    /// No other follows until the leader has work, or the receiver asks for news.
     pub dormant: bool,
     /// How late the leader lets votes be. Members are as patient with blocks.
     pub margin_ms: u16,

@@ -351,11 +351,15 @@ impl Quota {
 
     /// Whether to vote again on a snapshot that lacks its quorum. No later one may come to make up for lost votes.
     pub fn take_snapshot_vote(&mut self, now: Duration) -> bool {
-        let is_due = (self.overdrawn || self.is_log_long()) && now >= self.snapshot_vote_at;
+        let is_due = self.needs_snapshot() && now >= self.snapshot_vote_at;
         if is_due {
             self.snapshot_vote_at = now + SNAPSHOT_VOTE_INTERVAL;
         }
         is_due
+    }
+
+    pub fn needs_snapshot(&self) -> bool {
+        self.overdrawn || self.is_log_long()
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod archive;
 mod damage;
+mod dormancy;
 mod recovery;
 
 use std::collections::BTreeSet;
@@ -13,6 +14,7 @@ use chimera_types::{
     Application, Block, Disk, Entry, Hash, Height, Identity, LedgerId, Party, Proof, SetId, Sets, Validator, Vote,
 };
 
+use self::dormancy::Dormancy;
 use crate::acceptor::Chains;
 use crate::aggregator::Aggregator;
 use crate::context::Context;
@@ -65,6 +67,7 @@ pub struct Replica<A, D> {
     app: Box<A>,
     /// A proposal whose execution waits until the driver has had a chance to send it on.
     unfinished: Option<Unfinished>,
+    dormancy: Dormancy,
 
     aggregator: Aggregator,
     ancestry: Ancestry,
@@ -105,6 +108,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.detector.on_message(&self.cx, from);
             self.credentials.observe(&self.cx, &from, &message);
         }
+        if is_known && self.is_dormant() {
+            self.rejoin_if_needed_for(&from, &message);
+            // Old timeout votes must not add up with new ones.
+            gathering!(self).sweep();
+        }
         self.schedule.want_tick_if(!is_known || !message.is_light());
         match message {
             Message::Handovers(handovers) => deciding!(self).on_handovers(from, &handovers),
@@ -136,7 +144,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Submit(entry) => submitting!(self).on_submit(from, entry),
             Message::NoRoom(hash) => submitting!(self).on_no_room(from, &hash),
             Message::Complain(entry) => submitting!(self).on_complaint(from, entry),
-            Message::Unknown => self.credentials.show_again(&from),
+            Message::Unknown => {
+                self.credentials.show_again(&from);
+                self.note_lost(from);
+            }
             Message::Follow { proposals, dormant } => contacts!(self).on_follow(from, proposals, dormant),
             Message::Fetch { above, block } => receiving!(self).on_fetch(from, above, block),
             Message::Blocks { blocks, quorums, settled_to } => {
@@ -199,6 +210,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn peer_down(&mut self, peer: Identity, now: Now) {
         self.set_clock(now);
         self.schedule.want_tick();
+        self.note_lost(peer);
         contacts!(self).on_broken(peer);
     }
 
@@ -217,6 +229,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn tick(&mut self, now: Now) {
         self.set_clock(now);
         self.finish_proposal();
+        self.dormancy.is_queued &= self.mempool.is_empty() && !self.reader.is_recent(&self.cx);
+        if self.dormancy.is_queued {
+            return self.schedule.on_tick(now.monotonic, None, None);
+        }
         storing!(self).prune();
         storing!(self).review_quota();
         counting!(self).audit_due();
@@ -234,7 +250,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             decision: self.chain.decision(ledger),
         });
         self.verdicts.on_tick(&self.cx, &mut self.outbox, known, self.followers.subscribers(false));
-        if self.schedule.is_step_due(now.monotonic) {
+        if self.dormancy.is_dormant || self.schedule.is_step_due(now.monotonic) {
             self.step();
             self.schedule.on_step(now.monotonic);
         }
@@ -258,30 +274,39 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.cx.members.has_rivals() {
             deciding!(self).enter_certified_term();
         }
-        for &ledger in self.cx.mine() {
+        let waits_for_partner = !self.is_joint() && self.may_be_dormant();
+        for &ledger in self.cx.mine().iter().filter(|_| !waits_for_partner) {
             let situation = facts!(self).situation(&*self.app, &self.mempool, ledger);
             let aggregators = &self.overlay.route(ledger).aggregators;
             self.pacemaker.on_timer(&self.cx, &mut self.outbox, &mut self.detector, ledger, &situation, aggregators);
         }
-        let is_busy = self.is_busy();
-        contacts!(self).keep_in_touch(is_busy);
         storing!(self).on_timer();
+        let (is_dormant, expects_block) = (self.review_dormancy(), self.is_block_due());
+        contacts!(self).keep_in_touch(is_dormant, expects_block);
         self.overlay.on_timer(&self.cx, &mut self.outbox, |ballot| self.chain.decided_in(ballot));
         gathering!(self).sweep();
     }
 
-    fn is_busy(&self) -> bool {
+    fn has_work(&self) -> bool {
         !self.mempool.is_empty()
             || self.fetcher.is_fetching()
             || (!self.storage.wanted_pieces().is_empty() && !self.has_left())
             || !self.proposer.is_quiet()
+    }
+
+    fn is_busy(&self) -> bool {
+        self.has_work()
             || self.cx.mine().iter().any(|&ledger| facts!(self).awaits_progress(&*self.app, &self.mempool, ledger))
     }
 
-    /// When the next tick is due, on the monotonic clock, if no input comes first.
+    /// When the next tick is due, on the monotonic clock, if no input comes first. It is [`Duration::MAX`] if none is.
     pub fn deadline(&self) -> Duration {
         let now = self.cx.now.monotonic;
-        if self.storage.stranded().has_due() {
+        if self.is_dormant() && (self.wants_tick() || !self.mempool.is_empty() || self.reader.is_recent(&self.cx)) {
+            return now;
+        } else if self.dormancy.is_queued {
+            return Duration::MAX;
+        } else if self.storage.stranded().has_due() {
             return now;
         }
         let sooner = [
@@ -289,13 +314,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             leading::deadline(facts!(self), &*self.app, &self.proposer, &self.mempool),
             self.reader.deadline(facts!(self)),
             self.ancestry.deadline(),
-            self.verdicts.deadline(),
+            // Whoever has a decision that a dormant replica lacks has another digest.
+            self.verdicts.deadline().filter(|_| !self.is_dormant()),
         ];
         let blocks_flow = self.offers.have_begun() && self.mempool.is_empty() && !self.fetcher.is_fetching();
         let stands_by = |&ledger: &LedgerId| self.overlay.stands_by(&self.cx, &facts!(self).ballot(ledger));
         let are_held_back =
             blocks_flow && self.cx.config.timing.on_one_host && self.cx.mine().first().is_some_and(stands_by);
-        let step = self.schedule.deadline(now, blocks_flow, are_held_back);
+        let step = self.dormant_until().unwrap_or_else(|| self.schedule.deadline(now, blocks_flow, are_held_back));
         let deadline = sooner.into_iter().flatten().fold(step, Duration::min);
         self.detector.expect_turn(&self.cx, deadline);
         deadline
@@ -563,6 +589,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             outbox: Outbox::default(),
             app: Box::new(app),
             unfinished: None,
+            dormancy: Dormancy::default(),
             aggregator: Aggregator::default(),
             ancestry: Ancestry::default(),
             credentials: Credentials::default(),

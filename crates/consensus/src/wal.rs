@@ -44,6 +44,10 @@ impl Wal {
         record.append_to(disk)
     }
 
+    pub fn are_votes_buried(&self) -> bool {
+        self.votes_are_buried
+    }
+
     /// Whether the votes should be logged again, so that they are the last record of a log that has gone quiet.
     pub fn wants_votes(&mut self, now: Duration) -> bool {
         self.votes_are_buried && *self.repeat_votes_at.get_or_insert(now + VOTES_BURIED_MAX) <= now

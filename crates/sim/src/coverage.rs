@@ -147,6 +147,8 @@ paths! {
     Evidence,
     /// A correct leader let light validators rest.
     Resting,
+    Dormant,
+    DormantAlone,
     /// A Byzantine leader told all who can rest to do so.
     AllResting,
     /// A wholly Byzantine ledger decided two conflicting blocks.

@@ -303,6 +303,8 @@ impl World {
             // The pass that is under way, and a whole one.
             (0..2)
                 .for_each(|_| std::iter::from_fn(|| replica.disk_mut().next_scrub()).for_each(|scrub| _ = scrub.run()));
+            // A node's scrub gives its partition a turn when it has found something.
+            self.wake(seat, self.now);
         }
         self.run_for(SECOND)?;
         self.demand("damage is repaired", |world| {

@@ -20,6 +20,7 @@ mod flood;
 mod forgery;
 mod joining;
 mod keeping;
+mod lookouts;
 mod meddling;
 mod overlap;
 mod privacy;

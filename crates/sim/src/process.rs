@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_consensus::{Config, History, Message, Now, Record};
+use chimera_consensus::{Config, History, Lookout, Message, Now, Record};
 use chimera_inventory::{ColdStorage, Inventory};
 use chimera_node::{Parcel, Relayer, Replica};
 use chimera_store::{Durability, Job, MemoryDirectory, Store, Ticket};
@@ -15,6 +15,7 @@ use crate::ageing::WatchedPieceStore;
 use crate::cast::{Cast, KEYS, ValidatorId};
 use crate::decay::Contents;
 use crate::dice::Dice;
+use crate::lookouts::Sight;
 use crate::reads::{Read, TokenRead};
 use crate::rumours::Rumours;
 use crate::world::{MS, Micros, Seat, World};
@@ -60,6 +61,7 @@ pub struct Process {
     pub up: bool,
     /// Counts its crashes.
     pub life: u32,
+    pub lookout: Lookout,
     pub hosts: BTreeMap<PartitionId, Host>,
     /// For partitions that haven't started.
     pub parcels: Vec<(PartitionId, Parcel)>,
@@ -110,6 +112,7 @@ impl Process {
             paused_until: 0,
             up: false,
             life: 0,
+            lookout: Lookout::default(),
             hosts: BTreeMap::new(),
             parcels: Vec::new(),
         };
@@ -172,6 +175,8 @@ impl World {
             return Ok(());
         }
         self.trace(|| format!("{} starts", self.processes[id].name));
+        self.processes[id].lookout = Lookout::new(self.processes[id].life.into(), Duration::from_micros(self.now));
+        self.schedule_sight(self.now, id, Sight::Timer);
         self.open_wanted(id)
     }
 
@@ -243,6 +248,7 @@ impl World {
             backlog,
         };
         process.hosts.insert(partition, host);
+        self.attend(seat);
         self.check_standing(seat, &contents)
     }
 

@@ -72,11 +72,12 @@ impl World {
         self.finish_token_reads(seat)?;
         self.drive_disk(seat)?;
         self.carry_parcels(seat);
+        self.attend(seat);
         // No real turn takes no time, and a deadline that stays in the past must not stop the clock.
         let soonest = self.now + MS / 10;
         let host = self.host(seat);
         let due = host.relayer.deadline().into_iter().fold(host.replica.deadline(), Duration::min);
-        self.wake(seat, soonest.max(due.as_micros() as Micros));
+        Micros::try_from(due.as_micros()).into_iter().for_each(|due| self.wake(seat, soonest.max(due)));
         Ok(())
     }
 

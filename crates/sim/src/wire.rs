@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use chimera_consensus::Message;
+use chimera_consensus::{Message, Pulse};
 use chimera_types::{Hash, Identity, Kind, PartitionId};
 
+use crate::lookouts::Sight;
 use crate::process::ProcessId;
 use crate::world::{Input, MS, Micros, Seat, World};
 
@@ -78,7 +79,11 @@ impl Trouble {
             }
             _ => false,
         };
-        matches && self.from >> seat.process & 1 == 1 && self.to >> to & 1 == 1
+        matches && self.lies_between(seat.process, to)
+    }
+
+    fn lies_between(&self, from: ProcessId, to: ProcessId) -> bool {
+        self.from >> from & 1 == 1 && self.to >> to & 1 == 1
     }
 }
 
@@ -96,7 +101,7 @@ impl World {
         if to == seat.process {
             return self.schedule_input(self.now, seat, Input::Message(from, message.into()));
         }
-        let one_way = Micros::from(self.network.round_trip_ms(&sender.region, &receiver.region).unwrap_or(0)) * MS / 2;
+        let one_way = self.one_way(seat.process, to);
         if !receiver.up {
             return self.report_loss(seat, to, self.now + 2 * one_way + 25 * MS);
         }
@@ -123,6 +128,30 @@ impl World {
         connection.last_arrival = connection.last_arrival.max(self.now + delay);
         let arrival = connection.last_arrival;
         self.schedule_input(arrival, there, Input::Message(from, message.into()));
+    }
+
+    fn one_way(&self, from: ProcessId, to: ProcessId) -> Micros {
+        let round_trip_ms = self.network.round_trip_ms(&self.processes[from].region, &self.processes[to].region);
+        Micros::from(round_trip_ms.unwrap_or(0)) * MS / 2
+    }
+
+    /// Pulses have connections of their own, so they get through when only some traffic is harmed.
+    pub fn send_pulse(&mut self, from: ProcessId, peer: Identity, pulse: Pulse) {
+        let Some(to) = self.reached(from, &peer) else { return };
+        let (mut at, mut is_refused) = (self.now + self.one_way(from, to), !self.processes[to].up);
+        for trouble in self.wire.troubles.iter().filter(|trouble| trouble.traffic == Traffic::All) {
+            match trouble.harm {
+                _ if trouble.until <= self.now || !trouble.lies_between(from, to) => {}
+                Harm::Lose { percent, .. } if !self.dice.percent(percent) => {}
+                Harm::Lose { refused: true, .. } => is_refused = true,
+                Harm::Lose { refused: false, .. } => return,
+                Harm::Delay(longest) | Harm::Shuffle(longest) => at += self.dice.within(0..longest),
+            }
+        }
+        match is_refused {
+            true => self.schedule_sight(at + self.one_way(to, from), from, Sight::PeerDown(peer)),
+            false => self.schedule_sight(at, to, Sight::Pulse(self.processes[from].secret.identity(), pulse)),
+        }
     }
 
     pub fn send_to_group(&mut self, seat: Seat, to: Group, message: &Message) {

@@ -15,6 +15,7 @@ use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::exhaustion::Exhaustion;
 use crate::faults::Storm;
+use crate::lookouts::Sight;
 use crate::meddling::Meddling;
 use crate::overlap::Sightings;
 use crate::process::{Process, ProcessId};
@@ -61,6 +62,12 @@ pub enum Event {
         seat: Seat,
         life: u32,
         input: Input,
+    },
+    /// The same, for a process's lookout.
+    Sight {
+        process: ProcessId,
+        life: u32,
+        sight: Sight,
     },
     Restart(ProcessId),
 }
@@ -164,6 +171,7 @@ impl World {
             self.events += 1;
             ensure!(self.events < EVENTS_MAX, "the run has taken {EVENTS_MAX} events");
             match event {
+                Event::Sight { process, life, sight } => self.take_sight(process, life, sight),
                 Event::Restart(process) => self.start(process)?,
                 Event::Input { seat, life, input } => {
                     let process = &self.processes[seat.process];

@@ -11,7 +11,7 @@ use chimera_types::{Application, Hash, Identity, Kind, LEDGERS_PER_PARTITION_MAX
 
 pub(crate) use self::subscriptions::Subscriptions;
 use crate::context::Context;
-use crate::durations::{DORMANT_PROBE_INTERVAL, PROBE_INTERVAL, PROMPT_INTERVAL};
+use crate::durations::{PROBE_INTERVAL, PROMPT_INTERVAL, WAKING};
 use crate::facts::{Facts, distinct, highest_quorums};
 use crate::outbox::Outbox;
 use crate::{Message, SideStatus, Status, lines};
@@ -158,20 +158,9 @@ impl Gossip {
         }
     }
 
-    /// A dormant replica only keeps its connections to the next leaders open, and now and then asks a second opinion.
-    pub fn on_dormant_timer(&mut self, around: &mut Surroundings) {
-        let Facts { cx, pacemaker, .. } = around.facts;
-        if cx.now.monotonic < self.status_at + DORMANT_PROBE_INTERVAL {
-            return;
-        }
-        (self.status_at, self.turn) = (cx.now.monotonic, self.turn + 1);
-        let steps = 1 + (self.turn % HEIRS) as u32;
-        let heir = cx.members.everyone().leader(pacemaker.view(cx.ledgers()[0]).0.saturating_add(steps), 0);
-        let ping = Message::Ping { sent_us: cx.now.monotonic.as_micros() as u64 };
-        around.outbox.send(Some(heir).filter(|heir| *heir != cx.me), ping);
-        // A new connection costs many times what a status does, so the same validator is asked several times.
-        let other = second_opinion(cx, self.turn / SECOND_OPINION_TURNS.pow(2));
-        self.send_status(around, self.turn.is_multiple_of(SECOND_OPINION_TURNS).then_some(other), true);
+    /// The leader has woken this replica. If it stays awake, its first status goes there.
+    pub fn on_woken(&mut self, now: Duration) {
+        (self.status_at, self.turn) = (now + WAKING, self.turn | 1);
     }
 
     /// Sends the routine statuses, if they are due, and returns whether they were.

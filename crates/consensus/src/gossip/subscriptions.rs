@@ -7,7 +7,7 @@ use std::time::Duration;
 use chimera_types::{Height, Identity, LedgerId};
 
 use crate::Message;
-use crate::durations::{DORMANT_PROBE_INTERVAL, FEEDER_LEFT_FOR};
+use crate::durations::FEEDER_LEFT_FOR;
 use crate::extracts::Extracts;
 use crate::facts::Facts;
 use crate::outbox::Outbox;
@@ -39,12 +39,19 @@ pub(crate) struct Subscriptions {
 impl Subscriptions {
     /// Returns whether it is time to subscribe to every source again, which the next [`Subscriptions::update`] then does.
     pub fn expire(&mut self, now: Duration, interval: Duration, dormant: bool) -> bool {
-        let is_due = now >= self.renewed_at + if dormant && self.dormant { DORMANT_PROBE_INTERVAL } else { interval };
+        let is_due = if dormant { !self.dormant } else { now >= self.renewed_at + interval };
         if is_due {
             (self.sources, self.renewed_at, self.dormant) = (BTreeMap::new(), now, dormant);
             self.left.retain(|_, until| now < *until);
         }
         is_due
+    }
+
+    /// Subscribes to a peer again, if it is a source.
+    pub fn renew(&self, outbox: &mut Outbox, peer: Identity) {
+        if let Some(&proposals) = self.sources.get(&peer) {
+            outbox.send([peer], Message::Follow { proposals, dormant: self.dormant });
+        }
     }
 
     pub fn on_proposal(&mut self, from: &Identity) {

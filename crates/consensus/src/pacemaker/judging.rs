@@ -39,6 +39,10 @@ impl Pacemaker {
         Some(exit.leader(cx, ledger, pace.view, steps))
     }
 
+    pub fn wants_another_view(&self, ledger: LedgerId) -> bool {
+        self.paces[&ledger].is_voting()
+    }
+
     pub fn may_lead_soon(&self, cx: &Context, ledger: LedgerId) -> bool {
         let view = self.view(ledger);
         let exit = Exit::first_from(view);

@@ -19,9 +19,8 @@ use self::stalls::{CommonStalls, GROWTH_MAX, Longest, OwnStalls, Slowdown};
 use crate::Message;
 use crate::context::Context;
 use crate::durations::{
-    ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, BEATS_SLOWED_FROM, DORMANT_HEARTBEAT, HEARTBEAT, MARGIN_MAX,
-    MARGIN_MIN, MISJUDGMENT_LIFETIME, OWN_STALL_MAX, PROBE_INTERVAL, SAMPLE_LIFETIME, SLOW_BY, SUSPICION_LIFETIME,
-    TAKEOVER,
+    ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, BEATS_SLOWED_FROM, HEARTBEAT, IDLE_HEARTBEAT, MARGIN_MAX, MARGIN_MIN,
+    MISJUDGMENT_LIFETIME, OWN_STALL_MAX, PROBE_INTERVAL, SAMPLE_LIFETIME, SLOW_BY, SUSPICION_LIFETIME, TAKEOVER,
 };
 use crate::outbox::Outbox;
 
@@ -118,7 +117,7 @@ impl FailureDetector {
     pub fn on_heartbeat(&mut self, cx: &Context, from: Identity, interval: Duration, promised: Duration) {
         let takeover = self.slowed(TAKEOVER[0]);
         let (peer, now) = (self.peers.entry(from).or_default(), cx.now.monotonic);
-        peer.dormant = interval >= DORMANT_HEARTBEAT;
+        peer.dormant = false;
         let is_new = peer.takeover.as_mut().is_some_and(|until| now < *until.get_or_insert(now + takeover));
         let promised = promised + TAKEOVER[1] * u32::from(is_new);
         if peer.leads
@@ -142,9 +141,23 @@ impl FailureDetector {
         self.slowed(TAKEOVER[1]) - TAKEOVER[1]
     }
 
-    /// Whether a leader has said that it is dormant, and has kept its promise since.
+    /// The heartbeat that has just come says that its leader is dormant.
+    pub fn on_last_heartbeat(&mut self, leader: &Identity) {
+        if let Some(peer) = self.peers.get_mut(leader) {
+            (peer.dormant, peer.heartbeat_due) = (true, None);
+        }
+    }
+
+    /// A dormant leader is about to be asked for news, and must answer. Returns whether this is one.
+    pub fn expect_heartbeat(&mut self, cx: &Context, leader: &Identity) -> bool {
+        let due = cx.now.monotonic + self.time_to_answer(cx, leader) + IDLE_HEARTBEAT;
+        let peer = self.peers.get_mut(leader).filter(|peer| peer.leads && peer.dormant);
+        peer.map(|peer| (peer.dormant, peer.heartbeat_due) = (false, Some(due))).is_some()
+    }
+
+    /// Whether a leader has said that it is dormant, and owes no answer. A broken connection matters only once there is work.
     pub fn has_dormant_leader(&self, cx: &Context, leader: &Identity) -> bool {
-        self.peers.get(leader).is_some_and(|peer| peer.leads && peer.dormant) && !self.is_suspected(cx, leader)
+        self.peers.get(leader).is_some_and(|peer| peer.leads && peer.dormant) && !self.is_silent(cx, leader)
     }
 
     pub fn set_dormant(&mut self, cx: &Context, dormant: bool) {

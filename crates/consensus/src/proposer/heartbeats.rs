@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use chimera_types::{Ballot, Height, Identity, Kind, Quorum};
 
-use super::Proposer;
+use super::{DORMANT_BEATS, Proposer};
 use crate::durations::HEARTBEAT;
 use crate::facts::Facts;
 use crate::outbox::Outbox;
@@ -75,7 +75,7 @@ impl Proposer {
     }
 
     pub fn send_heartbeats(&mut self, facts: Facts, outbox: &mut Outbox, heartbeats: Vec<Heartbeat>) {
-        let inquired = std::mem::take(&mut self.inquired);
+        let inquirers = std::mem::take(&mut self.inquirers);
         let (cx, idle) = (facts.cx, self.on_heartbeats(facts.cx, |ballot| facts.chain.decided_in(ballot)));
         let margin = Duration::from_millis(heartbeats.iter().map(|beat| beat.margin_ms).min().unwrap_or(0).into());
         // After a fifth of that silence, members begin to ask after its successors.
@@ -83,11 +83,10 @@ impl Proposer {
         for heartbeat in heartbeats {
             let members = self.leads.get_mut(&heartbeat.ballot).map(|lead| lead.audience(cx, &heartbeat));
             let to = members.into_iter().flatten().chain(facts.followers.subscribers(false));
-            let is_other = |peer: &Identity| *peer != cx.me;
-            // Whoever lacks the last quorums isn't dormant, and asks.
-            let quorums = if self.dormant && !inquired { Vec::new() } else { heartbeat.quorums };
-            let heartbeat = Heartbeat { idle, dormant: self.dormant, quorums, ..heartbeat };
-            outbox.send(to.filter(is_other), Message::Heartbeat(heartbeat.into()));
+            let is_due =
+                |peer: &Identity| *peer != cx.me && (self.dormant_beats <= DORMANT_BEATS || inquirers.contains(peer));
+            let heartbeat = Heartbeat { idle, dormant: self.is_dormant(), ..heartbeat };
+            outbox.send(to.filter(is_due), Message::Heartbeat(heartbeat.into()));
         }
     }
 }

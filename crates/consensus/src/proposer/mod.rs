@@ -25,8 +25,8 @@ use self::window::Window;
 use crate::acceptor::Mark;
 use crate::context::Context;
 use crate::durations::{
-    BUSY_FOR, CROWDED_BY, DORMANT_AFTER, DORMANT_HEARTBEAT, HEARTBEAT, IDLE_HEARTBEAT, MARGIN_MAX, SETTLE_INTERVAL,
-    STANDBY_HEARTBEAT, TAIL_DELAY, TENURE_MIN,
+    BUSY_FOR, CROWDED_BY, DORMANT_AFTER, HEARTBEAT, IDLE_HEARTBEAT, MARGIN_MAX, SETTLE_INTERVAL, STANDBY_HEARTBEAT,
+    TAIL_DELAY, TENURE_MIN, WAKING,
 };
 use crate::outbox::Outbox;
 use crate::overlay::{Outlook, Overlay, Planner, has_tree};
@@ -42,6 +42,9 @@ const LAGS_PER_MARGIN: u32 = 3;
 /// How long a block's work may keep a leader's thread from its timers, and the heartbeats over which its lateness is averaged.
 const BUSY_TIME_PER_WORK: Duration = Duration::from_nanos(500);
 const BEATS_PER_AVERAGE: u32 = 48;
+
+/// So many heartbeats tell everyone that the leader is dormant, since one may be lost.
+const DORMANT_BEATS: u32 = 2;
 
 /// A ballot's newest proposal.
 #[derive(Clone, Copy)]
@@ -248,9 +251,11 @@ pub(crate) struct Proposer {
     idle: bool,
     /// How long the next may wait, by the margin that they gave.
     respite: Duration,
-    dormant: bool,
-    /// A peer that isn't dormant has asked for news since the last heartbeat.
-    inquired: bool,
+    /// How many in a row have said that it is dormant, and when it last stopped saying so.
+    dormant_beats: u32,
+    woke_at: Option<Duration>,
+    /// The peers that have asked a dormant leader for news since its last heartbeat.
+    inquirers: BTreeSet<Identity>,
     /// A moving average of how late they went out, beyond what the work of a block explains.
     lateness: Duration,
     /// The process is about to stop.
@@ -328,7 +333,7 @@ impl Proposer {
             self.leads.insert(ballot, lead);
         }
         if self.leads.is_empty() {
-            (self.beat_at, self.respite, self.lateness) = Default::default();
+            (self.beat_at, self.respite, self.lateness, self.dormant_beats) = Default::default();
         }
     }
 
@@ -382,18 +387,19 @@ impl Proposer {
     }
 
     pub fn heartbeat_due(&self, cx: &Context, decided: impl Fn(&Ballot) -> Height) -> Option<Duration> {
-        let interval = || match self.idle && self.is_idle(cx, decided) {
+        let interval = match self.idle && self.is_idle(cx, decided) {
             true if self.leaving && self.leads.values().any(|lead| lead.sounded_at.is_some()) => HEARTBEAT,
-            true if self.dormant && !self.inquired => DORMANT_HEARTBEAT,
+            true if self.dormant_beats >= DORMANT_BEATS && self.inquirers.is_empty() => return None,
             true => IDLE_HEARTBEAT,
             false => HEARTBEAT,
         };
-        self.leads_any().then(|| self.beat_at + interval().max(self.respite))
+        self.leads_any().then(|| self.beat_at + interval.max(self.respite))
     }
 
     /// Members must learn of a change before the next heartbeat is due.
     pub fn beat_at_once(&mut self) {
         (self.beat_at, self.respite) = Default::default();
+        self.dormant_beats = self.dormant_beats.min(1);
     }
 
     /// Notes that heartbeats go out now, and returns whether they say that this leader is idle.
@@ -404,19 +410,24 @@ impl Proposer {
             self.lateness = (self.lateness * (BEATS_PER_AVERAGE - 1) + late.min(CROWDED_BY[1])) / BEATS_PER_AVERAGE;
         }
         (self.beat_at, self.idle) = (cx.now.monotonic, self.is_idle(cx, decided));
-        let has_rested =
-            |(ballot, lead): (&Ballot, &Lead)| ballot.is_joint() && self.beat_at >= lead.built_at + DORMANT_AFTER;
-        self.dormant = self.idle && self.leads.iter().all(has_rested);
+        let (now, was_dormant) = (self.beat_at, self.is_dormant());
+        let is_done = |lead: &Lead| {
+            let last_act = lead.built_at.max(lead.handoff.map_or(Duration::ZERO, |(_, at)| at));
+            now >= last_act + DORMANT_AFTER && lead.sounded_at.is_none()
+        };
+        let is_dormant = cx.has_lookout && self.idle && !self.leaving && self.leads.values().all(is_done);
+        self.dormant_beats = if is_dormant { self.dormant_beats.saturating_add(1) } else { 0 };
+        self.woke_at = (was_dormant && !is_dormant).then_some(now).or(self.woke_at);
         self.idle
     }
 
-    pub fn on_inquiry(&mut self) {
-        self.inquired = true;
+    pub fn on_inquiry(&mut self, from: Identity) {
+        self.inquirers.extend(self.is_dormant().then_some(from));
     }
 
     /// Whether its last heartbeats said so.
     pub fn is_dormant(&self) -> bool {
-        self.dormant && self.leads_any()
+        self.dormant_beats > 0
     }
 
     pub fn step_down(&mut self) {
@@ -434,7 +445,9 @@ impl Proposer {
         pacemaker: &Pacemaker,
         ballot: &Ballot,
     ) -> Option<u32> {
-        let (lead, now) = (self.leads.get_mut(ballot)?, cx.now.monotonic);
+        let (is_dormant, lead, now) = (self.is_dormant(), self.leads.get_mut(ballot)?, cx.now.monotonic);
+        // A lone booking must not wait for a change of leader, nor bring one about.
+        let is_waking = is_dormant || (!self.idle && self.woke_at.is_some_and(|at| now < at + WAKING));
         // On a single host no other leader has cores of its own.
         let lateness = self.lateness * u32::from(!cx.members.placement(ballot).on_one_host);
         // After a stall of its own, or while everyone is slow, the votes are probably in a queue.
@@ -446,7 +459,7 @@ impl Proposer {
             _ => Fitness::Busy,
         };
         let pause = if fitness == Fitness::Unable { 2 * detector.patience(cx) } else { TENURE_MIN };
-        if lead.handoff.is_none_or(|(_, at)| now >= at + pause) {
+        if (fitness == Fitness::Unable || !is_waking) && lead.handoff.is_none_or(|(_, at)| now >= at + pause) {
             let steps = pacemaker.handoff(cx, ballot.sets[0].ledger, fitness, |next| lead.planner.is_fit(next));
             let since = lead.sounded_at.take().unwrap_or(now).saturating_sub(detector.margin(cx));
             let next = steps.map(|steps| cx.members.placement(ballot).leader(ballot.term.saturating_add(steps), 0));

@@ -10,7 +10,10 @@ use crate::facts::facts;
 impl<A: Application, D: Disk> Replica<A, D> {
     /// When a validator last told this archive of the chain, and the ledger's highest decision that it knows of.
     pub fn last_news(&self, ledger: LedgerId) -> Option<(Duration, Height)> {
-        Some((self.credentials.news_at?, facts!(self).lacks(ledger).unwrap_or(self.decided(ledger).0)))
+        // Validators whose pulses come would have told a dormant one of anything new.
+        let is_current = self.is_dormant() && !self.dormancy.dark.contains(&ledger);
+        let told_at = if is_current { self.cx.now.monotonic } else { self.credentials.news_at? };
+        Some((told_at, facts!(self).lacks(ledger).unwrap_or(self.decided(ledger).0)))
     }
 
     /// Whether validators keep saying that they don't know this archive.

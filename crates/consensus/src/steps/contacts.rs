@@ -5,7 +5,7 @@ use chimera_types::{Disk, Identity, Signature};
 use super::gossiping::gossiping;
 use crate::durations::{FOLLOWER_LEASE, RENEWAL_INTERVAL};
 use crate::facts::facts;
-use crate::gossip::{self, Gossip};
+use crate::gossip;
 use crate::{Note, Permit};
 
 steps! {
@@ -16,11 +16,10 @@ steps! {
 }
 
 impl<D: Disk> Contacts<'_, D> {
-    pub fn keep_in_touch(&mut self, is_busy: bool) {
+    /// `expects_block` is whether the state calls for one.
+    pub fn keep_in_touch(&mut self, dormant: bool, expects_block: bool) {
         let renewal = self.detector.slowed(RENEWAL_INTERVAL);
         self.followers.on_timer(self.cx, renewal - RENEWAL_INTERVAL);
-        let has_work = is_busy || self.reader.is_recent(self.cx);
-        let dormant = !has_work && facts!(self).is_dormant(self.proposer.is_dormant());
         self.detector.set_dormant(self.cx, dormant || self.proposer.is_dormant());
         // Its sources may not be slow, and a validator's lease has no time to spare.
         let renewal = if self.cx.mine().is_empty() { renewal.min(FOLLOWER_LEASE / 2) } else { RENEWAL_INTERVAL };
@@ -28,11 +27,12 @@ impl<D: Disk> Contacts<'_, D> {
             gossiping!(self).subscribe();
         }
         if dormant {
-            return gossiping!(self).with_gossip(Gossip::on_dormant_timer);
+            return;
         }
         let leads_solo = self.proposer.ballots().any(|ballot| !ballot.is_joint());
         if gossiping!(self).with_gossip(|gossip, around| gossip.on_timer(around, leads_solo)) {
-            let (facts, busy) = (facts!(self), !self.mempool.is_empty() || self.reader.is_recent(self.cx));
+            let (facts, busy) =
+                (facts!(self), expects_block || !self.mempool.is_empty() || self.reader.is_recent(self.cx));
             let peers = gossip::peers_to_probe(facts, |l| busy || facts.awaits_progress(self.app, self.mempool, l));
             self.detector.probe(self.cx, self.outbox, peers);
         }
@@ -44,7 +44,7 @@ impl<D: Disk> Contacts<'_, D> {
         }
         self.overlay.release(self.outbox, &from);
         if !dormant {
-            self.proposer.on_inquiry();
+            self.proposer.on_inquiry(from);
         }
         gossiping!(self).send_status([from], false);
     }

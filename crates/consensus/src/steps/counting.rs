@@ -25,6 +25,10 @@ impl<D: Disk> Counting<'_, D> {
         } else if *kind == Kind::Timeout && !self.pacemaker.is_ahead(ballot) {
             return gossiping!(self).inform(from);
         }
+        if *kind == Kind::Timeout {
+            // The voter may only have missed this leader's last heartbeats.
+            self.proposer.on_inquiry(from);
+        }
         let is_repeated = *kind == Kind::Timeout && self.aggregator.has_vote(&from, statement);
         let (audit_at, sum) = (self.aggregator.deadline(), gathering!(self).count(from, &vote, macs));
         match sum {

@@ -83,7 +83,7 @@ impl<D: Disk> Receiving<'_, D> {
         if !self.proposer.leads_any() {
             self.mempool.inherit_account_rate(self.cx, heartbeat.account_rate);
         }
-        if heartbeat.handoff.is_some() {
+        if heartbeat.handoff.is_some() || heartbeat.dormant {
             self.schedule.step_at(self.cx.now.monotonic);
         }
         if chores.report {
@@ -113,7 +113,7 @@ impl<D: Disk> Receiving<'_, D> {
         gossip::news(facts!(self), status).into_iter().for_each(|quorum| deciding!(self).on_quorum(from, quorum));
         deciding!(self).follow_past_rivals(from, &status.sides);
         if status.reply {
-            self.proposer.on_inquiry();
+            self.proposer.on_inquiry(from);
         }
         if !comparison.is_behind {
             self.proposer.on_report(from, &status.sides);

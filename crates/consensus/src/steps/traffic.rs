@@ -7,8 +7,8 @@ use chimera_types::{Ballot, Identity, Kind, LedgerId, Quorum, Statement};
 
 use crate::acceptor::{Chains, Mark};
 use crate::durations::{
-    DORMANT_HEARTBEAT, DORMANT_HEARTBEAT_PROMISED, HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX,
-    MARGIN_MIN, SHARED_STANDBY_PROMISED, STANDBY_PROMISED,
+    HEARTBEAT, IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED, MARGIN_MAX, MARGIN_MIN, SHARED_STANDBY_PROMISED,
+    STANDBY_PROMISED,
 };
 use crate::orphans::Whole;
 use crate::overlay::{Holdings, Progress};
@@ -92,7 +92,6 @@ impl Traffic<'_> {
         }
         let (first, is_member) = (ballot.sets[0].ledger, placement.committee.index_of(&cx.me).is_some());
         let (interval, promised) = match heartbeat.route.puts_on_standby(placement, &cx.me) {
-            _ if heartbeat.dormant => (DORMANT_HEARTBEAT, DORMANT_HEARTBEAT_PROMISED),
             _ if heartbeat.idle => (IDLE_HEARTBEAT, IDLE_HEARTBEAT_PROMISED),
             true if placement.on_one_host => (SHARED_STANDBY_PROMISED, SHARED_STANDBY_PROMISED),
             true => (STANDBY_PROMISED, STANDBY_PROMISED),
@@ -103,6 +102,9 @@ impl Traffic<'_> {
             self.detector.on_announced_margin(cx, announced);
         }
         self.detector.on_heartbeat(cx, from, interval, promised);
+        if heartbeat.dormant {
+            self.detector.on_last_heartbeat(&from);
+        }
         self.detector.on_leaders_margin(cx, &from, announced);
         self.detector.on_pace_kept(cx, ballot, heartbeat.idle);
         for ledger in ballot.ledgers() {

@@ -31,6 +31,12 @@ impl<D: Disk> Storage<D> {
         Repairs { gaps, blocks, pieces: self.wanted_pieces.own(), diverged }
     }
 
+    /// Whether something is under way that needs a timer.
+    pub fn has_chores(&self, has_left: bool) -> bool {
+        let fetches = self.wal.is_repairing() || self.listing.is_some() || self.snapshots.downloading().is_some();
+        self.wal.are_votes_buried() || (fetches && !has_left)
+    }
+
     pub fn last_gap(&self) -> Option<Position> {
         self.wal.last_gap(&self.disk)
     }

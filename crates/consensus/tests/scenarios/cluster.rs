@@ -27,6 +27,8 @@ pub struct Cluster {
     pub disks: Vec<MemoryDisk>,
     replicas: Vec<Option<Replica<Tape, MemoryDisk>>>,
     wire: VecDeque<(Duration, usize, usize, Option<Message>)>,
+    lookouts: Vec<Lookout>,
+    pulses: VecDeque<(Duration, usize, usize, Option<Pulse>)>,
     pub now: Duration,
     /// Until when slow blocks keep each thread.
     busy_until: [Duration; GATEWAY + 1],
@@ -126,6 +128,8 @@ impl Cluster {
             disks: (0..=GATEWAY).map(|_| fakes::new_disk()).collect(),
             replicas: (0..=GATEWAY).map(|_| None).collect(),
             wire: VecDeque::new(),
+            lookouts: (0..=GATEWAY).map(|_| Lookout::default()).collect(),
+            pulses: VecDeque::new(),
             now: Duration::from_secs(100),
             busy_until: Default::default(),
             cut: BTreeSet::new(),
@@ -180,6 +184,8 @@ impl Cluster {
 
     pub fn start(&mut self, index: usize) {
         self.replicas[index] = Some(self.open(index, self.disks[index].clone()).unwrap());
+        self.lookouts[index] = Lookout::new(self.now.as_micros() as u64, self.now);
+        self.attend(index);
     }
 
     /// Takes a replica's memory away, without breaking its connections.
@@ -211,6 +217,7 @@ impl Cluster {
     pub fn kill(&mut self, index: usize) {
         self.replicas[index] = None;
         (0..=GATEWAY).for_each(|peer| self.post(index, peer, None));
+        self.pulses.extend((0..=GATEWAY).map(|peer| (self.now + DELAY, index, peer, None)));
     }
 
     /// Sends a message, or else the news that the connection has broken.
@@ -270,6 +277,7 @@ impl Cluster {
         for _ in 0..ms {
             self.now += Duration::from_millis(1);
             self.advance_shared_link();
+            self.keep_watch();
             let mut woken = BTreeSet::from([GATEWAY]);
             while let Some((_, from, to, message)) = self.wire.pop_front_if(|(at, ..)| *at <= self.now) {
                 if self.is_busy(to) {
@@ -277,9 +285,9 @@ impl Cluster {
                     continue;
                 }
                 let (sender, clock) = (self.secrets[from].identity(), self.clock_of(to));
+                let is_lost = self.are_apart(from, to);
                 match (self.replicas[to].as_mut(), message) {
-                    _ if self.cut.contains(&from) != self.cut.contains(&to) => {}
-                    _ if self.severed.contains(&(from, to)) || self.severed.contains(&(to, from)) => {}
+                    _ if is_lost => {}
                     (_, Some(Message::Proposal(_))) if self.starved.contains(&to) => {}
                     (Some(replica), Some(message)) => replica.receive(sender, message, clock),
                     (Some(replica), None) => replica.peer_down(sender, clock),
@@ -298,6 +306,41 @@ impl Cluster {
                 {
                     self.turn(index);
                 }
+            }
+        }
+    }
+
+    fn are_apart(&self, from: usize, to: usize) -> bool {
+        self.cut.contains(&from) != self.cut.contains(&to)
+            || self.severed.contains(&(from, to))
+            || self.severed.contains(&(to, from))
+    }
+
+    fn attend(&mut self, index: usize) {
+        self.lookouts[index].attend(self.replicas[index].as_mut().unwrap(), self.now);
+    }
+
+    fn keep_watch(&mut self) {
+        while let Some((_, from, to, pulse)) = self.pulses.pop_front_if(|(at, ..)| *at <= self.now) {
+            match pulse {
+                _ if self.are_apart(from, to) || self.replicas[to].is_none() => {}
+                Some(pulse) => self.lookouts[to].receive(self.secrets[from].identity(), pulse, self.now),
+                None => self.lookouts[to].peer_down(self.secrets[from].identity()),
+            }
+        }
+        for index in 0..=GATEWAY {
+            if self.replicas[index].is_none() {
+                continue;
+            }
+            let clock = self.clock_of(index);
+            self.lookouts[index].tick(clock);
+            let Errands { pulses, turns } = self.lookouts[index].errands();
+            for (peer, pulse) in pulses {
+                let to = self.secrets.iter().position(|secret| secret.identity() == peer);
+                self.pulses.extend(to.map(|to| (self.now + DELAY, index, to, Some(pulse))));
+            }
+            if !turns.is_empty() && !self.is_busy(index) {
+                self.turn(index);
             }
         }
     }
@@ -326,6 +369,7 @@ impl Cluster {
             self.busy_until[index] = self.now + spent;
         }
         self.handle(index, outputs);
+        self.attend(index);
     }
 
     fn handle(&mut self, index: usize, outputs: Vec<Output>) {

@@ -3,6 +3,7 @@
 mod catching_up;
 mod cluster;
 mod disks;
+mod dormancy;
 mod fakes;
 mod faulty_leaders;
 mod floods;

@@ -2,12 +2,12 @@
 
 use chimera_consensus::{Note, TimeoutReason};
 
-use crate::cluster::{A, Cluster, GATEWAY, secret};
+use crate::cluster::{A, Cluster, GATEWAY};
 use crate::fakes::Command;
 use crate::{disjoint, overlapping};
 
 /// Runs until the gateway holds a proof of the command, and returns the milliseconds that took.
-fn time(cluster: &mut Cluster, command: Command) -> u128 {
+pub fn time(cluster: &mut Cluster, command: Command) -> u128 {
     let (entry, began) = (cluster.submit(command), cluster.now);
     while cluster.proven(&entry).is_none() {
         cluster.run(10);
@@ -16,7 +16,7 @@ fn time(cluster: &mut Cluster, command: Command) -> u128 {
     (cluster.now - began).as_millis()
 }
 
-fn term(cluster: &mut Cluster) -> u32 {
+pub fn term(cluster: &mut Cluster) -> u32 {
     cluster.replica(GATEWAY).status().ledgers[0].term
 }
 
@@ -130,44 +130,4 @@ fn validators_that_start_one_by_one_keep_their_first_leader() {
     cluster.run(6_000);
     cluster.load(100, |_, _| {});
     assert!(term(&mut cluster) <= 1 && cluster.replica(GATEWAY).is_joint(), "{:?}", cluster.notes);
-}
-
-#[test]
-fn a_dormant_partition_sends_a_tenth_and_its_first_bundle_is_no_slower() {
-    let mut cluster = overlapping();
-    let messages_in = |cluster: &mut Cluster, ms| {
-        let before = cluster.messages;
-        cluster.run(ms);
-        cluster.messages - before
-    };
-    let sets = cluster.replica(GATEWAY).sets().clone();
-    let is_outsider =
-        |index: &usize| sets.ledgers().iter().all(|&l| sets.latest(l).weight_of(&secret(*index).identity()) == 0);
-    (0..GATEWAY).filter(is_outsider).for_each(|index| cluster.kill(index));
-    time(&mut cluster, Command::Bundle(0));
-    cluster.run(5_000);
-    let (idle, awake_wait) = (messages_in(&mut cluster, 20_000), time(&mut cluster, Command::Bundle(1)));
-    cluster.run(35_000);
-    let dormant = messages_in(&mut cluster, 600_000) / 30;
-    assert!(dormant * 10 < idle, "{dormant} messages in 20 s, against {idle}");
-    assert!(time(&mut cluster, Command::Bundle(2)) <= awake_wait);
-}
-
-#[test]
-fn a_dormant_partition_replaces_a_silent_leader_and_tells_those_who_restart_of_a_live_one() {
-    for (restarts, quiet_ms, wait_max_ms) in [(true, 3_000, 200), (false, 20_000, 200), (false, 0, 1_500)] {
-        let mut cluster = overlapping();
-        cluster.run(100_000);
-        let leader = cluster.leader();
-        for index in [GATEWAY, (leader + 1) % 4].into_iter().filter(|_| restarts) {
-            cluster.kill(index);
-            cluster.start(index);
-        }
-        cluster.cut.extend((!restarts).then_some(leader));
-        cluster.run(quiet_ms);
-        let wait = time(&mut cluster, Command::Bundle(0));
-        assert!(wait <= wait_max_ms, "{wait} ms after {quiet_ms} ms");
-        let silent = cluster.notes.iter().any(|(_, note)| *note == Note::TimedOut(TimeoutReason::LeaderSilent));
-        assert_eq!(silent, !restarts);
-    }
 }

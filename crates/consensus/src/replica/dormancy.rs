@@ -1,0 +1,211 @@
+//! When a replica is *dormant*: it has no timer but for what its state has due, and sends nothing unasked.
+//!
+//! It is so while its leader has said that nothing is happening, and it has no reason of its own to be awake. Every tick
+//! looks at that again, so whatever brings work also wakes it. Its process's [`crate::Lookout`] keeps watch meanwhile.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use chimera_types::{Application, Disk, Hash, Identity, LedgerId, SetId};
+
+use super::Replica;
+use crate::Message;
+use crate::durations::DIGEST_INTERVAL;
+use crate::duties::Asker;
+use crate::facts::facts;
+use crate::lookout::{Rejoining, Report};
+use crate::steps::contacts::contacts;
+use crate::steps::gossiping::gossiping;
+
+#[derive(Default)]
+pub(super) struct Dormancy {
+    pub is_dormant: bool,
+    /// It has restarted, and does nothing unasked until there is work or its turn to rejoin comes.
+    pub is_queued: bool,
+    /// The ledgers of which the process hears no quorum.
+    pub dark: Vec<LedgerId>,
+    lost: BTreeSet<Identity>,
+    /// What the lookout was last told.
+    sets: Vec<SetId>,
+    digest: u64,
+    digest_at: Duration,
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// Whether it needs no turn until an input comes or [`Replica::deadline`] does, which may be never.
+    pub fn is_dormant(&self) -> bool {
+        self.dormancy.is_dormant || self.dormancy.is_queued
+    }
+
+    /// Whether some ledgers are dark, and all others have gone solo. No vote for a term can succeed until those are back.
+    fn awaits_partner(&self) -> bool {
+        let (dark, ledgers) = (&self.dormancy.dark, self.cx.ledgers());
+        (1..ledgers.len()).contains(&dark.len())
+            && ledgers.iter().all(|ledger| dark.contains(ledger) || self.pacemaker.view(*ledger).1 > 0)
+    }
+
+    /// The ledgers whose leaders this replica depends on, and can expect anything of.
+    fn live_ledgers(&self) -> impl Iterator<Item = LedgerId> {
+        let dark = if self.awaits_partner() { &self.dormancy.dark[..] } else { &[] };
+        self.cx.served().iter().copied().filter(|ledger| !dark.contains(ledger))
+    }
+
+    pub(super) fn may_be_dormant(&self) -> bool {
+        let (cx, facts) = (&self.cx, facts!(self));
+        let awaits_verdict =
+            |ledger| facts.unrecorded_verdict(ledger).is_some() && facts.affords_empty_blocks(ledger, Asker::Voter);
+        let is_calm = |ledger| {
+            let (leader, votes) = (self.pacemaker.leader(cx, ledger), cx.mine().contains(&ledger));
+            (if leader == cx.me { self.proposer.is_dormant() } else { self.detector.has_dormant_leader(cx, &leader) })
+                && self.has_started(ledger)
+                && !(votes && facts.awaits_progress(&*self.app, &self.mempool, ledger))
+                && !(votes && awaits_verdict(ledger))
+                && !(self.is_joint() && self.pacemaker.wants_another_view(ledger))
+                && self.voter.votes(ledger).lock.is_none_or(|lock| lock.height <= self.decided(ledger).0)
+        };
+        cx.has_lookout
+            && !self.has_work()
+            && (self.is_joint() || self.awaits_partner())
+            && self.live_ledgers().all(is_calm)
+            && cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger))
+            && cx.ledgers().iter().all(|&ledger| facts.has_caught_up(ledger))
+            && !(self.reader.is_recent(cx) || self.is_block_due() || cx.members.has_rivals())
+    }
+
+    /// Returns whether it is dormant from now on.
+    pub(super) fn review_dormancy(&mut self) -> bool {
+        let (cx, is_dormant) = (&self.cx, self.may_be_dormant());
+        let is_at_work = |&ledger: &LedgerId| {
+            let leader = self.pacemaker.leader(cx, ledger);
+            leader == cx.me
+                || self.pacemaker.promised_at(ledger).is_some()
+                || !self.detector.has_dormant_leader(cx, &leader)
+        };
+        if self.dormancy.is_dormant && !is_dormant && self.is_joint() && cx.served().iter().all(is_at_work) {
+            self.gossip.on_woken(cx.now.monotonic);
+        }
+        self.dormancy.is_dormant = is_dormant;
+        is_dormant
+    }
+
+    /// When it needs its next step, unless it is awake or its disk needs the usual ones.
+    pub(super) fn dormant_until(&self) -> Option<Duration> {
+        let repeats_vote = || self.quota.needs_snapshot() && self.storage.snapshots().uncertified().is_some();
+        (self.dormancy.is_dormant && !self.storage.has_chores(self.has_left()) && !repeats_vote())
+            .then(|| self.block_due_at().unwrap_or(Duration::MAX))
+    }
+
+    /// When the state calls for a block, as at a hold's end. A validator must then see to it that its leader makes one.
+    fn block_due_at(&self) -> Option<Duration> {
+        let (facts, now) = (facts!(self), self.cx.now);
+        let due_ms = |ledger| facts.block_due_ms(&*self.app, &facts.ballot(ledger), Asker::Voter);
+        let due_ms = self.live_ledgers().filter(|ledger| self.cx.mine().contains(ledger)).filter_map(due_ms).min()?;
+        Some(now.monotonic + Duration::from_millis(due_ms.saturating_sub(now.wall_ms)))
+    }
+
+    pub(super) fn is_block_due(&self) -> bool {
+        self.block_due_at() == Some(self.cx.now.monotonic)
+    }
+
+    /// Followers greet a restarted validator in all of its partitions at once, which shows no work in any.
+    pub(super) fn rejoin_if_needed_for(&mut self, from: &Identity, message: &Message) {
+        let shows_work = match message {
+            Message::Submit(_) | Message::Complain(_) | Message::Ask { .. } => true,
+            Message::RollCall(_) => false,
+            _ => self.is_validator(from),
+        };
+        if self.dormancy.is_queued && shows_work && *from != self.cx.me {
+            self.begin_rejoining();
+        }
+    }
+
+    /// What a follower has told a validator may be lost. Either may be this replica.
+    pub(super) fn note_lost(&mut self, peer: Identity) {
+        if self.cx.has_lookout && self.knows(&peer) && self.cx.mine().is_empty() == self.is_validator(&peer) {
+            self.dormancy.lost.insert(peer);
+        }
+    }
+
+    pub(crate) fn report(&mut self) -> Report {
+        let is_rejoining = self.cx.mine().iter().any(|&ledger| !self.rejoin.is_ready(ledger));
+        if !std::mem::replace(&mut self.cx.has_lookout, true) {
+            self.dormancy.is_queued = is_rejoining && self.cx.ledgers().len() > 1;
+        }
+        let latest = || self.cx.ledgers().iter().map(|&ledger| self.cx.sets().latest(ledger).id);
+        let validators = (!latest().eq(self.dormancy.sets.iter().copied())).then(|| {
+            self.dormancy.sets = latest().collect();
+            self.cx.members.everyone().members().filter(|member| *member != self.cx.me).collect()
+        });
+        Report {
+            is_dormant: self.is_dormant(),
+            follows: self.cx.mine().is_empty(),
+            is_watchful: !self.is_joint() || self.cx.ledgers().len() == 1,
+            rejoining: match (self.dormancy.is_queued, is_rejoining) {
+                (true, _) => Rejoining::Queued,
+                (_, true) => Rejoining::UnderWay,
+                _ => Rejoining::No,
+            },
+            validators,
+            digest: self.new_digest().map(|digest| (digest, self.followers.admitted(&*self.app).collect())),
+            lost: std::mem::take(&mut self.dormancy.lost),
+        }
+    }
+
+    /// A busy replica makes one now and then too, since a faulty leader may have told others that nothing is happening.
+    fn new_digest(&mut self) -> Option<u64> {
+        let now = self.cx.now.monotonic;
+        if !self.is_dormant() && now < self.dormancy.digest_at + DIGEST_INTERVAL {
+            return None;
+        }
+        let side = |&ledger| (self.sets().latest(ledger).id, self.pacemaker.view(ledger), self.decided(ledger).1);
+        let hash = Hash::of("chimera/4/digest", &Vec::from_iter(self.cx.ledgers().iter().map(side)));
+        let digest = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
+        self.dormancy.digest_at = now;
+        (std::mem::replace(&mut self.dormancy.digest, digest) != digest).then_some(digest)
+    }
+
+    /// The process doesn't hear these validators. A replica that was awake has its own, quicker ways to tell.
+    pub(crate) fn on_silent(&mut self, silent: &[Identity], has_woken: bool) {
+        let everyone = self.cx.members.everyone();
+        let heard = (0..everyone.committee.members().len()).filter(|&seat| !silent.contains(&everyone.member(seat)));
+        let quorate = everyone.committee.quorate(heard);
+        let dark = Vec::from_iter(self.cx.ledgers().iter().copied().filter(|ledger| !quorate.contains(ledger)));
+        if dark != self.dormancy.dark {
+            self.dormancy.dark = dark;
+            self.look_again();
+        }
+        // Every pull may need a base chain, and there are few, so those don't wait for work to replace a leader.
+        if let &[ledger] = self.cx.ledgers()
+            && let leader = self.pacemaker.leader(&self.cx, ledger)
+            && silent.contains(&leader)
+            && self.detector.expect_heartbeat(&self.cx, &leader)
+        {
+            gossiping!(self).prompt(leader);
+            self.look_again();
+        }
+        for &peer in silent.iter().filter(|_| has_woken) {
+            if !self.detector.heard_within(&self.cx, &peer, self.detector.margin(&self.cx)) {
+                contacts!(self).on_broken(peer);
+            }
+        }
+    }
+
+    pub(crate) fn begin_rejoining(&mut self) {
+        self.dormancy.is_queued = false;
+        self.look_again();
+    }
+
+    /// A validator's digest differs from this replica's, or it may have forgotten this follower.
+    pub(crate) fn compare_with(&mut self, peer: Identity) {
+        self.dormancy.is_queued = false;
+        self.credentials.show_again(&peer);
+        self.subscriptions.renew(&mut self.outbox, peer);
+        gossiping!(self).send_status([peer], true);
+        self.look_again();
+    }
+
+    fn look_again(&mut self) {
+        self.schedule.want_tick();
+        self.schedule.step_at(self.cx.now.monotonic);
+    }
+}

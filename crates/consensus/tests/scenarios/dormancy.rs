@@ -1,0 +1,139 @@
+//! A partition that nobody uses has no timers and sends nothing, and yet nobody is left behind.
+
+use std::time::Duration;
+
+use chimera_consensus::{Note, TimeoutReason};
+
+use crate::cluster::{A, B, Cluster, GATEWAY, secret};
+use crate::fakes::Command;
+use crate::pacemaker::{term, time};
+use crate::{disjoint, overlapping};
+
+/// Stops the spares, which nobody serves and which so keep asking.
+fn without_outsiders(mut cluster: Cluster) -> Cluster {
+    let sets = cluster.replica(GATEWAY).sets().clone();
+    let is_outsider =
+        |index: &usize| sets.ledgers().iter().all(|&l| sets.latest(l).weight_of(&secret(*index).identity()) == 0);
+    (0..GATEWAY).filter(is_outsider).for_each(|index| cluster.kill(index));
+    cluster
+}
+
+#[track_caller]
+fn assert_dormant(cluster: &mut Cluster, validators: impl IntoIterator<Item = usize>) {
+    let before = cluster.messages;
+    for index in validators.into_iter().chain([GATEWAY]) {
+        assert_eq!(cluster.replica(index).deadline(), Duration::MAX, "{index} has a timer");
+    }
+    cluster.run(70_000);
+    assert_eq!(cluster.messages, before);
+}
+
+#[test]
+fn a_dormant_partition_sends_nothing_and_its_first_bundle_is_no_slower() {
+    let mut cluster = without_outsiders(overlapping());
+    time(&mut cluster, Command::Bundle(0));
+    cluster.run(1_000);
+    let awake_wait = time(&mut cluster, Command::Bundle(1));
+    cluster.run(4_000);
+    for number in 2..5 {
+        assert_dormant(&mut cluster, 0..11);
+        assert!(time(&mut cluster, Command::Bundle(number)) <= awake_wait);
+        cluster.run(4_000);
+    }
+    assert_eq!((term(&mut cluster), &cluster.notes[..]), (0, &[][..]));
+}
+
+#[test]
+fn a_dormant_partition_replaces_a_silent_leader_at_its_first_work_and_tells_those_who_restart_of_a_live_one() {
+    use TimeoutReason::{LeaderDown, LeaderSilent};
+    // A bundle takes 150 ms. A known death adds three trips of 20 ms: the complaint, the timeout votes and their certificate.
+    for (reason, quiet_ms, wait_max_ms) in
+        [(None, 3_000, 200), (Some(LeaderDown), 20_000, 210), (Some(LeaderSilent), 0, 1_500)]
+    {
+        let mut cluster = overlapping();
+        cluster.run(100_000);
+        let leader = cluster.leader();
+        for index in [GATEWAY, (leader + 1) % 4].into_iter().filter(|_| reason.is_none()) {
+            cluster.kill(index);
+            cluster.start(index);
+        }
+        cluster.cut.extend(reason.map(|_| leader));
+        cluster.run(quiet_ms);
+        assert_eq!(term(&mut cluster), 0);
+        let wait = time(&mut cluster, Command::Bundle(0));
+        assert!(wait <= wait_max_ms, "{wait} ms after {quiet_ms} ms");
+        assert!(reason.is_none_or(|reason| cluster.notes.iter().any(|(_, note)| *note == Note::TimedOut(reason))));
+        assert_eq!(term(&mut cluster) > 0, reason.is_some());
+    }
+}
+
+#[test]
+fn a_dead_leader_wakes_only_a_base_chain() {
+    for (cluster, count, is_replaced) in [(disjoint(), 8, false), (Cluster::base_chain(0..4), 4, true)] {
+        let mut cluster = without_outsiders(cluster);
+        cluster.run(10_000);
+        let leader = cluster.leader();
+        cluster.kill(leader);
+        cluster.run(10_000);
+        assert_eq!(cluster.leader() != leader, is_replaced);
+        assert_dormant(&mut cluster, (0..count).filter(|&index| index != leader));
+    }
+}
+
+#[test]
+fn those_who_were_cut_off_from_a_whole_waking_catch_up_with_no_further_block() {
+    let mut cluster = without_outsiders(overlapping());
+    cluster.run(10_000);
+    let (leader, before) = (cluster.leader(), cluster.replica(GATEWAY).decided(A));
+    let absent = [GATEWAY, (leader + 1) % 10];
+    cluster.cut.extend(absent);
+    cluster.replica(leader).submit(Command::Own(A, 0).entry()).unwrap();
+    cluster.run(20_000);
+    cluster.cut.clear();
+    cluster.run(4_000);
+    let decided = cluster.replica(leader).decided(A);
+    assert!(decided > before);
+    assert_eq!(absent.map(|index| cluster.replica(index).decided(A)), [decided; 2]);
+    cluster.run(4_000);
+    assert_dormant(&mut cluster, 0..11);
+}
+
+#[test]
+fn a_validator_whose_leader_lets_it_sleep_through_a_busy_spell_catches_up() {
+    let mut cluster = without_outsiders(overlapping());
+    cluster.run(10_000);
+    let leader = cluster.leader();
+    let sleeper = (1..10).find(|&index| index != leader && index % 3 == leader % 3).unwrap();
+    cluster.severed.insert((leader, sleeper));
+    cluster.starved.insert(sleeper);
+    let before = cluster.replica(sleeper).decided(A);
+    cluster.load(8_000, |cluster, ms| assert!(ms < 7_500 || cluster.replica(sleeper).decided(A) > before));
+}
+
+#[test]
+fn a_ledger_whose_partner_is_dark_becomes_dormant_and_merges_once_that_is_back() {
+    let mut cluster = without_outsiders(disjoint());
+    cluster.run(10_000);
+    cluster.cut.extend(4..8);
+    for number in 0..2 {
+        time(&mut cluster, Command::Own(A, number));
+        cluster.run(10_000);
+        assert!(!cluster.replica(GATEWAY).is_joint());
+        assert_dormant(&mut cluster, 0..8);
+    }
+    cluster.cut.clear();
+    cluster.run(3_000);
+    assert!(cluster.replica(GATEWAY).is_joint() && cluster.commits_within(200));
+    assert_eq!(cluster.replica(GATEWAY).decided(A), cluster.replica(GATEWAY).decided(B));
+}
+
+#[test]
+fn a_hold_ends_in_time_although_its_dormant_leader_has_died() {
+    let mut cluster = without_outsiders(disjoint());
+    let (leader, due_ms) = (cluster.leader(), cluster.clock().wall_ms + 20_000);
+    (0..8).for_each(|index| cluster.replica(index).app_mut().due_ms = Some(due_ms));
+    cluster.run(10_000);
+    cluster.cut.insert(leader);
+    cluster.run(11_500);
+    assert!(cluster.tip(A).draft.time_ms >= due_ms);
+}

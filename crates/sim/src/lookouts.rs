@@ -1,0 +1,60 @@
+//! Drives each process's lookout as the node does.
+
+use std::time::Duration;
+
+use chimera_consensus::{Errands, Pulse};
+use chimera_types::Identity;
+
+use crate::Path;
+use crate::process::ProcessId;
+use crate::world::{Event, Micros, Seat, World};
+
+pub enum Sight {
+    Pulse(Identity, Pulse),
+    PeerDown(Identity),
+    Timer,
+}
+
+impl World {
+    pub fn schedule_sight(&mut self, at: Micros, process: ProcessId, sight: Sight) {
+        self.schedule(at, Event::Sight { process, life: self.processes[process].life, sight });
+    }
+
+    pub fn take_sight(&mut self, id: ProcessId, life: u32, sight: Sight) {
+        let (process, now) = (&mut self.processes[id], Duration::from_micros(self.now));
+        match sight {
+            _ if process.life != life || !process.up => return,
+            _ if process.paused_until > self.now => {
+                return self.schedule_sight(self.processes[id].paused_until, id, sight);
+            }
+            Sight::Pulse(from, pulse) => process.lookout.receive(from, pulse, now),
+            Sight::PeerDown(peer) => process.lookout.peer_down(peer),
+            Sight::Timer => {
+                process.lookout.tick(process.now(self.now));
+                let next = process.lookout.deadline().as_micros() as Micros;
+                self.schedule_sight(next, id, Sight::Timer);
+            }
+        }
+        self.run_errands(id);
+    }
+
+    pub fn attend(&mut self, seat: Seat) {
+        let process = &mut self.processes[seat.process];
+        let replica = &mut process.hosts.get_mut(&seat.partition).expect("the seat is running").replica;
+        process.lookout.attend(replica, Duration::from_micros(self.now));
+        if replica.is_dormant() && replica.sets().ledgers().iter().any(|&ledger| replica.has_started(ledger)) {
+            self.coverage.reach(if replica.is_joint() { Path::Dormant } else { Path::DormantAlone });
+        }
+        self.run_errands(seat.process);
+    }
+
+    fn run_errands(&mut self, process: ProcessId) {
+        let Errands { pulses, turns } = self.processes[process].lookout.errands();
+        pulses.into_iter().for_each(|(peer, pulse)| self.send_pulse(process, peer, pulse));
+        for seat in turns.into_iter().map(|partition| Seat { process, partition }) {
+            if self.replica(seat).is_some() {
+                self.wake(seat, self.now);
+            }
+        }
+    }
+}
