@@ -105,7 +105,7 @@ pub enum Entry {
     Marker {
         ledger: LedgerId,
         nonce: Hash,
-        /// Set by a validator that waits for this block to vote again.
+        /// Set by a validator with a lost log, which votes again only a window of blocks after this one.
         rejoin: bool,
     },
     /// Brings the next snapshot nearer. Only a leader adds it, when abandoned blocks have made its log long.

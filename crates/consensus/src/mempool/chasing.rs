@@ -201,7 +201,8 @@ fn is_ignored(around: &Surroundings, item: &Tracked, backlog: Duration, as_of: D
     let waited = as_of.saturating_sub(offered_at + route.lag + deciding);
     // A validator's fellows have the same entries and see for themselves, unless it is the one that is cut off.
     // They take turns, since each complaint goes to all.
-    let rejoins = matches!(item.entry, Entry::Marker { rejoin: true, .. });
+    // Of markers, they share only the one that replaces a stuck lock, whose nonce is the decided block.
+    let rejoins = matches!(item.entry, Entry::Marker { nonce, .. } if nonce != route.decided);
     if item.owner().is_some() && !cx.mine().is_empty() && !rejoins {
         return waited >= 3 * around.patience + item.turn_delay(cx);
     }

@@ -2,7 +2,8 @@
 //!
 //! It can't know that its disk is its latest. So it asks each ledger to decide a block with a new nonce, without its
 //! help. All of its earlier votes are for blocks that don't extend that one, and none of those can win a later ballot.
-//! It then sits out a window of heights, so that it never signs twice at one height. Only when the ledger can't move
+//! If its log is lost it then sits out a window of heights, so that it never signs twice at one height; an intact log
+//! prevents that by itself. `models/rejoining.py` checks this. Only when the ledger can't move
 //! without it does it trust its log, and then only if its peers, the *witnesses*, show no vote that the log lacks.
 
 mod rollback;
@@ -38,8 +39,8 @@ pub(crate) struct Rejoin {
     hearings: BTreeMap<SetId, Hearing>,
     /// The markers that this replica has asked for.
     markers: BTreeMap<LedgerId, Hash>,
-    /// The height from which it may vote, for each ledger that has decided its nonce.
-    resume_at: BTreeMap<LedgerId, Height>,
+    /// The height at which each ledger has decided its nonce.
+    marked_at: BTreeMap<LedgerId, Height>,
     /// Ledgers for which it votes on the strength of its log. What they decided last may live only in locks.
     trusted: BTreeSet<LedgerId>,
     /// What it had decided before it started over. It answers from nothing older.
@@ -50,7 +51,7 @@ pub(crate) struct Rejoin {
 
 impl Rejoin {
     pub fn new(nonce: Hash, standings: BTreeMap<LedgerId, Standing>) -> Rejoin {
-        let (hearings, markers, resume_at, trusted, reached) = Default::default();
+        let (hearings, markers, marked_at, trusted, reached) = Default::default();
         Rejoin {
             standings,
             nonce,
@@ -58,7 +59,7 @@ impl Rejoin {
             query_at: Duration::ZERO,
             hearings,
             markers,
-            resume_at,
+            marked_at,
             trusted,
             reached,
             stays_out: false,
@@ -138,7 +139,7 @@ impl Rejoin {
     }
 
     fn marker(&self, ledger: LedgerId) -> Entry {
-        Entry::Marker { ledger, nonce: self.nonce, rejoin: true }
+        Entry::Marker { ledger, nonce: self.nonce, rejoin: self.standing(ledger) == Standing::Lost }
     }
 
     /// A new marker that only makes the chain grow.
@@ -151,14 +152,17 @@ impl Rejoin {
         self.markers.insert(ledger, marker);
     }
 
-    pub fn on_decided(&mut self, cx: &Context, ledger: LedgerId, block: &Block) {
-        if !self.is_ready(ledger) && block.entries.contains(&self.marker(ledger)) {
-            self.resume_at.entry(ledger).or_insert(block.header.draft.height + cx.config.timing.window);
+    pub fn on_decided(&mut self, ledger: LedgerId, block: &Block) {
+        let is_own = |entry: &_| matches!(*entry, Entry::Marker { ledger: of, nonce, .. } if (of, nonce) == (ledger, self.nonce));
+        if !self.is_ready(ledger) && block.entries.iter().any(is_own) {
+            self.marked_at.entry(ledger).or_insert(block.header.draft.height);
         }
     }
 
-    fn resume_at(&self, ledger: LedgerId) -> Option<Height> {
-        self.resume_at.get(&ledger).copied()
+    /// The height from which it may vote.
+    fn resume_at(&self, cx: &Context, ledger: LedgerId) -> Option<Height> {
+        let window = cx.config.timing.window * Height::from(self.standing(ledger) == Standing::Lost);
+        self.marked_at.get(&ledger).map(|height| height + window)
     }
 
     pub fn on_status(&mut self, cx: &Context, from: Identity, sides: &[SideStatus]) {

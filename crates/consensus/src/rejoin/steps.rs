@@ -13,7 +13,7 @@ use crate::reader::Reader;
 pub(crate) enum Step {
     /// It may vote, or needn't, and a read will show when it has caught up.
     Read,
-    /// The ledger has decided its marker, and a window of blocks after it.
+    /// The ledger has decided its marker, and for a lost log a window of blocks after it.
     Resume,
     /// The ledger can't move without it, and no witness shows a vote that its log lacks.
     TrustLog,
@@ -44,7 +44,7 @@ pub(crate) fn next_step(facts: Facts, reader: &Reader, ledger: LedgerId, query: 
         (query && (votes || cx.mine().is_empty() || reader.is_active(cx))).then_some(Step::Read)
     } else if stays_out(facts, ledger) {
         query.then_some(Step::Ask)
-    } else if rejoin.resume_at(ledger).is_some_and(|height| chain.decided(ledger).0 >= height) {
+    } else if rejoin.resume_at(cx, ledger).is_some_and(|height| chain.decided(ledger).0 >= height) {
         Some(Step::Resume)
     } else if rejoin.standing(ledger) == Standing::Starting
         && rejoin.may_trust_log(set, cx.me, pacemaker.progressed_at(ledger), cx.now.monotonic)
@@ -66,7 +66,7 @@ pub(crate) fn marker_to_offer(facts: Facts, mempool: &Mempool, ledger: LedgerId)
     let (rejoin, now) = (facts.rejoin, facts.cx.now.monotonic);
     // A leader that takes over after the marker may not know to pad, and is asked again.
     let padding =
-        rejoin.resume_at(ledger).is_some() && now < facts.pacemaker.progressed_at(ledger) + REJOIN_PATIENCE / 3;
+        rejoin.marked_at.contains_key(&ledger) && now < facts.pacemaker.progressed_at(ledger) + REJOIN_PATIENCE / 3;
     let offered = rejoin.markers.get(&ledger).is_some_and(|marker| mempool.contains(marker));
     // When a whole set starts together, nobody needs a marker.
     let early = rejoin.standing(ledger) == Standing::Starting

@@ -31,7 +31,7 @@ impl Durability {
         self.is_spent(ledger, &vote.ballot) && vote.height <= self.spent[&ledger].height.saturating_add(WINDOW)
     }
 
-    /// The ledger has decided a window of new blocks without this validator, which makes all its earlier votes harmless.
+    /// The ledger has decided a new block without this validator, which makes all its earlier votes harmless.
     pub fn on_rejoined(&mut self, ledger: LedgerId) {
         self.spent.remove(&ledger);
     }

@@ -230,7 +230,7 @@ impl Voter {
         self.timeliness.endorse(chain.tree(), ledger, vote);
     }
 
-    /// The ledger has decided a window of new blocks without this validator.
+    /// The ledger has decided a new block without this validator.
     pub fn on_rejoined(&mut self, chain: &Chain, ledger: LedgerId) {
         // Otherwise a peer could show a vote from before as proof of another rollback.
         if let Some(decision) = chain.decision(ledger).and_then(|quorum| Mark::of(&quorum.statement, ledger)) {

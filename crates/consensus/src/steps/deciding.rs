@@ -153,7 +153,7 @@ impl<D: Disk> Deciding<'_, D> {
             self.detector.on_commit(cx);
         }
         self.app.decide(ledger, &hash);
-        self.rejoin.on_decided(cx, ledger, &block);
+        self.rejoin.on_decided(ledger, &block);
         let joint = committed && self.pacemaker.view(ledger).1 == 0;
         for &ledger in cx.ledgers().iter().filter(|&&other| joint || other == ledger) {
             let overdue = |since: Duration| cx.now.monotonic > since + 2 * self.detector.patience(cx);

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use chimera_consensus::{Note, TimeoutReason};
+use chimera_consensus::{Note, TimeoutReason, WINDOW};
 
 use crate::cluster::{A, B, Cluster, GATEWAY, secret};
-use crate::fakes::Command;
+use crate::fakes::{Command, MemoryDisk};
 use crate::pacemaker::{term, time};
 use crate::{disjoint, overlapping};
 
@@ -136,4 +136,24 @@ fn a_hold_ends_in_time_although_its_dormant_leader_has_died() {
     cluster.cut.insert(leader);
     cluster.run(11_500);
     assert!(cluster.tip(A).draft.time_ms >= due_ms);
+}
+
+#[test]
+fn an_intact_log_rejoins_with_two_blocks_and_only_a_lost_one_needs_a_window() {
+    for (is_lost, leads) in [(false, false), (false, true), (true, false)] {
+        let mut cluster = without_outsiders(overlapping());
+        cluster.run(10_000);
+        let (index, before) = ((cluster.leader() + usize::from(!leads)) % 10, cluster.tip(A).draft.height);
+        cluster.kill(index);
+        if is_lost {
+            cluster.disks[index] = MemoryDisk::default();
+        }
+        cluster.run(100);
+        cluster.start(index);
+        cluster.run(10_000);
+        assert!(cluster.notes.contains(&(index, Note::Rejoined(A))), "{:?}", cluster.notes);
+        let blocks = cluster.tip(A).draft.height - before;
+        assert!(if is_lost { blocks > WINDOW } else { blocks <= 2 + u64::from(leads) }, "{blocks}");
+        assert_dormant(&mut cluster, 0..11);
+    }
 }

@@ -69,6 +69,10 @@ fn a_wiped_validator_of_a_restricted_ledger_votes_before_the_merge() {
     cluster.cut.extend(4..8);
     cluster.submit(Command::Own(A, 0));
     for _ in 0..30 {
+        // Only a lost log spends enough blocks. Once the ledger is restricted, intact ones must leave it the last room.
+        if !cluster.notes.contains(&(0, Note::Restricted(A))) {
+            cluster.disks[2] = MemoryDisk::default();
+        }
         cluster.start(2);
         cluster.run(8_000);
     }

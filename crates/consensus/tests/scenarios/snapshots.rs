@@ -1,7 +1,7 @@
 //! A snapshot that is due gets written, though no entry calls for a block, and it is copied at the pace of the link.
 
 use chimera_consensus::{Record, Timing};
-use chimera_types::{Height, Kind};
+use chimera_types::{Entry, Hash, Height, Kind};
 
 use crate::cluster::{A, Cluster};
 use crate::disjoint;
@@ -76,6 +76,9 @@ fn a_narrow_link_is_not_filled_with_copies_of_the_same_pieces() {
         let mut cluster = disjoint();
         (cluster.tape.snapshot_every, cluster.tape.piece_bytes) = (50, piece_bytes);
         cluster.restart_with(Timing::default());
+        // With this window of blocks the first are pruned, so that only a snapshot will do.
+        cluster.replica(0).submit(Entry::Marker { ledger: A, nonce: Hash::ZERO, rejoin: true }).unwrap();
+        cluster.run(2_000);
         cluster.kill(2);
         cluster.load(1_500, |_, _| {});
         cluster.narrow = Some((2, 125 * mbit, cluster.now));
