@@ -255,6 +255,11 @@ parts! {
 }
 
 impl PoolCounts {
+    pub fn show_rules(&mut self, rules: PoolRules) {
+        self.shared = rules.shared;
+        self.rules = Some(rules).filter(|&rules| PoolRules { shared: false, ..rules } != PoolRules::default());
+    }
+
     /// Counts the free units as closed if the rules refuse every booking at this time. Returns whether they do.
     pub fn close_if_off_sale(&mut self, now_ms: u64) -> bool {
         let is_off_sale = self.rules.as_ref().is_some_and(|rules| rules.bar_all_sales(now_ms));

@@ -93,6 +93,8 @@ pub enum Ask {
     Quota(Vec<(PoolDigest, u8)>),
     /// Of a base chain: how many units the account holds in partitions where it can't pull. Nothing is sent.
     Tally(Vec<CountQuery>),
+    /// Of a base chain: the policies of those of these pools that it shares, now and whenever they change.
+    Pools(Vec<PoolDigest>),
 }
 
 /// Asks for what a partition has counted in a pool, once it had received more than `after` transfers from its base chain.
@@ -135,6 +137,7 @@ impl Ask {
             Ask::Units(needs) => (needs.len() > 1).then(|| Ask::Units(needs.split_off(needs.len() / 2))),
             Ask::Quota(pools) => (pools.len() > 1).then(|| Ask::Quota(pools.split_off(pools.len() / 2))),
             Ask::Tally(all) => (all.len() > 1).then(|| Ask::Tally(all.split_off(all.len() / 2))),
+            Ask::Pools(pools) => (pools.len() > 1).then(|| Ask::Pools(pools.split_off(pools.len() / 2))),
         }
     }
 }
@@ -160,7 +163,11 @@ impl Need {
 
 impl Form for Pull {
     fn is_known_to(&self, rules: Rules) -> bool {
-        rules.proves_refusals() || !matches!(self.ask, Ask::Tally(_))
+        match self.ask {
+            Ask::Units(_) | Ask::Quota(_) => true,
+            Ask::Tally(_) => rules.proves_refusals(),
+            Ask::Pools(_) => rules.forms_a_star(),
+        }
     }
 
     fn is_valid(&self, Site { network, partition, .. }: Site) -> bool {
@@ -168,6 +175,9 @@ impl Form for Pull {
             Ask::Units(needs) => self.to != partition && NEEDS.allows(needs.len()) && needs.iter().all(Need::is_valid),
             Ask::Quota(pools) => NEEDS.allows(pools.len()),
             Ask::Tally(all) => NEEDS.allows(all.len()) && network.ledgers_of(partition).len() == 1,
+            Ask::Pools(pools) => {
+                self.to != partition && pools.len() <= NEEDS.most && network.ledgers_of(partition).len() == 1
+            }
         };
         network.ledgers_of(partition).contains(&self.ledger)
             && network.may_have(self.to, self.ledger)
@@ -185,6 +195,7 @@ impl Form for Pull {
             }
             Ask::Quota(pools) => 2 * POOL * pools.len(),
             Ask::Tally(all) => POOL * all.len(),
+            Ask::Pools(pools) => POOL * (1 + pools.len()),
         }
     }
 }

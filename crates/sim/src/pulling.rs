@@ -27,6 +27,8 @@ pub struct Pulls {
     since_ms: BTreeMap<String, u64>,
     /// Those that ask for quota. Their holds only count the account's units.
     of_quota: BTreeSet<String>,
+    /// Those that ask only for policies, and may run again.
+    of_pools: BTreeSet<String>,
     decided: BTreeSet<String>,
     served: BTreeSet<String>,
     /// The bookings that were sent at least once as unable to pull, or with no advice.
@@ -78,6 +80,9 @@ impl World {
         let sources: Vec<_> = self.partitions_of(ledger).into_iter().filter(running).collect();
         let asks: Vec<_> = if self.dice.percent(40) {
             sources.into_iter().map(|at| (at, Ask::Quota(vec![(PoolDigest::of(RULED), 2)]))).collect()
+        } else if self.dice.percent(20) {
+            let base = sources.into_iter().filter(|&at| at == self.network.base_chain(ledger) && at != home);
+            base.map(|at| (at, Ask::Pools(POOLS.map(PoolDigest::of).into()))).collect()
         } else {
             self.plan_a_pull(&book, ledger, sources.into_iter().filter(|&at| at != home))
         };
@@ -132,6 +137,7 @@ impl World {
         let (key, seat) = (format!("pull {}", self.pulls.sent.len()), self.gateway_seat(source));
         let seniority =
             Seniority { since_ms: self.gateway_ms().saturating_sub(AGE_MS), lot: self.dice.below(9) as u64 };
+        self.pulls.of_pools.extend(matches!(ask, Ask::Pools(_)).then(|| key.clone()));
         let is_for_quota = matches!(ask, Ask::Quota(_));
         let body = Body::Pull(Pull { ledger, to: home, seniority, ask }.into());
         let command = [Command { key: Key::new(&key).expect("it is short"), body }];
@@ -152,6 +158,10 @@ impl World {
         let &(to, _) = self.pulls.sent.get(&key).ok_or_else(|| format!("nobody sent {key}"))?;
         self.pulls.decided.insert(key.clone());
         if leaf.is_put_off() {
+            return Ok(());
+        }
+        if self.pulls.of_pools.contains(&key) {
+            ensure!(units.is_empty(), "{key} asked for no units, and took {units:?}");
             return Ok(());
         }
         ensure!(self.pulls.served.insert(key.clone()), "{key} was served twice");
@@ -223,10 +233,20 @@ impl World {
         self.pulls.sent.iter().find(is_open).map_or(Ok(()), |(key, _)| Err(format!("{key} may yet be served")))
     }
 
-    /// Unless its gateway has given up, a booking is never refused for units, and for a cap only if its account's units in
+    /// Unless its gateway has given up, a booking is never refused for units or pools, and for a cap only if its account's units in
     /// its own partition reach that.
     pub fn check_lack(&self, book: &Book, leaf: &Leaf, draft: &Draft) -> Verdict {
-        let (key, lack) = (&book.key, leaf.verdict.reason.filter(|reason| reason.can_be_pulled_for()));
+        let is_retired = |leg: u8| {
+            let leg = &book.legs[usize::from(leg)];
+            let ledger = self.network.ledger_named(&leg.ledger).expect("the workload is valid");
+            leg.keep.is_some() || leg.pools.iter().any(|pool| self.rules.retired_ms(ledger, pool_named(pool)).is_some())
+        };
+        // Only a base chain knows that a pool doesn't exist.
+        let is_untold = |reason| {
+            reason == Reason::UnknownPool && draft.links.len() > 1 && !leaf.verdict.leg.is_some_and(is_retired)
+        };
+        let (key, lack) =
+            (&book.key, leaf.verdict.reason.filter(|&reason| reason.can_be_pulled_for() || is_untold(reason)));
         let Some((reason, leg)) = lack.zip(leaf.verdict.leg).filter(|_| !self.pulls.given_up.contains(key)) else {
             return Ok(());
         };

@@ -21,7 +21,7 @@ use crate::shared::Closure;
 use crate::view::Context;
 
 impl PullTask {
-    /// No gateway is shown quotas, so every partition is asked.
+    /// No gateway is shown quotas, so every holder is asked.
     pub(super) fn seek_quota(&mut self, peers: Peers, context: &Context) {
         let account = context.shared.authority.account.as_deref().unwrap_or_default();
         // A block has put off a booking that the counts had left no hope, so they are out of date.
@@ -60,7 +60,8 @@ impl PullTask {
         sources.extend(own);
         self.steps.extend([(self.home, last), (self.home, Step::AddClosed)]);
         let bases = sources.iter().filter(|&&(source, ledger)| source == context.network.base_chain(ledger));
-        self.steps.extend(bases.map(|&(base, ledger)| (base, Step::FollowOn(ledger))));
+        let bases = Vec::from_iter(bases.copied());
+        self.steps.extend(bases.iter().map(|&(base, ledger)| (base, Step::FollowOn(ledger))));
         let ask = |(source, ledger)| (source, Step::Ask(ledger, Ask::Quota(capped[&ledger].clone())));
         let first = self.pulling().busiest.take().filter(|source| sources.contains(source));
         self.round.first = first;
@@ -69,6 +70,7 @@ impl PullTask {
         // Pulls that no other step parts are sent together.
         self.steps.extend(first.into_iter().flat_map(|first| [(first.0, Step::Pause(Instant::now())), ask(first)]));
         self.steps.extend(sources.into_iter().map(|(source, ledger)| (source, Step::Watch(ledger))));
+        self.steps.extend(bases.into_iter().map(|(base, ledger)| (base, Step::FindHolders(ledger))));
     }
 
     pub(super) fn count(&mut self, ledger: LedgerId, pools: &[PoolDigest], heard: Option<&Heard>, context: &Context) {

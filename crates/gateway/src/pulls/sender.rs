@@ -58,7 +58,7 @@ impl Sender {
 
     pub fn enqueue(&mut self, pull: Command, first_stop: PartitionId) -> Ticket {
         let ticket = Ticket::default();
-        let is_for_quota = matches!(&pull.body, Body::Pull(pull) if !matches!(pull.ask, Ask::Units(_)));
+        let is_for_quota = matches!(&pull.body, Body::Pull(pull) if matches!(pull.ask, Ask::Quota(_) | Ask::Tally(_)));
         self.queued.push((pull, Awaited { ticket: ticket.clone(), to: first_stop, is_for_quota }));
         ticket
     }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use chimera_inventory::{Headrooms, Holdings, PULL_LIFE_MS, Supply, Transit, has_rival_legs};
+use chimera_inventory::{Headrooms, Holdings, Listing, PULL_LIFE_MS, Supply, Transit, has_rival_legs};
 use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
 use chimera_ops::{Ask, CountQuery, Pull, Reason, Seniority};
 use chimera_types::{Hash, Height, LedgerId, PartitionId};
@@ -46,6 +46,8 @@ pub(super) struct Round {
     pub closed: Vec<(PartitionId, LedgerId)>,
     /// The sources whose present state it has seen, or that have answered its pull of quota.
     pub heard: BTreeSet<(PartitionId, LedgerId)>,
+    /// The booking's shared pools, as their base chains list them, and all that those had sent to its partition.
+    pub listings: BTreeMap<LedgerId, (BTreeMap<PoolDigest, Listing>, Transit)>,
     pub pullable: BTreeMap<PartitionId, Supply>,
     pub possible: BTreeMap<PartitionId, Supply>,
     pub transits: Vec<(usize, Transit)>,
@@ -73,6 +75,8 @@ pub(super) enum Step {
     SeekQuota,
     Pause(Instant),
     Look(LedgerId),
+    /// At a base chain: leaves out the sources that hold none of the capped pools.
+    FindHolders(LedgerId),
     Decide,
     /// Waits until the gateway is known to be up to date, and the block at this height is committed.
     Confirm(LedgerId, Height),
@@ -182,6 +186,19 @@ impl PullTask {
         self.round.followed.clone()
     }
 
+    /// At a base chain: drops the ledger's other sources from the round, but for these.
+    pub(super) fn keep_to_holders(&mut self, ledger: LedgerId, holders: &BTreeSet<PartitionId>, context: &Context) {
+        let counts = |&(source, own): &(PartitionId, LedgerId)| {
+            own != ledger || source == context.partition || source == self.home || holders.contains(&source)
+        };
+        let Round { sources, followed, suspects, closed, .. } = &mut self.round;
+        [sources, followed, suspects, closed].into_iter().for_each(|list| list.retain(counts));
+        self.steps.retain(|(source, step)| match *step {
+            Step::Look(own) | Step::Watch(own) | Step::Ask(own, _) => counts(&(*source, own)),
+            _ => true,
+        });
+    }
+
     /// Takes the steps that are in this partition. `senders` are those of the ledgers that it can pull from now.
     pub fn advance(
         &mut self,
@@ -204,6 +221,10 @@ impl PullTask {
                 Step::SeekUnits => self.seek_units(peers, context),
                 Step::SeekQuota => self.seek_quota(peers, context),
                 Step::Look(ledger) => self.look(ledger, can_pull(senders, ledger, context), context),
+                Step::FindHolders(ledger) => {
+                    let pools = self.round.holdings.keys().filter(|(own, _)| *own == ledger).map(|(_, pool)| pool);
+                    self.keep_to_holders(ledger, &holders(ledger, pools, context), context)
+                }
                 Step::Watch(ledger) => {
                     self.note_if_solo(ledger, can_pull(senders, ledger, context), context);
                     let pools = self.round.holdings.keys().filter(|(own, _)| *own == ledger);
@@ -293,7 +314,8 @@ impl PullTask {
 
     fn ask(&mut self, ledger: LedgerId, mut ask: Ask, senders: &mut Senders, context: &Context) {
         let base = context.network.base_chain(ledger);
-        let first_stop = if matches!(ask, Ask::Units(_)) && context.partition == base { self.home } else { base };
+        let first_stop =
+            if matches!(ask, Ask::Units(_) | Ask::Pools(_)) && context.partition == base { self.home } else { base };
         let (to, Pulling { seniority, pulls, .. }) = (self.home, self.pulling());
         // A pull counts only near the time of its block, however long the booking has waited and whatever the clock says.
         let time_ms = context.replica.app().latest_time_ms(ledger);
@@ -312,7 +334,7 @@ impl PullTask {
         let Some(sender) = senders.get_mut(&ledger) else { return };
         let ticket = sender.enqueue(Command { key, body }, first_stop);
         let step = match ask {
-            Ask::Units(_) => Step::Hear(ledger, ticket),
+            Ask::Units(_) | Ask::Pools(_) => Step::Hear(ledger, ticket),
             Ask::Quota(pools) => Step::Count(ledger, pools.into_iter().map(|(pool, _)| pool).collect(), ticket),
             Ask::Tally(_) => Step::HearTally(ledger, ticket),
         };
@@ -333,6 +355,15 @@ impl PullTask {
             _ => {}
         }
     }
+}
+
+/// At a base chain: the other partitions that hold any of these pools.
+pub(super) fn holders<'a>(
+    ledger: LedgerId,
+    pools: impl Iterator<Item = &'a PoolDigest>,
+    context: &Context,
+) -> BTreeSet<PartitionId> {
+    pools.flat_map(|pool| context.replica.app().holders(ledger, pool)).collect()
 }
 
 fn can_pull(senders: &Senders, ledger: LedgerId, context: &Context) -> bool {

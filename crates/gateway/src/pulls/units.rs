@@ -2,16 +2,17 @@
 //!
 //! A booking is let be refused only if no choice serves it even when every unit in doubt counts as free: those of blocks
 //! that may be dropped or voided, those on their way, and all of a source whose present state the gateway hasn't seen.
-//! Only a pool's holders can have any, so it looks at the base chain first, which names those.
+//! Only a pool's holders can have any, so it looks at the base chain first, which names those. It also says which
+//! of the pools that the booking's partition lacks are shared.
 //! It can't see a source that is closed to the account, so the ledger's validators look at that in its place.
 
-use chimera_inventory::{Headrooms, Sight, Supply, Transit, plan, short_leg};
+use chimera_inventory::{Headrooms, Listing, Sight, Supply, Transit, plan, short_leg};
 use chimera_ops::wire::PoolRef;
 use chimera_ops::{Ask, Grounds, Reason, Units};
 use chimera_types::{LedgerId, PartitionId};
 
 use super::sender::Heard;
-use super::task::{Peers, PullTask, Round, Step};
+use super::task::{Peers, PullTask, Round, Step, holders};
 use crate::shared::{Closure, Looks};
 use crate::view::Context;
 
@@ -22,30 +23,57 @@ fn sources_of<'a>(ledger: LedgerId, all: impl IntoIterator<Item = &'a (Partition
 impl PullTask {
     pub(super) fn seek_units(&mut self, peers: Peers, context: &Context) {
         let (app, mut ledgers) = (context.replica.app(), context.ledgers().to_vec());
-        ledgers.retain(|&ledger| !app.shared_pools(self.bundle(), ledger).is_empty());
+        ledgers.retain(|&ledger| {
+            !(app.shared_pools(self.bundle(), ledger).is_empty() && app.lacking_pools(self.bundle(), ledger).is_empty())
+        });
         let mut sources = self.begin_round(ledgers.into_iter(), Closure::Confirmed, peers, context);
         sources.sort_unstable_by_key(|&(source, ledger)| (source != context.network.base_chain(ledger), source));
         self.steps.push((self.home, Step::Decide));
         self.steps.extend(sources.into_iter().rev().map(|(source, ledger)| (source, Step::Look(ledger))));
-        if let [ledger] = *context.ledgers() {
-            self.keep_to_holders(ledger, context);
+        if let [ledger] = context.ledgers()[..] {
+            self.look_up_pools(ledger, context);
         }
     }
 
-    /// At a base chain: makes the holders of the booking's shared pools the round's only other sources for that ledger.
+    /// At a base chain: finds the booking's shared pools, and makes their holders the round's only other sources.
     ///
     /// They must be those of the very look that a refusal rests on, or a unit could have left for a new one in between.
-    fn keep_to_holders(&mut self, ledger: LedgerId, context: &Context) {
-        let holders = context.replica.app().holders_of_shared(self.bundle(), ledger);
-        let counts = |&(source, own): &(PartitionId, LedgerId)| {
-            own != ledger || source == context.partition || holders.contains(&source)
-        };
-        let Round { sources, followed, suspects, closed, .. } = &mut self.round;
+    fn look_up_pools(&mut self, ledger: LedgerId, context: &Context) {
+        let (app, home) = (context.replica.app(), self.home);
+        let listings = app.listings(self.bundle(), home);
+        let holders = holders(ledger, listings.keys(), context);
+        self.round.listings.insert(ledger, (listings, app.sent_so_far(ledger, home)));
+        self.keep_to_holders(ledger, &holders, context);
+        let Round { sources, closed, .. } = &mut self.round;
         let unlisted = holders.iter().map(|&holder| (holder, ledger));
-        let unlisted = unlisted.filter(|new| new.0 != self.home && !sources.contains(new) && !closed.contains(new));
+        let unlisted = unlisted.filter(|new| new.0 != home && !sources.contains(new) && !closed.contains(new));
         sources.extend(Vec::from_iter(unlisted));
-        [sources, followed, suspects, closed].into_iter().for_each(|list| list.retain(counts));
-        self.steps.retain(|(source, step)| !matches!(*step, Step::Look(own) if !counts(&(*source, own))));
+    }
+
+    /// At home: has the base chains tell of the booking's shared pools that it lacks, if any is `needed`, and returns that.
+    fn fetch_policies(&mut self, needed: impl Fn(&Listing) -> bool, context: &mut Context) -> bool {
+        let mut steps = Vec::new();
+        for &ledger in context.ledgers().iter() {
+            let lacking = context.replica.app().lacking_pools(self.bundle(), ledger);
+            let Some((listings, sent)) = self.round.listings.get(&ledger) else { continue };
+            let lacking = listings.iter().filter(|(pool, _)| lacking.contains(pool));
+            if lacking.clone().any(|(_, listing)| needed(listing)) {
+                let untold = Vec::from_iter(lacking.filter(|(_, listing)| !listing.is_told).map(|(&pool, _)| pool));
+                steps.push(match untold.is_empty() {
+                    true => (sent.from, (self.home, Step::Await(*sent))),
+                    false => (sent.from, (sent.from, Step::Ask(ledger, Ask::Pools(untold)))),
+                });
+            }
+        }
+        if steps.is_empty() {
+            return false;
+        }
+        // A refusal will need these reads.
+        context.ledgers().iter().for_each(|&ledger| _ = self.is_up_to_date(ledger, context));
+        self.doubt(Reason::Busy, steps.iter().map(|&(base, _)| base));
+        self.next_round(Step::SeekUnits);
+        self.steps.extend(steps.into_iter().map(|(_, step)| step));
+        true
     }
 
     /// A sibling's units come by way of the base chain.
@@ -75,7 +103,7 @@ impl PullTask {
             round.received.extend(app.planned_peers(ledger).map(received));
         }
         if counts && here == context.network.base_chain(ledger) {
-            self.keep_to_holders(ledger, context);
+            self.look_up_pools(ledger, context);
         }
         let round = &mut self.round;
         if here == self.home {
@@ -102,6 +130,8 @@ impl PullTask {
         let headrooms = self.headrooms(context);
         match plan(self.bundle(), (&own, &headrooms), &pullable, attempt) {
             Ok(plan) if plan.is_empty() => self.advise(true),
+            // Only its own partition judges the rules, before units are pulled in vain and before a refusal.
+            ref planned if self.fetch_policies(|pool| pool.may_bar || planned.is_err(), context) => {}
             Ok(plan) => {
                 self.doubt(Reason::Busy, plan.keys().map(|&(source, _)| source));
                 let Some(plan) = self.heed_caps(plan, (&own, &pullable), peers, context) else { return };
@@ -137,8 +167,12 @@ impl PullTask {
         let headrooms = self.headrooms(context);
         let verdict = plan(self.bundle(), (&own, &headrooms), &possible, 0);
 
-        let behind =
-            context.ledgers().iter().map(|&ledger| (home, ledger)).filter(|own| !self.round.heard.contains(own));
+        let mut behind = Vec::new();
+        for &ledger in context.ledgers().iter() {
+            let lacks_pool = !app.lacking_pools(self.bundle(), ledger).is_empty();
+            let places = [home].into_iter().chain(lacks_pool.then(|| context.network.base_chain(ledger)));
+            behind.extend(places.map(|place| (place, ledger)).filter(|place| !self.round.heard.contains(place)));
+        }
         let silent = Vec::from_iter(silent.into_iter().filter(|_| verdict != Err(Reason::SoldOut)).chain(behind));
         // With nowhere to pull from, the block's own search has the last word.
         let is_left_to_block = verdict == Err(Reason::TooComplex) && self.round.sources.is_empty();

@@ -79,6 +79,8 @@ pub enum Progress {
     Yield(Read),
     /// A search has found this page of a ledger's pools, in that state.
     Page(Read, LedgerId, View, Box<Outcome>),
+    /// This is the answer but for the rules, since the partition lacks the pool.
+    Untold((LedgerId, PoolDigest), Box<Outcome>),
 }
 
 /// The ledger whose operator reads, if one does.
@@ -253,9 +255,8 @@ impl Read {
             return Progress::Answer(Answer::error(None, errors::behind()));
         }
         match (answer, self.side) {
-            (Answer::Ready(page), Some(ledger)) if page.pools.as_ref().is_some_and(|pools| !pools.is_empty()) => {
-                Progress::Page(self, ledger, state, page)
-            }
+            (Answer::Ready(page), Some(ledger)) if page.pools.is_some() => Progress::Page(self, ledger, state, page),
+            (Answer::Ready(answer), _) if let Some(pool) = self.lacking_pool(view) => Progress::Untold(pool, answer),
             (answer, _) => self.conclude(answer, has_failed.then(|| self.account_claim(view)).flatten()),
         }
     }
@@ -334,7 +335,14 @@ impl Read {
         of_all.and_then(|op| operator(op, view)).is_some_and(|ledger| view.lacks_partition_of(ledger))
     }
 
-    fn op(&self) -> Option<&Operation> {
+    /// The pool that it reads, if only the base chain can know that.
+    fn lacking_pool(&self, view: ReadView) -> Option<(LedgerId, PoolDigest)> {
+        let (&Subject::Pool { digest, .. }, Some(ledger)) = (&self.subject, self.side) else { return None };
+        (view.ledgers().len() > 1 && view.replica.app().pool_number(ledger, &digest).is_none())
+            .then_some((ledger, digest))
+    }
+
+    pub fn op(&self) -> Option<&Operation> {
         if let Subject::Other(op) = &self.subject { Some(op) } else { None }
     }
 

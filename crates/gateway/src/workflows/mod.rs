@@ -3,10 +3,12 @@
 mod appeal;
 mod arrival;
 mod search;
+mod untold;
 
 use chimera_inventory::ColdStorage;
-use chimera_ops::{ErrorCode, OpError};
-use chimera_types::{Network, PartitionId};
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{ErrorCode, OpError, Outcome};
+use chimera_types::{LedgerId, Network, PartitionId};
 
 use self::appeal::Appeal;
 use self::arrival::Arrival;
@@ -22,6 +24,8 @@ use crate::view::ReadView;
 pub enum Workflow {
     Read(Read),
     Search(Box<Search>),
+    /// The answer to a read of a pool that its partition lacks.
+    Untold((LedgerId, PoolDigest), Box<Outcome>),
     Arrival(Box<Arrival>),
     Appeal(Box<Appeal>),
 }
@@ -71,7 +75,15 @@ impl Task for Workflow {
                 Some(Progress::Page(read, ledger, state, page)) => {
                     Search::begin(read, ledger, state, *page, view).map(Into::into)
                 }
+                Some(Progress::Untold(pool, answer)) => Workflow::Untold(pool, answer).step(reply, patient, view),
             },
+            Workflow::Untold((ledger, _), _) if view.partition != view.network.base_chain(ledger) => {
+                Step::Forward(view.network.base_chain(ledger), self)
+            }
+            Workflow::Untold(pool, mut answer) => {
+                untold::add_rules(&mut answer, pool, view);
+                Step::Answer(Answer::Ready(answer))
+            }
             Workflow::Search(search) => search.step(view).map(Into::into),
             Workflow::Arrival(arrival) => arrival.step(view).map(Workflow::Arrival),
             Workflow::Appeal(appeal) => appeal.step().map(Workflow::Appeal),
@@ -86,6 +98,7 @@ impl Task for Workflow {
         match self {
             Workflow::Read(_) => Answer::error(None, error),
             Workflow::Search(search) => search.into_page().into(),
+            Workflow::Untold(_, answer) => Answer::Ready(answer),
             Workflow::Arrival(arrival) => arrival.give_up(network),
             Workflow::Appeal(appeal) => appeal.give_up(),
         }

@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_inventory::{Counts, View};
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Consistency, Outcome, Tally};
+use chimera_ops::{Consistency, Operation, Outcome, Tally};
 use chimera_types::{LedgerId, PartitionId};
 
+use super::untold;
 use crate::queries::{Read, Step};
 use crate::view::ReadView;
 
@@ -65,6 +66,11 @@ impl Search {
 
     pub(super) fn step(mut self: Box<Self>, view: ReadView) -> Step<Stage> {
         let (app, ledger) = (view.replica.app(), self.ledger);
+        if let (None, Some(Operation::Search(search))) = (self.lag, self.read.op())
+            && view.partition == view.network.base_chain(ledger)
+        {
+            untold::add_pools(&mut self.page, search, (self.home, ledger), view);
+        }
         match self.lag {
             None if !view.is_ready(Some(ledger))
                 || view.is_lagging

@@ -10,6 +10,7 @@ use crate::joint::headroom::{
 };
 use crate::joint::options::{Offer, offers};
 use crate::joint::{Market, Permissions, Refusal};
+use crate::pools::change::UNKNOWN_POOL;
 use crate::records::format::Answer;
 
 /// The booking to replace.
@@ -33,13 +34,16 @@ impl Market<'_> {
         answer: &mut Answer,
         attempt: impl Fn(&mut Self, &Headrooms<u32>, &mut Answer) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        let first = match attempt(self, &Headrooms::default(), answer) {
+        let mut first = match attempt(self, &Headrooms::default(), answer) {
             Err(first @ (_, Some(_))) if self.book.summary.rules.passes_over_capped_options() => first,
             result => return result,
         };
         let may_pull = self.may_pull(permissions, bundle, numbers);
         if may_pull == Some(false) && self.has_gained_room(permissions, (bundle, numbers), replaced) {
             return Err((Reason::MaxPerAccount, None));
+        }
+        if may_pull != Some(false) && self.may_be_untold(first, bundle, numbers) {
+            first.0 = Reason::SoldOut;
         }
         match first.0 {
             Reason::SoldOut | Reason::UnitUnavailable if may_pull == Some(true) => {
@@ -73,13 +77,25 @@ impl Market<'_> {
         // A choice that is within the caps may have units elsewhere. Its gateway counts, and then looks for those.
         let has_hope = has_choice_under_caps(bundle)
             && may_pull != Some(false)
-            && self.names_shared_pool(bundle, numbers)
+            && self.may_name_shared_pool(bundle, numbers)
             && self.refusal_with_any_units(permissions, (bundle, numbers), replaced).is_none();
         Err(if has_hope { (Reason::MaxPerAccount, None) } else { refusal })
     }
 
-    pub fn names_shared_pool(&self, bundle: &Bundle, numbers: &[u32]) -> bool {
-        offers(bundle, numbers).any(|offer| self.has_shared_pool(offer))
+    /// Whether a leg for which no option is on sale has one that may be, once the base chain has told of its pools.
+    fn may_be_untold(&self, (reason, leg): Refusal, bundle: &Bundle, numbers: &[u32]) -> bool {
+        use Reason::{MaxHoldMs, MinNights, MinPools, SellUntilMs, UnknownPool};
+        matches!(reason, UnknownPool | SellUntilMs | MinPools | MinNights | MaxHoldMs)
+            && offers(bundle, numbers).any(|offer| Some(offer.choice.leg) == leg && self.lacks_pool(offer))
+    }
+
+    /// Only its base chain knows whether such a pool is shared.
+    fn lacks_pool(&self, offer: Offer) -> bool {
+        self.sides.len() > 1 && self.book.summary.rules.forms_a_star() && offer.numbers.contains(&UNKNOWN_POOL)
+    }
+
+    pub fn may_name_shared_pool(&self, bundle: &Bundle, numbers: &[u32]) -> bool {
+        offers(bundle, numbers).any(|offer| self.has_shared_pool(offer) || self.lacks_pool(offer))
     }
 
     pub fn has_shared_pool(&self, offer: Offer) -> bool {

@@ -155,7 +155,7 @@ impl Market<'_> {
             Reason::SoldOut if verdict.leg.is_none() => true,
             // No pull helps with a pool that is withheld, and that refusal names no leg. A gateway that gives no advice may
             // not have heard yet that the pool is shared.
-            _ => verdict.leg.is_some() && may_pull.unwrap_or_else(|| self.names_shared_pool(bundle, numbers)),
+            _ => verdict.leg.is_some() && may_pull.unwrap_or_else(|| self.may_name_shared_pool(bundle, numbers)),
         }
     }
 

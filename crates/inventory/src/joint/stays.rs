@@ -48,6 +48,12 @@ fn stays(pools: &Pools, numbers: &[u32]) -> Short<usize> {
     lengths
 }
 
+/// Whether these are nights of one room, with others between them.
+pub fn are_apart(earlier: &[u8], later: &[u8]) -> bool {
+    let both = night(earlier).zip(night(later));
+    both.is_some_and(|((room, date), (other, next))| room == other && date.tomorrow().is_ok_and(|day| day < next))
+}
+
 /// Splits off the date. Every release must read the same names as dates, which a library's parser doesn't promise.
 fn night(name: &[u8]) -> Option<(&[u8], Date)> {
     let (room, date @ [_, _, _, _, b'-', _, _, b'-', _, _]) = name.split_last_chunk::<10>()? else { return None };

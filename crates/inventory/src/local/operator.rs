@@ -186,7 +186,7 @@ impl Local<'_> {
 
     /// Delivers an item to every partition that has been told of the pool.
     pub fn announce(&mut self, pool: u32, item: Item, report: &mut Report) {
-        self.deliver_to_all(self.side.told_of(pool), item, report);
+        self.deliver_to_all(self.side.holders(pool), item, report);
     }
 
     fn retire(&mut self, digests: &[PoolDigest], report: &mut Report) -> Result<(), Reason> {

@@ -67,6 +67,7 @@ impl Local<'_> {
             Ask::Units(needs) => needs.iter().map(|need| need.pools.len() * usize::from(need.count)).sum(),
             Ask::Quota(pools) => pools.len(),
             Ask::Tally(all) => all.len(),
+            Ask::Pools(_) => 0,
         } as u64;
         summary.v2.pulls.age(now_ms);
         let wants_units = matches!(pull.ask, Ask::Units(_));
@@ -79,13 +80,23 @@ impl Local<'_> {
             (pull.seniority.since_ms.abs_diff(now_ms) >= PULL_LIFE_MS, Reason::Expired),
             (summary.v2.pulls.has_served(&key), Reason::KeyReused),
             (is_suspended, Reason::AccountSuspended),
-            (!summary.v2.pulls.can_afford(puller, most, now_ms), Reason::AccountLimit),
+            (most > 0 && !summary.v2.pulls.can_afford(puller, most, now_ms), Reason::AccountLimit),
             (first_hop != self.partition && !summary.serves_pulls_to(first_hop), Reason::Busy),
             (wants_units && summary.v2.quotas.counts.without_pulls.contains_key(&pull.to), Reason::Busy),
         ];
         refusals.into_iter().find(|(applies, _)| *applies).map_or(Ok(()), |(_, reason)| Err(reason))?;
         match &pull.ask {
-            Ask::Units(needs) => self.send_units(pull, needs, puller, report)?,
+            Ask::Units(needs) => {
+                if self.partition == base && self.side.summary.rules.forms_a_star() {
+                    self.side.tell_of_shared(pull.to, needs.iter().flat_map(|need| &need.pools));
+                }
+                self.send_units(pull, needs, puller, report)?
+            }
+            // A repeat changes nothing, so there is no key to keep.
+            Ask::Pools(pools) => {
+                self.side.tell_of_shared(pull.to, pools);
+                return Ok(());
+            }
             Ask::Quota(pools) => {
                 let slot = self.network.ledgers_of(self.partition).partition_point(|&other| other < pull.ledger);
                 if self.side.summary.rules.proves_refusals() {

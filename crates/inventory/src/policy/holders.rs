@@ -44,6 +44,10 @@ impl Holders {
         words.filter(move |(_, bits)| **bits & bit(pool) != 0).map(|(&(_, partition), _)| partition)
     }
 
+    pub fn lists(&self, pool: u32, partition: PartitionId) -> bool {
+        self.words.get(&(pool / u128::BITS, partition)).is_some_and(|bits| bits & bit(pool) != 0)
+    }
+
     pub fn presumed(&self, pool: u32) -> impl Iterator<Item = PartitionId> {
         self.presumed.iter().filter(move |(_, end)| pool < **end).map(|(&partition, _)| partition)
     }

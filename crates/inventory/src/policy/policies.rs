@@ -35,6 +35,8 @@ pub struct Policies {
     pub bytes: u64,
     /// How many have a cap for each account.
     caps: usize,
+    /// How many are shared.
+    shared: usize,
     /// The pools whose policies this block has set.
     changed: Arc<Vec<u32>>,
 }
@@ -116,6 +118,8 @@ impl Policies {
         }
         self.bytes -= self.get(pool).map_or(0, Policy::bytes);
         self.caps = self.caps + policy.caps() - self.get(pool).map_or(0, Policy::caps);
+        self.shared += usize::from(policy.rules.shared);
+        self.shared -= usize::from(self.get(pool).is_some_and(|old| old.rules.shared));
         Arc::make_mut(&mut self.changed).push(pool);
         if policy == Policy::default() {
             self.by_pool.remove_mut(&pool);
@@ -144,6 +148,10 @@ impl Policies {
     #[inline]
     pub fn has_caps(&self) -> bool {
         self.caps > 0
+    }
+
+    pub fn has_shared(&self) -> bool {
+        self.shared > 0
     }
 
     /// What this block's copy doesn't share with its parent's.

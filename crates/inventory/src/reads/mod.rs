@@ -20,7 +20,7 @@ use std::sync::Arc;
 use chimera_ops::codec::Var;
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::{Key, PoolDigest};
-use chimera_ops::{Author, PoolCounts, PoolRules, Search, Units};
+use chimera_ops::{Author, PoolCounts, Search, Units};
 use chimera_types::{Epoch, Hash, Height, Identity, LedgerId, PartitionId, SetId, ValidatorSet};
 use memchr::memmem::Finder;
 
@@ -231,7 +231,18 @@ impl Inventory {
 
     /// A listed pool is always in the answer. A prefix finds those that the partition knows, and retired ones only on request.
     pub fn search(&self, at: impl Into<Moment>, ledger: LedgerId, search: &Search) -> SearchPage {
-        let at = at.into();
+        self.search_among(at.into(), ledger, search, |_| true)
+    }
+
+    /// At a base chain: the shared pools that a prefix finds, but for those that a `holder` has been told of.
+    pub fn search_shared(&self, ledger: LedgerId, search: &Search, holder: Option<PartitionId>) -> SearchPage {
+        let side = self.side(ledger).map(|side| &side.state).filter(|side| side.summary.v2.policies.has_shared());
+        let Some(side) = side else { return SearchPage::default() };
+        let counts = |pool| side.is_shared(pool) && holder.is_none_or(|holder| !side.is_holder(holder, pool));
+        self.search_among(View::Decided.into(), ledger, search, counts)
+    }
+
+    fn search_among(&self, at: Moment, ledger: LedgerId, search: &Search, counts: impl Fn(u32) -> bool) -> SearchPage {
         let Some(slot) = self.slot(ledger) else { return SearchPage::default() };
         let (side, cursor) = (&self.sides[slot], search.cursor.as_deref().unwrap_or_default());
         let limit = search.limit.unwrap_or(PAGE_DEFAULT) as usize;
@@ -241,7 +252,7 @@ impl Inventory {
         };
         let (pools, mark) = (&side.state.pools, self.mark(at.view, side));
         let found = |number| {
-            let units = (number < mark.pools.count).then(|| self.pool_view(side, mark, number, at));
+            let units = (number < mark.pools.count && counts(number)).then(|| self.pool_view(side, mark, number, at));
             (
                 pools.name_text(number),
                 units.filter(|units| !units.retired || search.retired && !pools.is_pruned(number)),
@@ -264,28 +275,22 @@ impl Inventory {
 
 /// Fills a page from pools in order of name, skipping those without a view.
 fn page(pools: impl Iterator<Item = (String, Option<PoolView>)>, limit: usize) -> SearchPage {
-    let (mut page, mut last, mut runs) = (SearchPage::default(), None, 0);
+    let (mut page, mut last, mut runs) = (SearchPage::default(), String::new(), 0);
     for (scanned, (name, view)) in pools.enumerate() {
         if page.pools.len() == limit || scanned == PAGE_SCAN_MAX || runs > PAGE_RUNS_MAX {
-            page.next = last;
+            page.next = Some(last);
             break;
         }
         if let Some(view) = view {
             runs += view.free.runs().len() + view.booked.runs().len();
             let [free, booked, pending, closed] =
                 [view.free, view.booked, view.pending, view.closed].map(|units| units.len() as u32);
-            page.pools.push(PoolCounts {
-                pool: name.clone(),
-                free,
-                booked,
-                pending,
-                closed,
-                shared: view.rules.shared,
-                elsewhere: BTreeMap::new(),
-                rules: Some(view.rules).filter(|&rules| PoolRules { shared: false, ..rules } != PoolRules::default()),
-            });
+            let (pool, shared, elsewhere, rules) = (name.clone(), false, BTreeMap::new(), None);
+            let mut counts = PoolCounts { pool, free, booked, pending, closed, shared, elsewhere, rules };
+            counts.show_rules(view.rules);
+            page.pools.push(counts);
         }
-        last = Some(name);
+        last = name;
     }
     page
 }

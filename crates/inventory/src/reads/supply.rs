@@ -13,6 +13,7 @@ use crate::inventory::Inventory;
 use crate::joint::headroom::{
     Headrooms, Limits, is_held_replacement, ledger_beyond, leg_beyond, limits, rooms_without, units_by_pool,
 };
+use crate::joint::stays::are_apart;
 use crate::joint::trial;
 use crate::policy::departures::Transit;
 use crate::policy::policies::rules_digest;
@@ -35,6 +36,15 @@ pub struct Sight {
     pub transits: Vec<(usize, Transit)>,
 }
 
+/// What a base chain says of a shared pool, for a booking elsewhere.
+#[derive(Clone, Copy, Default)]
+pub struct Listing {
+    /// Its policy has been sent to the booking's partition.
+    pub is_told: bool,
+    /// A rule or a cap may keep the booking from its units.
+    pub may_bar: bool,
+}
+
 pub type Holdings = BTreeMap<(LedgerId, PoolDigest), Holding>;
 /// By ledger, each with the number of units that a booking takes of it.
 pub type CappedPools = BTreeMap<LedgerId, Vec<(PoolDigest, u8)>>;
@@ -48,14 +58,15 @@ impl Inventory {
         })
     }
 
-    /// What a booking should be sent with. There is nothing unless some of its pools are shared or have a cap.
+    /// What a booking should be sent with. There is nothing unless some of its pools have a cap, or may be shared.
     pub fn advice_for(&self, bundle: &Bundle) -> Option<Advice> {
-        if bundle.gives_up || self.sides.iter().all(|side| side.state.summary.v2.policies.bytes() == 0) {
+        let needs_advice = |(side, pool): (&Side, u32)| match side.summary.v2.policies.get(pool) {
+            Some(policy) => policy.rules.shared || policy.rules.max_per_account.is_some(),
+            None => side.may_be_untold(pool),
+        };
+        if bundle.gives_up || !self.find_pools(bundle).flatten().any(needs_advice) {
             return None;
         }
-        let mut policies =
-            self.find_pools(bundle).flatten().filter_map(|(side, pool)| side.summary.v2.policies.get(pool));
-        policies.find(|policy| policy.rules.shared || policy.rules.max_per_account.is_some())?;
         let same = bundle.options().zip(0..=u8::MAX).filter(|((choice, _), _)| matches!(choice.want, Want::Same(_)));
         let neighbours = same.filter_map(|((option, references), choice)| {
             Some(Neighbours { choice, pools: self.neighbours(self.slot(option.ledger)?, references)? })
@@ -80,7 +91,9 @@ impl Inventory {
         let name = |reference| Some(number_of(&side.pools, reference)).filter(|&pool| side.is_shared(pool));
         let names: Vec<_> = references.iter().map(|one| Some(side.pools.name(name(one)?))).collect::<Option<_>>()?;
         let (first, last, catalog) = (names.iter().min()?, names.iter().max()?, &self.catalogs[slot]);
-        Some([catalog.before(&side.pools, first), catalog.from(&side.pools, last).nth(1)])
+        // The partition may have been told of only some nights.
+        let before = catalog.before(&side.pools, first).filter(|&pool| !are_apart(&side.pools.name(pool), first));
+        Some([before, catalog.from(&side.pools, last).nth(1).filter(|&pool| !are_apart(last, &side.pools.name(pool)))])
     }
 
     /// What a booking of this partition could take, with the units of the booking that it replaces. An option that
@@ -264,11 +277,30 @@ impl Inventory {
         self.find_pool(ledger, pool).map(|(side, pool)| side.holders(pool)).unwrap_or_default()
     }
 
-    /// The same for any of a booking's shared pools.
-    pub fn holders_of_shared(&self, bundle: &Bundle, ledger: LedgerId) -> BTreeSet<PartitionId> {
-        let pools = self.find_pools(bundle).flatten();
-        let shared = pools.filter(|(side, pool)| side.ledger == ledger && side.is_shared(*pool));
-        shared.flat_map(|(side, pool)| side.holders(pool)).collect()
+    /// Those of a booking's pools on `ledger` that this partition lacks, and that the base chain may share.
+    pub fn lacking_pools(&self, bundle: &Bundle, ledger: LedgerId) -> BTreeSet<PoolDigest> {
+        let lacking = |(found, reference): (Option<(&Side, u32)>, &PoolRef)| match (found?, *reference) {
+            ((side, pool), PoolRef::Digest(digest)) if side.ledger == ledger && side.may_be_untold(pool) => {
+                Some(digest)
+            }
+            _ => None,
+        };
+        self.find_pools(bundle).zip(bundle.pools.iter()).filter_map(lacking).collect()
+    }
+
+    /// At a base chain: how a booking in partition `home` stands to each of its shared pools.
+    pub fn listings(&self, bundle: &Bundle, home: PartitionId) -> BTreeMap<PoolDigest, Listing> {
+        let (side, mut listings) = (&self.sides[0].state, BTreeMap::<_, Listing>::new());
+        for (_, references) in bundle.options().filter(|(choice, _)| choice.ledger == side.ledger) {
+            let numbers = SmallVec::<[u32; 16]>::from_iter(references.iter().map(|one| number_of(&side.pools, one)));
+            let breaks_rule = side.broken_rule(bundle, &numbers, side.pools.time_ms).is_some();
+            for pool in numbers.into_iter().filter(|&pool| side.is_shared(pool)) {
+                let listing = listings.entry(side.pools.digest(pool)).or_default();
+                listing.is_told = side.is_holder(home, pool);
+                listing.may_bar |= breaks_rule || side.cap_of(pool).is_some();
+            }
+        }
+        listings
     }
 
     /// The positions of a booking's shared pools on `ledger`.

@@ -1,15 +1,15 @@
 //! Whom a base chain tells of a pool.
 //!
 //! A partition is told the policy ahead of its first unit, which makes it a [holder](crate::policy::holders), and from then
-//! on of every change. A `shared` pool's policy goes to all partitions, since a booking in any of them may pull. A pool
-//! that nobody has been told of is *private*.
+//! on of every change. A pull of a shared pool does the same even if no unit is left, so that the block which refuses the
+//! booking knows the rules. A pool that nobody has been told of is *private*.
 //!
 //! Before rules 4 units passed between siblings without the base chain's knowledge, so all were told once any was.
 
 use std::collections::BTreeSet;
 
-use chimera_ops::wire::Body;
-use chimera_ops::{Lot, OpKind, Pools, Reach};
+use chimera_ops::wire::{Body, PoolDigest};
+use chimera_ops::{Lot, Pools, Reach};
 use chimera_types::PartitionId;
 
 use crate::channels::Item;
@@ -27,20 +27,18 @@ impl Side {
         BTreeSet::from_iter(holders.listed(pool).chain(presumed)).into_iter().collect()
     }
 
-    /// The other partitions that are told of a pool's policy and its retirement, in order.
-    pub fn told_of(&self, pool: u32) -> Vec<PartitionId> {
-        if self.summary.rules.forms_a_star() && self.is_shared(pool) { self.peers() } else { self.holders(pool) }
-    }
-
-    /// Whether an operator's operation may send that partition anything. New rules may share a pool with all.
+    /// Whether an operator's operation may send that partition anything.
     pub fn may_concern(&self, body: &Body, peer: PartitionId) -> bool {
+        let holds = |digest: &PoolDigest| self.pools.find(digest).is_some_and(|pool| self.is_holder(peer, pool));
         match (body.reach(), body.pools()) {
-            (Reach::Pools, Pools::Digests(digests)) if body.kind() != OpKind::SetRules => digests
-                .iter()
-                .filter_map(|digest| self.pools.find(digest))
-                .any(|pool| self.told_of(pool).contains(&peer)),
+            (Reach::Pools, Pools::Digests(digests)) => digests.iter().any(holds),
+            (Reach::Pools, Pools::Names(names)) => names.iter().any(|name| holds(&PoolDigest::of(name))),
             _ => true,
         }
+    }
+
+    pub fn is_holder(&self, peer: PartitionId, pool: u32) -> bool {
+        self.summary.holders.lists(pool, peer) || self.holders(pool).contains(&peer)
     }
 
     /// Like [`Side::send`], for units of `pool`.
@@ -56,10 +54,13 @@ impl Side {
     }
 
     fn make_holder(&mut self, to: PartitionId, pool: u32) {
-        let told = self.told_of(pool);
+        if self.summary.holders.lists(pool, to) {
+            return;
+        }
+        let told = self.holders(pool);
         self.summary.holders.add(pool, to);
-        // The first holder gets a part of a cap. A later one must pull it, since a round would hold up the others' sales.
-        if told.is_empty() {
+        // Only an unshared pool's first holder gets a part of a cap. Any other must pull it, since a round holds up sales.
+        if told.is_empty() && !self.is_shared(pool) {
             self.restart_cap(pool);
         }
         if !told.contains(&to) {
@@ -71,22 +72,23 @@ impl Side {
         }
     }
 
+    /// On the base chain, for a pull: makes its partition a holder of those of these pools that are shared.
+    pub fn tell_of_shared<'a>(&mut self, to: PartitionId, digests: impl IntoIterator<Item = &'a PoolDigest>) {
+        for digest in digests {
+            let pool = self.pools.find(digest).filter(|&pool| self.is_shared(pool) && !self.is_holder(to, pool));
+            let Some(pool) = pool else { continue };
+            self.make_holder(to, pool);
+            self.summary.v2.pulls.urgent_sends += 1;
+        }
+    }
+
     /// Comes before a pool's new rules, and returns the other partitions that must be told of them.
     pub fn prepare_for_rules(&mut self, pool: u32, will_be_shared: bool) -> Vec<PartitionId> {
-        let (told, peers) = (self.told_of(pool), self.peers());
-        match (self.summary.rules.forms_a_star(), will_be_shared) {
-            (false, true) => self.disclose_to_mesh(pool),
-            (true, true) if told != peers => {
-                // The rules then begin a round among all.
-                self.summary.v2.quotas.lift(pool);
-                let untold = Vec::from_iter(peers.iter().copied().filter(|peer| !told.contains(peer)));
-                self.send_all(&untold, self.policy_items(pool));
-            }
-            // Their copies of the policy would go stale, and a unit might be sold by one.
-            (true, false) if self.is_shared(pool) => self.make_all_holders(pool),
-            _ => {}
+        if will_be_shared && !self.summary.rules.forms_a_star() {
+            self.disclose_to_mesh(pool);
+            return self.peers();
         }
-        if will_be_shared { peers } else { told }
+        self.holders(pool)
     }
 
     /// For a pool that any partition may know already.

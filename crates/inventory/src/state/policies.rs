@@ -20,7 +20,7 @@ impl Side {
     /// The same for every pool that isn't private.
     pub fn pool_policy_items(&self) -> Vec<Item> {
         let pools = self.summary.v2.policies.in_order().into_iter().map(|(&pool, _)| pool);
-        pools.filter(|&pool| !self.told_of(pool).is_empty()).flat_map(|pool| self.policy_items(pool)).collect()
+        pools.filter(|&pool| !self.holders(pool).is_empty()).flat_map(|pool| self.policy_items(pool)).collect()
     }
 
     pub fn replace_policy(&mut self, name: &str, Policy { closed, rules }: Policy) {
@@ -42,7 +42,7 @@ impl Side {
     pub fn withhold_everywhere(&mut self, lot: &Lot, spread: &Spread) {
         let pool = self.pools.find(&PoolDigest::of(&lot.pool));
         let is_hub = self.partition == self.base && self.summary.rules.forms_a_star();
-        let told = pool.filter(|_| is_hub).map_or_else(|| self.peers(), |pool| self.told_of(pool));
+        let told = pool.filter(|_| is_hub).map_or_else(|| self.peers(), |pool| self.holders(pool));
         // The base chain may have sent the origin a reopening before it heard of this.
         let peers = told.into_iter().filter(|&peer| peer != spread.origin || self.partition == self.base);
         let (older, newer): (Vec<_>, Vec<_>) = peers.partition(|peer| spread.older.binary_search(peer).is_ok());

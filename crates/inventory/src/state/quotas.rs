@@ -168,7 +168,7 @@ impl Side {
                     self.merge_alias(&account, &mut cap);
                 }
                 let remainder = cap.remainder(&account).saturating_add(units.into());
-                let knows_pool = !self.summary.rules.forms_a_star() || self.told_of(pool).contains(&to);
+                let knows_pool = !self.summary.rules.forms_a_star() || self.holders(pool).contains(&to);
                 let can_grant = to == self.partition || (knows_pool && self.may_grant_to(to));
                 let granted = if can_grant { remainder.clamp(0, u32::MAX.into()) } else { 0 };
                 cap.remainders.insert_mut(account.clone(), remainder - granted);
@@ -201,7 +201,7 @@ impl Side {
 
     /// Those that know of the pool.
     fn partitions(&self, pool: u32) -> BTreeSet<PartitionId> {
-        self.told_of(pool).into_iter().chain([self.partition]).collect()
+        self.holders(pool).into_iter().chain([self.partition]).collect()
     }
 
     /// A turn is long enough for what is released elsewhere to arrive by way of the base chain.

@@ -21,7 +21,7 @@ impl Side {
     pub(super) fn recall(&mut self, (account, to): (&str, PartitionId), pool: u32, told: &mut BTreeSet<PartitionId>) {
         let Some(mut cap) = self.summary.v2.quotas.caps.get(&pool).cloned() else { return };
         let is_sealed = self.summary.v2.seals.keys.contains_key(account);
-        let peers = Vec::from_iter(self.told_of(pool).into_iter().filter(|&peer| peer != to));
+        let peers = Vec::from_iter(self.holders(pool).into_iter().filter(|&peer| peer != to));
         if peers.is_empty() {
             return;
         }

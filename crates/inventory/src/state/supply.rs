@@ -12,6 +12,11 @@ impl Side {
         self.summary.v2.policies.get(pool).is_some_and(|policy| policy.rules.shared)
     }
 
+    /// Whether this is a pool that the side lacks, and that its base chain may share.
+    pub fn may_be_untold(&self, pool: u32) -> bool {
+        pool == UNKNOWN_POOL && self.partition != self.base
+    }
+
     pub fn units_for_sale(&self, pool: u32) -> Units {
         self.for_sale(pool).to_units()
     }

@@ -187,6 +187,7 @@ fn more_differences_than_a_block_can_list_do_not_bar_a_recovery() {
         let op =
             json!({"op": "set_rules", "ledger": "hotel", "pools": pools, "create": true, "rules": {"shared": true}});
         world.send(with(op, "key", page.to_string()));
+        pools.chunks(100).for_each(|pools| crate::pulling::ask_for_pools(&mut world, "hotel+rail", pools));
     }
     std::mem::swap(world.chain("hotel"), World::new(u64::MAX).chain("hotel"));
     world.chain("hotel").commit(Vec::new());

@@ -78,7 +78,7 @@ fn a_body_is_the_same_whether_its_pools_travel_as_digests_or_numbers() {
     world.stock("hotel", "room", "0-9", "hotel+rail");
     world.stock("rail", "seat", "0-9", "hotel+rail");
     let by_number = world.main().batch(&[trip("a", 1)]);
-    assert_eq!(by_digest.size(), by_number.size() + 32);
+    assert_eq!(by_digest.size(), by_number.size() + 32 + chimera_types::encode(&chimera_ops::Advice::default()).len());
     let [first, again] = [by_digest, by_number.clone()].map(|batch| world.main().send_batch(batch, &trip("a", 1)));
     assert_eq!((again.status, again.height, again.holds), (Status::Committed, first.height, first.holds));
 

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use chimera_inventory::{Approved, Config, Inventory, Recovery, Repair, View};
+use chimera_ops::wire::Body;
 use chimera_ops::*;
 use chimera_types::testing::sum_of_votes;
 use chimera_types::*;
@@ -161,6 +162,13 @@ impl Chain {
         let command = |json: &Value| {
             let op = operation(json.clone());
             let mut command = op.compile(&NETWORK, salt(&op)).unwrap();
+            // Its gateway would have found that the base chain shares no such pool.
+            if let Body::Book(bundle) = &mut command.body
+                && self.rules.forms_a_star()
+                && self.tips.keys().any(|&ledger| !self.app.lacking_pools(bundle, ledger).is_empty())
+            {
+                bundle.advice = Some(Box::default());
+            }
             self.app.shorten([&mut command]);
             command
         };

@@ -26,6 +26,7 @@ mod lapsing;
 mod mending;
 mod merging;
 mod moving;
+mod on_demand;
 mod opening;
 mod partial_evidence;
 mod privacy;

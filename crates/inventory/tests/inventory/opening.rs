@@ -23,7 +23,13 @@ pub fn approve(world: &mut World, addition: &Addition, key: &str, replace: bool)
 
 /// Air has approved the partition, which has executed air's greeting.
 fn greeted() -> World {
+    greeted_under(Rules::LATEST)
+}
+
+/// Before rules 4 it is then told of every shared pool.
+fn greeted_under(rules: Rules) -> World {
     let mut world = World::new(1);
+    world.set_rules(rules);
     let addition = proposal(&world, &[AIR, RAIL]);
     assert_eq!(approve(&mut world, &addition, "a", false), None);
     world.chains.push(Chain::at_origin(&NETWORK.with(addition.into()).unwrap(), ADDED, 1));
@@ -312,7 +318,7 @@ fn a_recovery_is_only_for_signing_by_hand() {
 
 #[test]
 fn a_new_partition_is_sent_the_policy_in_steps() {
-    let mut world = greeted();
+    let mut world = greeted_under(Rules::V3);
     for page in 0..64 {
         let pools = Vec::from_iter((0..256).map(|pool| format!("{page}/{pool}")));
         let (key, rules) = (page.to_string(), json!({"shared": true}));
@@ -341,7 +347,7 @@ fn a_new_partition_is_sent_the_policy_in_steps() {
 
 #[test]
 fn until_a_new_partition_has_the_whole_policy_nobody_books_there_and_no_unit_arrives_before_its_closure() {
-    let mut world = greeted();
+    let mut world = greeted_under(Rules::V3);
     for page in 0..24 {
         let pools = Vec::from_iter((0..1_024).map(|pool| format!("{page}/{pool}")));
         let (key, rules) = (page.to_string(), json!({"shared": true}));
@@ -367,7 +373,7 @@ fn until_a_new_partition_has_the_whole_policy_nobody_books_there_and_no_unit_arr
 
 #[test]
 fn a_new_partition_keeps_its_part_of_a_cap_that_is_divided_before_it_is_told_of_the_pool() {
-    let mut world = greeted();
+    let mut world = greeted_under(Rules::V3);
     for page in 0..26 {
         let (count, rules) = if page < 25 { (1_024, json!({})) } else { (1, json!({"max_per_account": 8})) };
         let pools = Vec::from_iter((0..count).map(|pool| format!("{page}/{pool}")));

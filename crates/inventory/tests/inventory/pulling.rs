@@ -58,7 +58,14 @@ pub fn shared_world() -> World {
     let mut world = World::stocked();
     world.stock("air", "flight", "0-99", "air+hotel");
     set_rules(&mut world, &["room"], json!({"shared": true}));
+    ask_for_pools(&mut world, "air+hotel", &["room"]);
     world
+}
+
+pub fn ask_for_pools(world: &mut World, to: &str, pools: &[impl AsRef<str>]) {
+    let ask = Ask::Pools(pools.iter().map(|pool| PoolDigest::of(pool.as_ref())).collect());
+    let command = pull("pools", to, world.chain("hotel").time_ms, ask);
+    assert_eq!(send(world, "hotel", command), None);
 }
 
 pub fn by_air(key: &str, mut rooms: Value) -> Value {

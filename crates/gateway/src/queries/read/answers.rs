@@ -43,7 +43,8 @@ impl Read {
                     view.replica.app().read_pool_by_digest(at, ledger, digest);
                 let (awaits_verdict, units) = (!pending.is_empty(), [free, booked, pending]);
                 let rules = Some(rules).filter(|rules| *rules != PoolRules::default());
-                if *counts && closed.is_empty() && rules.is_none() && is_plain {
+                let is_known = || units.iter().any(|units| !units.is_empty()) || self.lacking_pool(view).is_none();
+                if *counts && closed.is_empty() && rules.is_none() && is_plain && is_known() {
                     return (Answer::Counts(units.map(|units| units.len() as u32), source), awaits_verdict);
                 }
                 let tally = |units: Units| {
