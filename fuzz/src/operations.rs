@@ -33,6 +33,7 @@ pub static EXAMPLES: LazyLock<Vec<Value>> = LazyLock::new(|| {
         by_hotel("admit_account", json!({"account": ACCOUNT, "identities": [secret(ACCOUNT_SEED).identity()]})),
         by_hotel("limit_account", json!({"account": ACCOUNT, "max_units": 2})),
         by_hotel("suspend_account", json!({"account": ACCOUNT, "suspended": true})),
+        by_hotel("allow_partners", json!({"partners": ["rail"]})),
         by_hotel("rotate_operator", json!({"identities": [secret(110 + HOTEL).identity()]})),
         by_hotel(
             "set_validators",

@@ -27,6 +27,9 @@ pub const VALIDATOR_CHANGES_MAX: usize = 1_000;
 pub const MARGIN_MAX: u32 = 10_000;
 /// New cards in one operation, each of which costs every validator a pairing.
 pub const CARDS_MAX: usize = 16;
+/// The partitions that one ledger opens, and those that one of its accounts may open for it.
+pub const SIDES_MAX: usize = 4_096;
+pub const ACCOUNT_OPENINGS_MAX: u32 = 2_048;
 
 pub const WAIT_MS_DEFAULT: u64 = 10_000;
 pub const WAIT_MS_MAX: u64 = 600_000;
@@ -87,6 +90,7 @@ table! {
     VALIDATOR_CHANGES: 0..=VALIDATOR_CHANGES_MAX, "changes";
     CARDS: 0..=CARDS_MAX, "cards";
     PARTNERS: 0..=chimera_types::LEDGERS_PER_PARTITION_MAX - 1, "sets";
+    ALLOWED: 0..=chimera_types::LEDGERS_MAX, "ledgers";
     MARGIN: 1..=MARGIN_MAX, "hundredths of a percent";
     PAGE: 1..=PAGE_MAX, "items";
     WAIT: 0..=WAIT_MS_MAX, "ms";

@@ -99,6 +99,10 @@ words! {
         NotInLeg,
         /// Another rule of a pool.
         MinNights,
+        /// The ledger doesn't allow one of the partition's other ledgers as a partner.
+        NotAllowed,
+        /// The ledger, or the account for it, has opened as many partitions as it may.
+        TooManyPartitions,
     }
 
     /// Whose decision makes an outcome final.

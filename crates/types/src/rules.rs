@@ -125,6 +125,11 @@ impl Rules {
         self >= Rules::V4
     }
 
+    /// Whether a base chain opens its side of a partition at first use. Before, every ledger had to approve an addition.
+    pub fn opens_sides(self) -> bool {
+        self >= Rules::V4
+    }
+
     // Reads and extracts.
 
     /// A side records between which times a recovery has cut its chain, and is told the last heights that were decided

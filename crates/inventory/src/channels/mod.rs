@@ -87,6 +87,10 @@ pub enum Item {
     Onward(PartitionId, Lot, Vec<Claim>),
     /// Follows the units of a move between siblings, with the other end and the move's count.
     EndOfMove(PartitionId, u64),
+    /// An account that has asked to be known in an opened partition, with the key to its seals.
+    Unsealed(Sealed, Hash),
+    /// After a recovery, tells the base chain that an opened partition knows this account.
+    Knows(String),
 }
 
 /// Where the news of a recovery's closure goes.
@@ -114,7 +118,8 @@ impl Item {
                 POOL_NAME.allows(lot.pool.len()) && fits && claims.iter().all(Claim::is_valid)
             }
             Item::Open(introduction) => introduction.is_valid(),
-            Item::Sealed(sealed) => sealed.is_valid(),
+            Item::Sealed(sealed) | Item::Unsealed(sealed, _) => sealed.is_valid(),
+            Item::Knows(name) => name.len() <= KEY_BYTES_MAX,
             Item::Policy(pool, policy) | Item::FirstPolicy(pool, policy) | Item::Restated(pool, policy) => {
                 POOL_NAME.allows(pool.len()) && CLOSED_RANGES.allows(policy.closed.runs().len())
             }

@@ -313,7 +313,7 @@ impl Inventory {
                 run.concerns.is_recovery = true;
                 *next_set = Some(ValidatorSet::clone(&approved.recovery.next_set));
             }
-            Opened::Reveal(reveal) => side.reveal(&reveal),
+            Opened::Reveal(reveal) => side.reveal(&reveal.key),
             Opened::Page(page) if run.rules.restores_bookings() => side.take_page(page),
             Opened::Page(_) => return Err("an entry is malformed".into()),
             Opened::Marker => {}

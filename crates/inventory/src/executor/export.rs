@@ -28,7 +28,7 @@ impl Inventory {
     /// or which this side has already.
     pub(crate) fn reveals_with(&self, SealKeys { ledger, keys, authority }: &SealKeys) -> Vec<Entry> {
         let Some(own) = self.side(*ledger).map(|side| &side.decided().summary) else { return Vec::new() };
-        if own.v2.seals.closed.is_empty() {
+        if own.v2.seals.closed.is_empty() || self.partition.is_opened() {
             return Vec::new();
         }
         let others = self.sides.iter().filter(|side| side.state.ledger != *ledger).map(|side| {

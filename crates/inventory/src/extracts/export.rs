@@ -113,7 +113,7 @@ pub struct PrivateState {
     pub author: Author,
     /// For an account itself, and for an operator every account.
     pub holders: Vec<Holder>,
-    /// Whether the account has no room, and the party's named sections, of which there is none yet.
+    /// Whether the account has no room, and the party's named sections.
     pub is_full: Flagged,
     pub standings: Vec<Listed>,
     /// Of an operator's keys.

@@ -19,6 +19,7 @@ use crate::channels::ChannelStatus;
 use crate::extracts::sparse::Sparse;
 use crate::policy::authority::Authority;
 use crate::policy::holders::HolderNews;
+use crate::policy::openings::SidesNews;
 use crate::policy::policies::Policy;
 use crate::policy::recount::Recount;
 use crate::policy::siblings::Sibling;
@@ -186,14 +187,45 @@ pub struct Holder {
     pub number: Option<u32>,
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub struct Part {
     pub salt: Hash,
     /// The party's batches in the block.
     pub batches: Vec<Placed>,
     pub records: Records,
     pub standings: Vec<Listed>,
+    /// Only a base chain has any.
+    pub sides: Option<SidesNews>,
     pub party: Party,
+}
+
+/// No [`Party`] has this tag. It comes before a part's news of sides, if there is any.
+const SIDES_TAG: u8 = 2;
+
+impl BorshSerialize for Part {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.salt, &self.batches, &self.records, &self.standings).serialize(writer)?;
+        self.sides.iter().try_for_each(|sides| (SIDES_TAG, sides).serialize(writer))?;
+        self.party.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Part {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Part> {
+        let (salt, batches, records, standings, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        let (sides, tag) = match tag {
+            SIDES_TAG => (Some(SidesNews::deserialize_reader(reader)?), u8::deserialize_reader(reader)?),
+            _ => (None, tag),
+        };
+        Ok(Part {
+            salt,
+            batches,
+            records,
+            standings,
+            sides,
+            party: Party::deserialize_reader(&mut [tag].chain(reader))?,
+        })
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -236,9 +268,10 @@ impl Records {
 
 impl Part {
     pub fn leaf(&self) -> Hash {
-        let Part { salt, batches, records, standings, party } = self;
+        let Part { salt, batches, records, standings, sides, party } = self;
         let mut bytes = Vec::with_capacity(256);
         append(&mut bytes, &(salt, batches, records.digest, standings));
+        sides.iter().for_each(|sides| append(&mut bytes, &(SIDES_TAG, sides)));
         match party {
             Party::Account { holder, is_full } => append(&mut bytes, &(0u8, holder, is_full)),
             Party::Ledger { end, pruned, legs } => {

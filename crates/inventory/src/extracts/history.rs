@@ -16,6 +16,7 @@ use crate::extracts::extract::{Keys, Part, SideNews, StarNews};
 use crate::extracts::recent::{Recent, Retired};
 use crate::extracts::sparse::{self, Sparse};
 use crate::policy::authority::Authority;
+use crate::policy::openings::SidesNews;
 use crate::policy::rewinds::awaits_retelling;
 use crate::records::format::{Ordinal, Pruned};
 use crate::records::receipts::{Placed, Receipts};
@@ -40,12 +41,14 @@ pub struct Source {
     /// Its accounts have a part, whatever they did.
     pub roster: Option<Arc<Authority>>,
     pub standings: Vec<Listed>,
+    pub openings: BTreeMap<Author, SidesNews>,
 }
 
 pub struct SideSource {
     pub ledger: LedgerId,
     /// As it was before the block.
     pub authority: Arc<Authority>,
+    pub authority_after: Arc<Authority>,
     pub keys: extract::Records,
     pub end: Ordinal,
     pub pruned: Pruned,
@@ -197,6 +200,14 @@ impl Side {
         let appended = (before.keys.end..self.keys.len()).map(|ordinal| (ordinal, self.keys.raw(ordinal)));
         appended.filter(|(_, record)| !record.is_empty()).for_each(|(at, record)| sparse::push(&mut keys, at, &record));
         let (ledger, authority) = (self.ledger, before.summary.authority.clone());
-        SideSource { ledger, authority, keys: keys.into(), end: self.keys.len(), pruned: self.summary.v2.pruned }
+        let authority_after = self.summary.authority.clone();
+        SideSource {
+            ledger,
+            authority,
+            authority_after,
+            keys: keys.into(),
+            end: self.keys.len(),
+            pruned: self.summary.v2.pruned,
+        }
     }
 }

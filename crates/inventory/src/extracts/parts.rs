@@ -70,7 +70,8 @@ impl<'a> Parts<'a> {
     fn part(&self, author: Author, records: Records, party: Party) -> Part {
         let salt = Hash::of("chimera/2/salt", &(self.source.secret, &author));
         let standings = shown_to(&author, &self.source.standings);
-        Part { salt, batches: self.batches.get(&author).cloned().unwrap_or_default(), records, standings, party }
+        let sides = self.source.openings.get(&author).cloned();
+        Part { salt, batches: self.batches.get(&author).cloned().unwrap_or_default(), records, standings, sides, party }
     }
 
     /// In a solo block it only tells its standing, and what became of its pulls.

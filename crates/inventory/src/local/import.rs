@@ -182,6 +182,7 @@ impl Side {
                 Item::Fence(fence) => self.on_fence(source, fence),
                 Item::EndOfMove(peer, count) => self.on_end_of_move(source, peer, count),
                 Item::EndOfNews(plan) => self.on_end_of_news(source, plan),
+                Item::Knows(account) => self.introduce_account(source, &account),
                 item if from_base || self.heeds(source, &item) => self.receive(item),
                 _ => {}
             }

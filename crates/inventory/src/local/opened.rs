@@ -35,7 +35,8 @@ impl<'a> Opened<'a> {
                 (&BATCH_TAG, _) => Opened::Batch(Batch::open(network, partition, bytes)?),
                 (&IMPORT_TAG, rest) => Opened::Import(Box::new(Import::open(rest, partition)?)),
                 (&PEER_HANDOVER_TAG, rest) => Opened::PeerHandover(borsh::from_slice(rest).ok()?),
-                (&REVEAL_TAG, rest) => Opened::Reveal(borsh::from_slice(rest).ok()?),
+                // An opened partition may know only the accounts that its base chains keep up to date.
+                (&REVEAL_TAG, rest) if !partition.is_opened() => Opened::Reveal(borsh::from_slice(rest).ok()?),
                 (&PAGE_TAG, rest) => Opened::Page(borsh::from_slice(rest).ok()?),
                 (&RECOVERY_TAG, rest) => Opened::Recovery(Box::new(borsh::from_slice(rest).ok()?)),
                 _ => return None,

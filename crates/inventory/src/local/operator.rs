@@ -1,14 +1,15 @@
 //! What an operator does to its own side.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use chimera_ops::codec::Var;
 use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
 use chimera_ops::wire::{Body, Command, PoolDigest};
 use chimera_ops::{
     AdmitAccountBody, Author, CloseBody, CreateWithRulesBody, LimitAccountBody, Lot, MoveAllBody, MoveBody, Pools,
-    Reason, RetireBody, RevokeBookingBody, RevokePoolsBody, RotateOperatorBody, Sent, SetRulesBody, SetValidatorsBody,
-    StockBody, SuspendAccountBody, Units, UpgradeBody, WithdrawBody,
+    Reach, Reason, RetireBody, RevokeBookingBody, RevokePoolsBody, RotateOperatorBody, Sent, SetRulesBody,
+    SetValidatorsBody, StockBody, SuspendAccountBody, Units, UpgradeBody, WithdrawBody,
 };
 use chimera_types::PartitionId;
 
@@ -64,9 +65,16 @@ impl Local<'_> {
         if matches!(body, Body::SetValidators(_)) && self.has_outrun_check() {
             return Err(Reason::ValidatorsChanged);
         }
+        let opening = match body.reach() {
+            Reach::UnitsTo(to) if self.side.has_yet_to_open(to) => self.side.check_opening(to, None),
+            _ => Ok(()),
+        };
+        if opening == Err(Reason::Busy) {
+            return Err(Reason::Busy);
+        }
         let mut answer = Answer { operation: abridged(&subject.operation), index, ..Answer::default() };
         let mut report = Report::default();
-        answer.verdict.reason = self.apply(body, &mut report).err();
+        answer.verdict.reason = opening.and_then(|()| self.apply(body, &mut report)).err();
         if report.is_put_off {
             return Err(Reason::Unsettled);
         }
@@ -134,6 +142,10 @@ impl Local<'_> {
                 Ok(())
             }
             Body::Approve(approval) => self.side.approve(approval),
+            Body::AllowPartners(list) => {
+                self.side.summary.openings.partners = Some(Arc::new(list.partners.iter().copied().collect()));
+                Ok(())
+            }
             Body::Upgrade(UpgradeBody { rules }) => {
                 self.deliver_to_all(self.side.peers(), Item::Rules(*rules), report);
                 Ok(())
@@ -225,7 +237,12 @@ impl Local<'_> {
             self.side.seal_from_now_on(name, &account);
         }
         let item = self.side.account_item(name, &account);
-        self.side.peers().into_iter().for_each(|to| self.deliver(to, item.clone(), report));
+        // Listed partitions come first, and hear of every account.
+        let listed = Vec::from_iter(self.side.summary.peers().take_while(|peer| !peer.is_opened()));
+        listed.into_iter().for_each(|to| self.deliver(to, item.clone(), report));
+        let (opened, item) =
+            (Vec::from_iter(self.side.summary.openings.sides_of(name)), self.side.open_account_item(name, &account));
+        opened.into_iter().for_each(|to| self.deliver(to, item.clone(), report));
         self.side.receive(Item::Account(name.into(), account));
         Ok(())
     }

@@ -16,6 +16,7 @@ use crate::records::format::Answer;
 use crate::records::receipts::{Leaves, Subject};
 use crate::records::scratch::Scratch;
 use crate::state::book::BookSummary;
+use crate::state::openings::first_refusal;
 use crate::state::side::Side;
 
 /// By pool: the units that a pull may still take, and how many releases and claims there were to look at.
@@ -79,12 +80,17 @@ impl Local<'_> {
         let refusals = [
             (pull.seniority.since_ms.abs_diff(now_ms) >= PULL_LIFE_MS, Reason::Expired),
             (summary.v2.pulls.has_served(&key), Reason::KeyReused),
+        ];
+        first_refusal(refusals)?;
+        self.side.open_for(account, pull.to)?;
+        let summary = &self.side.summary;
+        let refusals = [
             (is_suspended, Reason::AccountSuspended),
             (most > 0 && !summary.v2.pulls.can_afford(puller, most, now_ms), Reason::AccountLimit),
             (first_hop != self.partition && !summary.serves_pulls_to(first_hop), Reason::Busy),
             (wants_units && summary.v2.quotas.counts.without_pulls.contains_key(&pull.to), Reason::Busy),
         ];
-        refusals.into_iter().find(|(applies, _)| *applies).map_or(Ok(()), |(_, reason)| Err(reason))?;
+        first_refusal(refusals)?;
         match &pull.ask {
             Ask::Units(needs) => {
                 if self.partition == base && self.side.summary.rules.forms_a_star() {

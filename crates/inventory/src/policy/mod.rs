@@ -12,6 +12,7 @@ pub mod fences;
 pub mod heard;
 pub mod holders;
 pub mod mending;
+pub mod openings;
 pub mod orders;
 pub mod outage;
 pub mod owners;

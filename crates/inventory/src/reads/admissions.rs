@@ -19,12 +19,24 @@ pub struct Admissions(Vec<(LedgerId, [Accounts; 2])>);
 struct Accounts {
     known: Arc<Authority>,
     sealed: Tree<Hash, Sealed>,
+    /// An opened partition hears of an account only when that first uses it.
+    is_partial: bool,
+}
+
+impl Accounts {
+    fn has_heard_of(&self, account: &str) -> bool {
+        !self.is_partial || self.known.accounts.contains_key(account)
+    }
 }
 
 impl Inventory {
     pub fn admissions(&self) -> Admissions {
-        let accounts =
-            |side: &SideSummary| Accounts { known: side.authority.clone(), sealed: side.v2.seals.closed.clone() };
+        let is_partial = self.partition.is_opened();
+        let accounts = |side: &SideSummary| {
+            // Its seals came with recalls, and nobody keeps them up to date.
+            let sealed = if is_partial { Tree::default() } else { side.v2.seals.closed.clone() };
+            Accounts { known: side.authority.clone(), sealed, is_partial }
+        };
         let sides = self.sides.iter().map(|side| (side.state.ledger, [&side.decided().summary, &side.state.summary]));
         Admissions(sides.map(|(ledger, states)| (ledger, states.map(accounts))).collect())
     }
@@ -45,7 +57,7 @@ impl Admissions {
     pub fn lacking(&self, account: &str, key: &Identity) -> impl Iterator<Item = LedgerId> {
         self.0.iter().filter_map(move |(ledger, states)| {
             let tag = tag(*ledger, account, key);
-            let admits = |Accounts { known, sealed }: &Accounts| {
+            let admits = |Accounts { known, sealed, .. }: &Accounts| {
                 known.admits(account, key) || sealed.values().any(|sealed| sealed.tags.contains(&tag))
             };
             (!states.iter().any(admits)).then_some(*ledger)
@@ -71,8 +83,16 @@ impl Admissions {
     }
 
     fn exclude_counting(&self, counts: impl Fn(LedgerId, &Identity) -> bool, account: &str, keys: &[Identity]) -> bool {
-        self.0.iter().any(|(_, states)| states.iter().all(|side| side.known.excludes(account)))
+        let shuts_out = |side: &Accounts| side.known.excludes(account) && side.has_heard_of(account);
+        let counts = |ledger, key: &Identity| counts(ledger, key) && self.has_heard_of(ledger, account);
+        self.0.iter().any(|(_, states)| states.iter().all(shuts_out))
             && keys.iter().all(|key| self.lacking(account, key).any(|ledger| counts(ledger, key)))
+    }
+
+    /// Whether the ledger's side can tell if it admits the account. An opened partition can't before that has pulled.
+    pub fn has_heard_of(&self, ledger: LedgerId, account: &str) -> bool {
+        let mut states = self.0.iter().filter(|(own, _)| *own == ledger).flat_map(|(_, states)| states);
+        states.any(|side| side.has_heard_of(account))
     }
 
     /// Whether the ledger's base chain has told the partition whom it admits.

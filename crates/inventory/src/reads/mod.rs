@@ -9,6 +9,7 @@ pub mod census;
 mod counted;
 pub mod feed;
 mod losses;
+pub mod openings;
 pub mod plan;
 mod policy_audit;
 pub mod supply;

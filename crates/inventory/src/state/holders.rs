@@ -47,6 +47,7 @@ impl Side {
             self.disclose_to_mesh(pool);
             self.introduce_pool(to, pool);
         } else if self.partition == self.base {
+            self.open_side(to);
             self.make_holder(to, pool);
         }
         self.tell_ahead(to, pool);

@@ -36,7 +36,7 @@ impl Side {
             }
             Item::Retire(name) => self.retire(&name),
             Item::Onward(to, lot, claims) if self.partition == self.base => self.pass_on(to, lot, claims),
-            Item::Onward(..) | Item::EndOfMove(..) | Item::Fence(_) | Item::EndOfNews(_) => {}
+            Item::Onward(..) | Item::EndOfMove(..) | Item::Fence(_) | Item::EndOfNews(_) | Item::Knows(_) => {}
             Item::Account(name, account) => {
                 let accounts = &mut Arc::make_mut(&mut self.summary.authority).accounts;
                 if accounts.len() < ACCOUNTS_MAX || accounts.contains_key(&name) {
@@ -44,6 +44,10 @@ impl Side {
                 }
             }
             Item::Sealed(sealed) => self.receive_sealed(sealed),
+            Item::Unsealed(sealed, key) => {
+                self.receive_sealed(sealed);
+                self.reveal(&key);
+            }
             Item::FirstPolicy(name, _) if pools.find(&PoolDigest::of(&name)).is_some() => {}
             Item::Policy(name, policy) | Item::FirstPolicy(name, policy) => self.replace_policy(&name, policy),
             Item::Operators(identities) => Arc::make_mut(&mut self.summary.authority).operators = identities,

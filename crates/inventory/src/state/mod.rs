@@ -10,6 +10,7 @@ pub mod items;
 pub mod mending;
 pub mod mirrored;
 pub mod opening;
+pub mod openings;
 pub mod owners;
 pub mod peer_sets;
 pub mod policies;

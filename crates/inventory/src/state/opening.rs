@@ -43,10 +43,11 @@ impl SideSummary {
 }
 
 impl Side {
-    /// The partition that an operation sends units to, if there is no open channel to it.
+    /// The partition that an operation sends units to, if no channel to it is open or would open.
     pub fn unreached_by(&self, body: &Body) -> Option<PartitionId> {
         let Reach::UnitsTo(to) = body.reach() else { return None };
-        Some(to).filter(|&to| to != self.partition && !self.summary.reaches(self.first_stop(to)))
+        let is_reached = to == self.partition || self.summary.reaches(self.first_stop(to)) || self.has_yet_to_open(to);
+        Some(to).filter(|_| !is_reached)
     }
 
     pub fn approve(&mut self, approval: &Approval) -> Result<(), Reason> {
@@ -72,6 +73,7 @@ impl Side {
             self.begin_channel(*partition, partners.iter().chain([own]).cloned().collect())?;
         } else if self.summary.rules.forgets_abandoned_partners() && channels.contains_key(partition) {
             let alone = Introduction { peer: *partition, first: vec![own.clone()], last: Vec::new() };
+            self.note_addition(*partition, &[self.ledger], false);
             self.sending.remove(partition);
             self.add_channel(Added(alone, false));
         }
@@ -111,6 +113,10 @@ impl Side {
             return Err(Reason::TooComplex);
         }
         first.sort_by_key(|set| set.id);
+        let ledgers = Vec::from_iter(first.iter().map(|set| set.id.ledger));
+        if self.has_opened(&ledgers) {
+            return Err(Reason::RivalAddition);
+        }
         let introduction = Introduction { peer, first, last: Vec::new() };
         // A key without its proof of possession could cancel this ledger's own keys in a sum.
         let cards = introduction.first.iter().flat_map(|set| &set.validators).map(|validator| &validator.card);
@@ -120,6 +126,7 @@ impl Side {
         }
         self.sending.remove(&peer);
         self.add_channel(Added(introduction, false));
+        self.note_addition(peer, &ledgers, false);
         self.greet(peer);
         Ok(())
     }
@@ -134,6 +141,7 @@ impl Side {
         let is_new = *peer != self.partition && !self.summary.channels.contains_key(peer);
         if is_new && self.has_room_for_channel() && first.iter().any(|set| set.id.ledger == self.ledger) {
             let peer = *peer;
+            self.note_addition(peer, &Vec::from_iter(first.iter().map(|set| set.id.ledger)), true);
             self.add_channel(Added(introduction, true));
             // Older rules have introduced it, and it may have sent something under those.
             if self.relays_to(peer) {
@@ -144,7 +152,8 @@ impl Side {
 
     fn has_room_for_channel(&self) -> bool {
         let is_hub = self.summary.rules.forms_a_star() && self.partition == self.base;
-        self.summary.channels.len() < if is_hub { BASE_CHANNELS_MAX } else { CHANNELS_MAX }
+        self.summary.channels.len() - self.summary.openings.sides.size()
+            < if is_hub { BASE_CHANNELS_MAX } else { CHANNELS_MAX }
     }
 
     /// In a recovery, opens a channel that is missing or closed. A closed one may be left from another proposal, so it
@@ -170,6 +179,10 @@ impl Side {
             Added(Introduction { last: Vec::new(), ..Introduction::of(&channel.peer_sets) }, channel.is_open)
         };
         added.map(saved).collect()
+    }
+
+    pub fn open_channel(&mut self, peer: PartitionId) {
+        self.summary.channels.insert(peer, Channel::new(Sets::new(self.network.clone(), peer), true));
     }
 
     /// A mirror's end of a channel, which is made if it is new.

@@ -169,7 +169,8 @@ impl Side {
                 }
                 let remainder = cap.remainder(&account).saturating_add(units.into());
                 let knows_pool = !self.summary.rules.forms_a_star() || self.holders(pool).contains(&to);
-                let can_grant = to == self.partition || (knows_pool && self.may_grant_to(to));
+                let knows_account = !to.is_opened() || self.summary.openings.knows(to, &account);
+                let can_grant = to == self.partition || (knows_pool && knows_account && self.may_grant_to(to));
                 let granted = if can_grant { remainder.clamp(0, u32::MAX.into()) } else { 0 };
                 cap.remainders.insert_mut(account.clone(), remainder - granted);
                 if granted > 0 {

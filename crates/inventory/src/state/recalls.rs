@@ -70,13 +70,14 @@ impl Side {
 
     /// Answers a recall, and returns how much less the partition is charged.
     ///
-    /// An account that is still sealed here has never booked here. Of one that is known, only unused quota goes at once.
+    /// An account that is still sealed here, or that an opened partition hasn't heard of, has never booked here. Of one that is
+    /// known, only unused quota goes at once.
     pub(super) fn give_back(&self, account: &str, cap: &mut Cap) -> u32 {
         let share = cap.share(account);
         let is_sealed = account.parse().is_ok_and(|id: Hash| self.summary.v2.seals.closed.contains_key(&id));
         let returned = match self.summary.authority.accounts.contains_key(account) {
             true => share.quota,
-            false if is_sealed => share.charged,
+            false if is_sealed || self.partition.is_opened() => share.charged,
             false => 0,
         };
         if returned > 0 {

@@ -57,13 +57,17 @@ impl Side {
 
     /// On the base chain. Units that can't go on stay here, like any that have come home.
     pub fn pass_on(&mut self, to: PartitionId, mut lot: Lot, claims: Vec<Claim>) {
+        if claims.is_empty() {
+            self.open_side(to);
+        }
         let sent = lot.units.clone();
         let has_twins = self.drop_twins(&mut lot) > 0;
         self.receive(Item::Units(lot.clone()));
         let Some(pool) = self.pools.find(&PoolDigest::of(&lot.pool)) else { return };
-        let summary = &mut self.summary;
+        let (is_allowed, summary) = (self.disallowed(to).is_none(), &mut self.summary);
         let goes_on = match claims.is_empty() {
             true => summary.reaches(to),
+            false if !is_allowed => false,
             false => {
                 !has_twins && summary.serves_pulls_to(to) && !summary.v2.quotas.counts.without_pulls.contains_key(&to)
             }

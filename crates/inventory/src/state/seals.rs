@@ -122,7 +122,7 @@ impl Side {
         }
     }
 
-    pub fn reveal(&mut self, Reveal { key, .. }: &Reveal) {
+    pub fn reveal(&mut self, key: &Hash) {
         let Seals { closed, revealed, .. } = &mut self.summary.v2.seals;
         if let Some(sealed) = closed.get(&id_of(key)).cloned() {
             closed.remove_mut(&sealed.id);

@@ -27,6 +27,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "kept_pages" => kept_pages,
     "mending" => mending,
     "newcomers" => newcomers,
+    "openings" => openings,
     "pull_deposits" => v2.pulls.deposits,
     "pulled" => pulled,
     "replays" => replays,

@@ -19,6 +19,7 @@ use crate::policy::fences::Fences;
 use crate::policy::heard::Heard;
 use crate::policy::holders::Holders;
 use crate::policy::mending::Mending;
+use crate::policy::openings::Openings;
 use crate::policy::orders::Orders;
 use crate::policy::outage::Outage;
 use crate::policy::owners::Owners;
@@ -90,6 +91,7 @@ pub struct SideSummary {
     pub channels: BTreeMap<PartitionId, Channel>,
     pub siblings: Siblings,
     pub holders: Holders,
+    pub openings: Openings,
     /// On a base chain, the units that the last block has kept, and not [passed on](crate::state::relay).
     pub kept: Vec<(u32, Units)>,
     /// On a base chain, those that it is [welcoming](crate::state::welcome), each with the next pool to tell it of.
@@ -182,8 +184,9 @@ impl Side {
         let (genesis, base) = (network.ledger(ledger), network.base_chain(ledger));
         let account = |&identity| Account { identities: vec![identity], ..Account::default() };
         let accounts = genesis.accounts.iter().map(|(name, identity)| (name.clone(), account(identity))).collect();
-        // A partition that was added trusts no key until its base chain has sent the present ones.
-        let authority = match partition == base || network.addition_of(partition).is_none() {
+        // A partition that was added or opened trusts no key until its base chain has sent the present ones.
+        let authority = match partition == base || !(partition.is_opened() || network.addition_of(partition).is_some())
+        {
             true => Authority { operators: vec![genesis.operator], accounts },
             false => Authority { operators: Vec::new(), accounts: BTreeMap::new() },
         };
@@ -198,6 +201,7 @@ impl Side {
             channels: Side::first_channels(network, partition, ledger),
             siblings: Siblings::default(),
             holders: Holders::default(),
+            openings: Openings::default(),
             kept: Vec::new(),
             newcomers: BTreeMap::new(),
             sweep: Sweep::default(),
@@ -245,6 +249,10 @@ impl Side {
         partition: PartitionId,
         ledger: LedgerId,
     ) -> BTreeMap<PartitionId, Channel> {
+        if partition.is_opened() {
+            let base = network.base_chain(ledger);
+            return [(base, Channel::new(Sets::new(network.clone(), base), true))].into_iter().collect();
+        }
         let is_added = |partition| network.addition_of(partition).is_some();
         let peers = network.partitions_of(ledger).filter(|&peer| peer != partition);
         let sets = peers.filter_map(|peer| match is_added(partition) {

@@ -36,6 +36,11 @@ impl Side {
         {
             self.summary.approvals = Approvals::unlisted(self.summary.set.id.epoch);
         }
+        if rules.opens_sides() && !old.opens_sides() {
+            for (&peer, channel) in self.summary.channels.clone().iter() {
+                self.note_addition(peer, channel.peer_sets.ledgers(), channel.is_open);
+            }
+        }
         Ok(())
     }
 }

@@ -23,6 +23,9 @@ impl Side {
     /// Opens a base chain's closed channel.
     pub fn welcome(&mut self, newcomer: PartitionId) {
         self.summary.channels.entry(newcomer).and_modify(|channel| channel.is_open = true);
+        if let Some(ledgers) = self.summary.openings.added.get(&newcomer).cloned() {
+            self.note_addition(newcomer, &ledgers, true);
+        }
         if self.summary.rules.welcomes_in_steps() {
             self.send_all(&[newcomer], self.consent_items());
             self.summary.newcomers.insert(newcomer, 0);
@@ -68,7 +71,13 @@ impl Side {
         if self.summary.rules.forms_a_star() {
             self.presume_all_holders();
         }
-        for items in [self.key_items(), self.consent_items(), self.pool_policy_items()] {
+        let (opened, listed): (Vec<_>, Vec<_>) = peers.iter().partition(|peer| peer.is_opened());
+        self.send_all(&listed, self.key_items());
+        for (account, side) in self.summary.openings.clone().all_known() {
+            self.introduce_account(*side, account);
+        }
+        self.send_all(&opened, vec![Item::Operators(self.summary.authority.operators.clone())]);
+        for items in [self.consent_items(), self.pool_policy_items()] {
             self.send_all(peers, items);
         }
     }
@@ -80,7 +89,7 @@ impl Side {
         accounts.chain([Item::Operators(authority.operators.clone())]).collect()
     }
 
-    fn consent_items(&self) -> Vec<Item> {
+    pub fn consent_items(&self) -> Vec<Item> {
         Vec::from_iter((self.summary.v2.consent > 0).then_some(Item::Rules(self.summary.v2.consent)))
     }
 

@@ -79,11 +79,13 @@ impl Inventory {
             Author::Operator(_) => (numbers.keys().map(holder).collect(), false),
         };
         let side = author.operator().and_then(|ledger| self.side(ledger));
+        let mut sections = Sections::default();
+        sections.put("sides", &self.sides[0].state.summary.openings.all_for(&author));
         PrivateState {
             standings: shown_to(&author, standings),
             author,
             holders,
-            is_full: Flagged(is_full, Sections::default()),
+            is_full: Flagged(is_full, sections),
             pruned: side.map(|side| side.state.summary.v2.pruned).unwrap_or_default(),
         }
     }

@@ -24,6 +24,8 @@ use crate::policy::expiry::{DUE_AT_ONCE_MS, STEP_MS};
 use crate::pools::PoolsMark;
 use crate::records::receipts::Placed;
 use crate::state::deadlines::Changes;
+use crate::state::side::Side;
+use crate::state::track::Track;
 use crate::storage::{CHUNK_ITEMS, Chunk};
 use crate::views::speaks_for;
 use crate::views::standings::changed_alone;
@@ -67,9 +69,13 @@ impl Inventory {
         let first = &self.sides[place.parts[0].slot];
         let rewind = first.state.summary.rewinds.get(first.start().summary.rewinds.len());
         let is_solo = place.parts.len() < self.sides.len();
+        // An account is shown nothing of an opened partition before the block in which the last side hears of it.
+        let has_news =
+            |side: &Track<Side>| !Arc::ptr_eq(&side.start().summary.authority, &side.state.summary.authority);
+        let may_admit = place.trades && self.partition.is_opened() && self.sides.iter().any(has_news);
         let standings = match place.trades {
             // A merge may void blocks that told of changes, so the first block after it has every standing.
-            true => self.standings(draft.height.abs_diff(self.book.state.summary.era) <= 1),
+            true => self.standings(may_admit || draft.height.abs_diff(self.book.state.summary.era) <= 1),
             false if is_solo && rules.tells_standings_when_solo() => changed_alone(first),
             false => Vec::new(),
         };
@@ -96,6 +102,7 @@ impl Inventory {
             book,
             roster,
             standings,
+            openings: first.state.summary.openings.news(&first.start().summary.openings, first.state.ledger),
         };
         let own =
             source.book.as_ref().map_or_else(OwnRecords::new, |book| self.records_in_book(book, &BTreeMap::new()));
@@ -177,10 +184,18 @@ impl Inventory {
     fn shown_positions(&self, source: &Source, keys: &[Identity]) -> Vec<u32> {
         let is_shown = |author: Author| {
             let then = source.sides.iter().map(|side| (side.ledger, &*side.authority));
-            self.is_entitled(keys, &author) || speaks_for(keys, &author, then)
+            // A party's first operation in an opened partition may be in the very block that brings its keys.
+            let since = source.sides.iter().map(|side| (side.ledger, &*side.authority_after));
+            self.is_entitled(keys, &author)
+                || speaks_for(keys, &author, then)
+                || (self.partition.is_opened() && speaks_for(keys, &author, since))
         };
         // Every side must admit an account's key, so one side's list rules nearly all accounts out.
-        let mut lists = vec![&self.sides[0].decided().summary.authority, &source.sides[0].authority];
+        let mut lists = vec![
+            &self.sides[0].decided().summary.authority,
+            &source.sides[0].authority,
+            &source.sides[0].authority_after,
+        ];
         lists.dedup_by(|one, other| Arc::ptr_eq(one, other));
         let accounts = lists.into_iter().flat_map(|authority| &authority.accounts);
         let keyed = accounts.filter(|(_, account)| keys.iter().any(|key| account.identities.contains(key)));

@@ -21,7 +21,7 @@ use crate::records::format::Ordinal;
 use crate::records::receipts::Receipts;
 use crate::state::side::Side;
 use crate::storage::CHUNK_ITEMS;
-use crate::views::speaks_for;
+use crate::views::{may_have_records, speaks_for};
 
 const MALFORMED: &str = "the extract is malformed";
 /// More than a block's operations append, with the empty records that close chunks early.
@@ -142,6 +142,9 @@ impl Inventory {
                 bytes += mirror_keys(&mut self.sides[slot].state, part, draft.time_ms)?;
             }
         }
+        for (author, news) in shown.iter().filter_map(|(author, part)| Some((author, part.as_ref()?.sides.as_ref()?))) {
+            self.sides[place.parts[0].slot].state.summary.openings.mirror(author, news);
+        }
         for ((ledger, name), standing) in own().flat_map(|part| &part.standings) {
             let link = draft.links.iter().position(|link| link.set.ledger == *ledger).ok_or(MALFORMED)?;
             let (told, limits) = (
@@ -173,9 +176,10 @@ impl Inventory {
         let receipts = Receipts::mirrored(self.partition, header, batches, extract.outcomes);
         let receipts = Some(Arc::new(receipts.ok_or("the outcomes are not those of this block")?));
 
-        let is_in_roster =
-            |name: &String| place.trades && self.sides[0].state.summary.authority.accounts.contains_key(name);
-        let exists = |author: &Author| if let Author::Account(name) = author { is_in_roster(name) } else { true };
+        let exists = |author: &Author| {
+            (place.trades || author.operator().is_some())
+                && may_have_records(author, self.sides.iter().map(|side| &side.state))
+        };
         let lacking = shown.iter().filter(|(author, part)| part.is_none() && exists(author));
         let lacking: Vec<_> = lacking.map(|(author, _)| author.clone()).collect();
         let concerns = Concerns { prunes: self.has_pruned(&place), ..Concerns::default() };

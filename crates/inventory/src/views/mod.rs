@@ -17,6 +17,7 @@ use chimera_types::{Applied, Hash, Header, Height, Identity, PieceSource, Views}
 
 use crate::inventory::Inventory;
 use crate::policy::authority::Authority;
+use crate::state::side::Side;
 
 /// Whether one of `keys` speaks for `author`, given the authority of each ledger that has a say in that.
 pub fn speaks_for<'a>(
@@ -30,6 +31,20 @@ pub fn speaks_for<'a>(
             sides.any(|(ledger, side)| ledger == *own && keys.iter().any(|key| side.operators.contains(key)))
         }
     }
+}
+
+/// Whether a mirror that isn't shown a party's part may thereby miss something. In an opened partition a party has done
+/// nothing before the sides have heard of it.
+fn may_have_records<'a>(party: &Author, sides: impl Iterator<Item = &'a Side>) -> bool {
+    sides.enumerate().all(|(slot, side)| match party {
+        Author::Account(name) if slot == 0 || side.partition.is_opened() => {
+            side.summary.authority.accounts.contains_key(name)
+        }
+        Author::Operator(own) if side.ledger == *own && side.partition.is_opened() => {
+            !side.summary.authority.operators.is_empty()
+        }
+        _ => true,
+    })
 }
 
 impl Inventory {

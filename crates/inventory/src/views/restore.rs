@@ -17,6 +17,7 @@ use crate::policy::orders::{Orders, Progress};
 use crate::state::book::Book;
 use crate::state::side::{Side, Unsettled};
 use crate::storage::{Blob, BlobReader, unreadable};
+use crate::views::may_have_records;
 
 /// In place of the number of the rules, with which a validator's snapshot begins.
 pub const MIRROR_FORMAT: u32 = 1 << 31 | 1;
@@ -114,16 +115,14 @@ impl Inventory {
         (summary.v2.pruned, summary.mirrored.first_deadline_ms) = (public.pruned, public.first_deadline_ms);
         summary.deadlines.apply(&public.deadlines);
         for party in &parties {
-            let Flagged(is_full, sections) = party.is_full.clone();
+            let Flagged(is_full, mut sections) = party.is_full.clone();
+            sides[0].summary.openings.mirror(&party.author, &sections.take("sides").map_err(unreadable)?);
             sections.finish().map_err(unreadable)?;
             summary.mirrored.note(&party.standings);
             party.holders.iter().for_each(|holder| summary.mirror_holder(holder));
             summary.mirrored.full.extend(party.holders.iter().filter(|_| is_full).map(|own| own.name.clone()));
         }
-        let exists = |author: &&Author| match author {
-            Author::Account(name) => sides[0].summary.authority.accounts.contains_key(name),
-            Author::Operator(_) => true,
-        };
+        let exists = |author: &&Author| may_have_records(author, sides.iter());
         let lacking = mirror.authors().filter(exists).filter(|own| parties.iter().all(|party| party.author != **own));
         mirror.gaps = lacking.cloned().collect();
 

@@ -1,6 +1,7 @@
 //! Every operation. Each has one module with all that is particular to it, and one row in the table here.
 
 mod admit_account;
+mod allow_partners;
 mod approve;
 mod book;
 mod cancel;
@@ -31,9 +32,10 @@ pub(crate) use self::table::Sender;
 pub(crate) use self::traits::{Form, Site};
 pub use self::traits::{Pools, Reach, Role};
 pub use self::{
-    admit_account::*, approve::*, book::*, cancel::*, close::*, feed::*, limit_account::*, list_bookings::*,
-    move_units::*, read_account::*, read_booking::*, read_pool::*, retire::*, revoke::*, rotate_operator::*, search::*,
-    set_rules::*, set_validators::*, stock::*, suspend_account::*, upgrade::*, withdraw::*,
+    admit_account::*, allow_partners::*, approve::*, book::*, cancel::*, close::*, feed::*, limit_account::*,
+    list_bookings::*, move_units::*, read_account::*, read_booking::*, read_pool::*, retire::*, revoke::*,
+    rotate_operator::*, search::*, set_rules::*, set_validators::*, stock::*, suspend_account::*, upgrade::*,
+    withdraw::*,
 };
 
 // A write's row has its number in leaves, its `op`, its JSON, who sends it, and its wire forms with their tags. Stored
@@ -61,6 +63,7 @@ table::operations! {
             16 SetRules(SetRulesBody), 20 CreateWithRules(CreateWithRulesBody), 22 MergeRules(Box<MergeRulesBody>)
         ];
         16 "revoke" Revoke(Revoke) by Operator => [17 RevokeBooking(RevokeBookingBody), 18 RevokePools(RevokePoolsBody)];
+        19 "allow_partners" AllowPartners(AllowPartners) by Operator => [23 AllowPartners(AllowPartnersBody)];
     }
     // What has a wire form, but no JSON.
     internal {

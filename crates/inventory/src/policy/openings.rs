@@ -1,0 +1,105 @@
+//! What a base chain keeps of the partitions that [open by themselves](crate::state::openings): its ledger's sides, the
+//! accounts that each has been told of, and the partners that it allows.
+//!
+//! All of that shows whom the ledger deals with. So a mirror has only what its own parties are told.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::Author;
+use chimera_types::{Epoch, LedgerId, PartitionId};
+
+use crate::storage::Tree;
+
+pub type Partners = Arc<BTreeSet<LedgerId>>;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Openings {
+    /// Each with the epoch of the set that decided its opening. A mirror has 0 there.
+    pub sides: Tree<PartitionId, Epoch>,
+    known: Tree<(String, PartitionId), ()>,
+    /// How many sides each account has opened.
+    pub counts: Tree<String, u32>,
+    /// `None` stands for those of the genesis.
+    pub partners: Option<Partners>,
+    /// The ledgers of each partition that the ledger has approved as an addition.
+    pub added: Arc<BTreeMap<PartitionId, Vec<LedgerId>>>,
+    /// The sides that this block has opened, and those that it has told of an account.
+    #[borsh(skip)]
+    fresh: Vec<(Option<String>, PartitionId)>,
+}
+
+/// What one party is told: by a block, the changes, and by a snapshot, everything.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SidesNews {
+    pub sides: Vec<PartitionId>,
+    pub partners: Option<Partners>,
+}
+
+impl Openings {
+    pub fn begin_block(&mut self) {
+        self.fresh.clear();
+    }
+
+    pub fn open(&mut self, side: PartitionId, epoch: Epoch) {
+        self.sides.insert_mut(side, epoch);
+        self.fresh.push((None, side));
+    }
+
+    pub fn knows(&self, side: PartitionId, account: &str) -> bool {
+        self.known.contains_key(&(account.into(), side))
+    }
+
+    pub fn introduce(&mut self, side: PartitionId, account: &str) {
+        if !self.knows(side, account) {
+            self.known.insert_mut((account.into(), side), ());
+            self.fresh.push((Some(account.into()), side));
+        }
+    }
+
+    /// The sides that have been told of an account, in order.
+    pub fn sides_of(&self, account: &str) -> impl Iterator<Item = PartitionId> {
+        let all = self.known.range((account.into(), PartitionId::MIN)..=(account.into(), PartitionId::MAX));
+        all.map(|((_, side), ())| *side)
+    }
+
+    /// By account, the sides that have been told of it.
+    pub fn all_known(&self) -> impl Iterator<Item = &(String, PartitionId)> {
+        self.known.keys()
+    }
+
+    /// What the block tells each party. `before` are those of its parent.
+    pub fn news(&self, before: &Openings, ledger: LedgerId) -> BTreeMap<Author, SidesNews> {
+        let mut news = BTreeMap::<_, SidesNews>::new();
+        for (account, side) in &self.fresh {
+            news.entry(account.clone().map_or(Author::Operator(ledger), Author::Account))
+                .or_default()
+                .sides
+                .push(*side);
+        }
+        if self.partners != before.partners {
+            news.entry(Author::Operator(ledger)).or_default().partners = self.partners.clone();
+        }
+        news
+    }
+
+    pub fn all_for(&self, party: &Author) -> SidesNews {
+        match party {
+            Author::Account(name) => SidesNews { sides: self.sides_of(name).collect(), partners: None },
+            Author::Operator(_) => {
+                SidesNews { sides: self.sides.keys().copied().collect(), partners: self.partners.clone() }
+            }
+        }
+    }
+
+    pub fn mirror(&mut self, party: &Author, news: &SidesNews) {
+        for &side in &news.sides {
+            self.sides.insert_mut(side, 0);
+            if let Author::Account(name) = party {
+                self.known.insert_mut((name.clone(), side), ());
+            }
+        }
+        self.partners = news.partners.clone().or(self.partners.take());
+    }
+}

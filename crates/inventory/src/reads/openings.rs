@@ -1,0 +1,35 @@
+//! What a base chain's decided state says of the partitions that open by themselves.
+
+use chimera_ops::Author;
+use chimera_types::{LedgerId, PartitionId};
+
+use crate::inventory::Inventory;
+use crate::policy::openings::Openings;
+
+impl Inventory {
+    pub(crate) fn openings(&self) -> &Openings {
+        &self.sides[0].decided().summary.openings
+    }
+
+    /// The opened partitions that this base chain has told of an account, or all of its operator's.
+    pub fn known_in(&self, party: &Author) -> Vec<PartitionId> {
+        let is_own = party.operator().is_none_or(|ledger| ledger == self.sides[0].state.ledger);
+        if is_own { self.openings().all_for(party).sides } else { Vec::new() }
+    }
+
+    /// Whether this base chain has told an opened partition of the account.
+    pub fn has_introduced(&self, account: &str, partition: PartitionId) -> bool {
+        self.openings().knows(partition, account)
+    }
+
+    /// The id under which this base chain has opened a partition of the same ledgers, or would.
+    pub fn current_id(&self, partition: PartitionId) -> PartitionId {
+        self.sides[0].state.open_side_like(partition).unwrap_or(partition.with_serial(0))
+    }
+
+    /// A member of an opened partition that this base chain doesn't allow. An account's gateway isn't told of any.
+    pub fn disallowed(&self, partition: PartitionId) -> Option<LedgerId> {
+        let side = &self.sides[0].state;
+        side.disallowed(partition).filter(|_| self.covers(&Author::Operator(side.ledger)))
+    }
+}

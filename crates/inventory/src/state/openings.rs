@@ -1,0 +1,163 @@
+//! How a base chain opens its ledger's side of a partition that nobody has set up.
+//!
+//! It does so when one of its accounts pulls to that partition, or its operator sends units there. It asks no partner and
+//! waits for none: the side begins on this opening alone, and units come home from it only by transfers. The partition hears
+//! of an account at that account's first pull, and from then on of each change to it. See journal/opening.md.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use chimera_ops::Reason;
+use chimera_ops::limits::{ACCOUNT_OPENINGS_MAX, SIDES_MAX};
+use chimera_types::{LedgerId, PartitionId};
+
+use crate::channels::Item;
+use crate::policy::authority::Account;
+use crate::policy::openings::Partners;
+use crate::state::side::Side;
+
+/// Accounts leave this many sides to the operator.
+const OPERATOR_SIDES: usize = SIDES_MAX / 8;
+
+/// Fails with the first reason that applies.
+pub fn first_refusal(refusals: impl IntoIterator<Item = (bool, Reason)>) -> Result<(), Reason> {
+    refusals.into_iter().find(|(applies, _)| *applies).map_or(Ok(()), |(_, reason)| Err(reason))
+}
+
+impl Side {
+    /// The ledgers with which this one opens partitions.
+    pub fn partners(&self) -> Partners {
+        let founders = 0..self.network.genesis().ledgers.len() as LedgerId;
+        let first = || Arc::new(founders.clone().filter(|_| founders.contains(&self.ledger)).collect());
+        self.summary.openings.partners.clone().unwrap_or_else(first)
+    }
+
+    /// A member of an opened partition that this ledger doesn't allow.
+    pub fn disallowed(&self, partition: PartitionId) -> Option<LedgerId> {
+        let founders = self.network.genesis().ledgers.len();
+        let allows = |other: LedgerId| match &self.summary.openings.partners {
+            Some(partners) => partners.contains(&other),
+            None => usize::from(other.max(self.ledger)) < founders,
+        };
+        partition.members()?.iter().copied().find(|&member| member != self.ledger && !allows(member))
+    }
+
+    /// Whether a listed partition has these ledgers, or may come to have them. A key could book in both.
+    fn is_listed(&self, ledgers: &[LedgerId]) -> bool {
+        // Replicas learn of additions at different times, so only the genesis and the ledger's own approvals count.
+        let mut all = self.network.genesis().partitions.iter().chain(self.summary.openings.added.values());
+        all.any(|listed| listed == ledgers)
+    }
+
+    /// Whether this is a base chain that could open the partition, and hasn't.
+    pub fn has_yet_to_open(&self, partition: PartitionId) -> bool {
+        self.partition == self.base
+            && self.summary.rules.opens_sides()
+            && partition.is_opened()
+            && !self.summary.openings.sides.contains_key(&partition)
+    }
+
+    /// Whether it has the id that its ledgers' next partition takes.
+    fn is_next(&self, partition: PartitionId) -> bool {
+        let fits = |members: &[LedgerId]| members.contains(&self.ledger) && !self.is_listed(members);
+        partition.serial() == 0 && partition.members().is_some_and(|members| fits(&members))
+    }
+
+    /// Why the operator, or else this account, may not open a partition.
+    pub fn check_opening(&self, partition: PartitionId, account: Option<&str>) -> Result<(), Reason> {
+        let openings = &self.summary.openings;
+        let opened = account.and_then(|account| openings.counts.get(account)).copied().unwrap_or(0);
+        let room = if account.is_some() { SIDES_MAX - OPERATOR_SIDES } else { SIDES_MAX };
+        let standing = account.and_then(|name| self.summary.authority.accounts.get(name));
+        let refusals = [
+            (self.disallowed(partition).is_some(), Reason::NotAllowed),
+            (standing.is_some_and(|account| account.suspended), Reason::AccountSuspended),
+            // The gateway has yet to learn of an addition.
+            (!self.is_next(partition), Reason::Busy),
+            (openings.sides.size() >= room || opened >= ACCOUNT_OPENINGS_MAX, Reason::TooManyPartitions),
+        ];
+        first_refusal(refusals)
+    }
+
+    /// Opens a side, unless it is open or can't be. That takes no consent, so callers [check](Side::check_opening) first,
+    /// but for a move from a sibling: the operator has ordered that, and it is certified already.
+    pub fn open_side(&mut self, partition: PartitionId) {
+        if self.has_yet_to_open(partition) && self.is_next(partition) {
+            self.summary.openings.open(partition, self.summary.set.id.epoch);
+            self.open_channel(partition);
+            self.send_all(&[partition], self.consent_items());
+            self.send(partition, &Item::Operators(self.summary.authority.operators.clone()));
+            self.summary.v2.pulls.urgent_sends += 1;
+        }
+    }
+
+    /// For an account's pull: has the base chain open the partition that it names, and tell that of the account.
+    pub fn open_for(&mut self, account: &str, partition: PartitionId) -> Result<(), Reason> {
+        if !(partition.is_opened() && self.partition == self.base && self.summary.rules.opens_sides()) {
+            return Ok(());
+        }
+        if self.has_yet_to_open(partition) {
+            self.check_opening(partition, Some(account))?;
+            let counts = &mut self.summary.openings.counts;
+            let count = counts.get(account).map_or(1, |count| count + 1);
+            counts.insert_mut(account.into(), count);
+            self.open_side(partition);
+        } else if self.disallowed(partition).is_some() {
+            return Err(Reason::NotAllowed);
+        }
+        if !self.summary.openings.knows(partition, account) && self.summary.serves_pulls_to(partition) {
+            self.introduce_account(partition, account);
+        }
+        Ok(())
+    }
+
+    /// Tells an open side of an account, and from now on of its changes. After a recovery it may be one that the base chain
+    /// has forgotten.
+    pub fn introduce_account(&mut self, side: PartitionId, name: &str) {
+        if self.summary.openings.sides.contains_key(&side) {
+            self.summary.openings.introduce(side, name);
+            let item = self.summary.authority.accounts.get(name).map(|account| self.open_account_item(name, account));
+            self.send_all(&[side], item.into_iter().collect());
+            self.summary.v2.pulls.urgent_sends += 1;
+        }
+    }
+
+    /// The item that makes an account known. A sealed one comes with its key, since parts of caps may stand under its alias.
+    pub fn open_account_item(&self, name: &str, account: &Account) -> Item {
+        match (self.account_item(name, account), self.summary.v2.seals.keys.get(name)) {
+            (Item::Sealed(sealed), Some(&key)) => Item::Unsealed(sealed, key),
+            (plain, _) => plain,
+        }
+    }
+
+    /// In an opened partition's recovery. Lost blocks of the base chain may have introduced any of its accounts.
+    pub fn retell_accounts(&mut self) {
+        let names = self.summary.authority.accounts.keys().take_while(|_| self.partition.is_opened());
+        self.send_all(&[self.base], names.cloned().map(Item::Knows).collect());
+    }
+
+    /// Notes the ledgers of a partition that the ledger has approved. Once it is `installed`, they are partners.
+    pub fn note_addition(&mut self, partition: PartitionId, ledgers: &[LedgerId], installed: bool) {
+        let is_added = partition.number().is_some_and(|at| usize::from(at) >= self.network.genesis().partitions.len());
+        if !(is_added && self.partition == self.base && self.summary.rules.opens_sides()) {
+            return;
+        }
+        Arc::make_mut(&mut self.summary.openings.added).insert(partition, ledgers.into());
+        let partners = self.partners();
+        if installed && !ledgers.iter().all(|ledger| partners.contains(ledger)) {
+            self.summary.openings.partners =
+                Some(Arc::new(BTreeSet::from_iter(partners.iter().chain(ledgers).copied())));
+        }
+    }
+
+    /// Whether the ledger has opened a partition of these ledgers, which can then get no listed one.
+    pub fn has_opened(&self, ledgers: &[LedgerId]) -> bool {
+        PartitionId::opened(ledgers, 0).is_some_and(|first| self.open_side_like(first).is_some())
+    }
+
+    /// The open side with the same members.
+    pub fn open_side_like(&self, partition: PartitionId) -> Option<PartitionId> {
+        let mut sides = self.summary.openings.sides.range(partition.with_serial(0)..=partition.with_serial(u64::MAX));
+        sides.next_back().map(|(&side, _)| side)
+    }
+}
