@@ -31,8 +31,10 @@ impl Flooder {
     fn new(network: &Network, account: Option<&Secret>) -> Flooder {
         let (secret, partition) =
             (Secret::from_seed(chimera_node::random().unwrap()), network.partition_named(PARTITION).unwrap());
-        let mut endpoint =
-            Transport::new(Settings::new(network.id(), secret.clone())).unwrap().endpoint(partition).unwrap();
+        let mut endpoint = Transport::new(Settings::new(network.id(), secret.clone()))
+            .unwrap()
+            .endpoint_for(network, partition)
+            .unwrap();
         let committee = committee(network);
         committee
             .members()

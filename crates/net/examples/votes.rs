@@ -8,7 +8,7 @@ use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chimera_net::{Conditions, Endpoint, Event, Process, Settings, Transport};
+use chimera_net::{Conditions, Endpoint, Event, Process, Settings, Transport, Trunk};
 use chimera_types::{Hash, Identity, PartitionId, Secret};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -83,11 +83,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     let settings =
         |number| Settings { conditions: Some(file.path().into()), ..Settings::new(Hash::ZERO, secret(number)) };
 
-    let (mut aggregator, mut acceptors) = (Transport::new(settings(0))?.endpoint(PartitionId::listed(0))?, Vec::new());
+    let (mut aggregator, mut acceptors) =
+        (Transport::new(settings(0))?.endpoint(Trunk::Own(PartitionId::listed(0)))?, Vec::new());
     for number in 1..=count {
         let (transport, listener) = (Transport::new(settings(number))?, TcpListener::bind("127.0.0.1:0")?);
         aggregator.know(secret(number).identity(), vec![listener.local_addr()?.to_string()]);
-        let mut endpoint = transport.endpoint(PartitionId::listed(0))?;
+        let mut endpoint = transport.endpoint(Trunk::Own(PartitionId::listed(0)))?;
         endpoint.know(secret(0).identity(), Vec::new());
         acceptors.push(transport.listen(listener, |_| {})?);
         std::thread::spawn(|| member(endpoint));

@@ -10,7 +10,7 @@ use rustix::net::sockopt;
 
 use crate::datagrams::Datagrams;
 use crate::link::{Link, Record};
-use crate::peer::Outbox;
+use crate::outbox::Outbox;
 use crate::poller::Time;
 use crate::tls::Tls;
 use crate::wire::{self, Decoder, Greeting, Preamble, Stamped};

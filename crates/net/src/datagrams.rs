@@ -13,7 +13,7 @@ use crate::cipher::{Cipher, LinkId};
 use crate::conditions::Route;
 use crate::knocks::{self, Expectation};
 use crate::link::{self, Link, PACKET_BYTES, Packets, Violation};
-use crate::peer::Outbox;
+use crate::outbox::Outbox;
 use crate::poller::{Poller, Time, Watched};
 use crate::{HELD_BYTES_MAX, Lane};
 

@@ -3,7 +3,7 @@
 //! A connection is a TCP stream with mutual TLS 1.3. That proves both sides' keys and addresses, yields the datagrams'
 //! keys, shows at once when a process has gone, and carries the frames wherever datagrams can't.
 //!
-//! A process has one [`Transport`], which accepts sockets and hands each to the [`Endpoint`] of the partition that it
+//! A process has one [`Transport`], which accepts sockets and hands each to the [`Endpoint`] of the [`Trunk`] that it
 //! names. An endpoint has its own connections and no thread: its owner calls [`Endpoint::send`] and
 //! [`Endpoint::poll`], so a message crosses no thread on its way.
 //!
@@ -19,16 +19,19 @@ mod limits;
 pub mod link;
 mod listener;
 mod mailbox;
+mod outbox;
 mod peer;
 mod poller;
 mod tls;
 mod transport;
+mod trunk;
 mod wire;
 
 pub use conditions::{Conditions, Process};
 pub use endpoint::{Census, Endpoint, Event, Traffic};
 pub use limits::*;
 pub use listener::Listener;
-pub use peer::Lane;
+pub use outbox::Lane;
 pub use poller::Waker;
 pub use transport::{Settings, Transport, VERSION};
+pub use trunk::{COMMON_TRUNKS, Trunk, tag, untag};

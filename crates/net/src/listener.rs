@@ -6,14 +6,13 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use chimera_types::PartitionId;
 use mio::net::{TcpListener, TcpStream, UdpSocket};
 use mio::{Events, Interest, Poll, Token};
 
 use crate::mailbox::Mail;
 use crate::transport::Shared;
 use crate::wire::{self, PREAMBLE_BYTES, PROTOCOL, Preamble};
-use crate::{HANDSHAKE_TIME_MAX, HANDSHAKES_MAX, knocks};
+use crate::{HANDSHAKE_TIME_MAX, HANDSHAKES_MAX, Trunk, knocks};
 
 const STOP: Token = Token(0);
 const KNOCKS: Token = Token(1);
@@ -25,7 +24,7 @@ const ACCEPTS_PER_TURN_MAX: usize = 32;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const WARNING_GAP: Duration = Duration::from_secs(10);
 
-type Dormant = Box<dyn Fn(PartitionId) + Send>;
+type Dormant = Box<dyn Fn(Trunk) + Send>;
 
 /// Dropping this closes the listener.
 pub struct Listener {
@@ -150,7 +149,10 @@ impl Lobby {
 
     fn read(&mut self, token: Token) {
         let Some(mut waiting) = self.waiting.remove(&token) else { return };
-        while waiting.filled < PREAMBLE_BYTES {
+        // Another release's preamble may be shorter.
+        let is_foreign =
+            |bytes: &_| wire::protocol_in(bytes, &self.shared.settings.network).is_some_and(|other| other != PROTOCOL);
+        while waiting.filled < PREAMBLE_BYTES && !is_foreign(&waiting.preamble) {
             match waiting.socket.read(&mut waiting.preamble[waiting.filled..]) {
                 Ok(count @ 1..) => waiting.filled += count,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -160,12 +162,12 @@ impl Lobby {
                 _ => return,
             }
         }
-        let Some(partition) = wire::partition_in(&waiting.preamble, &self.shared.settings.network) else {
+        let Some(trunk) = wire::trunk_in(&waiting.preamble, &self.shared.settings.network) else {
             return self.refuse(&waiting);
         };
-        let mailbox = || self.shared.state().mailboxes.get(&partition).cloned();
+        let mailbox = || self.shared.state().mailboxes.get(&trunk).cloned();
         if mailbox().is_none() {
-            (self.dormant)(partition);
+            (self.dormant)(trunk);
         }
         if let (Some(mailbox), Ok(())) = (mailbox(), self.poll.registry().deregister(&mut waiting.socket)) {
             mailbox.offer(Mail::Accepted(waiting.socket));

@@ -9,42 +9,12 @@ use chimera_types::Identity;
 use mio::Token;
 
 use crate::conditions::Route;
+use crate::outbox::Outbox;
 use crate::poller::Time;
 use crate::{
     BACKOFF_MAX, BACKOFF_MIN, Event, FRAME_OVERHEAD_BYTES, FRAMES_PER_TURN_MAX, HELD_BYTES_MAX, SEND_QUEUE_BYTES_MAX,
     UNDELIVERED_BYTES_MAX, UNKNOWN_PEER_BYTES_MAX, UNKNOWN_PEER_FRAME_GAP,
 };
-
-/// Frames to one peer arrive in order within a lane.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Lane {
-    /// For what somebody waits for. It goes in datagrams where it can.
-    Prompt,
-    /// For large copies. It always goes by TCP, which gives way to the prompt lane.
-    Bulk,
-}
-
-/// Frames that wait for a connection to take them.
-#[derive(Default)]
-pub(crate) struct Outbox {
-    lanes: [VecDeque<Bytes>; 2],
-    bytes: usize,
-}
-
-impl Outbox {
-    pub fn push(&mut self, lane: Lane, frame: Bytes) {
-        self.bytes += frame.len() + FRAME_OVERHEAD_BYTES;
-        self.lanes[lane as usize].push_back(frame);
-    }
-
-    pub fn pop(&mut self, lane: Lane) -> Option<Bytes> {
-        self.lanes[lane as usize].pop_front().inspect(|frame| self.bytes -= frame.len() + FRAME_OVERHEAD_BYTES)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.bytes == 0
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct Peer {
@@ -57,6 +27,8 @@ pub(crate) struct Peer {
     /// Usually one. When both sides dial at once, each sends on the one that opened first for it, and reads both.
     pub connections: Vec<Token>,
     pub sending_on: Option<Token>,
+    /// The owner wants a connection, although it has nothing to send yet.
+    pub is_sought: bool,
     pub resolving: bool,
     pub is_unresolved: bool,
     /// How many dials in a row have reached its host, and failed in the handshake.
@@ -77,7 +49,7 @@ pub(crate) struct Peer {
 
 impl Peer {
     pub fn is_clogged(&self) -> bool {
-        self.outbox.bytes > if self.known { SEND_QUEUE_BYTES_MAX } else { UNKNOWN_PEER_BYTES_MAX }
+        self.outbox.bytes() > if self.known { SEND_QUEUE_BYTES_MAX } else { UNKNOWN_PEER_BYTES_MAX }
     }
 
     pub fn has_room(&self) -> bool {
@@ -96,7 +68,7 @@ impl Peer {
     }
 
     pub fn wants_dial(&self) -> bool {
-        !self.outbox.is_empty() && self.connections.is_empty() && !self.resolving
+        (self.is_sought || !self.outbox.is_empty()) && self.connections.is_empty() && !self.resolving
     }
 
     pub fn hold(&mut self, payload: Bytes, sent: Time) {
@@ -110,7 +82,7 @@ impl Peer {
 
     /// Gives up on what was to be sent, and tells the owner so after the frames that have arrived.
     pub fn go_down(&mut self, now: Time) {
-        self.outbox = Outbox::default();
+        (self.outbox, self.is_sought) = (Outbox::default(), false);
         self.backoff = (self.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
         self.dial_after = now + self.backoff;
         if self.route.cut {

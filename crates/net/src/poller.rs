@@ -55,7 +55,7 @@ impl Waker {
         if self.swap(CALLED) == ASLEEP
             && let Err(error) = self.0.sleeper.wake()
         {
-            tracing::error!(%error, "cannot wake a partition's thread");
+            tracing::error!(%error, "cannot wake an endpoint's thread");
         }
     }
 

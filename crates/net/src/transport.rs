@@ -1,4 +1,4 @@
-//! The part of the transport that a process's partitions share.
+//! The part of the transport that a process's endpoints share.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,12 +8,12 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, SystemTime};
 
-use chimera_types::{Hash, PartitionId, Secret};
+use chimera_types::{Hash, Network, PartitionId, Secret};
 
 use crate::knocks::Knocks;
 use crate::listener::Listener;
 use crate::mailbox::Mailbox;
-use crate::{Conditions, Endpoint, IDLE_TIME_DEFAULT};
+use crate::{Conditions, Endpoint, IDLE_TIME_DEFAULT, Trunk};
 
 /// This program's version.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -44,7 +44,7 @@ pub(crate) struct Shared {
 
 #[derive(Default)]
 pub(crate) struct State {
-    pub mailboxes: BTreeMap<PartitionId, Mailbox>,
+    pub mailboxes: BTreeMap<Trunk, Mailbox>,
     pub conditions: Arc<Conditions>,
     pub listening: bool,
 }
@@ -71,18 +71,20 @@ impl Transport {
         Ok(Transport(shared))
     }
 
-    /// The endpoint of a partition. There is one at a time.
-    pub fn endpoint(&self, partition: PartitionId) -> io::Result<Endpoint> {
-        Endpoint::new(self.0.clone(), partition)
+    /// The endpoint of a trunk. There is one at a time.
+    pub fn endpoint(&self, trunk: Trunk) -> io::Result<Endpoint> {
+        Endpoint::new(self.0.clone(), trunk, None)
     }
 
-    /// Accepts connections until the result is dropped, and datagrams on the UDP port of the same number. When one names a partition that has no endpoint, `dormant`
+    /// An endpoint for somebody who deals with just one partition. It adds and removes any tags itself.
+    pub fn endpoint_for(&self, network: &Network, partition: PartitionId) -> io::Result<Endpoint> {
+        let trunk = Trunk::of(network, partition);
+        Endpoint::new(self.0.clone(), trunk, matches!(trunk, Trunk::Common(_)).then_some(partition))
+    }
+
+    /// Accepts connections until the result is dropped, and datagrams on the UDP port of the same number. When one names a trunk that has no endpoint, `dormant`
     /// gets the chance to make one. Nobody has been authenticated by then.
-    pub fn listen(
-        &self,
-        listener: TcpListener,
-        dormant: impl Fn(PartitionId) + Send + 'static,
-    ) -> io::Result<Listener> {
+    pub fn listen(&self, listener: TcpListener, dormant: impl Fn(Trunk) + Send + 'static) -> io::Result<Listener> {
         self.0.state().listening = true;
         Listener::start(self.0.clone(), listener, Box::new(dormant))
     }

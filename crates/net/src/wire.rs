@@ -1,7 +1,7 @@
 //! The stream's format, version 3. Integers are little-endian.
 //!
 //! ```text
-//! in the clear, from the dialer   preamble: "CHIMERA" | version: u8 | network: [u8; 32] | partition: u16
+//! in the clear, from the dialer   preamble: "CHIMERA" | version: u8 | network: [u8; 32] | trunk: [u8; 17]
 //! TLS 1.3 handshake               raw Ed25519 keys both ways; the ALPN name is the preamble, which binds it
 //! records, both ways              length: u32 | stamp: u64 | kind: u8 | part's number: u64 | payload
 //! ```
@@ -15,33 +15,33 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use chimera_types::{Hash, PartitionId};
+use chimera_types::Hash;
 
 use crate::link::Record;
-use crate::{FRAME_BYTES_MAX, UNKNOWN_PEER_BYTES_MAX};
+use crate::trunk::TRUNK_BYTES;
+use crate::{FRAME_BYTES_MAX, Trunk, UNKNOWN_PEER_BYTES_MAX};
 
 const MAGIC: &[u8; 7] = b"CHIMERA";
 /// Programs that differ in this don't speak to each other. 0.1.0 has 1, and 0.2.0 and 0.3.0 have 2.
 pub(crate) const PROTOCOL: u8 = 3;
-pub(crate) const PREAMBLE_BYTES: usize = 42;
+pub(crate) const PREAMBLE_BYTES: usize = 40 + TRUNK_BYTES;
 const HEADER_BYTES: usize = 21;
 const VERSION_BYTES_MAX: usize = 32;
 
 pub(crate) type Preamble = [u8; PREAMBLE_BYTES];
 
-pub(crate) fn preamble(network: &Hash, partition: PartitionId) -> Preamble {
+pub(crate) fn preamble(network: &Hash, trunk: Trunk) -> Preamble {
     let mut bytes = [0; PREAMBLE_BYTES];
     bytes[..7].copy_from_slice(MAGIC);
     bytes[7] = PROTOCOL;
     bytes[8..40].copy_from_slice(&network.0);
-    bytes[40..].copy_from_slice(&chimera_types::encode(&partition));
+    bytes[40..].copy_from_slice(&trunk.encode());
     bytes
 }
 
-/// The partition that a preamble asks for, if it is of this version and network.
-pub(crate) fn partition_in(bytes: &Preamble, network: &Hash) -> Option<PartitionId> {
-    let partition = PartitionId::listed(u16::from_le_bytes([bytes[40], bytes[41]]));
-    (*bytes == preamble(network, partition)).then_some(partition)
+/// The trunk that a preamble asks for, if it is of this version and network.
+pub(crate) fn trunk_in(bytes: &Preamble, network: &Hash) -> Option<Trunk> {
+    Trunk::decode(&bytes[40..]).filter(|&trunk| *bytes == preamble(network, trunk))
 }
 
 /// The version of the protocol that a preamble has, if it is of this network.

@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chimera_net::{Conditions, Event, FRAME_BYTES_MAX, Settings, Transport};
+use chimera_net::{Conditions, Event, FRAME_BYTES_MAX, Settings, Transport, Trunk};
 use chimera_types::{Hash, PartitionId};
 use common::*;
 
@@ -126,7 +126,7 @@ fn nothing_reaches_another_key_or_another_network() {
 fn a_connection_wakes_its_dormant_partition_and_no_other() {
     let (mut a, mut b) = (Host::new(1), Host::new(2));
     let (transport, (started, endpoints)) = (Transport::new(settings(2)).unwrap(), mpsc::channel());
-    let mut other = transport.endpoint(PartitionId::listed(1)).unwrap();
+    let mut other = transport.endpoint(Trunk::Own(PartitionId::listed(1))).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     b.address = listener.local_addr().unwrap();
     let maker = transport.clone();

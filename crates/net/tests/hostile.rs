@@ -55,7 +55,8 @@ impl ServerCertVerifier for Trusting {
 }
 
 fn preamble(partition: u16) -> Vec<u8> {
-    [&b"CHIMERA\x03"[..], &NETWORK.0, &partition.to_le_bytes()].concat()
+    let padded = tag(chimera_types::PartitionId::listed(partition), &[0; 16]);
+    [&b"CHIMERA\x03"[..], &NETWORK.0, &[0], &padded[..16]].concat()
 }
 
 fn header(length: usize) -> Vec<u8> {

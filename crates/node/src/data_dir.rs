@@ -9,6 +9,7 @@
 //! PARTITION.store/    a partition's log and snapshot, and in `owner.toml` whose they are
 //!   parties           in a gateway's, a digest of the accounts and operators whose records it has
 //! PARTITION.handovers/  its handovers, and their `owner.toml`
+//! N.journal/          a worker's copies of what it has lately appended to its partitions' logs
 //! former/             partitions' folders that may have bookings which a recovery has lost
 //! ```
 
@@ -28,7 +29,7 @@ use parking_lot::RwLock;
 use crate::files::{self, Existing, PRIVATE, Stored};
 use crate::former::Former;
 use crate::label::{self, Age};
-use crate::owner;
+use crate::{journals, owner};
 
 pub const ADDITIONS: &str = "additions";
 const BACKUP: &str = "backup";
@@ -163,8 +164,21 @@ impl DataDir {
         Ok(names.iter().all(|name| name == "lost+found" || name == UNUSED || name.as_encoded_bytes().starts_with(b".")))
     }
 
-    /// Labels an empty directory, and checks the label of any other. One that is damaged or lost is written again.
+    /// Checks whose directory this is, and completes the logs of a process that was killed.
     pub fn claim(&self) -> Result<Age> {
+        let age = self.check_label()?;
+        if journals::redo(&self.path)? {
+            tracing::warn!("found damage in a journal, so every shared partition's log may lack votes. Check the disk");
+            let is_shared = |partition: &PartitionId| self.network().ledgers_of(*partition).len() > 1;
+            for partition in self.partitions()?.into_iter().filter(is_shared) {
+                self.mark_lost(partition)?;
+            }
+        }
+        journals::remove(&self.path).map(|()| age)
+    }
+
+    /// Labels an empty directory, and checks the label of any other. One that is damaged or lost is written again.
+    fn check_label(&self) -> Result<Age> {
         if !self.is_empty()? {
             let shown = self.path.display();
             match label::check(&self.path, self.network().id(), self.identity)? {

@@ -16,7 +16,7 @@ use crate::handover_store::{DiskHandovers, FOREIGN_BYTES_MAX, read_in};
 use crate::label::Age;
 use crate::node::lock_validators_disk;
 use crate::shutdown::Shutdown;
-use crate::{Config, owner, read_checkpoint_for};
+use crate::{Config, journals, owner, read_checkpoint_for};
 
 /// How much is written and synced at a time.
 const BUFFER_BYTES_MAX: usize = 16 << 20;
@@ -55,7 +55,9 @@ fn take_partition(config: &Config, data: &DataDir, other: &Path, partition: Part
         let job = (own.buffered_bytes() >= BUFFER_BYTES_MAX).then(|| own.take_job()).flatten();
         job.map_or(anyhow::Ok(()), |job| Ok(job.run().map(drop)?))
     };
-    let (Reach { whole, last }, dropped) = graft(&mut own, &mut Store::open_read_only(&store)?, &sets, write)?;
+    let scratch = tempfile::tempdir_in(data.path())?;
+    let mut theirs = journals::read_store(&store, scratch.path())?;
+    let (Reach { whole, last }, dropped) = graft(&mut own, &mut theirs, &sets, write)?;
     own.close()?;
     Ok(Some(match last > whole {
         true => format!("up to height {whole}. Blocks are missing after that, so those up to {last} are of no use"),

@@ -4,29 +4,18 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
-use std::sync::mpsc::{SyncSender, TrySendError};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use anyhow::Result;
-use chimera_net::Waker;
 use chimera_types::{Identity, Network, PartitionId};
 use prometheus_client::registry::Registry;
 
 use crate::duties::Duties;
+use crate::mailbox::{Mailbox, Refused};
 use crate::metrics::Metrics;
 use crate::shutdown::Shutdown;
 use crate::{Config, Role};
 use crate::{Connected, Handovers};
-
-/// The most requests that wait for one partition's hook.
-pub const REQUESTS_QUEUED_MAX: usize = 16_384;
-
-/// A request that no hook will see, handed back.
-#[derive(Debug, PartialEq, Eq)]
-pub enum Refused<R> {
-    Full(R),
-    NotRunning(R),
-}
 
 /// Reaches a running node from any thread.
 pub struct Handle<R>(pub(crate) Arc<Shared<R>>);
@@ -43,7 +32,7 @@ pub(crate) struct Shared<R> {
     pub loads: crate::load::Loads,
     pub shutdown: Arc<Shutdown>,
     /// The partitions that take requests.
-    pub doors: RwLock<BTreeMap<PartitionId, (SyncSender<R>, Waker)>>,
+    pub doors: RwLock<BTreeMap<PartitionId, Arc<Mailbox<R>>>>,
     pub handovers: RwLock<BTreeMap<PartitionId, Arc<Handovers>>>,
 }
 
@@ -67,15 +56,12 @@ impl<R> Handle<R> {
     /// Queues a request for a partition's hook. It never blocks.
     pub fn send(&self, partition: PartitionId, request: R) -> Result<(), Refused<R>> {
         let doors = self.0.doors.read().unwrap_or_else(PoisonError::into_inner);
-        let Some((requests, waker)) = doors.get(&partition) else { return Err(Refused::NotRunning(request)) };
-        match requests.try_send(request) {
-            Ok(()) => {
-                waker.wake();
-                Ok(())
-            }
-            Err(TrySendError::Full(request)) => Err(Refused::Full(request)),
-            Err(TrySendError::Disconnected(request)) => Err(Refused::NotRunning(request)),
-        }
+        let Some(mailbox) = doors.get(&partition) else { return Err(Refused::NotRunning(request)) };
+        mailbox.send(request)
+    }
+
+    pub fn runs(&self, partition: PartitionId) -> bool {
+        self.0.doors.read().unwrap_or_else(PoisonError::into_inner).contains_key(&partition)
     }
 
     /// The partitions that take requests. A validator gains more when it joins a ledger.
@@ -86,7 +72,7 @@ impl<R> Handle<R> {
     /// `None` until the partition takes requests and has opened its log.
     pub fn handovers(&self, partition: PartitionId) -> Option<Arc<Handovers>> {
         let all = self.0.handovers.read().unwrap_or_else(PoisonError::into_inner);
-        all.get(&partition).filter(|_| self.running().contains(&partition)).cloned()
+        all.get(&partition).filter(|_| self.runs(partition)).cloned()
     }
 
     pub fn network(&self) -> Arc<Network> {

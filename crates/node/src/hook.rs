@@ -6,11 +6,11 @@ use chimera_store::Store;
 use chimera_types::Identity;
 
 pub type Replica = chimera_consensus::Replica<Inventory, Store>;
-/// Its partition's thread holds the lock except while it sleeps, and waits for it when it wakes.
+/// Its worker holds the lock during each visit, and waits for it.
 pub type SharedReplica = std::sync::Arc<parking_lot::Mutex<Replica>>;
 
-/// What serves clients on one partition's thread. Consensus waits while it runs, so it must not block.
-pub trait Hook: 'static {
+/// What serves one partition's clients, on its worker. Consensus waits while it runs, so it must not block.
+pub trait Hook: Send + 'static {
     /// What other threads hand it through [`crate::Handle::send`].
     type Request: Send + 'static;
 

@@ -21,8 +21,10 @@ type Votes = [Option<Vote>; 2];
 
 pub(crate) struct LastVotes {
     path: PathBuf,
-    /// None if it can't be written. The log alone is right unless it is old, so the validator carries on.
+    /// Open from a vote until the partition rests.
     file: Option<File>,
+    /// The log alone is right unless it is old, so the validator carries on.
+    is_unwritable: bool,
     votes: Votes,
     /// The log says that it lacks votes, so the file may have some that it will never have.
     awaits_return: bool,
@@ -55,18 +57,19 @@ impl LastVotes {
         let path = path_of(data_dir, replica.sets().network(), replica.sets().partition())?;
         let awaits_return = replica.has_lost_all_votes();
         read(&path)?.filter(|_| !awaits_return).for_each(|vote| replica.show_own_vote(&vote, now));
-        let open = || {
-            chimera_store::create_durably(path.parent().unwrap_or(&path))?;
-            File::options().write(true).create(true).truncate(false).mode(PRIVATE).open(&path)
-        };
-        let file = match open() {
-            Err(cause) if matches!(cause.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem) => {
-                warn(&path, &cause);
-                None
-            }
-            file => Some(file.with_context(|| format!("cannot write {}", path.display()))?),
-        };
-        Ok(LastVotes { path, file, votes: Votes::default(), awaits_return })
+        let is_unwritable =
+            match chimera_store::create_durably(path.parent().unwrap_or(&path)).and_then(|()| open(&path)) {
+                Err(cause) if matches!(cause.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem) => {
+                    warn(&path, &cause);
+                    true
+                }
+                file => file.map(|_| false).with_context(|| format!("cannot write {}", path.display()))?,
+            };
+        Ok(LastVotes { path, file: None, is_unwritable, votes: Votes::default(), awaits_return })
+    }
+
+    pub fn close_file(&mut self) {
+        self.file = None;
     }
 
     /// A log that has rejoined, or has signed a recovery, makes up for every earlier vote. Call this before that is synced.
@@ -86,13 +89,22 @@ impl LastVotes {
     }
 
     fn write(&mut self, syncs: bool) {
-        let Some(file) = &self.file else { return };
-        let written = file.write_all_at(&encode(&self.votes), 0);
-        if let Err(cause) = written.and_then(|()| if syncs { file.sync_data() } else { Ok(()) }) {
-            warn(&self.path, &cause);
-            self.file = None;
+        if self.is_unwritable {
+            return;
         }
+        let written = self.file.take().map_or_else(|| open(&self.path), Ok).and_then(|file| {
+            file.write_all_at(&encode(&self.votes), 0)?;
+            if syncs { file.sync_data().map(|()| file) } else { Ok(file) }
+        });
+        self.file = written.inspect_err(|cause| warn(&self.path, cause)).ok();
+        self.is_unwritable = self.file.is_none();
     }
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    chimera_store::await_descriptor(|| {
+        File::options().write(true).create(true).truncate(false).mode(PRIVATE).open(path)
+    })
 }
 
 fn warn(path: &Path, cause: &io::Error) {

@@ -1,26 +1,29 @@
-//! Decides which partitions run, starts their threads, and keeps the parcels between them.
+//! Decides which partitions run, has them opened and closed, and keeps the parcels between them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Release;
-use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use chimera_net::{Transport, Waker};
-use chimera_types::{Checkpoint, Height, LedgerId, PartitionId, Secret, Sets};
+use chimera_consensus::Timing;
+use chimera_net::{Endpoint, Transport, Trunk};
+use chimera_types::{Card, Checkpoint, Height, LedgerId, PartitionId, Secret, Sets};
 
 use crate::additions::Additions;
+use crate::contacts::Contacts;
 use crate::data_dir::DataDir;
 use crate::duties::Duties;
 use crate::handle::Shared;
+use crate::mailbox::{Bell, Mailbox};
 use crate::partition::Partition;
 use crate::peers::NewestSets;
+use crate::pool::Pools;
 use crate::relayer::Slot;
-use crate::{Config, Hook, Parcel, REQUESTS_QUEUED_MAX, Replica, Role};
-
-const UPGRADE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+use crate::worker::{self, Arrival, Porch};
+use crate::writes::Writes;
+use crate::{Config, Hook, Parcel, Replica, Role, journals};
 
 type MakeHook<H> = Box<dyn Fn(PartitionId, &mut Replica) -> H + Send + Sync>;
 
@@ -31,11 +34,16 @@ pub(crate) struct Launcher<H: Hook> {
     pub checkpoint: Option<Checkpoint>,
     pub data: DataDir,
     pub additions: Additions,
-    /// While the directory has an older format: the partitions whose logs have yet to be opened.
-    pub unopened: Mutex<BTreeSet<PartitionId>>,
+    pub upgrade: Mutex<Upgrade<H>>,
     pub transport: Transport,
     pub make_hook: MakeHook<H>,
-    pub threads: Mutex<BTreeMap<PartitionId, Thread<H::Request>>>,
+    pub contacts: Contacts,
+    pub pools: Pools,
+    /// Those of the common workers, by their trunks' numbers.
+    pub porches: Vec<Porch<H>>,
+    pub workers: Mutex<Vec<JoinHandle<()>>>,
+    /// The partitions that are being opened, running or being closed.
+    pub started: Mutex<BTreeMap<PartitionId, Arc<Mailbox<H::Request>>>>,
     /// The newest parcel of each slot, for partitions that may not be running yet.
     pub parcels: Mutex<BTreeMap<PartitionId, BTreeMap<Slot, Parcel>>>,
     /// Those that were taken, for a partition that is opened again.
@@ -45,10 +53,18 @@ pub(crate) struct Launcher<H: Hook> {
     pub newest_sets: NewestSets,
 }
 
-pub(crate) struct Thread<R> {
-    handle: JoinHandle<()>,
-    requests: SyncSender<R>,
-    waker: Waker,
+/// While the directory has an older format: the partitions whose logs have yet to be opened, and those that wait for them.
+type Upgrade<H> = (BTreeSet<PartitionId>, Vec<Opened<H>>);
+/// A base chain comes with its endpoint.
+type Opened<H> = (Box<Partition<H>>, Option<Endpoint>);
+
+/// What an empty log means.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Birth {
+    /// This key can't have voted in the partition.
+    Unvoted,
+    /// It may have, on a disk that is lost.
+    Unknown,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -76,38 +92,36 @@ impl<H: Hook> Launcher<H> {
     /// Starts the wanted partitions, and opens them to requests.
     pub fn start_wanted(self: &Arc<Self>) -> Result<()> {
         for &partition in self.shared.duties().allowed.iter().filter(|&&partition| self.is_wanted(partition)) {
-            self.start(partition)?;
-            if let Some(Thread { requests, waker, .. }) = lock(&self.threads).get(&partition) {
-                let mut doors = self.shared.doors.write().unwrap_or_else(PoisonError::into_inner);
-                doors.insert(partition, (requests.clone(), waker.clone()));
-            }
+            self.start(partition, Birth::Unknown)?;
+            self.open_door(partition);
         }
         Ok(())
+    }
+
+    /// Lets requests into a partition that has been started.
+    pub fn open_door(&self, partition: PartitionId) {
+        if let Some(mailbox) = lock(&self.started).get(&partition) {
+            self.shared.doors.write().unwrap_or_else(PoisonError::into_inner).insert(partition, mailbox.clone());
+        }
     }
 
     /// No partition writes to a directory of an older format until all have opened their logs. If one can't, the program that
     /// wrote them still can.
     pub fn begin_upgrade(&self) -> Result<()> {
-        let mut unopened = lock(&self.unopened);
+        let unopened = &mut lock(&self.upgrade).0;
         unopened.extend(self.shared.duties().allowed.iter().filter(|&&partition| self.is_wanted(partition)));
         if unopened.is_empty() { self.data.write_label() } else { Ok(()) }
     }
 
-    /// Waits for that, once this partition's log is open. Returns whether it may now write.
-    fn await_upgrade(&self, partition: PartitionId) -> Result<bool> {
-        let mut unopened = lock(&self.unopened);
-        if unopened.iter().eq([&partition]) {
+    /// Returns the partitions that may write, now that this one's log is open.
+    fn await_upgrade(&self, opened: Opened<H>) -> Result<Vec<Opened<H>>> {
+        let (unopened, waiting) = &mut *lock(&self.upgrade);
+        if unopened.iter().eq([&opened.0.id()]) {
             self.data.write_label()?;
         }
-        unopened.remove(&partition);
-        drop(unopened);
-        while !lock(&self.unopened).is_empty() {
-            if self.shared.shutdown.has_ended() {
-                return Ok(false);
-            }
-            std::thread::sleep(UPGRADE_POLL_INTERVAL);
-        }
-        Ok(true)
+        unopened.remove(&opened.0.id());
+        waiting.push(opened);
+        Ok(if unopened.is_empty() { std::mem::take(waiting) } else { Vec::new() })
     }
 
     /// Takes on the duties in a network that has grown.
@@ -116,7 +130,7 @@ impl<H: Hook> Launcher<H> {
         let count = duties.network.partitions().len();
         *self.shared.duties.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(duties);
         self.shared.partition_count.store(count, Release);
-        lock(&self.threads).values().for_each(|thread| thread.waker.wake());
+        lock(&self.started).values().for_each(|mailbox| mailbox.bell.ring());
         self.warn_of_unserved_ledgers();
         self.start_wanted()
     }
@@ -124,8 +138,9 @@ impl<H: Hook> Launcher<H> {
     /// A peer has asked for a partition, perhaps because this validator has joined one of its ledgers. Only the
     /// partition's replica can check that, so it runs on probation, unseen by clients.
     pub fn wake(self: &Arc<Self>, partition: PartitionId) {
-        if self.shared.duties().allowed.contains(&partition)
-            && let Err(error) = self.start(partition)
+        if self.validates()
+            && self.shared.duties().allowed.contains(&partition)
+            && let Err(error) = self.start(partition, Birth::Unknown)
         {
             tracing::warn!("{error:#}");
         }
@@ -160,36 +175,88 @@ impl<H: Hook> Launcher<H> {
         }
     }
 
-    fn start(self: &Arc<Self>, partition: PartitionId) -> Result<()> {
-        let (mut threads, shutdown) = (lock(&self.threads), &self.shared.shutdown);
-        if threads.contains_key(&partition) || shutdown.has_ended() {
+    /// Has a partition opened on another thread and given to its worker, unless it has been. It returns at once.
+    pub fn start(self: &Arc<Self>, partition: PartitionId, birth: Birth) -> Result<()> {
+        let mut started = lock(&self.started);
+        if started.contains_key(&partition) || self.shared.shutdown.has_ended() {
             return Ok(());
         }
         let network = self.shared.network();
-        let name = network.partition_name(partition);
-        let failed = || format!("cannot start partition {name}");
-        let endpoint = self.transport.endpoint(partition).with_context(failed)?;
-        let (waker, (requests, queue)) = (endpoint.waker(), sync_channel(REQUESTS_QUEUED_MAX));
-        shutdown.wake_at_end(partition, waker.clone());
-        let launcher = self.clone();
-        let work = move || {
-            let opened = Partition::open(launcher.clone(), partition, endpoint, queue)?;
-            if launcher.await_upgrade(partition)? {
-                opened.run()?;
-            }
+        let name = &*network.partition_name(partition);
+        let endpoint = self.porch(partition).is_none().then(|| self.transport.endpoint(Trunk::Own(partition)));
+        let endpoint = endpoint.transpose().with_context(|| format!("cannot start partition {name}"))?;
+        let (launcher, mailbox) = (self.clone(), Arc::new(Mailbox::new(partition)));
+        started.insert(partition, mailbox.clone());
+        let pool = if endpoint.is_some() || birth == Birth::Unvoted { &self.pools.urgent } else { &self.pools.openers };
+        // The level makes warnings name their partition even when the log shows nothing less.
+        let _entered = tracing::error_span!(parent: None, "replica", partition = name).entered();
+        pool.run(move || {
             if launcher.shared.shutdown.has_ended() {
                 return Ok(());
             }
-            launcher.put_back_parcels(partition);
-            lock(&launcher.threads).remove(&partition);
-            // It may be due to open again, or the validator may have joined just as the probation ran out.
-            launcher.start_wanted()
-        };
-        // The level makes warnings name their partition even when the log shows nothing less.
-        let span = tracing::error_span!(parent: None, "replica", partition = &*name);
-        let handle = span.in_scope(|| shutdown.spawn(name.to_string(), work)).with_context(failed)?;
-        threads.insert(partition, Thread { handle, requests, waker });
+            let opened = Partition::open(launcher.clone(), (partition, birth), mailbox)?;
+            launcher.await_upgrade((opened.into(), endpoint))?.into_iter().try_for_each(|opened| launcher.house(opened))
+        });
         Ok(())
+    }
+
+    fn house(self: &Arc<Self>, (partition, endpoint): Opened<H>) -> Result<()> {
+        let Some(endpoint) = endpoint else {
+            self.porch(partition.id()).expect("it is no base chain").leave(Arrival::Running(partition));
+            return Ok(());
+        };
+        let (launcher, name) = (self.clone(), self.shared.network().partition_name(partition.id()).into());
+        self.spawn(name, move || worker::run_base_chain(launcher, endpoint, partition))
+    }
+
+    pub fn spawn(&self, name: String, worker: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
+        let mut workers = lock(&self.workers);
+        workers.retain(|worker| !worker.is_finished());
+        workers.push(self.shared.shutdown.spawn(name, tracing::Span::none(), worker).context("cannot start a worker")?);
+        Ok(())
+    }
+
+    /// Has a partition that its worker has let go closed, and opened again if it is wanted.
+    pub fn retire(self: &Arc<Self>, partition: Box<Partition<H>>) {
+        let (launcher, id) = (self.clone(), partition.id());
+        let pool = if self.porch(id).is_none() { &self.pools.urgent } else { &self.pools.openers };
+        pool.run(move || {
+            partition.close()?;
+            launcher.put_back_parcels(id);
+            lock(&launcher.started).remove(&id);
+            // It may be due to open again, or the validator may have joined just as the probation ran out.
+            if launcher.is_wanted(id) {
+                launcher.start(id, Birth::Unknown)?;
+                launcher.open_door(id);
+            }
+            Ok(())
+        });
+    }
+
+    /// `None` for a base chain.
+    pub fn porch(&self, partition: PartitionId) -> Option<&Porch<H>> {
+        let Trunk::Common(number) = Trunk::of(&self.shared.network(), partition) else { return None };
+        self.porches.get(usize::from(number))
+    }
+
+    /// Makes the links that a partition will need, before it starts.
+    #[allow(dead_code, reason = "it is for openings that are proposed")]
+    pub fn dial_ahead<'a>(&self, partition: PartitionId, cards: impl Iterator<Item = &'a Card>) {
+        let others = cards.filter(|card| card.identity != self.shared.identity);
+        let contacts = others.map(|card| self.contacts.add(card.identity, std::slice::from_ref(&card.address)));
+        self.porch(partition).inspect(|porch| porch.seek(contacts));
+    }
+
+    pub fn bell(&self, partition: PartitionId) -> Option<Bell> {
+        lock(&self.started).get(&partition).map(|mailbox| mailbox.bell.clone())
+    }
+
+    pub fn timing(&self, partition: PartitionId) -> Timing {
+        Timing::of(&self.shared.network(), partition, self.config.block_interval_ms.map(Duration::from_millis))
+    }
+
+    pub fn new_writes(&self) -> Writes {
+        Writes::new(&self.pools, self.shared.metrics.totals.log_write_seconds.clone())
     }
 
     /// A divergence that comes again at the same block isn't the memory's, so another opening wouldn't help.
@@ -199,7 +266,7 @@ impl<H: Hook> Launcher<H> {
 
     pub fn leave_parcel(&self, to: PartitionId, parcel: Parcel) {
         lock(&self.parcels).entry(to).or_default().insert(parcel.slot(), parcel);
-        lock(&self.threads).get(&to).inspect(|thread| thread.waker.wake());
+        self.bell(to).inspect(Bell::ring);
     }
 
     pub fn take_parcels(&self, partition: PartitionId) -> impl Iterator<Item = Parcel> + use<H> {
@@ -217,11 +284,21 @@ impl<H: Hook> Launcher<H> {
         parcels.insert(partition, taken);
     }
 
-    /// Waits for the partitions' threads, once the node has ended.
-    pub fn join(&self) {
-        let threads = std::mem::take(&mut *lock(&self.threads));
-        for thread in threads.into_values() {
-            let _ = thread.handle.join();
+    /// Waits until every log is closed, once the node has ended.
+    pub fn join(self: &Arc<Self>) {
+        loop {
+            self.pools.wait();
+            let Some(worker) = lock(&self.workers).pop() else { break };
+            let _ = worker.join();
+        }
+        for Arrival::Running(partition) | Arrival::Stopped(partition) in self.porches.iter().flat_map(Porch::take) {
+            self.retire(partition);
+        }
+        self.pools.wait();
+        lock(&self.upgrade).1.clear();
+        lock(&self.started).values().for_each(|mailbox| mailbox.close());
+        if self.shared.shutdown.wait().is_ok() {
+            self.shared.shutdown.end(journals::remove(self.data.path()));
         }
     }
 }

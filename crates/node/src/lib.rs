@@ -1,13 +1,14 @@
 //! Runs a validator's, a gateway's or an archive's replicas on real threads, sockets and disks.
 //!
-//! Each partition has a thread, which owns its [`Replica`], its connections and a [`Hook`] through which the HTTP API
-//! works, and a second thread that writes its log. `partition.rs` has the loop. Partitions exchange nothing but the
-//! parcels of their [`Relayer`]s.
+//! A few threads in `worker/` own the links, and visit each partition when it has something to do. `partition.rs` has what
+//! a visit does with the partition's [`Replica`], and with the [`Hook`] through which the HTTP API works. Whatever blocks
+//! runs on a `pool.rs`. Partitions exchange nothing but the parcels of their [`Relayer`]s.
 
 mod additions;
 mod backup;
 mod census;
 mod config;
+mod contacts;
 mod data_dir;
 mod directory;
 mod duties;
@@ -20,11 +21,13 @@ mod handle;
 mod handover_store;
 mod hearsay;
 mod hook;
+mod journals;
 mod kinds;
 mod label;
 mod last_votes;
 mod launcher;
 mod load;
+mod mailbox;
 mod metrics;
 mod node;
 mod old_handovers;
@@ -33,12 +36,15 @@ pub mod particulars;
 mod partition;
 mod peers;
 mod permit;
+mod pool;
 mod rate_limiter;
 mod relayer;
 mod report;
 pub mod roll;
 mod shutdown;
 mod storage;
+mod worker;
+mod writes;
 
 pub use backup::{back_up, copy_archive};
 pub use census::Connected;
@@ -55,9 +61,10 @@ pub use files::{
 };
 pub use former::former_stores;
 pub use gateway_log::read_gateways_store;
-pub use handle::{Handle, REQUESTS_QUEUED_MAX, Refused};
+pub use handle::Handle;
 pub use hearsay::{Hearsay, Heeded};
 pub use hook::{Hook, Replica, SharedReplica};
+pub use mailbox::{Bell, REQUESTS_QUEUED_MAX, Refused};
 pub use node::{Node, Role, initialize, is_initialized};
 pub use old_handovers::Handovers;
 pub use partition::must_start_afresh;

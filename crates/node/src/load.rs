@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chimera_consensus::Busiest;
 use chimera_types::PartitionId;
@@ -12,9 +12,11 @@ const PERIOD: Duration = Duration::from_millis(500);
 /// About 3,000 bookings a second. A process with less than this in every partition has time for all their blocks.
 const BUSY_BYTES_PER_S: u64 = 256_000;
 
-/// Each partition's bytes a second, and the mean time between its blocks, in its last period.
+/// Each busy partition's bytes a second and mean time between blocks in its last period, and when that ended.
 #[derive(Clone, Default)]
-pub(crate) struct Loads(Arc<Mutex<BTreeMap<PartitionId, (u64, Duration)>>>);
+pub(crate) struct Loads(Arc<Mutex<BTreeMap<PartitionId, Period>>>);
+
+type Period = (u64, Duration, Instant);
 
 /// One partition's entry in the [`Loads`].
 pub(crate) struct Load {
@@ -45,9 +47,15 @@ impl Load {
         let (count, first_ms, last_ms) = self.blocks.take().unwrap_or_default();
         let gap = Duration::from_millis(last_ms.saturating_sub(first_ms)).checked_div(count.saturating_sub(1));
         let mut all = self.all.0.lock();
-        all.insert(self.partition, (own, gap.unwrap_or_default()));
-        let busiest = all.values().copied().max().filter(|&(bytes, _)| bytes >= BUSY_BYTES_PER_S);
-        Some(busiest.map(|(bytes, gap)| Busiest { load_ratio: bytes as f64 / own.max(1) as f64, gap }))
+        all.insert(self.partition, (own, gap.unwrap_or_default(), Instant::now()));
+        // One that has fallen idle has no turn in which to say so.
+        all.retain(|_, (bytes, _, at)| *bytes >= BUSY_BYTES_PER_S && at.elapsed() < 4 * PERIOD);
+        Some(
+            all.values()
+                .copied()
+                .max()
+                .map(|(bytes, gap, _)| Busiest { load_ratio: bytes as f64 / own.max(1) as f64, gap }),
+        )
     }
 }
 

@@ -19,6 +19,7 @@ macro_rules! metrics {
     ($($name:ident: $kind:ty = $new:expr, $help:literal;)*) => {
         pub(crate) struct Metrics {
             pub kinds: Kinds,
+            pub totals: Totals,
             $($name: Family<Labels, $kind>,)*
         }
 
@@ -29,11 +30,12 @@ macro_rules! metrics {
 
         impl Metrics {
             pub fn new() -> Metrics {
-                Metrics { kinds: Kinds::default(), $($name: Family::new_with_constructor($new),)* }
+                Metrics { kinds: Kinds::default(), totals: Totals::new(), $($name: Family::new_with_constructor($new),)* }
             }
 
             pub fn register(&self, registry: &mut Registry) {
                 self.kinds.register(registry);
+                self.totals.register(registry);
                 $(registry.register(concat!("chimera_", stringify!($name)), $help, self.$name.clone());)*
             }
 
@@ -53,21 +55,42 @@ metrics! {
     blocks_executed: Counter = Counter::default, "Blocks executed, decided or not";
     ordered_bytes: Counter = Counter::default, "Bytes of the entries in executed blocks";
     double_signings: Counter = Counter::default, "Proofs of double signing that this replica made";
-    log_write_seconds: Histogram = seconds, "The time for one write to the log, with its sync";
-    snapshots: Counter = Counter::default, "Snapshots written";
     log_gaps_found: Counter = Counter::default, "Stretches of the log that were found damaged or missing";
     bad_pieces_found: Counter = Counter::default, "Snapshot pieces that were found damaged or missing";
     disk_damage_unrepaired: Gauge = Gauge::default, "Stretches of the log and snapshot pieces that await repair";
     disk_repairs: Counter = Counter::default, "Times that all known damage had been repaired";
-    scrubbed_bytes: Counter = Counter::default, "Bytes that were read back to look for damage";
     diverged: Gauge = Gauge::default, "1 while the state differs from the certified one";
     divergences: Counter = Counter::default, "Times that the state was found to differ from the certified one";
-    peer_connections: Gauge = Gauge::default, "Connections, including those that are being made";
+}
+
+/// The same for those that have no label.
+macro_rules! totals {
+    ($($name:ident: $kind:ty = $new:expr, $help:literal;)*) => {
+        pub(crate) struct Totals {
+            $(pub $name: $kind,)*
+        }
+
+        impl Totals {
+            fn new() -> Totals {
+                Totals { $($name: $new(),)* }
+            }
+
+            fn register(&self, registry: &mut Registry) {
+                $(registry.register(concat!("chimera_", stringify!($name)), $help, self.$name.clone());)*
+            }
+        }
+    };
+}
+
+totals! {
+    log_write_seconds: Histogram = seconds, "The time for one write to the log, with its sync";
+    snapshots: Counter = Counter::default, "Snapshots written";
+    scrubbed_bytes: Counter = Counter::default, "Bytes that were read back to look for damage";
     peer_failures: Counter = Counter::default, "Broken connections and failed dials";
     peer_messages_sent: Counter = Counter::default, "Messages sent to peers";
     peer_messages_received: Counter = Counter::default, "Messages received from peers";
     peer_messages_malformed: Counter = Counter::default, "Messages that could not be decoded";
-    peer_messages_dropped: Counter = Counter::default, "Messages of peers that had used up their share of the thread";
+    peer_messages_dropped: Counter = Counter::default, "Messages of peers that had used up their share of a worker";
     peer_sent_bytes: Counter = Counter::default, "Bytes of messages sent to peers";
     peer_datagram_sent_bytes: Counter = Counter::default, "Bytes of datagrams, with their parity, copies and acknowledgements";
     peer_parts_rebuilt: Counter = Counter::default, "Parts of messages that lost packets, and were rebuilt from parity";

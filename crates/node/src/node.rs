@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::Permit;
-use chimera_net::{Listener, Settings, Transport};
+use chimera_net::{COMMON_TRUNKS, Listener, Settings, Transport, Trunk};
 use chimera_ops::Author;
 use chimera_types::{Card, Identity, LedgerId, Network, PartitionId, Secret};
 
@@ -17,6 +17,8 @@ use crate::handle::Shared;
 use crate::label::Age;
 use crate::launcher::Launcher;
 use crate::metrics::Metrics;
+use crate::pool::Pools;
+use crate::worker::{self, Porch};
 use crate::{Config, Handle, Hook, Replica, last_votes, read_checkpoint_for, read_key, read_network};
 
 #[derive(Clone)]
@@ -93,7 +95,7 @@ pub(crate) fn lock_validators_disk(config: &Config) -> Result<(DataDir, Vec<Part
 }
 
 impl<R: Send + 'static> Node<R> {
-    /// Returns before the logs are replayed. `make_hook` runs on each partition's thread, once its log has been.
+    /// Returns before the logs are replayed. `make_hook` runs on another thread for each partition, once its log has been.
     pub fn start<H: Hook<Request = R>>(
         config: &Config,
         role: Role,
@@ -146,6 +148,8 @@ impl<R: Send + 'static> Node<R> {
             doors,
             handovers,
         });
+        let endpoints = (0..COMMON_TRUNKS).map(|number| transport.endpoint(Trunk::Common(number)));
+        let endpoints: Vec<_> = endpoints.collect::<Result<_, _>>()?;
         let launcher = Arc::new(Launcher {
             shared: shared.clone(),
             config,
@@ -153,10 +157,14 @@ impl<R: Send + 'static> Node<R> {
             checkpoint,
             data,
             additions,
-            unopened: Default::default(),
+            upgrade: Default::default(),
             transport,
             make_hook: Box::new(make_hook),
-            threads: Default::default(),
+            contacts: Default::default(),
+            pools: Pools::new(&shared.shutdown),
+            porches: endpoints.iter().map(Porch::new).collect(),
+            workers: Default::default(),
+            started: Default::default(),
             parcels: Default::default(),
             taken_parcels: Default::default(),
             divergences: Default::default(),
@@ -174,8 +182,14 @@ impl<R: Send + 'static> Node<R> {
         if age != Age::Current {
             launcher.begin_upgrade()?;
         }
+        (0..).zip(endpoints).try_for_each(|(number, endpoint)| worker::start_common(&launcher, number, endpoint))?;
         launcher.start_wanted()?;
-        let listen = |listener| launcher.transport.listen(listener, move |partition| woken.wake(partition));
+        let wake = move |trunk| {
+            if let Trunk::Own(partition) = trunk {
+                woken.wake(partition)
+            }
+        };
+        let listen = |listener| launcher.transport.listen(listener, wake);
         node.acceptor = listener.map(listen).transpose()?;
         Ok(node)
     }

@@ -1,10 +1,9 @@
-//! Fetches handovers that the store lacks from the validators of their ledger, beside the partition's thread: to fill
+//! Fetches handovers that the store lacks from the validators of their ledger, beside the partition's worker: to fill
 //! the store, and for clients.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -15,7 +14,8 @@ use parking_lot::Mutex;
 
 use crate::Replica;
 use crate::handover_store::DiskHandovers;
-use crate::shutdown::Shutdown;
+use crate::mailbox::Bell;
+use crate::pool::Pool;
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_millis(1_500);
 /// A validator drops the questions of an unknown peer that has had its share of time.
@@ -23,7 +23,7 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// How many validators are asked for one page.
 const SOURCES_TRIED_MAX: usize = 6;
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(3_600);
-/// One handover of each partition is read this often, so years of them take days.
+/// One handover of each partition is read at most this often, so years of them take days.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
 const ANCHOR_INTERVAL: Duration = Duration::from_secs(1);
 /// While a line is walked, this many of each ledger's sets are at hand.
@@ -41,7 +41,7 @@ impl Asker {
         let seed = crate::random()?;
         let transport = Transport::new(Settings::new(sets.network().id(), Secret::from_seed(seed)))?;
         let turn = usize::from(u16::from_le_bytes([seed[0], seed[1]]));
-        Ok(Asker { endpoint: transport.endpoint(sets.partition())?, _transport: transport, turn })
+        Ok(Asker { endpoint: transport.endpoint_for(sets.network(), sets.partition())?, _transport: transport, turn })
     }
 
     /// Stays with a validator for as long as it has any. Nothing in the answer is verified.
@@ -118,50 +118,67 @@ pub struct Handovers {
     sets: Mutex<Arc<Sets>>,
     /// Clients' questions go out one at a time, over a connection that is kept for a while.
     asker: Mutex<Option<(Asker, Instant)>>,
+    /// Held while the store is tended.
+    tending: Mutex<Tending>,
+    /// When that is next due, unless it is under way, and whether it must be done even if the partition is idle.
+    next_tending: Mutex<Option<(Instant, bool)>>,
 }
 
-/// Keeps a partition's [`Handovers`] in step with its replica, and runs their thread once there are any.
+struct Tending {
+    scrubbed: SetId,
+    retry_pause: Duration,
+    retry_at: Instant,
+}
+
+/// Keeps a partition's [`Handovers`] in step with its replica, and has them tended once there are any.
 pub(crate) struct Keeper {
     pub handovers: Arc<Handovers>,
-    thread: Option<JoinHandle<()>>,
+    pool: Pool,
+    bell: Bell,
     due: Duration,
 }
 
 impl Keeper {
-    pub fn new(store: Arc<DiskHandovers>, replica: &Replica) -> Keeper {
+    pub fn new(store: Arc<DiskHandovers>, replica: &Replica, pool: Pool, bell: Bell) -> Keeper {
         store.anchor_at(&replica.anchor_sets());
         let (sets, stopped, asker) = (Arc::new(replica.sets().clone()).into(), false.into(), Mutex::default());
-        Keeper { handovers: Arc::new(Handovers { store, stopped, sets, asker }), thread: None, due: Duration::ZERO }
+        let (scrubbed, now) = (SetId { ledger: 0, epoch: 0 }, Instant::now());
+        let tending = Tending { scrubbed, retry_pause: SCRUB_INTERVAL, retry_at: now }.into();
+        let handovers = Handovers { store, stopped, sets, asker, tending, next_tending: Some((now, false)).into() };
+        Keeper { handovers: handovers.into(), pool, bell, due: Duration::ZERO }
     }
 
     /// Must be called as soon as the sets have `changed`, before any client can hear of that.
-    pub fn turn(&mut self, replica: &Replica, changed: bool, shutdown: &Arc<Shutdown>, now: Duration) -> Result<()> {
+    pub fn turn(&mut self, replica: &Replica, changed: bool, now: Duration) {
         if !changed && now < self.due {
-            return Ok(());
+            return;
         }
         self.due = now + ANCHOR_INTERVAL;
         self.handovers.store.anchor_at(&replica.anchor_sets());
         if changed {
             *self.handovers.sets.lock() = Arc::new(replica.sets().clone());
         }
-        if self.thread.is_none() && replica.sets().latest_ids() != replica.sets().first_ids() {
-            let handovers = self.handovers.clone();
-            self.thread = Some(shutdown.spawn("handovers".into(), move || {
+        let is_due = || self.handovers.next_tending.lock().take_if(|(at, _)| *at <= Instant::now()).is_some();
+        if replica.sets().latest_ids() != replica.sets().first_ids() && is_due() {
+            let (handovers, bell) = (self.handovers.clone(), self.bell.clone());
+            self.pool.run(move || {
                 handovers.tend();
+                bell.nudge();
                 Ok(())
-            })?);
+            });
         }
-        Ok(())
+    }
+
+    pub fn deadline(&self, started: Instant) -> Option<Duration> {
+        let (at, _) = self.handovers.next_tending.lock().filter(|&(_, is_needed)| is_needed)?;
+        Some(self.due.max(at - started))
     }
 }
 
 impl Drop for Keeper {
     fn drop(&mut self) {
         self.handovers.stopped.store(true, Relaxed);
-        if let Some(thread) = self.thread.take() {
-            thread.thread().unpark();
-            let _ = thread.join();
-        }
+        drop(self.handovers.tending.lock());
     }
 }
 
@@ -215,30 +232,32 @@ impl Handovers {
         anchors.flat_map(steps).filter_map(|id| sets.step(id)).collect()
     }
 
-    /// Looks for damage and fills the store's gaps, for as long as the partition runs.
+    /// Looks for damage in one handover, and fills the store's gaps.
     fn tend(&self) {
-        let (mut scrubbed, mut pause, mut due) = (SetId { ledger: 0, epoch: 0 }, SCRUB_INTERVAL, Instant::now());
-        while !self.stopped.load(Relaxed) {
-            scrubbed = self.store.scrub_after(scrubbed);
-            self.asker.lock().take_if(|(_, used)| used.elapsed() > SCRUB_INTERVAL);
-            if let missing @ 1.. = self.missing()
-                && Instant::now() >= due
-            {
-                tracing::info!(missing, "fetching old handovers");
-                pause = match self.fill().and(self.store.clear_staging()) {
-                    Ok(()) => {
-                        tracing::info!("has all the old handovers that it should keep");
-                        SCRUB_INTERVAL
-                    }
-                    Err(error) => {
-                        tracing::warn!("cannot fetch old handovers yet: {error:#}");
-                        RETRY_PAUSE_MAX.min(2 * pause)
-                    }
-                };
-                due = Instant::now() + pause;
-            }
-            std::thread::park_timeout(SCRUB_INTERVAL);
+        let Tending { scrubbed, retry_pause, retry_at } = &mut *self.tending.lock();
+        if self.stopped.load(Relaxed) {
+            return;
         }
+        *scrubbed = self.store.scrub_after(*scrubbed);
+        self.asker.try_lock().and_then(|mut asker| asker.take_if(|(_, used)| used.elapsed() > SCRUB_INTERVAL));
+        if let missing @ 1.. = self.missing()
+            && Instant::now() >= *retry_at
+        {
+            tracing::info!(missing, "fetching old handovers");
+            *retry_pause = match self.fill().and(self.store.clear_staging()) {
+                Ok(()) => {
+                    tracing::info!("has all the old handovers that it should keep");
+                    SCRUB_INTERVAL
+                }
+                Err(error) => {
+                    tracing::warn!("cannot fetch old handovers yet: {error:#}");
+                    RETRY_PAUSE_MAX.min(2 * *retry_pause)
+                }
+            };
+            *retry_at = Instant::now() + *retry_pause;
+        }
+        let next = (Instant::now() + SCRUB_INTERVAL, self.missing() > 0);
+        *self.next_tending.lock() = Some(next);
     }
 
     /// Verifies the partition's handovers from its first sets on, until none is missing. Retired keys could sign other

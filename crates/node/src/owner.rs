@@ -3,6 +3,9 @@
 //! A log is replayed without checking its signatures again. So another network's folder would answer reads, and another
 //! validator's would pass for this one's votes.
 
+use std::fs::{DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -63,10 +66,16 @@ fn adopt(folder: &Path, own: Owner, is_foreign: impl FnOnce() -> Result<bool>) -
 
 pub(crate) fn claim(folder: &Path, network: &Arc<Network>, partition: PartitionId, identity: Identity) -> Result<()> {
     let name = network.partition_name(partition);
-    if !check(folder, network.id(), &name, Some(identity))? {
+    if !files::exists(folder)? {
+        // A first booking waits for this, so nothing is synced. A folder that loses the file is adopted again.
+        let text = toml::to_string(&Owner::new(network.id(), &name, identity))?;
+        let file = || File::options().write(true).create_new(true).mode(PRIVATE).open(folder.join(OWNER));
+        let made = DirBuilder::new().mode(0o700).create(folder).and_then(|()| file()?.write_all(text.as_bytes()));
+        made.with_context(|| format!("cannot make {}", folder.display()))?;
+    } else if !check(folder, network.id(), &name, Some(identity))? {
         adopt(folder, Owner::new(network.id(), &name, identity), || is_foreign(folder, network, partition))?;
     }
-    if !files::has_direct_io(&folder.join(OWNER)) {
+    if network.ledgers_of(partition).len() == 1 && !files::has_direct_io(&folder.join(OWNER)) {
         tracing::warn!("the file system has no direct IO, so after a failed write treat this disk as damaged");
     }
     Ok(())

@@ -1,19 +1,18 @@
-//! The loop of one partition's thread.
+//! One partition in a process: how it is opened, and what a worker's visit does.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Acquire;
-use std::sync::mpsc::Receiver;
 use std::sync::{Arc, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use chimera_consensus::{History, Message, Note, Now, Output, Timing};
+use chimera_consensus::{History, Message, Note, Now, Output, Record};
 use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
-use chimera_net::{Endpoint, Event, Lane};
-use chimera_store::{Durability, OsDirectory, Store};
+use chimera_net::{Event, Lane, UNKNOWN_PEER_BYTES_MAX};
+use chimera_store::{Durability, Job, OsDirectory, Store};
 use chimera_types::{Disk, Hash, Height, Identity, LedgerId, PartitionId};
-use parking_lot::{ArcMutexGuard, RawMutex};
+use tracing::Span;
 
 use crate::additions::Sighting;
 use crate::former::Former;
@@ -21,13 +20,15 @@ use crate::frames::Frames;
 use crate::handover_store::{DiskHandovers, FOREIGN_BYTES_MAX};
 use crate::kinds::KindCounter;
 use crate::last_votes::LastVotes;
-use crate::launcher::Launcher;
+use crate::launcher::{Birth, Launcher};
 use crate::load::Load;
+use crate::mailbox::{Calls, Mailbox};
 use crate::old_handovers::Keeper;
 use crate::peers::Peers;
-use crate::rate_limiter::RateLimiter;
 use crate::report::Report;
 use crate::storage::{Letter, Storage};
+use crate::worker::{Links, Tools};
+use crate::writes::Writes;
 use crate::{Hook, Relayer, Replica, SharedReplica, random};
 
 const REQUESTS_PER_TURN_MAX: usize = 1_024;
@@ -39,11 +40,13 @@ pub(crate) struct Partition<H: Hook> {
     launcher: Arc<Launcher<H>>,
     identity: Identity,
     started: Instant,
-    replica: ArcMutexGuard<RawMutex, Replica>,
-    endpoint: Endpoint,
+    span: Span,
+    replica: SharedReplica,
+    /// When the next turn is due, unless an input calls for one.
+    turn_at: Duration,
+    is_on_probation: bool,
     peers: Peers,
     keeper: Keeper,
-    rate_limiter: RateLimiter,
     frames: Frames,
     storage: Storage,
     /// Only a validator has these two.
@@ -52,7 +55,7 @@ pub(crate) struct Partition<H: Hook> {
     /// A validator's base chain: its ledger, until it has caught up.
     unsighted: Option<LedgerId>,
     hook: H,
-    requests: Receiver<H::Request>,
+    mailbox: Arc<Mailbox<H::Request>>,
     report: Report,
     load: Load,
     /// Messages from the replica to itself.
@@ -62,6 +65,13 @@ pub(crate) struct Partition<H: Hook> {
     has_cleared_former: bool,
     /// By ledger, the last dropped block for which a copy of the folder was kept.
     kept_drops: BTreeMap<LedgerId, Hash>,
+}
+
+pub(crate) enum Next {
+    /// By this time, or when something comes.
+    Visit(Option<Instant>),
+    /// This validator has no business here, or the replica must be opened again.
+    Stop,
 }
 
 pub(crate) fn read_clocks(started: Instant) -> Now {
@@ -80,7 +90,7 @@ fn has_started(replica: &Replica) -> bool {
 
 fn open_replica<H: Hook>(
     launcher: &Launcher<H>,
-    partition: PartitionId,
+    (partition, birth): (PartitionId, Birth),
     handovers: &Arc<DiskHandovers>,
     started: Instant,
 ) -> Result<Replica> {
@@ -93,8 +103,12 @@ fn open_replica<H: Hook>(
         false => launcher.data.store(partition)?,
         true => launcher.data.mirror_store(partition, &roles, handovers.clone())?,
     };
-    let timing = Timing::of(&network, partition, config.block_interval_ms.map(Duration::from_millis));
-    let store = Store::open_in(Arc::new(OsDirectory::open(&path)?.with_zeros_ahead(!timing.on_one_host)), durability)?;
+    let timing = launcher.timing(partition);
+    let folder = OsDirectory::in_locked(&path)?.with_zeros_ahead(!timing.on_one_host);
+    let mut store = Store::open_in(Arc::new(folder), durability)?;
+    if birth == Birth::Unvoted {
+        store.begin_with(|store| Record::Born.append_to(store));
+    }
     let seed = random()?;
     let inventory = chimera_inventory::Config {
         seed: std::array::from_fn(|i| seed[i]),
@@ -129,42 +143,50 @@ fn open_replica<H: Hook>(
 impl<H: Hook> Partition<H> {
     pub fn open(
         launcher: Arc<Launcher<H>>,
-        id: PartitionId,
-        endpoint: Endpoint,
-        requests: Receiver<H::Request>,
+        (id, birth): (PartitionId, Birth),
+        mailbox: Arc<Mailbox<H::Request>>,
     ) -> Result<Partition<H>> {
         let (shared, started) = (&launcher.shared, Instant::now());
         launcher.data.claim_handovers(id)?;
         let (path, served) = (launcher.data.handovers_path(id), shared.duties().served.iter().copied().collect());
         let handovers = Arc::new(DiskHandovers::open(path, served, FOREIGN_BYTES_MAX, shared.shutdown.clone())?);
-        let mut replica = SharedReplica::new(open_replica(&launcher, id, &handovers, started)?.into()).lock_arc();
+        let mut replica = open_replica(&launcher, (id, birth), &handovers, started)?;
         let open_votes = || LastVotes::open(launcher.data.path(), &mut replica, read_clocks(started));
         let last_votes = launcher.validates().then(open_votes).transpose()?;
         let unsighted = match replica.sets().ledgers() {
             &[ledger] if launcher.validates() => Some(ledger),
             _ => None,
         };
-        let keeper = Keeper::new(handovers, &replica);
+        let pool = if replica.sets().ledgers().len() == 1 { &launcher.pools.urgent } else { &launcher.pools.fetchers };
+        let keeper = Keeper::new(handovers, &replica, pool.clone(), mailbox.bell.clone());
         shared.handovers.write().unwrap_or_else(PoisonError::into_inner).insert(id, keeper.handovers.clone());
         tracing::info!(seconds = started.elapsed().as_secs_f64(), "opened the log");
         let meters = shared.metrics.of(&shared.network().partition_name(id));
+        // A start opens thousands.
+        replica.disk_mut().close_readers();
+        let mut hook = (launcher.make_hook)(id, &mut replica);
+        let replica = SharedReplica::new(replica.into());
+        hook.share(&replica);
+        let folder = launcher.data.store_path(id).file_name().unwrap_or_default().to_string_lossy().into();
+        let (bell, snapshots) = (mailbox.bell.clone(), shared.metrics.totals.snapshots.clone());
         Ok(Partition {
             id,
             identity: shared.identity,
             started,
-            hook: (launcher.make_hook)(id, &mut replica),
+            span: Span::current(),
+            hook,
             replica,
-            peers: Peers::new(launcher.config.seeds.clone()),
+            turn_at: Duration::ZERO,
+            is_on_probation: !launcher.is_wanted(id),
+            peers: Peers::new(launcher.config.seeds.clone(), launcher.contacts.clone()),
             keeper,
-            rate_limiter: RateLimiter::default(),
             frames: Frames::default(),
-            storage: Storage::start(shared.shutdown.clone(), endpoint.waker(), meters.clone())?,
-            endpoint,
+            storage: Storage::new(shared.shutdown.clone(), bell, launcher.new_writes(), folder, snapshots),
             relayer: launcher.validates().then(|| Relayer::new(shared.identity)),
             last_votes,
             unsighted,
-            requests,
-            report: Report::new(meters, id, shared.connected.clone()),
+            mailbox,
+            report: Report::new(meters),
             load: Load::new(shared.loads.clone(), id),
             own_messages: Vec::new(),
             kinds: shared.metrics.kinds.counter(shared.identity, shared.network().ledgers_of(id).len()),
@@ -175,58 +197,113 @@ impl<H: Hook> Partition<H> {
         })
     }
 
-    /// Runs until the node ends, this validator turns out to have no business here, or the replica must be opened again.
-    pub fn run(mut self) -> Result<()> {
-        self.hook.share(ArcMutexGuard::mutex(&self.replica));
-        let outcome = ColdStorage::guard(|| self.repeat_turns()).unwrap_or_else(|problem| {
-            tracing::error!("{problem}; reading the state from the disk again, which repairs it. Check the disk");
-            Ok(())
-        });
-        drop(self.hook);
-        let replica = ArcMutexGuard::into_arc(self.replica);
-        self.storage.finish();
-        outcome?;
-        // After a failed write the store hands out no more jobs, so this then writes nothing.
-        Ok(Arc::into_inner(replica).expect("the hook has let go").into_inner().into_disk().close()?)
+    pub fn id(&self) -> PartitionId {
+        self.id
     }
 
-    fn repeat_turns(&mut self) -> Result<()> {
-        let (mut events, mut probation_end) = (Vec::new(), Some(self.now().monotonic + PROBATION));
-        while !self.launcher.shared.shutdown.has_ended() {
-            self.tend_former()?;
-            let unfinished = self.turn()?;
-            let now = self.started.elapsed();
-            if probation_end.take_if(|end| *end <= now).is_some() && !self.launcher.is_wanted(self.id) {
-                tracing::info!("stopping: this validator is in none of the partition's ledgers");
-                break;
+    pub fn mailbox(&self) -> &Arc<Mailbox<H::Request>> {
+        &self.mailbox
+    }
+
+    pub fn writes(&self) -> &Writes {
+        &self.storage.writes
+    }
+
+    pub fn move_in(&mut self, worker: Arc<Calls>, tools: &mut Tools) {
+        self.mailbox.bell.connect(worker);
+        self.peers.introduce_all(&mut tools.links);
+        self.storage.leave_journal(self.replica.lock().disk_mut());
+    }
+
+    /// Lets go of files and buffers. See [`Store::rest`].
+    pub fn rest(&mut self) -> Option<Job> {
+        self.frames = Frames::default();
+        self.last_votes.iter_mut().for_each(LastVotes::close_file);
+        self.replica.lock().disk_mut().rest()
+    }
+
+    pub fn next_scrub(&self) -> Option<chimera_store::Scrub> {
+        self.replica.lock().disk_mut().next_scrub()
+    }
+
+    /// Waits for all work on the partition's files.
+    pub fn close(self) -> Result<()> {
+        let _entered = self.span.enter();
+        self.mailbox.close();
+        drop((self.hook, self.keeper));
+        self.storage.finish();
+        // After a failed write the store hands out no more jobs, so this then writes nothing.
+        Ok(Arc::into_inner(self.replica).expect("the hook has let go").into_inner().into_disk().close()?)
+    }
+
+    pub fn visit(&mut self, tools: &mut Tools, events: &mut Vec<Event>) -> Result<Next> {
+        let (_entered, replica) = (self.span.clone().entered(), &mut *self.replica.lock_arc());
+        ColdStorage::guard(|| self.work(replica, tools, events)).unwrap_or_else(|problem| {
+            tracing::error!("{problem}; reading the state from the disk again, which repairs it. Check the disk");
+            Ok(Next::Stop)
+        })
+    }
+
+    /// Most inputs are votes, questions and finished syncs, which call for no turn. The worker wakes on cold caches, where a
+    /// turn that finds nothing to do costs more than any of those.
+    fn work(&mut self, replica: &mut Replica, tools: &mut Tools, events: &mut Vec<Event>) -> Result<Next> {
+        let is_rung = self.mailbox.bell.answer();
+        self.release_synced(replica, &mut tools.links);
+        self.take_inputs(replica, tools, events);
+        if self.handle_outputs(replica, tools)?
+            || is_rung
+            || replica.wants_tick()
+            || self.started.elapsed() >= self.turn_at
+        {
+            self.tend_former(replica)?;
+            let is_unfinished = self.turn(replica, tools)?;
+            if self.must_stop(replica)? {
+                return Ok(Next::Stop);
             }
-            if must_start_afresh(&self.replica) {
-                tracing::info!("starting afresh: a key is accepted again, or the snapshot on the disk is damaged");
-                return self.launcher.data.disown_mirror(self.id);
-            }
-            if self.storage.has_found_wrong_memory() {
-                tracing::error!(
-                    "the state differs from the snapshot on the disk, and is read from that again; check the memory"
-                );
-                break;
-            }
-            if self.diverged_at.take().is_some_and(|height| self.launcher.is_new_divergence(self.id, height)) {
-                tracing::info!("reading the state from the disk again");
-                break;
-            }
-            let due = if unfinished { now } else { self.deadline() };
-            self.take_inputs_until(due, &mut events)?;
+            self.turn_at = if is_unfinished { Duration::ZERO } else { self.deadline(replica) };
         }
-        Ok(())
+        self.report.turn(replica, self.started.elapsed());
+        let chores = [
+            (!self.own_messages.is_empty()).then_some(Duration::ZERO),
+            self.storage.deadline(replica.disk_mut()),
+            self.keeper.deadline(self.started),
+            self.report.deadline(),
+        ];
+        // Never before now, so that one which always has more to do can't stay ahead of its neighbors' timers.
+        let due = chores.into_iter().flatten().fold(self.turn_at, Duration::min).max(self.started.elapsed());
+        Ok(Next::Visit(self.started.checked_add(due)))
+    }
+
+    fn must_stop(&mut self, replica: &Replica) -> Result<bool> {
+        if self.is_on_probation && self.started.elapsed() >= PROBATION {
+            self.is_on_probation = false;
+            if !self.launcher.is_wanted(self.id) {
+                tracing::info!("stopping: this validator is in none of the partition's ledgers");
+                return Ok(true);
+            }
+        }
+        if must_start_afresh(replica) {
+            tracing::info!("starting afresh: a key is accepted again, or the snapshot on the disk is damaged");
+            self.launcher.data.disown_mirror(self.id)?;
+        } else if self.storage.has_found_wrong_memory() {
+            tracing::error!(
+                "the state differs from the snapshot on the disk, and is read from that again; check the memory"
+            );
+        } else if self.diverged_at.take().is_some_and(|height| self.launcher.is_new_divergence(self.id, height)) {
+            tracing::info!("reading the state from the disk again");
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
     }
 
     /// A follower stops only if all ledgers have dropped its blocks, or a faulty one could stop it. If just some have, it
     /// keeps a copy before it fetches what replaces them.
-    fn tend_former(&mut self) -> Result<()> {
+    fn tend_former(&mut self, replica: &Replica) -> Result<()> {
         if self.launcher.validates() {
             return Ok(());
         }
-        let (replica, former) = (&*self.replica, || Former::of(&self.launcher.data.store_path(self.id)));
+        let former = || Former::of(&self.launcher.data.store_path(self.id));
         for &ledger in replica.sets().ledgers() {
             let last = replica.decided(ledger).1;
             let moves_on = replica.has_dropped_blocks(ledger) && !replica.is_on_dropped_fork(ledger);
@@ -241,129 +318,113 @@ impl<H: Hook> Partition<H> {
         Ok(())
     }
 
-    /// Returns as soon as an input calls for a turn. Most are votes, questions and finished syncs, which don't. The
-    /// thread wakes on cold caches, where a turn that finds nothing to do costs more than any of those.
-    fn take_inputs_until(&mut self, due: Duration, events: &mut Vec<Event>) -> Result<()> {
-        loop {
-            let until = self.storage.deadline(self.replica.disk_mut()).map_or(due, |write_at| write_at.min(due));
-            let timeout = until.saturating_sub(self.started.elapsed()) * u32::from(self.own_messages.is_empty());
-            ArcMutexGuard::unlocked(&mut self.replica, || self.endpoint.poll(Some(timeout), events))?;
-            let called = self.endpoint.take_call();
-            self.release_synced();
-            self.endpoint.flush();
-            self.take_inputs(events);
-            let news = self.handle_outputs()?;
-            if called || news || self.replica.wants_tick() || self.started.elapsed() >= due {
-                return Ok(());
-            }
-        }
-    }
-
     fn now(&self) -> Now {
         read_clocks(self.started)
     }
 
-    fn deadline(&self) -> Duration {
-        let relayer = self.relayer.as_ref().and_then(Relayer::deadline);
-        [self.hook.deadline(), relayer].into_iter().flatten().fold(self.replica.deadline(), Duration::min)
+    fn deadline(&self, replica: &Replica) -> Duration {
+        let (relayer, probation) =
+            (self.relayer.as_ref().and_then(Relayer::deadline), self.is_on_probation.then_some(PROBATION));
+        [self.hook.deadline(), relayer, probation].into_iter().flatten().fold(replica.deadline(), Duration::min)
     }
 
     /// Returns whether work is left for another turn at once.
     ///
     /// Outputs are handled after the inputs and after each of the two steps here, so that a relayed block doesn't wait
     /// for its execution, nor a vote for the clients' requests.
-    fn turn(&mut self) -> Result<bool> {
+    fn turn(&mut self, replica: &mut Replica, tools: &mut Tools) -> Result<bool> {
         let now = self.now();
-        self.hook.collect(&mut self.replica, now);
-        self.replica.tick(now);
-        self.handle_outputs()?;
+        self.hook.collect(replica, now);
+        replica.tick(now);
+        self.handle_outputs(replica, tools)?;
 
         let now = self.now();
-        if self.launcher.shared.partition_count.load(Acquire) > self.replica.app().network().partitions().len() {
-            self.replica.app_mut().learn_of(self.launcher.shared.network());
+        if self.launcher.shared.partition_count.load(Acquire) > replica.app().network().partitions().len() {
+            replica.app_mut().learn_of(self.launcher.shared.network());
         }
-        self.exchange_parcels(now);
+        self.exchange_parcels(replica, now);
         let mut served = 0;
-        for request in self.requests.try_iter().take(REQUESTS_PER_TURN_MAX) {
-            self.hook.request(&mut self.replica, request, now);
+        for request in std::iter::from_fn(|| self.mailbox.next_request()).take(REQUESTS_PER_TURN_MAX) {
+            self.hook.request(replica, request, now);
             served += 1;
         }
-        self.hook.turn(&mut self.replica, now);
-        let news = self.handle_outputs()?;
+        self.hook.turn(replica, now);
+        let news = self.handle_outputs(replica, tools)?;
 
-        if let Some(ledger) = self.unsighted.take_if(|ledger| self.replica.has_started(*ledger)) {
-            self.launcher.additions.note(Sighting::of(&self.replica, ledger))?;
+        if let Some(ledger) = self.unsighted.take_if(|ledger| replica.has_started(*ledger)) {
+            self.launcher.additions.note(Sighting::of(replica, ledger))?;
         }
-        self.storage.scrub(self.replica.disk_mut(), now.monotonic)?;
-        self.report.turn(&self.replica, &self.endpoint, now.monotonic);
-        self.load.turn(now.monotonic).into_iter().for_each(|busiest| self.replica.give_way(busiest));
+        self.load.turn(now.monotonic).into_iter().for_each(|busiest| replica.give_way(busiest));
         Ok(news || served == REQUESTS_PER_TURN_MAX)
     }
 
-    fn take_inputs(&mut self, events: &mut Vec<Event>) {
+    fn take_inputs(&mut self, replica: &mut Replica, tools: &mut Tools, events: &mut Vec<Event>) {
         let now = self.now();
         for message in self.own_messages.drain(..) {
-            self.replica.receive(self.identity, message, now);
+            replica.receive(self.identity, message, now);
         }
-        for event in events.drain(..) {
+        for event in self.mailbox.take_forwarded().into_iter().chain(events.drain(..)) {
             match event {
-                Event::Frame(from, frame) => self.receive(from, &frame, now),
+                Event::Frame(from, frame) => self.receive(replica, tools, (from, &frame), now),
                 Event::Down(peer) => {
-                    self.replica.peer_down(peer, now);
+                    replica.peer_down(peer, now);
                     self.hook.peer_down(&peer);
                 }
             }
         }
         if let Some(manifest) = self.storage.finished_snapshot() {
-            self.replica.snapshot_written(manifest, now);
+            replica.snapshot_written(manifest, now);
         }
     }
 
-    fn receive(&mut self, from: Identity, frame: &Bytes, now: Now) {
+    fn receive(&mut self, replica: &mut Replica, tools: &mut Tools, (from, frame): (Identity, &Bytes), now: Now) {
+        let totals = &self.launcher.shared.metrics.totals;
+        // The link may know the peer from another partition.
+        if frame.len() > UNKNOWN_PEER_BYTES_MAX && !self.peers.knows(&from) && !replica.knows(&from) {
+            totals.peer_messages_dropped.inc();
+            return;
+        }
         match borsh::from_slice(frame) {
             Ok(message) => {
-                if matches!(message, Message::Proposal(_)) && self.replica.relays() {
+                if matches!(message, Message::Proposal(_)) && replica.relays() {
                     self.frames.keep(&message, frame);
                 }
-                if !self.rate_limiter.deliver(&mut self.replica, from, message, now) {
-                    self.report.meters.peer_messages_dropped.inc();
+                if !tools.rate_limiter.deliver(replica, from, message, now) {
+                    totals.peer_messages_dropped.inc();
                 }
             }
             Err(error) => {
-                self.report.meters.peer_messages_malformed.inc();
+                totals.peer_messages_malformed.inc();
                 tracing::debug!(peer = %from, %error, "cannot decode a message");
             }
         }
-        self.peers.heard(from, &self.replica, &mut self.endpoint);
+        self.peers.heard(from, replica, &mut tools.links);
     }
 
     /// Sends first, and then tells the hook. Returns whether there was anything to tell.
-    fn handle_outputs(&mut self) -> Result<bool> {
-        self.replica.disk_mut().check().map_err(anyhow::Error::msg)?;
-        self.last_votes.iter_mut().for_each(|votes| votes.forget_once_back(&self.replica));
-        let changed = self.peers.update(&mut self.replica, &self.launcher.newest_sets, &mut self.endpoint);
-        self.keeper.turn(&self.replica, changed, &self.launcher.shared.shutdown, self.replica.now().monotonic)?;
+    fn handle_outputs(&mut self, replica: &mut Replica, tools: &mut Tools) -> Result<bool> {
+        replica.disk_mut().check().map_err(anyhow::Error::msg)?;
+        self.last_votes.iter_mut().for_each(|votes| votes.forget_once_back(replica));
+        let changed = self.peers.update(replica, &self.launcher.newest_sets, &mut tools.links);
+        self.keeper.turn(replica, changed, self.started.elapsed());
         if changed {
             self.launcher.data.claim_handovers(self.id)?;
-            self.launcher.notice_membership(self.replica.sets())?;
+            self.launcher.notice_membership(replica.sets())?;
         }
         let mut news = Vec::new();
-        for output in self.replica.outputs() {
+        for output in replica.outputs() {
             match output {
-                Output::Send { to, message, durable: true } => {
-                    self.storage.hold(self.replica.disk_mut(), (to, message))
-                }
-                Output::Send { to, message, durable: false } => self.send((to, message)),
-                Output::Snapshot(job) => self.storage.start_snapshot(job, self.replica.disk_mut().pieces())?,
+                Output::Send { to, message, durable: true } => self.storage.hold(replica.disk_mut(), (to, message)),
+                Output::Send { to, message, durable: false } => self.send(&mut tools.links, (to, message)),
+                Output::Snapshot(job) => self.storage.start_snapshot(job, replica.disk_mut().pieces())?,
                 other => news.push(other),
             }
         }
         let now = self.now();
-        self.endpoint.flush();
-        let may_wait = !self.replica.relays();
-        self.storage.write(self.replica.disk_mut(), may_wait, now.monotonic)?;
-        self.release_synced();
-        self.endpoint.flush();
+        tools.links.flush();
+        let may_wait = !replica.relays();
+        self.storage.write(replica.disk_mut(), tools.journal.as_mut(), may_wait, now.monotonic)?;
+        self.release_synced(replica, &mut tools.links);
         for output in &news {
             if let Output::Executed { block, .. } = output {
                 self.load.on_block(block.size(), block.header.draft.time_ms);
@@ -371,37 +432,37 @@ impl<H: Hook> Partition<H> {
             if let Output::Noted(Note::DivergedWithoutSnapshot(height)) = output {
                 self.diverged_at = Some(*height);
             }
-            self.report.observe(&self.replica, output);
+            self.report.observe(replica, output);
             self.relayer.iter_mut().for_each(|relayer| relayer.observe(output));
-            self.hook.output(&mut self.replica, output, now);
+            self.hook.output(replica, output, now);
         }
         Ok(!news.is_empty())
     }
 
-    fn release_synced(&mut self) {
-        while let Some(letter) = self.storage.release(self.replica.disk_mut()) {
+    fn release_synced(&mut self, replica: &mut Replica, links: &mut Links) {
+        while let Some(letter) = self.storage.release(replica.disk_mut()) {
             if let (Some(last_votes), Message::Vote(vote, _)) = (&mut self.last_votes, &letter.1) {
                 last_votes.note(vote);
             }
-            self.send(letter);
+            self.send(links, letter);
         }
+        links.flush();
     }
 
-    fn send(&mut self, (to, message): Letter) {
-        let is_piece = matches!(message, Message::Piece(_) | Message::ExportedPiece(_));
-        let (mut frame, lane) = (None, if is_piece { Lane::Bulk } else { Lane::Prompt });
-        for &peer in to.iter().filter(|peer| **peer != self.identity) {
-            self.endpoint.send_in(lane, peer, frame.get_or_insert_with(|| self.frames.encode(&message)).clone());
+    fn send(&mut self, links: &mut Links, (mut to, message): Letter) {
+        let is_for_me = to.extract_if(.., |peer| *peer == self.identity).count() > 0;
+        self.kinds.sent(&message, to.len());
+        if !to.is_empty() {
+            let is_piece = matches!(message, Message::Piece(_) | Message::ExportedPiece(_));
+            links.send(self.id, if is_piece { Lane::Bulk } else { Lane::Prompt }, to, self.frames.encode(&message));
         }
-        let is_for_me = to.contains(&self.identity);
-        self.kinds.sent(&message, to.len() - usize::from(is_for_me));
         self.own_messages.extend(is_for_me.then_some(message));
     }
 
-    fn exchange_parcels(&mut self, now: Now) {
+    fn exchange_parcels(&mut self, replica: &mut Replica, now: Now) {
         let Some(relayer) = &mut self.relayer else { return };
         self.launcher.take_parcels(self.id).for_each(|parcel| relayer.accept(parcel));
-        for (to, parcel) in relayer.turn(&mut self.replica, now.monotonic) {
+        for (to, parcel) in relayer.turn(replica, now.monotonic) {
             self.launcher.leave_parcel(to, parcel);
         }
     }

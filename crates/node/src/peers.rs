@@ -6,13 +6,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use chimera_net::Endpoint;
 use chimera_types::{Identity, LedgerId, SetId, Sets, ValidatorSet};
 use parking_lot::Mutex;
 
+use crate::contacts::{Contact, Contacts};
+use crate::worker::{ARRIVALS_INTERVAL, Links};
 use crate::{Replica, Seed};
-
-const ARRIVALS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The newest set of each ledger that any of the process's partitions has verified. A partition that slept through a
 /// change of all its validators finds the new ones here.
@@ -44,21 +43,22 @@ pub(crate) struct Peers {
     sets: Vec<SetId>,
     /// The version of [`NewestSets`] that was last looked at.
     version: u64,
-    addresses: BTreeMap<Identity, Vec<String>>,
-    followers: Vec<Identity>,
+    contacts: Contacts,
+    /// Followers are those without an address.
+    known: BTreeMap<Identity, Contact>,
     arrivals_due: Duration,
 }
 
 impl Peers {
-    pub fn new(seeds: Vec<Seed>) -> Peers {
-        Peers { seeds, ..Peers::default() }
+    pub fn new(seeds: Vec<Seed>, contacts: Contacts) -> Peers {
+        Peers { seeds, contacts, ..Peers::default() }
     }
 
     /// Follows the arrivals and the validator sets, and returns whether those sets have changed.
-    pub fn update(&mut self, replica: &mut Replica, newest: &NewestSets, endpoint: &mut Endpoint) -> bool {
+    pub fn update(&mut self, replica: &mut Replica, newest: &NewestSets, links: &mut Links) -> bool {
         if replica.now().monotonic >= self.arrivals_due {
             self.arrivals_due = replica.now().monotonic + ARRIVALS_INTERVAL;
-            replica.set_arriving(endpoint.arriving());
+            replica.set_arriving(links.arriving());
         }
         let (sets, version) = (replica.sets(), newest.version.load(Relaxed));
         let changed = !sets.ledgers().iter().map(|&ledger| sets.latest(ledger).id).eq(self.sets.iter().copied());
@@ -77,23 +77,40 @@ impl Peers {
             let list = addresses.entry(identity).or_default();
             list.extend((!list.contains(address)).then(|| address.clone()));
         }
-        self.addresses.keys().filter(|old| !addresses.contains_key(old)).for_each(|old| endpoint.forget(old));
-        addresses.iter().for_each(|(&identity, list)| endpoint.know(identity, list.clone()));
-        self.addresses = addresses;
+        self.forget(links, |known| !known.addresses.is_empty() && !addresses.contains_key(&known.peer));
+        addresses.iter().for_each(|(&identity, list)| self.know(identity, list, links));
         let hinted = newer.iter().flat_map(|set| &set.validators).map(|validator| validator.card.identity);
         replica.set_seeds(self.seeds.iter().map(|seed| seed.identity).chain(hinted).collect());
         changed
     }
 
     /// Makes a peer known once the replica has accepted it as a follower, in place of any that it has let go.
-    pub fn heard(&mut self, peer: Identity, replica: &Replica, endpoint: &mut Endpoint) {
-        if endpoint.knows(&peer) || !replica.knows(&peer) {
-            return;
+    pub fn heard(&mut self, peer: Identity, replica: &Replica, links: &mut Links) {
+        if !self.knows(&peer) && replica.knows(&peer) {
+            self.forget(links, |known| known.addresses.is_empty() && !replica.knows(&known.peer));
+            self.know(peer, &[], links);
         }
-        // One that has become a validator since is known for its card.
-        self.followers.retain(|follower| !self.addresses.contains_key(follower));
-        self.followers.extract_if(.., |follower| !replica.knows(follower)).for_each(|gone| endpoint.forget(&gone));
-        self.followers.push(peer);
-        endpoint.know(peer, Vec::new());
+    }
+
+    pub fn knows(&self, peer: &Identity) -> bool {
+        self.known.contains_key(peer)
+    }
+
+    /// Tells the links of the partition's new worker.
+    pub fn introduce_all(&self, links: &mut Links) {
+        if let Some(endpoint) = links.own_endpoint() {
+            self.known.values().for_each(|known| endpoint.know(known.peer, known.addresses.to_vec()));
+        }
+    }
+
+    fn know(&mut self, peer: Identity, addresses: &[String], links: &mut Links) {
+        self.known.insert(peer, self.contacts.add(peer, addresses));
+        links.own_endpoint().into_iter().for_each(|endpoint| endpoint.know(peer, addresses.to_vec()));
+    }
+
+    fn forget(&mut self, links: &mut Links, is_gone: impl Fn(&Contact) -> bool) {
+        for (peer, _) in self.known.extract_if(.., |_, known| is_gone(known)) {
+            links.own_endpoint().into_iter().for_each(|endpoint| endpoint.forget(&peer));
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Limits how much of a partition's thread each peer can use.
+//! Limits how much of a worker each peer can use, in all of its partitions together.
 //!
 //! The transport shares out frames and bytes, but a frame of ten bytes can ask for megabytes from the disk, and one of
 //! a few kilobytes for dozens of pairings. The replica bounds what any one message costs. Here peers are charged the CPU
@@ -6,10 +6,10 @@
 //! what goes unanswered.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chimera_consensus::{Message, Now};
-use chimera_types::{Identity, Party};
+use chimera_types::{Identity, PartitionId, Party};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::Replica;
@@ -46,12 +46,12 @@ impl Bucket {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct RateLimiter {
     debts: Debts,
-    /// When the current turn began, and how often each peer has fetched in it.
-    turn: Duration,
-    fetches: BTreeMap<Identity, usize>,
+    started: Instant,
+    /// When the worker's current round began, and how often each peer has fetched in it.
+    round: Duration,
+    fetches: BTreeMap<(Identity, PartitionId), usize>,
 }
 
 #[derive(Default)]
@@ -106,6 +106,21 @@ impl Reading {
 }
 
 impl RateLimiter {
+    pub fn new() -> RateLimiter {
+        RateLimiter {
+            debts: Debts::default(),
+            started: Instant::now(),
+            round: Duration::ZERO,
+            fetches: BTreeMap::new(),
+        }
+    }
+
+    pub fn begin_round(&mut self, now: Instant) {
+        self.round = now - self.started;
+        self.fetches.clear();
+        self.debts.review(self.round);
+    }
+
     /// Gives the replica a message, unless its sender has had its share. Returns whether it did.
     pub fn deliver(&mut self, replica: &mut Replica, from: Identity, message: Message, now: Now) -> bool {
         // Blocks and votes are the partition's own work, and may take the whole thread.
@@ -113,15 +128,11 @@ impl RateLimiter {
             replica.receive(from, message, now);
             return true;
         }
-        if std::mem::replace(&mut self.turn, now.monotonic) != now.monotonic {
-            self.fetches.clear();
-            self.debts.review(now.monotonic);
-        }
         replica.finish_proposal();
         let before = Reading::of(replica);
         let buckets = buckets(replica, from, &message);
-        let overdrawn = buckets.iter().flatten().any(|&bucket| self.debts.is_overdrawn(bucket, now.monotonic));
-        if overdrawn || (is_fetch(&message) && !self.count_fetch(from)) {
+        let overdrawn = buckets.iter().flatten().any(|&bucket| self.debts.is_overdrawn(bucket, self.round));
+        if overdrawn || (is_fetch(&message) && !self.count_fetch(from, replica.sets().partition())) {
             return false;
         }
         let has_started = || replica.sets().ledgers().iter().any(|&ledger| replica.has_started(ledger));
@@ -132,13 +143,13 @@ impl RateLimiter {
         if old_sets.is_some_and(|old| old != replica.sets().latest_ids()) {
             return true;
         }
-        self.debts.charge(buckets.into_iter().flatten(), Reading::of(replica).price_since(before), now.monotonic);
+        self.debts.charge(buckets.into_iter().flatten(), Reading::of(replica).price_since(before), self.round);
         true
     }
 
     /// Returns whether the fetch is within the limit.
-    fn count_fetch(&mut self, from: Identity) -> bool {
-        let count = self.fetches.entry(from).or_default();
+    fn count_fetch(&mut self, from: Identity, partition: PartitionId) -> bool {
+        let count = self.fetches.entry((from, partition)).or_default();
         *count += 1;
         *count <= FETCHES_PER_TURN_MAX
     }
@@ -169,7 +180,7 @@ fn buckets(replica: &Replica, from: Identity, message: &Message) -> [Option<Buck
 }
 
 /// Unlike the clock's time, this doesn't charge a peer for a busy machine.
-fn cpu_time() -> Duration {
+pub(crate) fn cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 

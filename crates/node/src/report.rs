@@ -3,41 +3,35 @@
 use std::time::Duration;
 
 use chimera_consensus::{LedgerStatus, Note, Output, PartitionStatus, VoteRefusal};
-use chimera_net::Endpoint;
-use chimera_types::PartitionId;
 use tracing::{error, info, warn};
 
+use crate::Replica;
 use crate::metrics::Meters;
-use crate::{Connected, Replica};
 
 const PERIOD: Duration = Duration::from_millis(200);
-const CENSUS_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Report {
-    pub meters: Meters,
-    partition: PartitionId,
-    connected: Connected,
-    next_census: Duration,
+    meters: Meters,
     last: Option<PartitionStatus>,
     next_at: Duration,
+    /// Something has happened since the last report.
+    is_stale: bool,
     /// The reasons for refusing a vote that have been logged since the last report.
     refusals: Vec<VoteRefusal>,
 }
 
 impl Report {
-    pub fn new(meters: Meters, partition: PartitionId, connected: Connected) -> Report {
-        Report {
-            meters,
-            partition,
-            connected,
-            next_census: Duration::ZERO,
-            last: None,
-            next_at: Duration::ZERO,
-            refusals: Vec::new(),
-        }
+    pub fn new(meters: Meters) -> Report {
+        Report { meters, last: None, next_at: Duration::ZERO, is_stale: true, refusals: Vec::new() }
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.is_stale.then_some(self.next_at)
     }
 
     pub fn observe(&mut self, replica: &Replica, output: &Output) {
+        self.is_stale |=
+            matches!(output, Output::Decided { .. } | Output::Changed | Output::Restored | Output::Noted(_));
         let name = |ledger| replica.sets().network().ledger(ledger).name.as_str();
         match output {
             Output::Noted(Note::Damaged { gaps, pieces } | Note::DamagedAfterLeaving { gaps, pieces }) => {
@@ -115,17 +109,13 @@ impl Report {
         }
     }
 
-    pub fn turn(&mut self, replica: &Replica, endpoint: &Endpoint, now: Duration) {
+    pub fn turn(&mut self, replica: &Replica, now: Duration) {
         if now < self.next_at {
             return;
         }
-        self.next_at = now + PERIOD;
+        (self.next_at, self.is_stale) = (now + PERIOD, false);
         self.refusals.clear();
-        if now >= self.next_census {
-            self.next_census = now + CENSUS_PERIOD;
-            self.connected.record(self.partition, endpoint.census());
-        }
-        let (status, traffic, meters) = (replica.status(), endpoint.traffic(), &self.meters);
+        let (status, meters) = (replica.status(), &self.meters);
         meters.committed_height.set(status.committed as i64);
         meters.disk_damage_unrepaired.set((status.repairs.gaps + status.repairs.pieces) as i64);
         meters.diverged.set(status.repairs.diverged.into());
@@ -133,19 +123,6 @@ impl Report {
         // A validator finds out whether it is up to date with another's ledger only when a client reads from it.
         let validates = status.ledgers.iter().any(|side| side.standing.is_some());
         meters.ready.set(status.ledgers.iter().all(|side| side.ready || (validates && side.standing.is_none())).into());
-        meters.peer_connections.set(endpoint.connection_count() as i64);
-        for (counter, total) in [
-            (&meters.peer_failures, traffic.downs),
-            (&meters.peer_messages_sent, traffic.frames_sent),
-            (&meters.peer_messages_received, traffic.frames_received),
-            (&meters.peer_sent_bytes, traffic.bytes_sent),
-            (&meters.peer_datagram_sent_bytes, traffic.datagram_bytes_sent),
-            (&meters.peer_parts_rebuilt, traffic.repairs.rebuilt),
-            (&meters.peer_packets_resent, traffic.repairs.resent),
-            (&meters.peer_received_bytes, traffic.bytes_received),
-        ] {
-            counter.inc_by(total.saturating_sub(counter.get()));
-        }
 
         let last = self.last.take();
         match (last.as_ref().map(|last| last.joint), status.joint) {

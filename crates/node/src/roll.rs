@@ -203,7 +203,7 @@ pub struct Outsider {
 impl Outsider {
     pub fn new(network: &Network, partition: PartitionId) -> Result<Outsider> {
         let transport = Transport::new(Settings::new(network.id(), Secret::from_seed(crate::random()?)))?;
-        Ok(Outsider { endpoint: transport.endpoint(partition)?, _transport: transport })
+        Ok(Outsider { endpoint: transport.endpoint_for(network, partition)?, _transport: transport })
     }
 
     pub fn ask<T>(

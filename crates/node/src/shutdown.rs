@@ -6,9 +6,8 @@ use std::thread::JoinHandle;
 
 use anyhow::{Result, anyhow};
 use chimera_consensus::OpenError;
-use chimera_net::Waker;
+use chimera_net::{Trunk, Waker};
 use chimera_store::StoreError;
-use chimera_types::PartitionId;
 
 /// The error of a node that ended because its disk failed, or holds a log that it can't replay. Another start won't help.
 #[derive(Debug, thiserror::Error)]
@@ -31,7 +30,7 @@ pub(crate) struct Shutdown {
 #[derive(Default)]
 struct ShutdownState {
     end: Option<Result<(), Failure>>,
-    sleepers: BTreeMap<PartitionId, Waker>,
+    sleepers: BTreeMap<Trunk, Waker>,
 }
 
 impl Shutdown {
@@ -39,8 +38,10 @@ impl Shutdown {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn wake_at_end(&self, partition: PartitionId, waker: Waker) {
-        self.state().sleepers.insert(partition, waker);
+    pub fn wake_at_end(&self, trunk: Trunk, waker: Option<Waker>) {
+        let sleepers = &mut self.state().sleepers;
+        sleepers.remove(&trunk);
+        sleepers.extend(waker.map(|waker| (trunk, waker)));
     }
 
     pub fn has_ended(&self) -> bool {
@@ -75,15 +76,19 @@ impl Shutdown {
     pub fn spawn(
         self: &Arc<Self>,
         name: String,
+        span: tracing::Span,
         work: impl FnOnce() -> Result<()> + Send + 'static,
     ) -> std::io::Result<JoinHandle<()>> {
-        let (shutdown, span) = (self.clone(), tracing::Span::current());
+        let shutdown = self.clone();
         std::thread::Builder::new().name(name.clone()).spawn(move || {
-            let _entered = span.enter();
-            let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
-            if let Err(error) = outcome.unwrap_or_else(|_| Err(anyhow!("the thread {name} panicked"))) {
-                shutdown.end(Err(error));
-            }
+            span.in_scope(|| shutdown.guard(&name, work));
         })
+    }
+
+    pub fn guard(&self, thread: &str, work: impl FnOnce() -> Result<()>) {
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
+        if let Err(error) = outcome.unwrap_or_else(|_| Err(anyhow!("the thread {thread} panicked"))) {
+            self.end(Err(error));
+        }
     }
 }

@@ -1,21 +1,22 @@
-//! Runs a partition's log writes and snapshots on other threads, and holds back messages until their sync.
+//! Has a partition's log and snapshots written, and holds back messages until their sync.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use chimera_consensus::{Manifest, Message, SnapshotJob};
-use chimera_net::Waker;
-use chimera_store::{Job, Pieces, Store, StoreError, Ticket};
+use chimera_store::{Pieces, Store, StoreError, Ticket};
 use chimera_types::{Identity, PieceStore};
+use prometheus_client::metrics::counter::Counter;
 
-use crate::metrics::Meters;
-use crate::random;
+use crate::journals::SharedLog;
+use crate::mailbox::Bell;
 use crate::shutdown::Shutdown;
+use crate::writes::Writes;
 
 /// Writes that no message waits for go out after this long, or at this size.
 const LAZY_WRITE_DELAY: Duration = Duration::from_millis(500);
@@ -26,28 +27,24 @@ const INLINE_WRITE_BYTES_MAX: usize = 256 << 10;
 /// Beyond these, the partition stands still until its disk has caught up.
 const BUFFERED_BYTES_MAX: usize = 64 << 20;
 const HELD_MESSAGES_MAX: usize = 16_384;
-/// Beyond this many removals at once, the log waits for the next.
-const SWEEPERS_MAX: usize = 4;
 /// A snapshot is written this many times as fast as the log was, so that it ends well before the next is due.
 const SNAPSHOT_PACE: f64 = 5.0;
 const SNAPSHOT_BYTES_PER_S_MIN: f64 = 2e6;
 const SNAPSHOT_CHECK_PERIOD: Duration = Duration::from_millis(20);
 /// Older pieces are read back this many times as fast, which at full load also ends before the next is due.
 const SNAPSHOT_READ_SPEEDUP: f64 = 2.0;
-/// The scrub checks 11 GB in two days, and a small store within a minute.
-const SCRUB_BYTES_PER_S: f64 = 65_536.0;
-const SCRUB_PAUSE_MIN: Duration = Duration::from_secs(5);
 const STALL_CHECK_PERIOD: Duration = Duration::from_millis(2);
 
 pub(crate) type Letter = (Vec<Identity>, Message);
 
 pub(crate) struct Storage {
     shutdown: Arc<Shutdown>,
-    waker: Waker,
-    runner: Arc<Runner>,
-    jobs: SyncSender<Job>,
-    writer: JoinHandle<()>,
-    /// What the last job covers.
+    bell: Bell,
+    pub writes: Writes,
+    /// The name of the store's folder.
+    folder: String,
+    snapshots: Counter,
+    /// What has been given to a job or to the journal.
     taken: Ticket,
     write_at: Option<Duration>,
     /// When the last snapshot began, and the bytes logged since.
@@ -58,29 +55,16 @@ pub(crate) struct Storage {
     snapshot_threads: Vec<JoinHandle<()>>,
     snapshots_begun: Arc<AtomicU64>,
     wrong_memory: Arc<AtomicBool>,
-    scrub: Option<(JoinHandle<()>, Receiver<usize>)>,
-    scrub_at: Duration,
 }
 
 impl Storage {
-    pub fn start(shutdown: Arc<Shutdown>, waker: Waker, meters: Meters) -> Result<Storage> {
-        let (jobs, queue) = sync_channel::<Job>(1);
-        let runner =
-            Arc::new(Runner { shutdown: shutdown.clone(), meters, write_us: 0.into(), sweepers: Mutex::default() });
-        let (done, own) = (waker.clone(), runner.clone());
-        let writer = shutdown.spawn("log".into(), move || {
-            for job in queue {
-                own.run(job)?;
-                done.interrupt();
-            }
-            Ok(())
-        })?;
-        Ok(Storage {
+    pub fn new(shutdown: Arc<Shutdown>, bell: Bell, writes: Writes, folder: String, snapshots: Counter) -> Storage {
+        Storage {
             shutdown,
-            waker,
-            runner,
-            jobs,
-            writer,
+            bell,
+            writes,
+            folder,
+            snapshots,
             taken: 0,
             write_at: None,
             logged: (Instant::now(), 0),
@@ -89,10 +73,7 @@ impl Storage {
             snapshot_threads: Vec::new(),
             snapshots_begun: Arc::default(),
             wrong_memory: Arc::default(),
-            scrub: None,
-            // Replicas have the same files, and shouldn't all read them at the same time.
-            scrub_at: SCRUB_PAUSE_MIN.mul_f64(1.0 + f64::from(random()?[0]) / 256.0),
-        })
+        }
     }
 
     /// Keeps a message until everything appended so far is synced.
@@ -104,36 +85,50 @@ impl Storage {
         self.held.pop_front_if(|(ticket, _)| *ticket <= store.completed()).map(|(_, letter)| letter)
     }
 
+    /// On a worker with no journal, all that the store's own files lack is due again.
+    pub fn leave_journal(&mut self, store: &Store) {
+        self.taken = store.written();
+    }
+
     /// Starts a write if one is wanted and none is running. All that is appended during one write shares the next.
-    pub fn write(&mut self, store: &mut Store, may_wait: bool, now: Duration) -> Result<()> {
-        if store.ticket() == self.taken {
+    pub fn write(
+        &mut self,
+        store: &mut Store,
+        journal: Option<&mut SharedLog>,
+        may_wait: bool,
+        now: Duration,
+    ) -> Result<()> {
+        if store.ticket() <= self.taken.max(store.written()) {
+            self.write_at = None;
             return Ok(());
         }
         let bytes = store.buffered_bytes();
         let overflowing = bytes > BUFFERED_BYTES_MAX || self.held.len() > HELD_MESSAGES_MAX;
-        while overflowing && store.completed() < self.taken && !self.shutdown.has_ended() {
+        while overflowing && store.is_writing() && !self.shutdown.has_ended() {
             std::thread::sleep(STALL_CHECK_PERIOD);
         }
         let awaited = self.held.back().is_some_and(|(ticket, _)| *ticket > self.taken);
         let due = *self.write_at.get_or_insert(now + LAZY_WRITE_DELAY) <= now;
-        if (awaited || due || bytes >= LAZY_WRITE_BYTES)
-            && let Some(job) = store.take_job()
-        {
-            (self.taken, self.write_at) = (store.ticket(), None);
-            self.logged.1 += bytes;
-            let quick = Duration::from_micros(self.runner.write_us.load(Relaxed)) <= INLINE_WRITE_MAX;
-            if may_wait && awaited && quick && bytes <= INLINE_WRITE_BYTES_MAX {
-                return self.runner.run(job);
-            }
-            // The writer is gone only after a failure, which has ended the node.
-            let _ = self.jobs.send(job);
+        let is_large = bytes >= LAZY_WRITE_BYTES && !store.is_writing();
+        if !(awaited || due || is_large) {
+            return Ok(());
         }
+        if is_large || !journal.is_some_and(|journal| journal.cover(&self.folder, store, &self.bell)) {
+            let Some(job) = store.take_job() else { return Ok(()) };
+            self.logged.1 += bytes;
+            let patience = INLINE_WRITE_MAX * u32::from(may_wait && awaited && bytes <= INLINE_WRITE_BYTES_MAX);
+            if let Some(job) = self.writes.try_in_place(job, patience)? {
+                let bell = self.bell.clone();
+                self.writes.start(job, move || bell.nudge());
+            }
+        }
+        (self.taken, self.write_at) = (store.ticket(), None);
         Ok(())
     }
 
-    /// While a write is running there is none, since its end wakes the thread.
+    /// While a write is running there is none, since its end brings a visit.
     pub fn deadline(&self, store: &Store) -> Option<Duration> {
-        self.write_at.filter(|_| store.completed() >= self.taken)
+        self.write_at.filter(|_| !store.is_writing())
     }
 
     pub fn start_snapshot(&mut self, job: SnapshotJob, pieces: Pieces) -> Result<()> {
@@ -141,9 +136,9 @@ impl Storage {
         let (since, logged) = std::mem::replace(&mut self.logged, (Instant::now(), 0));
         let bytes_per_s = (SNAPSHOT_PACE * logged as f64 / since.elapsed().as_secs_f64()).max(SNAPSHOT_BYTES_PER_S_MIN);
         let (finished, manifest) = sync_channel(1);
-        let (shutdown, waker, meters) = (self.shutdown.clone(), self.waker.clone(), self.runner.meters.clone());
+        let (shutdown, bell, snapshots) = (self.shutdown.clone(), self.bell.clone(), self.snapshots.clone());
         let number = self.snapshots_begun.fetch_add(1, Relaxed) + 1;
-        let (begun, wrong_memory, alarm) = (self.snapshots_begun.clone(), self.wrong_memory.clone(), waker.clone());
+        let (begun, wrong_memory, alarm) = (self.snapshots_begun.clone(), self.wrong_memory.clone(), bell.clone());
         let write = move || {
             lower_priority();
             let (start, mut shared) = (Instant::now(), Vec::new());
@@ -170,11 +165,11 @@ impl Storage {
                 written => written?,
             };
             pieces.sync()?;
-            meters.snapshots.inc();
+            snapshots.inc();
             let (height, seconds) = (manifest.header.draft.height, start.elapsed().as_secs_f64());
             tracing::info!(height, pieces = manifest.pieces.len(), seconds, "wrote a snapshot");
             let _ = finished.send(manifest);
-            waker.wake();
+            bell.ring();
             // The pieces of earlier snapshots are checked last, since a restart replays all that came before this one
             // was written. Their bytes stay in memory until then, and the oldest, which leave it next, come first.
             for (hash, piece) in shared {
@@ -185,10 +180,10 @@ impl Storage {
             }
             anyhow::Ok(())
         };
-        let thread = self.shutdown.spawn("snapshot".into(), move || match write() {
+        let thread = self.shutdown.spawn("snapshot".into(), tracing::Span::current(), move || match write() {
             Err(error) if matches!(error.downcast_ref(), Some(StoreError::WrongMemory { .. })) => {
                 wrong_memory.store(true, Relaxed);
-                alarm.wake();
+                alarm.ring();
                 Ok(())
             }
             written => written,
@@ -208,37 +203,11 @@ impl Storage {
         self.wrong_memory.load(Relaxed)
     }
 
-    /// Has the next file checked when it is time. The replica learns of any damage from the store.
-    pub fn scrub(&mut self, store: &mut Store, now: Duration) -> Result<()> {
-        if let Some(bytes) = self.scrub.as_ref().and_then(|(_, checked)| checked.try_recv().ok()) {
-            self.runner.meters.scrubbed_bytes.inc_by(bytes as u64);
-            self.scrub_at = now + SCRUB_PAUSE_MIN.max(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S));
-            self.scrub = None;
-        }
-        if self.scrub.is_none()
-            && now >= self.scrub_at
-            && let Some(scrub) = store.next_scrub()
-        {
-            let (done, checked) = sync_channel(1);
-            let thread = self.shutdown.spawn("scrub".into(), move || {
-                lower_priority();
-                let _ = done.send(scrub.run());
-                Ok(())
-            })?;
-            self.scrub = Some((thread, checked));
-        }
-        Ok(())
-    }
-
     /// Gives up a snapshot, and waits for the running write, scrub and removals.
     pub fn finish(self) {
         self.snapshots_begun.fetch_add(1, Relaxed);
-        drop(self.jobs);
-        let scrub = self.scrub.map(|(thread, _)| thread);
-        for thread in self.snapshot_threads.into_iter().chain(scrub).chain([self.writer]) {
-            let _ = thread.join();
-        }
-        self.runner.sweepers().drain(..).for_each(|sweeper| drop(sweeper.join()));
+        self.snapshot_threads.into_iter().for_each(|thread| drop(thread.join()));
+        self.writes.wait();
     }
 }
 
@@ -246,38 +215,6 @@ impl Storage {
 fn lower_priority() {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(10);
-}
-
-/// Runs jobs, on the log's thread or on the partition's.
-struct Runner {
-    shutdown: Arc<Shutdown>,
-    meters: Meters,
-    /// A moving average of how long writes take, in microseconds.
-    write_us: AtomicU64,
-    /// The threads that remove old files, about one for each snapshot.
-    sweepers: Mutex<Vec<JoinHandle<()>>>,
-}
-
-impl Runner {
-    fn run(&self, job: Job) -> Result<()> {
-        let start = Instant::now();
-        let litter = job.write()?;
-        let took = start.elapsed();
-        self.meters.log_write_seconds.observe(took.as_secs_f64());
-        self.write_us.store((self.write_us.load(Relaxed) * 7 + took.as_micros() as u64) / 8, Relaxed);
-        let Some(litter) = litter else { return Ok(()) };
-        let mut sweepers = self.sweepers();
-        sweepers.retain(|sweeper| !sweeper.is_finished());
-        if sweepers.len() >= SWEEPERS_MAX {
-            return Ok(litter.clear()?);
-        }
-        sweepers.push(self.shutdown.spawn("sweeper".into(), move || Ok(litter.clear()?))?);
-        Ok(())
-    }
-
-    fn sweepers(&self) -> MutexGuard<'_, Vec<JoinHandle<()>>> {
-        self.sweepers.lock().unwrap_or_else(PoisonError::into_inner)
-    }
 }
 
 #[derive(Debug, thiserror::Error)]

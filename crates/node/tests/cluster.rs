@@ -168,8 +168,10 @@ fn double_signing_in_a_shared_partition_removes_the_offender_everywhere() {
     let offender = *FOUR.iter().find(|&&number| secret(number).identity() != leader.identity).unwrap();
     cluster.stop(offender);
 
-    let mut twin =
-        Transport::new(Settings::new(cluster.network.id(), secret(offender))).unwrap().endpoint(BOTH).unwrap();
+    let mut twin = Transport::new(Settings::new(cluster.network.id(), secret(offender)))
+        .unwrap()
+        .endpoint_for(&cluster.network, BOTH)
+        .unwrap();
     twin.know(leader.identity, vec![leader.address.clone()]);
     let ballot = Ballot { term: status.ledgers[0].term, round: 0, sets };
     for block in [Hash([1; 32]), Hash([2; 32])] {

@@ -198,7 +198,7 @@ fn an_unknown_peers_garbage_neither_stops_a_partition_nor_opens_one_to_clients()
     let transport = Transport::new(Settings::new(cluster.network.id(), secret(9))).unwrap();
     let target = cluster.card(0);
     for partition in [RAIL, BOTH] {
-        let (mut endpoint, mut events) = (transport.endpoint(partition).unwrap(), Vec::new());
+        let (mut endpoint, mut events) = (transport.endpoint_for(&cluster.network, partition).unwrap(), Vec::new());
         endpoint.know(target.identity, vec![target.address.clone()]);
         // Every kind of message, with lengths that claim gigabytes.
         (0..32).for_each(|kind| endpoint.send(target.identity, [&[kind][..], &[0xff; 40]].concat().into()));

@@ -105,6 +105,11 @@ impl Header {
         Ok(Header { number, previous_end: position(word(bytes, 20), word(bytes, 16) as usize), salt: word(bytes, 24) })
     }
 
+    /// The header of whichever segment.
+    pub fn decode_any(bytes: &[u8]) -> Option<Header> {
+        Header::decode(word(bytes.get(..HEADER_BYTES)?, 12), bytes).ok()
+    }
+
     fn first_half(number: SegmentNumber) -> Vec<u8> {
         [&MAGIC[..], &VERSION.to_le_bytes(), &number.to_le_bytes()].concat()
     }

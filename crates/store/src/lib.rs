@@ -1,7 +1,8 @@
 //! One partition's storage: a write-ahead log and snapshot pieces, in one directory.
 //!
 //! [`Store`] implements [`chimera_types::Disk`] and only buffers. Its driver takes the buffered writes as a [`Job`] and
-//! runs that on any thread. What is appended meanwhile shares the next job, and so the next sync.
+//! runs that on any thread. What is appended meanwhile shares the next job, and so the next sync. Many stores can also
+//! share their syncs, through a [`Journal`].
 //!
 //! ```
 //! # use chimera_store::{Durability, Store};
@@ -21,6 +22,7 @@ mod copy;
 mod directory;
 mod error;
 mod format;
+mod journal;
 mod lock;
 mod memory;
 mod os;
@@ -35,9 +37,10 @@ pub use copy::copy_in_use;
 pub use directory::{Access, Directory, File, is_damage};
 pub use error::StoreError;
 pub use format::{RECORD_BYTES_MAX, place_of};
+pub use journal::{Journal, Redo};
 pub use lock::FolderLock;
 pub use memory::MemoryDirectory;
-pub use os::{OsDirectory, create_durably};
+pub use os::{OsDirectory, await_descriptor, create_durably};
 pub use pieces::Pieces;
 pub use scrub::Scrub;
 pub use store::{Durability, Store, Ticket};

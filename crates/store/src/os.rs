@@ -6,6 +6,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -27,8 +28,9 @@ const DESCRIPTOR_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct OsDirectory {
     path: PathBuf,
-    /// Locked for as long as the store is open.
-    handle: FolderLock,
+    /// Lasts as long as the store is open.
+    lock: Option<FolderLock>,
+    has_durable_name: AtomicBool,
     zeros_ahead: bool,
 }
 
@@ -40,10 +42,17 @@ impl OsDirectory {
         create_durably(&path).map_err(failed)?;
         let handle = fs::File::open(&path).map_err(failed)?;
         match FolderLock::take(handle) {
-            Ok(handle) => Ok(OsDirectory { path, handle, zeros_ahead: false }),
+            Ok(lock) => Ok(OsDirectory { path, lock: Some(lock), has_durable_name: true.into(), zeros_ahead: false }),
             Err(TryLockError::WouldBlock) => Err(StoreError::InUse { directory: directory() }),
             Err(TryLockError::Error(cause)) => Err(failed(cause)),
         }
+    }
+
+    /// A folder in a directory that the caller has locked. It holds no descriptor, and making it waits for no sync.
+    pub fn in_locked(path: &Path) -> Result<OsDirectory, StoreError> {
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(path).and_then(|()| std::path::absolute(path));
+        let path = made.map_err(|cause| StoreError::io(path.display().to_string(), "open the log", cause))?;
+        Ok(OsDirectory { path, lock: None, has_durable_name: false.into(), zeros_ahead: false })
     }
 
     /// Fills a new log file with zeros a little ahead of its records. A page that was written before needs no entry in the
@@ -54,15 +63,8 @@ impl OsDirectory {
     }
 
     fn open_with(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
-        let start = Instant::now();
-        loop {
-            match rustix::fs::openat(&self.handle.0, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR) {
-                Err(cause) if lacks_descriptors(&cause.into()) && start.elapsed() < DESCRIPTOR_WAIT_MAX => {
-                    std::thread::sleep(DESCRIPTOR_POLL_INTERVAL)
-                }
-                opened => return Ok(opened?.into()),
-            }
-        }
+        let (path, flags) = (self.path.join(name), flags | OFlags::CLOEXEC);
+        await_descriptor(|| Ok(rustix::fs::open(&path, flags, Mode::RUSR | Mode::WUSR)?.into()))
     }
 
     /// Opens a file with direct IO, if the file system has that.
@@ -77,6 +79,19 @@ impl OsDirectory {
     #[cfg(not(target_os = "linux"))]
     fn open_direct(&self, _name: &str, _flags: OFlags) -> io::Result<Option<fs::File>> {
         Ok(None)
+    }
+}
+
+/// Opens a file, and tries again for some seconds while the process has no descriptor left.
+pub fn await_descriptor(open: impl Fn() -> io::Result<fs::File>) -> io::Result<fs::File> {
+    let start = Instant::now();
+    loop {
+        match open() {
+            Err(cause) if lacks_descriptors(&cause) && start.elapsed() < DESCRIPTOR_WAIT_MAX => {
+                std::thread::sleep(DESCRIPTOR_POLL_INTERVAL)
+            }
+            opened => return opened,
+        }
     }
 }
 
@@ -151,7 +166,14 @@ impl Directory for OsDirectory {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.handle.0.sync_all()
+        if !self.has_durable_name.load(Ordering::Acquire) {
+            await_descriptor(|| fs::File::open(self.path.parent().unwrap_or(&self.path)))?.sync_all()?;
+            self.has_durable_name.store(true, Ordering::Release);
+        }
+        match &self.lock {
+            Some(lock) => lock.0.sync_all(),
+            None => await_descriptor(|| fs::File::open(&self.path))?.sync_all(),
+        }
     }
 
     fn salt(&self) -> u32 {

@@ -132,6 +132,10 @@ impl Pieces {
         Ok(None)
     }
 
+    pub(crate) fn close_file(&self) {
+        *lock(&self.0.last_read) = None;
+    }
+
     pub(crate) fn take_lost(&self) -> Vec<Hash> {
         std::mem::take(&mut lock(&self.0.lost))
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
@@ -12,6 +12,7 @@ use chimera_types::{Damage, Disk, Hash, PieceStore, Position};
 
 use crate::directory::is_damage;
 use crate::format::{self, FRAME_BYTES, Frame, HEADER_BYTES, Header, HeaderCopy, Kind, SPARE_SUFFIX, SegmentNumber};
+use crate::journal::{Cover, Progress};
 use crate::os::OsDirectory;
 use crate::pieces::TEMPORARY_SUFFIX;
 use crate::read_only::ReadOnly;
@@ -25,6 +26,8 @@ const SEGMENT_BYTES_MIN: usize = 32 << 10;
 const SEGMENT_BYTES_MAX: usize = 8 << 20;
 /// A large snapshot is read and checked this many pieces at a time, on several threads.
 const PIECES_AT_ONCE: usize = 64;
+/// More than this isn't worth writing twice, so it goes to no journal.
+const JOURNALED_BYTES_MAX: usize = 256 << 10;
 
 /// Counts the writes since the store was opened.
 pub type Ticket = u64;
@@ -63,7 +66,9 @@ pub struct Store {
     taken_ticket: Ticket,
     /// Where the log ends without the last job, and with it.
     taken_ends: (Position, Position),
-    completed: Arc<AtomicU64>,
+    progress: Arc<Progress>,
+    /// Where the frames end that a journal has been given.
+    copied_end: Position,
     last_read: Option<(SegmentNumber, Box<dyn File>)>,
     /// The first read that couldn't be made. Whatever is appended after it may rest on a part of the log.
     unread: OnceLock<StoreError>,
@@ -115,7 +120,8 @@ impl Store {
             ticket: 0,
             taken_ticket: 0,
             taken_ends: (log.end, log.end),
-            completed: Arc::default(),
+            progress: Arc::default(),
+            copied_end: 0,
             last_read: None,
             unread: OnceLock::new(),
         })
@@ -153,19 +159,86 @@ impl Store {
         self.ticket
     }
 
+    /// The writes that a job has finished with, be it this store's or a journal's.
     pub fn completed(&self) -> Ticket {
-        self.completed.load(Ordering::Acquire)
+        self.written().max(self.progress.journaled.load(Ordering::Acquire))
+    }
+
+    /// Those of them that are in this store's own files.
+    pub fn written(&self) -> Ticket {
+        self.progress.written.load(Ordering::Acquire)
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.written() < self.taken_ticket
+    }
+
+    /// Has an empty log seem to have begun with this record. It is durable no later than the next.
+    pub fn begin_with(&mut self, append: impl FnOnce(&mut Store) -> Position) {
+        if self.recovered.is_empty() && !self.damaged && self.floor == 0 {
+            let position = append(self);
+            self.recovered.push(position);
+        }
+    }
+
+    /// Lets go of descriptors and buffers. If something must be written or synced for that, it returns the job, and must be
+    /// called again after it.
+    pub fn rest(&mut self) -> Option<Job> {
+        self.close_readers();
+        if self.is_writing() {
+            return None;
+        }
+        self.taken = Arc::default();
+        lock(&self.writer).close_file();
+        if self.is_at_rest() {
+            return None;
+        }
+        (self.ticket, self.buffered.closes) = (self.ticket.max(self.taken_ticket + 1), true);
+        self.take_job()
+    }
+
+    pub fn close_readers(&mut self) {
+        self.last_read = None;
+        self.pieces.close_file();
+    }
+
+    fn is_at_rest(&self) -> bool {
+        self.written() == self.ticket && lock(&self.writer).open.as_ref().is_none_or(|open| open.file.is_none())
+    }
+
+    /// Shows the frames that are neither written nor in a journal, by segment, unless a journal can't stand in for a job.
+    pub(crate) fn copy_new_frames(&mut self, mut copy: impl FnMut(&Header, &[Append])) -> Option<Cover> {
+        let batches = self.is_writing().then_some(&*self.taken).into_iter().chain([&self.buffered]);
+        let new = batches.clone().map(|Batch { appends, .. }| {
+            &appends[appends.partition_point(|append| append.position < self.copied_end)..]
+        });
+        let bytes: usize = new.clone().flatten().map(|append| append.body.len()).sum();
+        if batches.clone().any(|batch| !batch.pieces.is_empty()) || bytes > JOURNALED_BYTES_MAX || self.check().is_err()
+        {
+            return None;
+        }
+        let segment_of = |append: &Append| format::segment_of(append.position);
+        for appends in new.flat_map(|appends| appends.chunk_by(|one, next| segment_of(one) == segment_of(next))) {
+            // One that is gone lies below the floor, as a later frame here says.
+            self.segments.get(&segment_of(&appends[0])).inspect(|segment| copy(&segment.header, appends));
+        }
+        self.copied_end = self.end;
+        Some(Cover { progress: self.progress.clone(), ticket: self.ticket, end: self.end })
+    }
+
+    pub(crate) fn check_reads(&self) -> Result<(), StoreError> {
+        self.unread.get().cloned().map_or(Ok(()), Err)
     }
 
     /// All buffered writes, unless there are none, the last job hasn't succeeded yet, or [`Disk::check`] fails.
     pub fn take_job(&mut self) -> Option<Job> {
-        if self.ticket == self.taken_ticket || self.completed() < self.taken_ticket || self.unread.get().is_some() {
+        if self.ticket == self.taken_ticket || self.is_writing() || self.unread.get().is_some() {
             return None;
         }
         self.taken = Arc::new(std::mem::take(&mut self.buffered));
         (self.taken_ticket, self.taken_ends) = (self.ticket, (self.taken_ends.1, self.end));
-        let (writer, completed) = (self.writer.clone(), self.completed.clone());
-        Some(Job { batch: self.taken.clone(), ticket: self.ticket, writer, completed })
+        let (writer, progress) = (self.writer.clone(), self.progress.clone());
+        Some(Job { batch: self.taken.clone(), ticket: self.ticket, writer, progress, covers: Vec::new() })
     }
 
     /// The bytes that wait for a job. The driver bounds them, by taking no more input while the disk is behind.
@@ -189,15 +262,15 @@ impl Store {
     }
 
     fn flush(&mut self) -> Result<(), StoreError> {
-        self.unread.get().cloned().map_or(Ok(()), Err)?;
+        self.check_reads()?;
         self.ticket += 1;
-        self.buffered.sync = true;
+        self.buffered.closes = true;
         self.take_job().map_or(Ok(()), |job| job.run().map(drop))
     }
 
     /// Where the log ends that jobs have finished with.
     fn written_end(&self) -> Position {
-        if self.completed() < self.taken_ticket { self.taken_ends.0 } else { self.taken_ends.1 }
+        if self.is_writing() { self.taken_ends.0 } else { self.taken_ends.1 }
     }
 
     fn append_floor(&mut self) {
@@ -241,7 +314,7 @@ impl Store {
     }
 
     fn unwritten_piece(&self, hash: &Hash) -> Option<&Bytes> {
-        let running = self.completed() < self.taken_ticket;
+        let running = self.is_writing();
         self.buffered.pieces.get(hash).or_else(|| self.taken.pieces.get(hash).filter(|_| running))
     }
 }
@@ -268,7 +341,7 @@ impl Disk for Store {
     }
 
     fn check(&self) -> Result<(), String> {
-        self.unread.get().map_or(Ok(()), |error| Err(error.to_string()))
+        self.check_reads().map_err(|error| error.to_string())
     }
 
     fn take_damage(&mut self) -> Damage {
@@ -308,7 +381,7 @@ impl Disk for Store {
     }
 
     fn is_durable(&self, position: Position) -> bool {
-        position < self.written_end()
+        position < self.written_end().max(self.progress.journaled_end.load(Ordering::Acquire))
     }
 
     fn read(&mut self, position: Position) -> Option<Bytes> {

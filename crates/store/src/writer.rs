@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -10,6 +10,7 @@ use chimera_types::{Hash, Position};
 
 use crate::directory::{PAGE_BYTES, pages_in};
 use crate::format::{self, FRAME_BYTES, Frame, HEADER_BYTES, Header, HeaderCopy, Kind, SPARE_SUFFIX, SegmentNumber};
+use crate::journal::{Cover, Progress};
 use crate::{Access, Directory, Durability, File, Pieces, StoreError, Ticket, lock};
 
 /// Dropped segments are used again, because overwriting changes no metadata and so syncs fastest.
@@ -30,8 +31,8 @@ pub(crate) struct Batch {
     pub appends: Vec<Append>,
     /// Set if segments or pieces may be dropped afterwards: the first position to keep.
     pub floor: Option<Position>,
-    /// Asks even a lazy log for a sync.
-    pub sync: bool,
+    /// The file is closed afterwards, so even a lazy log is synced.
+    pub closes: bool,
 }
 
 /// Buffered writes on their way to the disk. The store gives out no other job until this one has run.
@@ -40,10 +41,17 @@ pub struct Job {
     pub(crate) batch: Arc<Batch>,
     pub(crate) ticket: Ticket,
     pub(crate) writer: Arc<Mutex<Writer>>,
-    pub(crate) completed: Arc<AtomicU64>,
+    pub(crate) progress: Arc<Progress>,
+    /// In a journal's job: the writes of other stores that it completes.
+    pub(crate) covers: Vec<Cover>,
 }
 
 impl Job {
+    /// Whether it takes just one write and sync, and makes no file.
+    pub fn is_plain(&self) -> bool {
+        self.batch.pieces.is_empty() && self.batch.segments.is_empty()
+    }
+
     /// [`Job::write`], and then [`Litter::clear`]. Returns the new [`crate::Store::completed`].
     pub fn run(self) -> Result<Ticket, StoreError> {
         let ticket = self.ticket;
@@ -53,7 +61,8 @@ impl Job {
     /// Writes and syncs, which advances [`crate::Store::completed`]. After an error, that never advances again.
     pub fn write(self) -> Result<Option<Litter>, StoreError> {
         let litter = lock(&self.writer).write(&self.batch, self.ticket)?;
-        self.completed.store(self.ticket, Ordering::Release);
+        self.covers.iter().for_each(Cover::complete);
+        self.progress.written.store(self.ticket, Ordering::Release);
         Ok(litter)
     }
 }
@@ -114,10 +123,18 @@ impl Writer {
             if let Some((header, size)) = batch.segments.get(&segment_of(&appends[0])) {
                 self.begin_segment(header, *size)?;
             }
-            self.open.as_mut().expect("the first append begins a segment").append(appends)?;
+            let access = self.access();
+            let open = self.open.as_mut().expect("the first append begins a segment");
+            if open.file.is_none() {
+                open.file = Some(self.directory.open(&format::segment_name(segment_of(&appends[0])), access)?);
+            }
+            open.append(appends)?;
         }
-        if self.durability == Durability::Synced || batch.sync || batch.floor.is_some() {
+        if self.durability == Durability::Synced || batch.closes || batch.floor.is_some() {
             self.sync()?;
+        }
+        if batch.closes {
+            self.close_file();
         }
         Ok(())
     }
@@ -126,21 +143,19 @@ impl Writer {
         self.open.as_mut().map_or(Ok(()), OpenSegment::sync)
     }
 
+    fn access(&self) -> Access {
+        if self.durability == Durability::Synced { Access::Direct } else { Access::Write }
+    }
+
+    /// The next write opens the file again. A failure to write it back is told only to a descriptor that stayed open.
+    pub fn close_file(&mut self) {
+        self.open.iter_mut().filter(|open| open.synced == open.end).for_each(|open| open.file = None);
+    }
+
     fn begin_segment(&mut self, header: &Header, size: usize) -> io::Result<()> {
         self.sync()?;
         let spare = self.spares.pop().unwrap_or_else(|| format!("{}{SPARE_SUFFIX}", header.number));
-        let access = if self.durability == Durability::Synced { Access::Direct } else { Access::Write };
-        let mut file = self.directory.open(&spare, access)?;
-        file.reserve(size as u64)?;
-        let mut segment = OpenSegment { file, salt: header.salt, end: 0, synced: 0, last_page: Vec::new() };
-        segment.extend(HEADER_BYTES, |space| space.copy_from_slice(&header.encode()))?;
-        segment.sync()?;
-        self.directory.rename(&spare, &format::segment_name(header.number))?;
-        self.directory.sync()?;
-        // Only now, or a power loss could keep the copy and not the segment.
-        let copy = HeaderCopy { header: *header, size: segment.file.size()?.try_into().ok() };
-        self.directory.open(&copy.name(), Access::Write)?;
-        self.directory.sync()?;
+        let (segment, copy) = begin_segment(&*self.directory, (&spare, self.access()), header, size)?;
         self.segments.push_back(header.number);
         self.copies.push_back(copy);
         self.open = Some(segment);
@@ -166,8 +181,30 @@ impl Writer {
     }
 }
 
+/// Turns a spare file, which is made if need be, into a durable segment with no frames.
+pub(crate) fn begin_segment(
+    directory: &dyn Directory,
+    (spare, access): (&str, Access),
+    header: &Header,
+    size: usize,
+) -> io::Result<(OpenSegment, HeaderCopy)> {
+    let mut file = directory.open(spare, access)?;
+    file.reserve(size as u64)?;
+    let mut segment = OpenSegment { file: Some(file), salt: header.salt, end: 0, synced: 0, last_page: Vec::new() };
+    segment.extend(HEADER_BYTES, |space| space.copy_from_slice(&header.encode()))?;
+    segment.sync()?;
+    directory.rename(spare, &format::segment_name(header.number))?;
+    directory.sync()?;
+    // Only now, or a power loss could keep the copy and not the segment.
+    let copy = HeaderCopy { header: *header, size: segment.file().size()?.try_into().ok() };
+    directory.open(&copy.name(), Access::Write)?;
+    directory.sync()?;
+    Ok((segment, copy))
+}
+
 pub(crate) struct OpenSegment {
-    file: Box<dyn File>,
+    /// `None` while the store rests. All is synced then.
+    pub file: Option<Box<dyn File>>,
     salt: u32,
     end: usize,
     synced: usize,
@@ -176,6 +213,10 @@ pub(crate) struct OpenSegment {
 }
 
 impl OpenSegment {
+    fn file(&mut self) -> &mut dyn File {
+        self.file.as_deref_mut().expect("it is opened before a write, and closed after a sync")
+    }
+
     fn append(&mut self, appends: &[Append]) -> io::Result<()> {
         let (salt, synced, start) = (self.salt, self.synced, self.end);
         let length = appends.iter().map(|append| format::framed_bytes(append.body.len())).sum();
@@ -195,7 +236,8 @@ impl OpenSegment {
         let pages = pages_in(&mut memory, used);
         pages[..kept].copy_from_slice(&self.last_page);
         fill(&mut pages[kept..used]);
-        self.file.write_at((self.end - kept) as u64, pages)?;
+        let offset = (self.end - kept) as u64;
+        self.file().write_at(offset, pages)?;
         self.end += length;
         self.last_page.clear();
         self.last_page.extend_from_slice(&pages[used - used % PAGE_BYTES..used]);
@@ -204,7 +246,7 @@ impl OpenSegment {
 
     fn sync(&mut self) -> io::Result<()> {
         if self.synced < self.end {
-            self.file.sync()?;
+            self.file().sync()?;
             self.synced = self.end;
         }
         Ok(())

@@ -3,7 +3,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chimera_store::{Directory, Durability, MemoryDirectory, Store, StoreError, place_of};
+use chimera_store::{Directory, Durability, Journal, MemoryDirectory, Redo, Store, StoreError, place_of};
 use chimera_types::{Damage, Disk, Hash, PieceStore, Position};
 use proptest::prelude::*;
 
@@ -509,4 +509,105 @@ fn a_store_in_use_can_be_read_and_is_left_as_it_was() {
     assert_eq!((reader.recovered(), reader.read(position)), (vec![position], Some("a block".into())));
     reader.append("another".into());
     assert!(reader.close().is_err() && half_written.exists());
+}
+
+fn redo(journal: &MemoryDirectory, folders: &[MemoryDirectory]) -> Result<(), StoreError> {
+    let redo = Redo::read(open(journal))?;
+    assert!(!redo.is_damaged);
+    (0..folders.len()).try_for_each(|name| redo.apply(&name.to_string(), &folders[name]))
+}
+
+#[test]
+fn one_sync_of_a_journal_completes_new_logs_that_have_no_file_yet() {
+    let (disk, folders) = (MemoryDirectory::default(), [(); 3].map(|()| MemoryDirectory::default()));
+    let (mut journal, mut stores) = (Journal::open_in(Arc::new(disk.clone())).unwrap(), folders.each_ref().map(open));
+    journal.take_job().unwrap().run().unwrap();
+    for (name, store) in stores.iter_mut().enumerate() {
+        store.append(record(name, 100));
+        assert!(journal.cover(&name.to_string(), store) && store.completed() < store.ticket());
+    }
+    // A write and a sync.
+    disk.fail_after(2, ErrorKind::Other);
+    journal.take_job().unwrap().run().unwrap();
+    assert!(stores.iter().all(|store| store.completed() == store.ticket()));
+    assert!(folders.iter().all(|folder| folder.list().unwrap().is_empty()));
+
+    disk.stop_failing();
+    redo(&disk, &folders).unwrap();
+    for (name, folder) in folders.iter().enumerate() {
+        assert!(contents(&mut open(folder)).into_values().eq([record(name, 100)]));
+    }
+}
+
+#[test]
+fn a_journal_hides_no_loss_of_its_own_or_of_a_store() {
+    let (disk, folder) = (MemoryDirectory::default(), MemoryDirectory::default());
+    let (mut journal, mut store) = (Journal::open_in(Arc::new(disk.clone())).unwrap(), open(&folder));
+    fill(&mut store, 1, 100);
+    let old = folder.copy();
+    fill(&mut store, 1, 100);
+    for number in 0..2 {
+        store.append(record(number, 100));
+        assert!(journal.cover("0", &mut store));
+        journal.take_job().unwrap().run().unwrap();
+    }
+    for (folder, is_damaged) in [(folder, false), (old, true), (MemoryDirectory::default(), true)] {
+        redo(&disk, std::slice::from_ref(&folder)).unwrap();
+        assert_eq!(open(&folder).damaged(), is_damaged);
+    }
+    disk.tamper(FIRST_SEGMENT, |bytes| bytes[100] ^= 1).unwrap();
+    assert!(Redo::read(open(&disk)).unwrap().is_damaged);
+
+    store.put_piece(Hash::of_bulk(b"piece"), "piece".into());
+    assert!(!journal.cover("0", &mut store), "a later record would be durable before the piece");
+}
+
+proptest! {
+    #[test]
+    fn what_a_journal_completed_survives_power_losses_also_while_it_is_redone(
+        steps in prop::collection::vec((0..2_usize, 0..9_u8, 0..20_000_usize), 1..80),
+        survivals in prop::collection::vec(any::<bool>(), 1..40),
+        (last_ops, redo_ops) in (0..12_usize, 0..20_usize),
+    ) {
+        let (disk, folders) = (MemoryDirectory::default(), [(); 2].map(|()| MemoryDirectory::default()));
+        let (mut journal, mut stores) = (Journal::open_in(Arc::new(disk.clone())).unwrap(), folders.each_ref().map(open));
+        let (mut appended, mut jobs) = ([(); 2].map(|()| BTreeMap::new()), [None, None]);
+        for (number, (name, step, length)) in steps.into_iter().enumerate() {
+            let (store, job) = (&mut stores[name], &mut jobs[name]);
+            match step {
+                0..3 => drop(appended[name].insert(store.append(record(number, length)), record(number, length))),
+                3 | 4 => drop(journal.cover(&name.to_string(), store)),
+                5 => drop((journal.trim(), journal.take_job().map(|job| job.run().unwrap()))),
+                6 => *job = job.take().or_else(|| store.rest()),
+                7 => drop(job.take().map(|job| job.run().unwrap())),
+                _ => if let Some(&last) = appended[name].keys().last() {
+                    store.drop_before(last);
+                    appended[name] = appended[name].split_off(&last);
+                },
+            }
+        }
+        let mut survivals = survivals.into_iter().cycle();
+        let mut lose_power = || {
+            for folder in folders.iter().chain([&disk]) {
+                folder.lose_power(|| survivals.next().unwrap());
+                folder.stop_failing();
+            }
+        };
+        folders.iter().for_each(|folder| folder.fail_after(last_ops, ErrorKind::Other));
+        jobs.into_iter().flatten().for_each(|job| drop(job.run()));
+        lose_power();
+        folders.iter().for_each(|folder| folder.fail_after(redo_ops, ErrorKind::Other));
+        let _ = redo(&disk, &folders);
+        lose_power();
+        redo(&disk, &folders).unwrap();
+        lose_power();
+        for name in 0..2 {
+            let mut after = open(&folders[name]);
+            let found = contents(&mut after);
+            prop_assert!(!after.damaged());
+            for (position, body) in appended[name].iter().filter(|(position, _)| stores[name].is_durable(**position)) {
+                prop_assert!(found.get(position) == Some(body));
+            }
+        }
+    }
 }

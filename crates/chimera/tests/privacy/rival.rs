@@ -42,7 +42,8 @@ impl Rival {
         for other in stolen {
             introductions.extend([introduce(other, own, process.identity()), introduce(other, other, own.identity())]);
         }
-        let mut endpoint = Transport::new(Settings::new(network.id(), process)).unwrap().endpoint(partition).unwrap();
+        let mut endpoint =
+            Transport::new(Settings::new(network.id(), process)).unwrap().endpoint_for(network, partition).unwrap();
         let sets = network.ledgers_of(partition).iter().map(|&ledger| &network.ledger(ledger).set);
         let cards: BTreeMap<_, _> = sets.flat_map(|set| &set.validators).map(|v| (v.card.identity, &v.card)).collect();
         cards.values().for_each(|card| endpoint.know(card.identity, vec![card.address.clone()]));

@@ -17,7 +17,8 @@ fn validators_bring_a_straggler_the_answer_of_a_gateway_with_its_keys() {
         config.node.region = Some("here".into());
     });
     let transport = Transport::new(Settings::new(cluster.network.id(), secret("market"))).unwrap();
-    let (mut endpoint, me) = (transport.endpoint(PartitionId::listed(0)).unwrap(), secret("market").identity());
+    let (mut endpoint, me) =
+        (transport.endpoint(chimera_net::Trunk::Own(PartitionId::listed(0))).unwrap(), secret("market").identity());
     let cards = cluster.network.ledger(0).set.validators.iter().map(|validator| &validator.card);
     cards.clone().for_each(|card| endpoint.know(card.identity, vec![card.address.clone()]));
     let question = RollCall::Straggler {

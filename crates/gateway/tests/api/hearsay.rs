@@ -22,7 +22,7 @@ impl Accuser {
     fn new(cluster: &Cluster, name: &str) -> Accuser {
         let own = cluster.network.ledger(0).set.validators.iter().find(|own| own.card.name == name).unwrap();
         let transport = Transport::new(Settings::new(cluster.network.id(), secret(name))).unwrap();
-        let endpoint = transport.endpoint(PartitionId::listed(0)).unwrap();
+        let endpoint = transport.endpoint(chimera_net::Trunk::Own(PartitionId::listed(0))).unwrap();
         let _listener = transport.listen(TcpListener::bind(&own.card.address).unwrap(), |_| {}).unwrap();
         Accuser { endpoint, answers: Vec::new(), _listener }
     }

@@ -24,6 +24,9 @@ const SWEEP_GAP_MIN: Duration = Duration::from_millis(50);
 
 impl Endpoint {
     pub(super) fn accept(&mut self, socket: TcpStream) {
+        if self.is_winding_down {
+            return;
+        }
         let nameless: Vec<_> = self.connections.iter().filter(|(_, c)| c.peer.is_none()).map(|(t, _)| *t).collect();
         if nameless.len() >= HANDSHAKES_MAX {
             self.remove(nameless[0]);
@@ -112,6 +115,7 @@ impl Endpoint {
             self.supersede(identity, |earlier| !earlier.dialed);
             self.peer(identity).connections.push(token);
         }
+        self.peer(identity).is_sought = false;
         if !self.knows(&identity) {
             self.limit_unknown_peers(identity);
         }
@@ -172,7 +176,8 @@ impl Endpoint {
         if connection.stage != Stage::Handshaking {
             self.disconnect(identity, reason);
         } else if self.peer(identity).connections.is_empty() {
-            if connection.connecting_to().is_none() {
+            // A peer may well lack the trunk on which it was only sought.
+            if connection.connecting_to().is_none() && !self.peer(identity).outbox.is_empty() {
                 self.note_failed_handshake(identity, reason);
             }
             self.dial_next(identity, reason.to_string());
@@ -244,7 +249,9 @@ impl Endpoint {
             let quiet = connection.stage == Stage::Open && connection.is_quiet();
             if connection.deadline.is_some_and(|deadline| deadline <= now) {
                 self.fail(token, &"it took too long");
-            } else if reachable && connection.dialed && quiet && connection.last_used + idle_time <= now {
+            } else if quiet
+                && (self.is_winding_down || (reachable && connection.dialed && connection.last_used + idle_time <= now))
+            {
                 self.close(token, now);
             } else if let Err(error) = connection.notice_rest(now) {
                 self.fail(token, &error);
@@ -252,7 +259,7 @@ impl Endpoint {
         }
         self.peers.retain(|_, peer| !peer.is_spent());
         let deadlines = self.connections.values().filter_map(|connection| connection.deadline);
-        let gap_max = (idle_time / 4).min(KEEPALIVE_GAP / 2);
+        let gap_max = if self.is_winding_down { SWEEP_GAP_MIN } else { (idle_time / 4).min(KEEPALIVE_GAP / 2) };
         self.next_sweep = deadlines.fold(now + gap_max, Time::min).max(now + SWEEP_GAP_MIN);
     }
 
@@ -282,7 +289,7 @@ mod tests {
     use rustix::net::sockopt;
 
     use super::*;
-    use crate::{Event, SILENCE_MAX, Settings, Transport};
+    use crate::{Event, SILENCE_MAX, Settings, Transport, Trunk};
 
     #[test]
     fn a_stream_at_rest_outlasts_lost_keepalives_and_one_in_use_does_not_wait_for_them() {
@@ -290,7 +297,7 @@ mod tests {
         let peer = secrets[1].identity();
         let transports = secrets.map(|secret| Transport::new(Settings::new(Hash([7; 32]), secret)).unwrap());
         let [mut near, mut far] =
-            transports.each_ref().map(|transport| transport.endpoint(PartitionId::listed(0)).unwrap());
+            transports.each_ref().map(|transport| transport.endpoint(Trunk::Own(PartitionId::listed(0))).unwrap());
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         near.know(peer, vec![listener.local_addr().unwrap().to_string()]);
         let _listener = transports[1].listen(listener, |_| {}).unwrap();

@@ -1,4 +1,4 @@
-//! One partition's connections: the owner's calls, and the loop turn.
+//! One trunk's connections: the owner's calls, and the loop turn.
 
 mod datagrams;
 mod lifecycle;
@@ -25,13 +25,31 @@ use crate::poller::{self, Poller, Readiness, Time, Watched};
 use crate::tls::Tls;
 use crate::transport::Shared;
 use crate::wire::Greeting;
-use crate::{Conditions, FRAME_BYTES_MAX, HANDSHAKES_MAX, Lane, READ_BYTES, Waker, wire};
+use crate::{Conditions, FRAME_BYTES_MAX, HANDSHAKES_MAX, Lane, READ_BYTES, Trunk, Waker, tag, trunk, untag, wire};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Event {
     Frame(Identity, Bytes),
     /// A connection broke or a dial failed, and frames may have been lost either way. The next send dials again.
     Down(Identity),
+}
+
+impl Event {
+    pub fn peer(&self) -> Identity {
+        let (Event::Frame(peer, _) | Event::Down(peer)) = self;
+        *peer
+    }
+
+    /// What a frame of a common trunk means, and to which partition.
+    pub fn of_tagged(from: Identity, frame: &Bytes) -> Option<(PartitionId, Event)> {
+        let (partition, frame) = untag(frame)?;
+        Some((partition, if frame.is_empty() { Event::Down(from) } else { Event::Frame(from, frame) }))
+    }
+
+    fn within(self, partition: PartitionId) -> Option<Event> {
+        let Event::Frame(from, frame) = &self else { return Some(self) };
+        Event::of_tagged(*from, frame).filter(|(to, _)| *to == partition).map(|(_, event)| event)
+    }
 }
 
 /// Totals since the endpoint was made. Bytes are those of payloads.
@@ -62,7 +80,10 @@ pub struct Census {
 
 pub struct Endpoint {
     shared: Arc<Shared>,
-    partition: PartitionId,
+    trunk: Trunk,
+    /// The partition that all frames of a common trunk are for, if the owner knows nothing of tags.
+    only: Option<PartitionId>,
+    is_winding_down: bool,
     tls: Tls,
     greeting: Greeting,
     conditions: Arc<Conditions>,
@@ -93,24 +114,26 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    pub(crate) fn new(shared: Arc<Shared>, partition: PartitionId) -> io::Result<Endpoint> {
-        let preamble = wire::preamble(&shared.settings.network, partition);
+    pub(crate) fn new(shared: Arc<Shared>, trunk: Trunk, only: Option<PartitionId>) -> io::Result<Endpoint> {
+        let preamble = wire::preamble(&shared.settings.network, trunk);
         let tls = Tls::new(&shared.settings.secret, preamble).map_err(io::Error::other)?;
         let poller = Poller::new()?;
         let (mailbox, mail) = Mailbox::new(poller.waker().clone());
         let conditions = {
             let mut state = shared.state();
-            if state.mailboxes.contains_key(&partition) {
-                return Err(io::Error::other(format!("partition {partition} has an endpoint already")));
+            if state.mailboxes.contains_key(&trunk) {
+                return Err(io::Error::other(format!("the trunk {trunk:?} has an endpoint already")));
             }
-            state.mailboxes.insert(partition, mailbox.clone());
+            state.mailboxes.insert(trunk, mailbox.clone());
             state.conditions.clone()
         };
         let incarnation = RandomState::new().hash_one(poller::now()).to_le_bytes();
         Ok(Endpoint {
             greeting: Greeting { incarnation, version: shared.settings.version.clone() },
             shared,
-            partition,
+            trunk,
+            only,
+            is_winding_down: false,
             tls,
             conditions,
             poller,
@@ -177,6 +200,25 @@ impl Endpoint {
         self.peers.get(identity).is_some_and(|peer| peer.known)
     }
 
+    /// Whether the peer has taken a connection, on which a frame would leave at once.
+    pub fn is_connected(&self, identity: &Identity) -> bool {
+        let connection = self.peers.get(identity).and_then(|peer| self.connections.get(&peer.sending_on?));
+        connection.is_some_and(|connection| connection.greeting.is_some())
+    }
+
+    /// Dials a known peer once, ahead of need, unless there is a connection.
+    pub fn seek(&mut self, identity: Identity) {
+        if let Some(peer) = self.peers.get_mut(&identity).filter(|peer| !peer.addresses.is_empty()) {
+            peer.is_sought = peer.sending_on.is_none() && !peer.route.cut;
+            self.schedule(identity);
+        }
+    }
+
+    /// Takes no more connections, and closes each as soon as that loses nothing, so that no peer sees a break.
+    pub fn wind_down(&mut self) {
+        (self.is_winding_down, self.next_sweep) = (true, Time::ZERO);
+    }
+
     /// Whether frames that were flushed to a peer still wait for room on the way, so that another would only queue.
     pub fn is_backlogged(&self, identity: &Identity) -> bool {
         let peer = self.peers.get(identity);
@@ -206,6 +248,18 @@ impl Endpoint {
     pub fn send_in(&mut self, lane: Lane, to: Identity, frame: Bytes) {
         self.traffic.frames_sent += 1;
         self.traffic.bytes_sent += frame.len() as u64;
+        let frame = self.only.map(|partition| tag(partition, &frame)).unwrap_or(frame);
+        let sender =
+            trunk::read_tag(&frame).filter(|_| matches!(self.trunk, Trunk::Common(_))).map(|(sender, _)| sender);
+        let peer = self.peer(to);
+        if peer.known
+            && peer.is_clogged()
+            && let Some(flooded) = peer.outbox.shed()
+        {
+            peer.outbox.push(Lane::Prompt, Some(flooded), tag(flooded, &[]));
+            peer.hold(tag(flooded, &[]), Time::ZERO);
+            self.schedule(to);
+        }
         let peer = self.peer(to);
         if peer.route.cut {
             peer.lost = true;
@@ -215,7 +269,7 @@ impl Endpoint {
         } else if peer.is_clogged() {
             self.disconnect(to, "too much is waiting for it");
         } else {
-            peer.outbox.push(lane, frame);
+            peer.outbox.push(lane, sender, frame);
             match peer.sending_on {
                 Some(token) => _ = self.to_write.insert(token),
                 None => self.schedule(to),
@@ -254,6 +308,10 @@ impl Endpoint {
                 self.sweep(now);
             }
             self.run_agenda(now, events);
+            if let Some(partition) = self.only {
+                let new = events.split_off(before);
+                events.extend(new.into_iter().filter_map(|event| event.within(partition)));
+            }
             if called || events.len() > before || now >= end {
                 self.count(&events[before..]);
                 return Ok(());
@@ -349,6 +407,6 @@ impl Endpoint {
 
 impl Drop for Endpoint {
     fn drop(&mut self) {
-        self.shared.state().mailboxes.remove(&self.partition);
+        self.shared.state().mailboxes.remove(&self.trunk);
     }
 }

@@ -8,7 +8,7 @@ use mio::Token;
 use super::Endpoint;
 use crate::connection::Stage;
 use crate::link::{Record, Violation};
-use crate::peer::Outbox;
+use crate::outbox::Outbox;
 use crate::poller::{self, Time, Watched};
 use crate::wire::Greeting;
 use crate::{BYTES_PER_TURN_MAX, READ_BYTES, UNKNOWN_PEER_BYTES_MAX, UNKNOWN_PEER_GRACE};

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chimera_net::{Conditions, Endpoint, Event, Listener, Process, Settings, Transport};
+use chimera_net::{Conditions, Endpoint, Event, Listener, Process, Settings, Transport, Trunk};
 use chimera_types::{Hash, Identity, PartitionId, Secret};
 
 pub const NETWORK: Hash = Hash([7; 32]);
@@ -38,7 +38,7 @@ impl Host {
         let mut listeners = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap());
         let listener = listeners.find(|listener| UdpSocket::bind(listener.local_addr().unwrap()).is_ok()).unwrap();
         let address = listener.local_addr().unwrap();
-        let endpoint = transport.endpoint(PartitionId::listed(0)).unwrap();
+        let endpoint = transport.endpoint(Trunk::Own(PartitionId::listed(0))).unwrap();
         let acceptor = listens.then(|| transport.listen(listener, |_| {}).unwrap());
         Host { identity, address, endpoint, events: Vec::new(), acceptor }
     }

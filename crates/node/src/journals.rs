@@ -1,0 +1,113 @@
+//! The common workers' journals, in `DATA_DIR/N.journal`. Each makes the writes of many logs durable with one sync.
+//!
+//! They exist only while the process runs, and after it was killed.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use chimera_net::Waker;
+use chimera_store::{Journal, OsDirectory, Redo, Store};
+
+use crate::data_dir::names_in;
+use crate::files;
+use crate::mailbox::Bell;
+use crate::writes::Writes;
+
+const SUFFIX: &str = ".journal";
+/// A journal leaves by this name, since half of one would look damaged.
+const SPENT: &str = ".spent-journal";
+/// Many partitions stand still while their worker waits for the disk.
+const INLINE_WRITE_MAX: Duration = Duration::from_micros(500);
+/// Beyond this, partitions wait for their own files.
+const BUFFERED_BYTES_MAX: usize = 16 << 20;
+
+pub(crate) struct SharedLog {
+    journal: Journal,
+    writes: Writes,
+    worker: Waker,
+    /// Those whose writes the next job completes.
+    waiting: Vec<Bell>,
+}
+
+impl SharedLog {
+    pub fn begin(data_dir: &Path, number: u8, zeros_ahead: bool, writes: Writes, worker: Waker) -> Result<SharedLog> {
+        let folder = OsDirectory::in_locked(&data_dir.join(format!("{number}{SUFFIX}")))?;
+        let journal = Journal::open_in(Arc::new(folder.with_zeros_ahead(zeros_ahead)))?;
+        Ok(SharedLog { journal, writes, worker, waiting: Vec::new() })
+    }
+
+    /// Returns whether the journal takes on all that the store in this `folder` has buffered.
+    pub fn cover(&mut self, folder: &str, store: &mut Store, bell: &Bell) -> bool {
+        let is_covered = self.journal.buffered_bytes() < BUFFERED_BYTES_MAX && self.journal.cover(folder, store);
+        self.waiting.extend(is_covered.then(|| bell.clone()));
+        is_covered
+    }
+
+    /// Starts a write unless one is running. All that comes during one shares the next.
+    pub fn write(&mut self) -> Result<()> {
+        let Some(job) = self.journal.take_job() else { return Ok(()) };
+        let (waiting, worker) = (std::mem::take(&mut self.waiting), self.worker.clone());
+        let done = move || {
+            waiting.iter().for_each(Bell::nudge);
+            worker.interrupt();
+        };
+        match self.writes.try_in_place(job, INLINE_WRITE_MAX)? {
+            Some(job) => self.writes.start(job, done),
+            None => done(),
+        }
+        Ok(())
+    }
+
+    pub fn trim(&mut self) {
+        self.journal.trim();
+    }
+}
+
+fn journals_in(data_dir: &Path) -> Result<Vec<PathBuf>> {
+    let names = names_in(data_dir)?.into_iter().filter(|name| name.as_encoded_bytes().ends_with(SUFFIX.as_bytes()));
+    Ok(names.map(|name| data_dir.join(name)).collect())
+}
+
+/// Completes the logs of a process that was killed. Returns whether a journal is damaged, so that any of them may lack votes.
+pub(crate) fn redo(data_dir: &Path) -> Result<bool> {
+    let mut is_damaged = false;
+    for path in journals_in(data_dir)? {
+        let redo = Redo::read(Store::open_read_only(&path)?)?;
+        redo.stores().try_for_each(|name| redo.apply(name, &OsDirectory::in_locked(&data_dir.join(name))?))?;
+        is_damaged |= redo.is_damaged;
+    }
+    Ok(is_damaged)
+}
+
+/// Reads a store in somebody else's data directory, with what only its journals have. That takes a copy in `scratch`.
+pub(crate) fn read_store(store: &Path, scratch: &Path) -> Result<Store> {
+    let (data_dir, name) = store.parent().zip(store.file_name()).context("it is in no data directory")?;
+    for path in journals_in(data_dir)? {
+        let redo = Redo::read(Store::open_read_only(&path)?)?;
+        if let Some(name) = redo.stores().find(|other| *other == name) {
+            chimera_store::copy_in_use(store, scratch)?;
+            redo.apply(name, &OsDirectory::in_locked(scratch)?)?;
+            return Ok(Store::open_read_only(scratch)?);
+        }
+    }
+    Ok(Store::open_read_only(store)?)
+}
+
+/// For when the logs have all that the journals do.
+pub(crate) fn remove(data_dir: &Path) -> Result<()> {
+    let spent = data_dir.join(SPENT);
+    for path in journals_in(data_dir)? {
+        let remove = || {
+            if spent.try_exists()? {
+                std::fs::remove_dir_all(&spent)?;
+            }
+            std::fs::rename(&path, &spent)?;
+            files::sync_name(&spent)?;
+            std::fs::remove_dir_all(&spent)
+        };
+        remove().with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,141 @@
+//! How other threads reach a partition, on whichever worker it is.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use chimera_net::{Event, FRAME_BYTES_MAX, UNKNOWN_PEER_BYTES_MAX, Waker};
+use chimera_types::{Identity, PartitionId};
+use parking_lot::Mutex;
+
+/// The most requests that wait for one partition's hook.
+pub const REQUESTS_QUEUED_MAX: usize = 16_384;
+/// What an event counts for besides its bytes.
+const EVENT_BYTES: usize = 256;
+
+/// A request that no hook will see, handed back.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Refused<R> {
+    Full(R),
+    NotRunning(R),
+}
+
+/// The partitions that a worker has been asked to visit.
+pub(crate) struct Calls {
+    pub waker: Waker,
+    pub partitions: Mutex<Vec<PartitionId>>,
+}
+
+/// Calls a partition from any thread. A call that comes while it is being opened or moved is kept.
+#[derive(Clone)]
+pub struct Bell(PartitionId, Arc<Mutex<Wire>>);
+
+#[derive(Default)]
+struct Wire {
+    worker: Option<Arc<Calls>>,
+    /// Set until the next visit: whether that must include a turn.
+    call: Option<bool>,
+}
+
+impl Bell {
+    /// Gives the partition a turn.
+    pub fn ring(&self) {
+        self.call(true);
+    }
+
+    /// Has it look at its frames and finished writes, which seldom call for a turn.
+    pub(crate) fn nudge(&self) {
+        self.call(false);
+    }
+
+    fn call(&self, wants_turn: bool) {
+        let mut wire = self.1.lock();
+        let earlier = wire.call;
+        wire.call = earlier.max(Some(wants_turn));
+        if let Some(worker) = wire.worker.clone().filter(|_| earlier.is_none()) {
+            drop(wire);
+            worker.partitions.lock().push(self.0);
+            worker.waker.interrupt();
+        }
+    }
+
+    /// That worker must then visit the partition.
+    pub(crate) fn connect(&self, worker: Arc<Calls>) {
+        self.1.lock().worker = Some(worker);
+    }
+
+    /// Returns whether it was rung.
+    pub(crate) fn answer(&self) -> bool {
+        self.1.lock().call.take() == Some(true)
+    }
+}
+
+/// Bounds what is kept of each peer's frames outside the transport. Unknown peers have one allowance together.
+#[derive(Default)]
+pub(crate) struct Allowances(HashMap<Option<Identity>, usize>);
+
+impl Allowances {
+    /// Returns whether the event may be kept.
+    pub fn admit(&mut self, event: &Event, is_known: bool) -> bool {
+        let used = self.0.entry(is_known.then(|| event.peer())).or_default();
+        let has_room = *used < if is_known { FRAME_BYTES_MAX } else { UNKNOWN_PEER_BYTES_MAX };
+        *used += weight(event) * usize::from(has_room);
+        has_room
+    }
+
+    pub fn release(&mut self, event: &Event, is_known: bool) {
+        self.0.entry(is_known.then(|| event.peer())).and_modify(|used| *used -= weight(event));
+    }
+}
+
+fn weight(event: &Event) -> usize {
+    EVENT_BYTES + if let Event::Frame(_, frame) = event { frame.len() } else { 0 }
+}
+
+pub(crate) struct Mailbox<R> {
+    pub bell: Bell,
+    /// `None` once the partition has stopped.
+    requests: Mutex<Option<VecDeque<R>>>,
+    /// What came on its common trunk while it has a worker of its own.
+    forwarded: Mutex<Option<(Vec<Event>, Allowances)>>,
+}
+
+impl<R> Mailbox<R> {
+    pub fn new(partition: PartitionId) -> Mailbox<R> {
+        let requests = Some(VecDeque::new()).into();
+        Mailbox { bell: Bell(partition, Arc::default()), requests, forwarded: Mutex::default() }
+    }
+
+    pub fn send(&self, request: R) -> Result<(), Refused<R>> {
+        match &mut *self.requests.lock() {
+            None => return Err(Refused::NotRunning(request)),
+            Some(requests) if requests.len() >= REQUESTS_QUEUED_MAX => return Err(Refused::Full(request)),
+            Some(requests) => requests.push_back(request),
+        }
+        self.bell.ring();
+        Ok(())
+    }
+
+    pub fn next_request(&self) -> Option<R> {
+        self.requests.lock().as_mut()?.pop_front()
+    }
+
+    pub fn close(&self) {
+        *self.requests.lock() = None;
+    }
+
+    /// Returns false if a frame was dropped, since too much of its sender's is waiting.
+    pub fn forward(&self, event: Event, is_known: bool) -> bool {
+        let mut forwarded = self.forwarded.lock();
+        let (events, allowances) = forwarded.get_or_insert_default();
+        // A break follows a frame that was sent or admitted, so those are bounded too.
+        let is_kept = matches!(event, Event::Down(_)) || allowances.admit(&event, is_known);
+        events.extend(is_kept.then_some(event));
+        drop(forwarded);
+        self.bell.nudge();
+        is_kept
+    }
+
+    pub fn take_forwarded(&self) -> Vec<Event> {
+        self.forwarded.lock().take().map(|(events, _)| events).unwrap_or_default()
+    }
+}

@@ -1,0 +1,197 @@
+//! A *worker* is a thread with one trunk's links, which visits each of its partitions whenever that has something to do.
+//!
+//! Each base chain has a worker of its own, so no partner can hold it up. Every other partition lives on the *common* worker
+//! of its trunk, where it costs nothing while it is idle, and moves to a worker of its own for as long as it is busy.
+
+mod common;
+mod links;
+mod upkeep;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use chimera_net::{Endpoint, Event, HANDSHAKE_TIME_MAX, Trunk};
+use chimera_types::PartitionId;
+
+pub(crate) use self::common::{Arrival, Porch, start_common};
+pub(crate) use self::links::{ARRIVALS_INTERVAL, Links};
+use self::upkeep::Upkeep;
+use crate::Hook;
+use crate::journals::SharedLog;
+use crate::launcher::Launcher;
+use crate::mailbox::Calls;
+use crate::partition::{Next, Partition};
+use crate::rate_limiter::{RateLimiter, cpu_time};
+
+/// Timers that come due together are served in batches, with the links' news in between.
+const TIMERS_PER_ROUND_MAX: usize = 32;
+/// A busy partition goes back once its worker has used no more than this in such a period, which is 2% of a core.
+const CALM_PERIOD: Duration = Duration::from_secs(20);
+const CALM_CPU_MAX: Duration = Duration::from_millis(400);
+
+/// What a worker's partitions share.
+pub(crate) struct Tools {
+    pub links: Links,
+    pub rate_limiter: RateLimiter,
+    /// Only a validator's common workers have one.
+    pub journal: Option<SharedLog>,
+}
+
+struct Resident<H: Hook> {
+    partition: Box<Partition<H>>,
+    events: Vec<Event>,
+    /// Its entry in the agenda.
+    due: Option<Instant>,
+    is_ready: bool,
+    /// It has been visited since it last let go of its files.
+    is_stirred: bool,
+    /// The CPU time of its visits since a recent moment.
+    usage: (Instant, Duration),
+}
+
+struct Worker<H: Hook> {
+    launcher: Arc<Launcher<H>>,
+    trunk: Trunk,
+    calls: Arc<Calls>,
+    tools: Tools,
+    residents: BTreeMap<PartitionId, Resident<H>>,
+    agenda: BTreeSet<(Instant, PartitionId)>,
+    /// Those to visit in this round.
+    ready: Vec<PartitionId>,
+    upkeep: Upkeep,
+}
+
+impl<H: Hook> Worker<H> {
+    fn new(launcher: Arc<Launcher<H>>, trunk: Trunk, calls: Arc<Calls>, links: Links) -> Result<Worker<H>> {
+        launcher.shared.shutdown.wake_at_end(trunk, Some(calls.waker.clone()));
+        let tools = Tools { links, rate_limiter: RateLimiter::new(), journal: None };
+        let (residents, agenda, ready) = Default::default();
+        Ok(Worker { launcher, trunk, calls, tools, residents, agenda, ready, upkeep: Upkeep::new()? })
+    }
+
+    fn has_ended(&self) -> bool {
+        self.launcher.shared.shutdown.has_ended()
+    }
+
+    fn take_in(&mut self, mut partition: Box<Partition<H>>) {
+        let (id, usage) = (partition.id(), (Instant::now(), Duration::ZERO));
+        partition.move_in(self.calls.clone(), &mut self.tools);
+        let resident = Resident { partition, events: Vec::new(), due: None, is_ready: false, is_stirred: false, usage };
+        self.residents.insert(id, resident);
+        self.call(id, None);
+    }
+
+    fn take_out(&mut self, id: PartitionId) -> Box<Partition<H>> {
+        let Resident { partition, due, .. } = self.residents.remove(&id).expect("it lives here");
+        due.inspect(|&due| _ = self.agenda.remove(&(due, id)));
+        partition
+    }
+
+    /// Has a partition visited in this round, if it lives here.
+    fn call(&mut self, id: PartitionId, event: Option<Event>) {
+        if let Some(resident) = self.residents.get_mut(&id) {
+            resident.events.extend(event);
+            self.ready.extend((!std::mem::replace(&mut resident.is_ready, true)).then_some(id));
+        }
+    }
+
+    /// Sleeps until there is something to do, or `until`. Calls those that were rung or are due, and leaves the events to the caller.
+    fn wait(&mut self, until: Option<Instant>, events: &mut Vec<Event>) -> Result<()> {
+        let due =
+            self.agenda.first().map(|(due, _)| *due).into_iter().chain(until).fold(self.upkeep_due(), Instant::min);
+        self.tools.links.poll(if self.ready.is_empty() { due } else { Instant::now() }, events)?;
+        let (now, called) = (Instant::now(), std::mem::take(&mut *self.calls.partitions.lock()));
+        self.tools.rate_limiter.begin_round(now);
+        called.into_iter().for_each(|id| self.call(id, None));
+        let due = self.agenda.iter().take_while(|(due, _)| *due <= now).take(TIMERS_PER_ROUND_MAX);
+        Vec::from_iter(due.map(|(_, id)| *id)).into_iter().for_each(|id| self.call(id, None));
+        Ok(())
+    }
+
+    /// Returns whether the partition goes on.
+    fn visit(&mut self, id: PartitionId) -> Result<bool> {
+        let resident = self.residents.get_mut(&id).expect("it leaves only after a visit");
+        resident.is_ready = false;
+        let Next::Visit(due) = resident.partition.visit(&mut self.tools, &mut resident.events)? else {
+            return Ok(false);
+        };
+        if due != resident.due {
+            std::mem::replace(&mut resident.due, due).inspect(|&old| _ = self.agenda.remove(&(old, id)));
+            self.agenda.extend(due.map(|due| (due, id)));
+        }
+        Ok(true)
+    }
+
+    /// One round of a worker that has just this partition. Returns whether that goes on.
+    fn serve_alone(&mut self, id: PartitionId, until: Option<Instant>, events: &mut Vec<Event>) -> Result<bool> {
+        self.wait(until, events)?;
+        for event in events.drain(..) {
+            match &event {
+                Event::Frame(from, _) => self.tools.links.note_talk(id, *from),
+                Event::Down(peer) if self.tools.links.take_talkers(peer).is_empty() => continue,
+                Event::Down(_) => {}
+            }
+            self.call(id, Some(event));
+        }
+        let goes_on = self.ready.pop().is_none() || self.visit(id)?;
+        self.tools.links.take_lost().into_iter().for_each(|peer| self.call(id, Some(Event::Down(peer))));
+        self.keep_up();
+        Ok(goes_on && !self.has_ended())
+    }
+}
+
+impl<H: Hook> Drop for Worker<H> {
+    fn drop(&mut self) {
+        self.launcher.shared.connected.record(self.trunk, Default::default(), 0);
+        self.launcher.shared.shutdown.wake_at_end(self.trunk, None);
+        // After a panic, a replica's state is unknown.
+        let residents = std::mem::take(&mut self.residents).into_values().filter(|_| !std::thread::panicking());
+        residents.for_each(|resident| self.launcher.retire(resident.partition));
+    }
+}
+
+fn own_worker<H: Hook>(launcher: &Arc<Launcher<H>>, links: Links, partition: Box<Partition<H>>) -> Result<Worker<H>> {
+    let calls = Arc::new(Calls { waker: links.endpoint.waker(), partitions: Default::default() });
+    let mut worker = Worker::new(launcher.clone(), Trunk::Own(partition.id()), calls, links)?;
+    worker.take_in(partition);
+    Ok(worker)
+}
+
+pub(crate) fn run_base_chain<H: Hook>(
+    launcher: Arc<Launcher<H>>,
+    endpoint: Endpoint,
+    partition: Box<Partition<H>>,
+) -> Result<()> {
+    let (id, mut events) = (partition.id(), Vec::new());
+    let mut worker = own_worker(&launcher, Links::of_base_chain(endpoint), partition)?;
+    while worker.serve_alone(id, None, &mut events)? {}
+    // The trunk must be free before the partition is opened again.
+    let partition = { worker }.take_out(id);
+    launcher.retire(partition);
+    Ok(())
+}
+
+fn run_busy<H: Hook>(launcher: Arc<Launcher<H>>, endpoint: Endpoint, partition: Box<Partition<H>>) -> Result<()> {
+    let (id, mut events) = (partition.id(), Vec::new());
+    let porch = launcher.porch(id).expect("it came from a common worker");
+    let mut worker = own_worker(&launcher, Links::of_busy(endpoint, porch.desk.clone()), partition)?;
+    let (mut period_end, mut cpu_before) = (Instant::now() + CALM_PERIOD, cpu_time());
+    let (mut goes_on, mut is_calm) = (true, false);
+    while goes_on && !(is_calm && (worker.tools.links.endpoint.connection_count() == 0 || Instant::now() >= period_end))
+    {
+        goes_on = worker.serve_alone(id, Some(period_end), &mut events)?;
+        if !is_calm && Instant::now() >= period_end {
+            let cpu = cpu_time();
+            is_calm = cpu - std::mem::replace(&mut cpu_before, cpu) <= CALM_CPU_MAX;
+            period_end = Instant::now() + if is_calm { HANDSHAKE_TIME_MAX } else { CALM_PERIOD };
+            if is_calm {
+                worker.tools.links.wind_down();
+            }
+        }
+    }
+    let partition = { worker }.take_out(id);
+    porch.leave(if goes_on { Arrival::Running(partition) } else { Arrival::Stopped(partition) });
+    Ok(())
+}
