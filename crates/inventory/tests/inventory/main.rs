@@ -16,6 +16,7 @@ mod disaster;
 mod disclosing;
 mod evidence;
 mod false_lists;
+mod first_use;
 mod harness;
 mod holds;
 mod homing;

@@ -61,7 +61,7 @@ impl Gateway {
             cold: None,
         };
         let keys = roles.iter().map(|(author, seed)| (author.clone(), secret(*seed).identity())).collect();
-        let app = Inventory::mirror(NETWORK.clone(), NETWORK.partition_named(partition).unwrap(), config, keys);
+        let app = Inventory::mirror(NETWORK.clone(), NETWORK.combination_named(partition).unwrap(), config, keys);
         Gateway { app, roles: roles.into(), height: 0, received: Vec::new() }
     }
 

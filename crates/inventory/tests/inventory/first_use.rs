@@ -1,0 +1,246 @@
+//! The partition `air+rail`, which no genesis lists, opens when it is first used. The test plays the gateway.
+
+use chimera_inventory::{Repair, View};
+use chimera_ops::wire::{Amount, Body, Command, Key, PoolDigest};
+use chimera_ops::*;
+use chimera_types::*;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::opening::{approve, proposal};
+use crate::privacy::{Gateway, acme};
+
+const RIVAL: &str = "rival-tours";
+
+fn rival() -> (Author, u8) {
+    (Author::Account(RIVAL.into()), 101)
+}
+
+fn operator(ledger: LedgerId) -> (Author, u8) {
+    (Author::Operator(ledger), 110 + ledger)
+}
+
+fn pair() -> PartitionId {
+    PartitionId::opened(&[AIR, RAIL], 0).unwrap()
+}
+
+/// Air and rail share ten seats each on their base chains, and admit a second account.
+struct Market {
+    world: World,
+    pair: Chain,
+}
+
+impl Market {
+    fn new() -> Market {
+        let mut market = Market { world: World::new(1), pair: Chain::at_origin(&NETWORK, pair(), 1) };
+        for ledger in ["air", "rail"] {
+            market.world.stock(ledger, "seat", "0-9", ledger);
+            market.by(ledger, json!({"op": "set_rules", "pools": ["seat"], "rules": {"shared": true}}));
+            market.by(ledger, json!({"op": "admit_account", "account": RIVAL, "identities": [secret(101).identity()]}));
+        }
+        market
+    }
+
+    fn base(&mut self, ledger: LedgerId) -> &mut Chain {
+        &mut self.world.chains[NETWORK.base_chain(ledger).index()]
+    }
+
+    fn by(&mut self, ledger: &str, op: Value) {
+        let key = self.world.chain(ledger).time_ms.to_string();
+        assert_eq!(self.world.order(with(with(op, "ledger", ledger), "key", key)).reason, None);
+        self.carry();
+    }
+
+    fn carry(&mut self) {
+        let bring = |ledger, from: &Chain, to: &mut Chain| {
+            let Some(tip) = from.blocks.get(&from.tips[&ledger]) else { return false };
+            let exports = from.app.exports(ledger, &from.proof(tip.header.hash(), &from.ledgers()), &from.sets);
+            let own = exports.iter().filter(|export| export.to == to.id);
+            let entries =
+                Vec::from_iter(own.flat_map(|export| [to.app.imports(export), to.app.reveals(export)].concat()));
+            entries.iter().for_each(|entry| _ = to.commit(vec![entry.clone()]));
+            !entries.is_empty()
+        };
+        let mut busy = true;
+        while std::mem::take(&mut busy) {
+            self.world.carry();
+            for ledger in [AIR, RAIL] {
+                let base = &mut self.world.chains[NETWORK.base_chain(ledger).index()];
+                busy |= bring(ledger, base, &mut self.pair) | bring(ledger, &self.pair, base);
+            }
+        }
+    }
+
+    /// Returns why it was refused or put off.
+    fn send(&mut self, at: PartitionId, (author, seed): (Author, u8), body: Body) -> Option<Reason> {
+        let chain = if at == pair() { &mut self.pair } else { &mut self.world.chains[at.index()] };
+        let command = Command { key: Key::new(&chain.time_ms.to_string()).unwrap(), body };
+        let entry =
+            BatchSigner::new(NETWORK.clone(), at, author, secret(seed).clone()).seal(chain.app.era(), [&command]).0;
+        chain.app.admit(&entry).unwrap();
+        let block = chain.commit(vec![entry]);
+        let reason = chain.app.receipts(&block).unwrap().receipt(0, 0).unwrap().leaf.verdict.reason;
+        self.carry();
+        reason
+    }
+
+    fn pull_to(&mut self, to: PartitionId, ledger: LedgerId, account: (Author, u8), ask: Ask) -> Option<Reason> {
+        let pull = Pull { ledger, to, seniority: Seniority { since_ms: 1_000_000, lot: 0 }, ask };
+        self.send(NETWORK.base_chain(ledger), account, Body::Pull(pull.into()))
+    }
+
+    fn pull(&mut self, ledger: LedgerId, account: (Author, u8)) -> Option<Reason> {
+        let candidates = vec![Candidates { units: Units::every(), lacking: 1 }];
+        let need = Need { pools: vec![PoolDigest::of("seat")], count: 1, candidates };
+        self.pull_to(pair(), ledger, account, Ask::Units(vec![need]))
+    }
+
+    fn move_seats(&mut self, from: &str) -> Option<Reason> {
+        let body = MoveBody { pools: vec![PoolDigest::of("seat")], amount: Amount::UpTo(2), to: pair() };
+        self.send(NETWORK.partition_named(from).unwrap(), operator(AIR), Body::Move(body))
+    }
+
+    fn book(&mut self, account: (Author, u8), ledgers: &[LedgerId], pool: &str, count: u32) -> Option<Reason> {
+        let leg = |&ledger: &LedgerId| json!({"ledger": NETWORK.ledger(ledger).name, "pools": [pool], "count": count});
+        let op = operation(json!({"op": "book", "key": "k", "legs": Vec::from_iter(ledgers.iter().map(leg))}));
+        self.send(NETWORK.combination(ledgers).unwrap(), account, op.compile(&NETWORK, None).unwrap().body)
+    }
+
+    fn sides(&mut self, ledger: LedgerId) -> Vec<PartitionId> {
+        self.base(ledger).app.known_in(&Author::Operator(ledger))
+    }
+
+    fn received(&self) -> u64 {
+        self.pair.app.channel(AIR, NETWORK.base_chain(AIR)).received
+    }
+}
+
+#[test]
+fn a_first_bundle_needs_only_its_pulls_and_its_gateways_miss_nothing() {
+    let mut market = Market::new();
+    let hotels_blocks = market.base(HOTEL).blocks.len();
+    assert_eq!([AIR, RAIL].map(|ledger| market.pull(ledger, acme())), [None; 2]);
+    assert_eq!(market.book(acme(), &[AIR, RAIL], "seat", 1), None);
+    assert_eq!((market.received(), market.base(HOTEL).blocks.len()), (1, hotels_blocks));
+
+    let roles = [acme(), operator(RAIL)];
+    let mut gateway = Gateway::of("air+rail", &roles);
+    gateway.follow(&market.pair, market.pair.blocks.len() as Height);
+    assert!(roles.iter().all(|(party, _)| gateway.app.covers(party)));
+    assert_eq!(gateway.app.read_account(AIR, ACCOUNT), market.pair.app.read_account(AIR, ACCOUNT));
+}
+
+#[test]
+fn a_gateway_that_follows_before_its_account_is_known_has_no_gap() {
+    let (mut market, mut gateway) = (Market::new(), Gateway::of("air+rail", &[rival()]));
+    market.by("air", json!({"op": "limit_account", "account": RIVAL, "max_units": 7}));
+    for ledger in [AIR, RAIL] {
+        market.pull(ledger, rival());
+        gateway.follow(&market.pair, market.pair.blocks.len() as Height);
+    }
+    assert!(gateway.app.covers(&rival().0));
+    assert_eq!(gateway.app.read_account(AIR, RIVAL).unwrap().max_units, Some(7));
+}
+
+#[test]
+fn a_partition_hears_of_an_account_from_its_first_pull_on() {
+    let (mut market, keys) = (Market::new(), [secret(101).identity()]);
+    assert_eq!([AIR, RAIL].map(|ledger| market.pull(ledger, acme())), [None; 2]);
+    market.by("air", json!({"op": "limit_account", "account": RIVAL, "max_units": 7}));
+    assert_eq!((market.received(), market.pair.app.read_account(AIR, RIVAL)), (1, None));
+    assert!(!market.pair.app.admissions().exclude(RIVAL, &keys));
+
+    assert_eq!([AIR, RAIL].map(|ledger| market.pull(ledger, rival())), [None; 2]);
+    crate::capping::restore_all(&mut market.world);
+    market.by("air", json!({"op": "suspend_account", "account": RIVAL, "suspended": true}));
+    assert_eq!(market.book(rival(), &[AIR, RAIL], "seat", 1), Some(Reason::AccountSuspended));
+    market.by("air", json!({"op": "admit_account", "account": RIVAL, "identities": []}));
+    assert!(market.pair.app.admissions().exclude(RIVAL, &keys));
+}
+
+#[test]
+fn a_base_chain_tells_each_party_only_where_it_is_known_itself() {
+    let mut market = Market::new();
+    market.pull(AIR, rival());
+    for (role, known) in [(acme(), vec![]), (rival(), vec![pair()]), (operator(AIR), vec![pair()])] {
+        let [mut early, mut late] = [(); 2].map(|()| Gateway::of("air", std::slice::from_ref(&role)));
+        let base = market.base(AIR);
+        early.follow(base, base.blocks.len() as Height);
+        late.restore(base, 0);
+        for gateway in [early, late] {
+            assert_eq!(gateway.app.known_in(&role.0), known);
+            assert_eq!(gateway.app.has_introduced(RIVAL, pair()), role == rival());
+        }
+    }
+}
+
+#[test]
+fn a_move_opens_its_destination_also_from_a_sibling() {
+    for from in ["air", "air+hotel"] {
+        let mut market = Market::new();
+        market.world.stock("air", "seat", "10-19", "air+hotel");
+        assert_eq!(market.move_seats(from), None);
+        assert_eq!(market.pair.app.read_pool(View::Decided, AIR, "seat").free.len(), 2);
+        assert_eq!([AIR, RAIL].map(|ledger| market.sides(ledger)), [vec![pair()], vec![]]);
+    }
+}
+
+#[test]
+fn a_ledger_opens_nothing_with_one_that_it_does_not_allow() {
+    let mut market = Market::new();
+    market.by("air", json!({"op": "allow_partners", "partners": ["hotel"]}));
+    assert_eq!([market.pull(AIR, acme()), market.move_seats("air")], [Some(Reason::NotAllowed); 2]);
+    assert_eq!((market.sides(AIR), market.base(AIR).pool(AIR, "seat")[0].clone()), (vec![], "0-9".into()));
+    market.by("air", json!({"op": "allow_partners", "partners": ["rail"]}));
+    assert_eq!(market.pull(AIR, acme()), None);
+    market.by("air", json!({"op": "allow_partners", "partners": []}));
+    assert_eq!(market.pull(AIR, acme()), Some(Reason::NotAllowed));
+}
+
+#[test]
+fn the_same_ledgers_never_get_a_second_partition() {
+    let open = |market: &mut Market, to| market.pull_to(to, AIR, acme(), Ask::Pools(Vec::new()));
+    let mut market = Market::new();
+    for to in [pair().with_serial(1), PartitionId::opened(&[AIR, HOTEL], 0).unwrap()] {
+        assert_eq!(open(&mut market, to), Some(Reason::Busy));
+    }
+    let addition = proposal(&market.world, &[AIR, RAIL]);
+    assert_eq!(open(&mut market, pair()), None);
+    assert_eq!(approve(&mut market.world, &addition, "a", false), Some(Reason::RivalAddition));
+
+    let mut market = Market::new();
+    assert_eq!(approve(&mut market.world, &addition, "a", false), None);
+    assert_eq!(open(&mut market, pair()), Some(Reason::Busy));
+}
+
+#[test]
+fn a_part_of_a_cap_comes_back_once_from_a_partition_that_has_not_heard_of_the_account() {
+    for account in [acme(), rival()] {
+        let mut market = Market::new();
+        for (ledger, name) in [(AIR, "air"), (RAIL, "rail")] {
+            market.world.stock(name, "box", "0-9", name);
+            let rules = if ledger == AIR { json!({"max_per_account": 4}) } else { json!({}) };
+            market.by(name, json!({"op": "set_rules", "pools": ["box"], "rules": rules}));
+            let stock = StockBody { pools: vec!["box".into()], units: "10-19".parse().unwrap(), to: pair() };
+            market.send(NETWORK.base_chain(ledger), operator(ledger), Body::Stock(stock));
+        }
+        for _ in 0..2 {
+            let ask = Ask::Quota(vec![(PoolDigest::of("box"), 4)]);
+            market.pull_to(NETWORK.base_chain(AIR), AIR, account.clone(), ask);
+        }
+        assert_eq!(market.book(account.clone(), &[AIR], "box", 4), None);
+        assert_eq!([AIR, RAIL].map(|ledger| market.pull(ledger, account.clone())), [None; 2]);
+        assert_eq!(market.book(account, &[AIR, RAIL], "box", 1), Some(Reason::MaxPerAccount));
+    }
+}
+
+#[test]
+fn a_recovery_tells_a_partition_of_no_further_account() {
+    let mut market = Market::new();
+    market.pull(AIR, rival());
+    market.base(AIR).recover(AIR, Hash::ZERO, Repair::default());
+    market.base(AIR).commit(Vec::new());
+    market.carry();
+    assert!(market.received() > 1);
+    assert_eq!([ACCOUNT, RIVAL].map(|name| market.pair.app.read_account(AIR, name).is_some()), [false, true]);
+}
