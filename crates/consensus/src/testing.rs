@@ -175,6 +175,7 @@ impl Application for Stub {
                 work,
                 essential: false,
                 may_be_replay: number >= Stub::REPLAYS,
+                is_settlement: false,
             }),
             Ordering::Greater => Err(Rejection::Early),
         }

@@ -38,6 +38,8 @@ pub struct Admission {
     pub essential: bool,
     /// Unless this is set, its first block won't take it for a replay either, even after a wait in a leader's queue.
     pub may_be_replay: bool,
+    /// It is an account's batch with no new booking, such as payments, and may pass a backlog of those.
+    pub is_settlement: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

@@ -105,6 +105,7 @@ impl Application for Counter {
             work: bookings * BOOKING_WORK,
             essential: false,
             may_be_replay: false,
+            is_settlement: false,
         })
     }
 

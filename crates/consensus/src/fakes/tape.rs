@@ -113,7 +113,14 @@ impl Application for Tape {
             Command::Own(ledger, _) => (Some(ledger), Party::Operator(ledger), 1),
             Command::NextSet(set) => (Some(set.id.ledger), Party::Operator(set.id.ledger), 1),
         };
-        Ok(Admission { owner, author: Some(author), work, essential: owner.is_some(), may_be_replay: false })
+        Ok(Admission {
+            owner,
+            author: Some(author),
+            work,
+            essential: owner.is_some(),
+            may_be_replay: false,
+            is_settlement: false,
+        })
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {

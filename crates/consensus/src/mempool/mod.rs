@@ -122,9 +122,14 @@ pub(crate) struct Surroundings<'a> {
 pub(crate) fn screen(cx: &Context, app: &mut dyn Application, entry: &Entry) -> Result<Admission, Rejection> {
     let admission = match entry {
         _ if entry.size() > BLOCK_BYTES_MAX => return Err(Rejection::Invalid),
-        Entry::Marker { ledger, .. } => {
-            Admission { owner: Some(*ledger), author: None, work: 1, essential: false, may_be_replay: false }
-        }
+        Entry::Marker { ledger, .. } => Admission {
+            owner: Some(*ledger),
+            author: None,
+            work: 1,
+            essential: false,
+            may_be_replay: false,
+            is_settlement: false,
+        },
         Entry::SnapshotRequest => return Err(Rejection::Invalid),
         _ => app.admit(entry)?,
     };

@@ -15,7 +15,7 @@ use super::room::Room;
 use super::throttle::{COSTLY_FROM, Throttle, price_of};
 use super::{Submitter, Usage, cost_of};
 
-use crate::durations::QUEUED_ENTRY_LIFETIME;
+use crate::durations::{BACKLOG_FROM, QUEUED_ENTRY_LIFETIME};
 
 /// A block takes no further entry beyond this work, so that executing it doesn't look like a silent leader.
 pub(super) const BLOCK_WORK_AIM: u64 = 60_000;
@@ -58,8 +58,8 @@ impl Flow {
     }
 }
 
-/// One sender's entries for one owner, which keep their order.
-type LaneId = (Identity, Option<LedgerId>);
+/// One sender's entries for one owner, which keep their order, and whether they are those that pass its backlog.
+type LaneId = (Identity, Option<LedgerId>, bool);
 
 #[derive(Clone)]
 pub(super) struct Queued {
@@ -84,7 +84,7 @@ impl Queued {
             }
             (_, None) => Flow::Unsigned(self.admission.owner),
         };
-        (flow, (self.sender, self.admission.owner))
+        (flow, (self.sender, self.admission.owner, self.admission.is_settlement))
     }
 
     fn cost(&self) -> u64 {
@@ -155,11 +155,12 @@ impl Queue {
         self.usage.get(&Some(*submitter)).copied().unwrap_or_default()
     }
 
-    pub fn push(&mut self, queued: Queued) {
+    pub fn push(&mut self, mut queued: Queued) {
         if self.by_hash.contains_key(&(queued.hash, queued.submitter)) {
             return;
         }
         self.arrivals += 1;
+        queued.admission.is_settlement = queued.admission.is_settlement && self.meets_backlog(&queued);
         let ((flow, lane), bytes, cost) = (queued.place(), queued.bytes, queued.cost());
         let flow = self.flows.entry(flow).or_insert_with(|| FlowQueue { served: self.clock, ..FlowQueue::default() });
         let lane = flow.lanes.entry(lane).or_insert(Lane { served: flow.clock, ..Lane::default() });
@@ -172,6 +173,13 @@ impl Queue {
         }
         self.by_hash.insert((queued.hash, queued.submitter), self.arrivals);
         self.entries.insert(self.arrivals, queued);
+    }
+
+    /// Without one, a sender's batches keep their order, in which one signature vouches for all of them.
+    fn meets_backlog(&self, queued: &Queued) -> bool {
+        let (flow, (sender, owner, _)) = queued.place();
+        let oldest = self.flows.get(&flow).and_then(|flow| flow.lanes.get(&(sender, owner, false))?.arrivals.first());
+        oldest.is_some_and(|arrival| queued.born_at >= self.entries[arrival].born_at + BACKLOG_FROM)
     }
 
     /// Gives an entry that is waiting already a place in this submitter's lane too.
@@ -212,7 +220,7 @@ impl Queue {
     pub fn make_room(&mut self, committee: &Committee, bytes: u64) -> Option<()> {
         while let Some(validator) = self.room.evictee(committee, bytes, |one| self.usage_of(&Submitter::Validator(one)))
         {
-            let own = (validator, None)..=(validator, Some(LedgerId::MAX));
+            let own = (validator, None, false)..=(validator, Some(LedgerId::MAX), true);
             let lanes = self.flows.values().flat_map(|flow| flow.lanes.range(own.clone()));
             let (_, longest) = lanes.max_by_key(|(_, lane)| lane.usage.room())?;
             self.remove_place(*longest.arrivals.last()?);
@@ -238,7 +246,7 @@ impl Queue {
     /// The entry of a flow that is next for this ballot.
     fn head_of(&self, flow: &FlowQueue, ballot: &Ballot, essential_only: bool) -> Option<&Queued> {
         let fits = |owner: Option<LedgerId>| owner.map_or(ballot.is_joint(), |owner| ballot.rank(owner).is_some());
-        let heads = flow.lanes.iter().filter(|((_, owner), _)| fits(*owner)).filter_map(|(_, lane)| {
+        let heads = flow.lanes.iter().filter(|((_, owner, _), _)| fits(*owner)).filter_map(|(_, lane)| {
             let mut entries = lane.arrivals.iter().map(|arrival| (arrival, &self.entries[arrival]));
             let (arrival, head) = entries.find(|(_, queued)| queued.admission.essential || !essential_only)?;
             Some(((lane.served + head.cost(), arrival), head))
@@ -304,6 +312,7 @@ mod tests {
             work,
             essential: false,
             may_be_replay: false,
+            is_settlement: false,
         };
         let (hash, sender, submitter) =
             (entry.hash(), Identity([sender; 32]), Some(Submitter::Party(Party::Operator(account))));
@@ -375,6 +384,23 @@ mod tests {
         );
         queue.sweep(QUEUED_ENTRY_LIFETIME);
         assert!(queue.is_empty() && queue.flows.is_empty() && queue.usage.is_empty());
+    }
+
+    #[test]
+    fn payments_pass_their_own_senders_backlog_and_nothing_else() {
+        let place = |born_at| {
+            let mut queue = Queue::default();
+            let [.., last] = [10_000, 10_000, 100].map(|work| push(&mut queue, [1, 0], work));
+            let payments = queue.remove(&last).unwrap();
+            queue.push(Queued {
+                admission: Admission { is_settlement: true, ..payments.admission },
+                born_at,
+                ..payments
+            });
+            let picked = queue.pick(&joint_ballot(0), false, Aim::new(usize::MAX, Duration::ZERO), born_at);
+            picked.hashes.iter().position(|hash| *hash == last)
+        };
+        assert_eq!([Duration::ZERO, BACKLOG_FROM].map(place), [Some(2), Some(0)]);
     }
 
     #[test]

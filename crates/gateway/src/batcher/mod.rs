@@ -36,7 +36,8 @@ type Writes = Vec<Box<Write>>;
 pub struct Batcher {
     author: Author,
     identity: Identity,
-    signer: BatchSigner,
+    /// Under overload the second signs all but new bookings, in batches of their own that pass the others at the leader.
+    signers: [BatchSigner; 2],
     /// New bookings wait here for room, and all else goes into the next batch.
     backlog: Backlog<Box<Write>>,
     repeats: Repeats,
@@ -97,7 +98,7 @@ impl Batcher {
     ) -> Batcher {
         Batcher {
             identity: secret.identity(),
-            signer: batch_signer(network, partition, author.clone(), secret),
+            signers: [secret.clone(), secret].map(|secret| batch_signer(network, partition, author.clone(), secret)),
             author,
             backlog: Backlog::new(gate),
             repeats: Repeats::default(),
@@ -248,12 +249,16 @@ impl Batcher {
         app.shorten(rest.iter_mut().map(|write| &mut write.command));
         rest.iter_mut().for_each(|write| write.sealed = sealed);
         let (is_operator, account_era) = (self.operator().is_some(), app.era());
-        self.signer.date_ms = Some(app.batch_date(self.operator()));
+        let (date_ms, is_crowded) = (app.batch_date(self.operator()), !is_operator && self.backlog.is_narrowed());
+        let passes = |write: &Write| is_crowded && !write.books();
+        rest.sort_by_key(|write| !passes(write));
         let era_of = |write: &Write| if is_operator { write.operator_era() } else { account_era };
         let mut ahead = self.batches.values().map(|batch| batch.sent.work).sum();
-        while let Some(era) = rest.first().map(|write| era_of(write)) {
-            let alike = rest.iter().take_while(|write| era_of(write) == era);
-            let (entry, count) = self.signer.seal(era, alike.map(|write| &write.command));
+        while let Some((era, is_passing)) = rest.first().map(|write| (era_of(write), passes(write))) {
+            let alike = rest.iter().take_while(|write| (era_of(write), passes(write)) == (era, is_passing));
+            let signer = &mut self.signers[usize::from(is_passing)];
+            signer.date_ms = Some(date_ms);
+            let (entry, count) = signer.seal(era, alike.map(|write| &write.command));
             let Entry::Application(bytes) = entry.clone() else { unreachable!("a batch is an application's entry") };
             let mut writes: Writes = rest.drain(..count).collect();
             writes.iter_mut().enumerate().for_each(|(position, write)| write.position = position);

@@ -107,7 +107,11 @@ impl Write {
     /// Whether it is a new booking that nothing has been done for.
     pub(super) fn waits_for_room(&self) -> bool {
         let is_fresh = self.put_off.is_none() && self.pulling.is_none() && self.ordinary_work().is_some();
-        is_fresh && matches!(&self.command.body, Body::Book(bundle) if !bundle.gives_up)
+        is_fresh && self.books()
+    }
+
+    pub(super) fn books(&self) -> bool {
+        matches!(&self.command.body, Body::Book(bundle) if !bundle.gives_up)
     }
 
     /// Takes over the client of a `repeat`, if it has none and they are the same. A block gives overlap assurance only once.

@@ -38,7 +38,9 @@ impl Inventory {
             _ => (self.screen_carried(&opened, entry)?, false),
         };
         let Some(side) = owner.and_then(|ledger| self.side(ledger)) else {
-            return Ok(Admission { owner, author, work, essential: false, may_be_replay });
+            let books = |command: &Command| matches!(&command.body, Body::Book(bundle) if !bundle.gives_up);
+            let is_settlement = author.is_some() && !self.commands.iter().any(books);
+            return Ok(Admission { owner, author, work, essential: false, may_be_replay, is_settlement });
         };
         if self.awaits_room(&side.state, &opened) {
             return Err(Rejection::Early);
@@ -50,7 +52,7 @@ impl Inventory {
             Opened::PeerHandover(PeerHandover { ledger, handover }) => handover.set.id.ledger == *ledger,
             _ => true,
         };
-        Ok(Admission { owner, author, work, essential, may_be_replay })
+        Ok(Admission { owner, author, work, essential, may_be_replay, is_settlement: false })
     }
 
     /// Whether the operator's batch just decoded is more than a replay, which anybody could send.
