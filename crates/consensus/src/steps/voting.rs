@@ -48,6 +48,14 @@ impl<D: Disk> Voting<'_, D> {
                 if offer.height < self.chain.decided_in(ballot) || node.unchecked {
                     continue;
                 }
+                // So may one that has waited behind others, after their polka. It needs no vote then, and isn't refused one.
+                let is_passed = |own: &LedgerId| {
+                    let marks = self.voter.votes(*own).lock.zip(Mark::of(&offer, *own));
+                    marks.is_some_and(|(lock, offered)| lock.rank == offered.rank && lock.height > offered.height)
+                };
+                if cx.mine().iter().any(is_passed) {
+                    continue;
+                }
                 // A vote on an empty block's child covers it too.
                 let is_child = |next: &Statement| tree.extends(ledger, &next.block, &offer.block);
                 if node.block.entries.is_empty()
