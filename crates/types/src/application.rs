@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{Draft, Entry, Hash, Header, Identity, LedgerId, Results, ValidatorSet, Workers};
+use crate::{Draft, Entry, Epoch, Hash, Header, Identity, LedgerId, PartitionId, Results, ValidatorSet, Workers};
 
 /// The most bytes in one piece of a snapshot.
 pub const PIECE_BYTES_MAX: usize = 2 << 20;
@@ -191,6 +191,21 @@ pub trait Application {
     /// When a ledger that is solo should make a block even if it has no entries.
     fn solo_due_ms(&self, _ledger: LedgerId) -> Option<u64> {
         None
+    }
+
+    /// On a base chain: its ledger's open sides in the decided state, each with the epoch in which it was opened.
+    fn sides(&self) -> Vec<(PartitionId, Epoch)> {
+        Vec::new()
+    }
+
+    /// Changes whenever that list does.
+    fn sides_version(&self) -> u64 {
+        0
+    }
+
+    /// The sides that only undecided blocks have opened.
+    fn proposed_sides(&self) -> Vec<PartitionId> {
+        Vec::new()
     }
 
     /// The admitted account or the operator that has this key, and so may follow the partition.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Evidence, Handover, Hash, Height, LEDGERS_PER_PARTITION_MAX, LedgerId, PartitionId, Rules, SetId};
+use crate::{Evidence, Handover, Hash, Height, LEDGERS_PER_PARTITION_MAX, LedgerId, PartitionId, Rules, SetId, ValidatorSet};
 
 /// The most bytes in the entries of one block, and so in one entry.
 pub const BLOCK_BYTES_MAX: usize = 2 << 20;
@@ -112,6 +112,9 @@ pub enum Entry {
     SnapshotRequest,
     /// Stands for all of a block's entries on the way to a follower; see [`crate::Views`]. It is never ordered.
     Extract(Bytes),
+    /// The set that a side of an opened partition begins with. Only a leader adds it, ahead of all other entries, to the
+    /// first block on that side that is no merge.
+    Opening(Arc<ValidatorSet>),
 }
 
 impl Entry {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Hash, Header, Quorum, SetId, ValidatorSet};
+use crate::{Aggregate, Ballot, Draft, Epoch, Hash, Header, Kind, Link, PartitionId, Quorum, Results, SetId, Signers, Statement, ValidatorSet};
 
 /// Each step also names the line at the last multiple of this, so that an old one is reached without all between.
 const MILESTONE_EPOCHS: Epoch = 128;
@@ -19,6 +19,32 @@ pub struct Handover {
     pub header: Header,
     /// The old set's 2a quorum on that header.
     pub decision: Quorum,
+}
+
+impl Handover {
+    /// The first handover of a side in an opened partition, from nobody to `set`, before that set has signed it.
+    ///
+    /// It names no block of the base chain, so it shows partners nothing of the ledger's other business. Its ballot is
+    /// joint with one set, which no shared partition allows, so its votes can count for nothing else.
+    pub fn opening(partition: PartitionId, set: Arc<ValidatorSet>) -> Handover {
+        let links = vec![Link { set: SetId::unknown(set.id.ledger), parent: Hash::ZERO }];
+        let header = Header {
+            draft: Draft { partition, height: 0, links, time_ms: 0, settled: 0, body: Hash::ZERO },
+            results: Results { outcomes: Hash::ZERO, outcome_count: 0, channels: Hash::ZERO, handovers: vec![set.hash()] },
+        };
+        let ballot = Ballot { term: 0, round: 0, sets: vec![set.id] };
+        let statement = Statement { kind: Kind::TwoA, ballot, height: 0, block: header.hash() };
+        Handover { set, header, decision: Quorum::new(statement, Signers::default(), Aggregate([0; _])) }
+    }
+
+    pub fn is_opening(&self) -> bool {
+        self.header.draft.partition.is_opened() && self.header.draft.height == 0
+    }
+
+    /// A validator takes its own ledger's opening from its base chain, before it can prove it to anybody.
+    pub fn is_unsigned_opening(&self) -> bool {
+        self.is_opening() && self.decision.signers.is_empty()
+    }
 }
 
 /// A handover in its place on a ledger's line. Whoever believes one step can check any earlier one by hashes alone.

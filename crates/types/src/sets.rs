@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use crate::{
-    Ballot, Card, Committee, Handover, HandoverStore, Hash, Header, Height, Kind, LedgerId, Network, PartitionId,
+    Ballot, Card, Committee, Handover, HandoverStore, Hash, Header, Height, Kind, LedgerId, Lineages, Network, PartitionId,
     ProofError, Quorum, SetId, Statement, Step, ValidatorSet,
 };
 
@@ -14,6 +14,7 @@ const CARDS_REMEMBERED_MAX: usize = 16_384;
 /// The validator sets that one partition is known to have had.
 ///
 /// It always knows each ledger's first set and its latest. Those between may be in memory, in a store, or forgotten.
+/// In an opened partition both are [`ValidatorSet::unknown`] until the ledger's opening comes.
 #[derive(Debug, Clone)]
 pub struct Sets {
     network: Arc<Network>,
@@ -21,6 +22,10 @@ pub struct Sets {
     ledgers: Arc<[LedgerId]>,
     /// The set that each of them began with.
     first: Arc<[Arc<ValidatorSet>]>,
+    /// In an opened partition, the steps that brought those in, each with its line. They stay in memory, and in no store.
+    openings: BTreeMap<LedgerId, (Step, Hash)>,
+    /// Where an opening's set must be found. Without them it must be its ledger's very first.
+    lineages: Option<Lineages>,
     /// For each ledger, the steps that are in memory, by epoch, each with its line.
     steps: BTreeMap<LedgerId, Vec<(Step, Hash)>>,
     /// With it, how many steps of each ledger stay in memory.
@@ -47,6 +52,8 @@ impl Sets {
             partition,
             ledgers,
             first,
+            openings: BTreeMap::new(),
+            lineages: None,
             steps,
             store: None,
             committees: Arc::default(),
@@ -58,6 +65,11 @@ impl Sets {
     #[must_use]
     pub fn with_store(self, store: Arc<dyn HandoverStore>, tail: usize) -> Sets {
         Sets { store: Some((store, tail)), ..self }
+    }
+
+    #[must_use]
+    pub fn with_lineages(self, lineages: &Lineages) -> Sets {
+        Sets { lineages: self.partition.is_opened().then(|| lineages.clone()), ..self }
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -81,6 +93,20 @@ impl Sets {
         self.first.iter().map(|set| set.id).collect()
     }
 
+    /// Whether any set of the ledger is known. Until then it counts as dark.
+    pub fn has_begun(&self, ledger: LedgerId) -> bool {
+        !self.latest(ledger).id.is_unknown()
+    }
+
+    pub fn opening(&self, ledger: LedgerId) -> Option<&Arc<Handover>> {
+        self.openings.get(&ledger).map(|(step, _)| &step.handover)
+    }
+
+    /// Whether a set is from before its ledger's opening, and so never served this partition.
+    pub fn precedes_opening(&self, id: SetId) -> bool {
+        self.opening(id.ledger).is_some_and(|opening| id < opening.set.id)
+    }
+
     /// The newest known set of one of the partition's ledgers.
     pub fn latest(&self, ledger: LedgerId) -> &Arc<ValidatorSet> {
         self.last_handover(ledger).map_or_else(|| self.first(ledger), |handover| &handover.set)
@@ -90,13 +116,15 @@ impl Sets {
         self.ledgers().iter().map(|&ledger| self.latest(ledger).id).collect()
     }
 
+    /// An opening doesn't count, since it is no block.
     pub fn last_handover(&self, ledger: LedgerId) -> Option<&Arc<Handover>> {
         self.in_memory(ledger).next_back().map(|step| &step.handover)
     }
 
     /// Whether a set is the latest or an earlier one, even if it is forgotten.
     pub fn has_reached(&self, id: SetId) -> bool {
-        self.steps.contains_key(&id.ledger) && id.epoch <= self.latest(id.ledger).id.epoch
+        self.steps.contains_key(&id.ledger)
+            && (id.is_unknown() || (self.has_begun(id.ledger) && id <= self.latest(id.ledger).id))
     }
 
     pub fn has_retired(&self, id: SetId) -> bool {
@@ -129,12 +157,19 @@ impl Sets {
     }
 
     fn stored(&self, id: SetId) -> Option<Step> {
-        self.store.as_ref().filter(|_| self.has_reached(id))?.0.get(id)
+        self.store.as_ref().filter(|_| self.has_reached(id) && !id.is_unknown() && !self.precedes_opening(id))?.0.get(id)
     }
 
     fn kept(&self, id: SetId) -> Option<&(Step, Hash)> {
         let steps = self.steps.get(&id.ledger)?;
-        steps.binary_search_by_key(&id, |(step, _)| step.id()).ok().map(|at| &steps[at])
+        let opening = || self.openings.get(&id.ledger).filter(|(step, _)| step.id() == id);
+        steps.binary_search_by_key(&id, |(step, _)| step.id()).ok().map(|at| &steps[at]).or_else(opening)
+    }
+
+    /// The step that leads on from a set, if it can be proved.
+    fn step_after(&self, id: SetId) -> Option<Step> {
+        let next = if id.is_unknown() { self.opening(id.ledger)?.set.id } else { id.next() };
+        self.step(next).filter(|step| !step.handover.is_unsigned_opening())
     }
 
     /// A ledger's steps that are in memory, oldest first.
@@ -142,41 +177,43 @@ impl Sets {
         self.steps.get(&ledger).into_iter().flatten().map(|(step, _)| step)
     }
 
-    /// Each ledger's last `count` steps, as far as they are in memory.
+    /// The openings, and each ledger's last `count` steps as far as they are in memory.
     pub fn tail(&self, count: usize) -> Vec<Step> {
         let last = self.steps.values().flat_map(|steps| &steps[steps.len().saturating_sub(count)..]);
-        last.map(|(step, _)| step.clone()).collect()
+        self.openings.values().chain(last).map(|(step, _)| step.clone()).collect()
     }
 
     /// The steps after these sets, of their ledgers only, in an order in which [`Sets::adopt`] takes them.
     ///
     /// A ledger's end where one is missing, or was decided together with a set that the others don't reach.
     pub fn following(&self, after: &[SetId]) -> impl Iterator<Item = Step> + use<'_> {
-        let mut reached: BTreeMap<_, _> = after.iter().map(|id| (id.ledger, id.epoch)).collect();
+        let mut reached: BTreeMap<_, _> = after.iter().map(|&id| (id.ledger, id)).collect();
         let mut next: BTreeMap<_, _> =
-            after.iter().filter_map(|&id| Some((id.ledger, self.step(id.next())?))).collect();
+            after.iter().filter_map(|&id| Some((id.ledger, self.step_after(id)?))).collect();
         std::iter::from_fn(move || {
-            let is_reached = |id: &SetId| reached.get(&id.ledger).is_none_or(|&epoch| id.epoch <= epoch);
+            let is_reached = |id: &SetId| reached.get(&id.ledger).is_none_or(|last| !last.is_unknown() && id <= last);
             let is_readable = |quorum: &Quorum| {
                 quorum.statement.ballot.sets.iter().all(|id| is_reached(id) || quorum.enclosed_set(*id).is_some())
             };
-            let ready = next.values().filter(|step| is_readable(&step.handover.decision));
+            let ready = next.values().filter(|step| step.handover.is_opening() || is_readable(&step.handover.decision));
             let id = ready.min_by_key(|step| step.handover.header.draft.height)?.id();
-            reached.insert(id.ledger, id.epoch);
+            reached.insert(id.ledger, id);
             let step = next.remove(&id.ledger);
-            next.extend(self.step(id.next()).map(|step| (id.ledger, step)));
+            next.extend(self.step_after(id).map(|step| (id.ledger, step)));
             step
         })
     }
 
     /// Every handover from the first sets on, as far as none is missing. There may be very many.
     pub fn history(&self) -> Vec<Arc<Handover>> {
-        self.following(&self.first_ids()).map(|step| step.handover).collect()
+        let origin = Vec::from_iter(self.ledgers.iter().map(|&ledger| self.network.first_set(self.partition, ledger).id));
+        self.following(&origin).map(|step| step.handover).collect()
     }
 
     /// A digest of the line of handovers that leads to a set. Correct ledgers have only one line.
     pub fn line(&self, id: SetId) -> Option<Hash> {
-        let first = || self.first.iter().any(|set| set.id == id).then_some(Hash::ZERO);
+        let has_none = || id.is_unknown() || self.precedes_opening(id) || self.first.iter().any(|set| set.id == id);
+        let first = || has_none().then_some(Hash::ZERO);
         self.kept(id).map(|&(_, line)| line).or_else(first).or_else(|| self.step(id).map(|step| step.line()))
     }
 
@@ -192,7 +229,9 @@ impl Sets {
     /// Verifies a handover and adds it. Returns whether it was new.
     pub fn adopt(&mut self, handover: &Arc<Handover>) -> Result<bool, ProofError> {
         let set = &handover.set;
-        if self.has_reached(set.id) {
+        if handover.is_opening() {
+            return self.adopt_opening(handover);
+        } else if self.has_reached(set.id) {
             return Ok(false);
         }
         self.check_decision(handover)?;
@@ -204,11 +243,57 @@ impl Sets {
         Ok(true)
     }
 
+    /// The signatures on an opening that was only trusted count as new.
+    fn adopt_opening(&mut self, opening: &Handover) -> Result<bool, ProofError> {
+        let ledger = opening.set.id.ledger;
+        let is_news = match self.opening(ledger) {
+            Some(own) => own.is_unsigned_opening() && own.header == opening.header,
+            None => !(self.ledgers.contains(&ledger) && self.has_begun(ledger)),
+        };
+        if is_news {
+            // The base chain's copy, so that a process holds each set once.
+            let set = self.check_opening(opening)?;
+            self.trust(Step::after(None, Arc::new(Handover { set, ..opening.clone() })));
+        }
+        Ok(is_news)
+    }
+
+    /// Begins a side on the word of this process's own base chain. Returns whether that was news.
+    pub fn begin(&mut self, set: Arc<ValidatorSet>) -> bool {
+        let ledger = set.id.ledger;
+        let is_news = self.partition.is_opened() && self.ledgers.contains(&ledger) && self.opening(ledger).is_none();
+        if is_news {
+            self.trust(Step::after(None, Arc::new(Handover::opening(self.partition, set))));
+        }
+        is_news
+    }
+
+    /// Whether the ledger's base chain has had this set, and a quorum of it has signed the opening.
+    fn check_opening(&self, Handover { set, header, decision }: &Handover) -> Result<Arc<ValidatorSet>, ProofError> {
+        if !self.ledgers.contains(&set.id.ledger) {
+            return Err(ProofError::BadHandover);
+        }
+        let known = self.lineages.clone().unwrap_or_default().get(&self.network, set.id);
+        let due = Handover::opening(self.partition, known.ok_or(ProofError::UnknownSet(set.id))?);
+        let voters = Committee::new(self.network.scheme(), vec![due.set.clone()]);
+        let digest = decision.statement.digest(&self.network, self.partition);
+        let is_sound = (&due.set, &due.header, &due.decision.statement) == (set, header, &decision.statement)
+            && decision.enclosed.is_empty()
+            && !voters.quorate(decision.signers.iter()).is_empty()
+            && voters.signed(&decision.signers, &digest, &decision.signature);
+        if is_sound { Ok(due.set) } else { Err(ProofError::BadHandover) }
+    }
+
     /// Adds a step without verifying it, unless it can't be this partition's. It may be old, or leave a gap.
     pub fn trust(&mut self, step: Step) {
         let id = step.id();
         let fits = step.handover.header.draft.partition == self.partition && self.steps.contains_key(&id.ledger);
-        if !fits || id <= self.first(id.ledger).id {
+        if fits && step.handover.is_opening() {
+            let first = |set: &Arc<ValidatorSet>| if set.id.ledger == id.ledger { &step.handover.set } else { set }.clone();
+            self.first = self.first.iter().map(first).collect();
+            self.openings.insert(id.ledger, (step.clone(), step.line()));
+            return;
+        } else if !fits || (id <= self.first(id.ledger).id && !self.first(id.ledger).id.is_unknown()) {
             return;
         }
         self.store.iter().for_each(|(store, _)| store.put(&step));
@@ -239,6 +324,10 @@ impl Sets {
 
     /// Whether the set before it has decided this handover too, besides the one that was adopted.
     pub fn is_rival(&self, handover: &Handover) -> bool {
+        if handover.is_opening() {
+            let differs = self.opening(handover.set.id.ledger).is_some_and(|own| own.header != handover.header);
+            return differs && self.check_opening(handover).is_ok();
+        }
         let Some(adopted) = self.handover(handover.set.id) else { return false };
         // The adopted handover ended the old set's service, perhaps below the rival's height.
         let before = || {
@@ -281,7 +370,11 @@ impl Sets {
     }
 
     /// Whether the set before has decided a handover. This says nothing of the new set's cards.
-    pub fn check_decision(&self, Handover { set, header, decision }: &Handover) -> Result<(), ProofError> {
+    pub fn check_decision(&self, handover: &Handover) -> Result<(), ProofError> {
+        if handover.is_opening() {
+            return self.check_opening(handover).map(drop);
+        }
+        let Handover { set, header, decision } = handover;
         let SetId { ledger, epoch } = set.id;
         let old = Some(SetId { ledger, epoch: epoch.wrapping_sub(1) });
         let voters = decision.statement.ballot.sets.iter().copied().find(|id| id.ledger == ledger);
@@ -321,7 +414,7 @@ impl Sets {
 
     /// The same for a statement's ballot.
     pub fn voters_on(&self, statement: &Statement) -> Result<Arc<Committee>, ProofError> {
-        if statement.is_timeout_for_term() {
+        if statement.is_timeout_for_term() && !statement.ballot.sets[0].is_unknown() {
             self.committee(&statement.ballot.sets)
         } else {
             self.voters(&statement.ballot)
@@ -333,7 +426,7 @@ impl Sets {
             true => ballot.ledgers().eq(self.ledgers().iter().copied()),
             false => ballot.sets.len() == 1 && self.ledgers().len() > 1,
         };
-        if well_formed { Ok(()) } else { Err(ProofError::BadBallot) }
+        if well_formed && !ballot.sets.iter().any(|id| id.is_unknown()) { Ok(()) } else { Err(ProofError::BadBallot) }
     }
 
     /// The committee that a quorum's signers are places in.
@@ -356,7 +449,7 @@ impl Sets {
     pub fn enclose(&self, quorum: &mut Quorum, disputed: impl Fn(SetId) -> bool) {
         let ids = &quorum.statement.ballot.sets;
         let lacks = |id: &&SetId| {
-            ids.len() > 1 && !self.first_ids().contains(id) && disputed(**id) && quorum.enclosed_set(**id).is_none()
+            ids.len() > 1 && (self.partition.is_opened() || !self.first_ids().contains(id)) && disputed(**id) && quorum.enclosed_set(**id).is_none()
         };
         let sets: Vec<_> = ids.iter().filter(lacks).filter_map(|&id| self.get(id)).collect();
         quorum.enclosed.extend(sets);

@@ -1,4 +1,5 @@
 use std::collections::BTreeSet;
+use std::sync::{Arc, LazyLock};
 
 use crate::trust::{WHOLE, Weight};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -83,6 +84,15 @@ pub struct SetId {
 }
 
 impl SetId {
+    /// Stands for the set of a side whose opening isn't known. No real set has this number.
+    pub fn unknown(ledger: LedgerId) -> SetId {
+        SetId { ledger, epoch: Epoch::MAX }
+    }
+
+    pub fn is_unknown(self) -> bool {
+        self.epoch == Epoch::MAX
+    }
+
     #[must_use]
     pub fn next(self) -> SetId {
         SetId { epoch: self.epoch.saturating_add(1), ..self }
@@ -108,6 +118,15 @@ pub struct ValidatorSet {
 }
 
 impl ValidatorSet {
+    /// What a side has until its opening: no validators, and so never a quorum.
+    pub fn unknown(ledger: LedgerId) -> &'static Arc<ValidatorSet> {
+        static ALL: LazyLock<Vec<Arc<ValidatorSet>>> = LazyLock::new(|| {
+            let empty = |id| ValidatorSet { id, validators: Vec::new(), min_margin: WHOLE, require_overlap: false };
+            (0..=LedgerId::MAX).map(|ledger| Arc::new(empty(SetId::unknown(ledger)))).collect()
+        });
+        &ALL[usize::from(ledger)]
+    }
+
     pub fn hash(&self) -> Hash {
         Hash::of("chimera/1/set", self)
     }
