@@ -3,7 +3,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    HandoverStore, Hash, Height, Identity, MemoryHandovers, Network, PIECE_BYTES_MAX, PartitionId, Secret, Step,
+    HandoverStore, Hash, Height, Identity, Lineages, MemoryHandovers, Network, PIECE_BYTES_MAX, PartitionId, Secret,
+    Step,
 };
 
 use crate::Permit;
@@ -49,11 +50,18 @@ pub struct History {
     pub tail: usize,
     /// Taken on trust, where the log has got less far.
     pub checkpoint: Vec<Step>,
+    /// Shared by all of a process's replicas. Those of base chains add to them, and openings are checked against them.
+    pub lineages: Lineages,
 }
 
 impl Default for History {
     fn default() -> History {
-        History { store: Arc::new(MemoryHandovers::default()), tail: 16, checkpoint: Vec::new() }
+        History {
+            store: Arc::new(MemoryHandovers::default()),
+            tail: 16,
+            checkpoint: Vec::new(),
+            lineages: Lineages::default(),
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Identity, LedgerId, Sets, ValidatorSet};
+use chimera_types::{Card, Identity, LedgerId, Sets, ValidatorSet};
 
 use crate::membership::Membership;
 use crate::{Busiest, Config, Now};
@@ -61,6 +61,13 @@ impl Context {
     pub fn recent_sets(&self) -> impl Iterator<Item = Arc<ValidatorSet>> {
         let latest = self.served().iter().map(|&ledger| self.sets().latest(ledger).id);
         latest.flat_map(|id| [id, id.previous()]).filter_map(|id| self.sets().get(id))
+    }
+
+    /// Those of the members' base chains, as far as the process knows. They may have yet to serve this partition.
+    pub fn present_validators(&self) -> impl Iterator<Item = Card> {
+        let sets =
+            self.ledgers().iter().map(|&ledger| self.config.history.lineages.latest(&self.config.network, ledger));
+        sets.flat_map(|set| (0..set.validators.len()).map(move |seat| set.validators[seat].card.clone()))
     }
 
     /// The round trip that the genesis gives, or a generous guess.

@@ -18,7 +18,7 @@ use crate::peers::FailureDetector;
 use crate::quota::Quota;
 use crate::rejoin::Rejoin;
 use crate::safety::chain::Chain;
-use crate::safety::voter::Voter;
+use crate::safety::voter::{Voter, would_begin_with_retired_set};
 use crate::sync::Snapshots;
 
 #[derive(Clone, Copy)]
@@ -184,6 +184,7 @@ impl Facts<'_> {
         // A ledger that moves without this validator takes longer to rejoin, and until then it has no vote in a new term.
         let is_due =
             |&ledger: &LedgerId| self.rejoin.is_ready(ledger) || self.rejoin.is_needed(cx.sets().latest(ledger), cx.me);
+        let joint = cx.members.ballot_at(ledger, (ballot.term, 0));
         Situation {
             rejoining: !is_ready,
             partly_rejoining: !cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger)),
@@ -195,7 +196,9 @@ impl Facts<'_> {
             refusing_since: self.offers.refusing_since(&ballot),
             restarted: (is_ready || cx.mine().iter().all(is_due)) && self.voter.is_spent(ledger, &ballot),
             lag: self.overlay.lag(cx, &ballot),
-            shunned: self.quota.shuns(cx, &cx.members.ballot_at(ledger, (ballot.term, 0))),
+            shunned: self.quota.shuns(cx, &joint)
+                || self.pacemaker.misses_a_side(cx, self.detector, ledger)
+                || would_begin_with_retired_set(cx, self.chain, &joint),
             lacks_partner: self.overlay.lacks_partner(cx, &ballot, ledger),
             needs_solo: self.has_solo_handover_open(ledger),
             reluctance: self.quota.reluctance(ledger),

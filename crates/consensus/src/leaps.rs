@@ -42,7 +42,8 @@ pub(crate) struct Leap {
 impl Leap {
     /// `header` is that of a handover which ends the epoch of `set`.
     pub fn of(sets: &Sets, set: SetId, header: &Header) -> Option<Leap> {
-        let (passed, &Draft { height, time_ms, .. }) = (sets.handover(set)?, &header.draft);
+        let (passed, &Draft { height, time_ms, .. }) =
+            (sets.handover(set).filter(|passed| !passed.is_opening())?, &header.draft);
         let is_next = height.checked_sub(1) == Some(passed.header.draft.height);
         let is_leap = is_next && header.draft.link(set.ledger)?.parent != passed.header.hash();
         is_leap.then(|| Leap { set, block: header.hash(), height, time_ms })
@@ -65,7 +66,11 @@ pub(crate) struct Leaps(VecDeque<Leap>);
 impl Leaps {
     /// Looks at the handovers from the end of a set's epoch on.
     pub fn note_from(&mut self, sets: &Sets, first: SetId) {
-        for set in (first.epoch..sets.latest(first.ledger).id.epoch).map(|epoch| SetId { epoch, ..first }) {
+        let first = if first.is_unknown() { sets.first(first.ledger).id } else { first };
+        for set in (first.epoch..sets.latest(first.ledger).id.epoch)
+            .take_while(|_| sets.has_begun(first.ledger))
+            .map(|epoch| SetId { epoch, ..first })
+        {
             self.0.extend(sets.handover(set.next()).and_then(|end| Leap::of(sets, set, &end.header)));
             self.0.drain(..self.0.len().saturating_sub(REMEMBERED_MAX));
         }

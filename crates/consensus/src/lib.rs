@@ -33,6 +33,7 @@ mod membership;
 mod mempool;
 mod message;
 mod offers;
+mod openings;
 mod orphans;
 mod outbox;
 mod output;

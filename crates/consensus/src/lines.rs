@@ -46,6 +46,10 @@ impl Lines {
         }
     }
 
+    pub fn note_difference(&mut self, validator: Identity, ledger: LedgerId) {
+        self.0.insert((validator, ledger), Doubt::Differs);
+    }
+
     pub fn on_new_set(&mut self, sets: &Sets, is_validator: impl Fn(&Identity) -> bool) {
         self.0.retain(|(validator, _), _| is_validator(validator));
         for ((validator, _), doubt) in self.0.clone() {

@@ -48,15 +48,27 @@ pub(crate) struct Membership {
     cards_left: Cell<usize>,
 }
 
-fn place(sets: &Sets, ids: &[SetId]) -> Arc<Placement> {
+pub(crate) fn page(sets: &Sets, after: &[SetId], count: usize) -> Vec<Step> {
+    let mut bytes = 0;
+    let fits = |step: &Step| {
+        let room = bytes < HANDOVER_BYTES_FULL;
+        bytes += borsh::object_length(step).unwrap_or(HANDOVER_BYTES_FULL);
+        room
+    };
+    sets.following(after).take(count).take_while(fits).collect()
+}
+
+pub(crate) fn place(sets: &Sets, ids: &[SetId]) -> Arc<Placement> {
     let committee = sets.committee(ids).expect("the latest sets are known");
     Arc::new(Placement::new(sets.network(), sets.partition(), committee))
 }
 
 impl Membership {
     pub fn new(config: &Config) -> Membership {
-        let History { store, tail, .. } = &config.history;
-        let sets = Sets::new(config.network.clone(), config.partition).with_store(store.clone(), *tail);
+        let History { store, tail, lineages, .. } = &config.history;
+        let sets = Sets::new(config.network.clone(), config.partition)
+            .with_store(store.clone(), *tail)
+            .with_lineages(lineages);
         Membership::of(config.secret.identity(), sets, BTreeMap::new())
     }
 
@@ -105,18 +117,36 @@ impl Membership {
     pub fn adopt(&mut self, handover: &Arc<Handover>) -> bool {
         let adopted = self.sets.adopt(handover) == Ok(true);
         if adopted {
-            let next = Membership::of(self.me, self.sets.clone(), std::mem::take(&mut self.rivals));
-            *self = Membership {
-                cards_left: self.cards_left.clone(),
-                has_served: self.has_served || next.has_served,
-                lines: std::mem::take(&mut self.lines),
-                leaps: std::mem::take(&mut self.leaps),
-                ..next
-            };
-            self.lines.on_new_set(&self.sets, |peer| self.validators.contains(peer));
+            self.on_new_sets();
             self.note_leaps_from(handover.set.id.previous());
         }
         adopted
+    }
+
+    /// See [`Sets::begin`].
+    pub fn begin(&mut self, set: Arc<ValidatorSet>) -> bool {
+        let is_news = self.sets.begin(set);
+        if is_news {
+            self.on_new_sets();
+        }
+        is_news
+    }
+
+    /// Whether some member's opening is unknown.
+    pub fn lacks_a_side(&self) -> bool {
+        self.latest_ids.iter().any(|id| id.is_unknown())
+    }
+
+    fn on_new_sets(&mut self) {
+        let next = Membership::of(self.me, self.sets.clone(), std::mem::take(&mut self.rivals));
+        *self = Membership {
+            cards_left: self.cards_left.clone(),
+            has_served: self.has_served || next.has_served,
+            lines: std::mem::take(&mut self.lines),
+            leaps: std::mem::take(&mut self.leaps),
+            ..next
+        };
+        self.lines.on_new_set(&self.sets, |peer| self.validators.contains(peer));
     }
 
     pub fn sets(&self) -> &Sets {
@@ -208,6 +238,14 @@ impl Membership {
         }
     }
 
+    /// A peer has begun a side with this opening.
+    pub fn note_opening(&mut self, peer: Identity, opening: &Handover) {
+        let ledger = opening.set.id.ledger;
+        if self.is_validator(&peer) && self.sets.opening(ledger).is_some_and(|own| own.header != opening.header) {
+            self.lines.note_difference(peer, ledger);
+        }
+    }
+
     pub fn has_rivals(&self) -> bool {
         !self.rivals.is_empty()
     }
@@ -241,6 +279,15 @@ impl Membership {
         first
     }
 
+    /// The handover that was adopted in the place of this one. Two openings may be of different epochs.
+    pub fn counterpart(&self, other: &Handover) -> Option<Arc<Handover>> {
+        if other.is_opening() {
+            self.sets.opening(other.set.id.ledger).cloned()
+        } else {
+            self.sets.handover(other.set.id)
+        }
+    }
+
     /// Shows a peer the rivals that it doesn't know of, and asks about any line of handovers that isn't ours.
     pub fn compare_lines(&self, peer: Identity, sides: &[SideStatus], outbox: &mut Outbox) {
         for side in sides.iter().filter(|_| self.sets.ledgers().len() > 1) {
@@ -253,7 +300,7 @@ impl Membership {
                     continue;
                 }
                 Some(rival) => {
-                    let both = self.sets.handover(rival.set.id).into_iter().chain([rival.clone()]);
+                    let both = self.counterpart(rival).into_iter().chain([rival.clone()]);
                     outbox.send([peer], Message::Handovers(both.collect()));
                 }
                 None => {}
@@ -269,7 +316,7 @@ impl Membership {
         // A peer on another line of a ledger's handovers can use none of them, and they would crowd out the rest.
         let follows = |side: &&SideStatus| self.sets.line(side.set).is_none_or(|line| line == side.line);
         let after: Vec<_> = sides.iter().filter(follows).map(|side| side.set).collect();
-        let page = self.page(&after, HANDOVERS_PER_MESSAGE_MAX);
+        let page = page(&self.sets, &after, HANDOVERS_PER_MESSAGE_MAX);
         let lacks = !page.is_empty();
         if lacks {
             outbox.send([to], Message::Handovers(page.into_iter().map(|step| step.handover).collect()));
@@ -280,22 +327,13 @@ impl Membership {
     /// Anybody may ask, since handovers are public.
     pub fn on_fetch_steps(&self, from: Identity, after: Vec<SetId>, count: u16, outbox: &mut Outbox) {
         if after.len() <= self.sets.ledgers().len() {
-            let steps = self.page(&after, usize::from(count).min(STEPS_PER_MESSAGE_MAX));
+            let steps = page(&self.sets, &after, usize::from(count).min(STEPS_PER_MESSAGE_MAX));
             outbox.send([from], Message::Steps { after, steps });
         }
     }
 
-    fn page(&self, after: &[SetId], count: usize) -> Vec<Step> {
-        let mut bytes = 0;
-        let fits = |step: &Step| {
-            let room = bytes < HANDOVER_BYTES_FULL;
-            bytes += borsh::object_length(step).unwrap_or(HANDOVER_BYTES_FULL);
-            room
-        };
-        self.sets.following(after).take(count).take_while(fits).collect()
-    }
-
     pub fn on_fetch_line(&self, from: Identity, id: SetId, outbox: &mut Outbox) {
+        let id = if self.sets.precedes_opening(id) { self.sets.first(id.ledger).id } else { id };
         if let Some((handover, line)) = self.sets.handover(id).zip(self.sets.line(id)) {
             outbox.send([from], Message::Line { handover, line });
         }
@@ -304,9 +342,13 @@ impl Membership {
     /// Returns whether the peer's handover is a rival. If its line only differs, it is asked for the one before.
     pub fn on_line(&self, from: Identity, handover: &Handover, line: Hash, outbox: &mut Outbox) -> bool {
         let id = handover.set.id;
-        let Some(own) = self.sets.handover(id).filter(|_| self.sets.line(id) != Some(line)) else { return false };
+        let Some(own) = self.counterpart(handover).filter(|_| self.sets.line(id) != Some(line)) else { return false };
         let is_rival = self.can_afford(&handover.decision) && self.sets.is_rival(handover);
-        outbox.send([from], if is_rival { Message::Handovers(vec![own]) } else { Message::FetchLine(id.previous()) });
+        if is_rival || handover.is_opening() {
+            outbox.send([from], Message::Handovers(vec![own]));
+        } else {
+            outbox.send([from], Message::FetchLine(id.previous()));
+        }
         is_rival
     }
 
@@ -325,19 +367,25 @@ impl Membership {
     /// set must be of a ledger with rivals, and its cards are checked here, a message's share at a time.
     pub fn can_afford(&self, quorum: &Quorum) -> bool {
         let mut foreign = quorum.enclosed.iter().filter(|set| !self.sets.has(set));
-        foreign
-            .all(|set| self.is_disputed(set.id.ledger) && self.check_cards(set, set.validators.len() / KEYS_PER_CARD))
+        foreign.all(|set| {
+            self.is_disputed(set.id.ledger) && self.check_cards(&self.sets, set, set.validators.len() / KEYS_PER_CARD)
+        })
     }
 
     /// The same for a handover, whose new cards are checked only if the old set has signed for them.
     pub fn can_afford_handover(&self, handover: &Handover) -> bool {
-        let is_sound = || self.sets.check_decision(handover).is_ok() && self.check_cards(&handover.set, 0);
-        self.can_afford(&handover.decision) && (self.sets.has_reached(handover.set.id) || is_sound())
+        // An opening's cards were checked with its base chain's handover.
+        handover.is_opening() || self.can_afford_in(&self.sets, handover)
     }
 
-    fn check_cards(&self, set: &ValidatorSet, surcharge: usize) -> bool {
+    pub fn can_afford_in(&self, sets: &Sets, handover: &Handover) -> bool {
+        let is_sound = || sets.check_decision(handover).is_ok() && self.check_cards(sets, &handover.set, 0);
+        self.can_afford(&handover.decision) && (sets.has_reached(handover.set.id) || is_sound())
+    }
+
+    fn check_cards(&self, sets: &Sets, set: &ValidatorSet, surcharge: usize) -> bool {
         let mut left = self.cards_left.get();
-        let is_sound = left > 0 && self.sets.check_cards(set, &mut left);
+        let is_sound = left > 0 && sets.check_cards(set, &mut left);
         self.cards_left.set(left.saturating_sub(surcharge));
         is_sound
     }

@@ -147,6 +147,10 @@ pub enum Message {
     Permit(Permit),
     /// The leader has dropped the entry with this hash, since its sender has too much waiting.
     NoRoom(Hash),
+    /// A validator's signature on its ledger's opening, for a collector.
+    OpeningVote(Vote),
+    /// Asks for a ledger's opening, and for the handovers of its base chain that lead there from this set.
+    FetchOpening(SetId),
 }
 
 /// Stands for a [`Message::Snapshot`] or [`Message::Export`] that no frame holds.

@@ -4,6 +4,9 @@ use chimera_types::Identity;
 
 use crate::{Message, Note, Output};
 
+/// Has every duty of a side that hasn't begun. Nothing is sent to it.
+pub(crate) const NOBODY: Identity = Identity([0; 32]);
+
 #[derive(Default)]
 pub(crate) struct Outbox {
     outputs: Vec<Output>,
@@ -18,7 +21,7 @@ impl Outbox {
 
     /// Each of `to` gets one copy, however often it is named.
     pub fn send(&mut self, to: impl IntoIterator<Item = Identity>, message: Message) {
-        let mut to: Vec<_> = to.into_iter().collect();
+        let mut to: Vec<_> = to.into_iter().filter(|peer| *peer != NOBODY).collect();
         to.sort_unstable();
         to.dedup();
         if !to.is_empty() {

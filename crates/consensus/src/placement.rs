@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use chimera_types::{Card, Committee, Hash, Identity, MacKeys, Member, Network, PartitionId, Signers};
 
+use crate::outbox::NOBODY;
 use crate::overlay::Standbys;
 
 /// With more regions than this, the leader serves the rest itself.
@@ -124,10 +125,13 @@ impl Placement {
 
     pub fn member(&self, turn: usize) -> Identity {
         let members = self.committee.members();
-        members[turn % members.len()].card.identity
+        members.get(turn % members.len().max(1)).map_or(NOBODY, |member| member.card.identity)
     }
 
     pub fn leader(&self, term: u32, round: u32) -> Identity {
+        if self.regions.is_empty() {
+            return NOBODY;
+        }
         let turn = term as usize + round as usize;
         let (cycle, step) = (turn / CYCLE.len(), turn % CYCLE.len());
         let Some(rank) = CYCLE[step] else {

@@ -5,6 +5,7 @@ mod archive;
 mod damage;
 mod dormancy;
 mod recovery;
+mod sides;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use crate::followers::Followers;
 use crate::gossip::{Gossip, Subscriptions};
 use crate::mempool::{Mempool, Refusal};
 use crate::offers::Offers;
+use crate::openings::Openings;
 use crate::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::pacemaker::Pacemaker;
@@ -81,6 +83,7 @@ pub struct Replica<A, D> {
     gossip: Gossip,
     mempool: Mempool,
     offers: Offers,
+    openings: Openings,
     overlay: Overlay,
     pacemaker: Pacemaker,
     parked: ParkedFetches,
@@ -114,8 +117,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
             gathering!(self).sweep();
         }
         self.schedule.want_tick_if(!is_known || !message.is_light());
+        self.openings.keep_if_early(&self.cx, from, &message);
         match message {
-            Message::Handovers(handovers) => deciding!(self).on_handovers(from, &handovers),
+            Message::Handovers(handovers) => {
+                let lacked_a_side = self.cx.members.lacks_a_side();
+                deciding!(self).on_handovers(from, &handovers);
+                if lacked_a_side && !self.cx.members.lacks_a_side() {
+                    self.take_early_messages();
+                }
+            }
+            Message::OpeningVote(vote) => self.on_opening_vote(from, &vote),
+            Message::FetchOpening(known) => self.openings.on_fetch(&self.cx, &mut self.outbox, from, known),
             Message::RollCall(bytes) => self.outbox.emit(Output::RollCall { from, bytes }),
             Message::FetchLine(id) => self.cx.members.on_fetch_line(from, id, &mut self.outbox),
             Message::FetchSteps { after, count } => {
@@ -229,6 +241,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn tick(&mut self, now: Now) {
         self.set_clock(now);
         self.finish_proposal();
+        self.openings.on_tick(&self.cx, &mut self.outbox);
         self.dormancy.is_queued &= self.mempool.is_empty() && !self.reader.is_recent(&self.cx);
         if self.dormancy.is_queued {
             return self.schedule.on_tick(now.monotonic, None, None);
@@ -316,6 +329,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.ancestry.deadline(),
             // Whoever has a decision that a dormant replica lacks has another digest.
             self.verdicts.deadline().filter(|_| !self.is_dormant()),
+            self.openings.deadline(&self.cx),
         ];
         let blocks_flow = self.offers.have_begun() && self.mempool.is_empty() && !self.fetcher.is_fetching();
         let stands_by = |&ledger: &LedgerId| self.overlay.stands_by(&self.cx, &facts!(self).ballot(ledger));
@@ -602,6 +616,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             gossip: Gossip::default(),
             mempool: Mempool::default(),
             offers: Offers::new(&cx),
+            openings: Openings::default(),
             overlay: Overlay::new(&cx),
             pacemaker: Pacemaker::new(&cx),
             parked: ParkedFetches::default(),
@@ -617,6 +632,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             voter: Voter::from_log(survey.acceptor.clone(), cx.ledgers()),
             cx,
         };
+        replica.rejoin.await_births(&replica.cx, &replica.voter);
         replaying!(replica).start(survey)?;
         Ok(replica)
     }

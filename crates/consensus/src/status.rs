@@ -44,11 +44,13 @@ impl LedgerStatus {
         let (cx, ballot) = (facts.cx, facts.ballot(ledger));
         let committee = &cx.members.placement(&ballot).committee;
         let leader = committee.index_of(&cx.members.leader(&ballot)).unwrap_or(0);
+        // Before any side has begun, nobody leads.
+        let leader = committee.members().get(leader).map(|member| member.card.clone());
         LedgerStatus {
             set: cx.sets().latest(ledger).id,
             term: ballot.term,
             round: ballot.round,
-            leader: committee.members()[leader].card.clone(),
+            leader: leader.or_else(|| cx.present_validators().next()).expect("every ledger has validators"),
             decided: facts.chain.decided(ledger).0,
             solo_bytes: facts.quota.usage_of(Payer::Solo(ledger)),
             standing: cx.mine().contains(&ledger).then_some(facts.rejoin.standing(ledger)),

@@ -296,7 +296,12 @@ impl World {
             nonce,
             seeds: Vec::new(),
             // A short tail makes replicas use the store of handovers.
-            history: History { store: process.handovers[partition.index()].clone(), tail: 1, checkpoint },
+            history: History {
+                store: process.handovers[partition.index()].clone(),
+                tail: 1,
+                checkpoint,
+                ..History::default()
+            },
             timing: self.timing,
         };
         let replica =

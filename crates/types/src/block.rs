@@ -4,7 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Evidence, Handover, Hash, Height, LEDGERS_PER_PARTITION_MAX, LedgerId, PartitionId, Rules, SetId, ValidatorSet};
+use crate::{
+    Evidence, Handover, Hash, Height, LEDGERS_PER_PARTITION_MAX, LedgerId, PartitionId, Rules, SetId, ValidatorSet,
+};
 
 /// The most bytes in the entries of one block, and so in one entry.
 pub const BLOCK_BYTES_MAX: usize = 2 << 20;

@@ -6,7 +6,10 @@ use std::sync::{Arc, Mutex, PoisonError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, Ballot, Draft, Epoch, Hash, Header, Kind, Link, PartitionId, Quorum, Results, SetId, Signers, Statement, ValidatorSet};
+use crate::{
+    Aggregate, Ballot, Draft, Epoch, Hash, Header, Kind, Link, PartitionId, Quorum, Results, SetId, Signers, Statement,
+    ValidatorSet,
+};
 
 /// Each step also names the line at the last multiple of this, so that an old one is reached without all between.
 const MILESTONE_EPOCHS: Epoch = 128;
@@ -30,7 +33,12 @@ impl Handover {
         let links = vec![Link { set: SetId::unknown(set.id.ledger), parent: Hash::ZERO }];
         let header = Header {
             draft: Draft { partition, height: 0, links, time_ms: 0, settled: 0, body: Hash::ZERO },
-            results: Results { outcomes: Hash::ZERO, outcome_count: 0, channels: Hash::ZERO, handovers: vec![set.hash()] },
+            results: Results {
+                outcomes: Hash::ZERO,
+                outcome_count: 0,
+                channels: Hash::ZERO,
+                handovers: vec![set.hash()],
+            },
         };
         let ballot = Ballot { term: 0, round: 0, sets: vec![set.id] };
         let statement = Statement { kind: Kind::TwoA, ballot, height: 0, block: header.hash() };

@@ -220,6 +220,11 @@ impl Network {
         listed.unwrap_or(&self.ledger(ledger).set)
     }
 
+    /// The same, but in an opened partition only the ledger's opening can tell.
+    pub fn set_at_origin(&self, partition: PartitionId, ledger: LedgerId) -> &Arc<ValidatorSet> {
+        if partition.is_opened() { ValidatorSet::unknown(ledger) } else { self.first_set(partition, ledger) }
+    }
+
     /// A ledger's set at the last addition, or else its first.
     pub fn newest_set(&self, ledger: LedgerId) -> &Arc<ValidatorSet> {
         self.first_set(self.partitions().next_back().expect("there is a base chain"), ledger)

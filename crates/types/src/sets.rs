@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use crate::{
-    Ballot, Card, Committee, Handover, HandoverStore, Hash, Header, Height, Kind, LedgerId, Lineages, Network, PartitionId,
-    ProofError, Quorum, SetId, Statement, Step, ValidatorSet,
+    Ballot, Card, Committee, Handover, HandoverStore, Hash, Header, Height, Kind, LedgerId, Lineages, Network,
+    PartitionId, ProofError, Quorum, SetId, Statement, Step, ValidatorSet,
 };
 
 const COMMITTEES_CACHED_MAX: usize = 16;
@@ -38,8 +38,11 @@ pub struct Sets {
 impl Sets {
     /// These keep every handover in memory, until they are told to forget.
     pub fn new(network: Arc<Network>, partition: PartitionId) -> Sets {
-        let first =
-            network.ledgers_of(partition).iter().map(|&ledger| network.first_set(partition, ledger).clone()).collect();
+        let first = network
+            .ledgers_of(partition)
+            .iter()
+            .map(|&ledger| network.set_at_origin(partition, ledger).clone())
+            .collect();
         Sets::starting(network, partition, first)
     }
 
@@ -157,7 +160,11 @@ impl Sets {
     }
 
     fn stored(&self, id: SetId) -> Option<Step> {
-        self.store.as_ref().filter(|_| self.has_reached(id) && !id.is_unknown() && !self.precedes_opening(id))?.0.get(id)
+        self.store
+            .as_ref()
+            .filter(|_| self.has_reached(id) && !id.is_unknown() && !self.precedes_opening(id))?
+            .0
+            .get(id)
     }
 
     fn kept(&self, id: SetId) -> Option<&(Step, Hash)> {
@@ -188,8 +195,7 @@ impl Sets {
     /// A ledger's end where one is missing, or was decided together with a set that the others don't reach.
     pub fn following(&self, after: &[SetId]) -> impl Iterator<Item = Step> + use<'_> {
         let mut reached: BTreeMap<_, _> = after.iter().map(|&id| (id.ledger, id)).collect();
-        let mut next: BTreeMap<_, _> =
-            after.iter().filter_map(|&id| Some((id.ledger, self.step_after(id)?))).collect();
+        let mut next: BTreeMap<_, _> = after.iter().filter_map(|&id| Some((id.ledger, self.step_after(id)?))).collect();
         std::iter::from_fn(move || {
             let is_reached = |id: &SetId| reached.get(&id.ledger).is_none_or(|last| !last.is_unknown() && id <= last);
             let is_readable = |quorum: &Quorum| {
@@ -206,7 +212,8 @@ impl Sets {
 
     /// Every handover from the first sets on, as far as none is missing. There may be very many.
     pub fn history(&self) -> Vec<Arc<Handover>> {
-        let origin = Vec::from_iter(self.ledgers.iter().map(|&ledger| self.network.first_set(self.partition, ledger).id));
+        let origin =
+            Vec::from_iter(self.ledgers.iter().map(|&ledger| self.network.set_at_origin(self.partition, ledger).id));
         self.following(&origin).map(|step| step.handover).collect()
     }
 
@@ -289,7 +296,8 @@ impl Sets {
         let id = step.id();
         let fits = step.handover.header.draft.partition == self.partition && self.steps.contains_key(&id.ledger);
         if fits && step.handover.is_opening() {
-            let first = |set: &Arc<ValidatorSet>| if set.id.ledger == id.ledger { &step.handover.set } else { set }.clone();
+            let first =
+                |set: &Arc<ValidatorSet>| if set.id.ledger == id.ledger { &step.handover.set } else { set }.clone();
             self.first = self.first.iter().map(first).collect();
             self.openings.insert(id.ledger, (step.clone(), step.line()));
             return;
@@ -449,7 +457,10 @@ impl Sets {
     pub fn enclose(&self, quorum: &mut Quorum, disputed: impl Fn(SetId) -> bool) {
         let ids = &quorum.statement.ballot.sets;
         let lacks = |id: &&SetId| {
-            ids.len() > 1 && (self.partition.is_opened() || !self.first_ids().contains(id)) && disputed(**id) && quorum.enclosed_set(**id).is_none()
+            ids.len() > 1
+                && (self.partition.is_opened() || !self.first_ids().contains(id))
+                && disputed(**id)
+                && quorum.enclosed_set(**id).is_none()
         };
         let sets: Vec<_> = ids.iter().filter(lacks).filter_map(|&id| self.get(id)).collect();
         quorum.enclosed.extend(sets);

@@ -266,10 +266,13 @@ impl Executor {
         }
         let leap = leaps::without_gap(around.chain.tree(), header);
         let shape = around.chain.tree().check_shape(leap.as_ref().unwrap_or(&header.draft), entries);
-        let executed = shape.and_then(|()| match checked {
-            true => around.app.replay(header, entries, &whole.entry_hashes),
-            false => around.app.follow(header, entries, &whole.entry_hashes),
-        });
+        let executed =
+            shape.and_then(|()| around.chain.tree().check_openings(&header.draft, entries)).and_then(
+                |()| match checked {
+                    true => around.app.replay(header, entries, &whole.entry_hashes),
+                    false => around.app.follow(header, entries, &whole.entry_hashes),
+                },
+            );
         match executed {
             // Only a recovery may leap, since no validator votes for one.
             Ok(execution)

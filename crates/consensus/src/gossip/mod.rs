@@ -13,7 +13,7 @@ pub(crate) use self::subscriptions::Subscriptions;
 use crate::context::Context;
 use crate::durations::{PROBE_INTERVAL, PROMPT_INTERVAL, WAKING};
 use crate::facts::{Facts, distinct, highest_quorums};
-use crate::outbox::Outbox;
+use crate::outbox::{NOBODY, Outbox};
 use crate::{Message, SideStatus, Status, lines};
 
 /// While a ledger is quiet, one in this many statuses also goes to one of its validators.
@@ -203,7 +203,9 @@ impl Gossip {
 fn second_opinion(cx: &Context, turn: usize) -> Identity {
     let sides = cx.ledgers().len();
     let validators = &cx.sets().latest(cx.ledgers()[turn % sides]).validators;
-    validators[(turn / sides + usize::from(cx.me.0[0])) % validators.len()].card.identity
+    validators
+        .get((turn / sides + usize::from(cx.me.0[0])) % validators.len().max(1))
+        .map_or(NOBODY, |it| it.card.identity)
 }
 
 /// Sends a peer the handovers that its status lacks. `None` for a status of the wrong shape.

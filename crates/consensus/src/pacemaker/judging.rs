@@ -126,6 +126,7 @@ impl Pacemaker {
                 TimeoutReason::BlocksRefused,
             ),
             (self.has_lost_partner(cx, detector, ledger), TimeoutReason::PartnerAbsent),
+            (pace.view.1 == 0 && self.misses_a_side(cx, detector, ledger), TimeoutReason::PartnerAbsent),
             (apart, TimeoutReason::PartnerLeft),
             (situation.restarted, TimeoutReason::Restarted),
             (pace.view.1 == 0 && situation.shunned, TimeoutReason::PartnerBeyondBound),
@@ -148,8 +149,10 @@ impl Pacemaker {
             let spells = pace.history.solo_spells.saturating_sub(1).min(SOLO_DOUBLINGS_MAX);
             let least = timeout * (1 << spells) * situation.reluctance;
             let served = !pace.owes_block && (situation.omitted_since.is_none() || age >= least + SOLO_WORK_MAX);
-            return ((pace.keeps_term_vote || (served && age >= least)) && !cx.members.is_split())
-                .then_some(TimeoutReason::SoloWorkDone);
+            return ((pace.keeps_term_vote || (served && age >= least))
+                && !cx.members.is_split()
+                && !cx.members.lacks_a_side())
+            .then_some(TimeoutReason::SoloWorkDone);
         }
         let slow = detector.is_slow(&self.leader(cx, ledger));
         let handoff = pace.handoff.map(|_| TimeoutReason::Handoff);
@@ -169,6 +172,10 @@ impl Pacemaker {
         self.slights.review(cx, outbox, detector);
         let (now, pace) = (cx.now.monotonic, self.pace(ledger));
         pace.history.partly_rejoining = situation.partly_rejoining;
+        // No leader can do anything for the first term until every side has begun.
+        if cx.members.lacks_a_side() && !situation.shunned {
+            return;
+        }
         if situation.rejoining {
             (pace.history.rejoining_at, pace.busy_since, pace.doubted_at) = (Some(now), None, None);
             pace.verdict.update(situation.unrecorded_verdict.as_ref(), false, now);

@@ -344,6 +344,21 @@ impl Pacemaker {
         (pace.promised_at, pace.handoff, pace.substitute_since) = (Some(cx.now.monotonic), None, None);
     }
 
+    /// A side has begun, so the wait for the others begins anew. The processes are running already, unlike at a start.
+    pub fn on_opening(&mut self, cx: &Context, ledger: LedgerId) {
+        let pace = self.pace(ledger);
+        (pace.entered_at, pace.owes_block, pace.busy_since) = (cx.now.monotonic, true, None);
+        pace.history.starting = false;
+    }
+
+    /// Whether a member's opening is so late that it counts as dark.
+    pub fn misses_a_side(&self, cx: &Context, detector: &FailureDetector, ledger: LedgerId) -> bool {
+        let pace = &self.paces[&ledger];
+        cx.members.lacks_a_side()
+            && (pace.view != (0, 0)
+                || cx.now.monotonic >= detector.end_of(pace.entered_at, 2 * cx.config.timing.timeout))
+    }
+
     pub fn on_proposal(&mut self, cx: &Context, ledger: LedgerId, more: bool) {
         self.pace(ledger).promised_at = more.then_some(cx.now.monotonic);
     }

@@ -158,7 +158,9 @@ impl Lead {
         let (parent, ledger) = (parents[0], ballot.sets[0].ledger);
         let after_merge = ballot.is_joint() && parent.draft().is_merge();
         // Entries wait for the block after, since the merge's child begins the era that they must name.
-        let bare = content == Content::Nothing || draft.is_merge() || after_merge;
+        // Nor can any be screened before their side has its set.
+        let bare =
+            content == Content::Nothing || draft.is_merge() || after_merge || !tree.openings_due(&draft).is_empty();
         // Between hosts a larger block only waits longer at each relay.
         let is_crowded = cx.members.placement(ballot).on_one_host && self.has_promised_more();
         let pause = if is_crowded { cx.now.monotonic.saturating_sub(self.built_at) } else { Duration::ZERO };
@@ -169,6 +171,11 @@ impl Lead {
         };
         if !bare && needs_snapshot(facts, ballot, parent) {
             picked.add_if_room(Entry::SnapshotRequest);
+        }
+        for id in tree.openings_due(&draft).into_iter().rev() {
+            let opening = Entry::Opening(cx.sets().get(id).ok_or("a side's first set is unknown")?);
+            picked.hashes.insert(0, opening.hash());
+            picked.entries.insert(0, opening);
         }
         let early = picked.has_own_business && may_be_early;
         let is_owed = facts.owes_verdict(ballot, parent, Asker::Leader) || can_settle_snapshot(facts, ballot, parent);

@@ -129,7 +129,14 @@ impl Lead {
         let placement = cx.members.placement(ballot);
         let reported = self.reports.iter().filter_map(|member| placement.committee.index_of(member));
         let all = || placement.members().all(|member| self.reports.contains(&member) || detector.is_down(cx, &member));
-        if placement.committee.quorate(reported).len() < ballot.sets.len() || (self.age(cx) < patience && !all()) {
+        // An opened partition's first ballot has none before it, and so no lock to hear of.
+        let is_first = cx.config.partition.is_opened()
+            && (ballot.term, ballot.round) == (0, 0)
+            && ballot.sets == cx.sets().first_ids()
+            && tree.nodes().all(|node| node.height() == 0);
+        if !is_first
+            && (placement.committee.quorate(reported).len() < ballot.sets.len() || (self.age(cx) < patience && !all()))
+        {
             return None;
         }
         let locks = self.locks.iter().map(|(&(_, ledger), &lock)| (ledger, lock));

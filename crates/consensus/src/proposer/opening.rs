@@ -58,9 +58,8 @@ pub(super) fn choose(tree: &Tree, ballot: &Ballot, tips: &[Tip], locks: &[(Ledge
         return Some(Opening::Repropose(parent.hash));
     }
     // A handover that its ledger hasn't decided can't be merged. That ledger will settle it in a solo round.
-    let links: Vec<Link> =
-        ballot.ledgers().zip(&parents).map(|(ledger, parent)| parent.child_link(ledger)).collect::<Option<_>>()?;
-    links.iter().map(|link| link.set).eq(ballot.sets.iter().copied()).then_some(Opening::Build(links))
+    let links = ballot.sets.iter().zip(&parents).map(|(&set, parent)| parent.child_link_under(set));
+    links.collect::<Option<_>>().map(Opening::Build)
 }
 
 /// A reported lock above every provable polka, to try building on. It comes of a faulty aggregator, which passed on good

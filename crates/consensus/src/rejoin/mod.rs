@@ -45,6 +45,9 @@ pub(crate) struct Rejoin {
     trusted: BTreeSet<LedgerId>,
     /// What it had decided before it started over. It answers from nothing older.
     reached: BTreeMap<LedgerId, Height>,
+    /// The sides of an opened partition for which the log is intact but has no vote. The key may have voted for them on
+    /// another disk, so they count as lost until the driver tells, but the log doesn't say so.
+    unborn: BTreeSet<LedgerId>,
     /// It runs only to look at the chains, and must add nothing to them.
     pub stays_out: bool,
 }
@@ -62,8 +65,26 @@ impl Rejoin {
             marked_at,
             trusted,
             reached,
+            unborn: BTreeSet::new(),
             stays_out: false,
         }
+    }
+
+    pub fn await_births(&mut self, cx: &Context, voter: &Voter) {
+        for (&ledger, standing) in self.standings.iter_mut().filter(|_| cx.config.partition.is_opened()) {
+            let votes = voter.votes(ledger);
+            if *standing == Standing::Starting && votes.voted.or(votes.lock).is_none() {
+                *standing = Standing::Lost;
+                self.unborn.insert(ledger);
+            }
+        }
+    }
+
+    /// Returns whether the standing was awaited.
+    pub fn on_birth(&mut self, ledger: LedgerId, standing: Standing) -> bool {
+        let was_awaited = self.unborn.remove(&ledger);
+        self.standings.extend(was_awaited.then_some((ledger, standing)));
+        was_awaited
     }
 
     pub fn standing(&self, ledger: LedgerId) -> Standing {
@@ -75,7 +96,11 @@ impl Rejoin {
     }
 
     pub fn lost_ledgers(&self) -> Vec<LedgerId> {
-        self.standings.keys().copied().filter(|&ledger| self.standing(ledger) == Standing::Lost).collect()
+        self.standings
+            .keys()
+            .copied()
+            .filter(|&ledger| self.standing(ledger) == Standing::Lost && !self.unborn.contains(&ledger))
+            .collect()
     }
 
     /// Begins again, with a nonce that no block has. Returns the markers that are no longer of use.
@@ -96,7 +121,8 @@ impl Rejoin {
     /// This key has cast a vote that the log lacks. Returns whether that is news, and the replica must start over.
     pub fn on_unlogged_vote(&mut self, cx: &Context, outbox: &mut Outbox, voter: &mut Voter, vote: &Statement) -> bool {
         let ledgers = rollback::unlogged(cx, voter, vote);
-        let is_news = ledgers.iter().any(|&ledger| self.standing(ledger) != Standing::Lost);
+        let is_news =
+            ledgers.iter().any(|&ledger| self.standing(ledger) != Standing::Lost || self.unborn.contains(&ledger));
         // Then nobody can show this vote again as proof of another rollback.
         ledgers.iter().for_each(|&ledger| voter.recall(ledger, vote));
         if is_news {
@@ -108,6 +134,7 @@ impl Rejoin {
 
     /// The log refuses every vote in the ledger's epoch from now on, so none that it lacks can matter.
     pub fn on_epoch_ended(&mut self, ledger: LedgerId, may_have_voted_later: bool) {
+        self.unborn.remove(&ledger);
         if may_have_voted_later {
             self.standings.insert(ledger, Standing::Lost);
         } else if self.standing(ledger) == Standing::Lost {
@@ -222,6 +249,7 @@ impl Rejoin {
     /// It votes for a ledger again. Returns its marker, if one is still on offer.
     pub fn finish(&mut self, ledger: LedgerId, trusted: bool) -> Option<Hash> {
         self.standings.insert(ledger, Standing::Ready);
+        self.unborn.remove(&ledger);
         self.trusted.extend(trusted.then_some(ledger));
         self.hearings.retain(|set, _| set.ledger != ledger);
         self.markers.remove(&ledger)

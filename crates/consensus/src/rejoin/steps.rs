@@ -40,7 +40,9 @@ pub(crate) fn next_step(facts: Facts, reader: &Reader, ledger: LedgerId, query: 
     let (votes, set) = (cx.mine().contains(&ledger), cx.sets().latest(ledger));
     // A snapshot that only a partner has vouched for may be of another past, however high it is.
     let next_link = || chain.tree().get(&chain.decided(ledger).1)?.child_link(ledger);
-    if !votes || rejoin.is_ready(ledger) {
+    if !cx.sets().has_begun(ledger) {
+        None
+    } else if !votes || rejoin.is_ready(ledger) {
         (query && (votes || cx.mine().is_empty() || reader.is_active(cx))).then_some(Step::Read)
     } else if stays_out(facts, ledger) {
         query.then_some(Step::Ask)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use chimera_types::{
     Block, Concerns, Draft, Entry, Frozen, Hash, Header, Height, LedgerId, Link, Network, PartitionId, Position, Proof,
-    Quorum, Results, Sets, ValidatorSet,
+    Quorum, Results, SetId, Sets, ValidatorSet,
 };
 
 #[derive(Clone)]
@@ -90,6 +90,17 @@ impl Node {
         Some(Link { set, parent: self.hash })
     }
 
+    /// The same for a child under `set`, if it can have one. Any set can begin a side at an opened partition's origin.
+    pub fn child_link_under(&self, set: SetId) -> Option<Link> {
+        let link = self.child_link(set.ledger).filter(|link| link.set == set || link.set.is_unknown())?;
+        (!set.is_unknown()).then_some(Link { set, ..link })
+    }
+
+    /// The sets with which this block begins sides.
+    pub fn openings(&self) -> impl Iterator<Item = &Arc<ValidatorSet>> {
+        self.block.entries.iter().map_while(|entry| if let Entry::Opening(set) = entry { Some(set) } else { None })
+    }
+
     /// The joint polka, unless a handover has disowned it, and a decision from its ballot by a ledger that is connected
     /// to all the others.
     pub fn overlap_quorums(&self, sets: &Sets) -> Option<(&Quorum, &Decision)> {
@@ -110,7 +121,7 @@ pub(crate) struct Tree {
 
 impl Tree {
     pub fn at_origin(network: &Network, partition: PartitionId) -> Tree {
-        let link = |&ledger: &LedgerId| Link { set: network.first_set(partition, ledger).id, parent: Hash::ZERO };
+        let link = |&ledger: &LedgerId| Link { set: network.set_at_origin(partition, ledger).id, parent: Hash::ZERO };
         let links = network.ledgers_of(partition).iter().map(link).collect();
         let draft = Draft { partition, height: 0, links, time_ms: 0, settled: 0, body: Hash::ZERO };
         let results = Results { outcomes: Hash::ZERO, outcome_count: 0, channels: Hash::ZERO, handovers: Vec::new() };
@@ -158,7 +169,7 @@ impl Tree {
         let mut parents = Vec::new();
         for link in &draft.links {
             let parent = self.get(&link.parent).ok_or("a parent is missing")?;
-            ensure(parent.child_link(link.set.ledger) == Some(*link), "a link names the wrong set or chain")?;
+            ensure(parent.child_link_under(link.set) == Some(*link), "a link names the wrong set or chain")?;
             parents.push(parent.draft());
         }
         ensure(parents.iter().map(|parent| parent.height + 1).max() == Some(draft.height), "its height is wrong")?;
@@ -171,6 +182,29 @@ impl Tree {
             (parents[0].settled..draft.height).contains(&draft.settled)
         };
         ensure(settled, "it settles the wrong height, or is a merge with entries")
+    }
+
+    /// The sets that a block must begin with, as [`Entry::Opening`]: those of its sides that have had only merges.
+    pub fn openings_due(&self, draft: &Draft) -> Vec<SetId> {
+        let is_first = |link: &&Link| {
+            let last = self.chain(link.set.ledger, &link.parent).find(|node| !node.draft().is_merge());
+            last.is_some_and(|node| node.height() == 0)
+        };
+        let may_open = draft.partition.is_opened() && self.root().height() == 0 && !draft.is_merge();
+        draft.links.iter().filter(|_| may_open).filter(is_first).map(|link| link.set).collect()
+    }
+
+    pub fn check_openings(&self, draft: &Draft, entries: &[Entry]) -> Result<(), String> {
+        let due = self.openings_due(draft);
+        let fits = |(at, entry): (usize, &Entry)| match entry {
+            Entry::Opening(set) => due.get(at) == Some(&set.id) && set.check_shape().is_ok(),
+            _ => at >= due.len(),
+        };
+        if entries.len() >= due.len() && entries.iter().enumerate().all(fits) {
+            Ok(())
+        } else {
+            Err("it has the wrong openings".into())
+        }
     }
 
     /// Whether a block is joint, and settles more than its parent without being the child of a merge.

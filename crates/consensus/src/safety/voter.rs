@@ -141,6 +141,9 @@ impl Voter {
         };
         require(!(is_merge && candidate.mine.iter().any(has_begun)), VoteRefusal::MergeNotFirst)?;
         require(!candidate.is_overdrawn, VoteRefusal::Overdrawn)?;
+        // Rule 9.
+        require(!ballot.sets.iter().any(|set| set.is_unknown()), VoteRefusal::WrongSets)?;
+        require(!would_begin_with_retired_set(candidate.cx, chain, ballot), VoteRefusal::HandoverUndecided)?;
         // Rule 8. A partner's false handover can hide a verdict from a validator that is locked on the block which
         // records it. The polka vouches for that verdict, as it would in a vote for a child.
         let is_best = chain.polka(ballot.sets[0].ledger).is_some_and(|best| best.block == node.hash);
@@ -159,6 +162,7 @@ impl Voter {
     ) -> Result<(), VoteRefusal> {
         self.unvouched(chain, ledger, node).try_for_each(|step| {
             require(!step.concerns.is_recovery, VoteRefusal::Recovery)?;
+            require(step.openings().all(|set| cx.sets().has(set)), VoteRefusal::WrongSets)?;
             self.timeliness.check(chain.tree(), step, cx.now.wall_ms)?;
             let agreed = Rules::numbered(app.agreed_rules(step.draft()));
             require(Rules::of(step.draft(), &step.entry_hashes) == agreed, VoteRefusal::WrongRules)
@@ -171,6 +175,16 @@ impl Voter {
             move |step: &Node| self.timeliness.is_endorsed(ledger, step) || chain.has_polka(ledger, &step.hash);
         undecided(chain, ledger, node).take_while(move |step| !is_vouched(step))
     }
+}
+
+/// Rule 9. Retired keys could sign an opening for any partition, long after their ledger has left them behind. A real side
+/// that has fallen behind its base chain hands over in a solo round first.
+pub(crate) fn would_begin_with_retired_set(cx: &Context, chain: &Chain, ballot: &Ballot) -> bool {
+    let has_retired = |set: &SetId| *set < cx.config.history.lineages.latest(&cx.config.network, set.ledger).id;
+    cx.config.partition.is_opened()
+        && ballot.is_joint()
+        && chain.committed() == 0
+        && ballot.sets.iter().any(has_retired)
 }
 
 /// A block and its ancestors, down to what the ledger has decided.

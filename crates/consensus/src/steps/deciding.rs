@@ -21,7 +21,7 @@ use crate::quota::Payer;
 use crate::rejoin;
 use crate::safety::certs::Verified;
 use crate::safety::chain::Consequence;
-use crate::{Message, Note, Output, Record, SideStatus};
+use crate::{Message, Note, Output, Record, SideStatus, openings};
 
 steps! {
     Deciding<D>, built by deciding!;
@@ -222,9 +222,11 @@ impl<D: Disk> Deciding<'_, D> {
     }
 
     pub fn on_handovers(&mut self, from: Identity, handovers: &[Arc<Handover>]) {
-        let before = self.cx.sets().latest_ids();
+        let (before, mut may_ask) = (self.cx.sets().latest_ids(), true);
         for handover in handovers.iter().take(HANDOVERS_PER_MESSAGE_MAX) {
-            if self.cx.members.can_afford_handover(handover) {
+            if !openings::follow_lineage(self.cx, self.outbox, from, handover, &mut may_ask)
+                && self.cx.members.can_afford_handover(handover)
+            {
                 self.take_handover(from, handover);
             }
         }
@@ -234,7 +236,7 @@ impl<D: Disk> Deciding<'_, D> {
     }
 
     pub fn take_handover(&mut self, from: Identity, handover: &Handover) {
-        if self.adopt_handover(from, handover.clone()) {
+        if self.adopt_handover(from, handover.clone()) && !handover.is_opening() {
             self.on_quorum(from, handover.decision.clone());
         }
     }
@@ -242,7 +244,9 @@ impl<D: Disk> Deciding<'_, D> {
     /// Returns whether the handover was valid and new.
     fn adopt_handover(&mut self, from: Identity, handover: Handover) -> bool {
         let Some(changed) = views!(self).hand_over(from, handover) else { return false };
-        self.on_new_ballots(&changed);
+        if !changed.is_empty() {
+            self.on_new_ballots(&changed);
+        }
         true
     }
 }

@@ -40,6 +40,7 @@ impl<D: Disk> Replaying<'_, D> {
 
     fn replay(&mut self, survey: &Survey) -> Result<(), OpenError> {
         self.cx.members.restore(survey, &self.cx.config.history.checkpoint);
+        self.cx.config.history.lineages.note(self.cx.sets());
         for &ledger in self.cx.ledgers() {
             self.chain.recall_unverified(ledger, survey.authenticated.get(&ledger).cloned());
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chimera_types::{Disk, Handover, Hash, Identity, LedgerId};
+use chimera_types::{Disk, Handover, Hash, Identity, LedgerId, ValidatorSet};
 
 use super::contacts::contacts;
 use super::gossiping::gossiping;
@@ -39,13 +39,17 @@ impl<D: Disk> Views<'_, D> {
     pub fn hand_over(&mut self, from: Identity, mut handover: Handover) -> Option<Vec<LedgerId>> {
         let (old, ledger) = (self.cx.members.everyone().clone(), handover.set.id.ledger);
         let readable = self.cx.members.unwrap_enclosed(&mut handover.decision);
-        let handover = Arc::new(handover);
+        let (handover, had_begun) = (Arc::new(handover), self.cx.sets().opening(ledger).is_some());
         if !readable || !self.cx.members.adopt(&handover) {
             if !self.cx.members.is_disputed(ledger) && self.cx.sets().is_rival(&handover) {
                 self.expose(from, &handover);
             }
             return None;
         }
+        if handover.is_opening() {
+            return Some(self.on_opening(ledger, had_begun));
+        }
+        self.cx.config.history.lineages.note(self.cx.sets());
         if salvage::has_signed_in_vain(self.voter, &handover) {
             rejoining!(self).give_up_standing(ledger);
         }
@@ -67,7 +71,30 @@ impl<D: Disk> Views<'_, D> {
         Some(changed)
     }
 
+    /// Like [`Views::hand_over`], on the word of this validator's own base chain.
+    pub fn begin_side(&mut self, set: Arc<ValidatorSet>) -> Option<Vec<LedgerId>> {
+        let (ledger, had_begun) = (set.id.ledger, self.cx.sets().has_begun(set.id.ledger));
+        self.cx.members.begin(set).then(|| self.on_opening(ledger, had_begun))
+    }
+
+    /// If the side `had_begun`, only the signatures are new.
+    fn on_opening(&mut self, ledger: LedgerId, had_begun: bool) -> Vec<LedgerId> {
+        let step = self.cx.sets().step(self.cx.sets().first(ledger).id).expect("an opening stays in memory");
+        self.storage.log(Record::Step(step));
+        if had_begun {
+            return Vec::new();
+        }
+        let ballot = facts!(self).ballot(ledger);
+        let changed = Vec::from_iter(ballot.ledgers().filter(|&other| self.pacemaker.view(other).1 == ballot.round));
+        changed.iter().for_each(|&ledger| self.pacemaker.on_opening(self.cx, ledger));
+        self.reader.restart();
+        changed
+    }
+
     pub fn on_line(&mut self, from: Identity, handover: &Arc<Handover>, line: Hash) {
+        if handover.is_opening() {
+            self.cx.members.note_opening(from, handover);
+        }
         if lines::differs(self.cx.sets(), handover.set.id, line) {
             self.cx.members.note_line(from, handover.set.id, line);
             self.outbox.emit(Output::Changed);
@@ -84,7 +111,7 @@ impl<D: Disk> Views<'_, D> {
     /// replica's handover, the present ones can speak for themselves, and anybody else may just have retired keys.
     /// A follower is then only sent the sets that it needs to read joint quorums.
     fn expose(&mut self, from: Identity, rival: &Arc<Handover>) {
-        let own = self.cx.sets().handover(rival.set.id);
+        let own = self.cx.members.counterpart(rival);
         let is_built_on = own.is_some_and(|own| own.header.draft.height < self.chain.committed());
         let is_member = self.cx.members.everyone().committee.index_of(&from).is_some() || from == self.cx.me;
         if (is_member || !is_built_on) && self.cx.members.add_rival(rival) {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chimera_types::{Hash, Identity};
 
 use crate::context::Context;
+use crate::outbox::NOBODY;
 use crate::peers::FailureDetector;
 
 const BLIND_ONE_IN: u8 = 4;
@@ -39,8 +40,9 @@ impl Sources {
         is_absent: impl Fn(&Identity) -> bool,
     ) -> Identity {
         self.turn += 1;
-        let (turn, sides) = (self.turn, cx.ledgers().len());
-        let latest = cx.sets().latest(cx.ledgers()[turn / 2 % sides]).id;
+        let begun = Vec::from_iter(cx.sets().latest_ids().into_iter().filter(|id| !id.is_unknown()));
+        let (turn, sides) = (self.turn, begun.len().max(1));
+        let Some(&latest) = begun.get(turn / 2 % sides) else { return NOBODY };
         let recent = [latest, latest.previous()].map(|id| cx.sets().get(id));
         let cards = recent.iter().flatten().flat_map(|set| &set.validators).map(|v| &v.card);
         let all: BTreeMap<_, _> = cards.map(|card| (card.identity, card.region == cx.config.region)).collect();
@@ -59,7 +61,7 @@ impl Sources {
         }
         // A follower that starts afresh needs other sources than last time.
         let first = if cx.mirrors { cx.config.nonce.0[0] } else { cx.me.0[0] };
-        peers[(turn / 2 / sides + usize::from(first)) % peers.len()]
+        peers.get((turn / 2 / sides + usize::from(first)) % peers.len().max(1)).copied().unwrap_or(NOBODY)
     }
 }
 

@@ -21,7 +21,7 @@ const JOINT: PartitionId = PartitionId::listed(2);
 type Tamper = fn(&mut Message, Duration) -> Duration;
 
 pub struct Cluster {
-    network: Arc<Network>,
+    pub network: Arc<Network>,
     partition: PartitionId,
     secrets: Vec<Secret>,
     pub disks: Vec<MemoryDisk>,
@@ -63,6 +63,8 @@ pub struct Cluster {
     /// These send everything but their votes on snapshots.
     pub shy_of_snapshots: BTreeSet<usize>,
     pub tape: Tape,
+    /// What each process knows of the base chains.
+    pub lineages: Vec<Lineages>,
     /// For the replicas that start from now on.
     pub timing: Timing,
     aggregators: Vec<Identity>,
@@ -94,6 +96,11 @@ impl Cluster {
         Cluster::of(PartitionId::listed(A.into()), a, 0..1, BTreeMap::new())
     }
 
+    /// A partition that no genesis lists, where no side has begun yet.
+    pub fn unopened(a: impl IntoIterator<Item = usize>, b: impl IntoIterator<Item = usize>) -> Cluster {
+        Cluster::of(PartitionId::opened(&[A, B], 0).unwrap(), a, b, BTreeMap::new())
+    }
+
     pub fn placed(
         a: impl IntoIterator<Item = usize>,
         b: impl IntoIterator<Item = usize>,
@@ -118,7 +125,7 @@ impl Cluster {
             format: GENESIS_FORMAT,
             name: "scenarios".into(),
             ledgers: vec![ledger("a", set(A, 0, a)), ledger("b", set(B, 0, b))],
-            partitions: vec![vec![A], vec![B], vec![A, B]],
+            partitions: [vec![A], vec![B]].into_iter().chain((!partition.is_opened()).then(|| vec![A, B])).collect(),
             round_trips_ms,
         };
         let mut cluster = Cluster {
@@ -151,6 +158,7 @@ impl Cluster {
             starving_gateway: None,
             shy_of_snapshots: BTreeSet::new(),
             tape: Tape::default(),
+            lineages: (0..=GATEWAY).map(|_| Lineages::default()).collect(),
             timing: Timing::default(),
             aggregators: Vec::new(),
             proven: BTreeMap::new(),
@@ -203,6 +211,7 @@ impl Cluster {
             accounts: Vec::from_iter((index == GATEWAY).then(|| ACCOUNT.clone())),
             nonce: Hash::of("nonce", &(index as u64, self.now.as_micros())),
             timing: self.timing,
+            history: History { lineages: self.lineages[index].clone(), ..History::default() },
             ..fakes::config(&self.network, self.partition, &self.secrets[index], &format!("r{}", index % 3))
         };
         Replica::open(config, self.tape, disk, self.clock())

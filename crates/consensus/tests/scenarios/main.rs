@@ -13,6 +13,7 @@ mod long_lists;
 mod long_solo;
 mod missing_blocks;
 mod old_rules;
+mod openings;
 mod pacemaker;
 mod partner;
 mod powers;

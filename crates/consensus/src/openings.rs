@@ -1,0 +1,215 @@
+//! How the sides of an opened partition come to know of each other.
+//!
+//! A validator begins its own side on its base chain's word, and needs nobody else's. To prove it to others, the set signs
+//! the opening: a collector in each region adds up the votes, and shows the sum to that region's validators of every
+//! member. From then on it travels like any handover. Whoever can't check one first fetches that ledger's base handovers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{Committee, Handover, Identity, LedgerId, Quorum, SetId, Share, Signers, Vote};
+
+use crate::Message;
+use crate::context::Context;
+use crate::membership;
+use crate::outbox::Outbox;
+use crate::placement::Placement;
+
+/// What may wait for a partner's opening, of one sender and of all.
+const EARLY_BYTES_MAX: [usize; 2] = [64 << 10, 256 << 10];
+const ASKERS_MAX: usize = 64;
+/// Questions about a member that hasn't opened come this many doublings of the timeout apart at most.
+const DOUBLINGS_MAX: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct Openings {
+    /// The votes on this validator's own unsigned openings, by seat. A bad one is `None`.
+    shares: BTreeMap<LedgerId, BTreeMap<usize, Option<Share>>>,
+    /// Messages that have overtaken an opening, each with its size.
+    early: Vec<(Identity, Message, usize)>,
+    /// Questions about openings that can't be proved here yet.
+    askers: BTreeMap<(Identity, LedgerId), SetId>,
+    attempts: u32,
+    next_at: Duration,
+}
+
+fn unsigned(cx: &Context) -> impl Iterator<Item = &Arc<Handover>> {
+    cx.ledgers().iter().filter_map(|&ledger| cx.sets().opening(ledger)).filter(|own| own.is_unsigned_opening())
+}
+
+/// Whether some opening is unknown or unsigned here.
+pub(crate) fn are_incomplete(cx: &Context) -> bool {
+    cx.config.partition.is_opened() && (cx.members.lacks_a_side() || unsigned(cx).next().is_some())
+}
+
+fn signers_of(cx: &Context, opening: &Handover) -> Arc<Placement> {
+    let ids = [opening.set.id];
+    cx.members.placement_of(&ids).cloned().unwrap_or_else(|| membership::place(cx.sets(), &ids))
+}
+
+impl Openings {
+    /// A side has begun, so the others may be about to.
+    pub fn hasten(&mut self) {
+        (self.attempts, self.next_at) = (0, Duration::ZERO);
+    }
+
+    pub fn deadline(&self, cx: &Context) -> Option<Duration> {
+        are_incomplete(cx).then_some(self.next_at)
+    }
+
+    /// Repeats this validator's votes, and asks the validators of each member that is still dark.
+    pub fn on_tick(&mut self, cx: &Context, outbox: &mut Outbox) {
+        self.askers.retain(|&(asker, _), known| !answer(cx, outbox, asker, *known));
+        if self.deadline(cx).is_none_or(|at| cx.now.monotonic < at) {
+            return;
+        }
+        let (network, attempt) = (&cx.config.network, self.attempts as usize);
+        for opening in unsigned(cx) {
+            let (signers, statement) = (signers_of(cx, opening), opening.decision.statement.clone());
+            if opening.set.weight_of(&cx.me) > 0 {
+                let share = cx.config.secret.share(network.scheme(), &statement.digest(network, cx.config.partition));
+                // Twice as many each time, so that a correct one is soon among them.
+                let firsts = signers.regions.iter().flat_map(|region| region.members.iter().take(1 << attempt.min(10)));
+                outbox.send(firsts.copied(), Message::OpeningVote(Vote { statement, share }));
+            }
+        }
+        for &ledger in cx.ledgers() {
+            let own = cx.sets().opening(ledger);
+            if own.map_or(!cx.sets().has_begun(ledger), |own| own.is_unsigned_opening() && attempt > 0) {
+                let present = cx.config.history.lineages.latest(network, ledger);
+                let asked = &present.validators[(attempt + usize::from(cx.me.0[0])) % present.validators.len()];
+                outbox.send([asked.card.identity], Message::FetchOpening(present.id));
+            }
+        }
+        self.next_at = cx.now.monotonic + cx.config.timing.timeout * (1 << self.attempts.min(DOUBLINGS_MAX + 1)) / 2;
+        self.attempts = self.attempts.saturating_add(1);
+    }
+
+    /// Returns the signed opening, if this vote completes it. It is then on its way to the others.
+    pub fn on_vote(&mut self, cx: &Context, outbox: &mut Outbox, from: Identity, vote: &Vote) -> Option<Arc<Handover>> {
+        let ledger = vote.statement.ballot.sets.first()?.ledger;
+        let opening = cx.sets().opening(ledger).filter(|own| own.decision.statement == vote.statement)?;
+        let voters = cx.sets().committee(&[opening.set.id]).ok()?;
+        let seat = voters.index_of(&from)?;
+        if !opening.is_unsigned_opening() {
+            outbox.send([from], Message::Handovers(vec![opening.clone()]));
+            return None;
+        }
+        let shares = self.shares.entry(ledger).or_default();
+        if shares.contains_key(&seat) {
+            return None;
+        }
+        shares.insert(seat, Some(vote.share));
+        let signed = Arc::new(Handover { decision: add_up(cx, &voters, vote, shares)?, ..Handover::clone(opening) });
+        outbox.send(audience(cx, &signers_of(cx, opening)), Message::Handovers(vec![signed.clone()]));
+        self.shares.remove(&ledger);
+        Some(signed)
+    }
+
+    /// Anybody may ask who can name the partition, as for its handovers.
+    pub fn on_fetch(&mut self, cx: &Context, outbox: &mut Outbox, from: Identity, known: SetId) {
+        if !answer(cx, outbox, from, known) && cx.ledgers().contains(&known.ledger) && self.askers.len() < ASKERS_MAX {
+            self.askers.insert((from, known.ledger), known);
+        }
+    }
+
+    /// Keeps a copy of what would otherwise have to be sent again once the openings are here.
+    pub fn keep_if_early(&mut self, cx: &Context, from: Identity, message: &Message) {
+        let is_early = cx.members.lacks_a_side()
+            && match message {
+                Message::OpeningVote(vote) => {
+                    vote.statement.ballot.ledgers().any(|ledger| cx.sets().opening(ledger).is_none())
+                }
+                Message::Proposal(proposal) => proposal.ballot.is_joint(),
+                Message::Vote(vote, _) => vote.statement.ballot.sets.len() > 1,
+                _ => false,
+            };
+        if is_early && cx.present_validators().any(|card| card.identity == from) {
+            let bytes = borsh::object_length(message).unwrap_or(EARLY_BYTES_MAX[1]);
+            let held = |all: bool| self.early.iter().filter(move |early| all || early.0 == from).map(|early| early.2);
+            if [false, true].iter().zip(EARLY_BYTES_MAX).all(|(&all, most)| held(all).sum::<usize>() + bytes <= most) {
+                self.early.push((from, message.clone(), bytes));
+            }
+        }
+    }
+
+    pub fn take_early(&mut self) -> impl Iterator<Item = (Identity, Message)> + use<> {
+        std::mem::take(&mut self.early).into_iter().map(|(from, message, _)| (from, message))
+    }
+}
+
+/// The quorum that the shares make, if any. Only when their sum is wrong is each checked, and the bad ones are struck out.
+fn add_up(
+    cx: &Context,
+    voters: &Committee,
+    vote: &Vote,
+    shares: &mut BTreeMap<usize, Option<Share>>,
+) -> Option<Quorum> {
+    let (network, statement) = (&cx.config.network, &vote.statement);
+    let digest = statement.digest(network, cx.config.partition);
+    let sum = |shares: &[(usize, Share)]| {
+        let mut signers = Signers::none(voters.members().len());
+        shares.iter().for_each(|&(seat, _)| signers.insert(seat));
+        let signature = network.scheme().aggregate(shares.iter().map(|(_, share)| share))?;
+        voters.signed(&signers, &digest, &signature).then(|| Quorum::new(statement.clone(), signers, signature))
+    };
+    let quorate = |shares: &BTreeMap<usize, Option<Share>>| {
+        let good = Vec::from_iter(shares.iter().filter_map(|(&seat, share)| Some((seat, (*share)?))));
+        (!voters.quorate(good.iter().map(|&(seat, _)| seat)).is_empty()).then_some(good)
+    };
+    sum(&quorate(shares)?).or_else(|| {
+        shares.iter_mut().for_each(|(&seat, share)| _ = share.take_if(|share| sum(&[(seat, *share)]).is_none()));
+        sum(&quorate(shares)?)
+    })
+}
+
+/// The validators of all members in this collector's region, and in those that have no collector.
+fn audience(cx: &Context, signers: &Placement) -> Vec<Identity> {
+    let own = signers.region_of(&cx.me);
+    let is_served =
+        |region: &str| signers.regions.iter().position(|it| it.name == region).is_none_or(|rank| Some(rank) == own);
+    let cards = cx.present_validators().filter(|card| card.identity != cx.me && is_served(&card.region));
+    cards.map(|card| card.identity).collect()
+}
+
+/// Sends the opening of a ledger, after as many of the base handovers between `known` and it as a message takes.
+/// Returns whether it is signed here.
+fn answer(cx: &Context, outbox: &mut Outbox, from: Identity, known: SetId) -> bool {
+    let Some(opening) = cx.sets().opening(known.ledger).filter(|own| !own.is_unsigned_opening()) else { return false };
+    let base = cx.config.history.lineages.of(&cx.config.network, known.ledger);
+    let lacking = opening.set.id.epoch.saturating_sub(known.epoch) as usize;
+    let page = membership::page(&base, &[known], lacking.min(membership::HANDOVERS_PER_MESSAGE_MAX - 1));
+    // With nothing to bring the asker nearer, the opening alone would only have it ask again.
+    if lacking == 0 || !page.is_empty() {
+        let handovers = page.into_iter().map(|step| step.handover).chain([opening.clone()]);
+        outbox.send([from], Message::Handovers(handovers.collect()));
+    }
+    true
+}
+
+/// Takes a handover of a member's base chain, or asks for those that an opening needs. Returns whether it was either.
+pub(crate) fn follow_lineage(
+    cx: &Context,
+    outbox: &mut Outbox,
+    from: Identity,
+    handover: &Arc<Handover>,
+    may_ask: &mut bool,
+) -> bool {
+    let (network, lineages, ledger) = (&cx.config.network, &cx.config.history.lineages, handover.set.id.ledger);
+    if !(cx.config.partition.is_opened() && cx.ledgers().contains(&ledger)) {
+        return false;
+    }
+    let base = lineages.of(network, ledger);
+    if handover.header.draft.partition == base.partition() {
+        // A page that brings nothing would come again and again.
+        let is_known = base.has_reached(handover.set.id);
+        *may_ask = is_known || (cx.members.can_afford_in(&base, handover) && lineages.adopt(network, handover).is_ok());
+        return true;
+    }
+    let is_ahead = handover.is_opening() && !base.has_reached(handover.set.id);
+    if is_ahead && std::mem::take(may_ask) {
+        outbox.send([from], Message::FetchOpening(base.latest(ledger).id));
+    }
+    is_ahead
+}

@@ -1,0 +1,51 @@
+//! The inputs that begin the sides of an opened partition.
+
+use chimera_types::{Application, Disk, Identity, SetId, Vote};
+
+use super::Replica;
+use crate::steps::deciding::deciding;
+use crate::steps::views::views;
+use crate::steps::voting::voting;
+use crate::{Now, Output, Standing};
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// Begins a side that this validator's own base chain has opened under `set`, which must be in the lineages by now.
+    /// Returns whether it was. Only the first such call for a ledger has any effect.
+    ///
+    /// `standing` counts if the log is intact and has no vote for that ledger. It is `Ready` if this run of the process had
+    /// caught up with the base chain before the opening, and has had no other replica of the partition. It is `Starting` if
+    /// only this disk had, and otherwise `Lost`.
+    pub fn begin_side(&mut self, set: SetId, standing: Standing, now: Now) -> bool {
+        self.set_clock(now);
+        let config = &self.cx.config;
+        let is_member = config.partition.is_opened() && self.cx.ledgers().contains(&set.ledger);
+        let Some(first) = is_member.then(|| config.history.lineages.get(&config.network, set)).flatten() else {
+            return false;
+        };
+        self.schedule.want_tick();
+        if self.rejoin.on_birth(set.ledger, standing) {
+            self.dormancy.is_queued &= standing != Standing::Ready;
+            voting!(self).log_votes();
+            self.outbox.emit(Output::Changed);
+        }
+        if let Some(changed) = views!(self).begin_side(first) {
+            deciding!(self).on_new_ballots(&changed);
+            self.openings.hasten();
+            self.openings.on_tick(&self.cx, &mut self.outbox);
+            self.take_early_messages();
+        }
+        true
+    }
+
+    pub(super) fn on_opening_vote(&mut self, from: Identity, vote: &Vote) {
+        if let Some(signed) = self.openings.on_vote(&self.cx, &mut self.outbox, from, vote) {
+            let me = self.cx.me;
+            deciding!(self).take_handover(me, &signed);
+        }
+    }
+
+    /// Those that are still early are kept again.
+    pub(super) fn take_early_messages(&mut self) {
+        self.openings.take_early().for_each(|(from, message)| self.receive(from, message, self.cx.now));
+    }
+}

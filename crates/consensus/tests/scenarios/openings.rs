@@ -1,0 +1,193 @@
+//! Sides that begin on their own ledgers' openings. The tests play the base chains.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use chimera_consensus::{Message, Note, Standing};
+use chimera_types::testing::signed_by;
+use chimera_types::*;
+
+use crate::cluster::{A, B, Cluster, GATEWAY, secret, set};
+use crate::fakes::{Command, new_disk};
+use crate::is_ready;
+
+fn begin(cluster: &mut Cluster, (ledger, epoch): (LedgerId, Epoch), validators: Range<usize>, standing: Standing) {
+    for index in validators {
+        let now = cluster.clock();
+        assert!(cluster.replica(index).begin_side(SetId { ledger, epoch }, standing, now));
+    }
+}
+
+fn opened() -> Cluster {
+    let mut cluster = Cluster::unopened(0..4, 4..8);
+    begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
+    begin(&mut cluster, (B, 0), 4..8, Standing::Ready);
+    cluster
+}
+
+/// A base chain hands over to `members`, which only the `informed` processes learn.
+fn hand_over(cluster: &Cluster, ledger: LedgerId, members: Range<usize>, informed: Range<usize>) -> Arc<ValidatorSet> {
+    let base = cluster.lineages[informed.start].of(&cluster.network, ledger);
+    let old = base.latest(ledger);
+    let Handover { set, mut header, decision } =
+        Handover::opening(base.partition(), set(ledger, old.id.epoch + 1, members));
+    (header.draft.height, header.draft.links[0].set) = (set.id.epoch.into(), old.id);
+    let ballot = Ballot { sets: vec![old.id], ..decision.statement.ballot };
+    let statement = Statement { kind: Kind::TwoA, ballot, height: header.draft.height, block: header.hash() };
+    let signers = (0..GATEWAY).map(secret).filter(|key| old.weight_of(&key.identity()) > 0);
+    let handover = Arc::new(Handover { set: set.clone(), header, decision: signed_by(&base, statement, signers) });
+    informed.for_each(|index| assert_eq!(cluster.lineages[index].adopt(&cluster.network, &handover), Ok(true)));
+    set
+}
+
+fn decided(cluster: &mut Cluster, index: usize, ledger: LedgerId) -> Height {
+    cluster.replica(index).decided(ledger).0
+}
+
+/// Whether a ledger orders its own business within a few seconds.
+fn works(cluster: &mut Cluster, index: usize, ledger: LedgerId) -> bool {
+    let (before, nonce) = (decided(cluster, index, ledger), cluster.now.as_millis() as u64);
+    cluster.replica(index).submit(Command::Own(ledger, nonce).entry()).unwrap();
+    cluster.run(5_000);
+    decided(cluster, index, ledger) > before
+}
+
+#[test]
+fn a_first_bundle_needs_no_timeout_and_no_rejoining() {
+    for b in [4..8, 1..5] {
+        let mut cluster = Cluster::unopened(0..4, b.clone());
+        begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
+        begin(&mut cluster, (B, 0), b, Standing::Ready);
+        cluster.start(GATEWAY);
+        let wait = cluster.load(100, |_, _| {});
+        assert!(wait <= 240, "{wait} ms");
+        assert_eq!(cluster.notes, []);
+        assert_eq!(cluster.replica(0).status().ledgers[0].term, 0);
+    }
+}
+
+#[test]
+fn a_side_works_and_replaces_its_validators_before_its_partner_opens() {
+    let mut cluster = Cluster::unopened(0..4, 4..8);
+    (4..8).for_each(|index| cluster.kill(index));
+    begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
+    cluster.run(900);
+    assert!(cluster.replica(0).is_joint(), "it waits for the partner first");
+    assert!(works(&mut cluster, 0, A));
+    let next = hand_over(&cluster, A, 8..12, 0..GATEWAY + 1);
+    cluster.replica(0).submit(Command::NextSet(next).entry()).unwrap();
+    begin(&mut cluster, (A, 0), 8..12, Standing::Starting);
+    cluster.run(10_000);
+    (0..4).for_each(|index| cluster.kill(index));
+    assert!(works(&mut cluster, 8, A));
+
+    (4..8).for_each(|index| cluster.start(index));
+    begin(&mut cluster, (B, 0), 4..8, Standing::Ready);
+    cluster.run(10_000);
+    assert!(cluster.load(200, |_, _| {}) <= 160);
+}
+
+#[test]
+fn an_opening_is_checked_after_any_number_of_handovers_that_the_partner_never_saw() {
+    let mut cluster = Cluster::unopened(0..4, 4..8);
+    (0..40).for_each(|_| drop(hand_over(&cluster, B, 8..12, 8..12)));
+    (4..8).for_each(|index| cluster.kill(index));
+    begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
+    begin(&mut cluster, (B, 40), 8..12, Standing::Ready);
+    cluster.start(GATEWAY);
+    cluster.run(1_500);
+    assert!(cluster.load(200, |_, _| {}) <= 160);
+    let base = cluster.lineages[GATEWAY].latest(&cluster.network, B);
+    assert!(Arc::ptr_eq(&base, cluster.replica(GATEWAY).sets().latest(B)), "a process holds each set once");
+}
+
+#[test]
+fn retired_keys_win_no_joint_vote_with_an_opening() {
+    let mut cluster = Cluster::unopened(0..4, 4..8);
+    hand_over(&cluster, B, 8..12, 0..4);
+    begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
+    begin(&mut cluster, (B, 0), 4..8, Standing::Ready);
+    cluster.submit(Command::Bundle(1));
+    cluster.run(5_000);
+    assert!(works(&mut cluster, 0, A));
+    assert_eq!(cluster.replica(0).status().committed, 0);
+}
+
+#[test]
+fn a_side_whose_base_chain_has_moved_on_hands_over_first() {
+    let mut cluster = Cluster::unopened(0..4, 4..8);
+    let next = hand_over(&cluster, B, 5..9, 0..GATEWAY + 1);
+    begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
+    begin(&mut cluster, (B, 0), 4..9, Standing::Ready);
+    cluster.replica(5).submit(Command::NextSet(next.clone()).entry()).unwrap();
+    cluster.start(GATEWAY);
+    cluster.run(5_000);
+    assert!(cluster.load(200, |_, _| {}) <= 160);
+    assert_eq!(cluster.replica(0).sets().handover(next.id).unwrap().header.draft.links.len(), 1);
+}
+
+#[test]
+fn two_openings_are_rivals_and_leave_the_other_ledger_working() {
+    let mut cluster = Cluster::unopened(0..4, 4..8);
+    hand_over(&cluster, B, 8..12, 8..12);
+    // Each half of A sees one of them.
+    cluster.severed.extend((0..2).flat_map(|a| (8..12).map(move |b| (a, b))));
+    cluster.severed.extend((2..4).chain(8..12).flat_map(|a| (4..8).map(move |b| (a, b))));
+    begin(&mut cluster, (B, 0), 4..8, Standing::Ready);
+    begin(&mut cluster, (B, 1), 8..12, Standing::Ready);
+    cluster.run(200);
+    assert_eq!([0, 2].map(|index| cluster.replica(index).sets().latest(B).id.epoch), [0, 1]);
+    (4..12).for_each(|index| cluster.kill(index));
+    begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
+    cluster.run(10_000);
+    assert!((0..4).all(|index| cluster.notes.contains(&(index, Note::RivalSets(B)))), "{:?}", cluster.notes);
+    assert!(works(&mut cluster, 0, A) && works(&mut cluster, 3, A));
+}
+
+#[test]
+fn a_lost_disk_rejoins_and_a_restart_of_all_trusts_the_logs() {
+    let mut cluster = opened();
+    cluster.start(GATEWAY);
+    cluster.load(200, |_, _| {});
+    cluster.disks[1] = new_disk();
+    cluster.start(1);
+    begin(&mut cluster, (A, 0), 1..2, Standing::Lost);
+    assert_eq!(cluster.replica(1).status().ledgers[0].standing, Some(Standing::Lost));
+    cluster.run(5_000);
+    assert!(cluster.notes.contains(&(1, Note::Rejoined(A))));
+
+    cluster.load(200, |_, _| {});
+    (0..8).for_each(|index| cluster.start(index));
+    begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
+    assert!(!is_ready(&mut cluster, 0), "a log with votes is no new one, whatever the driver says");
+    cluster.run(8_000);
+    assert!(cluster.load(200, |_, _| {}) <= 160);
+}
+
+#[test]
+fn a_validator_of_both_ledgers_votes_for_one_only_on_its_own_base_chains_word() {
+    let mut cluster = Cluster::unopened(0..4, 3..7);
+    begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
+    begin(&mut cluster, (B, 0), 4..7, Standing::Ready);
+    cluster.run(100);
+    let standings = cluster.replica(3).status().ledgers.into_iter().map(|ledger| ledger.standing);
+    assert_eq!(Vec::from_iter(standings), [Some(Standing::Ready), Some(Standing::Lost)]);
+}
+
+#[test]
+fn an_opening_is_signed_despite_a_bad_share_and_lost_messages() {
+    let mut cluster = opened();
+    cluster.losing = Some(|_, _| true);
+    cluster.run(300);
+    cluster.losing = None;
+    cluster.tampering = Some((0, |message, _| {
+        if let Message::OpeningVote(vote) = message {
+            vote.share.0[0] ^= 1;
+        }
+        std::time::Duration::ZERO
+    }));
+    cluster.start(GATEWAY);
+    cluster.run(6_000);
+    assert!(!cluster.replica(4).sets().opening(A).unwrap().is_unsigned_opening());
+    assert!(cluster.load(200, |_, _| {}) <= 160);
+}
