@@ -48,6 +48,7 @@ export type OpKind =
   | "reopen"
   | "set_rules"
   | "revoke"
+  | "allow_partners"
   | "pull";
 /**
  * Whose decision makes an outcome final.
@@ -228,7 +229,9 @@ export type Reason =
   | "preempted"
   | "given_up"
   | "not_in_leg"
-  | "min_nights";
+  | "min_nights"
+  | "not_allowed"
+  | "too_many_partitions";
 /**
  * One item of a list of bookings.
  *
@@ -343,7 +346,8 @@ export type OperatorWrite =
   | Close
   | Reopen
   | SetRules
-  | Revoke;
+  | Revoke
+  | AllowPartners;
 /**
  * Adds `units` to `pool`, or to each of `pools`. If the ledger already has any of them, all are refused.
  *
@@ -746,7 +750,21 @@ export interface Author {
  */
 export interface Sent {
   count: number;
-  to: number;
+  to: number | string;
+}
+/**
+ * Replaces the list of the ledgers with which this one may be booked. At first, ledgers of the genesis allow each other.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "AllowPartners".
+ */
+export interface AllowPartners {
+  ledger: string;
+  op: "allow_partners";
+  /**
+   * Ledgers' names. Each of them must allow this ledger too.
+   */
+  partners: string[];
 }
 /**
  * What a base chain is told of an addition; see [`crate::Proposal`].

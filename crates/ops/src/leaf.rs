@@ -35,9 +35,16 @@ impl<P: BorshDeserialize> BorshDeserialize for Held<P> {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Sent {
-    #[cfg_attr(feature = "openapi", schema(value_type = Value))]
+    #[cfg_attr(feature = "openapi", schema(schema_with = id_schema))]
     pub to: PartitionId,
     pub count: u64,
+}
+
+/// A listed partition has a number, and one that has opened by itself a text.
+#[cfg(feature = "openapi")]
+fn id_schema() -> utoipa::openapi::OneOfBuilder {
+    use utoipa::PartialSchema;
+    utoipa::openapi::OneOfBuilder::new().item(u16::schema()).item(String::schema())
 }
 
 /// All of an outcome but its holds. It is a refusal if it has a reason.

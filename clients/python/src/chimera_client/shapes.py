@@ -191,6 +191,7 @@ OpKind: TypeAlias = Literal[
     "reopen",
     "set_rules",
     "revoke",
+    "allow_partners",
     "pull",
 ]
 
@@ -258,6 +259,8 @@ Reason: TypeAlias = Literal[
     "given_up",
     "not_in_leg",
     "min_nights",
+    "not_allowed",
+    "too_many_partitions",
 ]
 
 
@@ -303,7 +306,7 @@ class Sent(TypedDict):
     """
 
     count: int
-    to: int
+    to: int | str
 
 
 class SetRules(TypedDict):
@@ -434,6 +437,22 @@ class AdmitAccount(TypedDict):
     key: str
     ledger: str
     op: Literal["admit_account"]
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class AllowPartners(TypedDict):
+    """
+    Replaces the list of the ledgers with which this one may be booked. At first, ledgers of the genesis allow each other.
+    """
+
+    assurance: NotRequired[Assurance]
+    key: str
+    ledger: str
+    op: Literal["allow_partners"]
+    partners: list[str]
+    """Ledgers' names. Each of them must allow this ledger too."""
+
     wait_ms: NotRequired[int]
     """How long to wait for the answer, before it is `pending` or `behind`."""
 
@@ -921,6 +940,7 @@ Operation: TypeAlias = (
     | Approve
     | SetRules
     | Revoke
+    | AllowPartners
     | ReadPool
     | ReadBooking
     | ListBookings
