@@ -13,7 +13,7 @@ const BLOCK_INTERVAL_MS_MAX: u64 = 1_000;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// This process's own key. No two processes may run the same partition with the same key.
+    /// This process's own key. No other process may run with it.
     pub key: PathBuf,
     pub genesis: PathBuf,
     pub data_dir: PathBuf,

@@ -38,7 +38,7 @@ fn bookings_reach_every_node_and_survive_a_restart_of_all() {
         prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
         text.contains("chimera_ready{partition=\"hotel+rail\"} 1")
     });
-    assert!(!text.contains("chimera_log_write_seconds_count{partition=\"hotel+rail\"} 0"));
+    assert!(text.contains("chimera_log_write_seconds_count ") && !text.contains("chimera_log_write_seconds_count 0"));
 }
 
 #[test]
@@ -188,4 +188,38 @@ fn double_signing_in_a_shared_partition_removes_the_offender_everywhere() {
         });
     }
     cluster.book(GATEWAY, "two");
+}
+
+fn worker_of(cluster: &Cluster, number: u8) -> Option<String> {
+    cluster.ask(number, BOTH, |_| std::thread::current().name().unwrap().to_owned())
+}
+
+#[test]
+fn a_busy_partition_gets_a_worker_of_its_own_whether_or_not_its_peers_find_it_busy() {
+    // No block is decided without both.
+    let cluster = Cluster::running(&[0], &[1]);
+    for number in [0, 1, GATEWAY] {
+        eventually("a worker of its own", || {
+            cluster.ask(number, BOTH, |_| Hash::of_bulk(&vec![0; 64 << 20]));
+            worker_of(&cluster, number).as_deref() == Some("hotel+rail")
+        });
+        for key in ["a", "b", "c"] {
+            cluster.book(GATEWAY, format!("{number}{key}").leak());
+        }
+    }
+}
+
+#[test]
+fn a_shared_partition_that_stands_still_holds_up_no_base_chain() {
+    let (cluster, (release, gate)) = (Cluster::running(&[0], &[0]), std::sync::mpsc::channel::<()>());
+    let height = || cluster.ask(GATEWAY, HOTEL, |replica| replica.decided(0).0);
+    assert!(cluster.nodes[&0].handle().send(BOTH, Box::new(move |_| _ = gate.recv())).is_ok());
+    for key in ["a", "b"] {
+        let before = height();
+        let stock =
+            json!({"op": "stock", "key": key, "ledger": "hotel", "pool": key, "units": "0", "partition": "hotel"});
+        cluster.submit(GATEWAY, [stock]);
+        eventually("a block", || height() > before);
+    }
+    drop(release);
 }

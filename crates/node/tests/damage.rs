@@ -162,3 +162,40 @@ fn a_validator_that_cannot_do_without_a_damaged_record_repairs_it_and_goes_on() 
     cluster.book(GATEWAY, "b");
     cluster.stop(0);
 }
+
+#[test]
+fn a_booking_that_only_the_journal_has_survives_a_crash_and_damage_there_is_noticed() {
+    let mut cluster = Cluster::running(&[0], &[0]);
+    // While the test keeps a job to itself, the partition's own files get nothing.
+    let mut kept = None;
+    eventually("a write to keep", || {
+        let take = |replica: &mut Replica| {
+            Record::Lost(Vec::new()).append_to(replica.disk_mut());
+            let has_journal = std::thread::current().name().is_some_and(|name| name.starts_with("worker"));
+            has_journal.then(|| replica.disk_mut().take_job()).flatten()
+        };
+        kept = cluster.ask(0, BOTH, take).unwrap();
+        kept.is_some()
+    });
+    cluster.book(GATEWAY, "a");
+    cluster.book(GATEWAY, "b");
+    cluster.stop(GATEWAY);
+    let (live, copies) = (cluster.config(0), ["whole", "damaged"].map(|name| cluster.dir.path().join(name)));
+    for copy in &copies {
+        let cp = || std::process::Command::new("cp").arg("-aT").args([&live.data_dir, copy]).status().unwrap();
+        eventually("a copy", || cp().success());
+    }
+    kept.unwrap().run().unwrap();
+    cluster.stop(0);
+    assert!(!live.data_dir.join("2.journal").exists());
+
+    let files = std::fs::read_dir(copies[1].join("2.journal")).unwrap().map(|entry| entry.unwrap().path());
+    files.filter(|path| path.extension().unwrap() == "log").for_each(|path| std::fs::remove_file(path).unwrap());
+    for (data_dir, is_whole) in copies.into_iter().zip([true, false]) {
+        cluster.start_with(0, &chimera_node::Config { data_dir, ..live.clone() });
+        assert_eq!(cluster.ask(0, BOTH, |replica| replica.has_lost_all_votes()), Some(!is_whole));
+        assert_eq!(cluster.ask(0, HOTEL, |replica| replica.has_lost_all_votes()), Some(false));
+        assert_eq!(cluster.ask(0, BOTH, |replica| is_booked(replica, "a")), Some(is_whole));
+        cluster.stop(0);
+    }
+}
