@@ -109,14 +109,16 @@ pub async fn metric(session: &Session, at: &Endpoint, name: &str) -> Result<f64>
     Ok(samples(session, at, name).await?.iter().map(|(_, value)| value).sum())
 }
 
-/// Each value of one of a validator's metrics, with its partition.
+/// Each value of one of a validator's metrics, with its partition if it has one.
 pub async fn samples(session: &Session, at: &Endpoint, name: &str) -> Result<Vec<(String, f64)>> {
     let text = String::from_utf8(session.get(at, "/metrics").await?)?;
     let sample = |line: &str| {
-        let (partition, rest) = line.split_once("partition=\"")?.1.split_once('"')?;
+        let (partition, rest) =
+            line.split_once("partition=\"").map_or(Some(("", line)), |(_, rest)| rest.split_once('"'))?;
         Some((partition.to_owned(), rest.rsplit(' ').next()?.parse().ok()?))
     };
-    let lines = text.lines().filter(|line| line.strip_prefix(name).is_some_and(|labels| labels.starts_with('{')));
+    let lines =
+        text.lines().filter(|line| line.strip_prefix(name).is_some_and(|labels| labels.starts_with(['{', ' '])));
     lines.map(|line| sample(line).with_context(|| format!("{line:?} is no partition's number"))).collect()
 }
 

@@ -167,7 +167,11 @@ impl DataDir {
     /// Checks whose directory this is, and completes the logs of a process that was killed.
     pub fn claim(&self) -> Result<Age> {
         let age = self.check_label()?;
-        if journals::redo(&self.path)? {
+        let check = |folder: &str| {
+            let known = folder.strip_suffix(STORE_SUFFIX).and_then(|name| self.network().partition_named(name));
+            known.map_or(Ok(()), |partition| self.store(partition).map(drop))
+        };
+        if journals::redo(&self.path, check)? {
             tracing::warn!("found damage in a journal, so every shared partition's log may lack votes. Check the disk");
             let is_shared = |partition: &PartitionId| self.network().ledgers_of(*partition).len() > 1;
             for partition in self.partitions()?.into_iter().filter(is_shared) {

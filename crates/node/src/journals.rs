@@ -71,10 +71,13 @@ fn journals_in(data_dir: &Path) -> Result<Vec<PathBuf>> {
 }
 
 /// Completes the logs of a process that was killed. Returns whether a journal is damaged, so that any of them may lack votes.
-pub(crate) fn redo(data_dir: &Path) -> Result<bool> {
+///
+/// `check` must refuse a folder that is somebody else's, or the journal would be spent on that one.
+pub(crate) fn redo(data_dir: &Path, check: impl Fn(&str) -> Result<()>) -> Result<bool> {
     let mut is_damaged = false;
     for path in journals_in(data_dir)? {
         let redo = Redo::read(Store::open_read_only(&path)?)?;
+        redo.stores().try_for_each(&check)?;
         redo.stores().try_for_each(|name| redo.apply(name, &OsDirectory::in_locked(&data_dir.join(name))?))?;
         is_damaged |= redo.is_damaged;
     }

@@ -96,7 +96,7 @@ fn a_partitions_folder_of_another_network_partition_or_key_is_refused() {
     let foreign = kept.path().join("store").display().to_string();
     let mut other = Site::up(&["a"]);
     other.book("elsewhere");
-    other.kill("a");
+    other.stop("a");
     copy(&other, "data/a/hotel+rail.store", &foreign);
     drop(other);
 

@@ -33,7 +33,7 @@ use crate::site::*;
 const PLAN: &str = "recover plan --config a.validator.toml --ledger hotel";
 
 impl Site {
-    fn stop(&mut self, name: &str) {
+    pub fn stop(&mut self, name: &str) {
         self.signal(name, Signal::TERM);
         self.await_exit(name);
     }

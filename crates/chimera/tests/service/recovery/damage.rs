@@ -199,6 +199,12 @@ fn a_block_that_a_partner_has_decided_is_not_given_up_behind_its_back() {
     // The partner serves a block from its memory until that is old, and enough others follow.
     std::thread::sleep(std::time::Duration::from_secs(2));
     (0..80).for_each(|n| drop(site.book(&format!("later-{n}"))));
+    // Until then only the journal has them, and there is nothing to damage.
+    eventually("the blocks in the partner's own log", || {
+        let mut log = Store::open_read_only(&site.path("data/r/hotel+rail.store")).ok()?;
+        let mut records = log.recovered().into_iter().filter_map(|at| Record::read(&mut log, at));
+        records.find(|record| String::from_utf8_lossy(&encode(record)).contains("later-79"))
+    });
     site.kill("a");
     site.lose(&[GATEWAY]);
     damage_blocks_with(DAMAGED, &site.path("data/r/hotel+rail.store"));
