@@ -137,13 +137,14 @@ impl World {
         let (key, seat) = (format!("pull {}", self.pulls.sent.len()), self.gateway_seat(source));
         let seniority =
             Seniority { since_ms: self.gateway_ms().saturating_sub(AGE_MS), lot: self.dice.below(9) as u64 };
-        self.pulls.of_pools.extend(matches!(ask, Ask::Pools(_)).then(|| key.clone()));
+        let is_for_pools = matches!(ask, Ask::Pools(_));
         let is_for_quota = matches!(ask, Ask::Quota(_));
         let body = Body::Pull(Pull { ledger, to: home, seniority, ask }.into());
         let command = [Command { key: Key::new(&key).expect("it is short"), body }];
         let Some(place) = self.replica(seat).is_some().then(|| self.valid_key(seat, author)).flatten() else {
             return Ok(());
         };
+        self.pulls.of_pools.extend(is_for_pools.then(|| key.clone()));
         self.pulls.of_quota.extend(is_for_quota.then(|| key.clone()));
         self.pulls.since_ms.insert(key.clone(), seniority.since_ms);
         self.pulls.sent.insert(key, (home, self.now + LIFE));
