@@ -90,7 +90,8 @@ impl Site {
 
     /// The validator loses only its folder of the shared partition.
     fn lose_shared_partition(&mut self, name: &str) {
-        self.kill(name);
+        // After a kill, the journal would bring so young a log back.
+        self.stop(name);
         std::fs::remove_dir_all(self.path(&format!("data/{name}/hotel+rail.store"))).unwrap();
         self.start(name);
     }

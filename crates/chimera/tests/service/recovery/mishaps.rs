@@ -183,7 +183,8 @@ fn an_account_that_the_base_chain_forgot_can_be_admitted_anew_and_shut_out() {
 fn a_partition_that_still_has_a_quorum_comes_to_rest() {
     let mut site = started(&[("a", 1, 0), ("b", 1, 0), ("c", 1, 0), ("d", 1, 0), ("r", 0, 1)]);
     site.book("before");
-    ["c", "d"].iter().for_each(|name| site.kill(name));
+    // After a kill, the journal would bring so young a log back.
+    ["c", "d"].iter().for_each(|name| site.stop(name));
     for name in ["c", "d"] {
         std::fs::remove_dir_all(site.path(&format!("data/{name}/hotel+rail.store"))).unwrap();
         site.start(name);
