@@ -66,9 +66,13 @@ These are single runs of `benchmarks/overload`, on a machine with other work. Th
 | 100,000 | 245,000 | 44,700 | 44% | 3,672 | 0 |
 | 300,000 | 698,000 | 46,400 | 59% | 3,967 | 0 |
 
+In one later run at 100,000/s, under other background load, 0.3.0 committed 67,800, had 73% under 1 s, and changed one leader. So this may be a regression; the two haven't been run in turn.
+With all gateways on one core and the validators on eight, 20,000/s offered committed 9,000, and 100,000/s only 3,700, with 28% and 20% under 1 s. That is a collapse, and it wasn't traced.
+
 ## What is left
 
-- Throughput holds on real processes, but accepted bookings miss the aim of 1 s. The likely cause is `GAP_MAX_MS`: starved validators commit less often than every 250 ms, and the window takes the rest of each gap for a stall. Try letting a gap count for twice the one before.
+- Trace that collapse, and run 0.3.0 in turn on a quiet machine.
+- With full validators, accepted bookings miss the aim of 1 s. The likely cause is `GAP_MAX_MS`: starved validators commit less often than every 250 ms, and the window takes the rest of each gap for a stall. Try letting a gap count for twice the one before.
 - `flash-sale` and `checkout` haven't been measured, and the manual has no plot.
 - With a region lost at 92,000/s in one partition, the simulator commits 74,000. The quickest batch isn't learned anew during overload, which may be why.
 - Why a far gateway falls seconds behind wasn't traced. It is still sent every record of its account.
