@@ -152,6 +152,30 @@ The last was chosen, and needs no new item. What an account has wasted in a minu
 A shared partition hears of no charge, and holds only deposits. So an account can send its free units to the base chain five times as fast as before, and have it remember as many more keys. But each unit goes once, the base chain passes none on for an account that has spent its budget, and all others can have them there.
 Units whose way home takes longer than 12 s are charged late. Pulls of a cap's parts are charged as before.
 
+## Shared pools on demand
+
+A shared pool's policy, its cap's rounds and its retirement went to every partition of the ledger, and a large ledger is in about 190. Now they go to holders only, and a pull makes a holder. The gain was not measured.
+
+| Question | Rejected | Why | Chosen |
+|---|---|---|---|
+| When a partition learns the rules | Always before its first pull | Every first booking of a night would take two more commits. | With the units. Beforehand only if the base chain shows a cap or a broken rule, or before a refusal |
+| Which pools it learns | All that the booking names | Alternatives that are never taken would make holders, and each costs every search and refusal a look. | Those that it pulls, and all before a refusal |
+| Who pays for asking | The account's budget | An account that has spent it would never get a `sold_out`. | Nobody. At worst all partitions hold all shared pools, as before |
+| A shared pool's first holder | It begins a round, as an unshared pool's does | An account could stop the base chain's sales by naming a dark partition. | It pulls its part of the cap |
+| A search with `containing` | In the base chain's order | Old cursors are numbers of the partition's own pools. | Its own pools, and then the base chain's from 2^31 on. That misses a pool which is first pulled between two pages |
+| A stay's neighbours | The next names in the partition's catalog | It has gaps now. | The same, unless their dates show a gap |
+
+The price is that `unknown_pool` needs a round of reads on the base chain, and a capped pool's first booking in a partition two more commits.
+
+## What is left
+
+1. **Opened partitions.** A write that opens its partition with its pull, surveys of the holders that a gateway doesn't follow, and recalls of their units are written, and have never run. They need tests, and the simulator must send and judge recalls.
+   A survey waits up to 250 ms for the next inquiry and takes a round of reads in each holder, so refusals will miss their 600 ms. Its counts are of whole channels, so other pools' traffic can spoil it. Counting each pool's transfers would mend that.
+2. **Privacy.** Holders, `Item::Onward` and the channels' statuses show gateways and partners whom else a ledger deals with.
+3. **Costs on the base chain.** `sight`, `look` and a search's `note_channels` still walk all of its channels, and need only the holders'.
+4. **Welcoming in steps** now serves only older rules and recoveries.
+5. **The booking sent with its pull**, below. Then `URGENT_EXPORT_GAP`, the pairing for each urgent block, the seven blocks of a lone pull, and the rush and the stays from many partitions. None was begun.
+
 ## Next: sending the booking with its pull
 
 This isn't built. A booking now waits in `Step::Await` until its gateway sees the import, and only then travels to the leader. The steps, in today's code:
