@@ -151,9 +151,15 @@ impl Server {
 async fn drain(router: &Router, seats: &Seats) {
     tracing::info!("stopping: answering what was accepted");
     let leads = || router.running().into_iter().any(|partition| router.route(partition).leads.load(Relaxed));
-    router.shared().drain.enter(Phase::Draining);
+    let enter = |phase| {
+        router.shared().drain.enter(phase);
+        // Dormant partitions have no timer by which they would notice.
+        let node = router.shared().node();
+        node.inspect(|node| node.running().into_iter().for_each(|partition| _ = node.send(partition, ())));
+    };
+    enter(Phase::Draining);
     tokio::join!(wait_while(leads, HANDOFF_MAX), wait_while(|| seats.has_clients(), DRAIN_MAX));
-    router.shared().drain.enter(Phase::Closing);
+    enter(Phase::Closing);
     wait_while(|| seats.has_clients(), CLOSE_MAX).await;
 }
 

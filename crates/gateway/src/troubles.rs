@@ -27,7 +27,7 @@ pub fn troubles(shared: &Shared) -> Vec<Trouble> {
     let partitions = health.vitals();
     let findings = || partitions.values().map(|vitals| &vitals.findings);
     let is_silent = health.hears_nobody();
-    let is_running = partitions.values().all(|vitals| vitals.at.elapsed() <= TURN_GAP_MAX);
+    let is_running = partitions.values().all(|vitals| vitals.overdue_by() <= TURN_GAP_MAX);
     let is_cut_off = is_silent && is_running && findings().any(|found| found.needs_others);
     troubles.extend(is_cut_off.then(cut_off));
     let mut add = |kind, partition: Option<&str>, text| {
@@ -58,7 +58,7 @@ pub fn troubles(shared: &Shared) -> Vec<Trouble> {
     for (&partition, vitals) in &partitions {
         let name = network.partition_name(partition);
         let mut add = |kind, text| add(kind, Some(&name), text);
-        if vitals.at.elapsed() > TURN_GAP_MAX {
+        if vitals.overdue_by() > TURN_GAP_MAX {
             add(Stalled, format!("{name} has stood still on this node for seconds"));
         } else if vitals.stuck_since.is_some_and(|since| since.elapsed() > STANDSTILL_MAX) {
             add(Stalled, format!("this node lacks decided blocks of {name}, and has got no further for seconds"));

@@ -16,6 +16,7 @@ use crate::contacts::Contacts;
 use crate::data_dir::DataDir;
 use crate::duties::Duties;
 use crate::handle::Shared;
+use crate::lookout::SharedLookout;
 use crate::mailbox::{Bell, Mailbox};
 use crate::partition::Partition;
 use crate::peers::NewestSets;
@@ -38,6 +39,7 @@ pub(crate) struct Launcher<H: Hook> {
     pub transport: Transport,
     pub make_hook: MakeHook<H>,
     pub contacts: Contacts,
+    pub lookout: SharedLookout,
     pub pools: Pools,
     /// Those of the common workers, by their trunks' numbers.
     pub porches: Vec<Porch<H>>,
@@ -221,6 +223,7 @@ impl<H: Hook> Launcher<H> {
         let (launcher, id) = (self.clone(), partition.id());
         let pool = if self.porch(id).is_none() { &self.pools.urgent } else { &self.pools.openers };
         pool.run(move || {
+            launcher.lookout.forget(id);
             partition.close()?;
             launcher.put_back_parcels(id);
             lock(&launcher.started).remove(&id);

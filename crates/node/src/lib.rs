@@ -27,6 +27,7 @@ mod label;
 mod last_votes;
 mod launcher;
 mod load;
+mod lookout;
 mod mailbox;
 mod metrics;
 mod node;

@@ -16,6 +16,7 @@ use crate::duties::Duties;
 use crate::handle::Shared;
 use crate::label::Age;
 use crate::launcher::Launcher;
+use crate::lookout::{self, SharedLookout};
 use crate::metrics::Metrics;
 use crate::pool::Pools;
 use crate::worker::{self, Porch};
@@ -150,6 +151,7 @@ impl<R: Send + 'static> Node<R> {
         });
         let endpoints = (0..COMMON_TRUNKS).map(|number| transport.endpoint(Trunk::Common(number)));
         let endpoints: Vec<_> = endpoints.collect::<Result<_, _>>()?;
+        let lookouts_endpoint = transport.endpoint(Trunk::Process)?;
         let launcher = Arc::new(Launcher {
             shared: shared.clone(),
             config,
@@ -161,6 +163,7 @@ impl<R: Send + 'static> Node<R> {
             transport,
             make_hook: Box::new(make_hook),
             contacts: Default::default(),
+            lookout: SharedLookout::new(&lookouts_endpoint)?,
             pools: Pools::new(&shared.shutdown),
             porches: endpoints.iter().map(Porch::new).collect(),
             workers: Default::default(),
@@ -183,6 +186,8 @@ impl<R: Send + 'static> Node<R> {
             launcher.begin_upgrade()?;
         }
         (0..).zip(endpoints).try_for_each(|(number, endpoint)| worker::start_common(&launcher, number, endpoint))?;
+        let watching = launcher.clone();
+        launcher.spawn("lookout".into(), move || lookout::run(&watching, lookouts_endpoint))?;
         launcher.start_wanted()?;
         let wake = move |trunk| {
             if let Trunk::Own(partition) = trunk {

@@ -164,6 +164,7 @@ impl<H: Hook> Partition<H> {
         let meters = shared.metrics.of(&shared.network().partition_name(id));
         // A start opens thousands.
         replica.disk_mut().close_readers();
+        launcher.lookout.attend(&mut replica);
         let mut hook = (launcher.make_hook)(id, &mut replica);
         let replica = SharedReplica::new(replica.into());
         hook.share(&replica);
@@ -336,6 +337,7 @@ impl<H: Hook> Partition<H> {
         let now = self.now();
         self.hook.collect(replica, now);
         replica.tick(now);
+        self.launcher.lookout.attend(replica);
         self.handle_outputs(replica, tools)?;
 
         let now = self.now();

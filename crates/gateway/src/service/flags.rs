@@ -16,6 +16,8 @@ const LAG_MAX_MS: u64 = 1_000;
 #[derive(Default)]
 pub(super) struct Flags {
     due_ms: u64,
+    /// Something may have changed since they were refreshed, and a dormant replica brings no further turn.
+    are_stale: bool,
     behind_since_ms: Option<u64>,
     is_lagging: bool,
     is_shut_out: bool,
@@ -36,12 +38,17 @@ impl Flags {
     }
 
     pub fn invalidate(&mut self) {
-        self.due_ms = 0;
+        (self.due_ms, self.are_stale) = (0, true);
+    }
+
+    pub fn deadline_ms(&self, awaits_disk: bool) -> Option<u64> {
+        (self.are_stale || awaits_disk).then_some(self.due_ms)
     }
 
     /// Returns whether that was due. A gateway `is_unknown` if validators say that they accept none of its keys.
     pub fn refresh(&mut self, route: &Route, is_unknown: bool, context: &mut Context) -> bool {
-        if context.now_ms < self.due_ms {
+        self.are_stale = context.now_ms < self.due_ms;
+        if self.are_stale {
             return false;
         }
         self.due_ms = context.now_ms + REFRESH_INTERVAL_MS;

@@ -203,7 +203,11 @@ impl Turn<'_> {
         queries.turn(context);
         appellant.turn(context);
         recalls.turn(context);
+        let findings = roster.findings;
         roster.turn(context);
+        if roster.findings != findings {
+            self.flags.invalidate();
+        }
         fellows.turn(self.router, context);
         reporter.turn(route, batchers, roster, context);
         while let Some((partition, forwarded)) = queries.take_forwarded() {
@@ -281,6 +285,7 @@ impl Hook for Service {
             appellant.deadline_ms(),
             reporter.deadline_ms(),
             roster.deadline_ms(),
+            self.flags.deadline_ms(reporter.awaits_disk()),
             self.overlooked.then_some(0),
         ];
         batchers.iter().map(Batcher::deadline_ms).chain(others).flatten().min().map(Duration::from_millis)

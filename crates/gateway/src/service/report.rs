@@ -57,7 +57,7 @@ impl Reporter {
 
     pub fn turn(&mut self, route: &Route, batchers: &[Batcher], roster: &mut Roster, context: &mut Context) {
         // A finished roll call is used at once, before the validators can change again.
-        let is_calling = roster.deadline_ms().is_some();
+        let is_calling = roster.is_calling();
         if self.deadline_ms().is_none_or(|due_ms| is_calling && context.now_ms < due_ms) {
             return;
         }
@@ -68,6 +68,10 @@ impl Reporter {
             // The client may have left.
             let _ = sender.send(report(route, batchers, answers, context));
         }
+    }
+
+    pub fn awaits_disk(&self) -> bool {
+        self.unwritten.is_some()
     }
 
     pub fn publish_vitals(&mut self, roster: &Roster, context: &mut Context) {
@@ -103,6 +107,7 @@ impl Reporter {
             is_excused: sample.excuses_standstill(),
             follows_outage: self.backlog.follows_outage(),
             at,
+            is_dormant: replica.is_dormant() && ledgers.len() > 1,
             findings: roster.findings,
             unwritten_for: self.unwritten.map_or(Duration::ZERO, |unwritten| unwritten.waited),
             time_ahead_ms: ahead_ms.filter(|&ahead_ms| ahead_ms > CLOCK_TOLERANCE_MS),

@@ -33,7 +33,7 @@ const RELIEF_LIFE: Duration = Duration::from_secs(4);
 const TWIN_LIFE: Duration = Duration::from_secs(10);
 
 /// What a partition's roll calls have shown.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Findings {
     /// How far this process's clock is ahead of its ledger's, if that is too far either way.
     pub clock_error_ms: Option<i64>,
@@ -50,6 +50,8 @@ pub struct Findings {
 #[derive(Clone, Copy)]
 pub struct Vitals {
     pub at: Instant,
+    /// It has no timer, so it says nothing more until it has work.
+    pub is_dormant: bool,
     pub findings: Findings,
     /// How long the log has had writes waiting, and finished none.
     pub unwritten_for: Duration,
@@ -71,11 +73,17 @@ pub struct Vitals {
     pub follows_outage: bool,
 }
 
-#[cfg(test)]
 impl Vitals {
+    /// How long the partition has owed newer ones.
+    pub fn overdue_by(&self) -> Duration {
+        if self.is_dormant { Duration::ZERO } else { self.at.elapsed() }
+    }
+
+    #[cfg(test)]
     pub fn sound() -> Vitals {
         Vitals {
             at: Instant::now(),
+            is_dormant: false,
             findings: Findings::default(),
             unwritten_for: Duration::ZERO,
             time_ahead_ms: None,

@@ -73,7 +73,11 @@ impl Inquirer {
         self.open.iter().find(|inquiry| inquiry.number == number)
     }
 
-    /// It needs no deadline, since a booking that waits for it has one.
+    /// An inquiry needs none to be sent, since a booking that waits for it has one.
+    pub fn deadline_ms(&self) -> Option<u64> {
+        self.count_due_ms
+    }
+
     pub fn turn(&mut self, context: &mut Context) {
         if self.count_due_ms.take_if(|due_ms| *due_ms <= context.now_ms).is_some() {
             self.answers.retain(|(from, _), _| context.replica.is_validator(from));

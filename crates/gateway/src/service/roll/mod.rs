@@ -1,7 +1,8 @@
 //! Finds out which validators are able to vote, and whether this process is.
 //!
 //! A *roll call* asks every validator. That takes a connection to each, so between requests for the status a process only
-//! *watches*: it calls its leader now and then, and calls the roll if the answers give it a doubt.
+//! *watches*: it calls its leader now and then, and calls the roll if the answers give it a doubt. It doesn't watch a
+//! dormant shared partition.
 
 mod attendant;
 mod doubts;
@@ -67,6 +68,7 @@ pub(super) struct Roster {
     round: Option<Round>,
     poll_due_ms: u64,
     watch_due_ms: u64,
+    is_dormant: bool,
     watch_turn: usize,
     doubts: Doubts,
     hearsay: Hearsay,
@@ -231,14 +233,22 @@ impl Roster {
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
-        self.round.as_ref().filter(|round| !round.finished).map(|_| self.poll_due_ms)
+        let own = [self.is_calling().then_some(self.poll_due_ms), (!self.is_dormant).then_some(self.watch_due_ms)];
+        own.into_iter().chain([self.inquirer.deadline_ms()]).flatten().min()
+    }
+
+    pub fn is_calling(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| !round.finished)
     }
 
     pub fn turn(&mut self, context: &mut Context) {
         self.inquirer.turn(context);
         self.docket.turn(context);
         self.surveyor.turn(context);
-        if context.now_ms >= self.watch_due_ms {
+        let is_dormant = context.replica.is_dormant() && context.ledgers().len() > 1 && !self.findings.is_unknown;
+        if std::mem::replace(&mut self.is_dormant, is_dormant) || is_dormant {
+            self.watch_due_ms = context.now_ms + WATCH_INTERVAL_MS;
+        } else if context.now_ms >= self.watch_due_ms {
             self.watch_due_ms = context.now_ms + WATCH_INTERVAL_MS;
             self.watch(context);
         }

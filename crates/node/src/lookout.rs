@@ -1,0 +1,72 @@
+//! Runs the process's [`Lookout`] on a thread and links of its own, so that no slow worker makes a peer seem dead.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use chimera_consensus::{Errands, Lookout};
+use chimera_net::{Endpoint, Event, Trunk, Waker};
+use chimera_types::{PartitionId, encode};
+use parking_lot::Mutex;
+
+use crate::launcher::Launcher;
+use crate::partition::read_clocks;
+use crate::{Hook, Replica, random};
+
+pub(crate) struct SharedLookout {
+    lookout: Mutex<Lookout>,
+    started: Instant,
+    waker: Waker,
+}
+
+impl SharedLookout {
+    pub fn new(endpoint: &Endpoint) -> Result<SharedLookout> {
+        let (started, seed) = (Instant::now(), random()?);
+        let lookout = Lookout::new(u64::from_le_bytes(std::array::from_fn(|i| seed[i])), started.elapsed());
+        Ok(SharedLookout { lookout: lookout.into(), started, waker: endpoint.waker() })
+    }
+
+    pub fn attend(&self, replica: &mut Replica) {
+        let mut lookout = self.lookout.lock();
+        lookout.attend(replica, self.started.elapsed());
+        if lookout.has_errands() {
+            self.waker.wake();
+        }
+    }
+
+    pub fn forget(&self, partition: PartitionId) {
+        self.lookout.lock().forget(partition, self.started.elapsed());
+    }
+}
+
+pub(crate) fn run<H: Hook>(launcher: &Launcher<H>, mut endpoint: Endpoint) -> Result<()> {
+    let (shared, contacts) = (&launcher.lookout, launcher.contacts.subscribe(endpoint.waker()));
+    launcher.shared.shutdown.wake_at_end(Trunk::Process, Some(endpoint.waker()));
+    let mut events = Vec::new();
+    while !launcher.shared.shutdown.has_ended() {
+        for event in events.drain(..) {
+            match event {
+                Event::Frame(from, frame) => match borsh::from_slice(&frame) {
+                    Ok(pulse) => shared.lookout.lock().receive(from, pulse, shared.started.elapsed()),
+                    Err(_) => _ = launcher.shared.metrics.totals.peer_messages_malformed.inc(),
+                },
+                Event::Down(peer) => shared.lookout.lock().peer_down(peer),
+            }
+        }
+        let (Errands { pulses, turns }, due) = {
+            let mut lookout = shared.lookout.lock();
+            lookout.tick(read_clocks(shared.started));
+            (lookout.errands(), lookout.deadline())
+        };
+        contacts.apply(&mut endpoint);
+        for (peer, pulse) in pulses {
+            if !endpoint.is_backlogged(&peer) {
+                endpoint.send(peer, encode(&pulse).into());
+            }
+        }
+        turns.into_iter().filter_map(|partition| launcher.bell(partition)).for_each(|bell| bell.ring());
+        endpoint.poll(Some(due.saturating_sub(shared.started.elapsed())), &mut events)?;
+        endpoint.take_call();
+    }
+    launcher.shared.shutdown.wake_at_end(Trunk::Process, None);
+    Ok(())
+}
