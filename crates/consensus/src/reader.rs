@@ -29,6 +29,8 @@ pub(crate) struct Reader {
     widened_at: Duration,
     recalled_at: Duration,
     begun_at: Option<Duration>,
+    /// When an answer last had a height that this replica hadn't decided.
+    outdone_at: Option<Duration>,
     /// Since when each has given no answer for a ledger. One that can't rejoin a dark ledger still answers for the others.
     unanswered_since: BTreeMap<(Identity, LedgerId), Duration>,
     /// The lock above its decided block that this validator last answered with, and since when it has.
@@ -46,6 +48,15 @@ impl Reader {
 
     pub fn is_recent(&self, cx: &Context) -> bool {
         self.begun_at.is_some_and(|at| cx.now.monotonic < at + READER_RECENT_FOR)
+    }
+
+    pub fn note_higher_answer(&mut self, cx: &Context) {
+        self.outdone_at = Some(cx.now.monotonic).filter(|_| self.is_active(cx));
+    }
+
+    /// Whether reads may be waiting for blocks, and not just for answers.
+    pub fn needs_news(&self, cx: &Context) -> bool {
+        self.outdone_at.is_some_and(|at| cx.now.monotonic < at + 2 * READER_RECENT_FOR)
     }
 
     pub fn is_fresh(&self, id: u64, ledger: LedgerId) -> bool {

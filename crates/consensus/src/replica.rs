@@ -197,6 +197,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Message::Answer { round, mut heights } => {
                 heights.retain(|&(ledger, _)| !self.cx.members.lines().is_in_doubt(from, ledger));
+                let is_higher =
+                    |&(ledger, height): &_| self.cx.ledgers().contains(&ledger) && height > self.decided(ledger).0;
+                if heights.iter().any(is_higher) {
+                    self.reader.note_higher_answer(&self.cx);
+                    self.schedule.want_tick_if(self.is_dormant());
+                }
                 self.schedule.want_tick_if(self.reader.on_answer(&self.cx, from, round, &heights));
             }
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
@@ -315,7 +321,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// When the next tick is due, on the monotonic clock, if no input comes first. It is [`Duration::MAX`] if none is.
     pub fn deadline(&self) -> Duration {
         let now = self.cx.now.monotonic;
-        if self.is_dormant() && (self.wants_tick() || !self.mempool.is_empty() || self.reader.is_recent(&self.cx)) {
+        let must_rejoin = self.dormancy.is_queued && self.reader.is_recent(&self.cx);
+        if must_rejoin || (self.is_dormant() && (self.wants_tick() || !self.mempool.is_empty())) {
             return now;
         } else if self.dormancy.is_queued {
             return Duration::MAX;

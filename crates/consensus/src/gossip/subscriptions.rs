@@ -64,7 +64,7 @@ impl Subscriptions {
         let sources = if listens { self.choose(facts, extracts) } else { BTreeMap::new() };
         for (&peer, &proposals) in &sources {
             if self.sources.get(&peer) != Some(&proposals) {
-                outbox.send([peer], Message::Follow { proposals, dormant: self.dormant });
+                outbox.send([peer], Message::Follow { proposals, dormant: self.dormant && facts.cx.mine().is_empty() });
             }
         }
         self.sources = sources;

@@ -389,7 +389,9 @@ impl Proposer {
     /// Peers expect one pace of heartbeats from a leader, however many ballots it leads.
     fn is_idle(&self, cx: &Context, decided: impl Fn(&Ballot) -> Height) -> bool {
         self.leads.iter().all(|(ballot, lead)| {
-            lead.last.is_some_and(|last| last.height <= decided(ballot)) && cx.now.monotonic >= lead.built_at + BUSY_FOR
+            // Otherwise half of a lone booking's messages would be heartbeats.
+            let busy_for = self.woke_at.map_or(BUSY_FOR, |at| lead.built_at.saturating_sub(at).min(BUSY_FOR));
+            lead.last.is_some_and(|last| last.height <= decided(ballot)) && cx.now.monotonic >= lead.built_at + busy_for
         })
     }
 

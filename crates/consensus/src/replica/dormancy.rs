@@ -69,7 +69,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             && self.live_ledgers().all(is_calm)
             && cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger))
             && cx.ledgers().iter().all(|&ledger| facts.has_caught_up(ledger))
-            && !(self.reader.is_recent(cx) || self.is_block_due() || cx.members.has_rivals())
+            && !(self.reader.needs_news(cx) || self.is_block_due() || cx.members.has_rivals())
     }
 
     /// Returns whether it is dormant from now on.
@@ -198,8 +198,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// A validator's digest differs from this replica's, or it may have forgotten this follower.
     pub(crate) fn compare_with(&mut self, peer: Identity) {
         self.dormancy.is_queued = false;
-        self.credentials.show_again(&peer);
-        self.subscriptions.renew(&mut self.outbox, peer);
+        if self.cx.mine().is_empty() {
+            self.credentials.show_again(&peer);
+            self.subscriptions.renew(&mut self.outbox, peer);
+        }
         gossiping!(self).send_status([peer], true);
         self.look_again();
     }

@@ -37,8 +37,11 @@ fn a_dormant_partition_sends_nothing_and_its_first_bundle_is_no_slower() {
     cluster.run(4_000);
     for number in 2..5 {
         assert_dormant(&mut cluster, 0..11);
+        let before = cluster.messages;
         assert!(time(&mut cluster, Command::Bundle(number)) <= awake_wait);
         cluster.run(4_000);
+        println!("LONE {}", cluster.messages - before);
+        assert!(cluster.messages - before < 400, "{}", cluster.messages - before);
     }
     assert_eq!((term(&mut cluster), &cluster.notes[..]), (0, &[][..]));
 }
@@ -156,4 +159,26 @@ fn an_intact_log_rejoins_with_two_blocks_and_only_a_lost_one_needs_a_window() {
         assert!(if is_lost { blocks > WINDOW } else { blocks <= 2 + u64::from(leads) }, "{blocks}");
         assert_dormant(&mut cluster, 0..11);
     }
+}
+
+#[test]
+fn a_read_wakes_only_a_reader_that_has_missed_a_block() {
+    let mut cluster = without_outsiders(overlapping());
+    cluster.run(10_000);
+    let read = cluster.replica(GATEWAY).begin_read();
+    cluster.run(50);
+    assert!(cluster.replica(GATEWAY).read_is_fresh(read, A));
+    assert_dormant(&mut cluster, 0..11);
+
+    let leader = cluster.leader();
+    cluster.cut.insert(GATEWAY);
+    cluster.replica(leader).submit(Command::Own(A, 0).entry()).unwrap();
+    cluster.run(500);
+    cluster.cut.clear();
+    cluster.severed.insert((leader, GATEWAY));
+    let read = cluster.replica(GATEWAY).begin_read();
+    cluster.run(50);
+    assert!(!cluster.replica(GATEWAY).read_is_fresh(read, A));
+    cluster.run(500);
+    assert!(cluster.replica(GATEWAY).read_is_fresh(read, A));
 }
