@@ -72,6 +72,9 @@ struct Peer {
     run: Option<u64>,
     taken: u64,
     taken_at: Option<Duration>,
+    /// Each peer has its own numbers, which so tell nothing of partitions that it doesn't share. They begin at the time in
+    /// nanoseconds, above any that it had before it was forgotten.
+    last_number: u64,
     /// The digests that it hasn't acknowledged, each after its number.
     owed: BTreeMap<PartitionId, (u64, u64)>,
 }
@@ -84,7 +87,7 @@ struct Watched {
     follows: bool,
     is_watchful: bool,
     rejoining: Rejoining,
-    /// The count of changes in who is silent, when the replica was last told of them.
+    /// The count of validators' silences, returns and restarts, when the replica was last told of them.
     told_of: Option<u64>,
 }
 
@@ -115,8 +118,7 @@ pub struct Lookout {
     pulse_at: Duration,
     /// The wall clock less the monotonic one, at the last pulse.
     clock_offset_ms: i128,
-    digests_made: u64,
-    silence_changes: u64,
+    peer_changes: u64,
     peers: BTreeMap<Identity, Peer>,
     partitions: BTreeMap<PartitionId, Watched>,
     doubts: BTreeMap<PartitionId, BTreeMap<Identity, Doubt>>,
@@ -139,7 +141,7 @@ impl Lookout {
         let (has_woken, is_queued) = (was_dormant && !report.is_dormant, report.rejoining == Rejoining::Queued);
         self.take_report(id, report, now);
         let watched = self.partitions.entry(id).or_default();
-        if watched.told_of.replace(self.silence_changes) != Some(self.silence_changes) || has_woken {
+        if watched.told_of.replace(self.peer_changes) != Some(self.peer_changes) || has_woken {
             let silent = watched.validators.iter().copied().filter(|peer| self.peers[peer].is_silent);
             replica.on_silent(&Vec::from_iter(silent), has_woken);
         }
@@ -194,15 +196,19 @@ impl Lookout {
     }
 
     fn peer(&mut self, peer: Identity, now: Duration) -> &mut Peer {
-        self.peers.entry(peer).or_insert_with(|| Peer { heard_at: now, ..Peer::default() })
+        self.peers.entry(peer).or_insert_with(|| Peer {
+            heard_at: now,
+            last_number: now.as_nanos() as u64,
+            ..Peer::default()
+        })
     }
 
     fn owe(&mut self, peer: Identity, id: PartitionId, digest: u64, now: Duration) {
-        self.digests_made += 1;
-        let (number, owed) = (self.digests_made, &mut self.peer(peer, now).owed);
+        let Peer { last_number: number, owed, .. } = self.peer(peer, now);
+        *number += 1;
         // The follower may have this very digest, and would then see no reason to subscribe again.
         let is_forgotten = owed.get(&id).is_some_and(|&(_, digest)| digest == FORGOTTEN);
-        owed.insert(id, (number, if is_forgotten { FORGOTTEN } else { digest }));
+        owed.insert(id, (*number, if is_forgotten { FORGOTTEN } else { digest }));
     }
 
     /// A partition that can't decide anything gives up its turn after a while, and goes on trying.
@@ -254,6 +260,7 @@ impl Lookout {
             peer.owed.retain(|_, (number, _)| *number > pulse.taken.1);
         }
         if was_away || last_run != Some(pulse.run) {
+            self.peer_changes += u64::from(peer.seats > 0);
             let is_at_risk = |watched: &Watched| last_run.is_some() || watched.dormant_since.is_some();
             let followed = self.partitions.iter().filter(|(_, watched)| watched.follows && is_at_risk(watched));
             for (&id, _) in followed.filter(|(_, watched)| watched.validators.contains(&from)) {
@@ -279,7 +286,7 @@ impl Lookout {
     fn set_silent(&mut self, id: Identity, is_silent: bool) {
         if let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.is_silent != is_silent) {
             peer.is_silent = is_silent;
-            self.silence_changes += u64::from(peer.seats > 0);
+            self.peer_changes += u64::from(peer.seats > 0);
         }
     }
 
@@ -320,7 +327,7 @@ impl Lookout {
         silent.into_iter().for_each(|peer| self.set_silent(peer, true));
         self.doubts.retain(|_, doubts| !doubts.is_empty());
         let doubted = Vec::from_iter(self.doubts.keys().filter(|&&id| self.due_doubts(id, now).next().is_some()));
-        let is_due = |watched: &Watched| watched.is_watchful && watched.told_of != Some(self.silence_changes);
+        let is_due = |watched: &Watched| watched.is_watchful && watched.told_of != Some(self.peer_changes);
         let watchful = self.partitions.iter().filter(|(_, watched)| is_due(watched)).map(|(id, _)| id);
         self.errands.turns.extend(watchful.chain(doubted));
         self.call_next(now);
@@ -333,5 +340,61 @@ impl Lookout {
     /// Any other call may leave some.
     pub fn errands(&mut self) -> Errands {
         std::mem::take(&mut self.errands)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::peer;
+
+    fn at(seconds: u32) -> Now {
+        Now { monotonic: seconds * PULSE, wall_ms: (seconds * PULSE).as_millis() as u64 }
+    }
+
+    /// One that shares so many dormant partitions with a peer.
+    fn sharing(count: u16, other: u8, digest: u64, rejoining: Rejoining) -> Lookout {
+        let mut lookout = Lookout::new(other.into(), Duration::ZERO);
+        for id in (0..count).map(PartitionId::listed) {
+            let (validators, digest) = (Some(vec![peer(other)]), Some((digest, Vec::new())));
+            let report = Report { is_dormant: true, validators, digest, rejoining, ..Report::default() };
+            lookout.take_report(id, report, Duration::ZERO);
+        }
+        lookout
+    }
+
+    #[test]
+    fn every_digest_arrives_although_pulses_are_lost_and_later_pulses_are_empty() {
+        let mut pair = [1, 0].map(|other| sharing(1_275, other, 7 + u64::from(other), Rejoining::No));
+        for (second, from) in (0..20).flat_map(|second| [(second, 0), (second, 1)]) {
+            pair[from].tick(at(second));
+            let [(_, pulse)] = pair[from].errands().pulses.try_into().unwrap();
+            assert!(second < 15 || pulse.digests.is_empty());
+            if second % 3 > 0 {
+                pair[1 - from].receive(peer(from as u8), pulse, at(second).monotonic);
+            }
+        }
+        assert_eq!(pair.map(|lookout| lookout.doubts.len()), [1_275; 2]);
+    }
+
+    #[test]
+    fn a_stranger_gets_no_digest_and_leaves_nothing_behind() {
+        let (mut lookout, stranger) = (sharing(3, 1, 7, Rejoining::No), sharing(3, 0, 8, Rejoining::No));
+        lookout.receive(peer(9), stranger.pulse_for(stranger.peers.get(&peer(0)), false), Duration::ZERO);
+        assert!(matches!(&lookout.errands().pulses[..], [(_, answer)] if answer.digests.is_empty()));
+        assert!(lookout.peers.len() == 1 && lookout.doubts.values().all(BTreeMap::is_empty));
+    }
+
+    #[test]
+    fn a_few_rejoin_at_a_time_and_those_that_cannot_hold_up_nobody_for_long() {
+        let mut lookout = sharing(100, 1, 7, Rejoining::Queued);
+        assert_eq!(lookout.errands().turns.len(), REJOINING_MAX);
+        lookout.take_report(PartitionId::listed(0), Report::default(), Duration::ZERO);
+        assert_eq!(lookout.errands().turns.len(), 1);
+        let called = [1, 2].map(|second| {
+            lookout.tick(at(second));
+            lookout.errands().turns.len()
+        });
+        assert_eq!(called, [0, REJOINING_MAX]);
     }
 }

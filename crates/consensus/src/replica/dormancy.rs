@@ -25,6 +25,8 @@ pub(super) struct Dormancy {
     /// The ledgers of which the process hears no quorum.
     pub dark: Vec<LedgerId>,
     lost: BTreeSet<Identity>,
+    stirred_at: Duration,
+    silent: Vec<Identity>,
     /// What the lookout was last told.
     sets: Vec<SetId>,
     digest: u64,
@@ -35,6 +37,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether it needs no turn until an input comes or [`Replica::deadline`] does, which may be never.
     pub fn is_dormant(&self) -> bool {
         self.dormancy.is_dormant || self.dormancy.is_queued
+    }
+
+    /// Since when it has been dormant, with no validator falling silent, coming back or restarting.
+    pub fn undisturbed_since(&self) -> Option<Duration> {
+        self.dormancy.is_dormant.then_some(self.dormancy.stirred_at)
+    }
+
+    /// Whether a validator's pulses have stopped.
+    pub fn is_silent(&self, validator: &Identity) -> bool {
+        self.dormancy.silent.contains(validator)
     }
 
     /// Whether some ledgers are dark, and all others have gone solo. No vote for a term can succeed until those are back.
@@ -84,7 +96,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if self.dormancy.is_dormant && !is_dormant && self.is_joint() && cx.served().iter().all(is_at_work) {
             self.gossip.on_woken(cx.now.monotonic);
         }
-        self.dormancy.is_dormant = is_dormant;
+        if !std::mem::replace(&mut self.dormancy.is_dormant, is_dormant) {
+            self.dormancy.stirred_at = cx.now.monotonic;
+        }
         is_dormant
     }
 
@@ -166,6 +180,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The process doesn't hear these validators. A replica that was awake has its own, quicker ways to tell.
     pub(crate) fn on_silent(&mut self, silent: &[Identity], has_woken: bool) {
+        (self.dormancy.stirred_at, self.dormancy.silent) = (self.cx.now.monotonic, silent.into());
         let everyone = self.cx.members.everyone();
         let heard = (0..everyone.committee.members().len()).filter(|&seat| !silent.contains(&everyone.member(seat)));
         let quorate = everyone.committee.quorate(heard);

@@ -40,7 +40,6 @@ fn a_dormant_partition_sends_nothing_and_its_first_bundle_is_no_slower() {
         let before = cluster.messages;
         assert!(time(&mut cluster, Command::Bundle(number)) <= awake_wait);
         cluster.run(4_000);
-        println!("LONE {}", cluster.messages - before);
         assert!(cluster.messages - before < 400, "{}", cluster.messages - before);
     }
     assert_eq!((term(&mut cluster), &cluster.notes[..]), (0, &[][..]));

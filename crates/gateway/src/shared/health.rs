@@ -235,6 +235,10 @@ impl Health {
         self.twin_at.lock().is_some_and(|at| at.elapsed() < TWIN_LIFE)
     }
 
+    pub fn partition_count(&self) -> usize {
+        self.partitions.lock().len()
+    }
+
     pub fn vitals(&self) -> BTreeMap<PartitionId, Vitals> {
         self.partitions.lock().clone()
     }

@@ -39,6 +39,9 @@ const SILENCE_WAIT_MS: u64 = 1_000;
 const REACH_WAIT_MS: u64 = 1_500;
 /// How long from its start a roll call's result is used.
 const ROLL_LIFE_MS: u64 = 3_000;
+/// While nothing can have changed it, it is used this long for each of the process's partitions. So polling the status costs
+/// the validators the same, however many of those are dormant.
+const ROLL_LIFE_PER_PARTITION_MS: u64 = 300;
 
 #[derive(Default)]
 struct Round {
@@ -106,6 +109,19 @@ impl Round {
             roll.extend(set.validators.iter().map(|v| ((ledger, v.card.identity), verdict.absence_of(v))));
         }
         roll
+    }
+
+    /// Whether a dormant shared partition would get the same answers again. Base chains show clocks and disks.
+    fn still_holds(&self, context: &Context) -> bool {
+        let life_ms = ROLL_LIFE_PER_PARTITION_MS * context.shared.health.partition_count() as u64;
+        let is_lasting = |((_, validator), absence): (_, Option<Absence>)| {
+            absence == context.replica.is_silent(&validator).then_some(Absence::Silent)
+        };
+        context.ledgers().len() > 1
+            && context.now_ms < self.begun_ms + life_ms
+            && context.replica.undisturbed_since().is_some_and(|since| since.as_millis() <= self.begun_ms.into())
+            && self.judge(context).into_iter().all(is_lasting)
+            && self.statements(context).values().all(|said| said.has_all_handovers)
     }
 
     fn statements(&self, context: &Context) -> Statements {
@@ -217,8 +233,10 @@ impl Roster {
     /// The result of a recent roll call. If there is none, one is begun.
     pub fn roll(&mut self, context: &mut Context) -> Option<(Roll, Statements)> {
         let (now_ms, sets) = (context.now_ms, context.replica.sets().latest_ids());
-        let is_usable =
-            |round: &Round| round.sets == sets && (!round.finished || now_ms < round.begun_ms + ROLL_LIFE_MS);
+        let is_usable = |round: &Round| {
+            round.sets == sets
+                && (!round.finished || now_ms < round.begun_ms + ROLL_LIFE_MS || round.still_holds(context))
+        };
         if !self.round.as_ref().is_some_and(is_usable) {
             self.call(members(context).collect(), leaders(context).map(|(_, leader)| leader).collect(), context);
             let leaders = leaders(context).map(|(ledger, leader)| (ledger, vec![leader])).collect();
