@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_types::{
-    Admission, Application, Draft, Entry, Execution, Hash, Header, Height, Identity, LedgerId, PartitionId, Party,
-    Rejection, SetId, Views,
+    Admission, Application, Draft, Entry, Epoch, Execution, Hash, Header, Height, Identity, LedgerId, PartitionId,
+    Party, Rejection, SetId, Views,
 };
 
 use crate::config::HOT_CHUNKS_DEFAULT;
@@ -112,6 +112,20 @@ impl Application for Inventory {
     fn solo_due_ms(&self, ledger: LedgerId) -> Option<u64> {
         let side = Some(&self.side(ledger)?.state).filter(|side| side.summary.restoring.is_none())?;
         [side.summary.lapses.due_ms(), side.summary.outage.due_ms, side.idle_units_due_ms()].into_iter().flatten().min()
+    }
+
+    fn sides(&self) -> Vec<(PartitionId, Epoch)> {
+        self.openings().sides.iter().map(|(&side, &epoch)| (side, epoch)).collect()
+    }
+
+    fn sides_version(&self) -> u64 {
+        self.openings().sides.size() as u64
+    }
+
+    fn proposed_sides(&self) -> Vec<PartitionId> {
+        let (latest, decided) = (&self.sides[0].state.summary.openings.sides, &self.openings().sides);
+        let all = latest.keys().take_while(|_| latest.size() > decided.size());
+        all.copied().filter(|side| !decided.contains_key(side)).collect()
     }
 
     fn party_of(&self, key: &Identity) -> Option<Party> {

@@ -33,6 +33,9 @@ impl Inventory {
     pub(crate) fn screen(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let opened = Opened::new(&self.network, self.partition, entry).ok_or(Rejection::Invalid)?;
         let (owner, author) = (opened.owner(), opened.author().map(Author::party));
+        if matches!(entry, Entry::Opening(_)) {
+            return Err(Rejection::Invalid);
+        }
         let (work, may_be_replay) = match &opened {
             Opened::Batch(batch) => (self.screen_batch(batch)?, self.may_be_replay(batch, entry)),
             _ => (self.screen_carried(&opened, entry)?, false),
@@ -72,6 +75,9 @@ impl Inventory {
 
     fn screen_carried(&mut self, opened: &Opened, entry: &Entry) -> Result<u64, Rejection> {
         let side = opened.owner().and_then(|ledger| self.side(ledger)).ok_or(Rejection::Invalid)?;
+        if side.state.summary.set.id.is_unknown() {
+            return Err(Rejection::Early);
+        }
         // Only decided state makes an entry stale: the block that has it may still be dropped.
         if !opened.is_news(&side.decided().summary) {
             return Err(Rejection::Stale);

@@ -137,6 +137,14 @@ impl Inventory {
         }
         let place = self.enter(draft, rules)?;
         let Place { ref parts, trades, follows_merge } = place;
+        for entry in entries {
+            let Entry::Opening(set) = entry else { continue };
+            let link = draft.links.iter().position(|link| link.set == set.id).ok_or("an opening is for another set")?;
+            let own = &mut self.sides[parts[link].slot].state.summary.set;
+            if !std::mem::replace(own, set.clone()).id.is_unknown() {
+                return Err("the side has begun already".into());
+            }
+        }
         for part in parts {
             let track = &mut self.sides[part.slot];
             if rules.forms_a_star() && !track.start().summary.rules.forms_a_star() {

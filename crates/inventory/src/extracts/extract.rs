@@ -138,6 +138,8 @@ pub struct SideNews {
 pub struct StarNews {
     pub siblings: Vec<(PartitionId, Sibling)>,
     pub holders: HolderNews,
+    /// The set that a side of an opened partition begins with.
+    pub first_set: Option<Arc<ValidatorSet>>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -189,7 +189,11 @@ impl Side {
             policies: new.v2.policies.changes(),
             orders: Var(new.v2.orders.count()),
             pruned: self.pools.pruned_since(before.pools),
-            star: StarNews { siblings: new.siblings.news(&old.siblings), holders: new.holders.news(&old.holders) },
+            star: StarNews {
+                siblings: new.siblings.news(&old.siblings),
+                holders: new.holders.news(&old.holders),
+                first_set: (old.set.id.is_unknown() && !new.set.id.is_unknown()).then(|| new.set.clone()),
+            },
             is_retold: awaits_retelling(&old.rewinds) && !awaits_retelling(&new.rewinds),
         }
     }

@@ -47,6 +47,8 @@ impl<'a> Opened<'a> {
             }
             (Entry::Evidence(evidence), &[ledger]) => Opened::Evidence(ledger, evidence),
             (Entry::Marker { .. } | Entry::SnapshotRequest, _) => Opened::Marker,
+            // It takes effect before the block's entries do.
+            (Entry::Opening(_), _) if partition.is_opened() => Opened::Marker,
             _ => return None,
         };
         opened.owner().is_none_or(|ledger| ledgers.contains(&ledger)).then_some(opened)
@@ -103,7 +105,7 @@ impl<'a> Opened<'a> {
                 let channel = side.channels.get(&handover.header.draft.partition);
                 channel.is_none_or(|channel| !channel.peer_sets.has_reached(handover.set.id))
             }
-            Opened::Handover(handover) => handover.set.id.epoch > side.set.id.epoch,
+            Opened::Handover(handover) => side.set.id.is_unknown() || handover.set.id.epoch > side.set.id.epoch,
             Opened::Evidence(_, evidence) => {
                 validators::without(validators::successor(&side.set, &None), &evidence.offender).is_some()
             }
@@ -126,7 +128,7 @@ impl<'a> Opened<'a> {
                 channel.is_some_and(|channel| channel.can_read(&handover.decision))
                     && !side.is_too_new(network, handover)
             }
-            Opened::Handover(handover) => handover.set.id.epoch == side.set.id.epoch + 1,
+            Opened::Handover(handover) => Some(handover.set.id.epoch) == side.set.id.epoch.checked_add(1),
             Opened::Reveal(reveal) => reveal.is_ready(side),
             _ => true,
         }

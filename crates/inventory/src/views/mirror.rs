@@ -51,7 +51,7 @@ impl Side {
             channel.mirror(status);
         }
         let summary = &mut self.summary;
-        news.next_set.into_iter().for_each(|set| summary.set = set);
+        news.next_set.or(news.star.first_set).into_iter().for_each(|set| summary.set = set);
         news.keys.into_iter().for_each(|keys| keys.apply(Arc::make_mut(&mut summary.authority)));
         news.policies.into_iter().for_each(|(pool, policy)| summary.v2.policies.set(pool, policy));
         summary.v2.orders = Orders::counted(news.orders.0);
