@@ -97,7 +97,7 @@ fn plan(workload: Workload, shape: &Shape, routes: &Routes) -> Result<Plan> {
         return Ok(Plan::of_mix(survey::mix(routes, shape.seed)?, shape, &marketplaces, run));
     }
     for name in PARTITIONS.map(|part| shape.ledgers.name(part)) {
-        ensure!(routes.network().partition_named(&name).is_some(), "workloads need a network with {name}");
+        ensure!(routes.network().combination_named(&name).is_some(), "workloads need a network with {name}");
     }
     ensure!(workload != Workload::Churn || routes.localnet.is_some(), "churn starts validators, so it needs --dir");
     Ok(Plan::new(workload, shape, routes.regions.len(), run))

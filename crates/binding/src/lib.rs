@@ -121,7 +121,7 @@ impl Knowledge {
 
     pub fn latest(&self, partition: &str) -> Option<String> {
         let _working = working();
-        Some(self.read_tokens.latest(self.verifier.network().partition_named(partition)?)?.0)
+        Some(self.read_tokens.latest(self.verifier.network().combination_named(partition)?)?.0)
     }
 }
 

@@ -1,6 +1,5 @@
 //! Margins between ledgers, as people write and read them.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -33,10 +32,9 @@ pub struct Pair {
 
 /// `sets` holds one set for each ledger, in the order of their ids.
 pub fn pairs(network: &Network, sets: &[Arc<ValidatorSet>]) -> Vec<Pair> {
-    let mut ids = BTreeSet::<(LedgerId, LedgerId)>::new();
-    for ledgers in network.partitions().map(|partition| network.ledgers_of(partition)) {
-        ids.extend(ledgers.iter().flat_map(|&a| ledgers.iter().map(move |&b| (a, b))).filter(|(a, b)| a < b));
-    }
+    // Any two may come to share a partition.
+    let count = sets.len() as LedgerId;
+    let ids = (0..count).flat_map(|a| (a + 1..count).map(move |b| (a, b)));
     let pair = |(a, b): (LedgerId, LedgerId)| {
         let (one, other) = (&sets[usize::from(a)], &sets[usize::from(b)]);
         let connected = one.connected_to(other);
@@ -48,7 +46,7 @@ pub fn pairs(network: &Network, sets: &[Arc<ValidatorSet>]) -> Vec<Pair> {
             bundles_refused: !connected && (one.require_overlap || other.require_overlap),
         }
     };
-    ids.into_iter().map(pair).collect()
+    ids.map(pair).collect()
 }
 
 impl fmt::Display for Pair {

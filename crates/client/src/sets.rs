@@ -48,7 +48,7 @@ impl Client {
             if outcome.is_ahead_of(self.network()) {
                 self.follow_directory(Some(gateway)).await?;
             }
-            if !self.network().partitions().contains(&partition) {
+            if !self.network().knows(partition) {
                 return Err(VerifyError::Proof(ProofError::Malformed).into());
             }
             self.follow(Some(gateway), partition).await
@@ -64,7 +64,10 @@ impl Client {
             failure = failure.and(result);
         }
         failure?;
-        self.recall_for(partition, &proof.quorums).await
+        for source in self.config.verifier.sources(partition) {
+            self.recall_for(source, &proof.quorums).await?;
+        }
+        Ok(())
     }
 
     /// Gives the verifier the retired sets that it needs for these quorums.
@@ -104,6 +107,11 @@ impl Client {
 
     /// Learns the partition's new handovers from one gateway, or else from any.
     pub(crate) async fn follow(&self, gateway: Option<usize>, partition: PartitionId) -> Result<(), Error> {
+        let sources = self.config.verifier.sources(partition);
+        futures_util::future::try_join_all(sources.map(|source| self.follow_listed(gateway, source))).await.map(drop)
+    }
+
+    async fn follow_listed(&self, gateway: Option<usize>, partition: PartitionId) -> Result<(), Error> {
         let latest = || self.config.verifier.sets(partition).latest_ids();
         loop {
             let after = latest();

@@ -89,7 +89,7 @@ impl ReadTokens {
     /// Returns whether the token was understood.
     pub(crate) fn note_answer(&self, outcome: &Outcome) -> bool {
         let proven = || {
-            let partition = self.network().partition_named(outcome.partition.as_ref()?)?;
+            let partition = self.network().combination_named(outcome.partition.as_ref()?)?;
             Some(Place::new(partition, outcome.certificate.as_ref()?.scope(), outcome.height?))
         };
         let places = outcome.token.as_ref().map(|token| token.places(self.network()));
@@ -170,8 +170,10 @@ impl ReadTokens {
         if request.consistency != Some(Consistency::Local) {
             return attached;
         }
-        let (seen, mut tokens) = (lock(&self.seen), Vec::new());
-        for (&(partition, ledger, cuts), chain) in seen.range(self.keys_for(request)) {
+        let (seen, keys, mut tokens) = (lock(&self.seen), self.keys_for(request), Vec::new());
+        let is_known = keys.start().0 == keys.end().0;
+        let may_be_read = |partition| is_known || !self.network().knows(partition);
+        for (&(partition, ledger, cuts), chain) in seen.range(keys).filter(|(key, _)| may_be_read(key.0)) {
             // A block on every ledger's chain stands for the lower ones of each.
             let joint = seen.get(&(partition, None, cuts)).and_then(Chain::highest).map(|(height, _)| *height);
             if let Some((_, token)) = chain.highest().filter(|(height, _)| ledger.is_none() || Some(*height) > joint) {

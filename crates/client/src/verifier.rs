@@ -1,4 +1,6 @@
-//! Verifies certificates at a pairing for each block, and follows each partition's validator sets.
+//! Verifies certificates at a pairing for each block, and follows each listed partition's validator sets.
+//!
+//! An epoch has the same set in every partition, so those of an opened partition are its ledgers' base chains'.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -88,12 +90,14 @@ pub struct Verifier {
     /// Only checkpoints move it. A handover doesn't tell what the old set had approved.
     horizon: Mutex<Horizon>,
     remembered: Mutex<Remembered>,
+    /// By block, so that threads check a proof of an opened partition once between them.
+    proving: [Mutex<()>; 32],
 }
 
 impl Verifier {
     pub fn new(network: Arc<Network>) -> Verifier {
-        let (networks, partitions, awaited, horizon, remembered) = Default::default();
-        let verifier = Verifier { networks, partitions, awaited, horizon, remembered };
+        let (networks, partitions, awaited, horizon, remembered, proving) = Default::default();
+        let verifier = Verifier { networks, partitions, awaited, horizon, remembered, proving };
         verifier.publish(network, &mut BTreeMap::new());
         verifier
     }
@@ -128,7 +132,22 @@ impl Verifier {
 
     /// Panics on a partition that is not of this network.
     pub fn sets(&self, partition: PartitionId) -> Arc<Sets> {
+        if partition.is_opened() {
+            let bases = self.sources(partition).map(|base| self.sets(base)).collect();
+            return Arc::new(Sets::of_base_chains(self.network().clone(), partition, bases));
+        }
         lock(&self.partitions[partition.index()].sets).clone()
+    }
+
+    /// The listed partitions whose handovers tell this one's sets, in ascending order. An unknown one has none.
+    pub(crate) fn sources(&self, partition: PartitionId) -> impl Iterator<Item = PartitionId> + use<> {
+        let network = self.network();
+        let sources: SmallVec<[_; 4]> = match partition.members() {
+            _ if !network.knows(partition) => SmallVec::new(),
+            Some(members) => members.iter().map(|&ledger| network.base_chain(ledger)).collect(),
+            None => smallvec::smallvec![partition],
+        };
+        sources.into_iter()
     }
 
     /// Verifies the additions and handovers that aren't known, and keeps them for good, up to the first that fails.
@@ -243,7 +262,7 @@ impl Verifier {
     /// Puts a failure down to the directory, if the outcome or its operation names a partition that this verifier doesn't know.
     fn explain(&self, outcome: &Outcome, expected: Expected, error: VerifyError) -> VerifyError {
         let named = expected.op.and_then(Operation::destination);
-        let is_unknown = |name: &str| self.network().partition_named(name).is_none();
+        let is_unknown = |name: &str| self.network().combination_named(name).is_none();
         let is_ahead =
             outcome.is_ahead_of(self.network()) || (error == VerifyError::Operation && named.is_some_and(is_unknown));
         if is_ahead { VerifyError::UnknownPartition } else { error }
@@ -295,20 +314,23 @@ impl Verifier {
 
     /// The sets that a verified certificate rests on, and that have handed over since; see [`retired_sets`].
     pub fn retired(&self, certificate: &Certificate) -> Vec<SetId> {
-        self.partition_of(certificate).map(|of| retired_sets(certificate, &lock(&of.sets))).unwrap_or_default()
+        self.sources_of(certificate).flat_map(|source| retired_sets(certificate, &lock(&source.sets))).collect()
     }
 
     /// Whether one of those sets was known to have retired by then, so that it can't have ordered what was sent then.
     pub(crate) fn had_retired(&self, certificate: &Certificate, then: Instant) -> bool {
-        let Some(partition) = self.partition_of(certificate) else { return false };
-        let (retired, advances) = (self.retired(certificate), lock(&partition.advances));
-        let known_then = advances.iter().find(|(at, _)| *at > then).map(|(_, sets)| sets);
-        let is_older = |id: &SetId, sets: &Vec<SetId>| sets.iter().any(|set| set.ledger == id.ledger && id < set);
-        retired.iter().any(|id| known_then.is_none_or(|sets| is_older(id, sets)))
+        self.sources_of(certificate).any(|source| {
+            let retired = retired_sets(certificate, &lock(&source.sets));
+            let advances = lock(&source.advances);
+            let known_then = advances.iter().find(|(at, _)| *at > then).map(|(_, sets)| sets);
+            let is_older = |id: &SetId, sets: &Vec<SetId>| sets.iter().any(|set| set.ledger == id.ledger && id < set);
+            retired.iter().any(|id| known_then.is_none_or(|sets| is_older(id, sets)))
+        })
     }
 
-    fn partition_of(&self, certificate: &Certificate) -> Option<&Partition> {
-        self.partitions.get(usize::from(certificate.proof.as_ref()?.header.draft.partition.number()?))
+    fn sources_of(&self, certificate: &Certificate) -> impl Iterator<Item = &Partition> {
+        let sources = certificate.proof.iter().flat_map(|proof| self.sources(proof.header.draft.partition));
+        sources.map(|source| &self.partitions[source.index()])
     }
 
     pub(crate) fn has_proof_of(&self, block: Hash) -> bool {
@@ -336,9 +358,11 @@ impl Verifier {
             return Ok(known);
         }
         let id = proof.header.draft.partition;
-        let _proving = lock(
-            &id.number().and_then(|number| self.partitions.get(number.into())).ok_or(ProofError::Malformed)?.proving,
-        );
+        if !self.network().knows(id) {
+            return Err(ProofError::Malformed);
+        }
+        let _listed = id.number().map(|number| lock(&self.partitions[number.into()].proving));
+        let _opened = id.is_opened().then(|| lock(&self.proving[usize::from(block.0[0]) % self.proving.len()]));
         if let Some(known) = sufficient() {
             return Ok(known);
         }

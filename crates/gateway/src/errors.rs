@@ -44,6 +44,16 @@ pub fn lacks_addition() -> OpError {
     OpError::new(ErrorCode::PartitionUnavailable, message)
 }
 
+pub fn too_many_unopened() -> OpError {
+    OpError::new(ErrorCode::Overloaded, "this gateway awaits too many partitions that no ledger has opened")
+}
+
+pub fn unopened(ledger: &str) -> OpError {
+    let message =
+        format!("{ledger} has not opened this partition, as far as this node knows, so it has no units there");
+    OpError::new(ErrorCode::PartitionUnavailable, message)
+}
+
 pub fn solo() -> OpError {
     OpError::new(ErrorCode::PartitionUnavailable, "the partition's ledgers are working apart, so it takes no bundles")
 }

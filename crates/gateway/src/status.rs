@@ -61,6 +61,8 @@ impl Status {
         ledger: LedgerId,
     ) -> impl Iterator<Item = std::borrow::Cow<'a, str>> {
         let names = network.partitions_of(ledger).map(|partition| network.partition_name(partition));
+        let own = self.ledgers.iter().filter(move |own| own.name == network.ledger(ledger).name);
+        let names = names.chain(own.flat_map(|own| &own.opened).map(Into::into));
         names.filter(|name| self.partitions.iter().all(|seen| seen.name != *name))
     }
 }
@@ -218,6 +220,9 @@ pub struct LedgerStatus {
     #[serde(default)]
     #[schema(value_type = u16)]
     pub last_partition: PartitionId,
+    /// The partitions that have opened by themselves, as far as this node's account or operator is known there.
+    #[serde(default)]
+    pub opened: Vec<String>,
     /// The number of the rules that its base chain has taken up, or 0 if this node doesn't follow that.
     #[serde(default)]
     pub rules: u32,

@@ -86,7 +86,7 @@ pub fn troubles(shared: &Shared) -> Vec<Trouble> {
 
 /// Whether the trouble keeps this process from being ready.
 pub fn disables(shared: &Shared, trouble: &Trouble) -> bool {
-    let partition = trouble.partition.as_deref().and_then(|name| shared.network().partition_named(name));
+    let partition = trouble.partition.as_deref().and_then(|name| shared.network().combination_named(name));
     let is_excused = partition.is_some_and(|partition| shared.health.is_excused_in(partition));
     trouble.kind.disables() && !(trouble.kind == TroubleKind::Stalled && is_excused && !shared.health.is_relieved())
 }

@@ -47,12 +47,12 @@ impl<'a> ReadView<'a> {
 
     /// Those of them to which this one has channels.
     pub fn peers(self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
-        self.replica.app().peers(ledger).filter(move |peer| self.network.partitions().contains(peer))
+        self.replica.app().peers(ledger).filter(move |peer| self.network.knows(*peer))
     }
 
     /// Whether the ledger has opened a partition that this process's directory lacks. Only its base chain can tell.
     pub fn lacks_partition_of(self, ledger: LedgerId) -> bool {
-        self.replica.app().peers(ledger).any(|peer| !self.network.partitions().contains(&peer))
+        self.replica.app().peers(ledger).any(|peer| !self.network.knows(peer))
     }
 
     /// Whether the ledgers accept this gateway's key for an operator, or for `None` its account, as far as the replica

@@ -139,6 +139,10 @@ impl Additions {
         self.write(&recorded)
     }
 
+    pub fn is_first_disk(&self) -> bool {
+        self.recorded.lock().tenure.is_first_disk
+    }
+
     /// A validator has caught up with a base chain since it started. Only the first time counts.
     pub fn note(&self, sighting: Sighting) -> Result<()> {
         let mut recorded = self.recorded.lock();

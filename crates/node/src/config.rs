@@ -107,7 +107,7 @@ impl Config {
         let Some(names) = &self.partitions else { return Ok(network.partitions().collect()) };
         ensure!(!names.is_empty(), "the list of partitions is empty; leave it out to run all of them");
         let find = |name: &String| {
-            network.partition_named(name).with_context(|| format!("the network has no partition {name:?}"))
+            network.combination_named(name).with_context(|| format!("the network has no partition {name:?}"))
         };
         let mut partitions = names.iter().map(find).collect::<Result<Vec<_>>>()?;
         partitions.sort_unstable();

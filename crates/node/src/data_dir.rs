@@ -79,7 +79,7 @@ pub(crate) fn partitions_in(folder: &Path, network: &Network) -> Result<Vec<Part
     let known = |name: &String| {
         let lacking =
             || format!("{} has the partition {name}, which directory.json beside the genesis lacks", folder.display());
-        network.partition_named(name).with_context(lacking)
+        network.combination_named(name).with_context(lacking)
     };
     stores_in(folder)?.iter().map(known).collect()
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, PoisonError, RwLock};
 
 use anyhow::Result;
-use chimera_types::{Identity, Network, PartitionId};
+use chimera_types::{Identity, Lineages, Network, PartitionId};
 use prometheus_client::registry::Registry;
 
 use crate::duties::Duties;
@@ -26,6 +26,8 @@ pub(crate) struct Shared<R> {
     pub partition_count: AtomicUsize,
     pub genesis: PathBuf,
     pub grow: OnceLock<Box<dyn Fn(Duties) -> Result<()> + Send + Sync>>,
+    pub follow: OnceLock<Box<dyn Fn(PartitionId) -> Result<()> + Send + Sync>>,
+    pub lineages: Lineages,
     pub identity: Identity,
     pub metrics: Metrics,
     pub connected: Connected,
@@ -90,6 +92,17 @@ impl<R> Handle<R> {
             self.0.shutdown.end(Err(error));
         }
         Ok(())
+    }
+
+    /// Has a gateway follow an opened partition until it stops, as far as its config allows. It never blocks.
+    pub fn follow(&self, partition: PartitionId) {
+        if let Some(Err(error)) = self.0.follow.get().map(|follow| follow(partition)) {
+            self.0.shutdown.end(Err(error));
+        }
+    }
+
+    pub fn lineages(&self) -> &Lineages {
+        &self.0.lineages
     }
 
     pub fn has_ended(&self) -> bool {

@@ -53,6 +53,7 @@ pub(crate) struct Launcher<H: Hook> {
     /// The height at which each partition last diverged with no snapshot to install.
     pub divergences: Mutex<BTreeMap<PartitionId, Height>>,
     pub newest_sets: NewestSets,
+    pub sides: parking_lot::Mutex<crate::sides::Sides>,
 }
 
 /// While the directory has an older format: the partitions whose logs have yet to be opened, and those that wait for them.
@@ -86,6 +87,9 @@ impl<H: Hook> Launcher<H> {
     /// A gateway runs the partitions that it has a key for, an archive its ledger's, and a validator those of the ledgers
     /// that it is or was in.
     pub fn is_wanted(&self, partition: PartitionId) -> bool {
+        if partition.is_opened() {
+            return self.sides.lock().wants(partition);
+        }
         let duties = self.shared.duties();
         let is_own = |&ledger: &LedgerId| duties.role.archived() == Some(ledger) || self.data.has_joined(ledger);
         !duties.role.accounts_in(partition).is_empty() || duties.network.ledgers_of(partition).iter().any(is_own)
@@ -132,6 +136,7 @@ impl<H: Hook> Launcher<H> {
         let count = duties.network.partitions().len();
         *self.shared.duties.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(duties);
         self.shared.partition_count.store(count, Release);
+        self.review_sides();
         lock(&self.started).values().for_each(|mailbox| mailbox.bell.ring());
         self.warn_of_unserved_ledgers();
         self.start_wanted()
@@ -226,6 +231,7 @@ impl<H: Hook> Launcher<H> {
             launcher.lookout.forget(id);
             partition.close()?;
             launcher.put_back_parcels(id);
+            launcher.sides.lock().note_closing(id);
             lock(&launcher.started).remove(&id);
             // It may be due to open again, or the validator may have joined just as the probation ran out.
             if launcher.is_wanted(id) {

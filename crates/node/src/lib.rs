@@ -43,6 +43,7 @@ mod relayer;
 mod report;
 pub mod roll;
 mod shutdown;
+mod sides;
 mod storage;
 mod worker;
 mod writes;

@@ -141,6 +141,8 @@ impl<R: Send + 'static> Node<R> {
             partition_count,
             genesis,
             grow,
+            follow: Default::default(),
+            lineages: Default::default(),
             identity,
             metrics,
             connected,
@@ -172,7 +174,10 @@ impl<R: Send + 'static> Node<R> {
             taken_parcels: Default::default(),
             divergences: Default::default(),
             newest_sets: Default::default(),
+            sides: Default::default(),
         });
+        let weak = Arc::downgrade(&launcher);
+        shared.follow.get_or_init(|| Box::new(move |id| weak.upgrade().map_or(Ok(()), |launcher| launcher.follow(id))));
         let weak = Arc::downgrade(&launcher);
         shared
             .grow

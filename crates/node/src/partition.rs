@@ -45,6 +45,8 @@ pub(crate) struct Partition<H: Hook> {
     /// When the next turn is due, unless an input calls for one.
     turn_at: Duration,
     is_on_probation: bool,
+    /// All sides that this process has opened here have begun.
+    has_begun: bool,
     peers: Peers,
     keeper: Keeper,
     frames: Frames,
@@ -97,7 +99,7 @@ fn open_replica<H: Hook>(
     let (duties, config) = (launcher.shared.duties(), &launcher.config);
     let network = duties.network.clone();
     let durability = if launcher.mirrors() { Durability::Lazy } else { Durability::Synced };
-    let keys = duties.role.accounts_in(partition);
+    let keys = duties.keys_in(partition);
     let roles: Vec<_> = keys.iter().map(|(author, key)| (author.clone(), key.identity())).collect();
     let path = match launcher.mirrors() {
         false => launcher.data.store(partition)?,
@@ -125,7 +127,12 @@ fn open_replica<H: Hook>(
     let mut checkpoint = handovers.newest()?;
     checkpoint.extend(launcher.checkpoint.iter().flat_map(|given| given.steps(&network, partition)).cloned());
     let config = chimera_consensus::Config {
-        history: History { store: handovers.clone(), checkpoint, ..History::default() },
+        history: History {
+            store: handovers.clone(),
+            checkpoint,
+            lineages: launcher.shared.lineages.clone(),
+            ..History::default()
+        },
         network,
         partition,
         secret: launcher.secret.clone(),
@@ -178,8 +185,9 @@ impl<H: Hook> Partition<H> {
             hook,
             replica,
             turn_at: Duration::ZERO,
+            has_begun: false,
             is_on_probation: !launcher.is_wanted(id),
-            peers: Peers::new(launcher.config.seeds.clone(), launcher.contacts.clone()),
+            peers: Peers::new(launcher.config.seeds.clone(), launcher.contacts.clone(), shared.lineages.clone()),
             keeper,
             frames: Frames::default(),
             storage: Storage::new(shared.shutdown.clone(), bell, launcher.new_writes(), folder, snapshots),
@@ -249,6 +257,9 @@ impl<H: Hook> Partition<H> {
     /// turn that finds nothing to do costs more than any of those.
     fn work(&mut self, replica: &mut Replica, tools: &mut Tools, events: &mut Vec<Event>) -> Result<Next> {
         let is_rung = self.mailbox.bell.answer();
+        if self.id.is_opened() && (is_rung || !self.has_begun) && !self.launcher.mirrors() {
+            self.has_begun = self.launcher.begin_sides(replica, self.now());
+        }
         self.release_synced(replica, &mut tools.links);
         self.take_inputs(replica, tools, events);
         if self.handle_outputs(replica, tools)?
@@ -353,6 +364,9 @@ impl<H: Hook> Partition<H> {
         self.hook.turn(replica, now);
         let news = self.handle_outputs(replica, tools)?;
 
+        if let (&[ledger], false) = (replica.sets().ledgers(), self.launcher.mirrors()) {
+            self.launcher.start_sides(ledger, replica)?;
+        }
         if let Some(ledger) = self.unsighted.take_if(|ledger| replica.has_started(*ledger)) {
             self.launcher.additions.note(Sighting::of(replica, ledger))?;
         }

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use chimera_types::{Identity, LedgerId, SetId, Sets, ValidatorSet};
+use chimera_types::{Identity, LedgerId, Lineages, SetId, Sets, ValidatorSet};
 use parking_lot::Mutex;
 
 use crate::contacts::{Contact, Contacts};
@@ -23,9 +23,15 @@ pub(crate) struct NewestSets {
 
 impl NewestSets {
     /// Adds what a partition knows, and returns the sets of its ledgers that are newer still.
-    fn exchange(&self, known: &Sets) -> Vec<Arc<ValidatorSet>> {
+    fn exchange(&self, known: &Sets, lineages: &Lineages) -> Vec<Arc<ValidatorSet>> {
         let (mut sets, mut newer) = (self.sets.lock(), Vec::new());
         for own in known.ledgers().iter().map(|&ledger| known.latest(ledger)) {
+            if own.id.is_unknown() {
+                // Its opening is to be had from the ledger's present validators.
+                newer.push(lineages.latest(known.network(), own.id.ledger));
+                newer.extend(sets.get(&own.id.ledger).cloned());
+                continue;
+            }
             let newest = sets.entry(own.id.ledger).or_insert_with(|| known.first(own.id.ledger).clone());
             if newest.id < own.id {
                 *newest = own.clone();
@@ -44,14 +50,15 @@ pub(crate) struct Peers {
     /// The version of [`NewestSets`] that was last looked at.
     version: u64,
     contacts: Contacts,
+    lineages: Lineages,
     /// Followers are those without an address.
     known: BTreeMap<Identity, Contact>,
     arrivals_due: Duration,
 }
 
 impl Peers {
-    pub fn new(seeds: Vec<Seed>, contacts: Contacts) -> Peers {
-        Peers { seeds, contacts, ..Peers::default() }
+    pub fn new(seeds: Vec<Seed>, contacts: Contacts, lineages: Lineages) -> Peers {
+        Peers { seeds, contacts, lineages, ..Peers::default() }
     }
 
     /// Follows the arrivals and the validator sets, and returns whether those sets have changed.
@@ -66,9 +73,9 @@ impl Peers {
             return false;
         }
         (self.sets, self.version) = (sets.latest_ids(), version);
-        let newer = newest.exchange(sets);
+        let newer = newest.exchange(sets, &self.lineages);
         // Those who have just left may still hold blocks that others need.
-        let previous = self.sets.iter().map(|id| id.previous());
+        let previous = self.sets.iter().filter(|id| !id.is_unknown()).map(|id| id.previous());
         let recent: Vec<_> = self.sets.iter().copied().chain(previous).filter_map(|id| sets.get(id)).collect();
         let validators = recent.iter().chain(&newer);
         let cards = validators.flat_map(|set| &set.validators).map(|v| (v.card.identity, &v.card.address));

@@ -28,7 +28,7 @@ impl TravelerKey {
 // Clients tell by these words that a node, of any release, may lack an addition.
 const NO_LEDGER: &str = "there is no ledger";
 const NO_PARTITION: &str = "there is no partition";
-pub(crate) const NO_SUCH_BUNDLES: &str = "the network has no partition of exactly these ledgers";
+const NO_SUCH_BUNDLES: &str = "the network has no partition of exactly these ledgers";
 
 pub fn ledger_named(network: &Network, field: &str, name: &str) -> Result<LedgerId, OpError> {
     network.ledger_named(name).ok_or_else(|| OpError::invalid(field, format_args!("{NO_LEDGER} {name:.64}")))
@@ -42,7 +42,7 @@ pub(crate) fn partition_named(
     ledger: Option<&str>,
 ) -> Result<PartitionId, OpError> {
     let unknown = || OpError::invalid(field, format_args!("{NO_PARTITION} {name:.300}; its ledgers go in order"));
-    let partition = network.partition_named(name).ok_or_else(unknown)?;
+    let partition = network.combination_named(name).ok_or_else(unknown)?;
     match ledger {
         Some(ledger) if !network.ledgers_of(partition).contains(&ledger_named(network, "ledger", ledger)?) => {
             Err(OpError::invalid(field, format_args!("{name} has no items of {ledger}")))

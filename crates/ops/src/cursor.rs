@@ -162,28 +162,37 @@ impl ListBookings {
         CursorScope::new(LIST, network, (&self.ledger, pools, units))
     }
 
-    /// The partitions that it goes through, in order.
+    /// The listed partitions that it goes through, in order, or the one that it names.
     fn partitions(&self, network: &Network) -> Result<Vec<PartitionId>, OpError> {
         let ledger = crate::ledger_named(network, "ledger", &self.ledger)?;
         match &self.partition {
             Some(name) => Ok(vec![crate::compile::partition_named(network, "partition", name, Some(&self.ledger))?]),
-            None => Ok(network.partitions().filter(|&id| network.ledgers_of(id).contains(&ledger)).collect()),
+            None => Ok(network.partitions_of(ledger).collect()),
         }
     }
 
     /// The partition of this page, and the position in its records.
     pub fn start(&self, network: &Network) -> Result<(PartitionId, u64), OpError> {
-        let partitions = self.partitions(network)?;
+        let (partitions, ledger) = (self.partitions(network)?, crate::ledger_named(network, "ledger", &self.ledger)?);
         let Some(cursor) = self.scope(network).position(self.cursor.as_deref())? else { return Ok((partitions[0], 0)) };
         let parsed = cursor.split_once('.').and_then(|(id, at)| id.parse().ok().zip(at.parse().ok()));
-        let known = parsed.filter(|(partition, _)| partitions.contains(partition));
+        let is_opened = |id: PartitionId| id.is_opened() && network.knows(id) && network.may_have(id, ledger);
+        let known = parsed.filter(|&(id, _)| partitions.contains(&id) || (self.partition.is_none() && is_opened(id)));
         known.ok_or_else(|| OpError::invalid("cursor", "must be an earlier page's `next`"))
     }
 
-    /// The cursor that goes on at this position of the partition, or with none, in the next partition.
-    pub fn cursor_after(&self, network: &Network, partition: PartitionId, next: Option<u64>) -> Option<String> {
-        let following = || self.partitions(network).ok()?.into_iter().find(|&id| id > partition).map(|id| (id, 0));
-        let (partition, at) = next.map(|next| (partition, next)).or_else(following)?;
+    /// The cursor that goes on at this position of the partition, or with none, in the next partition. `opened` is the
+    /// ledger's next opened one, and those come after the listed ones.
+    pub fn cursor_after(
+        &self,
+        network: &Network,
+        partition: PartitionId,
+        next: Option<u64>,
+        opened: Option<PartitionId>,
+    ) -> Option<String> {
+        let opened = opened.filter(|_| self.partition.is_none());
+        let following = || self.partitions(network).ok()?.into_iter().chain(opened).find(|&id| id > partition);
+        let (partition, at) = next.map(|next| (partition, next)).or_else(|| Some((following()?, 0)))?;
         Some(self.scope(network).cursor(format_args!("{partition}.{at}")))
     }
 }

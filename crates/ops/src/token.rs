@@ -162,7 +162,7 @@ impl Place {
     }
 
     pub(crate) fn fits(&self, network: &Network) -> bool {
-        network.partitions().contains(&self.partition)
+        network.knows(self.partition)
             && self.ledger.is_none_or(|ledger| network.ledgers_of(self.partition).contains(&ledger))
     }
 }

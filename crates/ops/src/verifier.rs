@@ -84,8 +84,8 @@ impl Outcome {
     /// Whether it names a partition that must have been added since.
     pub fn is_ahead_of(&self, network: &Network) -> bool {
         let proof = self.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
-        (self.partition.as_ref().is_some_and(|name| network.partition_named(name).is_none())
-            && proof.is_none_or(|proof| proof.header.draft.partition >= network.partitions().end))
+        (self.partition.as_ref().is_some_and(|name| network.combination_named(name).is_none())
+            && proof.is_none_or(|proof| !network.knows(proof.header.draft.partition)))
             || self.token.as_ref().is_some_and(|token| token.is_ahead_of(network))
     }
 
@@ -177,7 +177,7 @@ impl ProvenBlock {
             let operator = leaf.author.operator().map(|ledger| network.ledger(ledger).name.as_str());
             let same =
                 |command: wire::Command| command.key == leaf.key && command.body.digest(&mut bytes) == leaf.operation;
-            op.partition(network) == Ok(self.partition)
+            op.partition(network) == Ok(self.partition.with_serial(0))
                 && op.operator() == operator
                 && op.compile(network, certificate.salt).is_ok_and(same)
         };

@@ -178,6 +178,11 @@ impl Network {
         Listed { start: PartitionId::MIN, end: PartitionId::listed(self.partitions.len() as u16) }
     }
 
+    /// If so, no partition can open by itself.
+    pub fn lists_every_combination(&self) -> bool {
+        1usize.checked_shl(self.ledgers.len() as u32) == Some(self.partitions.len() + 1)
+    }
+
     /// Whether the partition is listed, or could be opened by ledgers of this network.
     pub fn knows(&self, partition: PartitionId) -> bool {
         match partition.members() {

@@ -26,6 +26,8 @@ pub struct Sets {
     openings: BTreeMap<LedgerId, (Step, Hash)>,
     /// Where an opening's set must be found. Without them it must be its ledger's very first.
     lineages: Option<Lineages>,
+    /// Only for [`Sets::of_base_chains`].
+    base_chains: Vec<Arc<Sets>>,
     /// For each ledger, the steps that are in memory, by epoch, each with its line.
     steps: BTreeMap<LedgerId, Vec<(Step, Hash)>>,
     /// With it, how many steps of each ledger stay in memory.
@@ -57,11 +59,20 @@ impl Sets {
             first,
             openings: BTreeMap::new(),
             lineages: None,
+            base_chains: Vec::new(),
             steps,
             store: None,
             committees: Arc::default(),
             sound_cards: Arc::default(),
         }
+    }
+
+    /// An opened partition's sets for a client, from those of its ledgers' base chains, in order.
+    ///
+    /// They don't tell at which heights a set served. That never stopped retired keys, since a forger chooses the height.
+    pub fn of_base_chains(network: Arc<Network>, partition: PartitionId, base_chains: Vec<Arc<Sets>>) -> Sets {
+        let latest = base_chains.iter().map(|base| base.latest(base.ledgers[0]).clone()).collect();
+        Sets { base_chains, ..Sets::starting(network, partition, latest) }
     }
 
     /// From now on every step is put in the store, and only each ledger's last `tail` stay in memory.
@@ -135,6 +146,9 @@ impl Sets {
     }
 
     pub fn get(&self, id: SetId) -> Option<Arc<ValidatorSet>> {
+        if !self.base_chains.is_empty() {
+            return self.base_chains.iter().find_map(|base| base.get(id));
+        }
         let first = self.steps.get(&id.ledger).map(|_| self.first(id.ledger))?;
         if id == first.id { Some(first.clone()) } else { self.handover(id).map(|handover| handover.set.clone()) }
     }
@@ -473,6 +487,9 @@ impl Sets {
 
     /// Whether the set was the partition's at this height, as far as is known. One whose end is forgotten never was.
     pub fn served_at(&self, id: SetId, height: Height) -> bool {
+        if !self.base_chains.is_empty() {
+            return self.has_reached(id);
+        }
         let height_of = |id: SetId| self.handover(id).map(|handover| handover.header.draft.height);
         height_of(id).is_none_or(|start| start < height)
             && (!self.has_retired(id) || height_of(id.next()).is_some_and(|end| height <= end))

@@ -95,7 +95,7 @@ pub async fn account(command: AccountCommand) -> Result<ExitCode> {
 async fn show_account(ShowArgs { account, ledger, partition, target }: ShowArgs) -> Result<()> {
     let connection = target.connect().await?;
     let ledger = connection.ledger(&ledger)?.1;
-    let (mut partitions, mut rows) = (Partitions::of(&connection, &ledger, partition.as_deref())?, Vec::new());
+    let (mut partitions, mut rows) = (Partitions::of(&connection, &ledger, partition.as_deref()).await?, Vec::new());
     let read = async |name: &str| {
         let read = ReadAccount { partition: name.into(), ledger: ledger.clone(), account: account.clone() };
         let outcome = connection.send(Operation::ReadAccount(read)).await?;

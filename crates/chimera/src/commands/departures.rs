@@ -55,24 +55,27 @@ pub enum Kind {
 pub struct Departures<'a> {
     connection: &'a Connection,
     ledger: &'a str,
-    feeds: Vec<Feed>,
+    feeds: std::collections::BTreeMap<String, Feed>,
+    /// The cursor of the first reading. A partition that opens later is read from its beginning.
+    start: Option<String>,
 }
 
 impl<'a> Departures<'a> {
     pub fn new(connection: &'a Connection, id: LedgerId, cursor: Option<&str>) -> Departures<'a> {
         let ledger = &connection.network.ledger(id).name;
-        let feed = |partition| {
-            let (ledger, cursor) = (Some(ledger.clone()), cursor.map(String::from));
-            Feed { partition, ledger, follow: false, cursor, limit: Some(PAGE_MAX) }
-        };
-        Departures { connection, ledger, feeds: connection.partitions_of(id).into_iter().map(feed).collect() }
+        Departures { connection, ledger, start: cursor.map(String::from), feeds: Default::default() }
     }
 
     /// What has left these pools in that way since the last reading.
     pub async fn read(&mut self, pools: &BTreeSet<&str>, kind: Kind) -> Result<UnitsByPool> {
-        let (Departures { connection, ledger, feeds }, mut left) = (self, UnitsByPool::new());
+        let (Departures { connection, ledger, feeds, start }, mut left) = (self, UnitsByPool::new());
         let Some(&any) = pools.first() else { return Ok(left) };
-        for feed in feeds {
+        let cursor = start.take();
+        for name in connection.partitions_of(connection.ledger(ledger)?.0).await? {
+            let (partition, ledger, cursor) = (name.clone(), Some(ledger.to_string()), cursor.clone());
+            feeds.entry(name).or_insert(Feed { partition, ledger, follow: false, cursor, limit: Some(PAGE_MAX) });
+        }
+        for feed in feeds.values_mut() {
             let partition = feed.partition.clone();
             let failed = format!("cannot learn which units have left {partition}");
             // A `latest` feed would wait for a dark partner. A pool's read asks only this ledger, and the feed follows its token.

@@ -54,7 +54,7 @@ pub async fn print(connection: &Connection, list: ListBookings, json: bool) -> R
             limit: Some(PAGE_MAX),
         }
     };
-    let mut partitions = Partitions::of(connection, ledger, partition.as_deref())?;
+    let mut partitions = Partitions::of(connection, ledger, partition.as_deref()).await?;
     // Where nothing is booked no list is sent, so nothing else would check the units.
     Operation::ListBookings(list_of(None, &pools[..1])).validate()?;
     let counts = partitions.read(async |partition| count(connection, ledger, partition, pools).await).await;

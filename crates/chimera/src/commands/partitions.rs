@@ -16,10 +16,10 @@ pub struct Partitions<'a> {
 
 impl<'a> Partitions<'a> {
     /// The one that is `named`, or else all.
-    pub fn of(connection: &'a Connection, ledger: &'a str, named: Option<&str>) -> Result<Partitions<'a>> {
+    pub async fn of(connection: &'a Connection, ledger: &'a str, named: Option<&str>) -> Result<Partitions<'a>> {
         let names = match named {
             Some(name) => vec![connection.partition(name)?],
-            None => connection.partitions_of(connection.ledger(ledger)?.0),
+            None => connection.partitions_of(connection.ledger(ledger)?.0).await?,
         };
         Ok(Partitions { connection, ledger, names, are_all: named.is_none(), unread: Vec::new() })
     }

@@ -28,7 +28,7 @@ pub struct PoolArgs {
 pub async fn pool(PoolArgs { pool, ledger, partition, accept, target }: PoolArgs) -> Result<ExitCode> {
     let connection = target.connect().await?.accepting(accept);
     let ledger = connection.ledger(&ledger)?.1;
-    let mut partitions = Partitions::of(&connection, &ledger, partition.as_deref())?;
+    let mut partitions = Partitions::of(&connection, &ledger, partition.as_deref()).await?;
     let read = async |partition: &str| {
         let read = ReadPool { partition: partition.into(), ledger: ledger.clone(), pool: pool.clone(), counts: false };
         let outcome = succeeded(connection.send(Operation::ReadPool(read)).await?)?;

@@ -338,8 +338,16 @@ impl Import<'_> {
         let network = self.connection.network.clone();
         let own_partition = |row: &StockRow| vec![network.partition_name(row.partition).into_owned()];
         let not_in_place = self.drop_present(ledger, rows, own_partition).await;
-        let everywhere = self.connection.partitions_of(ledger);
-        self.drop_present(ledger, not_in_place, |_| everywhere.clone()).await
+        if not_in_place.is_empty() {
+            return not_in_place;
+        }
+        match self.connection.partitions_of(ledger).await {
+            Ok(everywhere) => self.drop_present(ledger, not_in_place, |_| everywhere.clone()).await,
+            Err(error) => {
+                self.fail(&Vec::from_iter(not_in_place.into_iter().map(|(row, _)| row)), &error);
+                Vec::new()
+            }
+        }
     }
 
     async fn stock<'r>(&mut self, ledger: LedgerId, chunks: Vec<Rows<'r>>, salt: &str) -> Sorted<'r> {

@@ -1,6 +1,6 @@
 //! Which network a command talks to, and as whom.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use chimera_client::{Client, Config, Error, Verifier};
 use chimera_gateway::status::{PartitionStatus, Status};
 use chimera_localnet::Manifest;
-use chimera_ops::{Assurance, Outcome, Request};
+use chimera_ops::{Assurance, Operation, Outcome, ReadPool, Request};
 use chimera_types::{LedgerId, Network, Sets};
 use futures_util::future::select_ok;
 
@@ -294,7 +294,7 @@ impl Connection {
         let name = &self.network.ledger(ledger).name;
         let epoch = |partition: &PartitionStatus| Some(partition.sides.iter().find(|side| side.ledger == *name)?.epoch);
         let newest = status.partitions.iter().max_by_key(|partition| epoch(partition));
-        let partition = newest.and_then(|partition| self.network.partition_named(&partition.name));
+        let partition = newest.and_then(|partition| self.network.combination_named(&partition.name));
         match partition.filter(|&partition| self.network.ledgers_of(partition).contains(&ledger)) {
             Some(partition) => Ok(Some(self.client.sets(partition).await?)),
             None => Ok(None),
@@ -333,8 +333,28 @@ impl Connection {
         Ok(())
     }
 
-    pub fn partitions_of(&self, ledger: LedgerId) -> Vec<String> {
-        self.network.partitions_of(ledger).map(|id| self.network.partition_name(id).into()).collect()
+    /// The ledger's partitions, with all that it had opened when this was called.
+    pub async fn partitions_of(&self, ledger: LedgerId) -> Result<Vec<String>> {
+        let listed = self.network.partitions_of(ledger).map(|id| self.network.partition_name(id).into());
+        Ok(listed.chain(self.opened(self.operator(&self.network.ledger(ledger).name), &[ledger]).await?).collect())
+    }
+
+    /// The partitions that these ledgers have opened for the client's party.
+    pub async fn opened(&self, client: &Client, ledgers: &[LedgerId]) -> Result<BTreeSet<String>> {
+        if self.network.lists_every_combination() {
+            return Ok(BTreeSet::new());
+        }
+        let names = Vec::from_iter(ledgers.iter().map(|&ledger| &self.network.ledger(ledger).name));
+        let catch_up = async |name: &&String| {
+            let read =
+                ReadPool { partition: name.to_string(), ledger: name.to_string(), pool: "any".into(), counts: true };
+            let answer = client.send(Operation::ReadPool(read)).await.map_err(Into::into).and_then(succeeded);
+            answer.with_context(|| format!("cannot read {name}, which knows its partitions"))
+        };
+        futures_util::future::try_join_all(names.iter().map(catch_up)).await?;
+        let ask = || async { Ok(patiently(self.patience(), || client.get("/v1/status")).await?) };
+        let status = self.await_reports(|partition| names.iter().any(|name| *name == partition), ask).await?;
+        Ok(status.ledgers.into_iter().filter(|one| names.contains(&&one.name)).flat_map(|one| one.opened).collect())
     }
 }
 

@@ -192,7 +192,7 @@ fn check(file: &Path, expected: Expected, verifier: &Verifier) -> Result<Verifie
 fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> Result<Verified> {
     let network = verifier.network();
     let name = outcome.partition.as_deref().context("the outcome names no partition")?;
-    network.partition_named(name).with_context(|| {
+    network.combination_named(name).with_context(|| {
         format!("this network has no partition {name:?}; one that was added needs --sets or --fetch")
     })?;
     match verifier.check(outcome, expected) {
@@ -251,7 +251,7 @@ fn evident_kind(outcome: &Outcome, author: &Author) -> Option<&'static str> {
 fn check_evidence(evidence: &Evidence, verifier: &Verifier) -> Result<String> {
     let network = verifier.network();
     let partition = evidence.partition;
-    ensure!(network.partitions().contains(&partition), "this network has no such partition");
+    ensure!(network.knows(partition), "this network has no such partition");
     ensure!(evidence.verify(network), "these are not two conflicting votes by that key in this network");
     let sets = verifier.sets(partition);
     let statement = &evidence.votes[0].statement;

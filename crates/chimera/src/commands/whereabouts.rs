@@ -10,7 +10,10 @@ use super::target::{Connection, QUORUM_WAIT_MS};
 /// Another partition in which the booking stands. Fails if none shows it and some can't be read.
 pub async fn stands_elsewhere(connection: &Connection, named: &str, booking: &str) -> Result<Option<String>> {
     let network = &connection.network;
-    let others = Vec::from_iter(network.partitions().map(|id| network.partition_name(id)).filter(|name| name != named));
+    let ledgers = Vec::from_iter(network.ledgers().iter().map(|ledger| ledger.set.id.ledger));
+    let mut others = connection.opened(&connection.client, &ledgers).await?;
+    others.extend(network.partitions().map(|id| network.partition_name(id).into()));
+    others.remove(named);
     let look = async |other| (other, stands_in(connection, other, booking).await);
     let (mut looks, mut unread) = (FuturesUnordered::from_iter(others.iter().map(|name| look(name))), Vec::new());
     while let Some((other, stands)) = looks.next().await {

@@ -183,7 +183,7 @@ pub fn partition_named(network: &Network, name: &str) -> Result<PartitionId> {
     let reordered = || {
         let mut ledgers = name.split('+').map(|part| ledger_named(network, part).ok()).collect::<Option<Vec<_>>>()?;
         ledgers.sort_unstable();
-        network.partition_of(&ledgers)
+        network.combination(&ledgers)
     };
-    network.partition_named(name).or_else(reordered).with_context(|| format!("there is no partition {name:?}"))
+    network.combination_named(name).or_else(reordered).with_context(|| format!("there is no partition {name:?}"))
 }

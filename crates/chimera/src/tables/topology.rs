@@ -96,15 +96,13 @@ impl Topology {
         self.seats.iter().map(|seat| seat.region.as_str()).collect()
     }
 
-    /// Every combination of up to three ledgers. For more, the base chains and the pairs that share a validator.
+    /// Every combination of up to three ledgers. For more, only the base chains: the others open when they are first used.
     pub fn partitions(&self) -> Vec<Vec<LedgerId>> {
         let count = self.ledgers.len() as LedgerId;
         let few = self.ledgers.len() <= LEDGERS_FULLY_COMBINED_MAX;
-        let member = |seat: &Seat, ledger: LedgerId| seat.weights.contains_key(&self.ledgers[usize::from(ledger)]);
-        let overlap = |a, b| self.seats.iter().any(|seat| member(seat, a) && member(seat, b));
-        let pairs = (0..count).flat_map(|a| (a + 1..count).map(move |b| (a, b)));
+        let pairs = (0..count).flat_map(|a| (a + 1..count).map(move |b| vec![a, b]));
         let mut partitions: Vec<_> = (0..count).map(|ledger| vec![ledger]).collect();
-        partitions.extend(pairs.filter(|&(a, b)| few || overlap(a, b)).map(|(a, b)| vec![a, b]));
+        partitions.extend(pairs.filter(|_| few));
         if few && count > 2 {
             partitions.push((0..count).collect());
         }

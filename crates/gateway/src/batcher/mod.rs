@@ -471,7 +471,8 @@ fn congested_for(ledger: LedgerId, body: &Body, context: &Context) -> Option<Par
     let base = context.network.base_chain(ledger);
     context.replica.app().congested_for(ledger, body).or_else(|| match body.reach() {
         Reach::UnitsTo(to) if ![context.partition, to].contains(&base) => {
-            Some(to).filter(|&to| !context.shared.destinations.include(ledger, to))
+            let opens = to.is_opened() && !context.shared.sides.has(ledger, crate::shared::Known::Side, to);
+            Some(to).filter(|&to| !opens && !context.shared.destinations.include(ledger, to))
         }
         _ => None,
     })

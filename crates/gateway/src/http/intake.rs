@@ -41,7 +41,8 @@ pub struct Intake<'a> {
 /// Where an intake sorts its requests. A stream keeps them for their room.
 #[derive(Default)]
 pub struct Scratch {
-    by_partition: Vec<Bucket>,
+    by_partition: BTreeMap<PartitionId, Bucket>,
+    spare: Vec<Bucket>,
     outbox: Outbox,
     pub door: Door,
     /// The gates that have just refused ordinary bookings, by the [`Glance::destination`] of those.
@@ -57,7 +58,6 @@ struct Bucket {
 impl<'a> Intake<'a> {
     pub fn new(api: &'a Api, caller: &'a Caller, mailbox: &'a Arc<Mailbox>, scratch: &'a mut Scratch) -> Intake<'a> {
         let network = api.shared.network();
-        scratch.by_partition.resize_with(network.partitions().len(), Bucket::default);
         scratch.full.clear();
         let Caller { ref roles, client, .. } = *caller;
         Intake {
@@ -127,20 +127,23 @@ impl<'a> Intake<'a> {
     }
 
     pub fn dispatch(self) {
-        let Scratch { by_partition, outbox, .. } = self.scratch;
-        for (partition, Bucket { jobs, inline_reads }) in (0..).zip(by_partition) {
+        let Scratch { by_partition, spare, outbox, .. } = self.scratch;
+        while let Some((partition, mut bucket)) = by_partition.pop_first() {
+            let Bucket { jobs, inline_reads } = &mut bucket;
             if !inline_reads.is_empty() {
-                self.router.read_inline((&self.network, PartitionId::listed(partition)), inline_reads, jobs, outbox);
+                self.router.read_inline((&self.network, partition), inline_reads, jobs, outbox);
             }
             if !jobs.is_empty() {
-                self.router.send(PartitionId::listed(partition), jobs, outbox);
+                self.router.send(partition, jobs, outbox);
             }
+            spare.push(bucket);
         }
         outbox.flush();
     }
 
     fn bucket(&mut self, partition: PartitionId) -> &mut Bucket {
-        &mut self.scratch.by_partition[partition.index()]
+        let Scratch { by_partition, spare, .. } = &mut *self.scratch;
+        by_partition.entry(partition).or_insert_with(|| spare.pop().unwrap_or_default())
     }
 
     fn reply(&self, line: u64, class: Class) -> Reply {
@@ -160,6 +163,13 @@ impl<'a> Intake<'a> {
         if matches!(op, Operation::RotateOperator(rotate) if !rotate.identities.contains(&secret.identity())) {
             let advice = "must include this gateway's own key: add the new key, restart on it, and then drop the old";
             return Err(OpError::invalid("identities", advice));
+        }
+        match operator {
+            None => self.router.follow_for_write(partition)?,
+            Some(ledger) if partition.is_opened() && !self.shared.runs(partition) => {
+                return Err(errors::unopened(&network.ledger(ledger).name));
+            }
+            Some(_) => {}
         }
         let gate = self.gate(partition, operator, op);
         // Under overload most are refused, and hashing their names first would only add to it.
@@ -221,7 +231,11 @@ impl<'a> Intake<'a> {
         if let Some(gates) = self.router.route(partition).gates_to_appeal().filter(|_| operator.is_none()) {
             return Ok(&gates.writes);
         }
-        if operator.is_none() && self.router.route(partition).solo.load(Relaxed) {
+        // A side that has opened alone works apart until a bundle has opened the others.
+        if operator.is_none()
+            && self.router.route(partition).solo.load(Relaxed)
+            && !self.shared.sides.is_beginning(partition, None)
+        {
             return Err(errors::solo());
         }
         let gates = self.router.gates(partition, operator)?;
@@ -251,10 +265,14 @@ impl<'a> Intake<'a> {
         places.retain(|place| place.partition == partition);
 
         let wait_ms = request.wait_ms();
-        let lists_alone =
-            matches!(request.op, Operation::ListBookings(_)) && self.router.route(partition).solo.load(Relaxed);
+        let lists = matches!(request.op, Operation::ListBookings(_));
         let reader = self.ledger(request.op.operator_role())?;
         let mut read = Read::new(request, &self.network, partition, side, places);
+        let partition = read.next_stop(self.shared, &self.network);
+        if partition.is_opened() && !self.shared.runs(partition) {
+            return Err(self.router.not_ready(partition));
+        }
+        let lists_alone = self.router.route(partition).solo.load(Relaxed) && lists;
         read.lister = reader.filter(|_| lists_alone && !read.takes_any_ledger());
         let gates = self.router.gates(partition, read.ledger()).or_else(|error| {
             let mut ledgers = self.network.ledgers_of(partition).iter().filter(|_| read.takes_any_ledger());

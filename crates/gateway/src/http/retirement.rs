@@ -22,7 +22,7 @@ fn said<'a>(report: &'a Report, set: &ValidatorSet, validator: &Validator) -> Op
 /// marketplace is shown none of its blocks until every ledger has admitted it there, so the validators' word counts too.
 pub(super) fn has_begun(network: &Network, (id, report): (PartitionId, &Report), ledger: LedgerId) -> bool {
     let sides = &report.status.ledgers;
-    network.addition_of(id).is_none()
+    (network.addition_of(id).is_none() && !id.is_opened())
         || sides.len() == 1
         || sides.iter().any(|side| side.set.ledger == ledger && side.decided > 0)
         || report.particulars.values().any(|said| said.ledger == ledger && said.has_begun)

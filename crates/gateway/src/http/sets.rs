@@ -44,8 +44,13 @@ pub struct StepOptions {
 }
 
 fn partition_named(api: &Api, name: &str) -> Result<PartitionId, OpError> {
-    let partition = api.router.shared().network().partition_named(name);
+    let partition = api.router.shared().network().combination_named(name);
     partition.ok_or_else(|| OpError::invalid("partition", "there is no such partition"))
+}
+
+/// An opened partition's sets are its base chains', so a verifier needs nothing of it.
+fn listed(api: &Api) -> Vec<PartitionId> {
+    api.router.running().into_iter().filter(|partition| !partition.is_opened()).collect()
 }
 
 /// Runs `read` on a partition's handovers, where it may block.
@@ -89,8 +94,20 @@ pub async fn get_sets(
     let wrong = || OpError::invalid("after", "give a partition, and an epoch for each of its ledgers");
     let after = after.map(|epochs| sets_of(epochs).ok_or_else(wrong)).transpose()?;
     let mut history = SetHistory::default();
-    for partition in only.map_or_else(|| api.router.running(), |partition| vec![partition]) {
+    for partition in only.map_or_else(|| listed(&api), |partition| vec![partition]) {
         let after = after.clone();
+        // An operator's gateway doesn't follow its partners' base chains, but learns their handovers in shared partitions.
+        if let (&[ledger], Some(node)) = (&*network.ledgers_of(partition), api.shared.node())
+            && !node.runs(partition)
+            && node.running().iter().any(|&shared| shared.is_opened() && network.may_have(shared, ledger))
+        {
+            let sets = node.lineages().of(&network, ledger);
+            let mut steps = sets.following(&after.unwrap_or_else(|| sets.first_ids())).map(|step| step.handover);
+            let page = steps.by_ref().take(PAGE_HANDOVERS_MAX).collect();
+            history.partitions.insert(network.partition_name(partition).into(), page);
+            history.more |= steps.next().is_some();
+            continue;
+        }
         let page = move |handovers: &Handovers| {
             let sets = handovers.sets();
             let (count, bytes) =
@@ -144,7 +161,7 @@ pub async fn get_checkpoint(State(api): State<Arc<Api>>, _: Caller) -> Result<Js
     let (status, network) = (gather(&api.router, true).await, api.router.shared().network());
     let directory = horizon(&network, &status);
     let mut checkpoint = Checkpoint { network: network.id(), partitions: Default::default(), directory };
-    for partition in api.router.running() {
+    for partition in listed(&api) {
         let steps = read(&api, partition, |handovers| Ok(handovers.checkpoint())).await?;
         checkpoint.partitions.insert(network.partition_name(partition).into(), steps);
     }

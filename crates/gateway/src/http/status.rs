@@ -44,7 +44,7 @@ pub async fn gather(router: &Router, roll_call: bool) -> Status {
         troubles.extend(hears_nobody(router, &reports).then(troubles::cut_off));
     }
     let is_cut_off = troubles.iter().any(|trouble| trouble.kind == TroubleKind::CutOff);
-    let picture = Picture::new(&network, &reports, is_cut_off);
+    let picture = Picture::new(router.shared(), &network, &reports, is_cut_off);
     let silent = running.iter().filter(|id| !reports.contains_key(id));
     let unreported: Vec<String> = silent.map(|&id| network.partition_name(id).into()).collect();
     let caught_up = !running.is_empty() && router.awaited().is_empty() && unreported.is_empty();
@@ -90,6 +90,7 @@ fn hears_nobody(router: &Router, reports: &Reports) -> bool {
 
 /// What the reports show together.
 struct Picture<'a> {
+    shared: &'a crate::shared::Shared,
     network: &'a Network,
     reports: &'a Reports,
     latest: BTreeMap<LedgerId, &'a Arc<ValidatorSet>>,
@@ -100,10 +101,15 @@ struct Picture<'a> {
 }
 
 impl<'a> Picture<'a> {
-    fn new(network: &'a Network, reports: &'a Reports, is_cut_off: bool) -> Picture<'a> {
+    fn new(
+        shared: &'a crate::shared::Shared,
+        network: &'a Network,
+        reports: &'a Reports,
+        is_cut_off: bool,
+    ) -> Picture<'a> {
         let (latest, needed) = Default::default();
         let reachable = if is_cut_off { Roll::new() } else { merge_rolls(network, reports) };
-        let mut picture = Picture { network, reports, latest, reachable, needed };
+        let mut picture = Picture { shared, network, reports, latest, reachable, needed };
         let serving: BTreeMap<_, _> = reports.values().flat_map(Report::serving).map(|set| (set.id, set)).collect();
         for set in serving.into_values() {
             picture.latest.insert(set.id.ledger, set);
@@ -183,15 +189,23 @@ impl<'a> Picture<'a> {
             validators: set.validators.iter().map(validator).collect(),
             missing: missing.map(|validator| validator.card.name.clone()).collect(),
             set: set.clone(),
+            opened: self.opened(set.id.ledger).map(|id| self.network.partition_name(id).into()).collect(),
             testimony: self.testimony(set),
             last_partition: last_partitions.max().copied().unwrap_or_default(),
             rules: self.reports.get(&self.network.base_chain(set.id.ledger)).map_or(0, |base| base.rules.number()),
         }
     }
 
+    fn opened(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
+        self.shared.sides.of(ledger).into_iter()
+    }
+
     fn testimony(&self, set: &ValidatorSet) -> Option<Testimony> {
         let (network, ledger) = (self.network, set.id.ledger);
-        let partitions = network.partitions_of(ledger).filter_map(|id| Some((id, self.reports.get(&id)?)));
+        let partitions = network
+            .partitions_of(ledger)
+            .chain(self.opened(ledger))
+            .filter_map(|id| Some((id, self.reports.get(&id)?)));
         let begun: Vec<_> =
             partitions.filter(|&one| has_begun(network, one, ledger)).map(|(_, report)| report).collect();
         let base = self.reports.get(&network.base_chain(ledger))?;
@@ -201,7 +215,7 @@ impl<'a> Picture<'a> {
     fn unshared_sets(&self) -> Vec<UnsharedSet> {
         let sides = self.reports.iter().flat_map(|one| one.1.sets.ledgers().iter().map(move |ledger| (one, ledger)));
         let unshared = |((&id, report), ledger): ((&PartitionId, &Report), &LedgerId)| {
-            let (set, partition) = (self.latest[ledger], self.network.partition_name(id).into());
+            let (set, partition) = (*self.latest.get(ledger)?, self.network.partition_name(id).into());
             let epoch = retirement::last_shared_epoch(report, set, |v| self.reaches(set, v) == Some(true))?;
             Some(UnsharedSet { ledger: self.name(*ledger), partition, epoch })
         };
@@ -240,12 +254,14 @@ impl<'a> Picture<'a> {
             // This node may be shown none of a partition's blocks, as a marketplace is until all have admitted it.
             let is_vouched = |ledger: LedgerId| {
                 report.status.ledgers.iter().any(|side| side.set.ledger == ledger && (!side.ready || side.decided == 0))
-                    && retirement::has_recorded(report, self.latest[&ledger])
+                    && self.latest.get(&ledger).is_some_and(|set| retirement::has_recorded(report, set))
             };
             let open = report.channels.iter().filter(move |((ledger, _), _)| !is_vouched(*ledger));
             open.chain(&report.planned_channels).map(move |end| (to, end))
         });
-        let late = ends.filter(|(_, ((ledger, _), counts))| counts.peer_epoch < self.latest[ledger].id.epoch);
+        let late = ends.filter(|(_, ((ledger, _), counts))| {
+            self.latest.get(ledger).is_some_and(|set| counts.peer_epoch < set.id.epoch)
+        });
         late.map(|(to, (&(ledger, from), counts))| UnrecordedHandover {
             ledger: self.name(ledger),
             from: name(from),

@@ -142,7 +142,7 @@ async fn attempt(
     let (mut status, network) = (gather(router, true).await, router.shared().network());
     let refusal = |objection: &str| OpError::invalid("validators", succession::refusal(&network, ledger, objection));
     if let Some(unseen) = status.unseen_partitions(&network, ledger).next() {
-        let is_running = network.partition_named(&unseen).is_some_and(|unseen| router.running().contains(&unseen));
+        let is_running = network.combination_named(&unseen).is_some_and(|unseen| router.running().contains(&unseen));
         return Err(if is_running { errors::behind() } else { refusal(&succession::unseen(&unseen)) });
     }
     let Status { ledgers, troubles, .. } = &mut status;

@@ -2,6 +2,7 @@
 
 mod access;
 mod answers;
+mod unopened;
 
 use std::time::SystemTime;
 
@@ -22,6 +23,8 @@ use crate::view::ReadView;
 
 pub struct Read {
     subject: Subject,
+    /// The partition that it reads. Until that has opened, it goes to a base chain.
+    pub home: PartitionId,
     /// The side that it reads, or `None` for the bookings.
     pub side: Option<LedgerId>,
     /// A ledger that lists its bookings. Its own word will do while it has decided no joint block, since there are none.
@@ -77,6 +80,8 @@ pub enum Progress {
     Wait(Read),
     /// It goes on after the partition's other work has had its turn.
     Yield(Read),
+    /// It begins anew in that partition.
+    Forward(PartitionId, Read),
     /// A search has found this page of a ledger's pools, in that state.
     Page(Read, LedgerId, View, Box<Outcome>),
     /// This is the answer but for the rules, since the partition lacks the pool.
@@ -118,6 +123,7 @@ impl Read {
         let (lister, restarts, is_fresh, undecided, barrier, awaits_partners, orders) = Default::default();
         Read {
             subject,
+            home: partition,
             side,
             lister,
             consistency,
@@ -153,7 +159,7 @@ impl Read {
             Some(Operation::ReadAccount(read)) => view.network.ledger_named(&read.ledger),
             _ => None,
         };
-        self.ledger().or(owner)
+        self.ledger().or(owner.filter(|_| view.partition == self.home))
     }
 
     /// Whether one ledger's word will do for the bookings, so that a dark partner doesn't hold it up.
@@ -175,6 +181,9 @@ impl Read {
     pub fn step(mut self, patient: bool, view: ReadView) -> Progress {
         if let Some(end) = self.exclusion(view) {
             return end;
+        }
+        if view.partition != self.home {
+            return self.step_on_base_chain(patient, view);
         }
         let app = view.replica.app();
         if self.lister.take_if(|&mut ledger| app.has_traded(ledger)).is_some() {

@@ -62,9 +62,9 @@ pub struct Report {
 }
 
 impl Report {
-    /// The set of each of the partition's ledgers.
+    /// The set of each of the partition's ledgers, as far as their openings are known.
     pub fn serving(&self) -> impl Iterator<Item = &Arc<ValidatorSet>> {
-        self.sets.ledgers().iter().map(|&ledger| self.sets.latest(ledger))
+        self.sets.ledgers().iter().map(|&ledger| self.sets.latest(ledger)).filter(|set| !set.id.is_unknown())
     }
 }
 

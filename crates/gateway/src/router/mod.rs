@@ -3,6 +3,7 @@
 mod inbox;
 mod job;
 mod route;
+mod routes;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 
 pub use self::job::{Job, Report, Roll, Statements};
 pub use self::route::Route;
+use self::routes::Routes;
 use crate::queries::{Query, Step, TURN, Task};
 use crate::reply::Outbox;
 use crate::shared::Shared;
@@ -26,14 +28,13 @@ use chimera_admission::Gates;
 
 pub struct Router {
     shared: Arc<Shared>,
-    /// By partition. It only grows, so looking one up takes no lock.
-    routes: boxcar::Vec<Route>,
+    routes: Routes,
     growing: Mutex<()>,
 }
 
 impl Router {
     pub fn new(shared: Arc<Shared>) -> Router {
-        let router = Router { shared, routes: boxcar::Vec::new(), growing: Mutex::new(()) };
+        let router = Router { shared, routes: Routes::default(), growing: Mutex::new(()) };
         router.grow(router.shared.network());
         router
     }
@@ -41,11 +42,7 @@ impl Router {
     /// Serves `network` from now on, if it has further partitions. Those that are known must keep their ids.
     pub fn grow(&self, network: Arc<Network>) {
         let _alone = self.growing.lock();
-        let mut added = network.partitions().skip(self.routes.count()).peekable();
-        if added.peek().is_some() {
-            for partition in added {
-                self.routes.push(Route::new(&network.ledgers_of(partition)));
-            }
+        if self.routes.grow(&network) {
             self.shared.publish(network);
         }
     }
@@ -54,13 +51,37 @@ impl Router {
         &self.shared
     }
 
+    /// Routes stay, so ask only for a listed partition or one that runs here.
     pub fn route(&self, partition: PartitionId) -> &Route {
-        &self.routes[partition.index()]
+        self.routes.get_or_make(partition)
     }
 
-    /// A party's gates in the partition, if that is ready for it.
+    /// Has a gateway follow a partition that a base chain has opened, or is bound to.
+    pub fn follow(&self, partition: PartitionId) {
+        self.routes.confirm(partition);
+        self.shared.node().inspect(|node| node.follow(partition));
+    }
+
+    /// Has a gateway follow the partition of a write, which may be about to open it.
+    pub fn follow_for_write(&self, partition: PartitionId) -> Result<(), OpError> {
+        if !partition.is_opened() || self.shared.runs(partition) {
+            return Ok(());
+        } else if !self.routes.expect(partition) {
+            return Err(errors::too_many_unopened());
+        }
+        self.shared.node().inspect(|node| node.follow(partition));
+        if !self.shared.runs(partition) {
+            self.routes.confirm(partition);
+            return Err(self.not_ready(partition));
+        }
+        Ok(())
+    }
+
+    /// A party's gates in the partition, if that is ready for it, or only just opening.
     pub fn gates(&self, partition: PartitionId, party: Option<LedgerId>) -> Result<&Gates, OpError> {
-        let party = self.route(partition).parties.get(&party).filter(|party| party.ready.load(Relaxed));
+        let waits = || self.shared.runs(partition) && self.shared.sides.is_beginning(partition, party);
+        let party = self.routes.get(partition).and_then(|route| route.parties.get(&party));
+        let party = party.filter(|party| party.ready.load(Relaxed) || waits());
         party.map(|party| &party.gates).ok_or_else(|| self.not_ready(partition))
     }
 
@@ -97,7 +118,7 @@ impl Router {
         let is_returning = self.shared.health.is_returning();
         awaited.retain(|&partition| !self.route(partition).is_ready(None));
         if awaited.len() < running.len() {
-            awaited.retain(|&partition| network.addition_of(partition).is_none());
+            awaited.retain(|&partition| network.addition_of(partition).is_none() && !partition.is_opened());
             if self.shared.authority.is_gateway() {
                 let was_away = self.shared.health.is_back_from_absence();
                 let may_wait = |&mut partition: &mut _| {
@@ -177,8 +198,14 @@ impl Router {
 
     /// Hands jobs to a partition's service, or else answers them.
     pub fn send(&self, partition: PartitionId, jobs: &mut Vec<Job>, outbox: &mut Outbox) {
+        // A move from a sibling opens its destination only as it passes the base chain.
+        let arrives = |job: &Job| matches!(job, Job::Query(Query { task: Workflow::Arrival(_), .. }));
+        let route = self.routes.get(partition).or_else(|| {
+            jobs.iter().any(arrives).then(|| self.follow(partition));
+            (partition.is_opened() && self.shared.runs(partition)).then(|| self.route(partition))
+        });
         // A chain can send to a partition that this process's directory lacks.
-        let Some(Route { inbox, .. }) = partition.number().and_then(|number| self.routes.get(number.into())) else {
+        let Some(Route { inbox, .. }) = route else {
             return self.turn_away(jobs, errors::behind, outbox);
         };
         let must_wake = inbox.put(jobs);

@@ -7,6 +7,7 @@ mod flags;
 mod recalls;
 mod report;
 mod roll;
+mod sides;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -58,6 +59,7 @@ struct Parts {
     reporter: Reporter,
     roster: Roster,
     fellows: Fellows,
+    sides: sides::Herald,
     era: Height,
     /// Empty between calls.
     jobs: Vec<Job>,
@@ -181,6 +183,7 @@ impl Turn<'_> {
     }
 
     fn work(&mut self) {
+        self.parts.sides.publish(self.router, &self.context);
         let (Parts { batchers, pulls, queries, appellant, recalls, reporter, roster, fellows, era, .. }, context) =
             (&mut *self.parts, &mut self.context);
         let route = self.router.route(context.partition);

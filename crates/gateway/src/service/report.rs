@@ -130,9 +130,11 @@ fn report(
     let app = context.replica.app();
     let planned =
         context.ledgers().iter().flat_map(|&ledger| app.planned_peers(ledger).map(move |peer| (ledger, peer)));
-    let planned = planned.filter(|(_, peer)| !context.network.partitions().contains(peer));
+    let planned = planned.filter(|(_, peer)| !context.network.knows(*peer));
     let counted = |(ledger, peer)| ((ledger, peer), app.channel(ledger, peer));
-    let last_of = |&ledger: &_| (ledger, app.peers(ledger).fold(context.partition, Ord::max));
+    let last_of = |&ledger: &_| {
+        (ledger, app.peers(ledger).chain([context.partition]).filter(|id| !id.is_opened()).max().unwrap_or_default())
+    };
     let oldest_ms = batchers.iter().filter_map(Batcher::oldest_sealed_ms).min();
     Report {
         status: context.replica.status(),

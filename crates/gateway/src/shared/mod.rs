@@ -7,13 +7,14 @@ mod drain;
 mod exclusions;
 mod health;
 mod hearings;
+mod sides;
 mod signing;
 mod surveys;
 
 use std::sync::{Arc, OnceLock};
 
 use chimera_node::Handle;
-use chimera_types::{Identity, Network};
+use chimera_types::{Identity, Network, PartitionId};
 use parking_lot::RwLock;
 
 use self::appeals::Appeals;
@@ -26,6 +27,8 @@ use self::exclusions::Exclusions;
 pub use self::health::{Fellow, Findings, Health, SILENCE_MAX, Vitals, probe_disk};
 use self::hearings::Hearings;
 pub use self::hearings::Origin;
+pub use self::sides::Known;
+use self::sides::Sides;
 pub(crate) use self::signing::batch_signer;
 use self::surveys::Surveys;
 pub use self::surveys::{Looks, Pool};
@@ -36,6 +39,7 @@ pub struct Shared {
     pub destinations: Destinations,
     pub drain: Drain,
     pub exclusions: Exclusions,
+    pub sides: Sides,
     pub surveys: Surveys,
     pub appeals: Appeals,
     pub hearings: Hearings,
@@ -51,6 +55,7 @@ impl Shared {
             authority,
             destinations: Destinations::default(),
             drain,
+            sides: Sides::default(),
             exclusions,
             surveys,
             appeals,
@@ -78,6 +83,10 @@ impl Shared {
     /// `None` until it has started.
     pub fn node(&self) -> Option<&Handle<()>> {
         self.node.get()
+    }
+
+    pub fn runs(&self, partition: PartitionId) -> bool {
+        self.node().is_some_and(|node| node.runs(partition))
     }
 
     pub fn identity(&self) -> Option<Identity> {

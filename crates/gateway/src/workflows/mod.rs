@@ -72,6 +72,7 @@ impl Task for Workflow {
                 }
                 Some(Progress::Wait(read)) => Step::Wait(Workflow::Read(read)),
                 Some(Progress::Yield(read)) => Step::Forward(view.partition, Workflow::Read(read)),
+                Some(Progress::Forward(to, read)) => Step::Forward(to, Workflow::Read(read)),
                 Some(Progress::Page(read, ledger, state, page)) => {
                     Search::begin(read, ledger, state, *page, view).map(Into::into)
                 }

@@ -47,6 +47,11 @@ impl Openings {
         self.fresh.push((None, side));
     }
 
+    /// Of sides and introductions together.
+    pub fn count(&self) -> usize {
+        self.sides.size() + self.known.size()
+    }
+
     pub fn knows(&self, side: PartitionId, account: &str) -> bool {
         self.known.contains_key(&(account.into(), side))
     }

@@ -17,6 +17,11 @@ impl Inventory {
         if is_own { self.openings().all_for(party).sides } else { Vec::new() }
     }
 
+    /// It changes whenever [`Inventory::known_in`] does, for any party.
+    pub fn introductions_version(&self) -> u64 {
+        self.openings().count() as u64
+    }
+
     /// Whether this base chain has told an opened partition of the account.
     pub fn has_introduced(&self, account: &str, partition: PartitionId) -> bool {
         self.openings().knows(partition, account)

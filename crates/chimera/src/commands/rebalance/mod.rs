@@ -83,7 +83,7 @@ struct Rebalancer {
 pub async fn run(args: Args) -> Result<()> {
     let connection = args.target.connect().await?;
     let (id, ledger) = connection.ledger(&args.ledger)?;
-    let mut partitions = connection.partitions_of(id);
+    let mut partitions = connection.partitions_of(id).await?;
     if !args.partitions.is_empty() {
         let chosen = args.partitions.iter().map(|name| connection.partition(name)).collect::<Result<BTreeSet<_>>>()?;
         partitions.retain(|partition| chosen.contains(partition));

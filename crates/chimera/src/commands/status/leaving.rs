@@ -195,7 +195,7 @@ impl Inquiry<'_> {
         });
         let mut objections: Vec<_> = successor.into_iter().chain(shortfall).collect();
         for late in status.unrecorded_handovers.iter().filter(|late| late.ledger == *name && late.epoch <= last_epoch) {
-            if network.partition_named(&late.from).is_some() {
+            if network.combination_named(&late.from).is_some() {
                 objections.push(format!("{} has yet to record {name}'s new set in {}", late.to, late.from));
             }
         }

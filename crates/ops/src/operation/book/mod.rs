@@ -3,6 +3,7 @@
 mod bundle;
 mod keep;
 
+use chimera_types::LEDGERS_PER_PARTITION_MAX;
 use chimera_types::{Hash, LedgerId};
 use serde_json::json;
 use smallvec::SmallVec;
@@ -148,7 +149,9 @@ impl Json for Book {
         let mut ledgers = leg_ledgers(self, network)?;
         ledgers.sort_unstable();
         ledgers.dedup();
-        network.partition_of(&ledgers).ok_or_else(|| OpError::invalid("legs", NO_SUCH_BUNDLES))
+        let too_many =
+            || OpError::invalid("legs", format_args!("may name at most {LEDGERS_PER_PARTITION_MAX} ledgers"));
+        network.combination(&ledgers).ok_or_else(too_many)
     }
 
     fn pool_names(&mut self) -> impl Iterator<Item = &mut String> {

@@ -1,0 +1,111 @@
+//! Combinations that nobody has set up, on a network whose genesis has only base chains.
+
+mod common;
+
+use chimera_localnet::{GatewayEntry, Request};
+use common::*;
+use serde_json::{Value, json};
+
+const NETWORK: &str = "name,region,air,bus,hotel,rail
+a,eu-west,1,1,1,0
+b,eu-west,1,1,1,1
+c,us-east,1,1,1,1
+d,us-east,1,0,1,1
+e,us-east,0,1,0,1";
+const LEDGERS: [&str; 4] = ["air", "bus", "hotel", "rail"];
+
+/// Each ledger has the shared pool `seats`, and each operator a gateway of its own.
+fn up() -> Net {
+    let file = tempfile::NamedTempFile::with_suffix(".csv").unwrap();
+    std::fs::write(&file, NETWORK).unwrap();
+    let net = Net::up_empty(&["--network", file.path().to_str().unwrap(), "--marketplaces", "2"]);
+    for ledger in LEDGERS {
+        let lots = json!([{"pool": "seats", "units": "0-99"}]);
+        operate(&net, ledger, json!({"op": "stock", "key": "s", "ledger": ledger, "partition": ledger, "lots": lots}));
+        let rules = json!({"shared": true});
+        operate(&net, ledger, json!({"op": "set_rules", "key": "r", "ledger": ledger, "pools": ["seats"], "rules": rules}));
+    }
+    net
+}
+
+/// A new client sends it, and verifies the answer from the genesis.
+fn send(net: &Net, gateway: &GatewayEntry, token: &str, request: Value) -> Value {
+    let network = chimera_node::read_network(&net.manifest().genesis).unwrap();
+    let config = chimera_client::Config::new(network, vec![gateway.url.clone()], token.into());
+    let request = chimera_ops::Request::from_value(request).unwrap();
+    let call = async { chimera_client::Client::new(config).unwrap().send(request).await.unwrap() };
+    serde_json::to_value(tokio::runtime::Runtime::new().unwrap().block_on(call)).unwrap()
+}
+
+fn operate(net: &Net, ledger: &str, request: Value) -> Value {
+    let manifest = net.manifest();
+    let answer = send(net, &manifest.operator_gateways[ledger], &manifest.operator_tokens[ledger], request);
+    assert!(answer["status"] == "committed" || answer["status"] == "ok", "{answer}");
+    answer
+}
+
+fn ask(net: &Net, gateway: usize, request: Value) -> Value {
+    send(net, &net.manifest().gateways[gateway], &net.manifest().token, request)
+}
+
+fn bundle(key: &str, partition: &str) -> Value {
+    let legs = Vec::from_iter(partition.split('+').map(|ledger| json!({"ledger": ledger, "pools": ["seats"], "count": 1})));
+    json!({"op": "book", "key": key, "legs": legs})
+}
+
+fn book(net: &Net, key: &str, partition: &str) -> Value {
+    let outcome = ask(net, 0, bundle(key, partition));
+    assert_eq!((&outcome["status"], &outcome["partition"]), (&json!("committed"), &json!(partition)), "{outcome}");
+    outcome
+}
+
+fn state(net: &Net, gateway: usize, key: &str, partition: &str) -> Value {
+    let answer = ask(net, gateway, json!({"op": "read_booking", "partition": partition, "booking": key}));
+    answer.pointer("/booking/state").unwrap_or(&answer).clone()
+}
+
+fn has_opened(net: &Net, partition: &str) -> bool {
+    let folders = net.manifest().validators.into_iter().flat_map(|v| std::fs::read_dir(v.data_dir).unwrap());
+    folders.flatten().any(|folder| folder.path().file_stem().is_some_and(|stem| stem == partition))
+}
+
+#[test]
+fn any_ledgers_are_booked_together_with_no_set_up() {
+    let net = up();
+    assert_eq!(state(&net, 1, "first", "air+rail"), "unknown");
+    let found = ask(&net, 1, json!({"op": "search", "partition": "air+rail", "ledger": "air", "prefix": "s"}));
+    assert_eq!((&found["pools"][0]["shared"], &found["pools"][0]["elsewhere"]["air"]), (&json!(true), &json!(100)));
+    let cursor = ask(&net, 1, json!({"op": "feed", "partition": "air+rail", "cursor": "now"}))["next"].take();
+    assert!(!has_opened(&net, "air+rail"));
+
+    net.write("first.json", book(&net, "first", "air+rail"));
+    assert!(has_opened(&net, "air+rail"));
+    run(net.home.path(), "verify first.json --genesis net/genesis.json".split(' ')).ok();
+    assert_eq!(state(&net, 1, "first", "air+rail"), "booked");
+    let feed = ask(&net, 1, json!({"op": "feed", "partition": "air+rail", "cursor": cursor}));
+    assert_eq!(feed["changes"][0]["booking"], "first", "{feed}");
+    book(&net, "all", "air+bus+hotel+rail");
+
+    // The operator opens one side, and the bundle the other.
+    let lots = json!([{"pool": "suites", "units": "0-1"}]);
+    operate(&net, "hotel", json!({"op": "stock", "key": "t", "ledger": "hotel", "partition": "bus+hotel", "lots": lots}));
+    net.run("book --key suite bus:seats hotel:suites", &[]).ok();
+    let listed = net.run("manifest --ledger rail seats", &[]).ok().out;
+    assert!(listed.contains("first") && listed.contains("air+bus+hotel+rail"), "{listed}");
+
+    // Clients follow only the base chain's handover.
+    net.run("validators set --ledger air a=0 e=1", &[]).ok();
+    book(&net, "later", "air+rail");
+    book(&net, "new", "air+bus");
+
+    let second = net.manifest().gateways[1].name.clone();
+    net.control().ask(Request::Kill(second.clone())).unwrap();
+    let config = std::fs::read_to_string(net.manifest().gateways[1].command.last().unwrap()).unwrap();
+    let _ = config;
+    net.control().ask(Request::Start(second)).unwrap();
+    assert_eq!(state(&net, 1, "new", "air+bus"), "booked");
+
+    operate(&net, "rail", json!({"op": "allow_partners", "key": "p", "ledger": "rail", "partners": ["air", "hotel"]}));
+    let refusal = ask(&net, 0, bundle("barred", "bus+rail"));
+    assert!(refusal["error"]["message"].as_str().is_some_and(|text| text.contains("allow")), "{refusal}");
+}

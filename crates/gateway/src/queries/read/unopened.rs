@@ -1,0 +1,131 @@
+//! A read of a partition that hasn't opened for its reader. A base chain answers it, so it opens nothing.
+//!
+//! A side has no units until its base chain has opened it, and an account has no bookings until every member's base chain
+//! has told the partition of it. So one base chain that hasn't, by a state as fresh as the read asks for, shows that there
+//! is nothing to find.
+
+use std::collections::BTreeSet;
+
+use chimera_inventory::View;
+use chimera_ops::limits::PAGE_DEFAULT;
+use chimera_ops::{
+    Booking, BookingState, Consistency, FeedCursor, OpError, Operation, Outcome, Place, PoolCounts, Search, Tally,
+};
+use chimera_types::{LedgerId, Network, PartitionId};
+
+use super::{Progress, Read, Subject};
+use crate::errors;
+use crate::reply::{Answer, Source};
+use crate::shared::{Known, Shared};
+use crate::view::ReadView;
+
+impl Read {
+    /// The partition that can answer it now: its own, or a base chain that has yet to open that.
+    pub fn next_stop(&mut self, shared: &Shared, network: &Network) -> PartitionId {
+        let Some(members) = self.home.members() else { return self.home };
+        let own = self.only_ledger(network);
+        let known = if own.is_some() { Known::Side } else { Known::Account };
+        let lacks = |&ledger: &_| own.is_none_or(|own| own == ledger) && !shared.sides.has(ledger, known, self.home);
+        let mut bases = members.iter().copied().filter(lacks).map(|ledger| network.base_chain(ledger));
+        let Some(base) = bases.find(|&base| shared.runs(base)) else { return self.home };
+        // The token may be that of a booking, or of others' business there. Only the base chain's latest state tells.
+        if own.is_none() && self.has_seen_blocks() {
+            self.consistency = Consistency::Latest;
+        }
+        base
+    }
+
+    /// The ledger whose items or records it reads. `None` stands for the account's.
+    fn only_ledger(&self, network: &Network) -> Option<LedgerId> {
+        self.side.or_else(|| network.ledger_named(self.op()?.operator_role()?))
+    }
+
+    fn has_seen_blocks(&self) -> bool {
+        self.after.iter().any(|place| place.partition == self.home && place.height > 0)
+    }
+
+    pub(super) fn step_on_base_chain(mut self, patient: bool, view: ReadView) -> Progress {
+        if !view.is_ready(None) || view.is_lagging {
+            return Progress::Answer(Answer::error(None, errors::behind()));
+        }
+        let next = self.next_stop(view.shared, view.network);
+        if next != view.partition {
+            (self.is_fresh, self.barrier) = (false, None);
+            return Progress::Forward(next, self);
+        }
+        if let Some(owner) = self.owner(view).filter(|owner| !view.replica.app().covers(owner)) {
+            return self.without_records_of(&owner, view);
+        }
+        let is_awaited =
+            self.only_ledger(view.network).is_some() && (self.has_seen_blocks() || !self.deliveries.is_empty());
+        match (self.nothing(view), &self.subject, self.side) {
+            (Err(error), ..) => Progress::Answer(Answer::error(None, error)),
+            _ if is_awaited || (patient && self.follows()) => Progress::Wait(Read { is_fresh: true, ..self }),
+            _ if self.lacks_contact => Progress::Answer(Answer::error(None, errors::behind())),
+            (Ok(answer), &Subject::Pool { digest, .. }, Some(ledger)) => {
+                Progress::Untold((ledger, digest), answer.into())
+            }
+            (Ok(page), _, Some(ledger)) => Progress::Page(self, ledger, View::Decided, page.into()),
+            (Ok(answer), _, None) => Progress::Answer(answer.into()),
+        }
+    }
+
+    /// The answer of a partition that holds nothing.
+    fn nothing(&self, view: ReadView) -> Result<Outcome, OpError> {
+        let (network, home) = (view.network, self.home);
+        let seen = self.after.iter().filter(|place| place.ledger.is_none()).max_by_key(|place| place.height);
+        let place = seen.copied().unwrap_or(Place::new(home, None, 0));
+        let mut answer = Source { shown: place, committed: place }.outcome(network);
+        let op = match &self.subject {
+            Subject::Other(op) => &**op,
+            Subject::Pool { counts, .. } => {
+                let none = || Some(if *counts { Tally::Count(0) } else { Tally::Units(Vec::new()) });
+                return Ok(Outcome { free: none(), booked: none(), pending: none(), ..answer });
+            }
+        };
+        match op {
+            Operation::Search(search) => {
+                let (pools, next) = empty_pools(search);
+                (answer.pools, answer.next) = (Some(pools), next);
+                answer.free = search.same_units.then_some(Tally::Count(0));
+            }
+            Operation::ReadBooking(_) => {
+                let (holds, expires_ms, cancel_until_ms, on_revoke, terms) = Default::default();
+                let state = BookingState::Unknown;
+                answer.booking = Some(Booking { state, holds, expires_ms, cancel_until_ms, on_revoke, terms });
+            }
+            Operation::ListBookings(list) => {
+                let opened = self.only_ledger(network).and_then(|ledger| view.shared.sides.after(ledger, home));
+                (answer.bookings, answer.next) = (Some(Vec::new()), list.cursor_after(network, home, None, opened));
+                answer.partition = Some(network.partition_name(home).into());
+            }
+            Operation::Feed(feed) => {
+                let scope = feed.scope(network, home, view.shared.authority.account.as_deref());
+                let start = scope.position(feed.cursor.as_deref()).and(feed.start())?;
+                let next =
+                    if [FeedCursor::START, FeedCursor::NOW].contains(&start) { Default::default() } else { start };
+                (answer.changes, answer.moves) = (Some(Vec::new()), feed.ledger.as_ref().map(|_| Vec::new()));
+                (answer.next, answer.more) = (Some(scope.cursor(next)), Some(false));
+            }
+            _ => {
+                return Err(OpError::invalid(
+                    "account",
+                    "this partition knows an account from its first booking there",
+                ));
+            }
+        }
+        Ok(answer)
+    }
+}
+
+/// A page of the pools that a search names, and the cursor of the next.
+fn empty_pools(search: &Search) -> (Vec<PoolCounts>, Option<String>) {
+    let empty = |pool: &String| {
+        let (free, booked, pending, closed, shared, elsewhere, rules) = Default::default();
+        PoolCounts { pool: pool.clone(), free, booked, pending, closed, shared, elsewhere, rules }
+    };
+    let names = BTreeSet::from_iter(search.pools.iter().filter(|&name| Some(name) > search.cursor.as_ref()));
+    let page = Vec::from_iter(names.iter().copied().take(search.limit.unwrap_or(PAGE_DEFAULT) as usize).map(empty));
+    let next = page.last().filter(|_| names.len() > page.len()).map(|last| last.pool.clone());
+    (page, next)
+}
