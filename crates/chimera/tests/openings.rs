@@ -20,8 +20,7 @@ fn up() -> Net {
     std::fs::write(&file, NETWORK).unwrap();
     let net = Net::up_empty(&["--network", file.path().to_str().unwrap(), "--marketplaces", "2"]);
     for ledger in LEDGERS {
-        let lots = json!([{"pool": "seats", "units": "0-99"}]);
-        operate(&net, ledger, json!({"op": "stock", "key": "s", "ledger": ledger, "partition": ledger, "lots": lots}));
+        operate(&net, ledger, json!({"op": "stock", "key": "s", "ledger": ledger, "partition": ledger, "pool": "seats", "units": "0-99"}));
         let rules = json!({"shared": true});
         operate(&net, ledger, json!({"op": "set_rules", "key": "r", "ledger": ledger, "pools": ["seats"], "rules": rules}));
     }
@@ -87,8 +86,7 @@ fn any_ledgers_are_booked_together_with_no_set_up() {
     book(&net, "all", "air+bus+hotel+rail");
 
     // The operator opens one side, and the bundle the other.
-    let lots = json!([{"pool": "suites", "units": "0-1"}]);
-    operate(&net, "hotel", json!({"op": "stock", "key": "t", "ledger": "hotel", "partition": "bus+hotel", "lots": lots}));
+    operate(&net, "hotel", json!({"op": "stock", "key": "t", "ledger": "hotel", "partition": "bus+hotel", "pool": "suites", "units": "0-1"}));
     net.run("book --key suite bus:seats hotel:suites", &[]).ok();
     let listed = net.run("manifest --ledger rail seats", &[]).ok().out;
     assert!(listed.contains("first") && listed.contains("air+bus+hotel+rail"), "{listed}");
@@ -100,8 +98,7 @@ fn any_ledgers_are_booked_together_with_no_set_up() {
 
     let second = net.manifest().gateways[1].name.clone();
     net.control().ask(Request::Kill(second.clone())).unwrap();
-    let config = std::fs::read_to_string(net.manifest().gateways[1].command.last().unwrap()).unwrap();
-    let _ = config;
+    std::fs::remove_dir_all(net.path("net/data").join(&second)).unwrap();
     net.control().ask(Request::Start(second)).unwrap();
     assert_eq!(state(&net, 1, "new", "air+bus"), "booked");
 
