@@ -106,30 +106,27 @@ fn a_checkout_and_a_flash_sale_are_paid_for_with_sound_histories() {
 }
 
 #[test]
-fn a_generated_network_books_the_combinations_that_it_has_and_the_rest_are_reported() {
+fn a_generated_network_books_every_combination() {
     let home = tempfile::tempdir().unwrap();
     let file = home.path().join("network.csv");
     std::fs::write(&file, run(home.path(), "localnet generate --ledgers 6 --validators 14".split(' ')).ok().out)
         .unwrap();
     let net = Net::up_empty(&["--network", file.to_str().unwrap(), "--marketplaces", "6"]);
-    let unserved = || net.run("bench --workload combinations --list-unserved", &[]).ok().out;
-    let lacking = unserved();
-    let (first, rest) = lacking.split_once('\n').unwrap();
-    net.run("partition add", &[first]).ok();
-    assert_eq!(unserved(), rest);
+    assert_eq!(net.run("bench --workload combinations --list-unserved", &[]).ok().out, "");
 
     net.run("bench --workload combinations --rate 50 --seconds 4 --audit-after 0", &OUTPUT).ok();
     let (report, history) = (report(&net, "report"), checked(&net));
     let count = |pointer: &str| report.pointer(pointer).and_then(Value::as_u64).unwrap_or(0);
     let unsent = count("/coverage/popular/unserved_bundles") + count("/coverage/rare/unserved_bundles");
-    assert_eq!((count("/offered") + unsent, count("/missed"), count("/marketplaces")), (200, 0, 6), "{report}");
-    assert_eq!(report["unserved_percent"], unsent as f64 / 2.0);
+    assert_eq!((count("/offered"), unsent, count("/missed"), count("/marketplaces")), (200, 0, 0, 6), "{report}");
+    assert_eq!(report["unserved_percent"], 0.0);
     assert_eq!(count("/pulled/count") + count("/in_place/count"), count("/offered"));
     assert_eq!(count("/by_tag/first-used/pulled/count"), count("/by_tag/first-used/offered"));
     for some in ["by_tag/first-used/offered", "in_place/count", "traffic/blocks/base batch", "traffic/messages/vote"] {
         assert!(count(&format!("/{some}")) > 0, "{some}");
     }
-    assert!(history.iter().any(|line| line["op"]["op"] == "book" && line["outcome"]["partition"] == first));
+    let is_of_three = |outcome: &Value| outcome["partition"].as_str().is_some_and(|name| name.split('+').count() == 3);
+    assert!(history.iter().any(|line| line["op"]["op"] == "book" && is_of_three(&line["outcome"])));
 }
 
 #[test]
