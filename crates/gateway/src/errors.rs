@@ -1,6 +1,6 @@
 //! The errors that the API gives in its own words.
 
-use chimera_ops::{ErrorCode, OpError};
+use chimera_ops::{ErrorCode, OpError, Reason};
 
 pub fn overloaded() -> OpError {
     OpError::new(ErrorCode::Overloaded, "too much is waiting; try again shortly")
@@ -52,6 +52,15 @@ pub fn unopened(ledger: &str) -> OpError {
     let message =
         format!("{ledger} has not opened this partition, as far as this node knows, so it has no units there");
     OpError::new(ErrorCode::PartitionUnavailable, message)
+}
+
+pub fn not_opened(ledger: &str, partition: &str, reason: Reason) -> OpError {
+    let cause = match reason {
+        Reason::NotAllowed => "its operator doesn't allow all of those partners",
+        Reason::AccountSuspended => "it has suspended this account",
+        _ => "it has opened too many partitions, for this account or in all",
+    };
+    OpError::new(ErrorCode::Unauthorized, format!("{ledger} doesn't serve {partition}, since {cause}"))
 }
 
 pub fn solo() -> OpError {

@@ -68,7 +68,7 @@ pub enum RollCall {
     },
 }
 
-/// What one ledger had decided in a partition that is closed to the caller, at one moment after the inquiry with this `number`.
+/// What one ledger had decided in a partition that the caller can't follow, at one moment after the inquiry with this `number`.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Survey {
     pub number: u64,
@@ -76,6 +76,8 @@ pub struct Survey {
     pub ledger: LedgerId,
     /// The positions in the inquiry of the pools of which no unit there was free or in doubt.
     pub exhausted: Vec<u8>,
+    /// In an opened partition: those of the pools that had units for sale, which the base chain can recall.
+    pub stocked: Vec<u8>,
     /// How many transfers it had sent to each other partition, and received from it.
     pub channels: BTreeMap<PartitionId, (u64, u64)>,
 }

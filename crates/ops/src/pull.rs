@@ -95,6 +95,8 @@ pub enum Ask {
     Tally(Vec<CountQuery>),
     /// Of a base chain: the policies of those of these pools that it shares, now and whenever they change.
     Pools(Vec<PoolDigest>),
+    /// Of a base chain: that an opened partition, where the account can't pull, send these shared pools' free units home.
+    Recall(PartitionId, Vec<PoolDigest>),
 }
 
 /// Asks for what a partition has counted in a pool, once it had received more than `after` transfers from its base chain.
@@ -137,6 +139,9 @@ impl Ask {
             Ask::Units(needs) => (needs.len() > 1).then(|| Ask::Units(needs.split_off(needs.len() / 2))),
             Ask::Quota(pools) => (pools.len() > 1).then(|| Ask::Quota(pools.split_off(pools.len() / 2))),
             Ask::Tally(all) => (all.len() > 1).then(|| Ask::Tally(all.split_off(all.len() / 2))),
+            Ask::Recall(holder, pools) => {
+                (pools.len() > 1).then(|| Ask::Recall(*holder, pools.split_off(pools.len() / 2)))
+            }
             Ask::Pools(pools) => (pools.len() > 1).then(|| Ask::Pools(pools.split_off(pools.len() / 2))),
         }
     }
@@ -166,7 +171,7 @@ impl Form for Pull {
         match self.ask {
             Ask::Units(_) | Ask::Quota(_) => true,
             Ask::Tally(_) => rules.proves_refusals(),
-            Ask::Pools(_) => rules.forms_a_star(),
+            Ask::Pools(_) | Ask::Recall(..) => rules.forms_a_star(),
         }
     }
 
@@ -174,6 +179,9 @@ impl Form for Pull {
         let is_in_bounds = match &self.ask {
             Ask::Units(needs) => self.to != partition && NEEDS.allows(needs.len()) && needs.iter().all(Need::is_valid),
             Ask::Quota(pools) => NEEDS.allows(pools.len()),
+            Ask::Recall(holder, pools) => {
+                holder.is_opened() && NEEDS.allows(pools.len()) && network.ledgers_of(partition).len() == 1
+            }
             Ask::Tally(all) => NEEDS.allows(all.len()) && network.ledgers_of(partition).len() == 1,
             Ask::Pools(pools) => {
                 self.to != partition && pools.len() <= NEEDS.most && network.ledgers_of(partition).len() == 1
@@ -195,7 +203,7 @@ impl Form for Pull {
             }
             Ask::Quota(pools) => 2 * POOL * pools.len(),
             Ask::Tally(all) => POOL * all.len(),
-            Ask::Pools(pools) => POOL * (1 + pools.len()),
+            Ask::Pools(pools) | Ask::Recall(_, pools) => POOL * (1 + pools.len()),
         }
     }
 }

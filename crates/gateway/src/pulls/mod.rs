@@ -6,6 +6,7 @@
 
 mod agenda;
 mod closed;
+mod first_use;
 mod forecast;
 mod gains;
 mod quota;
@@ -19,8 +20,8 @@ use std::time::{Duration, Instant};
 
 use chimera_consensus::Output;
 use chimera_inventory::{Headrooms, may_compete, plan};
-use chimera_ops::Reason;
 use chimera_ops::wire::Body;
+use chimera_ops::{OpError, Reason};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use self::agenda::{Agenda, SLICE};
@@ -54,6 +55,7 @@ pub struct Pulls {
     forwarded: Vec<(PartitionId, Box<PullTask>)>,
     #[expect(clippy::vec_box, reason = "writes travel in boxes")]
     ready: Vec<Box<Write>>,
+    unadmitted: Vec<Write>,
 }
 
 fn timed<T>(spent: &mut Duration, work: impl FnOnce() -> T) -> T {
@@ -61,6 +63,10 @@ fn timed<T>(spent: &mut Duration, work: impl FnOnce() -> T) -> T {
     let result = work();
     *spent += begun.elapsed();
     result
+}
+
+fn fail(write: Write, error: OpError, context: &mut Context) {
+    write.fail(error).into_iter().for_each(|(reply, answer)| context.answer(reply, answer));
 }
 
 impl Pulls {
@@ -72,8 +78,12 @@ impl Pulls {
         Pulls { senders: network.ledgers_of(partition).iter().filter_map(sender).collect(), ..Pulls::default() }
     }
 
-    /// Gives a new write back at once, unless it is a booking that lacks units which it may be able to pull.
+    /// Gives a new write back at once, unless it may be able to pull the units that it lacks, or must open its partition.
     pub fn screen(&mut self, mut write: Box<Write>, context: &mut Context) -> Option<Box<Write>> {
+        if write.operator.is_none() && first_use::is_opening(context) {
+            self.begin(write, Reason::SoldOut, context);
+            return None;
+        }
         let (Body::Book(bundle), app) = (&mut write.command.body, context.replica.app()) else { return Some(write) };
         let Some(advice) = app.advice_for(bundle) else { return Some(write) };
         bundle.advice = Some(advice.into());
@@ -92,8 +102,7 @@ impl Pulls {
     /// For a booking of this partition that would be refused for this reason.
     pub fn begin(&mut self, mut write: Box<Write>, reason: Reason, context: &mut Context) {
         if !write.permit.step_aside() {
-            let refusal = write.fail(errors::overloaded());
-            return refusal.into_iter().for_each(|(reply, answer)| context.answer(reply, answer));
+            return fail(*write, errors::overloaded(), context);
         }
         self.enqueue(PullTask::new(write, reason, context), context);
     }
@@ -115,6 +124,9 @@ impl Pulls {
                 task.write.permit.resume();
                 self.ready.push(task.write)
             }
+            Progress::TurnAway if task.write.put_off.is_none() => self.unadmitted.push(*task.write),
+            Progress::TurnAway => fail(*task.write, errors::key_not_accepted(), context),
+            Progress::Fail(error) => fail(*task.write, error, context),
         }
     }
 
@@ -160,6 +172,11 @@ impl Pulls {
     /// The bookings that are to be sent now, each with the time that is left.
     pub fn take_ready(&mut self) -> impl Iterator<Item = Box<Write>> {
         self.ready.drain(..)
+    }
+
+    /// The writes for other partitions whose account this base chain seems not to admit.
+    pub fn take_unadmitted(&mut self) -> Vec<Write> {
+        std::mem::take(&mut self.unadmitted)
     }
 
     /// Removes the tasks that go on in one partition, if any do.

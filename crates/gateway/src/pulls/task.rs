@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 
 use chimera_inventory::{Headrooms, Holdings, Listing, PULL_LIFE_MS, Supply, Transit, has_rival_legs};
 use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
-use chimera_ops::{Ask, CountQuery, Pull, Reason, Seniority};
+use chimera_ops::{Ask, CountQuery, OpError, Pull, Reason, Seniority};
 use chimera_types::{Hash, Height, LedgerId, PartitionId};
 
+use super::first_use::is_opening;
 use super::gains::{Gains, Watch};
 use super::sender::{DARK_AFTER_MS, Heard, Sender, Ticket};
 use crate::batcher::{Pulling, Write};
-use crate::shared::Closure;
+use crate::shared::{Closure, Known};
 use crate::view::Context;
 
 /// The first rounds follow each other at once. Later ones are apart by a share of the time so far.
@@ -29,7 +30,9 @@ pub struct PullTask {
     pub(super) steps: Vec<(PartitionId, Step)>,
     pub(super) round: Round,
     /// When the round stops waiting for any one partition.
-    until: Instant,
+    pub(super) until: Instant,
+    /// It goes no further.
+    pub(super) end: Option<Progress>,
     has_rival_legs: bool,
 }
 
@@ -95,6 +98,10 @@ pub(super) enum Step {
     FollowOn(LedgerId),
     BookWithQuota,
     Forecast,
+    /// Has the base chains open its partition, unless that takes the account's writes.
+    Open,
+    CheckConsent(LedgerId),
+    AwaitOpening,
 }
 
 pub enum Progress {
@@ -103,6 +110,9 @@ pub enum Progress {
     Wait,
     /// It is at home, and ready to be sent.
     Book,
+    Fail(OpError),
+    /// This base chain seems not to accept the account's key.
+    TurnAway,
 }
 
 /// The partitions other than the present one in which the gateway follows this ledger.
@@ -119,9 +129,20 @@ impl PullTask {
         write.names.lengthen(&mut write.command.body);
         let has_rival_legs = matches!(&write.command.body, Body::Book(bundle) if has_rival_legs(bundle));
         let (steps, round) = Default::default();
-        let mut task =
-            Box::new(PullTask { write, home: context.partition, steps, round, until: Instant::now(), has_rival_legs });
-        task.next_round(if reason == Reason::MaxPerAccount { Step::SeekQuota } else { Step::SeekUnits });
+        let mut task = Box::new(PullTask {
+            write,
+            home: context.partition,
+            steps,
+            round,
+            until: Instant::now(),
+            end: None,
+            has_rival_legs,
+        });
+        task.next_round(match &task.write.command.body {
+            Body::Book(_) if reason == Reason::MaxPerAccount => Step::SeekQuota,
+            Body::Book(bundle) if !bundle.gives_up => Step::SeekUnits,
+            _ => Step::Open,
+        });
         task
     }
 
@@ -172,7 +193,11 @@ impl PullTask {
         };
         let begun = self.pulling().begun;
         let is_proven = |source| context.shared.exclusions.inquire((source, needed), begun, self.home);
-        let all = ledgers.flat_map(|ledger| context.view().other_partitions(ledger).map(move |peer| (peer, ledger)));
+        let ledgers = Vec::from_iter(ledgers);
+        let running = BTreeMap::from_iter(ledgers.iter().map(|&ledger| (ledger, peers(ledger))));
+        let peers = |ledger| &running[&ledger];
+        let all =
+            ledgers.iter().flat_map(|&ledger| context.view().other_partitions(ledger).map(move |peer| (peer, ledger)));
         for source @ (partition, ledger) in all {
             let is_suspect = seems_closed(partition);
             if is_suspect && is_proven(source) {
@@ -182,6 +207,17 @@ impl PullTask {
             self.round.sources.push(source);
             self.round.suspects.extend(is_suspect.then_some(source));
             self.round.followed.extend(peers(ledger).contains(&partition).then_some(source));
+        }
+        // The base chain will name the other holders, which the validators look at.
+        for ledger in ledgers {
+            let is_served = |&source: &PartitionId| {
+                source.is_opened()
+                    && knows_account(source, context)
+                    && !context.shared.health.is_turned_away_from(source)
+            };
+            let opened = Vec::from_iter(peers(ledger).iter().copied().filter(is_served).map(|source| (source, ledger)));
+            self.round.sources.extend(&opened);
+            self.round.followed.extend(opened);
         }
         self.round.followed.clone()
     }
@@ -208,8 +244,10 @@ impl PullTask {
         context: &mut Context,
     ) -> Progress {
         // No units would ever be seen to arrive, and the booking is turned away like any other.
-        if context.partition == self.home && context.view().refuses_account() {
-            self.advise(true);
+        if context.partition == self.home && context.view().refuses_account() && !is_opening(context) {
+            if matches!(self.write.command.body, Body::Book(_)) {
+                self.advise(true);
+            }
             return Progress::Book;
         }
         while let Some((_, step)) = self.steps.pop_if(|(place, _)| *place == context.partition) {
@@ -246,7 +284,12 @@ impl PullTask {
                     self.steps.push((self.home, Step::Await(context.replica.app().sent_so_far(ledger, self.home))))
                 }
                 Step::BookWithQuota => self.advise_on_quota(),
+                Step::Open if is_opening(context) => self.open(Vec::new(), peers, context),
+                Step::CheckConsent(ledger) => self.check_consent(ledger, context),
                 _ => {}
+            }
+            if let Some(end) = self.end.take() {
+                return end;
             }
         }
         self.steps.last().map_or(Progress::Book, |(place, _)| Progress::Forward(*place))
@@ -266,6 +309,8 @@ impl PullTask {
             }
             _ if now >= self.until => false,
             Step::Count(.., ref ticket) => ticket.get().is_some_and(|heard| !is_committed(heard.height)),
+            Step::AwaitOpening => is_opening(context),
+            Step::CheckConsent(ledger) => app.disallowed(self.home).is_some() && !self.is_up_to_date(ledger, context),
             Step::Confirm(ledger, height) => !(is_committed(height) && self.is_up_to_date(ledger, context)),
             Step::Await(Transit { ledger, from, to, count }) => from != to && app.received_so_far(ledger, from) < count,
             Step::AwaitDecided(Transit { ledger, from, count, .. }) => app.channel(ledger, from).received < count,
@@ -337,6 +382,8 @@ impl PullTask {
             Ask::Units(_) | Ask::Pools(_) => Step::Hear(ledger, ticket),
             Ask::Quota(pools) => Step::Count(ledger, pools.into_iter().map(|(pool, _)| pool).collect(), ticket),
             Ask::Tally(_) => Step::HearTally(ledger, ticket),
+            // A later round finds the units on the base chain.
+            Ask::Recall(..) => return,
         };
         // All sources are asked before any is waited for.
         let asks = self.steps.iter().rev().take_while(|(_, step)| matches!(step, Step::Ask(..))).count();
@@ -350,6 +397,12 @@ impl PullTask {
                 self.steps.push((transit.to, Step::Await(transit)))
             }
             Err(Reason::Expired) => self.pulling().seniority.since_ms = context.replica.app().latest_time_ms(ledger),
+            Err(reason @ (Reason::NotAllowed | Reason::TooManyPartitions)) => {
+                self.fail_to_open(ledger, reason, context)
+            }
+            Err(reason @ Reason::AccountSuspended) if !knows_account(self.home, context) => {
+                self.fail_to_open(ledger, reason, context)
+            }
             // Its own partition refuses the booking for that, once it knows.
             Err(Reason::AccountSuspended) => self.steps = vec![(self.home, Step::Pause(Instant::now()))],
             _ => {}
@@ -364,6 +417,12 @@ pub(super) fn holders<'a>(
     context: &Context,
 ) -> BTreeSet<PartitionId> {
     pools.flat_map(|pool| context.replica.app().holders(ledger, pool)).collect()
+}
+
+/// Whether all of a partition's base chains have told it of the gateway's account, if they had to.
+fn knows_account(partition: PartitionId, context: &Context) -> bool {
+    let knows = |&ledger: &LedgerId| context.shared.sides.has(ledger, Known::Account, partition);
+    partition.members().is_none_or(|members| members.iter().all(knows))
 }
 
 fn can_pull(senders: &Senders, ledger: LedgerId, context: &Context) -> bool {

@@ -4,13 +4,15 @@
 //! that may be dropped or voided, those on their way, and all of a source whose present state the gateway hasn't seen.
 //! Only a pool's holders can have any, so it looks at the base chain first, which names those. It also says which
 //! of the pools that the booking's partition lacks are shared.
-//! It can't see a source that is closed to the account, so the ledger's validators look at that in its place.
+//! It can't see a source that is closed to the account, or an opened one that the account hasn't used,
+//! so the ledger's validators look at that in its place.
 
 use chimera_inventory::{Headrooms, Listing, Sight, Supply, Transit, plan, short_leg};
 use chimera_ops::wire::PoolRef;
 use chimera_ops::{Ask, Grounds, Reason, Units};
 use chimera_types::{LedgerId, PartitionId};
 
+use super::first_use::is_opening;
 use super::sender::Heard;
 use super::task::{Peers, PullTask, Round, Step, holders};
 use crate::shared::{Closure, Looks};
@@ -122,6 +124,9 @@ impl PullTask {
     /// At home, once it has looked at every source: lays out the next steps, or has the booking sent.
     pub(super) fn decide(&mut self, peers: Peers, context: &mut Context) {
         let account = context.shared.authority.account.as_deref().unwrap_or_default();
+        if is_opening(context) {
+            return self.open_and_pull(peers, context);
+        }
         if !context.replica.is_joint() || context.replica.app().is_foregone(account, &self.write.command.key) {
             return self.advise(true);
         }
@@ -157,7 +162,7 @@ impl PullTask {
             let sources = sources_of(ledger, &silent);
             for at in app.shared_pools(self.bundle(), ledger).into_iter().filter(|_| !sources.is_empty()) {
                 match self.is_exhausted_in(&sources, (ledger, at), context) {
-                    true => surveyed.extend(&sources),
+                    true => surveyed.extend(sources.iter().filter(|source| !source.is_opened())),
                     false => of_silent.push(at),
                 }
             }
@@ -196,6 +201,7 @@ impl PullTask {
             _ => self.doubt(Reason::Unsettled, unsettled.keys().copied()),
         }
         self.next_round(Step::SeekUnits);
+        self.recall_from(&silent, context);
         let may_confirm = |source: &_| self.round.followed.contains(source) && !self.round.suspects.contains(source);
         let visited = silent.into_iter().filter(|source| source.0 == home || may_confirm(source));
         let mut waits = Vec::from_iter(visited.map(|(source, ledger)| (source, Step::Confirm(ledger, 0))));
@@ -207,14 +213,32 @@ impl PullTask {
         self.steps.extend(waits);
     }
 
-    /// Whether the `unseen` sources are all closed to the account, and known to hide no free unit of the pool at this position.
+    /// Has the base chains recall what validators have found for sale in these sources.
+    fn recall_from(&mut self, sources: &[(PartitionId, LedgerId)], context: &Context) {
+        for &(holder, ledger) in sources.iter().filter(|source| !self.round.followed.contains(source)) {
+            let Some((listings, sent)) = self.round.listings.get(&ledger) else { continue };
+            let is_due = |&pool: &_| holder.is_opened() && context.shared.surveys.take_recall(holder, (ledger, pool));
+            let pools = Vec::from_iter(listings.keys().copied().filter(is_due));
+            self.steps
+                .extend((!pools.is_empty()).then_some((sent.from, Step::Ask(ledger, Ask::Recall(holder, pools)))));
+        }
+    }
+
+    /// Whether the gateway can follow none of the `unseen` sources, and they are known to hide no free unit of the pool at this position.
     fn is_exhausted_in(&mut self, unseen: &[PartitionId], (ledger, at): (LedgerId, usize), context: &Context) -> bool {
         let PoolRef::Digest(digest) = self.bundle().pools[at] else { return false };
         let (since, round) = (self.pulling().begun, &self.round);
-        if !unseen.iter().all(|&source| round.suspects.contains(&(source, ledger))) {
+        let is_unused = |source: PartitionId| source.is_opened() && !round.followed.contains(&(source, ledger));
+        // One inquiry on the base chain serves the bookings of all partitions.
+        let base = unseen.iter().copied().any(is_unused).then(|| context.network.base_chain(ledger));
+        if let Some(base) = base {
+            context.shared.surveys.want(base, (ledger, digest));
+            context.shared.exclusions.want_inquiry(base);
+        }
+        if !unseen.iter().all(|&source| is_unused(source) || round.suspects.contains(&(source, ledger))) {
             return false;
         }
-        context.shared.surveys.want(self.home, (ledger, digest));
+        context.shared.surveys.want(base.unwrap_or(self.home), (ledger, digest));
         let transits = Vec::from_iter(round.transits.iter().filter(|(own, _)| *own == at).map(|&(_, transit)| transit));
         let seen = sources_of(ledger, &round.heard);
         let looks = Looks { since, seen: &seen, unseen, transits: &transits, received: &round.received };

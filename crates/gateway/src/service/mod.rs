@@ -193,6 +193,9 @@ impl Turn<'_> {
         }
         pulls.turn(&peers(self.router, context.partition), context);
         pulls.take_ready().for_each(|write| batch(batchers, queries, write, context));
+        for write in pulls.take_unadmitted() {
+            workflows::turn_away(write, context.view()).into_iter().for_each(|query| queries.enqueue(query, context));
+        }
         while let Some((partition, forwarded)) = pulls.take_forwarded() {
             self.router.send(partition, &mut forwarded.map(Job::PullTask).collect(), context.outbox);
         }

@@ -61,6 +61,11 @@ impl Exclusions {
         is_known
     }
 
+    /// Has that partition's validators asked in any case.
+    pub fn want_inquiry(&self, partition: PartitionId) {
+        self.inquiries.lock().insert(partition);
+    }
+
     pub fn take_inquiry(&self, home: PartitionId) -> bool {
         self.inquiries.lock().remove(&home)
     }

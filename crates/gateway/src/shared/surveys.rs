@@ -1,7 +1,7 @@
 //! What validators have told a gateway of the shared pools in partitions that are closed to its account.
 //!
 //! While the partner is dark, nobody can confirm that such a partition is still closed. That doesn't matter to a pool which
-//! has no free units there.
+//! has no free units there. They also look at the opened holders that the gateway doesn't follow, whose units can be recalled.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +18,9 @@ pub type Pool = (LedgerId, PoolDigest);
 /// A booking that still waits by then has asked again.
 const LIFE: Duration = Duration::from_secs(10);
 
+/// A recall has brought its units home by then, or else the claims that kept them have run out.
+const RECALL_GAP: Duration = Duration::from_secs(1);
+
 /// Each validator's last survey that found a pool without free units, and when it was asked for.
 type Witnesses = BTreeMap<Identity, (Instant, Arc<Survey>)>;
 
@@ -26,6 +29,14 @@ pub struct Surveys {
     /// By the partition whose validators are to be asked.
     wanted: Mutex<BTreeMap<PartitionId, BTreeSet<Pool>>>,
     heard: Mutex<BTreeMap<(PartitionId, Pool), Witnesses>>,
+    stocked: Mutex<BTreeMap<(PartitionId, Pool), Stock>>,
+}
+
+/// One validator's word will do for this, since a recall in vain does no harm.
+struct Stock {
+    /// When the last survey was asked for that found units for sale.
+    asked: Instant,
+    recalled: Option<Instant>,
 }
 
 /// What a booking has seen of one pool `since` it began.
@@ -61,6 +72,7 @@ impl Surveys {
 
     pub fn take_wanted(&self, home: PartitionId) -> BTreeSet<Pool> {
         self.heard.lock().retain(|_, witnesses| witnesses.values().any(|(asked, _)| asked.elapsed() < LIFE));
+        self.stocked.lock().retain(|_, stock| stock.asked.elapsed() < LIFE);
         self.wanted.lock().remove(&home).unwrap_or_default()
     }
 
@@ -71,6 +83,19 @@ impl Surveys {
         for &pool in exhausted.filter(|(ledger, _)| *ledger == survey.ledger) {
             heard.entry((survey.partition, pool)).or_default().insert(from, (asked, survey.clone()));
         }
+        let mut stocked = self.stocked.lock();
+        for &pool in survey.stocked.iter().filter_map(|&at| pools.get(usize::from(at))) {
+            let stock = stocked.entry((survey.partition, pool)).or_insert(Stock { asked, recalled: None });
+            stock.asked = asked.max(stock.asked);
+        }
+    }
+
+    /// Whether the caller is to recall a pool's units from a holder. One booking does so for all.
+    pub fn take_recall(&self, holder: PartitionId, pool: Pool) -> bool {
+        let mut stocked = self.stocked.lock();
+        let stock = stocked.get_mut(&(holder, pool));
+        let due = stock.filter(|stock| stock.recalled.is_none_or(|recalled| recalled + RECALL_GAP <= stock.asked));
+        due.map(|stock| stock.recalled = Some(Instant::now())).is_some()
     }
 
     /// Whether a quorum shows that the `looks` have missed no free unit of the pool. Each validator's word must do that by
@@ -113,8 +138,14 @@ mod tests {
         for (validator, both) in set.validators.iter().zip(said) {
             for (partition, channels) in (1..).zip(both) {
                 let (exhausted, channels) = (exhausted.into(), channels.iter().copied().collect());
-                let survey =
-                    Survey { number: 0, partition: PartitionId::listed(partition), ledger: 0, exhausted, channels };
+                let survey = Survey {
+                    number: 0,
+                    partition: PartitionId::listed(partition),
+                    ledger: 0,
+                    exhausted,
+                    stocked: Vec::new(),
+                    channels,
+                };
                 surveys.note(validator.card.identity, (asked, &pools), survey);
             }
         }

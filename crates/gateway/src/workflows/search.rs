@@ -14,6 +14,7 @@ use chimera_types::{LedgerId, PartitionId};
 
 use super::untold;
 use crate::queries::{Read, Step};
+use crate::shared::Known;
 use crate::view::ReadView;
 
 const RESTARTS_MAX: u8 = 4;
@@ -72,6 +73,7 @@ impl Search {
             untold::add_pools(&mut self.page, search, (self.home, ledger), view);
         }
         match self.lag {
+            None if view.partition.is_opened() && (view.is_shut_out || !view.is_ready(Some(ledger))) => self.go_on(),
             None if !view.is_ready(Some(ledger))
                 || view.is_lagging
                 || view.is_shut_out
@@ -124,7 +126,12 @@ impl Search {
         let holders =
             pools.iter().flat_map(|pool| view.replica.app().holders(self.ledger, &PoolDigest::of(&pool.pool)));
         let holders = BTreeSet::from_iter(holders);
-        for peer in view.peers(self.ledger).filter(|&peer| peer != self.home) {
+        // Of the opened partitions, which are many, it counts only the holders that this node follows.
+        let listed = view.peers(self.ledger).take_while(|peer| !peer.is_opened());
+        let is_followed = |&peer: &PartitionId| {
+            peer.is_opened() && view.shared.runs(peer) && view.shared.sides.has(self.ledger, Known::Side, peer)
+        };
+        for peer in listed.chain(holders.iter().copied().filter(is_followed)).filter(|&peer| peer != self.home) {
             match holders.contains(&peer) {
                 true => self.unvisited.push(peer),
                 false => _ = self.free.insert(view.network.partition_name(peer).into(), vec![0; pools.len()]),

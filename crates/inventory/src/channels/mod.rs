@@ -91,6 +91,8 @@ pub enum Item {
     Unsealed(Sealed, Hash),
     /// After a recovery, tells the base chain that an opened partition knows this account.
     Knows(String),
+    /// The free units of these shared pools are to go home.
+    Recall(Vec<PoolDigest>),
 }
 
 /// Where the news of a recovery's closure goes.
@@ -125,6 +127,7 @@ impl Item {
             }
             Item::Claim(.., claim) | Item::SpentClaim(.., claim) => claim.is_valid(),
             Item::Quota(.., news) => news.is_valid(),
+            Item::Recall(pools) => POOLS.allows(pools.len()),
             Item::Kept(lot) => POOL_NAME.allows(lot.pool.len()),
             Item::Withheld(_, spread) if !spread.older.is_sorted_by(|a, b| a < b) => false,
             Item::Close(Lot { pool, units }, _) | Item::Withheld(Lot { pool, units }, _) => {

@@ -69,6 +69,7 @@ impl Local<'_> {
             Ask::Quota(pools) => pools.len(),
             Ask::Tally(all) => all.len(),
             Ask::Pools(_) => 0,
+            Ask::Recall(_, pools) => pools.len(),
         } as u64;
         summary.v2.pulls.age(now_ms);
         let wants_units = matches!(pull.ask, Ask::Units(_));
@@ -98,6 +99,7 @@ impl Local<'_> {
                 }
                 self.send_units(pull, needs, puller, report)?
             }
+            Ask::Recall(holder, pools) => self.side.recall_units(*holder, pools)?,
             // A repeat changes nothing, so there is no key to keep.
             Ask::Pools(pools) => {
                 self.side.tell_of_shared(pull.to, pools);

@@ -236,6 +236,10 @@ impl Inventory {
         })
     }
 
+    pub fn has_units_for_sale(&self, ledger: LedgerId, pool: &PoolDigest) -> bool {
+        self.find_pool(ledger, pool).is_some_and(|(side, pool)| !side.for_sale(pool).lowest(1).is_empty())
+    }
+
     pub fn is_shared(&self, ledger: LedgerId, pool: &PoolDigest) -> bool {
         self.find_pool(ledger, pool).is_some_and(|(side, pool)| side.is_shared(pool))
     }

@@ -53,6 +53,7 @@ impl Side {
             Item::Operators(identities) => Arc::make_mut(&mut self.summary.authority).operators = identities,
             Item::Close(lot, closes) => self.close(&lot, closes),
             Item::Withheld(lot, spread) => self.hear_of_withholding(&lot, &spread),
+            Item::Recall(pools) => pools.iter().for_each(|pool| self.heed_recall(pool)),
             Item::Kept(lot) => self.learn_of(&lot),
             Item::Restated(name, policy) => self.restate(&name, policy),
             Item::PoolRules(pool, rules) => self.set_rules(&pool, rules),

@@ -19,7 +19,7 @@ use crate::state::side::Side;
 /// With this, any ledgers that allow each other can be booked together with no set-up. It is off because validators don't yet
 /// run an opened partition, so units that were sent to one would never return. Turn it on once they do, and the simulator
 /// passes with openings. Until then only networks with simulated keys open sides. See journal/opening.md.
-const OPENS_ON_REAL_NETWORKS: bool = false;
+const OPENS_ON_REAL_NETWORKS: bool = true;
 /// Accounts leave this many sides to the operator.
 const OPERATOR_SIDES: usize = SIDES_MAX / 8;
 

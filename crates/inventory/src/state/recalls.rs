@@ -2,11 +2,17 @@
 //!
 //! The base chain can't tell which those are. So whenever the account asks it for quota, it *recalls* that from all but
 //! the one that needs it. A sealed account goes by an *alias*, the id of its seals.
+//!
+//! Units of shared pools are recalled too, but only from the holder that the account's gateway names.
 
 use std::collections::BTreeSet;
 
+use chimera_ops::Reason;
+use chimera_ops::wire::PoolDigest;
 use chimera_types::{Hash, PartitionId};
 
+use crate::channels::Item;
+use crate::policy::pulled::{Look, PulledUnits};
 use crate::policy::quotas::{Cap, News, Share};
 use crate::policy::sealed::id_of;
 use crate::state::side::Side;
@@ -93,5 +99,35 @@ impl Side {
             .shares_under(&id.to_string())
             .into_iter()
             .for_each(|(pool, share)| quotas.set_share(pool, account, share));
+    }
+}
+
+/// Units.
+impl Side {
+    pub fn recall_units(&mut self, holder: PartitionId, digests: &[PoolDigest]) -> Result<(), Reason> {
+        let is_held = |digest: &PoolDigest| {
+            self.pools.find(digest).is_some_and(|pool| self.is_shared(pool) && self.is_holder(holder, pool))
+        };
+        let held = Vec::from_iter(digests.iter().copied().filter(is_held));
+        if held.is_empty() {
+            return Err(Reason::SoldOut);
+        } else if !self.may_grant_to(holder) {
+            return Err(Reason::Busy);
+        }
+        self.send(holder, &Item::Recall(held));
+        self.summary.v2.pulls.urgent_sends += 1;
+        Ok(())
+    }
+
+    /// The free units count as [idle](crate::policy::pulled) from now on, but for those that a booking has just pulled.
+    pub(super) fn heed_recall(&mut self, digest: &PoolDigest) {
+        let pool = self.pools.find(digest).filter(|_| self.partition != self.base);
+        let Some((pool, free)) = pool.and_then(|pool| Some((pool, self.shared_units(pool)?))) else { return };
+        let due_ms = self.pools.time_ms;
+        let idle = free.without(&self.summary.v2.pulls.barred(pool, None, None, due_ms).0);
+        if !idle.is_empty() {
+            let all = self.summary.pulled.take(pool).all.union(&idle);
+            self.summary.pulled.put(pool, PulledUnits { all, look: Some(Look { due_ms, idle }) });
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Asks validators which partitions are closed to this gateway's account, and answers such questions.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use chimera_node::roll::{INQUIRY_POOLS_MAX, RollCall, Survey};
@@ -42,6 +42,12 @@ pub(super) fn answer(from: Identity, number: u64, pools: &[Pool], context: &mut 
     let peers = context.ledgers().iter().flat_map(|&ledger| context.view().other_partitions(ledger));
     let closed = Vec::from_iter(peers.filter(|&peer| shared.exclusions.excludes(peer, account)));
     let may_know = !pools.is_empty() && pools.iter().all(|(ledger, pool)| app.is_shared(*ledger, pool));
+    if may_know && context.ledgers().len() == 1 {
+        let holders = BTreeSet::from_iter(pools.iter().flat_map(|(ledger, pool)| app.holders(*ledger, pool)));
+        for holder in holders.into_iter().filter(|holder| holder.is_opened()) {
+            shared.hearings.pools.post(holder, (from, context.partition), (number, pools.into()), shared.node());
+        }
+    }
     for &peer in &closed {
         if may_know {
             shared.hearings.pools.post(peer, (from, context.partition), (number, pools.into()), shared.node());
@@ -63,7 +69,7 @@ impl Inquirer {
 
     pub fn hear_survey(&self, from: Identity, survey: Survey, context: &Context) {
         if let Some(Inquiry { sent, pools, .. }) = self.find(survey.number)
-            && context.network.partitions().contains(&survey.partition)
+            && context.network.knows(survey.partition)
         {
             context.shared.surveys.note(from, (*sent, pools), survey);
         }

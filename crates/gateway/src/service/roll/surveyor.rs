@@ -1,5 +1,6 @@
 //! While no partner can confirm that a partition is closed to an account, a validator tells the account's gateway which of the
-//! shared pools that it asks about have no free units there.
+//! shared pools that it asks about have no free units there. Of an opened partition it always tells that, since a gateway
+//! follows only those that its account has used.
 
 use std::collections::BTreeMap;
 
@@ -39,13 +40,13 @@ impl Surveyor {
             let has_joined = |ledger| context.replica.app().knows_operators_of(ledger);
             context.ledgers().iter().all(|&ledger| is_fresh(barrier, ledger, context) && has_joined(ledger))
         });
-        self.requests.retain(|_, request| self.unanswered.is_some() && now_ms < request.until_ms);
+        self.requests.retain(|_, request| (here.is_opened() || self.unanswered.is_some()) && now_ms < request.until_ms);
         for (origin, (number, pools)) in shared.hearings.pools.take(here) {
             let barrier = context.replica.begin_read();
             self.unanswered.get_or_insert((barrier, now_ms));
             self.requests.entry(origin).or_insert(Request { number, pools, barrier, until_ms: now_ms + LIFE_MS });
         }
-        if self.unanswered.is_some_and(|(_, since_ms)| now_ms >= since_ms + SILENCE_MS) {
+        if here.is_opened() || self.unanswered.is_some_and(|(_, since_ms)| now_ms >= since_ms + SILENCE_MS) {
             self.requests.retain(|&(caller, home), request| {
                 let Some(surveys) = request.answer(context) else { return true };
                 shared.hearings.surveys.post(home, (caller, here), surveys, shared.node());
@@ -62,12 +63,16 @@ impl Request {
         let survey = |ledger| {
             let is_exhausted = |(own, pool): &Pool| *own == ledger && app.is_exhausted(ledger, pool, context.wall_ms);
             let exhausted = (0..=u8::MAX).zip(&self.pools).filter(|(_, pool)| is_exhausted(pool)).map(|(at, _)| at);
+            let is_stocked = |(own, pool): &Pool| *own == ledger && app.has_units_for_sale(ledger, pool);
+            let stocked =
+                (0..=u8::MAX).zip(&self.pools).filter(|(_, pool)| context.partition.is_opened() && is_stocked(pool));
             let channels = app.planned_peers(ledger).map(|peer| (peer, app.channel(ledger, peer)));
             Survey {
                 number: self.number,
                 partition: context.partition,
                 ledger,
                 exhausted: exhausted.collect(),
+                stocked: stocked.map(|(at, _)| at).collect(),
                 channels: channels.map(|(peer, counts)| (peer, (counts.sent, counts.received))).collect(),
             }
         };

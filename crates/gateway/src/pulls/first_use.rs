@@ -1,0 +1,84 @@
+//! An account's first write in a partition that nobody has set up.
+//!
+//! Any pull that a base chain executes opens its side, and tells that of the account. So a booking asks for its units as
+//! usual, and sends an empty pull to each base chain that it needs nothing of. The write then waits at home for the partition.
+
+use std::time::{Duration, Instant};
+
+use chimera_inventory::{Headrooms, plan};
+use chimera_ops::{Ask, Reason};
+use chimera_types::{LedgerId, PartitionId};
+
+use super::sender::DARK_AFTER_MS;
+use super::task::{Peers, Progress, PullTask, Step};
+use crate::errors;
+use crate::view::Context;
+
+/// The ledgers that have yet to tell this partition of the gateway's account.
+fn strangers(context: &Context) -> Vec<LedgerId> {
+    let account = context.shared.authority.account.as_deref().unwrap_or_default();
+    let admissions = context.replica.app().admissions();
+    context.ledgers().iter().copied().filter(|&ledger| !admissions.has_heard_of(ledger, account)).collect()
+}
+
+/// Whether the partition can't take the account's writes yet, and soon will if its base chains are asked.
+pub(super) fn is_opening(context: &Context) -> bool {
+    let view = context.view();
+    context.partition.is_opened()
+        && (view.refuses_account() || !context.replica.is_joint() || !view.is_ready(None))
+        && (context.shared.sides.is_beginning(context.partition, None) || !strangers(context).is_empty())
+}
+
+impl PullTask {
+    /// At home, once a booking has looked at its sources.
+    pub(super) fn open_and_pull(&mut self, peers: Peers, context: &Context) {
+        let (app, account) = (context.replica.app(), context.shared.authority.account.as_deref().unwrap_or_default());
+        let (own, pullable) = (app.own_supply(account, self.bundle()), std::mem::take(&mut self.round.pullable));
+        let planned = plan(self.bundle(), (&own, &Headrooms::default()), &Vec::from_iter(pullable), 0);
+        let listings = &self.round.listings;
+        let asks = match planned {
+            Ok(plan) if listings.values().all(|(pools, _)| pools.values().all(|pool| !pool.may_bar)) => {
+                Vec::from_iter(plan.into_iter().map(|((source, ledger), needs)| (source, ledger, Ask::Units(needs))))
+            }
+            _ => Vec::from_iter(
+                listings
+                    .values()
+                    .map(|(pools, sent)| (sent.from, sent.ledger, Ask::Pools(pools.keys().copied().collect()))),
+            ),
+        };
+        self.next_round(Step::SeekUnits);
+        self.open(asks, peers, context);
+    }
+
+    /// At home: lays out these pulls and those that open the partition. The steps below follow once it is open.
+    pub(super) fn open(&mut self, mut asks: Vec<(PartitionId, LedgerId, Ask)>, peers: Peers, context: &Context) {
+        let bases = Vec::from_iter(strangers(context).into_iter().map(|own| (context.network.base_chain(own), own)));
+        if bases.iter().any(|(base, ledger)| !peers(*ledger).contains(base)) {
+            return self.end = Some(Progress::Fail(errors::behind()));
+        }
+        for &(base, ledger) in &bases {
+            if asks.iter().all(|(source, ..)| *source != base) {
+                asks.push((base, ledger, Ask::Pools(Vec::new())));
+            }
+        }
+        self.until = Instant::now() + Duration::from_millis(DARK_AFTER_MS);
+        self.doubt(Reason::Busy, bases.iter().map(|&(base, _)| base));
+        self.steps.extend([(self.home, Step::Open), (self.home, Step::AwaitOpening)]);
+        self.steps.extend(asks.into_iter().map(|(source, ledger, ask)| (source, Step::Ask(ledger, ask))));
+        self.steps.extend(bases.into_iter().map(|(base, ledger)| (base, Step::CheckConsent(ledger))));
+    }
+
+    /// At a base chain, before any is asked: no side should open for a write that another will turn away.
+    pub(super) fn check_consent(&mut self, ledger: LedgerId, context: &mut Context) {
+        if context.view().refuses_account() {
+            self.end = Some(Progress::TurnAway);
+        } else if context.replica.app().disallowed(self.home).is_some() && self.is_up_to_date(ledger, context) {
+            self.fail_to_open(ledger, Reason::NotAllowed, context);
+        }
+    }
+
+    pub(super) fn fail_to_open(&mut self, ledger: LedgerId, reason: Reason, context: &Context) {
+        let (ledger, partition) = (&context.network.ledger(ledger).name, context.network.partition_name(self.home));
+        self.end = Some(Progress::Fail(errors::not_opened(ledger, &partition, reason)));
+    }
+}
