@@ -14,15 +14,23 @@ d,us-east,1,0,1,1
 e,us-east,0,1,0,1";
 const LEDGERS: [&str; 4] = ["air", "bus", "hotel", "rail"];
 
-/// Each ledger has the shared pool `seats`, and each operator a gateway of its own.
+/// Each ledger has the shared pool `seats`.
 fn up() -> Net {
     let file = tempfile::NamedTempFile::with_suffix(".csv").unwrap();
     std::fs::write(&file, NETWORK).unwrap();
-    let net = Net::up_empty(&["--network", file.path().to_str().unwrap(), "--marketplaces", "2"]);
+    let net = Net::up_empty(&["--network", file.path().to_str().unwrap()]);
     for ledger in LEDGERS {
-        operate(&net, ledger, json!({"op": "stock", "key": "s", "ledger": ledger, "partition": ledger, "pool": "seats", "units": "0-99"}));
+        operate(
+            &net,
+            ledger,
+            json!({"op": "stock", "key": "s", "ledger": ledger, "partition": ledger, "pool": "seats", "units": "0-99"}),
+        );
         let rules = json!({"shared": true});
-        operate(&net, ledger, json!({"op": "set_rules", "key": "r", "ledger": ledger, "pools": ["seats"], "rules": rules}));
+        operate(
+            &net,
+            ledger,
+            json!({"op": "set_rules", "key": "r", "ledger": ledger, "pools": ["seats"], "rules": rules}),
+        );
     }
     net
 }
@@ -38,7 +46,7 @@ fn send(net: &Net, gateway: &GatewayEntry, token: &str, request: Value) -> Value
 
 fn operate(net: &Net, ledger: &str, request: Value) -> Value {
     let manifest = net.manifest();
-    let answer = send(net, &manifest.operator_gateways[ledger], &manifest.operator_tokens[ledger], request);
+    let answer = send(net, &manifest.gateways[0], &manifest.operator_tokens[ledger], request);
     assert!(answer["status"] == "committed" || answer["status"] == "ok", "{answer}");
     answer
 }
@@ -48,7 +56,8 @@ fn ask(net: &Net, gateway: usize, request: Value) -> Value {
 }
 
 fn bundle(key: &str, partition: &str) -> Value {
-    let legs = Vec::from_iter(partition.split('+').map(|ledger| json!({"ledger": ledger, "pools": ["seats"], "count": 1})));
+    let legs =
+        Vec::from_iter(partition.split('+').map(|ledger| json!({"ledger": ledger, "pools": ["seats"], "count": 1})));
     json!({"op": "book", "key": key, "legs": legs})
 }
 
@@ -86,7 +95,11 @@ fn any_ledgers_are_booked_together_with_no_set_up() {
     book(&net, "all", "air+bus+hotel+rail");
 
     // The operator opens one side, and the bundle the other.
-    operate(&net, "hotel", json!({"op": "stock", "key": "t", "ledger": "hotel", "partition": "bus+hotel", "pool": "suites", "units": "0-1"}));
+    operate(
+        &net,
+        "hotel",
+        json!({"op": "stock", "key": "t", "ledger": "hotel", "partition": "bus+hotel", "pool": "suites", "units": "0-1"}),
+    );
     net.run("book --key suite bus:seats hotel:suites", &[]).ok();
     let listed = net.run("manifest --ledger rail seats", &[]).ok().out;
     assert!(listed.contains("first") && listed.contains("air+bus+hotel+rail"), "{listed}");
