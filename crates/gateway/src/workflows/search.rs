@@ -54,14 +54,16 @@ struct Lag {
 impl Search {
     pub(super) fn begin(read: Read, ledger: LedgerId, state: View, page: Outcome, view: ReadView) -> Step<Stage> {
         let now_ms = read.begun_ms.max(view.replica.app().latest_time_ms(ledger));
-        let (home, base) = (view.partition, view.network.base_chain(ledger));
+        let (home, base) = (read.home, view.network.base_chain(ledger));
         let unvisited = Vec::from_iter((home != base).then_some(base));
         let (channels, free) = Default::default();
         let mut search = Box::new(Search { read, ledger, home, page, now_ms, unvisited, channels, free, lag: None });
         if view.lacks_partition_of(ledger) {
             return Step::Answer(search.into_page().into());
         }
-        search.note_channels(state, view);
+        if view.partition == home {
+            search.note_channels(state, view);
+        }
         search.go_on()
     }
 
@@ -94,7 +96,7 @@ impl Search {
             }
             Some(lag) if app.channel(ledger, lag.to).sent >= lag.count => {
                 self.read.restarts += 1;
-                Step::Forward(self.home, Stage::Restarted(self.read))
+                Step::Forward(self.read.next_stop(view.shared, view.network), Stage::Restarted(self.read))
             }
             Some(_) if self.read.consistency == Consistency::Local => Step::Answer(self.into_page().into()),
             Some(_) => Step::Wait(Stage::Counting(self)),
