@@ -197,7 +197,7 @@ impl Side {
             settled: 0,
             unsettled: Vec::new(),
             authority: Arc::new(authority),
-            set: network.first_set(partition, ledger).clone(),
+            set: network.set_at_origin(partition, ledger).clone(),
             channels: Side::first_channels(network, partition, ledger),
             siblings: Siblings::default(),
             holders: Holders::default(),
