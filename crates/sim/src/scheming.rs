@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use chimera_consensus::{Message, Proposal};
+use chimera_ops::Advice;
 use chimera_ops::wire::{Body, Command};
 use chimera_types::*;
 
@@ -93,9 +94,9 @@ impl World {
     fn withstand_replays(&mut self, seat: Seat) -> Verdict {
         let gateway = self.gateway_seat(seat.partition);
         let Some((_, mut signer)) = self.signer_for(gateway, HOUSE) else { return Ok(()) };
-        let victim = self.seal_at(gateway, &mut signer, &[self.hopeless_booking(seat.partition, 1)]);
+        let victim = self.seal_at(gateway, &mut signer, &[self.refused_booking(seat.partition, 1)]);
         self.run_for(MS)?;
-        let large = self.hopeless_booking(seat.partition, 32);
+        let large = self.refused_booking(seat.partition, 32);
         let reuse = vec![Command { key: large.key.clone(), body: Body::Cancel(large.key.clone()) }; 1_000];
         let [large, costly] = [vec![large], reuse].map(|commands| self.seal_at(gateway, &mut signer, &commands));
         let Some((ballot, draft)) = self.next_joint_block(seat) else { return Ok(()) };
@@ -109,6 +110,14 @@ impl World {
             receipts.puts_some_off(0).then(|| self.coverage.reach(Path::CostlyReplay));
         }
         Ok(())
+    }
+
+    /// A block would put a hopeless booking off, unless its gateway has seen that no base chain shares those pools.
+    fn refused_booking(&self, partition: PartitionId, options: usize) -> Command {
+        let mut command = self.hopeless_booking(partition, options);
+        let Body::Book(bundle) = &mut command.body else { unreachable!("a booking has a bundle") };
+        bundle.advice = Some(Advice { may_pull: false, ..Advice::default() }.into());
+        command
     }
 
     /// The leader asks for a snapshot in every block, and records no verdict.
