@@ -11,6 +11,7 @@ mod forecast;
 mod gains;
 mod quota;
 mod sender;
+mod strangers;
 mod task;
 mod units;
 
@@ -80,7 +81,7 @@ impl Pulls {
 
     /// Gives a new write back at once, unless it may be able to pull the units that it lacks, or must open its partition.
     pub fn screen(&mut self, mut write: Box<Write>, context: &mut Context) -> Option<Box<Write>> {
-        if write.operator.is_none() && first_use::is_opening(context) {
+        if write.operator.is_none() && strangers::is_opening(context) {
             self.begin(write, Reason::SoldOut, context);
             return None;
         }

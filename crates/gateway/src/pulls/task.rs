@@ -11,9 +11,9 @@ use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
 use chimera_ops::{Ask, CountQuery, OpError, Pull, Reason, Seniority};
 use chimera_types::{Hash, Height, LedgerId, PartitionId};
 
-use super::first_use::is_opening;
 use super::gains::{Gains, Watch};
 use super::sender::{DARK_AFTER_MS, Heard, Sender, Ticket};
+use super::strangers::is_opening;
 use crate::batcher::{Pulling, Write};
 use crate::shared::{Closure, Known};
 use crate::view::Context;

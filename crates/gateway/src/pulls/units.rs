@@ -12,8 +12,8 @@ use chimera_ops::wire::PoolRef;
 use chimera_ops::{Ask, Grounds, Reason, Units};
 use chimera_types::{LedgerId, PartitionId};
 
-use super::first_use::is_opening;
 use super::sender::Heard;
+use super::strangers::is_opening;
 use super::task::{Peers, PullTask, Round, Step, holders};
 use crate::shared::{Closure, Looks};
 use crate::view::Context;
