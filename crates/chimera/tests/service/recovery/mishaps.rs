@@ -108,6 +108,10 @@ fn no_plan_leaves_two_chains_that_can_never_merge() {
     let mut site = started(&[("a", 1, 0), ("e", 0, 3), ("saved", 0, 1)]);
     ["a", "e"].iter().for_each(|name| site.back_up(name));
     (0..5).for_each(|key| drop(site.book(&format!("k{key}"))));
+    // Only settled bundles bar a merge, and a freed unit leaves only once its cancellation, and so all of these, are settled.
+    site.run("account", "cancel k0 --partition hotel+rail").ok();
+    let freed = "move --ledger hotel room --units 0 --all-or-none --from hotel+rail";
+    eventually("the freed unit to leave", || (site.run("hotel", freed).code == 0).then_some(()));
     site.run_at(site.api("saved"), "account", "booking k4 --partition hotel+rail").ok();
     site.stop("saved");
     site.lose(&[GATEWAY, "a", "e"]);
