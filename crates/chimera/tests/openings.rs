@@ -101,7 +101,7 @@ fn any_ledgers_are_booked_together_with_no_set_up() {
         json!({"op": "stock", "key": "t", "ledger": "hotel", "partition": "bus+hotel", "pool": "suites", "units": "0-1"}),
     );
     net.run("book --key suite bus:seats hotel:suites", &[]).ok();
-    let listed = net.run("manifest --ledger rail seats", &[]).ok().out;
+    let listed = net.run("bookings --ledger rail seats", &[]).ok().out;
     assert!(listed.contains("first") && listed.contains("air+bus+hotel+rail"), "{listed}");
 
     // Clients follow only the base chain's handover.

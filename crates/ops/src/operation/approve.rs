@@ -50,7 +50,7 @@ impl Json for Approve {
             .field("addition", hash())
             .field("previous", hash())
             .field("set", hash())
-            .field("partition", json!({"minimum": 0, "maximum": u16::MAX}))
+            .field("partition", json!({"minimum": 0, "maximum": chimera_types::LISTED_MAX - 1}))
             .field("partners", items(PARTNERS));
         Constraints::default().part("Approval", approval)
     }
