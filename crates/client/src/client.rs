@@ -235,8 +235,14 @@ impl Client {
             Status::Ok if request.op.is_read() => outcome.certificate = None,
             _ => verifier.verify(outcome, Expected { account: account.as_deref(), ..request.into() })?,
         }
-        if outcome.certificate.as_ref().is_some_and(|certificate| verifier.had_retired(certificate, sent)) {
-            return Err(VerifyError::Retired);
+        if let Some(certificate) = outcome.certificate.as_ref().filter(|one| verifier.had_retired(one, sent)) {
+            if !certificate.proof.as_ref().is_some_and(|proof| proof.header.draft.partition.is_opened()) {
+                return Err(VerifyError::Retired);
+            }
+            // Such a partition hands over just after its base chain, which is all that a client follows. So this may well be
+            // true, and a repeat will have the new set's word for it.
+            *outcome = Outcome { key: outcome.key.take(), partition: outcome.partition.take(), ..Outcome::default() };
+            return Ok(());
         }
         read_tokens.learn_of(verifier.network());
         if !read_tokens.note_answer(outcome) && outcome.is_ahead_of(verifier.network()) {

@@ -241,6 +241,34 @@ async fn a_proven_place_is_never_dropped_nor_a_claim_that_some_gateway_reaches()
 }
 
 #[tokio::test]
+async fn an_opened_partition_that_has_yet_to_follow_a_handover_is_asked_again() {
+    let legs = ["air", "hotel", "rail"].map(|ledger| serde_json::json!({"ledger": ledger, "pools": ["p"], "count": 1}));
+    let record = Record::of(serde_json::json!({"op": "book", "key": "k", "legs": legs}));
+    let (set, mut header) =
+        (FORGE.sets[&SetId { ledger: HOTEL, epoch: 1 }].clone(), FORGE.header(FORGE.network.base_chain(HOTEL), 9));
+    header.results.handovers.push(set.hash());
+    let handover =
+        chimera_types::Handover { set, decision: FORGE.quorum(chimera_types::Kind::TwoA, &header, EVERYONE), header };
+    let on_base_chain =
+        SetHistory { partitions: [("hotel".into(), vec![handover.into()])].into(), ..SetHistory::default() };
+    let by_successors = FORGE.outcome(&record, Assurance::Full, |mut header| {
+        header.draft.links[1].set.epoch = 1;
+        FORGE.decided(header, EVERYONE)
+    });
+    for streamed in BOTH_WAYS {
+        let answers = [by_successors.clone(), FORGE.certify(&record), FORGE.certify(&record)];
+        let answers = std::sync::Mutex::new(Vec::from(answers));
+        let gateway = Gateway::start(move |_| answers.lock().unwrap().pop()).await;
+        let hasty = once(&gateway.url);
+        hasty.verifier.adopt(&on_base_chain).unwrap();
+        let early = send(&hasty, streamed, record.op.clone().into()).await.unwrap();
+        assert_eq!((early.status, early.certificate), (Status::Pending, None));
+        let patient = Config { patience: Duration::from_secs(60), ..hasty };
+        assert_eq!(send(&patient, streamed, record.op.clone().into()).await, Ok(by_successors.clone()));
+    }
+}
+
+#[tokio::test]
 async fn a_set_that_was_known_to_have_retired_answers_nothing_new() {
     for streamed in BOTH_WAYS {
         let gateway = Gateway::start(honest).await;
