@@ -4,13 +4,13 @@
 //! recovery has lost it. Any other is one gateway's claim, which may be false, and is dropped once no gateway reaches it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use chimera_ops::limits::AFTER_MAX;
 use chimera_ops::{After, Consistency, Cuts, OpKind, Outcome, Place, Request, Token};
-use chimera_types::{Height, LedgerId, Network, PartitionId};
+use chimera_types::{Height, LISTED_MAX, LedgerId, Network, PartitionId};
 
 use crate::lock;
 
@@ -156,10 +156,16 @@ impl ReadTokens {
         places.peek().is_some().then(|| Token::new(self.network(), places))
     }
 
-    /// The chains that a read may be of. A partition that isn't known may be any that was added.
-    fn keys_for(&self, request: &Request) -> RangeInclusive<Key> {
-        let unknown = self.network().partitions().end..=PartitionId::MAX;
-        keys_of(request.op.partition(self.network()).map_or(unknown, |partition| partition..=partition))
+    /// The partitions that a read may be of, among those that were seen. Unless its own is listed, that may be any which was added.
+    fn partitions_for(&self, request: &Request, seen: &Chains) -> BTreeSet<PartitionId> {
+        let (network, own) = (self.network(), request.op.partition(self.network()).ok());
+        let last = match own {
+            Some(own) if !own.is_opened() => return [own].into(),
+            Some(_) => PartitionId::listed(LISTED_MAX),
+            None => PartitionId::MAX,
+        };
+        let later = seen.range(keys_of(network.partitions().end..=last)).map(|(key, _)| key.0);
+        later.filter(|&partition| !network.knows(partition)).chain(own).collect()
     }
 
     /// Adds tokens as they were received, so that a history shows where each came from.
@@ -170,10 +176,9 @@ impl ReadTokens {
         if request.consistency != Some(Consistency::Local) {
             return attached;
         }
-        let (seen, keys, mut tokens) = (lock(&self.seen), self.keys_for(request), Vec::new());
-        let is_known = keys.start().0 == keys.end().0;
-        let may_be_read = |partition| is_known || !self.network().knows(partition);
-        for (&(partition, ledger, cuts), chain) in seen.range(keys).filter(|(key, _)| may_be_read(key.0)) {
+        let (seen, mut tokens) = (lock(&self.seen), Vec::new());
+        let chains = self.partitions_for(request, &seen).into_iter().flat_map(|one| seen.range(keys_of(one..=one)));
+        for (&(partition, ledger, cuts), chain) in chains {
             // A block on every ledger's chain stands for the lower ones of each.
             let joint = seen.get(&(partition, None, cuts)).and_then(Chain::highest).map(|(height, _)| *height);
             if let Some((_, token)) = chain.highest().filter(|(height, _)| ledger.is_none() || Some(*height) > joint) {
@@ -217,9 +222,11 @@ impl ReadTokens {
 
     /// Forgets the claims in a read's partition, and gives the read the tokens that remain.
     pub(crate) fn drop_claims(&self, request: &mut Request, attached: Attached) {
-        let (mut seen, keys) = (lock(&self.seen), self.keys_for(request));
-        seen.range_mut(keys.clone()).for_each(|(_, chain)| chain.claimed = None);
-        self.separate(&mut seen, keys);
+        let mut seen = lock(&self.seen);
+        for keys in self.partitions_for(request, &seen).into_iter().map(|one| keys_of(one..=one)) {
+            seen.range_mut(keys.clone()).for_each(|(_, chain)| chain.claimed = None);
+            self.separate(&mut seen, keys);
+        }
         drop(seen);
         request.after.truncate(request.after.len() - attached.count);
         self.attach(request);

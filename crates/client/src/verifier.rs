@@ -262,7 +262,8 @@ impl Verifier {
     /// Puts a failure down to the directory, if the outcome or its operation names a partition that this verifier doesn't know.
     fn explain(&self, outcome: &Outcome, expected: Expected, error: VerifyError) -> VerifyError {
         let named = expected.op.and_then(Operation::destination);
-        let is_unknown = |name: &str| self.network().combination_named(name).is_none();
+        // Ledgers that have no listed partition here may have been given one.
+        let is_unknown = |name: &str| self.network().partition_named(name).is_none();
         let is_ahead =
             outcome.is_ahead_of(self.network()) || (error == VerifyError::Operation && named.is_some_and(is_unknown));
         if is_ahead { VerifyError::UnknownPartition } else { error }

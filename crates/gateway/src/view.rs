@@ -55,6 +55,12 @@ impl<'a> ReadView<'a> {
         self.replica.app().peers(ledger).any(|peer| !self.network.knows(peer))
     }
 
+    /// Whether this is a base chain, and one such partition is a listed one.
+    pub fn lacks_addition(self) -> bool {
+        let [ledger] = *self.ledgers() else { return false };
+        self.replica.app().peers(ledger).any(|peer| !peer.is_opened() && !self.network.knows(peer))
+    }
+
     /// Whether the ledgers accept this gateway's key for an operator, or for `None` its account, as far as the replica
     /// knows. It may never be told that the block which removes its key was decided.
     pub fn accepts_key_for(self, operator: Option<LedgerId>) -> bool {

@@ -84,8 +84,11 @@ impl Outcome {
     /// Whether it names a partition that must have been added since.
     pub fn is_ahead_of(&self, network: &Network) -> bool {
         let proof = self.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
-        (self.partition.as_ref().is_some_and(|name| network.combination_named(name).is_none())
-            && proof.is_none_or(|proof| !network.knows(proof.header.draft.partition)))
+        let is_unknown = |name: &String| match proof {
+            Some(proof) => network.partition_named(name).is_none() && !network.knows(proof.header.draft.partition),
+            None => network.combination_named(name).is_none(),
+        };
+        self.partition.as_ref().is_some_and(is_unknown)
             || self.token.as_ref().is_some_and(|token| token.is_ahead_of(network))
     }
 

@@ -158,6 +158,9 @@ fn nobody_is_unauthorized_in_a_partition_that_has_yet_to_learn_a_ledgers_keys() 
         Some(answer(socket)?.0)
     };
     let ferrys = ("ferry", json!({"op": "feed", "partition": partition, "ledger": "ferry"}));
+    // Until the gateway has the addition, it takes these ledgers for ones that have yet to open a partition.
+    let is_installed = || site.run("ferry", "status --json").out.contains(r#""ferry+hotel""#);
+    eventually("the gateway to run it", || is_installed().then_some(()));
     eventually("the ferry's feed", || post(&ferrys).filter(|&status| status == 200));
     assert_eq!(requests.each_ref().map(post), [Some(503); 3]);
     approve_by_all(&site, "ferry+hotel.proposal.json", &["hotel"], " --replace");

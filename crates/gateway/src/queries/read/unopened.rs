@@ -48,6 +48,10 @@ impl Read {
         if !view.is_ready(None) || view.is_lagging {
             return Progress::Answer(Answer::error(None, errors::behind()));
         }
+        // An addition may have listed these very ledgers, and that partition isn't empty.
+        if view.lacks_addition() {
+            return Progress::Answer(Answer::error(None, errors::lacks_addition()));
+        }
         let next = self.next_stop(view.shared, view.network);
         if next != view.partition {
             (self.is_fresh, self.barrier) = (false, None);
