@@ -379,6 +379,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         submitting!(self).carry(entry)
     }
 
+    /// The application has learned keys, for which votes may have waited.
+    pub fn on_new_keys(&mut self) {
+        voting!(self).vote_on_offers(&*self.app);
+    }
+
     /// Begins a linearizable read, and returns what to ask [`Replica::read_is_fresh`] about. Later reads get no lower ids.
     pub fn begin_read(&mut self) -> u64 {
         gossiping!(self).begin_read()

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_types::{
     Admission, Application, Draft, Entry, Epoch, Execution, Hash, Header, Height, Identity, LedgerId, PartitionId,
-    Party, Rejection, SetId, Views,
+    Party, Rejection, SetId, Unproven, Views,
 };
 
 use crate::config::HOT_CHUNKS_DEFAULT;
@@ -32,7 +32,11 @@ impl Application for Inventory {
     }
 
     fn is_affordable(&self, entries: &[Entry]) -> bool {
-        entries.iter().filter_map(|entry| self.open_carried(entry)).all(|entry| self.disputes.explain(&entry))
+        entries.iter().filter_map(|entry| self.open_carried(entry)).all(|entry| self.can_afford(&entry))
+    }
+
+    fn check_imports(&self, block: &Hash) -> Result<(), Unproven> {
+        self.sources.check_block(&self.network, &self.blocks.get(block).ok_or(Unproven::False)?.unchecked)
     }
 
     /// A valid block can have an import whose proof is bad. Its header then counts that, and so differs from ours.
@@ -150,7 +154,7 @@ impl Application for Inventory {
     fn restore(&mut self, root: &Header, pieces: &mut dyn Iterator<Item = Bytes>) -> Result<(), String> {
         let thawed = self.thaw(root, pieces)?;
         let (disputes, scratch) = (std::mem::take(&mut self.disputes), std::mem::take(&mut self.scratch));
-        *self = Inventory { disputes, scratch, ..thawed };
+        *self = Inventory { disputes, sources: std::mem::take(&mut self.sources), scratch, ..thawed };
         Ok(())
     }
 }

@@ -5,15 +5,13 @@
 //! restart the relayers derive the same parcels from the replicas' state.
 
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_consensus::{Output, Refusal, Replica};
 use chimera_inventory::{Export, ExportVersion, Inventory};
-use chimera_types::{
-    Application, Disk, Entry, Evidence, Identity, LedgerId, Network, PartitionId, SetId, Sets, VoteKey,
-};
+use chimera_types::{Application, Disk, Entry, Evidence, Identity, LedgerId, PartitionId, SetId, Sets, VoteKey};
 
 /// Each export costs every validator of its destination a pairing, so those that follow another are spaced out.
 const EXPORT_GAP: Duration = Duration::from_millis(300);
@@ -34,6 +32,8 @@ enum Content {
     Export(Box<Export>),
     /// A base chain's sets.
     Handovers(LedgerId, Arc<Sets>),
+    /// A shared partition's, with which this ledger's base chain checks imports.
+    Keys(LedgerId, Arc<Sets>),
     Evidence(LedgerId, Arc<Evidence>),
 }
 
@@ -41,6 +41,7 @@ enum Content {
 pub(crate) enum Slot {
     Export(LedgerId, PartitionId),
     Handovers(LedgerId),
+    Keys(PartitionId),
     Evidence(VoteKey),
 }
 
@@ -49,6 +50,7 @@ impl Parcel {
         match &self.0 {
             Content::Export(export) => Slot::Export(export.ledger, export.from),
             Content::Handovers(ledger, _) => Slot::Handovers(*ledger),
+            Content::Keys(_, sets) => Slot::Keys(sets.partition()),
             Content::Evidence(_, evidence) => Slot::Evidence(evidence.offender),
         }
     }
@@ -57,7 +59,7 @@ impl Parcel {
     fn ledger(&self) -> LedgerId {
         match &self.0 {
             Content::Export(export) => export.ledger,
-            Content::Handovers(ledger, _) | Content::Evidence(ledger, _) => *ledger,
+            Content::Handovers(ledger, _) | Content::Keys(ledger, _) | Content::Evidence(ledger, _) => *ledger,
         }
     }
 }
@@ -75,8 +77,8 @@ struct Exported {
 pub struct Relayer {
     validator: Identity,
     exported: BTreeMap<LedgerId, Exported>,
-    /// The base chain's last set that its other partitions were told of, and how many the network had then.
-    announced: Option<(SetId, PartitionId)>,
+    /// The sets that the other partitions were last told of, and how many the network listed then.
+    announced: (Vec<SetId>, usize),
     evidence: Vec<Arc<Evidence>>,
     /// Parcels that the replica hasn't taken yet, and whether they are worth another try.
     waiting: BTreeMap<Slot, Parcel>,
@@ -95,7 +97,7 @@ impl Relayer {
         Relayer {
             validator,
             exported: BTreeMap::new(),
-            announced: None,
+            announced: Default::default(),
             evidence: Vec::new(),
             waiting: BTreeMap::new(),
             retry: false,
@@ -111,6 +113,13 @@ impl Relayer {
         {
             self.sealing.insert(export.ledger, (Export::clone(export), None));
         }
+        // A partition that has just opened wasn't there to be told of the last handover.
+        if let Content::Export(export) = &parcel.0
+            && let Some(ledger) = only(export.sets().ledgers())
+        {
+            let handovers = Parcel(Content::Handovers(ledger, export.sets().clone()));
+            self.waiting.entry(handovers.slot()).or_insert(handovers);
+        }
         self.waiting.insert(parcel.slot(), parcel);
         self.retry = true;
     }
@@ -119,7 +128,8 @@ impl Relayer {
         match output {
             Output::Evidence(evidence) => self.evidence.push(evidence.clone()),
             Output::Dropped(_) => (self.retry, self.dropped) = (true, true),
-            Output::Decided { .. } | Output::Restored | Output::Changed => self.retry = true,
+            Output::Restored => (self.retry, self.exported) = (true, BTreeMap::new()),
+            Output::Decided { .. } | Output::Changed => self.retry = true,
             _ => {}
         }
     }
@@ -144,7 +154,7 @@ impl Relayer {
             self.waiting = waiting;
             self.reveal(replica);
         }
-        let mut parcels = self.announcements(Borrow::<Inventory>::borrow(replica.app()).network(), replica.sets());
+        let mut parcels = self.announcements(replica.app().borrow(), replica.sets());
         for &ledger in replica.sets().ledgers() {
             let exports = self.exports(replica, ledger, now).into_iter();
             parcels.extend(exports.map(|export| (export.to, Parcel(Content::Export(export.into())))));
@@ -180,20 +190,26 @@ impl Relayer {
         }
     }
 
-    fn announcements(&mut self, network: &Network, sets: &Sets) -> Vec<(PartitionId, Parcel)> {
-        let mut parcels = Vec::new();
+    fn announcements(&mut self, inventory: &Inventory, sets: &Sets) -> Vec<(PartitionId, Parcel)> {
+        let (mut parcels, network) = (Vec::new(), inventory.network());
         for evidence in self.evidence.drain(..) {
             // Each base chain knows best whether the offender is one of its own.
             let bases = network.partitions().filter_map(|to| Some((to, only(&network.ledgers_of(to))?)));
             parcels.extend(bases.map(|(to, ledger)| (to, Parcel(Content::Evidence(ledger, evidence.clone())))));
         }
-        let latest = only(sets.ledgers()).and_then(|ledger| sets.last_handover(ledger)).map(|last| last.set.id);
-        let news = latest.map(|set| (set, network.partitions().end));
-        if let Some((SetId { ledger, .. }, _)) = news.filter(|_| news != self.announced) {
-            self.announced = news;
-            let parcel = Parcel(Content::Handovers(ledger, Arc::new(sets.clone())));
-            let shared = |&to: &PartitionId| to != sets.partition() && network.ledgers_of(to).contains(&ledger);
-            parcels.extend(network.partitions().filter(shared).map(|to| (to, parcel.clone())));
+        let last = || sets.ledgers().iter().map(|&ledger| sets.latest(ledger).id);
+        if !last().eq(self.announced.0.iter().copied()) || network.partitions().len() != self.announced.1 {
+            self.announced = (last().collect(), network.partitions().len());
+            let (own, sets) = (sets.partition(), Arc::new(sets.clone()));
+            if let Some(ledger) = only(sets.ledgers()) {
+                let peers = BTreeSet::from_iter(inventory.planned_peers(ledger).chain(network.partitions_of(ledger)));
+                let peers = peers.into_iter().filter(|&to| to != own && sets.last_handover(ledger).is_some());
+                parcels.extend(peers.map(|to| (to, Parcel(Content::Handovers(ledger, sets.clone())))));
+            } else {
+                let keys =
+                    |&ledger: &LedgerId| (network.base_chain(ledger), Parcel(Content::Keys(ledger, sets.clone())));
+                parcels.extend(sets.ledgers().iter().map(keys));
+            }
         }
         parcels
     }
@@ -214,12 +230,12 @@ impl Relayer {
         }
         // A block that came as a snapshot has no proof. The next one will.
         let (_, block) = replica.decided(ledger);
-        let exports =
-            replica.proof(&block).map_or(Vec::new(), |proof| inventory.exports(ledger, &proof, replica.sets()));
+        let Some(proof) = replica.proof(&block) else { return Vec::new() };
+        let exports = inventory.exports_since(exported.version, ledger, &proof, replica.sets());
+        (exported.version, exported.urgent_sends) = (version, urgent_sends);
         if !exports.is_empty() {
             let earliest = now.saturating_sub(EXPORT_GAP * EXPORT_BURST);
             exported.next_at = exported.next_at.clamp(earliest, now) + EXPORT_GAP;
-            (exported.version, exported.urgent_sends) = (version, urgent_sends);
             exported.next_urgent_at = now + URGENT_EXPORT_GAP;
         }
         exports
@@ -234,10 +250,13 @@ impl Relayer {
     {
         let set = replica.sets().latest(parcel.ledger());
         let next = set.id.next();
-        if set.weight_of(&self.validator) == 0 {
-            return false;
-        }
         match &parcel.0 {
+            Content::Keys(_, sets) => {
+                Borrow::<Inventory>::borrow(replica.app()).learn_sets(sets);
+                replica.on_new_keys();
+                true
+            }
+            _ if set.weight_of(&self.validator) == 0 => false,
             Content::Evidence(_, evidence) => {
                 replica.carry(Entry::Evidence(evidence.clone())) != Err(Refusal::Overloaded)
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use chimera_consensus::Message;
 use chimera_inventory::Inventory;
-use chimera_ops::Lot;
+use chimera_ops::{Author, Lot};
 use chimera_types::testing::sum_of_votes;
 use chimera_types::*;
 
@@ -16,7 +16,7 @@ use crate::{Path, Verdict, ensure};
 
 /// Of the decisions that a validator sees.
 const ONE_IN: u8 = 32;
-pub const IMPORT_TAG: u8 = 2;
+pub const IMPORT_TAG: u8 = 9;
 
 impl World {
     /// A ledger's 2a quorum on a block, without the vote of `absent`. There is none if that vote is needed.
@@ -43,6 +43,7 @@ impl World {
     }
 
     /// P3: offers a made-up transfer of a unit and an operator's key, signed by a set whose handover is on record here.
+    /// Another claims to be the present set's, so that only voters can tell.
     pub fn forge_an_import(&mut self, seat: Seat, ledger: LedgerId, decided: Hash) -> Verdict {
         let process = &self.processes[seat.process];
         if process.validator.is_none() || !self.cast.is_sound(ledger) || !decided.0[1].is_multiple_of(ONE_IN) {
@@ -53,29 +54,46 @@ impl World {
         let replica = &process.hosts[&seat.partition].replica;
         let channel = replica.app().channel(ledger, source);
         let retired = channel.peer_epoch.checked_sub(1).and_then(|epoch| replica.sets().get(SetId { ledger, epoch }));
-        let there = process.hosts.get(&source).map(|host| host.replica.sets());
-        let last = retired
-            .clone()
-            .zip(there)
-            .and_then(|(set, sets)| sets.handover(SetId { epoch: channel.peer_epoch, ..set.id }));
-        let Some((set, last)) = retired.zip(last) else { return Ok(()) };
+        let there = process.hosts.get(&source).map(|host| &host.replica);
+        let last = there.and_then(|there| there.sets().handover(SetId { ledger, epoch: channel.peer_epoch }));
+        let retired = retired.zip(last.map(|last| last.header.clone()));
+        let present = there.and_then(|there| {
+            let header = there.block(&there.decided(ledger).1)?.header.clone();
+            Some((there.sets().get(header.draft.link(ledger)?.set)?, header))
+        });
+        ensure!(!replica.app().may_sign(&Author::Operator(ledger), &me), "P3: {seat:?} has taken a forged import");
 
         let unit = Lot { pool: POOLS[0].into(), units: [0].into_iter().collect() };
         let transfer = [encode(&(0u8, unit)), encode(&(4u8, vec![me]))].concat();
         let chain = Hash::of("chimera/1/transfer", &(Hash::ZERO, Hash::of_bulk(&transfer)));
-        let heads = vec![(ledger, seat.partition, (channel.received + 1, chain, 0u64, 0u64))];
-        let mut header = last.header.clone();
-        (header.results.channels, header.results.handovers) = (Rules::V1.digest("channels", &heads), Vec::new());
-        let Some(quorum) = self.sign_as(&set, &header, &me) else { return Ok(()) };
-        let proof = Proof { header, descendants: Vec::new(), quorums: vec![quorum] };
-        let import = (IMPORT_TAG, ledger, proof, heads, Hash::ZERO, vec![transfer], Vec::<Hash>::new());
-        let entry = Entry::Application(encode(&import).into());
+        let (head, salt, path, extracts) =
+            ((channel.received + 1, chain, 0u64, 0u64), Hash::ZERO, Vec::<Hash>::new(), Hash::ZERO);
+        let root = Hash::of("chimera/4/head", &(salt, ledger, seat.partition, head));
+        let forge = |(set, mut header): (Arc<ValidatorSet>, Header), has_keys: bool| {
+            let unrelated = self.sign_as(&set, &header, &me)?.signature;
+            header.results.channels = Rules::V4.digest("channels", &(root, extracts));
+            header.results.handovers.clear();
+            let mut quorum = self.sign_as(&set, &header, &me)?;
+            quorum.signature = if has_keys { quorum.signature } else { unrelated };
+            let (proof, heads) =
+                (Proof { header, descendants: Vec::new(), quorums: vec![quorum] }, (head, salt, &path, extracts));
+            let import = (IMPORT_TAG, ledger, proof, heads, Hash::ZERO, vec![&transfer], Vec::<Hash>::new());
+            Some(Entry::Application(encode(&import).into()))
+        };
+        let (retired, unsigned) = (retired.and_then(|old| forge(old, true)), present.and_then(|new| forge(new, false)));
 
-        let verdict = self.host(seat).replica.app_mut().admit(&entry);
-        ensure!(verdict == Err(Rejection::Stale), "P3: {seat:?} answered a retired set's import with {verdict:?}");
-        // A Byzantine leader may order it all the same.
-        self.clients.refused.insert(seat.partition, entry);
-        self.coverage.reach(Path::RetiredImport);
+        // A Byzantine leader may order them all the same.
+        if let Some(entry) = unsigned {
+            let verdict = self.host(seat).replica.app_mut().admit(&entry);
+            ensure!(verdict.is_err(), "P3: {seat:?} admitted an import with a false signature");
+            self.clients.refused.insert(seat.partition, entry);
+        }
+        if let Some(entry) = retired {
+            let verdict = self.host(seat).replica.app_mut().admit(&entry);
+            ensure!(verdict == Err(Rejection::Stale), "P3: {seat:?} answered a retired set's import with {verdict:?}");
+            decided.0[3].is_multiple_of(2).then(|| self.clients.refused.insert(seat.partition, entry));
+            self.coverage.reach(Path::RetiredImport);
+        }
         Ok(())
     }
 

@@ -53,6 +53,14 @@ pub enum Rejection {
     Early,
 }
 
+/// Why a validator doesn't believe a block's imports.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Unproven {
+    /// It doesn't know the keys of the source's other ledgers yet.
+    LacksKeys,
+    False,
+}
+
 pub struct Execution {
     pub results: Results,
     /// The sets whose hashes are in [`Results::handovers`], at most one for each of the block's ledgers.
@@ -84,6 +92,8 @@ pub struct Concerns {
     pub prunes: bool,
     /// It sends another partition what a booking waits for. A validator can carry that only once it has the decision.
     pub is_urgent: bool,
+    /// Some voters may lack the keys for [`Application::check_imports`].
+    pub cites_partners: bool,
 }
 
 /// About how many bytes the application holds for a block until it is pruned.
@@ -150,6 +160,12 @@ pub trait Application {
     /// Otherwise that takes a quorum's. Replicas needn't agree on this.
     fn is_affordable(&self, _entries: &[Entry]) -> bool {
         true
+    }
+
+    /// Verifies the signatures on which an executed block's imports rest. Execution skips those, since only a validator's
+    /// replica of their source has the keys. Replicas needn't agree on this.
+    fn check_imports(&self, _block: &Hash) -> Result<(), Unproven> {
+        Ok(())
     }
 
     /// Like [`Application::execute`], for a caller that has the [`Entry::hash`] of each entry already.

@@ -120,6 +120,17 @@ impl Rules {
         self >= Rules::V4
     }
 
+    /// Whether an import is proven by the set of the block that takes it, and voters check the signature. Before, each channel
+    /// followed its peer's handovers, and execution checked it.
+    pub fn voters_check_imports(self) -> bool {
+        self >= Rules::V4
+    }
+
+    /// Whether a header commits to a salted tree of its channels' heads. Before, it hashed their list, which each import showed.
+    pub fn has_tree_of_heads(self) -> bool {
+        self >= Rules::V4
+    }
+
     /// Whether an account's budget pays only for the units that it pulls in vain. Before, it paid for all.
     pub fn charges_pulls_in_vain(self) -> bool {
         self >= Rules::V4

@@ -140,6 +140,7 @@ impl Application for Tape {
             self.spent_ms += if let Command::Slow(ms) = command { ms } else { 0 };
         }
         let concerns = Concerns {
+            cites_partners: false,
             is_recovery: has(|command| matches!(command, Command::Recovery(_))),
             prunes: has(|command| matches!(command, Command::Pruning)),
             is_urgent: has(|command| matches!(command, Command::Urgent(_))),

@@ -69,7 +69,9 @@ impl Lead {
         let backoff = pacemaker.deadline(cx, detector, first) - progress_deadline(facts.patience());
         // A liar could waste ballots on a block that voters refuse. A real lock had voters, who will build on it.
         let is_credible = |ledger, lock: &Mark| {
-            chain.tree().get(&lock.block).is_some_and(|node| voter.believes_verdicts(chain, ledger, node))
+            chain.tree().get(&lock.block).is_some_and(|node| {
+                voter.believes_verdicts(chain, ledger, node) && voter.check_imports(chain, app, ledger, node).is_ok()
+            })
         };
         Some(match self.opening(cx, detector, chain.tree(), (ballot, &tips), backoff / 4, is_credible)? {
             Opening::Repropose(hash) => {

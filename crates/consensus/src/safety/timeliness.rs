@@ -94,6 +94,13 @@ pub(crate) fn is_doubtful(tree: &Tree, ledger: LedgerId, block: &Hash, polka: Op
     !usual && !tree.chain(ledger, block).take_while(|node| node.height() > floor).all(is_fresh)
 }
 
+/// Whether voters may be waiting for keys, to check a block or an ancestor above `polka` that was made before `late_ms`.
+pub(crate) fn awaits_keys(tree: &Tree, ledger: LedgerId, block: &Hash, polka: Option<Mark>, late_ms: u64) -> bool {
+    let floor = polka.map_or(0, |polka| polka.height);
+    let mut unvouched = tree.chain(ledger, block).take_while(|node| node.height() > floor);
+    unvouched.any(|node| node.concerns.cites_partners && node.draft().time_ms < late_ms)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

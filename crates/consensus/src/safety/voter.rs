@@ -1,6 +1,8 @@
 //! This validator's votes, and the only way to cast one.
 
-use chimera_types::{Application, Ballot, Hash, Header, Height, Kind, LedgerId, Quorum, Rules, SetId, Statement};
+use chimera_types::{
+    Application, Ballot, Hash, Header, Height, Kind, LedgerId, Quorum, Rules, SetId, Statement, Unproven,
+};
 
 use super::acceptor::{Acceptor, Chains, Ending, Mark, Votes, require};
 use super::certs::Signed;
@@ -166,6 +168,22 @@ impl Voter {
             self.timeliness.check(chain.tree(), step, cx.now.wall_ms)?;
             let agreed = Rules::numbered(app.agreed_rules(step.draft()));
             require(Rules::of(step.draft(), &step.entry_hashes) == agreed, VoteRefusal::WrongRules)
+        })?;
+        self.check_imports(chain, app, ledger, node)
+    }
+
+    /// The part of rule 5 that execution leaves to voters: the signatures that prove the imports.
+    pub fn check_imports(
+        &self,
+        chain: &Chain,
+        app: &dyn Application,
+        ledger: LedgerId,
+        node: &Node,
+    ) -> Result<(), VoteRefusal> {
+        let checked = self.unvouched(chain, ledger, node).try_for_each(|step| app.check_imports(&step.hash));
+        checked.map_err(|unproven| match unproven {
+            Unproven::LacksKeys => VoteRefusal::LacksKeys,
+            Unproven::False => VoteRefusal::FalseImport,
         })
     }
 
@@ -199,6 +217,12 @@ impl Candidate<'_> {
         let votes = self.partial_polka.as_ref().map(Signed::votes);
         votes.is_some_and(|votes| votes.statement == *self.vote && is_over_a_third(self.cx, votes, self.mine))
     }
+}
+
+/// Whether rule 6 can overcome a refusal. An import seems false too where a partner has shown this validator a rival set.
+pub(crate) fn may_follow(refusal: VoteRefusal) -> bool {
+    use VoteRefusal::{FalseImport, LacksKeys, TimeAhead, TimeBehind, WrongRules};
+    matches!(refusal, TimeAhead | TimeBehind | WrongRules | LacksKeys | FalseImport)
 }
 
 pub(crate) fn is_over_a_third(cx: &Context, votes: &Quorum, ledgers: &[LedgerId]) -> bool {

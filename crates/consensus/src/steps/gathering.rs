@@ -12,7 +12,7 @@ use crate::facts::Facts;
 use crate::outbox::Outbox;
 use crate::penalties::Penalties;
 use crate::safety::certs::{Authenticated, Verified};
-use crate::safety::timeliness::is_doubtful;
+use crate::safety::timeliness::{awaits_keys, is_doubtful};
 use crate::safety::tree::Node;
 use crate::{Message, Output, WINDOW, authenticators};
 
@@ -107,11 +107,13 @@ impl Gathering<'_> {
         polka.flatten().into_iter().chain(cert).collect()
     }
 
-    /// A leader shows the first votes on a block of doubtful time to everyone, itself included.
+    /// A leader shows the first votes on a block of doubtful time or imports to everyone, itself included.
     pub fn show_partial_polka(&mut self, statement: &Statement) {
         let Facts { cx, chain, .. } = self.facts;
         let doubtful = |l| is_doubtful(chain.tree(), l, &statement.block, chain.polka(l), cx.now.wall_ms);
-        if statement.ballot.ledgers().any(doubtful)
+        let late_ms = cx.now.wall_ms.saturating_sub(cx.config.timing.timeout.as_millis() as u64 / 2);
+        let awaited = |l| awaits_keys(chain.tree(), l, &statement.block, chain.polka(l), late_ms);
+        if (statement.ballot.ledgers().any(doubtful) || matches!(cx.ledgers(), &[only] if awaited(only)))
             && let Some(votes) = self.aggregator.partial_polka(statement, cx.sets())
         {
             self.outbox.send(cx.members.placement(&statement.ballot).members(), Message::PartialPolka(votes));

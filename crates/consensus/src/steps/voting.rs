@@ -7,7 +7,7 @@ use chimera_types::{Application, Ballot, Disk, Identity, Kind, LedgerId, Positio
 use crate::acceptor::{Mark, require};
 use crate::context::Context;
 use crate::safety::certs::{Signed, Verified};
-use crate::safety::voter::{Candidate, Cast, is_over_a_third};
+use crate::safety::voter::{Candidate, Cast, is_over_a_third, may_follow};
 use crate::{Message, Note, Output, Proposal, Record, VoteRefusal, authenticators};
 
 steps! {
@@ -78,7 +78,7 @@ impl<D: Disk> Voting<'_, D> {
     /// Casts a 1b on an executed block, or else notes why not. Returns whether it did.
     fn vote_on(&mut self, app: &dyn Application, offer: &Statement) -> bool {
         let verdict = self.voting_for(&offer.ballot).and_then(|mine| match self.one_b(app, offer, &mine, None) {
-            Err(doubt @ (VoteRefusal::TimeAhead | VoteRefusal::TimeBehind | VoteRefusal::WrongRules)) => {
+            Err(doubt) if may_follow(doubt) => {
                 let partial_polka = self.checked_partial_polka(offer, &mine).ok_or(doubt)?;
                 self.one_b(app, offer, &mine, Some(partial_polka))
             }

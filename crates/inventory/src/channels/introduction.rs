@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{LEDGERS_PER_PARTITION_MAX, PartitionId, Sets, Step, ValidatorSet};
+use chimera_types::{LEDGERS_PER_PARTITION_MAX, Network, PartitionId, Sets, Step, ValidatorSet};
 
 /// A larger introduction might not fit a block, and would then stop its channel for good.
 const INTRODUCTION_BYTES_MAX: usize = 512 << 10;
@@ -21,6 +21,12 @@ impl Introduction {
     pub fn of(sets: &Sets) -> Introduction {
         let first = sets.ledgers().iter().map(|&ledger| sets.first(ledger).clone()).collect();
         Introduction { peer: sets.partition(), first, last: sets.tail(1) }
+    }
+
+    pub fn into_sets(self, network: &Arc<Network>) -> Sets {
+        let mut sets = Sets::starting(network.clone(), self.peer, self.first);
+        self.last.into_iter().for_each(|step| sets.trust(step));
+        sets
     }
 
     pub fn peer(&self) -> PartitionId {

@@ -3,8 +3,10 @@
 //! Every header commits to the heads of its ledgers' channels. So the proof of any block that the ledger decided
 //! proves all that it sent before, and acknowledges all that it received.
 
+pub mod heads;
 pub mod introduction;
 pub mod peer_sets;
+pub mod table;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,8 +19,9 @@ use chimera_ops::limits::{
 };
 use chimera_ops::wire::{Body, PoolDigest};
 use chimera_ops::{Lot, PoolRules, Reach, Units};
-use chimera_types::{Epoch, Hash, Identity, LedgerId, PartitionId, Rules, Sets};
+use chimera_types::{Epoch, Hash, Identity, LedgerId, PartitionId, Sets};
 
+use crate::channels::heads::ChannelHead;
 use crate::channels::introduction::Introduction;
 use crate::policy::authority::Account;
 use crate::policy::claims::Claim;
@@ -185,36 +188,8 @@ pub struct Transfer {
     pub bytes: Bytes,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ChannelHead {
-    pub sent: u64,
-    pub chain: Hash,
-    pub received: u64,
-    /// Counts the imports whose proofs were bad, so that a header tells whether its block had one.
-    pub unproven: u64,
-}
-
-/// The heads of every channel of a block's ledgers, by ledger and then by peer.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct Heads(pub Vec<(LedgerId, PartitionId, ChannelHead)>);
-
-/// What [`chimera_types::Results::channels`] commits to.
-#[derive(Debug, Clone)]
-pub struct Commitment {
-    pub heads: Heads,
-    /// The root of the block's extracts, unless it is older than those.
-    pub extracts: Option<Hash>,
-}
-
-impl Commitment {
-    /// Later rules keep the second domain, so that a partition which hasn't taken them up can still import.
-    pub fn digest(&self) -> Hash {
-        match self.extracts {
-            None => Rules::V1.digest("channels", &self.heads),
-            Some(root) => Rules::V2.digest("channels", &(&self.heads, root)),
-        }
-    }
-}
+/// Stands for the side's own epoch, so that a handover changes no status.
+pub const PRESENT_EPOCH: Epoch = Epoch::MAX;
 
 /// What a follower is told of one end of a channel.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -222,14 +197,9 @@ pub struct ChannelStatus {
     pub head: ChannelHead,
     pub unacknowledged: u64,
     unacknowledged_bytes: u64,
+    /// That of the set whose word it takes, or [`PRESENT_EPOCH`].
     pub peer_epoch: Epoch,
     is_open: bool,
-}
-
-impl Heads {
-    pub fn get(&self, ledger: LedgerId, peer: PartitionId) -> Option<ChannelHead> {
-        self.0.iter().find(|head| (head.0, head.1) == (ledger, peer)).map(|head| head.2)
-    }
 }
 
 pub fn extend_chain(prior: Hash, transfer: Hash) -> Hash {
@@ -242,8 +212,8 @@ pub struct Channel {
     pub head: ChannelHead,
     /// The transfers that the peer hasn't acknowledged. The last is number `sent - 1`.
     pub outbox: Arc<VecDeque<Transfer>>,
-    /// The peer's last validator sets.
-    pub peer_sets: Arc<Sets>,
+    /// Only a channel whose imports [execution checks](peer_sets) has these.
+    pub peer_sets: Option<Arc<Sets>>,
     /// See [`crate::state::opening`].
     pub is_open: bool,
     /// A mirror has this in place of the outbox and the sets.
@@ -251,14 +221,14 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn new(peer_sets: Sets, is_open: bool) -> Channel {
-        let head = ChannelHead { sent: 0, chain: Hash::ZERO, received: 0, unproven: 0 };
-        Channel { head, outbox: Arc::default(), peer_sets: Arc::new(peer_sets), is_open, mirrored: None }
+    pub fn new(peer_sets: Option<Sets>, is_open: bool) -> Channel {
+        let (head, peer_sets) = (ChannelHead::default(), peer_sets.map(Arc::new));
+        Channel { head, outbox: Arc::default(), peer_sets, is_open, mirrored: None }
     }
 
     pub fn status(&self, ledger: LedgerId) -> ChannelStatus {
         let (head, (unacknowledged, unacknowledged_bytes)) = (self.head, self.backlog());
-        let peer_epoch = self.peer_sets.latest(ledger).id.epoch;
+        let peer_epoch = self.peer_sets.as_ref().map_or(PRESENT_EPOCH, |sets| sets.latest(ledger).id.epoch);
         self.mirrored.unwrap_or(ChannelStatus {
             head,
             unacknowledged,
@@ -304,11 +274,11 @@ impl Channel {
             || bytes > (OUTBOX_BYTES_MAX / PULLED_FRACTION) as u64
     }
 
-    /// Whether an operator's operation must wait for this channel, which leads to a base chain or to another partition.
-    pub fn holds_up(&self, body: &Body, to_base: bool) -> bool {
+    /// Whether an operator's operation must wait for this channel, which leads to `peer`.
+    pub fn holds_up(&self, body: &Body, peer: PartitionId, to_base: bool) -> bool {
         match body.reach() {
             Reach::Nowhere => false,
-            Reach::UnitsTo(to) => (to_base || to == self.peer_sets.partition()) && self.is_beyond(1),
+            Reach::UnitsTo(to) => (to_base || to == peer) && self.is_beyond(1),
             Reach::UnitsHome => to_base && self.is_beyond(1),
             Reach::Pools => self.is_beyond(1),
             Reach::Policy => self.is_beyond(POLICY_HEADROOM),

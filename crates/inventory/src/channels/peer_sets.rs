@@ -1,4 +1,7 @@
-//! What a channel knows of its peer's validator sets, and the entries that keep it up to date.
+//! What a channel of older rules knows of its peer's validator sets, and the entries that keep it up to date.
+//!
+//! Execution checks its imports with those. Rules 4 keep them in two cases where voters couldn't: an old channel between siblings
+//! until it is drained, and the channel to an addition until that is known to have the approved ledgers.
 //!
 //! It keeps only each ledger's last few. That is enough, since a retired set proves nothing but its own handover, and a
 //! partner's set that the channel lacks travels with the quorum that needs it.
@@ -6,9 +9,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Epoch, Handover, LedgerId, Quorum, SetId, Sets};
-
-use crate::channels::Channel;
+use chimera_types::{Epoch, Handover, LedgerId, Proof, Quorum, SetId, Sets};
 
 pub const STEPS_KEPT: usize = 32;
 /// How many of each ledger's handovers are on their way to a channel at once.
@@ -23,21 +24,28 @@ pub struct PeerHandover {
     pub handover: Arc<Handover>,
 }
 
-impl Channel {
-    /// Whether the peer's sets that made a quorum are known here, or come with it.
-    pub fn can_read(&self, quorum: &Quorum) -> bool {
-        let ids = &quorum.statement.ballot.sets;
-        ids.iter().all(|&id| quorum.enclosed_set(id).is_some() || self.peer_sets.get(id).is_some())
-    }
+/// Whether the sets that made a quorum are among these, or come with it.
+pub fn can_read(sets: &Sets, quorum: &Quorum) -> bool {
+    quorum.statement.ballot.sets.iter().all(|&id| quorum.enclosed_set(id).is_some() || sets.get(id).is_some())
+}
 
-    /// The peer's sets with this handover among them, if it is valid.
-    pub fn after(&self, handover: &Arc<Handover>) -> Option<Arc<Sets>> {
-        if self.peer_sets.has_reached(handover.set.id) {
-            return self.peer_sets.has(&handover.set).then(|| self.peer_sets.clone());
-        }
-        let mut sets = Sets::clone(&self.peer_sets);
-        sets.adopt(handover).ok().map(|_| Arc::new(sets))
+/// The sets with this handover among them, if it is valid.
+pub fn after(sets: &Arc<Sets>, handover: &Arc<Handover>) -> Option<Arc<Sets>> {
+    if sets.has_reached(handover.set.id) {
+        return sets.has(&handover.set).then(|| sets.clone());
     }
+    let mut sets = Sets::clone(sets);
+    sets.adopt(handover).ok().map(|_| Arc::new(sets))
+}
+
+/// Whether a proof rests on a set of `ledger` that has handed over, for anything but the block in which it did so.
+///
+/// That block's header commits to all that was sent before, so no other word of the old set is ever needed.
+pub fn is_outdated(proof: &Proof, ledger: LedgerId, sets: &Sets) -> bool {
+    proof.quorums.iter().any(|Quorum { statement, .. }| {
+        let retired = statement.ballot.sets.iter().find(|&&set| set.ledger == ledger && sets.has_retired(set));
+        retired.is_some_and(|set| sets.handover(set.next()).is_none_or(|last| last.header.hash() != statement.block))
+    })
 }
 
 /// The next handovers that a channel of `ledger` lacks, of the `source`'s own sets.
@@ -52,11 +60,11 @@ pub struct Page<'a> {
 }
 
 impl<'a> Page<'a> {
-    pub fn new(ledger: LedgerId, source: &'a Sets, channel: &Channel) -> Page<'a> {
+    pub fn new(ledger: LedgerId, source: &'a Sets, known: &Arc<Sets>) -> Page<'a> {
         // A partner that signed two sets under one number may have shown the channel the other.
-        let mut start = channel.peer_sets.latest_ids();
-        start.retain(|id| id.ledger == ledger || !source.disputes(&channel.peer_sets, id.ledger));
-        let known = channel.peer_sets.clone();
+        let mut start = known.latest_ids();
+        start.retain(|id| id.ledger == ledger || !source.disputes(known, id.ledger));
+        let known = known.clone();
         let mut page = Page { ledger, source, known, reached: start.clone(), handovers: Vec::new() };
         loop {
             let next = |at: usize| {

@@ -9,7 +9,7 @@ use chimera_ops::wire::Body;
 use chimera_ops::{Operation, Outcome, Salt, claimed_leaf};
 use chimera_types::{Hash, Header, Manifest, Network, Proof, Quorum};
 
-use crate::channels::Heads;
+use crate::channels::heads::Heads;
 
 /// A certificate's leaf, and its way to the root of its block.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -25,7 +25,7 @@ pub struct Exhibit {
     pub header: Header,
     pub quorums: Vec<Quorum>,
     pub leaves: Vec<PlacedLeaf>,
-    /// With the heads of the channels, since the header has one hash of both.
+    /// Before rules 4 with the heads of the channels, since the header has one hash of both.
     pub extract: Option<(Heads, Bytes)>,
 }
 

@@ -9,7 +9,7 @@ use chimera_ops::{Author, Leaf};
 use chimera_types::{Hash, Header, Height, Kind, LedgerId, Proof, ProofError, Quorum, SetId, Sets, merkle};
 use rpds::VectorSync;
 
-use crate::channels::{Commitment, Heads};
+use crate::channels::heads::{Commitment, Heads};
 use crate::evidence::dossier::{Dossier, Endorsement, Exhibit};
 use crate::evidence::facts::{Context, Facts, Sight};
 use crate::evidence::gateway::pool_names;
@@ -265,9 +265,12 @@ impl Examiner<'_> {
     /// Fails unless it is the block's.
     fn read_extract(&mut self, header: &Header, heads: &Heads, extract: &[u8], is_committed: bool) -> Option<()> {
         let (extract, links): (Extract, _) = (borsh::from_slice(extract).ok()?, &header.draft.links);
-        let commitment = Commitment { heads: heads.clone(), extracts: Some(extract.root()?) };
+        let Public { rules, sides, heads: root, .. } = borsh::from_slice(&extract.public).ok()?;
+        let commitment = match rules.has_tree_of_heads() {
+            true => Commitment::Tree { root, extracts: extract.root()? },
+            false => Commitment::List { heads: heads.clone(), extracts: Some(extract.root()?) },
+        };
         (commitment.digest() == header.results.channels).then_some(())?;
-        let Public { sides, .. } = borsh::from_slice(&extract.public).ok()?;
         let mut numbering = self.numbering_before(header);
         let own = links.iter().zip(sides).find(|(link, _)| link.set.ledger == self.edge.ledger);
         for name in own.filter(|_| numbering.is_whole).into_iter().flat_map(|(_, news)| news.new_pools) {

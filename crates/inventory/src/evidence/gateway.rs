@@ -11,7 +11,7 @@ use chimera_types::{
     Block, Entry, Hash, Height, LedgerId, Manifest, Network, PartitionId, PieceSource, Quorum, Rules, Workers,
 };
 
-use crate::channels::{ChannelHead, Heads};
+use crate::channels::heads::{ChannelHead, Heads};
 use crate::config::Config;
 use crate::evidence::dossier::{Dossier, Endorsement};
 use crate::extracts::export::{Directory, Guide};
@@ -31,7 +31,7 @@ pub struct GatewayLog {
 
 type OwnHeads = BTreeMap<PartitionId, ChannelHead>;
 
-/// An extract tells only of the channels that have changed. After a gap this guesses, and the header's hash will tell.
+/// Before rules 4 a header hashed all heads, and an extract tells only of the channels that have changed. After a gap this guesses, and the header's hash will tell.
 #[derive(Default)]
 struct HeadsSoFar {
     by_block: BTreeMap<(Hash, LedgerId), OwnHeads>,
@@ -49,7 +49,7 @@ impl HeadsSoFar {
     fn after(&self, block: &Block, extract: &[u8]) -> Option<Heads> {
         let public: Public = borsh::from_slice(&borsh::from_slice::<Extract>(extract).ok()?.public).ok()?;
         let (draft, mut heads) = (&block.header.draft, Vec::new());
-        for (link, news) in draft.links.iter().zip(public.sides) {
+        for (link, news) in draft.links.iter().zip(public.sides).filter(|_| !public.rules.has_tree_of_heads()) {
             let ledger = link.set.ledger;
             let below = self.by_height.range((ledger, 0)..(ledger, draft.height)).next_back();
             let mut earlier = [link.parent].into_iter().chain(below.map(|(_, block)| *block));

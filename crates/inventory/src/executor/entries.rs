@@ -4,9 +4,9 @@ use chimera_ops::codec::Var;
 use chimera_ops::limits::ACCOUNT_BATCH_WORK_MAX;
 use chimera_ops::wire::{Body, Command};
 use chimera_ops::{Author, Batch, SIGNATURE_WORK};
-use chimera_types::{Admission, BLOCK_WORK_MAX, Entry, LedgerId, PartitionId, Rejection, Rules};
+use chimera_types::{Admission, BLOCK_WORK_MAX, Entry, LedgerId, Network, PartitionId, Rejection, Rules};
 
-use crate::channels::peer_sets::PeerHandover;
+use crate::channels::peer_sets::{PeerHandover, after};
 use crate::inventory::Inventory;
 use crate::local::opened::Opened;
 use crate::policy::claims::PULL_LIFE_MS;
@@ -26,6 +26,17 @@ impl Inventory {
     pub(crate) fn open_carried<'a>(&self, entry: &'a Entry) -> Option<Opened<'a>> {
         let is_batch = matches!(entry, Entry::Application(bytes) if bytes.first() == Some(&chimera_ops::BATCH_TAG));
         if is_batch { None } else { Opened::new(&self.network, self.partition, entry) }
+    }
+
+    /// Whether it is an import whose signature execution would skip.
+    pub(crate) fn is_left_to_voters(&self, entry: &Opened) -> bool {
+        let Opened::Import(import) = entry else { return false };
+        self.side(import.ledger).is_some_and(|side| side.state.summary.peer_sets(import.source()).is_none())
+    }
+
+    /// Whether executing it would check no set that anybody may have made up.
+    pub(crate) fn can_afford(&self, entry: &Opened) -> bool {
+        self.is_left_to_voters(entry) || self.disputes.explain(entry)
     }
 }
 
@@ -83,12 +94,20 @@ impl Inventory {
             return Err(Rejection::Stale);
         }
         let latest = &side.state.summary;
-        if !(opened.is_news(latest) && opened.is_ready(&self.network, latest) && self.disputes.explain(opened)) {
+        if !(opened.is_news(latest) && opened.is_ready(&self.network, latest) && self.can_afford(opened)) {
             return Err(Rejection::Early);
         }
-        let hash = entry.hash();
-        if opened.work() > BLOCK_WORK_MAX || !(self.screened.contains(&hash) || opened.is_proven(&self.network, latest))
+        if opened.work() > BLOCK_WORK_MAX {
+            return Err(Rejection::Invalid);
+        }
+        if let Opened::Import(import) = opened
+            && self.is_left_to_voters(opened)
         {
+            let unchecked = import.unchecked(&latest.set).ok_or(Rejection::Invalid)?;
+            return self.sources.screen(&self.network, &unchecked).map(|()| opened.work());
+        }
+        let hash = entry.hash();
+        if !(self.screened.contains(&hash) || is_proven(opened, &self.network, &side.state)) {
             return Err(Rejection::Invalid);
         }
         if self.screened.len() >= SCREENED_MAX {
@@ -145,11 +164,10 @@ impl Inventory {
     /// The partition whose channel an operator's operation must wait for, because it has too much unacknowledged or isn't open.
     pub fn congested_for(&self, ledger: LedgerId, body: &Body) -> Option<PartitionId> {
         let side = &self.side(ledger)?.state;
-        let congested = side
-            .summary
-            .channels
-            .iter()
-            .find(|&(&peer, channel)| channel.holds_up(body, peer == side.base) && side.may_concern(body, peer));
+        let congested =
+            side.summary.channels.unacknowledged().find(|&(&peer, channel)| {
+                channel.holds_up(body, peer, peer == side.base) && side.may_concern(body, peer)
+            });
         congested.map(|(&peer, _)| peer).or_else(|| side.unreached_by(body))
     }
 
@@ -186,6 +204,20 @@ impl Inventory {
     pub(crate) fn has_numbered_pools(&mut self) -> bool {
         let side = |ledger| self.sides.iter().find(|side| side.state.ledger == ledger);
         numbers_exist(&mut self.commands, |ledger, pool| side(ledger).is_some_and(|side| side.state.pools.has(pool)))
+    }
+}
+
+/// For a carried entry whose proof execution checks too.
+fn is_proven(entry: &Opened, network: &Network, side: &Side) -> bool {
+    match entry {
+        Opened::Import(import) => side.summary.peer_sets(import.source()).is_some_and(|sets| import.is_proven(sets)),
+        Opened::PeerHandover(PeerHandover { handover, .. }) => {
+            side.summary.peer_sets(handover.header.draft.partition).is_some_and(|sets| after(sets, handover).is_some())
+        }
+        Opened::Handover(handover) => side.is_next_handover(handover),
+        Opened::Evidence(_, evidence) => evidence.verify(network),
+        Opened::Recovery(_) => false,
+        Opened::Batch(_) | Opened::Reveal(_) | Opened::Page(_) | Opened::Marker => true,
     }
 }
 

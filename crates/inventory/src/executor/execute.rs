@@ -9,12 +9,11 @@ use chimera_types::{
     Results, Rules, Served, ValidatorSet,
 };
 
-use crate::channels::Commitment;
 use crate::extracts::history::Making;
 use crate::inventory::place::{Part, Place};
 use crate::inventory::{Executed, Inventory};
 use crate::joint::{Market, Permissions};
-use crate::local::import::Checks;
+use crate::local::import::{Checks, Unchecked};
 use crate::local::opened::Opened;
 use crate::local::recovery::Approved;
 use crate::local::{Local, validators};
@@ -52,6 +51,7 @@ struct Run<'a> {
     entry: Hash,
     is_new: bool,
     served: Vec<Served>,
+    unchecked: Vec<Unchecked>,
 }
 
 fn spend(spent: &mut u64, work: u64) -> Result<(), String> {
@@ -217,6 +217,7 @@ impl Inventory {
             entry: Hash::ZERO,
             is_new: false,
             served: Vec::new(),
+            unchecked: Vec::new(),
         })
     }
 
@@ -261,7 +262,9 @@ impl Inventory {
 
     fn run_entry(&mut self, run: &mut Run, entry: Opened, checks: Checks) -> Result<(), String> {
         spend(&mut run.work, entry.work())?;
-        self.disputes.believe(&entry);
+        if !self.is_left_to_voters(&entry) {
+            self.disputes.believe(&entry);
+        }
         let Some(owner) = entry.owner() else {
             return match entry {
                 Opened::Batch(batch) if run.place.trades => self.run_batch(run, &batch, 0),
@@ -294,7 +297,7 @@ impl Inventory {
         match entry {
             Opened::Batch(batch) => return self.run_batch(run, &batch, link),
             Opened::Import(import) => {
-                side.import(&self.network, *import, checks);
+                run.unchecked.extend(side.import(*import, checks));
                 if !side.summary.v2.quotas.recalled.is_empty() {
                     self.answer_recalls(*slot, run.place.trades)?;
                 }
@@ -303,7 +306,7 @@ impl Inventory {
             Opened::Handover(handover) => {
                 if next_set.is_none()
                     && handover.set.id.epoch == side.summary.set.id.epoch + 1
-                    && side.learn(&self.network, handover)
+                    && side.take_handover(handover)
                 {
                     *next_set = Some(ValidatorSet::clone(&handover.set));
                 }
@@ -417,7 +420,20 @@ impl Inventory {
         requests_snapshot: bool,
         expected: Option<&Results>,
     ) -> Result<Execution, Failure> {
-        let Run { draft, rules, mut place, mut leaves, work, bytes, pruned, mut footprint, concerns, served, .. } = run;
+        let Run {
+            draft,
+            rules,
+            mut place,
+            mut leaves,
+            work,
+            bytes,
+            pruned,
+            mut footprint,
+            concerns,
+            served,
+            unchecked,
+            ..
+        } = run;
         let mut next_sets = Vec::new();
         for part in &mut place.parts {
             let side = &mut self.sides[part.slot].state;
@@ -441,8 +457,11 @@ impl Inventory {
         }
         self.note_doubtful_work(&place);
         let mut making = rules.has_extracts().then(|| self.begin_extracts(draft, &place, entries, &next_sets, batches));
-        if trades && making.is_none() {
-            self.note_deadlines();
+        if making.is_none() {
+            trades.then(|| self.note_deadlines());
+            for (part, link) in parts.iter().zip(&draft.links) {
+                self.sides[part.slot].state.commit_heads(link.set, draft.height);
+            }
         }
         let size = making.as_ref().map_or(0, Making::size);
         if size > EXTRACT_BYTES_MAX / 2 {
@@ -455,8 +474,9 @@ impl Inventory {
         // A chunk that was pruned stays in memory until a snapshot has it.
         let requests = (u64::from(requests_snapshot || !next_sets.is_empty()) * CHUNK_ITEMS).max(pruned);
         let due = trades && self.count_toward_snapshot(log_work, requests);
-        let heads = self.heads(parts.iter().map(|part| part.slot));
-        let mut commitment = Commitment { heads, extracts: making.as_ref().map(Making::root) };
+        let slots = || parts.iter().map(|part| part.slot);
+        let heads = self.root_of_heads(slots());
+        let mut commitment = self.commitment(slots(), heads, making.as_ref().map(Making::root));
         let due = match expected.filter(|_| trades && self.is_snapshot_in_doubt()) {
             Some(expected) => expected.channels != commitment.digest(),
             None => due,
@@ -465,7 +485,7 @@ impl Inventory {
         let freezes = due && is_whole && next_sets.is_empty() && rules.takes_snapshots();
         if let Some(making) = making.as_mut().filter(|_| freezes) {
             making.mark_snapshot();
-            commitment.extracts = Some(making.root());
+            commitment = self.commitment(slots(), heads, Some(making.root()));
         }
 
         leaves.hash();
@@ -477,13 +497,20 @@ impl Inventory {
         }
         let block = Header { draft: draft.clone(), results: results.clone() }.hash();
 
-        let concerns = Concerns { prunes: self.has_pruned(&place), is_urgent: self.is_urgent(&place), ..concerns };
+        let cites_partners = unchecked.iter().any(Unchecked::cites_partners);
+        let concerns =
+            Concerns { prunes: self.has_pruned(&place), is_urgent: self.is_urgent(&place), cites_partners, ..concerns };
         self.note_block(&place, draft, block);
-        let frozen = commitment.extracts.filter(|_| freezes).map(|extracts| self.freeze(draft.height, extracts));
+        let frozen = making.as_ref().filter(|_| freezes).map(|making| self.freeze(draft.height, making.root()));
         let tree = self.history.recent.feeds_gateway().then_some(tree);
         let receipts = self.config.keep_receipts.then(|| Arc::new(Receipts::new(self.partition, block, tree, leaves)));
         making.into_iter().for_each(|making| self.history.keep(block, making, receipts.clone()));
-        self.commit_block(&place, draft, block, Executed { commitment, deciders: 0, receipts, lacking: Vec::new() });
+        self.commit_block(
+            &place,
+            draft,
+            block,
+            Executed { commitment, unchecked, deciders: 0, receipts, lacking: Vec::new() },
+        );
         Ok(Execution { results, next_sets, frozen, footprint, work: served, concerns })
     }
 

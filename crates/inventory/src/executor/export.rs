@@ -4,14 +4,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use chimera_types::{Entry, Identity, Kind, LedgerId, PartitionId, Proof, Quorum, Sets, encode};
+use chimera_types::{Entry, Hash, Height, Identity, Kind, LedgerId, PartitionId, Proof, Quorum, Sets, encode};
 
-use crate::channels::peer_sets::Page;
-use crate::channels::{Channel, Commitment, Transfer};
+use crate::channels::heads::{ChannelHead, Commitment, Heads, ShownHead, join_all};
+use crate::channels::peer_sets::{Page, is_outdated};
+use crate::channels::{Channel, Transfer};
 use crate::inventory::Inventory;
+use crate::inventory::sources::with_partners;
 use crate::local::import::{
-    ExportVersion, IMPORT_ITEMS_MAX, IMPORT_TAG, IMPORT_TRANSFER_BYTES_MAX, ImportBytes, PEER_HANDOVER_TAG,
-    is_outdated, predates,
+    IMPORT_ITEMS_MAX, IMPORT_TAG, IMPORT_TRANSFER_BYTES_MAX, ImportBytes, OLD_IMPORT_TAG, PEER_HANDOVER_TAG, predates,
 };
 use crate::state::seals::{REVEAL_TAG, Reveal, SealKeys, tag};
 use crate::state::side::{Side, SideSummary};
@@ -62,16 +63,38 @@ pub struct Export {
     pub from: PartitionId,
     pub to: PartitionId,
     proof: Proof,
-    commitment: Commitment,
+    head: ChannelHead,
+    shown: Shown,
     outbox: Arc<VecDeque<Transfer>>,
     seal_keys: Option<SealKeys>,
     sets: Arc<Sets>,
 }
 
+/// What leads from a head to its header.
+#[derive(Debug, Clone)]
+enum Shown {
+    Own(ShownHead),
+    /// Before rules 4, with the root of the extracts.
+    All(Heads, Option<Hash>),
+}
+
+/// Tells apart what a side has to export at two times. The default is that of a side with nothing to tell.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ExportVersion {
+    last_change: Height,
+    /// An [old channel](crate::channels::peer_sets) needs each of these, of all the partition's ledgers.
+    handovers: u64,
+}
+
 impl Export {
     /// How many transfers it proves to have been sent.
     pub fn sent(&self) -> u64 {
-        self.commitment.heads.get(self.ledger, self.to).map_or(0, |head| head.sent)
+        self.head.sent
+    }
+
+    /// Those of its source.
+    pub fn sets(&self) -> &Arc<Sets> {
+        &self.sets
     }
 
     pub fn may_reveal(&self) -> bool {
@@ -89,47 +112,64 @@ impl Inventory {
         let Some(summary) = self.side(ledger).map(|side| &side.decided().summary) else {
             return ExportVersion::default();
         };
-        let transfers: u64 = summary.channels.values().map(|channel| channel.head.sent + channel.head.received).sum();
-        // Partners' handovers travel at once too, or a later move would have to wait for years of them.
         let handovers = sets.ledgers().iter().map(|&l| u64::from(sets.latest(l).id.epoch - sets.first(l).id.epoch));
-        let events = transfers + u64::from(summary.set.id.epoch) + handovers.sum::<u64>();
-        ExportVersion { events, approved: summary.v2.approved }
+        ExportVersion { last_change: summary.channels.last_change(), handovers: handovers.sum() }
     }
 
     /// What `proof` shows to each of the ledger's other partitions. `sets` are this partition's.
     ///
     /// The ledger must have decided the block, which must not have been pruned yet.
     pub fn exports(&self, ledger: LedgerId, proof: &Proof, sets: &Sets) -> Vec<Export> {
+        self.exports_since(ExportVersion::default(), ledger, proof, sets)
+    }
+
+    /// The same, but only for those to which it shows more than the exports of an earlier version did.
+    pub fn exports_since(&self, told: ExportVersion, ledger: LedgerId, proof: &Proof, sets: &Sets) -> Vec<Export> {
         let block = proof.header.hash();
-        let (Some(executed), Some(mark)) = (self.blocks.get(&block), self.side(ledger).and_then(|s| s.mark(&block)))
-        else {
-            return Vec::new();
+        let summary = |ledger| Some(&self.side(ledger)?.mark(&block)?.summary);
+        let Some((executed, own)) = self.blocks.get(&block).zip(summary(ledger)) else { return Vec::new() };
+        // One quorum is enough, and a solo one needs no partner's keys.
+        let is_own = |quorum: &&Quorum| sets.weigh(quorum).is_ok_and(|ledgers| ledgers.contains(&ledger));
+        let decisions = proof.quorums.iter().filter(|q| (q.statement.kind, q.statement.block) == (Kind::TwoA, block));
+        let decision = decisions.filter(is_own).min_by_key(|quorum| quorum.statement.ballot.sets.len());
+        let quorums = Vec::from_iter(decision.cloned());
+        let proof = Proof { header: proof.header.clone(), descendants: Vec::new(), quorums };
+
+        let version = self.export_version(ledger, sets);
+        let goes_on = told.handovers == version.handovers && told.last_change <= version.last_change;
+        let changed = own.channels.changed_after(if goes_on { told.last_change } else { 0 });
+        let has_news = |peer: &PartitionId| version.handovers > 0 || own.channels[peer].head != ChannelHead::default();
+        let roots = |ledgers: &dyn Fn(LedgerId) -> bool| {
+            let links = proof.header.draft.links.iter().filter(|link| ledgers(link.set.ledger));
+            Vec::from_iter(links.filter_map(|link| summary(link.set.ledger)?.channels.root()))
         };
-        // The destination may have been told otherwise of a partner's quorums, and one bad quorum spoils a proof.
-        let (mut proof, sets) = (proof.clone(), Arc::new(sets.clone()));
-        let own = |quorum: &Quorum| sets.weigh(quorum).is_ok_and(|ledgers| ledgers.contains(&ledger));
-        proof.quorums.retain(|quorum| quorum.statement.kind == Kind::TwoA && own(quorum));
-        // An idle channel needs the handovers too, or its other end would go on trusting the old keys.
-        let handed_over = sets.latest_ids() != sets.first_ids();
-        let has_news = |channel: &Channel| handed_over || channel.head.sent + channel.head.received > 0;
-        let used = mark.summary.channels.iter().filter(|(_, channel)| has_news(channel));
-        let export = |(&to, channel): (&PartitionId, &Channel)| Export {
-            ledger,
-            from: self.partition,
-            to,
-            proof: proof.clone(),
-            commitment: executed.commitment.clone(),
-            outbox: channel.outbox.clone(),
-            seal_keys: SealKeys::of(ledger, &mark.summary).filter(|_| self.sides.len() == 1),
-            sets: sets.clone(),
+        let others =
+            Vec::from_iter(join_all(roots(&|other| other < ledger)).into_iter().chain(roots(&|other| other > ledger)));
+        let (sets, seal_keys) = (Arc::new(sets.clone()), SealKeys::of(ledger, own).filter(|_| self.sides.len() == 1));
+        let export = |to: PartitionId| {
+            let Channel { head, outbox, .. } = own.channels[&to].clone();
+            let shown = match executed.commitment.clone() {
+                Commitment::Tree { extracts, .. } => {
+                    let (salt, path) = (own.channels.salt(to), [own.channels.path(to), others.clone()].concat());
+                    Shown::Own(ShownHead { head, salt, path, extracts })
+                }
+                Commitment::List { heads, extracts } => Shown::All(heads, extracts),
+            };
+            let (proof, seal_keys, sets) = (proof.clone(), seal_keys.clone(), sets.clone());
+            Export { ledger, from: self.partition, to, proof, head, shown, outbox, seal_keys, sets }
         };
-        used.map(export).collect()
+        changed.filter(has_news).map(export).collect()
+    }
+
+    /// Takes the sets of this validator's replica of a shared partition, with which a base chain checks imports from there.
+    pub fn learn_sets(&self, sets: &Arc<Sets>) {
+        self.sources.learn(sets);
     }
 
     /// A replica that is behind may still have the channel of a proposal that was given up, with other ledgers.
     fn channel_for(&self, export: &Export) -> Option<&Channel> {
         let channel = self.side(export.ledger)?.decided().summary.channels.get(&export.from)?;
-        let fits = channel.peer_sets.ledgers() == export.sets.ledgers() || channel.is_open;
+        let fits = channel.is_open || channel.peer_sets.iter().all(|sets| sets.ledgers() == export.sets.ledgers());
         (fits && !self.has_drained(export)).then_some(channel)
     }
 
@@ -137,23 +177,50 @@ impl Inventory {
         self.side(export.ledger).is_some_and(|side| side.decided().summary.is_drained(export.from))
     }
 
-    /// Whether this partition and the export's source have been shown different sets of some ledger.
+    /// Whether validators may have been shown other sets of some ledger than the export's source has.
     pub fn disputes(&self, export: &Export) -> bool {
-        let differs =
-            |channel: &Channel| export.sets.ledgers().iter().any(|&l| export.sets.disputes(&channel.peer_sets, l));
-        self.channel_for(export).is_some_and(differs)
+        self.channel_for(export).is_some_and(|channel| match &channel.peer_sets {
+            None => self.sources.doubts(export.from),
+            Some(known) => export.sets.ledgers().iter().any(|&ledger| export.sets.disputes(known, ledger)),
+        })
     }
 
-    /// Whether the export has more handovers for this partition than [`Inventory::imports`] gives at once, or its channel
-    /// has yet to open here.
+    /// Whether [`Inventory::imports`] may give more for this export later: once its channel has opened here, or this side has
+    /// reached its set.
     pub fn lags_behind(&self, export: &Export) -> bool {
-        let is_partial = |channel| Page::new(export.ledger, &export.sets, channel).is_partial();
-        !self.has_drained(export) && self.channel_for(export).is_none_or(is_partial)
+        let present = self.side(export.ledger).map(|side| side.decided().summary.set.id);
+        let lags = |channel: &Channel| match &channel.peer_sets {
+            None => present < export.proof.header.draft.link(export.ledger).map(|link| link.set),
+            Some(known) => Page::new(export.ledger, &export.sets, known).is_partial(),
+        };
+        !self.has_drained(export) && self.channel_for(export).is_none_or(lags)
     }
 
     /// The next entries, in order, that bring this partition up to date with an export. Often there are none.
     pub fn imports(&self, export: &Export) -> Vec<Entry> {
-        let entries = self.entries_for(export);
+        let Export { ledger, head, sets, .. } = export;
+        let present = self.side(*ledger).map(|side| side.decided().summary.set.id);
+        let Some((channel, present)) = self.channel_for(export).zip(present) else { return Vec::new() };
+        let missing = head.sent.saturating_sub(channel.head.received).min(export.outbox.len() as u64) as usize;
+        let (is_news, mut proof) = (missing > 0 || head.received > channel.acknowledged(), export.proof.clone());
+        // An outdated proof has a successor, which this validator exports once its source has gone on.
+        let is_old = predates(&proof, present);
+        self.sources.learn(sets);
+        let Some(known) = &channel.peer_sets else {
+            if self.sources.doubts(export.from) {
+                proof.quorums.iter_mut().for_each(|quorum| *quorum = with_partners(sets, quorum, *ledger));
+            }
+            let is_due = is_news && !is_old && !self.lags_behind(export);
+            return if is_due { export.entries(&proof, missing) } else { Vec::new() };
+        };
+        let page = Page::new(*ledger, sets, known);
+        let mut entries = Vec::from_iter(page.handovers.iter().map(|handover| entry(PEER_HANDOVER_TAG, handover)));
+        let is_void =
+            (is_old && !channel.is_open) || [sets, known].iter().any(|sets| is_outdated(&proof, *ledger, sets));
+        if is_news && !is_void && page.reaches_own_set() {
+            proof.quorums.iter_mut().for_each(|quorum| page.enclose(quorum, *ledger));
+            entries.extend(export.entries(&proof, missing));
+        }
         entries.iter().filter_map(|entry| self.open_carried(entry)).for_each(|entry| self.disputes.believe(&entry));
         entries
     }
@@ -162,39 +229,27 @@ impl Inventory {
     pub fn reveals(&self, export: &Export) -> Vec<Entry> {
         export.seal_keys.as_ref().map(|keys| self.reveals_with(keys)).unwrap_or_default()
     }
+}
 
-    fn entries_for(&self, export: &Export) -> Vec<Entry> {
-        let Export { ledger, proof, commitment: Commitment { heads, extracts }, outbox, sets, .. } = export;
-        let Some(side) = self.side(*ledger).map(|side| &side.decided().summary) else { return Vec::new() };
-        let channel = self.channel_for(export);
-        let Some((channel, head)) = channel.zip(heads.get(*ledger, self.partition)) else { return Vec::new() };
-        // Such an import could never be ordered, and its relayer would wait for that with the later handovers in hand.
-        let cannot_open = !channel.is_open && proof.quorums.iter().any(|quorum| predates(quorum, side.set.id));
-        let missing = head.sent.saturating_sub(channel.head.received).min(outbox.len() as u64) as usize;
-        // An outdated proof has a successor, which this validator exports once it has executed the handover.
-        let proves = (missing > 0 || head.received > channel.acknowledged())
-            && !(cannot_open || is_outdated(proof, *ledger, sets) || is_outdated(proof, *ledger, &channel.peer_sets));
-        let page = Page::new(*ledger, sets, channel);
-        let mut entries: Vec<_> = page.handovers.iter().map(|handover| entry(PEER_HANDOVER_TAG, handover)).collect();
-        if !(proves && page.reaches_own_set()) {
-            return entries;
-        }
-        let mut proof = proof.clone();
-        proof.quorums.iter_mut().for_each(|quorum| page.enclose(quorum, *ledger));
-
-        let mut start = outbox.len() - missing;
+impl Export {
+    /// The imports of its last transfers. There is at least one, which may only acknowledge.
+    fn entries(&self, proof: &Proof, missing: usize) -> Vec<Entry> {
+        let Export { ledger, head, outbox, .. } = self;
+        let (mut entries, mut start) = (Vec::new(), outbox.len() - missing);
         loop {
             let end = start + fitting(outbox.range(start..));
-            let import = ImportBytes {
-                ledger: *ledger,
-                proof: proof.clone(),
-                heads: heads.clone(),
-                prior: outbox.get(start).map_or(head.chain, |transfer| transfer.prior),
-                transfers: outbox.range(start..end).map(|transfer| transfer.bytes.clone()).collect(),
-                later: outbox.range(end..).map(|transfer| transfer.digest).collect(),
-            };
-            entries
-                .push(extracts.map_or_else(|| entry(IMPORT_TAG, &import), |root| entry(IMPORT_TAG, &(&import, root))));
+            let (ledger, proof) = (*ledger, proof.clone());
+            let prior = outbox.get(start).map_or(head.chain, |transfer| transfer.prior);
+            let transfers = outbox.range(start..end).map(|transfer| transfer.bytes.clone()).collect();
+            let later = outbox.range(end..).map(|transfer| transfer.digest).collect();
+            entries.push(match &self.shown {
+                Shown::Own(heads) => entry(IMPORT_TAG, &ImportBytes { ledger, proof, heads, prior, transfers, later }),
+                Shown::All(heads, extracts) => {
+                    let import = ImportBytes { ledger, proof, heads, prior, transfers, later };
+                    extracts
+                        .map_or_else(|| entry(OLD_IMPORT_TAG, &import), |root| entry(OLD_IMPORT_TAG, &(&import, root)))
+                }
+            });
             if end == outbox.len() {
                 return entries;
             }

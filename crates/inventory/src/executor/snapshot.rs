@@ -7,9 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::Run;
 use chimera_ops::codec::Var;
-use chimera_types::{Frozen, Handover, Hash, Header, Height, REQUESTS_PER_SNAPSHOT, Rules, Step, ValidatorSet};
+use chimera_types::{Frozen, Hash, Header, Height, REQUESTS_PER_SNAPSHOT, Rules, ValidatorSet};
 
-use crate::channels::{ChannelHead, Transfer};
+use crate::channels::Transfer;
+use crate::channels::heads::ChannelHead;
 use crate::extracts::export::PublicState;
 use crate::extracts::frozen::{Audience, FrozenState, Part, later, part, sections_later};
 use crate::extracts::shares::digests_of;
@@ -18,7 +19,6 @@ use crate::policy::authority::Authority;
 use crate::policy::retention::Sweep;
 use crate::pools::change::Change;
 use crate::state::book::{Book, BookSummary};
-use crate::state::opening::Added;
 use crate::state::sections::{BOOK, SIDE};
 use crate::state::side::{Side, Unsettled};
 use crate::storage::{BlobReader, CHUNK_ITEMS, Digester, Tombstones};
@@ -33,6 +33,7 @@ struct SavedSide {
     unsettled: Vec<(Height, Vec<(Var, Run)>)>,
     authority: Arc<Authority>,
     set: Arc<ValidatorSet>,
+    /// From format 4 on it is empty.
     channels: Vec<(ChannelHead, Arc<VecDeque<Transfer>>)>,
     sweep: Sweep,
 }
@@ -112,7 +113,8 @@ impl Inventory {
         let (network, config, place) = (self.network.clone(), self.config.clone(), (root.hash(), root.draft.height));
         let extracts = public.map(|public| public.extracts);
         let restored = Inventory::rooted(network, self.partition, config, place, (book, sides), extracts);
-        if reader.pieces.next().is_some() || !restored.is_rooted_at(root) {
+        let has_heads = restored.root_of_heads(0..restored.sides.len()) == restored.book.state.summary.heads;
+        if reader.pieces.next().is_some() || !has_heads || !restored.is_rooted_at(root) {
             return Err("the snapshot is not that of this block".into());
         }
         Ok(restored)
@@ -138,18 +140,22 @@ impl Side {
             let effects = self.pools.effects(block.effects.clone()).filter(|effect| effect.change == Change::Free);
             (block.height, effects.map(|effect| (Var(effect.pool.into()), effect.run)).collect())
         };
+        let is_old = !summary.rules.has_tree_of_heads();
+        let old_channels = summary.channels.values().take_while(|_| is_old);
         let saved = SavedSide {
             settled: summary.settled,
             unsettled: summary.unsettled.iter().map(freed).collect(),
             authority: summary.authority.clone(),
             set: summary.set.clone(),
-            channels: summary.channels.values().map(|channel| (channel.head, channel.outbox.clone())).collect(),
+            channels: old_channels.map(|channel| (channel.head, channel.outbox.clone())).collect(),
             sweep: summary.sweep.clone(),
         };
         parts.push((Audience::Public, Box::new(self.pools.freeze())));
         parts.push((Audience::Operator(self.ledger), part(self.keys.freeze())));
-        let sets = summary.channels.values().map(|channel| later(channel.peer_sets.tail(usize::MAX)));
-        let rest = [later(saved), later(summary.v2.clone()), later(self.added_channels())].into_iter().chain(sets);
+        let rest = [later(saved), later(summary.v2.clone())].into_iter().chain(match is_old {
+            true => self.parts_of_old_channels(),
+            false => vec![later(self.saved_channels())],
+        });
         let rest = rest.chain([part(summary.tombstones.freeze())]);
         let rest = rest.chain(match summary.rules.names_sections() {
             true => vec![sections_later(SIDE, summary)],
@@ -180,17 +186,9 @@ impl Side {
             }
             self.summary.unsettled.push(Unsettled { height, effects: start.journal..self.pools.mark().journal });
         }
-        reader.since::<Vec<Added>>(Rules::V2)?.into_iter().for_each(|added| self.add_channel(added));
-        for (channel, (head, outbox)) in self.summary.channels.values_mut().zip(channels) {
-            (channel.head, channel.outbox) = (head, outbox);
-            if reader.rules.forgets_old_sets() {
-                let steps: Vec<Step> = reader.value()?;
-                steps.into_iter().for_each(|step| Arc::make_mut(&mut channel.peer_sets).trust(step));
-                continue;
-            }
-            for handover in reader.value::<Vec<Arc<Handover>>>()? {
-                channel.peer_sets = channel.after(&handover).ok_or("the snapshot has a bad handover")?;
-            }
+        match reader.rules.has_tree_of_heads() {
+            true => self.restore_channels(reader.value()?, root.draft.height),
+            false => self.restore_old_channels(channels, root.draft.height, reader)?,
         }
         if reader.rules.prunes_pools() {
             self.summary.tombstones = Tombstones::restore(reader, self.cold.as_ref())?;

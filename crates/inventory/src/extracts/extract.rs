@@ -47,6 +47,8 @@ pub struct Public {
     pub sides: Vec<SideNews>,
     /// Unless it is a solo block or a merge.
     pub book: Option<BookNews>,
+    /// The root of the [tree of heads](crate::channels::heads), from rules 4 on. A follower lacks the salts.
+    pub heads: Hash,
     pub sequel: Sequel,
 }
 
@@ -61,6 +63,9 @@ impl BorshSerialize for Public {
         }
         for side in self.sides.iter().filter(|_| self.rules.forms_a_star()) {
             Some(&side.star).filter(|&star| *star != StarNews::default()).serialize(writer)?;
+        }
+        if self.rules.has_tree_of_heads() {
+            self.heads.serialize(writer)?;
         }
         if self.sides.iter().any(|side| side.is_retold) {
             (RETOLD_TAG, Vec::from_iter(self.sides.iter().map(|side| side.is_retold))).serialize(writer)?;
@@ -78,13 +83,14 @@ impl BorshDeserialize for Public {
         for side in sides.iter_mut().filter(|_| rules.forms_a_star()) {
             side.star = Option::deserialize_reader(reader)?.unwrap_or_default();
         }
+        let heads = if rules.has_tree_of_heads() { Hash::deserialize_reader(reader)? } else { Hash::ZERO };
         let mut tag = [u8::deserialize_reader(reader)?];
         if tag == [RETOLD_TAG] {
             let flags = Vec::<bool>::deserialize_reader(reader)?;
             sides.iter_mut().zip(flags).for_each(|(side, flag)| side.is_retold = flag);
             tag = [u8::deserialize_reader(reader)?];
         }
-        Ok(Public { rules, sides, book, sequel: Sequel::deserialize_reader(&mut tag.chain(reader))? })
+        Ok(Public { rules, sides, book, heads, sequel: Sequel::deserialize_reader(&mut tag.chain(reader))? })
     }
 }
 

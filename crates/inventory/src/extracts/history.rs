@@ -176,7 +176,7 @@ impl Side {
     pub fn news(&self, before: &SideMark, effects: Vec<u8>, next_set: Option<Arc<ValidatorSet>>) -> SideNews {
         let (old, new, pools) = (&before.summary, &self.summary, self.pools.mark());
         let has_new_authority = !Arc::ptr_eq(&old.authority, &new.authority);
-        let statuses = new.channels.iter().map(|(&peer, channel)| (peer, channel.status(self.ledger)));
+        let statuses = new.channels.touched().map(|(&peer, channel)| (peer, channel.status(self.ledger)));
         let channels = statuses
             .filter(|(peer, status)| old.channels.get(peer).is_none_or(|old| old.status(self.ledger) != *status));
         SideNews {

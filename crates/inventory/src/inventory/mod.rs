@@ -5,6 +5,7 @@ pub mod disputes;
 pub mod key_index;
 pub mod place;
 pub mod signatures;
+pub mod sources;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use chimera_ops::{Author, Commands};
 use chimera_types::{Hash, Header, Height, Identity, LedgerId, Network, PartitionId};
 
-use crate::channels::{Commitment, Heads};
+use crate::channels::heads::{Commitment, Heads, join_all};
 use crate::config::Config;
 use crate::extracts::export::Exports;
 use crate::extracts::history::History;
@@ -20,6 +21,8 @@ use crate::extracts::mirror::Mirror;
 use crate::inventory::disputes::Disputes;
 use crate::inventory::key_index::KeyIndex;
 use crate::inventory::signatures::Signatures;
+use crate::inventory::sources::Sources;
+use crate::local::import::Unchecked;
 use crate::policy::usage::Room;
 use crate::pools::catalog::Catalog;
 use crate::records::receipts::Receipts;
@@ -36,10 +39,32 @@ impl Inventory {
             sides.flat_map(|side| side.summary.channels.iter().map(|(&peer, end)| (side.ledger, peer, end.head)));
         Heads(heads.collect())
     }
+
+    /// The root over the heads of those sides, at the end of the last block.
+    pub(crate) fn root_of_heads(&self, slots: impl Iterator<Item = usize>) -> Hash {
+        join_all(slots.filter_map(|slot| self.sides[slot].state.summary.channels.root())).unwrap_or_default()
+    }
+
+    /// What the header of the last block commits to. `root` is that of its heads, if it has a tree.
+    pub(crate) fn commitment(
+        &self,
+        slots: impl Iterator<Item = usize>,
+        root: Hash,
+        extracts: Option<Hash>,
+    ) -> Commitment {
+        let mut slots = slots.peekable();
+        let has_tree = slots.peek().is_some_and(|&slot| self.sides[slot].state.summary.rules.has_tree_of_heads());
+        match extracts.filter(|_| has_tree) {
+            Some(extracts) => Commitment::Tree { root, extracts },
+            None => Commitment::List { heads: self.heads(slots), extracts },
+        }
+    }
 }
 
 pub struct Executed {
     pub commitment: Commitment,
+    /// The signatures that its execution has left to voters.
+    pub unchecked: Vec<Unchecked>,
     /// The sides, as bits, whose ledgers have decided the block.
     pub deciders: u8,
     pub receipts: Option<Arc<Receipts>>,
@@ -62,6 +87,7 @@ pub struct Inventory {
     /// Carried entries whose proofs `admit` has checked.
     pub screened: BTreeSet<Hash>,
     pub disputes: Disputes,
+    pub sources: Sources,
     pub signatures: Signatures,
     pub key_index: KeyIndex,
     /// The batch decoded last.
@@ -124,6 +150,7 @@ impl Inventory {
             after_merge: false,
             screened: BTreeSet::new(),
             disputes: Disputes::default(),
+            sources: Sources::default(),
             key_index: KeyIndex::default(),
             signatures: Signatures::default(),
             commands: Commands::default(),
@@ -132,8 +159,11 @@ impl Inventory {
             history: History::default(),
             exports: Exports::default(),
         };
-        let commitment = Commitment { heads: inventory.heads(0..inventory.sides.len()), extracts };
-        inventory.blocks.insert(root, Executed { commitment, deciders: 0, receipts: None, lacking: Vec::new() });
+        let commitment = inventory.commitment(0..inventory.sides.len(), inventory.book.state.summary.heads, extracts);
+        inventory.blocks.insert(
+            root,
+            Executed { commitment, unchecked: Vec::new(), deciders: 0, receipts: None, lacking: Vec::new() },
+        );
         inventory
     }
 

@@ -1,4 +1,7 @@
-//! How a destination checks and applies the transfers that its peer has proven.
+//! How a destination applies the transfers that its peer has proven.
+//!
+//! An import counts only if the ledger's set in the block that takes it has decided the source's block too, so no retired key
+//! can forge one. Execution checks all but that quorum's signature, which it [leaves to voters](crate::inventory::sources).
 
 use std::sync::Arc;
 
@@ -6,14 +9,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::limits::PAIRING_WORK;
 use chimera_types::{
-    BLOCK_WORK_MAX, Hash, LedgerId, Network, PartitionId, Proof, Quorum, Rules, SetId, Sets, ValidatorSet,
+    BLOCK_WORK_MAX, Hash, Kind, LedgerId, PartitionId, Proof, Quorum, Rules, SetId, Sets, ValidatorSet,
 };
 
-use crate::channels::{Channel, ChannelHead, Commitment, GREETING, Heads, Item, NO_PULLS, extend_chain};
+use crate::channels::heads::{ChannelHead, Commitment, Heads, ShownHead};
+use crate::channels::peer_sets::{can_read, is_outdated};
+use crate::channels::{Channel, GREETING, Item, NO_PULLS, extend_chain};
 use crate::policy::quotas::News;
 use crate::state::side::Side;
 
-pub const IMPORT_TAG: u8 = 2;
+pub const IMPORT_TAG: u8 = 9;
+/// That of an import whose source's block is older than rules 4.
+pub const OLD_IMPORT_TAG: u8 = 2;
 pub const PEER_HANDOVER_TAG: u8 = 3;
 pub const IMPORT_ITEMS_MAX: u32 = 8_192;
 pub const IMPORT_TRANSFER_BYTES_MAX: usize = 1 << 20;
@@ -28,20 +35,12 @@ pub enum Checks {
     None,
 }
 
-/// Tells apart what a side has to export at two times. The default is that of a side with nothing to tell.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct ExportVersion {
-    pub events: u64,
-    /// An approval that replaces another begins its channel anew, so the count of events can repeat.
-    pub approved: Option<(PartitionId, Hash)>,
-}
-
-/// The root of the proven block's extracts follows, unless that is older than those.
+/// `H` is a [`ShownHead`]. In an old import it is all [`Heads`], and the root of the block's extracts follows, if it has any.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct ImportBytes {
+pub struct ImportBytes<H> {
     pub ledger: LedgerId,
     pub proof: Proof,
-    pub heads: Heads,
+    pub heads: H,
     /// The chain's hash before the first of `transfers`.
     pub prior: Hash,
     pub transfers: Vec<Bytes>,
@@ -58,14 +57,39 @@ pub struct Import {
     transfers: Vec<Vec<Item>>,
 }
 
+/// A quorum whose signature is all that an import still needs.
+pub struct Unchecked {
+    pub source: PartitionId,
+    /// A quorum of this must have signed.
+    pub set: Arc<ValidatorSet>,
+    pub quorum: Quorum,
+}
+
+impl Unchecked {
+    pub fn cites_partners(&self) -> bool {
+        self.quorum.statement.ballot.sets.len() > 1
+    }
+}
+
 impl Import {
-    pub fn open(mut bytes: &[u8], partition: PartitionId) -> Option<Import> {
-        let ImportBytes { ledger, proof, heads, prior, transfers, later } =
-            ImportBytes::deserialize(&mut bytes).ok()?;
+    pub fn open(bytes: &[u8], partition: PartitionId) -> Option<Import> {
+        let import: ImportBytes<ShownHead> = borsh::from_slice(bytes).ok()?;
+        let (head, commitment) = (import.heads.head, import.heads.commitment(import.ledger, partition)?);
+        Import::leading_to(import, head, &commitment)
+    }
+
+    pub fn open_old(mut bytes: &[u8], partition: PartitionId) -> Option<Import> {
+        let import = ImportBytes::<Heads>::deserialize(&mut bytes).ok()?;
         let extracts = (!bytes.is_empty()).then(|| borsh::from_slice(bytes)).transpose().ok()?;
-        let commitment = Commitment { heads, extracts };
-        let head =
-            commitment.heads.get(ledger, partition).filter(|_| commitment.digest() == proof.header.results.channels)?;
+        let (head, heads) = (import.heads.get(import.ledger, partition)?, import.heads.clone());
+        Import::leading_to(import, head, &Commitment::List { heads, extracts })
+    }
+
+    fn leading_to<H>(import: ImportBytes<H>, head: ChannelHead, commitment: &Commitment) -> Option<Import> {
+        let ImportBytes { ledger, proof, prior, transfers, later, .. } = import;
+        if commitment.digest() != proof.header.results.channels {
+            return None;
+        }
         let first = head.sent.checked_sub((transfers.len() + later.len()) as u64)?;
         let digests = transfers.iter().map(|bytes| Hash::of_bulk(bytes)).chain(later);
         if digests.fold(prior, extend_chain) != head.chain {
@@ -107,54 +131,74 @@ impl Import {
     }
 
     /// Whether it has a transfer or an acknowledgement that the channel lacks, on the word of a set that still counts.
-    pub fn is_news(&self, channel: &Channel, rules: Rules) -> bool {
+    /// `present` is the side's own.
+    pub fn is_news(&self, channel: &Channel, present: SetId, rules: Rules) -> bool {
         let adds = self.head.received.min(channel.head.sent) > channel.acknowledged()
             || (!self.transfers.is_empty() && self.first + self.transfers.len() as u64 > channel.head.received);
-        adds && !(rules.distrusts_retired_sets() && is_outdated(&self.proof, self.ledger, &channel.peer_sets))
+        adds && !match &channel.peer_sets {
+            None => predates(&self.proof, present),
+            Some(sets) => rules.distrusts_retired_sets() && is_outdated(&self.proof, self.ledger, sets),
+        }
     }
 
-    /// Whether the channel has the transfers before these, and the sets that signed the proof.
+    /// Whether the channel has the transfers before these, and takes the word of the set that signed the proof.
     ///
     /// A closed channel may hear of no handover for years, so only the side's `present` set can open it.
     pub fn is_ready(&self, channel: &Channel, present: &Arc<ValidatorSet>) -> bool {
-        let is_present = |quorum: &Quorum| quorum.statement.ballot.sets.contains(&present.id);
+        let is_present = self.proof.quorums.iter().all(|quorum| quorum.statement.ballot.sets.contains(&present.id));
         (self.transfers.is_empty() || self.first <= channel.head.received)
-            && self.proof.quorums.iter().all(|quorum| channel.can_read(quorum))
-            && (channel.is_open || (channel.peer_sets.has(present) && self.proof.quorums.iter().all(is_present)))
+            && channel.peer_sets.as_ref().map_or(is_present, |sets| {
+                self.proof.quorums.iter().all(|quorum| can_read(sets, quorum))
+                    && (channel.is_open || (sets.has(present) && is_present))
+            })
     }
 
-    pub fn is_proven(&self, channel: &Channel) -> bool {
-        self.proof.verify(&channel.peer_sets).is_ok_and(|proven| proven.decided_by.contains(&self.ledger))
+    pub fn is_proven(&self, sets: &Sets) -> bool {
+        self.proof.verify(sets).is_ok_and(|proven| proven.decided_by.contains(&self.ledger))
+    }
+
+    /// Its one quorum, if that claims to be a decision of the proof's very block by this set.
+    pub fn unchecked(&self, set: &Arc<ValidatorSet>) -> Option<Unchecked> {
+        let Proof { header, descendants, quorums } = &self.proof;
+        let [quorum @ Quorum { statement, .. }] = &quorums[..] else { return None };
+        let voters = &statement.ballot.sets;
+        let fits = descendants.is_empty()
+            && header.is_small()
+            && (statement.kind, statement.height, statement.block) == (Kind::TwoA, header.draft.height, header.hash())
+            && header.draft.link(self.ledger).is_some_and(|link| link.set == set.id)
+            && (*voters == [set.id] || *voters == header.draft.sets());
+        fits.then(|| Unchecked { source: self.source(), set: set.clone(), quorum: quorum.clone() })
     }
 }
 
-/// Whether a proof rests on a set of `ledger` that has handed over, for anything but the block in which it did so.
-///
-/// That block's header commits to all that was sent before, so no other word of the old set is ever needed. Nor are the
-/// old set's keys or the handovers before the last one.
-pub fn is_outdated(proof: &Proof, ledger: LedgerId, sets: &Sets) -> bool {
-    proof.quorums.iter().any(|Quorum { statement, .. }| {
-        let retired = statement.ballot.sets.iter().find(|&&set| set.ledger == ledger && sets.has_retired(set));
-        retired.is_some_and(|set| sets.handover(set.next()).is_none_or(|last| last.header.hash() != statement.block))
-    })
-}
-
-pub fn predates(quorum: &Quorum, present: SetId) -> bool {
-    quorum.statement.ballot.sets.iter().any(|set| set.ledger == present.ledger && *set < present)
+pub fn predates(proof: &Proof, present: SetId) -> bool {
+    let mut sets = proof.quorums.iter().flat_map(|quorum| &quorum.statement.ballot.sets);
+    sets.any(|set| set.ledger == present.ledger && *set < present)
 }
 
 impl Side {
-    pub fn import(&mut self, network: &Network, import: Import, checks: Checks) {
-        let (rules, from_base) = (self.summary.rules, import.source() == network.base_chain(self.ledger));
+    /// Returns what voters must check, if the import has had an effect on that condition.
+    pub fn import(&mut self, import: Import, checks: Checks) -> Option<Unchecked> {
         let is_live = !self.summary.is_drained(import.source());
-        let Some(channel) = self.summary.channels.get_mut(&import.source()).filter(|_| is_live) else { return };
-        if !(import.is_news(channel, rules) && import.is_ready(channel, &self.summary.set)) {
-            return;
+        let (channel, set) = (self.summary.channels.get_mut(&import.source()).filter(|_| is_live)?, &self.summary.set);
+        if !(import.is_news(channel, set.id, self.summary.rules) && import.is_ready(channel, set)) {
+            return None;
         }
-        if checks == Checks::All && !import.is_proven(channel) {
-            channel.head.unproven += 1;
-            return;
-        }
+        let unchecked = match &channel.peer_sets {
+            None => Some(import.unchecked(set)?),
+            Some(sets) if checks == Checks::All && !import.is_proven(sets) => {
+                channel.head.unproven += 1;
+                return None;
+            }
+            Some(_) => None,
+        };
+        self.apply_import(import);
+        unchecked
+    }
+
+    fn apply_import(&mut self, import: Import) {
+        let (rules, from_base) = (self.summary.rules, import.source() == self.base);
+        let Some(channel) = self.summary.channels.get_mut(&import.source()) else { return };
         let source = import.source();
         channel.acknowledge(import.head.received);
         let known = channel.head.received.saturating_sub(import.first) as usize;

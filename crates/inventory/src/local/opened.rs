@@ -6,8 +6,8 @@ use chimera_ops::limits::PAIRING_WORK;
 use chimera_ops::{Author, BATCH_TAG, Batch};
 use chimera_types::{BLOCK_WORK_MAX, Entry, Evidence, Handover, LedgerId, Network, PartitionId, Rules};
 
-use crate::channels::peer_sets::PeerHandover;
-use crate::local::import::{IMPORT_TAG, Import, PEER_HANDOVER_TAG};
+use crate::channels::peer_sets::{PeerHandover, can_read};
+use crate::local::import::{IMPORT_TAG, Import, OLD_IMPORT_TAG, PEER_HANDOVER_TAG};
 use crate::local::recovery::{Approved, RECOVERY_TAG};
 use crate::local::validators;
 use crate::policy::restoring::{PAGE_TAG, Page};
@@ -34,6 +34,7 @@ impl<'a> Opened<'a> {
             (Entry::Application(bytes), _) => match bytes.split_first()? {
                 (&BATCH_TAG, _) => Opened::Batch(Batch::open(network, partition, bytes)?),
                 (&IMPORT_TAG, rest) => Opened::Import(Box::new(Import::open(rest, partition)?)),
+                (&OLD_IMPORT_TAG, rest) => Opened::Import(Box::new(Import::open_old(rest, partition)?)),
                 (&PEER_HANDOVER_TAG, rest) => Opened::PeerHandover(borsh::from_slice(rest).ok()?),
                 // An opened partition may know only the accounts that its base chains keep up to date.
                 (&REVEAL_TAG, rest) if !partition.is_opened() => Opened::Reveal(borsh::from_slice(rest).ok()?),
@@ -98,12 +99,15 @@ impl<'a> Opened<'a> {
         match self {
             Opened::Import(import) if side.is_drained(import.source()) => false,
             Opened::PeerHandover(carried) if side.is_drained(carried.handover.header.draft.partition) => false,
-            Opened::Import(import) => {
-                side.channels.get(&import.source()).is_none_or(|channel| import.is_news(channel, Rules::LATEST))
-            }
+            Opened::Import(import) => side
+                .channels
+                .get(&import.source())
+                .is_none_or(|channel| import.is_news(channel, side.set.id, Rules::LATEST)),
             Opened::PeerHandover(PeerHandover { handover, .. }) => {
                 let channel = side.channels.get(&handover.header.draft.partition);
-                channel.is_none_or(|channel| !channel.peer_sets.has_reached(handover.set.id))
+                channel.is_none_or(|channel| {
+                    channel.peer_sets.as_ref().is_some_and(|sets| !sets.has_reached(handover.set.id))
+                })
             }
             Opened::Handover(handover) => side.set.id.is_unknown() || handover.set.id.epoch > side.set.id.epoch,
             Opened::Evidence(_, evidence) => {
@@ -124,29 +128,12 @@ impl<'a> Opened<'a> {
                 side.channels.get(&import.source()).is_some_and(|channel| import.is_ready(channel, &side.set))
             }
             Opened::PeerHandover(PeerHandover { handover, .. }) => {
-                let channel = side.channels.get(&handover.header.draft.partition);
-                channel.is_some_and(|channel| channel.can_read(&handover.decision))
+                side.peer_sets(handover.header.draft.partition).is_some_and(|sets| can_read(sets, &handover.decision))
                     && !side.is_too_new(network, handover)
             }
             Opened::Handover(handover) => Some(handover.set.id.epoch) == side.set.id.epoch.checked_add(1),
             Opened::Reveal(reveal) => reveal.is_ready(side),
             _ => true,
-        }
-    }
-
-    pub fn is_proven(&self, network: &Network, side: &SideSummary) -> bool {
-        let adoptable = |handover: &Arc<Handover>| {
-            side.channels.get(&handover.header.draft.partition).is_some_and(|channel| channel.after(handover).is_some())
-        };
-        match self {
-            Opened::Import(import) => {
-                side.channels.get(&import.source()).is_some_and(|channel| import.is_proven(channel))
-            }
-            Opened::PeerHandover(carried) => adoptable(&carried.handover),
-            Opened::Handover(handover) => adoptable(handover),
-            Opened::Evidence(_, evidence) => evidence.verify(network),
-            Opened::Recovery(_) => false,
-            Opened::Batch(_) | Opened::Reveal(_) | Opened::Page(_) | Opened::Marker => true,
         }
     }
 }

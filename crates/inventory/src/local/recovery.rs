@@ -185,7 +185,7 @@ impl Side {
 
     fn note_cut(&mut self, height: Height, end: u64, recovery: &Recovery, untold: Option<(PartitionId, u64)>) {
         let mut received = BTreeMap::from_iter(recovery.repair.amends.moves.iter().map(|of| (of.sibling, of.received)));
-        for (&peer, channel) in &self.summary.channels {
+        for (&peer, channel) in self.summary.channels.iter() {
             let count = received.entry(peer).or_default();
             *count = channel.head.received.max(*count);
         }
@@ -219,14 +219,14 @@ impl Side {
     }
 
     fn renumber_channels(&mut self, repair: &Repair) {
-        for (peer, channel) in &mut self.summary.channels {
-            if let Some(&(_, next)) = repair.sent.iter().find(|(to, _)| to == peer) {
-                // Half of the numbers are left, so that none can overflow.
-                (channel.head.sent, channel.outbox) = (next.min(u64::MAX / 2).max(channel.head.sent), Arc::default());
-            }
-            if let Some(&(_, next)) = repair.received.iter().find(|(from, _)| from == peer) {
-                channel.head.received = next.min(u64::MAX / 2).max(channel.head.received);
-            }
+        for &(peer, next) in &repair.sent {
+            let Some(channel) = self.summary.channels.get_mut(&peer) else { continue };
+            // Half of the numbers are left, so that none can overflow.
+            (channel.head.sent, channel.outbox) = (next.min(u64::MAX / 2).max(channel.head.sent), Arc::default());
+        }
+        for &(peer, next) in &repair.received {
+            let Some(channel) = self.summary.channels.get_mut(&peer) else { continue };
+            channel.head.received = next.min(u64::MAX / 2).max(channel.head.received);
         }
         // That ends an old channel between siblings, whose last fence may be among what is dropped.
         for &(peer, _) in &repair.sent {

@@ -32,8 +32,12 @@ impl Side {
         let mut others = self.peers();
         others.retain(|peer| *peer != newcomer && !self.summary.newcomers.contains_key(peer));
         for other in others {
-            let [old, new] = [other, newcomer].map(|peer| Introduction::of(&self.summary.channels[&peer].peer_sets));
-            if old.is_valid() && new.is_valid() {
+            let both =
+                [other, newcomer].map(|peer| self.summary.channels[&peer].peer_sets.as_deref().map(Introduction::of));
+            if let [Some(old), Some(new)] = both
+                && old.is_valid()
+                && new.is_valid()
+            {
                 self.send(newcomer, &Item::Open(old.into()));
                 self.send(other, &Item::Open(new.into()));
             }

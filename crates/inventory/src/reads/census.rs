@@ -7,6 +7,7 @@ use chimera_ops::{Sent, Units};
 use chimera_types::{Handover, Hash, LedgerId, PartitionId, SetId, Sets, ValidatorSet};
 
 use crate::channels::introduction::Introduction;
+use crate::channels::table::Channels;
 use crate::channels::{Channel, Item};
 use crate::inventory::Inventory;
 use crate::policy::authority::Authority;
@@ -30,7 +31,8 @@ pub struct Census {
     pub(super) last_fence: u64,
     pub(super) secret: Hash,
     pub(super) siblings: Siblings,
-    channels: BTreeMap<PartitionId, Channel>,
+    channels: Channels,
+    base_handovers: Arc<Vec<Arc<Handover>>>,
     sent_orders: Vec<SentOrder>,
     pub(super) pools: BTreeMap<String, Holding>,
 }
@@ -50,12 +52,15 @@ pub(super) struct Holding {
 impl Census {
     /// The set that each of the ledger's other partitions is known here to have reached.
     pub fn peer_sets(&self) -> impl Iterator<Item = (PartitionId, SetId)> {
-        self.channels.iter().map(|(&peer, channel)| (peer, channel.peer_sets.latest(self.set.id.ledger).id))
+        let own = self.peer_handovers().filter(|handover| handover.set.id.ledger == self.set.id.ledger);
+        // They come oldest first.
+        BTreeMap::from_iter(own.map(|handover| (handover.header.draft.partition, handover.set.id))).into_iter()
     }
 
-    /// The last handovers of those partitions, of all their ledgers.
+    /// The base chain's last handovers, and under older rules those of all these partitions.
     pub fn peer_handovers(&self) -> impl Iterator<Item = Arc<Handover>> {
-        self.channels.values().flat_map(|channel| channel.peer_sets.tail(usize::MAX)).map(|step| step.handover)
+        let old = self.channels.values().flat_map(|channel| &channel.peer_sets).flat_map(|sets| sets.tail(usize::MAX));
+        old.map(|step| step.handover).chain(self.base_handovers.iter().cloned())
     }
 
     /// The partitions to which its channels are open.
@@ -133,6 +138,7 @@ impl Inventory {
                 introduction: Introduction::of(sets),
                 approved: side.summary.v2.approved,
                 channels: side.summary.channels.clone(),
+                base_handovers: side.summary.base_handovers.clone(),
                 sent_orders: side.summary.v2.orders.sent.values().cloned().collect(),
                 pools: side.pools.numbers().map(holding).collect(),
             }

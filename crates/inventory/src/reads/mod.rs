@@ -27,6 +27,7 @@ use memchr::memmem::Finder;
 
 pub use self::counted::{Moment, View};
 pub use self::losses::Fate;
+use crate::channels::PRESENT_EPOCH;
 use crate::inventory::Inventory;
 use crate::local::validators;
 use crate::policy::policies::Policy;
@@ -124,7 +125,7 @@ impl Inventory {
 
     /// Those of them whose channels aren't congested.
     pub fn destinations(&self, ledger: LedgerId) -> Vec<PartitionId> {
-        let channels = self.side(ledger).into_iter().flat_map(|side| &side.decided().summary.channels);
+        let channels = self.side(ledger).into_iter().flat_map(|side| side.decided().summary.channels.iter());
         channels.filter(|(_, channel)| channel.is_open && !channel.is_beyond(1)).map(|(&peer, _)| peer).collect()
     }
 
@@ -139,7 +140,7 @@ impl Inventory {
     pub fn last_approval(&self, ledger: LedgerId) -> Option<(PartitionId, Hash, Vec<SetId>)> {
         let summary = &self.side(ledger)?.decided().summary;
         let (partition, addition) = summary.v2.approved?;
-        let sets = summary.channels.get(&partition).map(|channel| channel.peer_sets.first_ids());
+        let sets = summary.peer_sets(partition).map(|sets| sets.first_ids());
         let is_current = |sets: &Vec<SetId>| sets.len() > 1 && summary.rules.forgets_abandoned_partners();
         Some((partition, addition, sets.filter(is_current).unwrap_or_default()))
     }
@@ -167,12 +168,16 @@ impl Inventory {
 
     /// Reads of two partitions show no unit twice as long as neither has received more than the other has sent.
     pub fn channel_in(&self, view: View, ledger: LedgerId, peer: PartitionId) -> Counts {
-        let channel = self.side(ledger).and_then(|side| self.mark(view, side).summary.channels.get(&peer));
-        channel.map(|channel| channel.status(ledger)).map_or_else(Counts::default, |channel| Counts {
-            sent: channel.head.sent,
-            received: channel.head.received,
-            unacknowledged: channel.unacknowledged,
-            peer_epoch: channel.peer_epoch,
+        let Some(summary) = self.side(ledger).map(|side| &self.mark(view, side).summary) else {
+            return Counts::default();
+        };
+        summary.channels.get(&peer).map(|channel| channel.status(ledger)).map_or_else(Counts::default, |channel| {
+            Counts {
+                sent: channel.head.sent,
+                received: channel.head.received,
+                unacknowledged: channel.unacknowledged,
+                peer_epoch: if channel.peer_epoch == PRESENT_EPOCH { summary.set.id.epoch } else { channel.peer_epoch },
+            }
         })
     }
 

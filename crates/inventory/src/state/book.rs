@@ -66,6 +66,9 @@ pub struct BookSummary {
     /// By the ledger's position in the partition.
     #[borsh(skip)]
     pub restored: [Bookmark; LEDGERS_PER_PARTITION_MAX],
+    /// The root of the block's [tree of heads](crate::channels::heads), with which a mirror checks its snapshot.
+    #[borsh(skip)]
+    pub heads: chimera_types::Hash,
     #[borsh(skip)]
     pub mirrored: MirroredBook,
     /// A snapshot has them in its public state.

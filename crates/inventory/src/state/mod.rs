@@ -4,6 +4,8 @@ pub mod book;
 pub mod deadlines;
 pub mod events;
 pub mod fences;
+pub mod handovers;
+pub mod heads;
 pub mod holders;
 pub mod holds;
 pub mod items;

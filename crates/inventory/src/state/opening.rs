@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::wire::Body;
 use chimera_ops::{Approval, Reach, Reason};
 use chimera_types::{Hash, PartitionId, Sets, ValidatorSet};
@@ -17,12 +16,8 @@ use crate::state::side::{Side, SideSummary};
 
 /// A side opens no more than this, so that a faulty ledger can't fill its partners' validators with channels.
 const CHANNELS_MAX: usize = 32;
-/// A base chain has no partners. Each of its imports shows the heads of all its channels.
-const BASE_CHANNELS_MAX: usize = 256;
-
-/// A channel that its side didn't begin with, as a snapshot has it.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct Added(Introduction, bool);
+/// A base chain has no partners, and its idle channels cost only their memory.
+const BASE_CHANNELS_MAX: usize = 4_096;
 
 impl SideSummary {
     /// The partitions whose channels are open, and not [drained](crate::state::fences).
@@ -75,7 +70,7 @@ impl Side {
             let alone = Introduction { peer: *partition, first: vec![own.clone()], last: Vec::new() };
             self.note_addition(*partition, &[self.ledger], false);
             self.sending.remove(partition);
-            self.add_channel(Added(alone, false));
+            self.add_channel(alone, false);
         }
         if self.summary.rules.forgets_abandoned_partners() {
             self.summary.approvals.add(self.summary.set.id.epoch, *addition);
@@ -93,12 +88,16 @@ impl Side {
     ) -> Result<(), Reason> {
         let last = self.summary.v2.approved.filter(|&(at, _)| at >= partition && partition > self.partition);
         let (at, _) = last.ok_or(Reason::RivalAddition)?;
-        let fits = |Channel { peer_sets: sets, .. }: &Channel| {
-            sets.ledgers().iter().map(|&ledger| sets.first(ledger)).eq(first)
-        };
+        let fits = |sets: &Arc<Sets>| sets.ledgers().iter().map(|&ledger| sets.first(ledger)).eq(first);
         if self.summary.reaches(partition) {
             return Ok(());
-        } else if !self.summary.channels.get(&partition).is_some_and(fits) {
+        } else if !self
+            .summary
+            .channels
+            .get(&partition)
+            .and_then(|channel| channel.peer_sets.as_ref())
+            .is_some_and(fits)
+        {
             self.begin_channel(partition, first.into())?;
         }
         if at == partition {
@@ -125,7 +124,7 @@ impl Side {
             return Err(Reason::InvalidValidators);
         }
         self.sending.remove(&peer);
-        self.add_channel(Added(introduction, false));
+        self.add_channel(introduction, false);
         self.note_addition(peer, &ledgers, false);
         self.greet(peer);
         Ok(())
@@ -142,7 +141,7 @@ impl Side {
         if is_new && self.has_room_for_channel() && first.iter().any(|set| set.id.ledger == self.ledger) {
             let peer = *peer;
             self.note_addition(peer, &Vec::from_iter(first.iter().map(|set| set.id.ledger)), true);
-            self.add_channel(Added(introduction, true));
+            self.add_channel(introduction, true);
             // Older rules have introduced it, and it may have sent something under those.
             if self.relays_to(peer) {
                 self.send_last_fence(peer);
@@ -165,31 +164,23 @@ impl Side {
         }
     }
 
-    pub fn add_channel(&mut self, Added(Introduction { peer, first, last }, is_open): Added) {
-        let mut sets = Sets::starting(self.network.clone(), peer, first);
-        last.into_iter().for_each(|step| sets.trust(step));
-        self.summary.channels.insert(peer, Channel::new(sets, is_open));
+    /// Begins a channel whose imports [execution checks](crate::channels::peer_sets).
+    pub fn add_channel(&mut self, introduction: Introduction, is_open: bool) {
+        self.summary
+            .channels
+            .insert(introduction.peer, Channel::new(Some(introduction.into_sets(&self.network)), is_open));
     }
 
-    /// The channels that a side at its origin lacks. Their handovers are saved like any channel's.
-    pub fn added_channels(&self) -> Vec<Added> {
-        let first = Side::first_channels(&self.network, self.partition, self.ledger);
-        let added = self.summary.channels.iter().filter(|(peer, _)| !first.contains_key(peer));
-        let saved = |(_, channel): (_, &Channel)| {
-            Added(Introduction { last: Vec::new(), ..Introduction::of(&channel.peer_sets) }, channel.is_open)
-        };
-        added.map(saved).collect()
-    }
-
+    /// Begins either end of a channel between a base chain and a shared partition.
     pub fn open_channel(&mut self, peer: PartitionId) {
-        self.summary.channels.insert(peer, Channel::new(Sets::new(self.network.clone(), peer), true));
+        self.summary.channels.insert(peer, Channel::new(None, true));
     }
 
     /// A mirror's end of a channel, which is made if it is new.
     pub fn mirrored_channel(&mut self, peer: PartitionId) -> &mut Channel {
-        let Side { network, summary: SideSummary { channels, set, .. }, .. } = self;
-        channels
-            .entry(peer)
-            .or_insert_with(|| Channel::new(Sets::starting(network.clone(), peer, vec![set.clone()]), false))
+        if !self.summary.channels.contains_key(&peer) {
+            self.open_channel(peer);
+        }
+        self.summary.channels.get_mut(&peer).expect("it was just made")
     }
 }

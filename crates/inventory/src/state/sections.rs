@@ -21,6 +21,7 @@ pub const BOOK: Layout<BookSummary> = sections! {
 /// What only validators have of a side.
 pub const SIDE: Layout<SideSummary> = sections! {
     "approvals" => approvals,
+    "base_handovers" => base_handovers,
     "cap_counts" => v2.quotas.counts,
     "doubtful_units" => doubtful_units,
     "heard" => heard,
@@ -36,7 +37,9 @@ pub const SIDE: Layout<SideSummary> = sections! {
 };
 
 /// What gateways have of the book too. Extracts must tell them of every change.
-pub const PUBLIC_BOOK: Layout<BookSummary> = sections! {};
+pub const PUBLIC_BOOK: Layout<BookSummary> = sections! {
+    "heads" => heads,
+};
 
 /// The same for a side.
 pub const PUBLIC_SIDE: Layout<SideSummary> = sections! {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::Units;
-use chimera_types::{Hash, Height, Identity, LedgerId, Network, PartitionId, Rules, Sets, ValidatorSet};
+use chimera_types::{Handover, Hash, Height, Identity, LedgerId, Network, PartitionId, Rules, Sets, ValidatorSet};
 
+use crate::channels::table::Channels;
 use crate::channels::{Channel, Item, OpenTransfer};
 use crate::config::Config;
 use crate::policy::approvals::Approvals;
@@ -88,7 +89,9 @@ pub struct SideSummary {
     pub set: Arc<ValidatorSet>,
     /// A base chain has one to each of the ledger's other partitions. Those may still have [old ones](crate::state::fences) to
     /// each other.
-    pub channels: BTreeMap<PartitionId, Channel>,
+    pub channels: Channels,
+    /// In a shared partition, the last that it has [taken up](crate::state::handovers).
+    pub base_handovers: Arc<Vec<Arc<Handover>>>,
     pub siblings: Siblings,
     pub holders: Holders,
     pub openings: Openings,
@@ -165,7 +168,7 @@ impl SideSummary {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.channels.values().any(|channel| channel.is_beyond(1))
+        self.channels.unacknowledged().any(|(_, channel)| channel.is_beyond(1))
     }
 
     pub fn is_unsettled_at(&self, height: Height) -> bool {
@@ -199,6 +202,7 @@ impl Side {
             authority: Arc::new(authority),
             set: network.set_at_origin(partition, ledger).clone(),
             channels: Side::first_channels(network, partition, ledger),
+            base_handovers: Arc::default(),
             siblings: Siblings::default(),
             holders: Holders::default(),
             openings: Openings::default(),
@@ -244,14 +248,9 @@ impl Side {
     }
 
     /// The genesis's partitions begin with channels to each other, and an added one with a channel to its base chain.
-    pub fn first_channels(
-        network: &Arc<Network>,
-        partition: PartitionId,
-        ledger: LedgerId,
-    ) -> BTreeMap<PartitionId, Channel> {
+    pub fn first_channels(network: &Arc<Network>, partition: PartitionId, ledger: LedgerId) -> Channels {
         if partition.is_opened() {
-            let base = network.base_chain(ledger);
-            return [(base, Channel::new(Sets::new(network.clone(), base), true))].into_iter().collect();
+            return [(network.base_chain(ledger), Channel::new(None, true))].into_iter().collect();
         }
         let is_added = |partition| network.addition_of(partition).is_some();
         let peers = network.partitions_of(ledger).filter(|&peer| peer != partition);
@@ -260,7 +259,7 @@ impl Side {
                 .then(|| Sets::starting(network.clone(), peer, vec![network.first_set(partition, ledger).clone()])),
             false => (!is_added(peer)).then(|| Sets::new(network.clone(), peer)),
         });
-        sets.map(|sets| (sets.partition(), Channel::new(sets, true))).collect()
+        sets.map(|sets| (sets.partition(), Channel::new(Some(sets), true))).collect()
     }
 
     /// Gives a merge its effect: voids the joint blocks above `shared`, and settles the rest.
@@ -299,13 +298,6 @@ impl Side {
         }
         open.push(item);
         channel.head.sent + 1
-    }
-
-    /// Ends a block's sending.
-    pub fn flush(&mut self) {
-        for (to, open) in std::mem::take(&mut self.sending) {
-            self.summary.channels.entry(to).and_modify(|channel| channel.send(open));
-        }
     }
 }
 

@@ -44,13 +44,14 @@ impl SideSummary {
             if Arc::ptr_eq(new, old) { 0 } else { bytes }
         }
         let channel = |(new, old): (&Channel, &Channel)| {
-            let handovers = new.peer_sets.ledgers().len() * STEPS_KEPT;
+            let sets = new.peer_sets.as_ref().zip(old.peer_sets.as_ref());
             copied(&new.outbox, &old.outbox, new.outbox.len() * size_of::<Transfer>())
-                + copied(&new.peer_sets, &old.peer_sets, handovers * HANDOVER_BYTES)
+                + sets.map_or(0, |(new, old)| copied(new, old, new.ledgers().len() * STEPS_KEPT * HANDOVER_BYTES))
         };
-        let pairs = self.channels.iter().filter_map(|(peer, new)| Some((new, parent.channels.get(peer)?)));
-        let added = self.channels.iter().filter(|(peer, _)| !parent.channels.contains_key(peer));
-        let added: usize = added.map(|(_, channel)| Introduction::of(&channel.peer_sets).size()).sum();
+        let pairs = self.channels.touched().filter_map(|(peer, new)| Some((new, parent.channels.get(peer)?)));
+        let added = self.channels.touched().filter(|(peer, _)| !parent.channels.contains_key(peer));
+        let added = added.filter_map(|(_, channel)| channel.peer_sets.as_ref());
+        let added: usize = added.map(|sets| Introduction::of(sets).size()).sum();
         let channels = added + pairs.map(channel).sum::<usize>();
         let authority = copied(&self.authority, &parent.authority, self.authority.accounts.len() * ACCOUNT_BYTES);
         (channels + authority + self.unsettled.len() * size_of::<Unsettled>()) as u64 + self.v2.policies.copied_bytes()

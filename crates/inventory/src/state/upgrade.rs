@@ -38,8 +38,11 @@ impl Side {
         }
         if rules.opens_sides() && !old.opens_sides() {
             for (&peer, channel) in self.summary.channels.clone().iter() {
-                self.note_addition(peer, channel.peer_sets.ledgers(), channel.is_open);
+                channel.peer_sets.iter().for_each(|sets| self.note_addition(peer, sets.ledgers(), channel.is_open));
             }
+        }
+        if rules.voters_check_imports() && !old.voters_check_imports() {
+            self.upgrade_channels();
         }
         Ok(())
     }

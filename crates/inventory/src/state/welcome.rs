@@ -22,7 +22,7 @@ impl SideSummary {
 impl Side {
     /// Opens a base chain's closed channel.
     pub fn welcome(&mut self, newcomer: PartitionId) {
-        self.summary.channels.entry(newcomer).and_modify(|channel| channel.is_open = true);
+        self.summary.channels.get_mut(&newcomer).into_iter().for_each(|channel| channel.is_open = true);
         if let Some(ledgers) = self.summary.openings.added.get(&newcomer).cloned() {
             self.note_addition(newcomer, &ledgers, true);
         }

@@ -55,7 +55,7 @@ impl Inventory {
         let secrets: Vec<_> = place.parts.iter().map(|part| self.sides[part.slot].state.summary.v2.secret).collect();
         let secret = Hash::of("chimera/2/secret", &(secrets, entries));
         let (mut news, mut sides) = (Vec::new(), Vec::new());
-        for part in &place.parts {
+        for (part, link) in place.parts.iter().zip(&draft.links) {
             let side = &mut self.sides[part.slot];
             side.state.summary.v2.secret = secret;
             let next_set = next_sets.iter().find(|set| set.id.ledger == side.state.ledger).cloned();
@@ -63,7 +63,10 @@ impl Inventory {
             let effects = self.history.packer.pack(side.state.pools.effects(part.journal..journal), count);
             news.push(side.state.news(side.start(), effects, next_set));
             sides.push(side.state.source(side.start()));
+            side.state.commit_heads(link.set, draft.height);
         }
+        let heads = self.root_of_heads(place.parts.iter().map(|part| part.slot));
+        place.trades.then(|| self.book.state.summary.heads = heads);
         let (book_news, book) = place.trades.then(|| self.book_news()).unzip();
         let rules = self.sides[place.parts[0].slot].state.summary.rules;
         let first = &self.sides[place.parts[0].slot];
@@ -90,7 +93,7 @@ impl Inventory {
         let roster = (place.trades || sequel.concerns_accounts()).then(|| first.state.summary.authority.clone());
         // It is kept until the next snapshot, so it gets no room to spare.
         let mut public = Vec::new();
-        append(&mut public, &Public { rules, sides: news, book: book_news, sequel });
+        append(&mut public, &Public { rules, sides: news, book: book_news, heads, sequel });
         let public = Bytes::copy_from_slice(&public);
         let source = Source {
             height: draft.height,

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use chimera_ops::Author;
 use chimera_types::{Applied, BLOCK_WORK_MAX, Concerns, Execution, Footprint, Header, Served};
 
-use crate::channels::Commitment;
 use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, Sequel, SideNews};
 use crate::extracts::mirror::Mirror;
 use crate::extracts::{effects, shares};
@@ -97,7 +96,7 @@ impl Inventory {
     fn mirror_block(&mut self, header: &Header, extract: Extract) -> Result<Applied, String> {
         let (draft, block) = (&header.draft, header.hash());
         let root = extract.root().ok_or("the extract does not match its own hashes")?;
-        let Public { rules, sides, book, sequel } = borsh::from_slice(&extract.public).or(Err(MALFORMED))?;
+        let Public { rules, sides, book, heads, sequel } = borsh::from_slice(&extract.public).or(Err(MALFORMED))?;
         let place = self.enter(draft, rules)?;
         let next_sets: Vec<_> = sides.iter().filter_map(|side| side.next_set.clone()).collect();
         let follows = |(news, link): (&SideNews, &chimera_types::Link)| {
@@ -128,8 +127,11 @@ impl Inventory {
         if let Sequel::Rewind(cut) | Sequel::RewindTo(cut, _) = &sequel {
             Arc::make_mut(&mut self.sides[place.parts[0].slot].state.summary.rewinds).push(cut.clone());
         }
-        let heads = self.heads(place.parts.iter().map(|part| part.slot));
-        let commitment = Commitment { heads, extracts: Some(root) };
+        for (part, link) in place.parts.iter().zip(&draft.links) {
+            self.sides[part.slot].state.summary.channels.end_block(link.set, draft.height, |_| None);
+        }
+        place.trades.then(|| self.book.state.summary.heads = heads);
+        let commitment = self.commitment(place.parts.iter().map(|part| part.slot), heads, Some(root));
         if commitment.digest() != header.results.channels {
             return Err("the extract is not that of this block".into());
         }
@@ -186,7 +188,12 @@ impl Inventory {
         self.note_block(&place, draft, block);
         let frozen = (sequel == Sequel::Snapshot && place.trades && next_sets.is_empty())
             .then(|| self.freeze_mirror(root, &lacking));
-        self.commit_block(&place, draft, block, Executed { commitment, deciders: 0, receipts, lacking });
+        self.commit_block(
+            &place,
+            draft,
+            block,
+            Executed { commitment, unchecked: Vec::new(), deciders: 0, receipts, lacking },
+        );
         if let Some(mirror) = &mut self.mirror {
             mirror.applied.insert(block, (draft.height, root, positions));
         }

@@ -96,6 +96,7 @@ impl Inventory {
                 side.mirrored_channel(peer).mirror(status);
                 side.summary.departures.note_unseen(peer, status.head.sent);
             }
+            side.summary.channels.end_block(saved.set.id, root.draft.height, |_| None);
             let Side { summary, ledger, .. } = side;
             (summary.rules, summary.book, summary.settled, summary.set) =
                 (public.rules, root.hash(), saved.settled, saved.set);

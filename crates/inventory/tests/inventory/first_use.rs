@@ -33,6 +33,7 @@ struct Market {
 impl Market {
     fn new() -> Market {
         let mut market = Market { world: World::new(1), pair: Chain::at_origin(&NETWORK, pair(), 1) };
+        market.pair.begin_sides(&[AIR, RAIL]);
         for ledger in ["air", "rail"] {
             market.world.stock(ledger, "seat", "0-9", ledger);
             market.by(ledger, json!({"op": "set_rules", "pools": ["seat"], "rules": {"shared": true}}));
@@ -66,6 +67,10 @@ impl Market {
             self.world.carry();
             for ledger in [AIR, RAIL] {
                 let base = &mut self.world.chains[NETWORK.base_chain(ledger).index()];
+                for step in Vec::from_iter(base.sets.following(&[self.pair.sets.latest(ledger).id])) {
+                    self.pair.commit(vec![Entry::Handover(step.handover)]);
+                    self.pair.begin_epoch(ledger);
+                }
                 busy |= bring(ledger, base, &mut self.pair) | bring(ledger, &self.pair, base);
             }
         }
@@ -243,4 +248,14 @@ fn a_recovery_tells_a_partition_of_no_further_account() {
     market.carry();
     assert!(market.received() > 1);
     assert_eq!([ACCOUNT, RIVAL].map(|name| market.pair.app.read_account(AIR, name).is_some()), [false, true]);
+}
+
+#[test]
+fn a_base_chain_learns_the_keys_of_a_partner_that_opens_later() {
+    let mut market = Market::new();
+    let mut early = Chain::at_origin(&NETWORK, pair(), 1);
+    early.begin_sides(&[AIR]);
+    market.base(AIR).app.learn_sets(&early.sets.into());
+    market.pull(AIR, acme());
+    assert_eq!(market.base(AIR).app.channel(AIR, pair()).unacknowledged, 0);
 }

@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 pub const AIR: LedgerId = 0;
 pub const HOTEL: LedgerId = 1;
 pub const RAIL: LedgerId = 2;
+pub const NO_VOTE: &str = "voters refuse its imports";
 pub const ACCOUNT: &str = "acme";
 pub const ACCOUNT_SEED: u8 = 100;
 
@@ -198,6 +199,10 @@ impl Chain {
         (self.concerns, self.footprint) = (concerns, footprint);
         let header = Header { draft, results };
         let hash = header.hash();
+        if self.app.check_imports(&hash).is_err() {
+            self.app.discard(&hash);
+            return Err(NO_VOTE.into());
+        }
         self.snapshots.extend(frozen.map(|frozen| (hash, pieces(frozen))));
         self.blocks.insert(hash, Block { header, entries });
         self.next_sets.insert(hash, next_sets);
@@ -214,6 +219,17 @@ impl Chain {
         let block = self.try_extend(&[ledger], entries).unwrap();
         self.decide(&[ledger], block);
         block
+    }
+
+    /// The first block of these sides of an opened partition, under their ledgers' first sets.
+    pub fn begin_sides(&mut self, ledgers: &[LedgerId]) {
+        let sets = Vec::from_iter(ledgers.iter().map(|&ledger| NETWORK.ledger(ledger).set.clone()));
+        sets.iter().for_each(|set| _ = self.sets.begin(set.clone()));
+        let openings = sets.into_iter().map(Entry::Opening).collect();
+        match ledgers {
+            &[alone] => self.solo(alone, openings),
+            _ => self.commit(openings),
+        };
     }
 
     /// The block of a recovery that the ledger's operator has approved.
@@ -242,6 +258,17 @@ impl Chain {
             self.app.prune(&block);
         }
         block
+    }
+
+    /// Makes the block with which a new set begins, if the ledger's tip is a handover.
+    pub fn begin_epoch(&mut self, ledger: LedgerId) {
+        let Some(tip) = self.blocks.get(&self.tips[&ledger]).map(|tip| &tip.header.draft) else { return };
+        if self.rules.voters_check_imports() && tip.link(ledger).unwrap().set != self.sets.latest(ledger).id {
+            match tip.links.len() == self.tips.len() && self.tips.values().all(|other| *other == self.tips[&ledger]) {
+                true => self.commit(Vec::new()),
+                false => self.solo(ledger, Vec::new()),
+            };
+        }
     }
 
     /// The 2a votes of every validator of `ledgers`, in a joint ballot only if that is all of them.
@@ -349,6 +376,7 @@ impl World {
     /// What the ledger's decided tip in one partition has for another.
     pub fn imports(&mut self, ledger: LedgerId, from: &str, to: &str) -> Vec<Entry> {
         let source = self.chain(from);
+        source.begin_epoch(ledger);
         let tip = source.tips[&ledger];
         let Some(block) = source.blocks.get(&tip) else { return Vec::new() };
         let voters: Vec<_> = block.header.draft.links.iter().map(|link| link.set.ledger).collect();
@@ -380,6 +408,14 @@ impl World {
                                 .following(&[destination.latest(ledger).id])
                                 .map(|step| Entry::Handover(step.handover)),
                         );
+                    }
+                    // The first block under new rules may outdate the others.
+                    let chain = &self.chains[to.index()];
+                    let rules = |block: &Block| {
+                        Rules::of(&block.header.draft, &Vec::from_iter(block.entries.iter().map(Entry::hash)))
+                    };
+                    if chain.blocks.get(&chain.tips[&ledger]).and_then(rules) != Some(chain.rules) {
+                        entries.truncate(1);
                     }
                     for entry in entries {
                         let chain = &mut self.chains[to.index()];

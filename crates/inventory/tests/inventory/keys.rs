@@ -60,21 +60,90 @@ fn a_retired_set_proves_nothing_on_any_channel_even_one_that_was_never_used() {
     }
 }
 
-#[test]
-fn what_the_old_set_had_sent_arrives_on_the_strength_of_its_handover() {
-    let mut world = World::stocked();
+/// Three rooms are on their way home, and both ends have handed over. Also returns their import from before that.
+fn hand_over_during_a_move(rules: Rules) -> (World, Entry) {
+    let mut world = World::stocked_under(rules);
     world.order(move_rooms("m", 3, "hotel+rail", "hotel"));
-    let early = world.imports(HOTEL, "hotel+rail", "hotel");
+    let early = world.imports(HOTEL, "hotel+rail", "hotel").remove(0);
     world.order(replace_hotel_validators());
     let handover = Entry::Handover(world.chain("hotel").sets.history()[0].clone());
     world.main().commit(vec![handover]);
+    (world, early)
+}
+
+#[test]
+fn under_rules_3_what_the_old_set_had_sent_arrives_on_the_strength_of_its_handover() {
+    let (mut world, early) = hand_over_during_a_move(Rules::V3);
     let [record, import] = <[Entry; 2]>::try_from(world.imports(HOTEL, "hotel+rail", "hotel")).unwrap();
 
     let chain = world.chain("hotel");
     chain.commit(vec![record]);
-    assert_eq!(chain.app.admit(&early[0]), Err(Rejection::Stale));
+    assert_eq!(chain.app.admit(&early), Err(Rejection::Stale));
     chain.commit(vec![import]);
     assert_eq!(chain.pool(HOTEL, "room")[0], "0-2");
+}
+
+#[test]
+fn what_the_old_set_had_sent_arrives_only_on_the_word_of_the_new_one() {
+    let (mut world, early) = hand_over_during_a_move(Rules::LATEST);
+    let [import] = <[Entry; 1]>::try_from(world.imports(HOTEL, "hotel+rail", "hotel")).unwrap();
+
+    let chain = world.chain("hotel");
+    assert_eq!(chain.app.admit(&early), Err(Rejection::Stale));
+    chain.commit(vec![early]);
+    assert_eq!(chain.pool(HOTEL, "room")[0], "");
+    chain.commit(vec![import]);
+    assert_eq!(chain.pool(HOTEL, "room")[0], "0-2");
+}
+
+#[test]
+fn a_partners_handover_gives_a_base_chain_nothing_to_order_and_its_voters_wait_for_the_keys() {
+    let mut world = World::stocked();
+    // A partition's first block sends its fences.
+    world.chains.iter_mut().for_each(|chain| _ = chain.commit(Vec::new()));
+    world.carry();
+    let tips = |world: &mut World| ["hotel", "air", "air+hotel"].map(|name| world.chain(name).tips.clone());
+    let before = tips(&mut world);
+    let joining = json!([{"name": "v30", "weight": 1, "card": card(30)}]);
+    world.send(json!({"op": "set_validators", "key": "new", "ledger": "rail", "validators": joining}));
+    assert_eq!(tips(&mut world), before);
+
+    world.send(move_rooms("m", 3, "hotel+rail", "hotel"));
+    let (voter, tip) = voter_of(world.chain("hotel"));
+    voter.learn_sets(&Sets::new(NETWORK.clone(), world.main().id).into());
+    assert_eq!(voter.check_imports(&tip), Err(Unproven::LacksKeys));
+    voter.learn_sets(&world.main().sets.clone().into());
+    assert_eq!(voter.check_imports(&tip), Ok(()));
+}
+
+/// Another replica of the hotel's base chain, which has executed its blocks and carried nothing, and the last block.
+fn voter_of(chain: &Chain) -> (chimera_inventory::Inventory, Hash) {
+    let (mut voter, mut log) = (inventory(chain.id, 2, u64::MAX), Vec::from_iter(chain.blocks.values()));
+    log.sort_by_key(|block| block.header.draft.height);
+    log.iter().for_each(|block| _ = voter.execute(&block.header.draft, &block.entries).unwrap());
+    (voter, chain.tips[&HOTEL])
+}
+
+#[test]
+fn a_partner_that_shows_each_voter_another_set_costs_a_base_chain_one_block() {
+    let [mut world, mut rival] = [30, 31].map(|seed| {
+        let mut world = World::stocked();
+        let joining = json!([{"name": format!("v{seed}"), "weight": 1, "card": card(seed)}]);
+        world.send(json!({"op": "set_validators", "key": "new", "ledger": "rail", "validators": joining}));
+        world.order(move_rooms("m", 3, "hotel+rail", "hotel"));
+        world
+    });
+    let [plain, unreadable] = [&mut world, &mut rival].map(|world| world.imports(HOTEL, "hotel+rail", "hotel"));
+    assert_eq!(world.chain("hotel").try_extend(&[HOTEL], unreadable), Err(NO_VOTE.into()));
+
+    // That voter leads next, and orders only what all can check.
+    assert_eq!(world.chain("hotel").app.admit(&plain[0]), Err(Rejection::Invalid));
+    let enclosing = world.imports(HOTEL, "hotel+rail", "hotel");
+    world.chain("hotel").app.admit(&enclosing[0]).unwrap();
+    for base in [world.chain("hotel"), rival.chain("hotel")] {
+        base.commit(enclosing.clone());
+        assert_eq!(base.pool(HOTEL, "room")[0], "0-2");
+    }
 }
 
 #[test]

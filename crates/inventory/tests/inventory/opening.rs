@@ -212,13 +212,11 @@ fn nor_does_it_if_its_operator_changes_keys_meanwhile() {
 #[test]
 fn a_key_that_a_recovery_has_sent_ahead_ends_with_its_rotation() {
     let mut world = joining(33);
-    let chain = world.chain("air");
-    let set = chain.sets.latest(AIR);
-    let next_set = Arc::new(ValidatorSet { id: set.id.next(), ..ValidatorSet::clone(set) });
-    let parent = chain.tips[&AIR];
-    let recovery = Recovery { ledger: AIR, parent, plan: parent, repair: Repair::default(), next_set };
-    let signature = NETWORK.scheme().sign(secret(110), &recovery.digest(&NETWORK));
-    chain.commit(vec![Approved { recovery, operator: secret(110).identity(), signature }.entry()]);
+    world.chain("air").recover(AIR, Hash::ZERO, Repair::default());
+    world.chains[ADDED.index()].recover(AIR, Hash::ZERO, Repair::default());
+    for chain in [0, 6, 6] {
+        world.chains[chain].commit(Vec::new());
+    }
     (0..4).for_each(|_| carry(&mut world, PartitionId::listed(0), ADDED));
     assert_eq!(operators(&world), [true, false]);
     rotate_and_finish_joining(world);

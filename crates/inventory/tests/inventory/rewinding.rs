@@ -20,6 +20,15 @@ fn recover(chain: &mut Chain) {
     repair_by(Hash::of("plan", &chain.time_ms), chain, Repair { withdraw_all: true, ..Repair::default() });
 }
 
+/// Recovers `hotel+rail`. A plan begins the same epoch in the hotel's other partitions, which need no repair.
+fn recover_main(world: &mut World, withdraw_all: bool) {
+    let plan = Hash::of("plan", &world.main().time_ms);
+    for name in ["hotel", "air+hotel", "hotel+rail", "air+hotel+rail"] {
+        let withdraw_all = withdraw_all && name == "hotel+rail";
+        repair_by(plan, world.chain(name), Repair { withdraw_all, ..Repair::default() });
+    }
+}
+
 pub fn repair(chain: &mut Chain, repair: Repair) {
     repair_by(Hash::of("plan", &chain.sets.latest(HOTEL).id), chain, repair);
 }
@@ -36,7 +45,7 @@ fn a_cursor_that_has_passed_lost_changes_is_refused_and_any_other_goes_on() {
     world.stock("rail", "seat", "0-9", "hotel+rail");
     let (beyond, kept) = (book(&mut lost, &["kept", "lost"]), book(&mut world, &["kept"]));
 
-    recover(world.main());
+    recover_main(&mut world, true);
     world.stock("hotel", "room", "10-19", "hotel+rail");
     let later = book(&mut world, &["new"]);
     book(&mut world, &["newer"]);
@@ -80,7 +89,7 @@ fn the_units_that_a_recovery_withdraws_are_in_the_ledgers_feed() {
 fn no_moves_take_a_unit_ahead_of_the_news_that_a_recovery_has_closed_it() {
     let mut world = World::stocked();
     world.send(trip("kept", 1));
-    recover(world.main());
+    recover_main(&mut world, true);
     world.order(amend("cancel", "undo", "kept"));
     world.main().commit(Vec::new());
     for (from, to) in [("hotel+rail", "air+hotel"), ("air+hotel", "air+hotel+rail"), ("air+hotel+rail", "hotel")] {
@@ -132,7 +141,7 @@ fn a_batch_from_after_a_lost_merge_takes_nothing_after_another_at_the_same_heigh
     let [mut lost, mut world] = [("single", false), ("penthouse", true)].map(|(pool, is_recovered)| {
         let mut world = World::stocked();
         world.main().time_ms += 1_000 * u64::from(is_recovered);
-        repair(world.main(), Repair { withdraw_all: is_recovered, ..Repair::default() });
+        recover_main(&mut world, is_recovered);
         world.stock("hotel", pool, "0-9", "hotel+rail");
         world
     });
