@@ -19,7 +19,7 @@ use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::Record;
 use chimera_ops::Author;
 use chimera_store::{Durability, FolderLock, Store};
@@ -79,7 +79,9 @@ pub(crate) fn partitions_in(folder: &Path, network: &Network) -> Result<Vec<Part
     let known = |name: &String| {
         let lacking =
             || format!("{} has the partition {name}, which directory.json beside the genesis lacks", folder.display());
-        network.combination_named(name).with_context(lacking)
+        let partition = network.combination_named(name).with_context(lacking)?;
+        ensure!(!(partition.is_opened() && owner::is_listed(&store_in(folder, network, partition))?), lacking());
+        Ok(partition)
     };
     stores_in(folder)?.iter().map(known).collect()
 }

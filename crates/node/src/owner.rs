@@ -32,6 +32,12 @@ struct Owner {
 }
 
 impl Owner {
+    /// An opened partition's name comes with its serial, since an added one may have the same ledgers.
+    fn of(network: &Network, partition: PartitionId, identity: Identity) -> Owner {
+        let serial = if partition.is_opened() { format!("@{}", partition.serial()) } else { String::new() };
+        Owner::new(network.id(), &format!("{}{serial}", network.partition_name(partition)), identity)
+    }
+
     fn new(network: Hash, partition: &str, identity: Identity) -> Owner {
         let check = Hash::of("chimera/1/owner", &(network, partition, identity));
         Owner { network, partition: partition.into(), identity, check }
@@ -48,11 +54,16 @@ pub(crate) fn check(folder: &Path, network: Hash, partition: &str, identity: Opt
     let check = || {
         let Some(found) = Stored::read(&folder.join(OWNER), Owner::parse)?.whole() else { return Ok(false) };
         ensure!(found.network == network, "it belongs to another network, {}", found.network);
-        ensure!(found.partition == partition, "it belongs to another partition, {}", found.partition);
+        ensure!(found.partition.split('@').next() == Some(partition), "it belongs to another partition, {}", found.partition);
         ensure!(identity.is_none_or(|own| found.identity == own), "it belongs to another key, {}", found.identity);
         Ok(true)
     };
     check().with_context(|| format!("cannot use {}", folder.display()))
+}
+
+/// Whether the folder says that it is a listed partition's.
+pub(crate) fn is_listed(folder: &Path) -> Result<bool> {
+    Ok(Stored::read(&folder.join(OWNER), Owner::parse)?.whole().is_some_and(|found| !found.partition.contains('@')))
 }
 
 /// Makes a folder that names no owner this one's, unless what it holds is foreign.
@@ -68,12 +79,12 @@ pub(crate) fn claim(folder: &Path, network: &Arc<Network>, partition: PartitionI
     let name = network.partition_name(partition);
     if !files::exists(folder)? {
         // A first booking waits for this, so nothing is synced. A folder that loses the file is adopted again.
-        let text = toml::to_string(&Owner::new(network.id(), &name, identity))?;
+        let text = toml::to_string(&Owner::of(network, partition, identity))?;
         let file = || File::options().write(true).create_new(true).mode(PRIVATE).open(folder.join(OWNER));
         let made = DirBuilder::new().mode(0o700).create(folder).and_then(|()| file()?.write_all(text.as_bytes()));
         made.with_context(|| format!("cannot make {}", folder.display()))?;
     } else if !check(folder, network.id(), &name, Some(identity))? {
-        adopt(folder, Owner::new(network.id(), &name, identity), || is_foreign(folder, network, partition))?;
+        adopt(folder, Owner::of(network, partition, identity), || is_foreign(folder, network, partition))?;
     }
     if network.ledgers_of(partition).len() == 1 && !files::has_direct_io(&folder.join(OWNER)) {
         tracing::warn!("the file system has no direct IO, so after a failed write treat this disk as damaged");
@@ -93,7 +104,7 @@ pub(crate) fn claim_handovers(
         return Ok(());
     }
     // Those of 0.2.0 name no owner. The partition's first handover needs no other to be verified.
-    adopt(folder, Owner::new(network.id(), &name, identity), || {
+    adopt(folder, Owner::of(network, partition, identity), || {
         let sets = Sets::new(network.clone(), partition);
         let firsts = sets.first_ids().into_iter().map(|id| handover_store::read_in(folder, id.next()));
         let firsts: Vec<_> = firsts.filter_map(Result::transpose).collect::<Result<_>>()?;
