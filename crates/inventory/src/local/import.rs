@@ -171,9 +171,10 @@ impl Import {
     }
 }
 
+/// No proof is too old for a side that has yet to make its first block.
 pub fn predates(proof: &Proof, present: SetId) -> bool {
     let mut sets = proof.quorums.iter().flat_map(|quorum| &quorum.statement.ballot.sets);
-    sets.any(|set| set.ledger == present.ledger && *set < present)
+    !present.is_unknown() && sets.any(|set| set.ledger == present.ledger && *set < present)
 }
 
 impl Side {

@@ -259,3 +259,16 @@ fn a_base_chain_learns_the_keys_of_a_partner_that_opens_later() {
     market.pull(AIR, acme());
     assert_eq!(market.base(AIR).app.channel(AIR, pair()).unacknowledged, 0);
 }
+
+#[test]
+fn the_first_transfer_waits_for_a_side_that_has_no_block_yet() {
+    let mut market = Market::new();
+    market.world.stock("air", "seat", "10-19", "air+rail");
+    let (base, mut side) = (market.base(AIR), Chain::at_origin(&NETWORK, pair(), 1));
+    let exports = base.app.exports(AIR, &base.proof(base.tips[&AIR], &[AIR]), &base.sets);
+    let [import] = &side.app.imports(exports.iter().find(|export| export.to == pair()).unwrap())[..] else { panic!() };
+    assert_eq!(side.app.admit(import), Err(Rejection::Early));
+    side.begin_sides(&[AIR]);
+    side.solo(AIR, vec![import.clone()]);
+    assert_eq!(side.app.read_pool(View::Decided, AIR, "seat").free.len(), 10);
+}
