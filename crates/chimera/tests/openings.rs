@@ -15,10 +15,10 @@ e,us-east,0,1,0,1";
 const LEDGERS: [&str; 4] = ["air", "bus", "hotel", "rail"];
 
 /// Each ledger has the shared pool `seats`.
-fn up() -> Net {
+fn up(marketplaces: &str) -> Net {
     let file = tempfile::NamedTempFile::with_suffix(".csv").unwrap();
     std::fs::write(&file, NETWORK).unwrap();
-    let net = Net::up_empty(&["--network", file.path().to_str().unwrap()]);
+    let net = Net::up_empty(&["--network", file.path().to_str().unwrap(), "--marketplaces", marketplaces]);
     for ledger in LEDGERS {
         operate(
             &net,
@@ -46,7 +46,8 @@ fn send(net: &Net, gateway: &GatewayEntry, token: &str, request: Value) -> Value
 
 fn operate(net: &Net, ledger: &str, request: Value) -> Value {
     let manifest = net.manifest();
-    let answer = send(net, &manifest.gateways[0], &manifest.operator_tokens[ledger], request);
+    let gateway = manifest.operator_gateways.get(ledger).unwrap_or(&manifest.gateways[0]);
+    let answer = send(net, gateway, &manifest.operator_tokens[ledger], request);
     assert!(answer["status"] == "committed" || answer["status"] == "ok", "{answer}");
     answer
 }
@@ -79,7 +80,7 @@ fn has_opened(net: &Net, partition: &str) -> bool {
 
 #[test]
 fn any_ledgers_are_booked_together_with_no_set_up() {
-    let net = up();
+    let net = up("1");
     assert_eq!(state(&net, 1, "first", "air+rail"), "unknown");
     let found = ask(&net, 1, json!({"op": "search", "partition": "air+rail", "ledger": "air", "prefix": "s"}));
     assert_eq!((&found["pools"][0]["shared"], &found["pools"][0]["elsewhere"]["air"]), (&json!(true), &json!(100)));
@@ -118,4 +119,25 @@ fn any_ledgers_are_booked_together_with_no_set_up() {
     operate(&net, "rail", json!({"op": "allow_partners", "key": "p", "ledger": "rail", "partners": ["air", "hotel"]}));
     let refusal = ask(&net, 0, bundle("barred", "bus+rail"));
     assert!(refusal["error"]["message"].as_str().is_some_and(|text| text.contains("allow")), "{refusal}");
+}
+
+#[test]
+fn an_account_reads_what_others_have_in_a_partition_that_it_has_never_used() {
+    let net = up("2");
+    let rival = net.manifest().other_gateways[0].clone();
+    let booked = send(&net, &rival, rival.token.as_ref().unwrap(), bundle("theirs", "air+rail"));
+    let read = ask(&net, 0, json!({"op": "read_pool", "partition": "air+rail", "ledger": "air", "pool": "seats"}));
+    assert_eq!(read["booked"], booked["holds"][0]["units"], "{read}");
+    assert!(read["height"].as_u64() >= booked["height"].as_u64());
+    assert_eq!(state(&net, 0, "theirs", "air+rail"), "unknown");
+
+    for (partition, units) in [("bus+hotel", "100-101"), ("air+hotel", "102-104")] {
+        let stock = json!({"op": "stock", "key": units, "ledger": "hotel", "partition": partition, "pool": "seats", "units": units});
+        operate(&net, "hotel", stock);
+    }
+    let read = ask(&net, 0, json!({"op": "read_pool", "partition": "bus+hotel", "ledger": "hotel", "pool": "seats"}));
+    assert_eq!(read["free"], json!([100, 101]), "{read}");
+    let found = ask(&net, 0, json!({"op": "search", "partition": "hotel+rail", "ledger": "hotel", "prefix": "s"}));
+    assert_eq!(found["pools"][0]["elsewhere"], json!({"air+hotel": 3, "bus+hotel": 2, "hotel": 100}));
+    assert!(!has_opened(&net, "hotel+rail"));
 }

@@ -50,6 +50,20 @@ impl<'a> ReadView<'a> {
         self.replica.app().peers(ledger).filter(move |peer| self.network.knows(*peer))
     }
 
+    /// At a base chain: whether the node follows an opened holder, or is about to. It seeks out those that the operator has
+    /// stocked. The others are many, and their free units are on their way home.
+    pub fn reaches_holder(self, ledger: LedgerId, holder: PartitionId) -> bool {
+        let shared = self.shared;
+        if !shared.is_shown(ledger, holder) {
+            let is_sought = self.replica.app().has_stocked(holder) && shared.seek_introduction(holder, self.network);
+            if !(is_sought && shared.introductions.is_under_way(holder)) {
+                return false;
+            }
+            shared.node().inspect(|node| node.follow(holder));
+        }
+        shared.runs(holder)
+    }
+
     /// Whether the ledger has opened a partition that this process's directory lacks. Only its base chain can tell.
     pub fn lacks_partition_of(self, ledger: LedgerId) -> bool {
         self.replica.app().peers(ledger).any(|peer| !self.network.knows(peer))

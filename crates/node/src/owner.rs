@@ -54,7 +54,11 @@ pub(crate) fn check(folder: &Path, network: Hash, partition: &str, identity: Opt
     let check = || {
         let Some(found) = Stored::read(&folder.join(OWNER), Owner::parse)?.whole() else { return Ok(false) };
         ensure!(found.network == network, "it belongs to another network, {}", found.network);
-        ensure!(found.partition.split('@').next() == Some(partition), "it belongs to another partition, {}", found.partition);
+        ensure!(
+            found.partition.split('@').next() == Some(partition),
+            "it belongs to another partition, {}",
+            found.partition
+        );
         ensure!(identity.is_none_or(|own| found.identity == own), "it belongs to another key, {}", found.identity);
         Ok(true)
     };

@@ -9,6 +9,7 @@ mod closed;
 mod first_use;
 mod forecast;
 mod gains;
+mod introducing;
 mod quota;
 mod sender;
 mod strangers;
@@ -47,6 +48,7 @@ const CROWD: usize = 256;
 pub struct Pulls {
     senders: BTreeMap<LedgerId, Sender>,
     gains: Gains,
+    introducer: introducing::Introducer,
     #[expect(clippy::vec_box, reason = "tasks travel in boxes")]
     waiting: Vec<Box<PullTask>>,
     due: Agenda<Box<PullTask>>,
@@ -151,6 +153,7 @@ impl Pulls {
             timed(&mut spent, || self.advance(task, peers, context));
         }
         self.screened = Duration::ZERO;
+        self.introducer.turn(&mut self.senders, context);
         self.senders.values_mut().for_each(|sender| sender.turn(context));
     }
 

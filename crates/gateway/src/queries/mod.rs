@@ -78,6 +78,8 @@ pub struct Queries<T> {
     next_expiry_ms: Option<u64>,
     forwarded: Vec<(PartitionId, Query<T>)>,
     contact: Contact,
+    /// How many ledgers the replica had caught up with at the last turn.
+    started: usize,
 }
 
 /// Who must confirm a barrier.
@@ -102,7 +104,17 @@ impl<T> Default for Queries<T> {
     fn default() -> Queries<T> {
         let (barriers, express, runnable, blocked, awaits_partners, next_expiry_ms, forwarded, contact) =
             Default::default();
-        Queries { barriers, express, runnable, blocked, awaits_partners, next_expiry_ms, forwarded, contact }
+        Queries {
+            barriers,
+            express,
+            runnable,
+            blocked,
+            awaits_partners,
+            next_expiry_ms,
+            forwarded,
+            contact,
+            started: 0,
+        }
     }
 }
 
@@ -183,6 +195,10 @@ impl<T: Task> Queries<T> {
     pub fn turn(&mut self, context: &mut Context) {
         self.contact.turn(context);
         self.pass_barriers(context);
+        let started = context.ledgers().iter().filter(|&&ledger| context.replica.has_started(ledger)).count();
+        if std::mem::replace(&mut self.started, started) < started {
+            self.unblock();
+        }
         // Each queue has its own share, so that neither starves the other.
         self.run_some(|queries| &mut queries.express, context);
         self.run_some(|queries| &mut queries.runnable, context);

@@ -25,6 +25,8 @@ pub struct Read {
     subject: Subject,
     /// The partition that it reads. Until that has opened, it goes to a base chain.
     pub home: PartitionId,
+    /// It waits for the base chains to tell `home` of the account.
+    awaits_introduction: bool,
     /// The side that it reads, or `None` for the bookings.
     pub side: Option<LedgerId>,
     /// A ledger that lists its bookings. Its own word will do while it has decided no joint block, since there are none.
@@ -124,6 +126,7 @@ impl Read {
         Read {
             subject,
             home: partition,
+            awaits_introduction: false,
             side,
             lister,
             consistency,
@@ -159,7 +162,7 @@ impl Read {
             Some(Operation::ReadAccount(read)) => view.network.ledger_named(&read.ledger),
             _ => None,
         };
-        self.ledger().or(owner.filter(|_| view.partition == self.home))
+        self.ledger().or(owner).filter(|_| view.partition == self.home)
     }
 
     /// Whether one ledger's word will do for the bookings, so that a dark partner doesn't hold it up.
@@ -168,7 +171,7 @@ impl Read {
     }
 
     pub fn is_ready(&self, view: ReadView) -> bool {
-        view.is_ready(self.ledger())
+        view.is_ready(self.ledger().filter(|_| view.partition == self.home))
             || (self.takes_any_ledger() && view.ledgers().iter().any(|&ledger| view.is_ready(Some(ledger))))
     }
 

@@ -7,6 +7,7 @@ mod drain;
 mod exclusions;
 mod health;
 mod hearings;
+mod introductions;
 mod sides;
 mod signing;
 mod surveys;
@@ -14,7 +15,7 @@ mod surveys;
 use std::sync::{Arc, OnceLock};
 
 use chimera_node::Handle;
-use chimera_types::{Identity, Network, PartitionId};
+use chimera_types::{Identity, LedgerId, Network, PartitionId};
 use parking_lot::RwLock;
 
 use self::appeals::Appeals;
@@ -27,6 +28,8 @@ use self::exclusions::Exclusions;
 pub use self::health::{Fellow, Findings, Health, SILENCE_MAX, Vitals, probe_disk};
 use self::hearings::Hearings;
 pub use self::hearings::Origin;
+pub use self::introductions::INTRODUCTION_MAX;
+use self::introductions::Introductions;
 pub use self::sides::Known;
 use self::sides::Sides;
 pub(crate) use self::signing::batch_signer;
@@ -40,6 +43,7 @@ pub struct Shared {
     pub drain: Drain,
     pub exclusions: Exclusions,
     pub sides: Sides,
+    pub introductions: Introductions,
     pub surveys: Surveys,
     pub appeals: Appeals,
     pub hearings: Hearings,
@@ -56,6 +60,7 @@ impl Shared {
             destinations: Destinations::default(),
             drain,
             sides: Sides::default(),
+            introductions: Introductions::default(),
             exclusions,
             surveys,
             appeals,
@@ -87,6 +92,23 @@ impl Shared {
 
     pub fn runs(&self, partition: PartitionId) -> bool {
         self.node().is_some_and(|node| node.runs(partition))
+    }
+
+    /// Whether validators show this process a ledger's side of an opened partition.
+    pub fn is_shown(&self, ledger: LedgerId, partition: PartitionId) -> bool {
+        let is_its_own = !self.authority.is_gateway() || self.authority.signers.get(&Some(ledger)).is_some();
+        (is_its_own && self.sides.has(ledger, Known::Side, partition)) || self.sides.strangers(partition).is_empty()
+    }
+
+    /// Has the base chains tell an opened partition of the account. Returns false, and asks none, if one can't.
+    pub fn seek_introduction(&self, partition: PartitionId, network: &Network) -> bool {
+        let bases = self.sides.strangers(partition).into_iter().map(|ledger| (ledger, network.base_chain(ledger)));
+        let admits = |(_, base)| self.runs(base) && !self.health.is_turned_away_from(base);
+        let is_possible = self.authority.signers.get(&None).is_some() && bases.clone().all(admits);
+        for (_, base) in bases.filter(|&(ledger, _)| is_possible && self.introductions.ask(ledger, partition)) {
+            self.node().inspect(|node| _ = node.send(base, ()));
+        }
+        is_possible
     }
 
     pub fn identity(&self) -> Option<Identity> {

@@ -32,6 +32,12 @@ impl Sides {
         self.0.read().contains_key(&(ledger, known, partition))
     }
 
+    /// The members that have yet to tell an opened partition of the account.
+    pub fn strangers(&self, partition: PartitionId) -> Vec<LedgerId> {
+        let members = partition.members().into_iter().flat_map(|members| members.iter().copied());
+        members.filter(|&ledger| !self.has(ledger, Known::Account, partition)).collect()
+    }
+
     /// Ascending.
     pub fn of(&self, ledger: LedgerId) -> Vec<PartitionId> {
         std::iter::successors(self.after(ledger, PartitionId::MIN), |&last| self.after(ledger, last)).collect()

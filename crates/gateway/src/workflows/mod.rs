@@ -12,7 +12,7 @@ use chimera_types::{LedgerId, Network, PartitionId};
 
 use self::appeal::Appeal;
 use self::arrival::Arrival;
-use self::search::{CATCH_UP_WAIT_MS, Search, Stage};
+use self::search::{Search, Stage};
 use crate::batcher::{Unanswered, Write};
 use crate::errors;
 use crate::queries::{Progress, Query, Read, Step, Task};
@@ -85,14 +85,14 @@ impl Task for Workflow {
                 untold::add_rules(&mut answer, pool, view);
                 Step::Answer(Answer::Ready(answer))
             }
-            Workflow::Search(search) => search.step(view).map(Into::into),
+            Workflow::Search(search) => search.step(patient, view).map(Into::into),
             Workflow::Arrival(arrival) => arrival.step(view).map(Workflow::Arrival),
             Workflow::Appeal(appeal) => appeal.step().map(Workflow::Appeal),
         }
     }
 
     fn wait_max_ms(&self) -> Option<u64> {
-        matches!(self, Workflow::Search(_)).then_some(CATCH_UP_WAIT_MS)
+        if let Workflow::Search(search) = self { Some(search.wait_max_ms()) } else { None }
     }
 
     fn give_up(self, network: &Network, error: OpError) -> Answer {

@@ -14,12 +14,12 @@ use chimera_types::{LedgerId, PartitionId};
 
 use super::untold;
 use crate::queries::{Read, Step};
-use crate::shared::Known;
+use crate::shared::INTRODUCTION_MAX;
 use crate::view::ReadView;
 
 const RESTARTS_MAX: u8 = 4;
 /// How long a search waits for a source to catch up.
-pub const CATCH_UP_WAIT_MS: u64 = 250;
+const CATCH_UP_WAIT_MS: u64 = 250;
 
 pub struct Search {
     read: Read,
@@ -67,7 +67,7 @@ impl Search {
         search.go_on()
     }
 
-    pub(super) fn step(mut self: Box<Self>, view: ReadView) -> Step<Stage> {
+    pub(super) fn step(mut self: Box<Self>, patient: bool, view: ReadView) -> Step<Stage> {
         let (app, ledger) = (view.replica.app(), self.ledger);
         if let (None, Some(Operation::Search(search))) = (self.lag, self.read.op())
             && view.partition == view.network.base_chain(ledger)
@@ -75,7 +75,12 @@ impl Search {
             untold::add_pools(&mut self.page, search, (self.home, ledger), view);
         }
         match self.lag {
-            None if view.partition.is_opened() && (view.is_shut_out || !view.is_ready(Some(ledger))) => self.go_on(),
+            None if view.partition.is_opened() && (view.is_shut_out || !view.is_ready(Some(ledger))) => {
+                match patient && view.shared.introductions.is_under_way(view.partition) {
+                    true => Step::Wait(Stage::Counting(self)),
+                    false => self.go_on(),
+                }
+            }
             None if !view.is_ready(Some(ledger))
                 || view.is_lagging
                 || view.is_shut_out
@@ -103,6 +108,10 @@ impl Search {
         }
     }
 
+    pub(super) fn wait_max_ms(&self) -> u64 {
+        if self.lag.is_some() { CATCH_UP_WAIT_MS } else { INTRODUCTION_MAX.as_millis() as u64 }
+    }
+
     /// It has nothing about other partitions unless all were counted.
     pub fn into_page(mut self) -> Outcome {
         for pool in self.page.pools.iter_mut().flatten() {
@@ -128,11 +137,8 @@ impl Search {
         let holders =
             pools.iter().flat_map(|pool| view.replica.app().holders(self.ledger, &PoolDigest::of(&pool.pool)));
         let holders = BTreeSet::from_iter(holders);
-        // Of the opened partitions, which are many, it counts only the holders that this node follows.
         let listed = view.peers(self.ledger).take_while(|peer| !peer.is_opened());
-        let is_followed = |&peer: &PartitionId| {
-            peer.is_opened() && view.shared.runs(peer) && view.shared.sides.has(self.ledger, Known::Side, peer)
-        };
+        let is_followed = |&peer: &PartitionId| peer.is_opened() && view.reaches_holder(self.ledger, peer);
         for peer in listed.chain(holders.iter().copied().filter(is_followed)).filter(|&peer| peer != self.home) {
             match holders.contains(&peer) {
                 true => self.unvisited.push(peer),

@@ -182,7 +182,7 @@ impl Local<'_> {
                 self.side.next_move_count(to)
             }
             Item::Units(lot) if let Some(pool) = self.side.pools.find(&PoolDigest::of(&lot.pool)) => {
-                self.side.send_units(to, pool, lot)
+                self.side.place_units(to, pool, lot)
             }
             item => self.side.send(to, &item),
         };

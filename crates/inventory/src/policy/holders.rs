@@ -21,6 +21,8 @@ pub struct Holders {
     /// These count as holders of all pools below a number, since nobody knows which they have had: before rules 4, or
     /// before a recovery.
     presumed: Arc<BTreeMap<PartitionId, u32>>,
+    /// The opened partitions to which the operator has sent units. In the others, no unit stays free for long.
+    stocked: Arc<BTreeSet<PartitionId>>,
     /// Those that this block has set.
     #[borsh(skip)]
     changed: Arc<BTreeSet<Word>>,
@@ -31,6 +33,7 @@ pub struct Holders {
 pub struct HolderNews {
     words: Vec<(Word, u128)>,
     presumed: Option<Arc<BTreeMap<PartitionId, u32>>>,
+    stocked: Vec<PartitionId>,
 }
 
 fn bit(pool: u32) -> u128 {
@@ -54,6 +57,16 @@ impl Holders {
 
     pub fn add(&mut self, pool: u32, partition: PartitionId) {
         self.edit((pool / u128::BITS, partition), |bits| bits | bit(pool));
+    }
+
+    pub fn is_stocked(&self, partition: PartitionId) -> bool {
+        self.stocked.contains(&partition)
+    }
+
+    pub fn note_stocked(&mut self, partition: PartitionId) {
+        if partition.is_opened() && !self.is_stocked(partition) {
+            Arc::make_mut(&mut self.stocked).insert(partition);
+        }
     }
 
     /// Presumes that these partitions hold all of the first `count` pools.
@@ -89,11 +102,16 @@ impl Holders {
         HolderNews {
             words: self.changed.iter().map(|word| (*word, self.words.get(word).copied().unwrap_or(0))).collect(),
             presumed: (self.presumed != before.presumed).then(|| self.presumed.clone()),
+            stocked: match Arc::ptr_eq(&self.stocked, &before.stocked) {
+                true => Vec::new(),
+                false => self.stocked.difference(&before.stocked).copied().collect(),
+            },
         }
     }
 
     pub fn mirror(&mut self, news: HolderNews) {
         news.words.into_iter().for_each(|(word, bits)| self.edit(word, |_| bits));
         news.presumed.into_iter().for_each(|presumed| self.presumed = presumed);
+        news.stocked.into_iter().for_each(|partition| self.note_stocked(partition));
     }
 }

@@ -27,6 +27,11 @@ impl Inventory {
         self.openings().knows(partition, account)
     }
 
+    /// Whether this base chain's operator has ever sent units to an opened partition.
+    pub fn has_stocked(&self, partition: PartitionId) -> bool {
+        self.sides[0].decided().summary.holders.is_stocked(partition)
+    }
+
     /// The id under which this base chain has opened a partition of the same ledgers, or would.
     pub fn current_id(&self, partition: PartitionId) -> PartitionId {
         self.sides[0].state.open_side_like(partition).unwrap_or(partition.with_serial(0))

@@ -54,6 +54,14 @@ impl Side {
         self.send(to, &Item::Units(lot))
     }
 
+    /// The same for an operator's stock or move.
+    pub fn place_units(&mut self, to: PartitionId, pool: u32, lot: Lot) -> u64 {
+        if self.partition == self.base {
+            self.summary.holders.note_stocked(to);
+        }
+        self.send_units(to, pool, lot)
+    }
+
     fn make_holder(&mut self, to: PartitionId, pool: u32) {
         if self.summary.holders.lists(pool, to) {
             return;

@@ -77,6 +77,9 @@ impl Side {
             summary.v2.pulls.urgent_sends += 1;
             // Gateways see by this that the units are on their way.
             self.pools.change(pool, Change::Leave, &lot.units);
+            if claims.is_empty() {
+                self.summary.holders.note_stocked(to);
+            }
             self.send_pulled(to, pool, lot, claims);
         } else {
             sent.iter().zip(claims).for_each(|(unit, claim)| summary.v2.pulls.note_spent((pool, unit), claim));

@@ -1,8 +1,8 @@
-//! A read of a partition that hasn't opened for its reader. A base chain answers it, so it opens nothing.
+//! A read of a partition that hasn't opened for its reader goes to a base chain.
 //!
-//! A side has no units until its base chain has opened it, and an account has no bookings until every member's base chain
-//! has told the partition of it. So one base chain that hasn't, by a state as fresh as the read asks for, shows that there
-//! is nothing to find.
+//! A side has no block until its base chain has opened it. So one that hasn't, by a state as fresh as the read asks for, shows
+//! that there is nothing to find, and the read opens nothing. If it has, then others may have units and blocks there. The
+//! read then has the partition told of the account, and goes on in it.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +17,7 @@ use super::{Progress, Read, Subject};
 use crate::errors;
 use crate::reply::{Answer, Source};
 use crate::shared::{Known, Shared};
+use crate::troubles::shut_out;
 use crate::view::ReadView;
 
 impl Read {
@@ -24,8 +25,10 @@ impl Read {
     pub fn next_stop(&mut self, shared: &Shared, network: &Network) -> PartitionId {
         let Some(members) = self.home.members() else { return self.home };
         let own = self.only_ledger(network);
-        let known = if own.is_some() { Known::Side } else { Known::Account };
-        let lacks = |&ledger: &_| own.is_none_or(|own| own == ledger) && !shared.sides.has(ledger, known, self.home);
+        let lacks = |&ledger: &_| match own.filter(|_| !self.awaits_introduction) {
+            Some(own) => own == ledger && !shared.is_shown(ledger, self.home),
+            None => !shared.sides.has(ledger, Known::Account, self.home),
+        };
         let mut bases = members.iter().copied().filter(lacks).map(|ledger| network.base_chain(ledger));
         let Some(base) = bases.find(|&base| shared.runs(base)) else { return self.home };
         // The token may be that of a booking, or of others' business there. Only the base chain's latest state tells.
@@ -54,11 +57,20 @@ impl Read {
         }
         let next = self.next_stop(view.shared, view.network);
         if next != view.partition {
-            (self.is_fresh, self.barrier) = (false, None);
+            (self.is_fresh, self.barrier) = (self.awaits_introduction && next != self.home, None);
             return Progress::Forward(next, self);
         }
         if let Some(owner) = self.owner(view).filter(|owner| !view.replica.app().covers(owner)) {
             return self.without_records_of(&owner, view);
+        }
+        let is_open = view.peers(view.ledgers()[0]).any(|peer| peer == self.home);
+        if is_open || self.awaits_introduction {
+            match self.seek_introduction(view) {
+                Ok(()) => return Progress::Wait(Read { is_fresh: true, awaits_introduction: true, ..self }),
+                Err(error) if self.side.is_some() => return Progress::Answer(Answer::error(None, error)),
+                // An account has no records where it isn't known.
+                Err(_) => {}
+            }
         }
         let is_awaited =
             self.only_ledger(view.network).is_some() && (self.has_seen_blocks() || !self.deliveries.is_empty());
@@ -71,6 +83,20 @@ impl Read {
             }
             (Ok(page), _, Some(ledger)) => Progress::Page(self, ledger, View::Decided, page.into()),
             (Ok(answer), _, None) => Progress::Answer(answer.into()),
+        }
+    }
+
+    fn seek_introduction(&self, view: ReadView) -> Result<(), OpError> {
+        if !view.shared.seek_introduction(self.home, view.network) {
+            return Err(shut_out(view.shared, self.home));
+        }
+        match view.shared.introductions.refusal(self.home) {
+            Some((ledger, reason)) => Err(errors::not_opened(
+                &view.network.ledger(ledger).name,
+                &view.network.partition_name(self.home),
+                reason,
+            )),
+            None => Ok(()),
         }
     }
 

@@ -1,0 +1,45 @@
+//! On a base chain: sends the empty pulls that tell opened partitions of the account, for the sake of its reads.
+
+use chimera_ops::wire::{Body, Command, Key};
+use chimera_ops::{Ask, Pull, Reason, Seniority};
+use chimera_types::PartitionId;
+
+use super::sender::Ticket;
+use super::task::Senders;
+use crate::shared::Known;
+use crate::view::Context;
+
+#[derive(Default)]
+pub(super) struct Introducer {
+    sent: u64,
+    awaited: Vec<(PartitionId, Ticket)>,
+}
+
+impl Introducer {
+    pub fn turn(&mut self, senders: &mut Senders, context: &Context) {
+        let [ledger] = *context.ledgers() else { return };
+        let (Some(sender), introductions) = (senders.get_mut(&ledger), &context.shared.introductions) else { return };
+        let decided = context.replica.app().height(Some(ledger));
+        let is_decided = |(_, ticket): &mut (_, Ticket)| ticket.get().is_some_and(|heard| heard.height <= decided);
+        for (partition, ticket) in self.awaited.extract_if(.., is_decided) {
+            // A suspended account's pull is refused, and yet an open side is told of it.
+            if let Some(Err(reason @ (Reason::NotAllowed | Reason::TooManyPartitions | Reason::AccountSuspended))) =
+                ticket.get().map(|heard| heard.result)
+                && !context.shared.sides.has(ledger, Known::Account, partition)
+            {
+                introductions.note_refusal(ledger, partition, reason);
+            }
+        }
+        for to in introductions.take_unsent(ledger) {
+            if self.awaited.iter().any(|&(awaited, _)| awaited == to) {
+                continue;
+            }
+            self.sent += 1;
+            let (since_ms, lot) = (context.replica.app().latest_time_ms(ledger), context.shared.health.process);
+            let key = Key::new(&format!("{lot:016x}+{}", self.sent)).expect("it is short");
+            let seniority = Seniority { since_ms: since_ms.max(context.wall_ms), lot };
+            let body = Body::Pull(Pull { ledger, to, seniority, ask: Ask::Pools(Vec::new()) }.into());
+            self.awaited.push((to, sender.enqueue(Command { key, body }, to)));
+        }
+    }
+}
