@@ -161,6 +161,9 @@ impl Past {
 /// A world that has only these blocks.
 fn restore(kept: [&[Block]; 2], rules: Rules) -> World {
     let mut world = with_seats(rules);
+    // A validator's base chain has the partner's keys from its replica of the source.
+    let sets = world.chain(SHARED).sets.clone().into();
+    world.chain(HOME).app.learn_sets(&sets);
     for (place, blocks) in PLACES.into_iter().zip(kept) {
         let chain = world.chain(place);
         for Block { header, entries } in blocks {

@@ -236,8 +236,8 @@ impl World {
             if !draft.is_merge() && (must_settle || self.dice.percent(15)) { parent.height } else { settled };
         let kept = original.block.entries.iter().filter(|_| !draft.is_merge() && self.dice.percent(60));
         let mut entries: Vec<_> = kept.cloned().collect();
-        let unauthorized = self.clients.refused.get(&seat.partition);
-        entries.extend(unauthorized.filter(|_| !draft.is_merge() && self.dice.percent(30)).cloned());
+        let forgeries = [&self.clients.refused, &self.clients.unsigned].map(|all| all.get(&seat.partition));
+        entries.extend(forgeries.into_iter().flatten().find(|_| !draft.is_merge() && self.dice.percent(30)).cloned());
         draft.body = body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
 
         let header = self.rehearse(seat, draft, &entries)?;

@@ -46,6 +46,8 @@ pub struct Clients {
     pub approvals: BTreeMap<String, (Outcome, Vec<Arc<Handover>>)>,
     /// The last batch that each partition's gateway refused to send, for a Byzantine leader to order.
     pub refused: BTreeMap<PartitionId, Entry>,
+    /// The same for an import with a false signature. It costs its block all votes, so it never goes with the other.
+    pub unsigned: BTreeMap<PartitionId, Entry>,
 }
 
 /// The receipts of one entry, unless it is ballast or pulls. An operation that was put off has none, and is sent again.

@@ -86,12 +86,12 @@ impl World {
         if let Some(entry) = unsigned {
             let verdict = self.host(seat).replica.app_mut().admit(&entry);
             ensure!(verdict.is_err(), "P3: {seat:?} admitted an import with a false signature");
-            self.clients.refused.insert(seat.partition, entry);
+            self.clients.unsigned.insert(seat.partition, entry);
         }
         if let Some(entry) = retired {
             let verdict = self.host(seat).replica.app_mut().admit(&entry);
             ensure!(verdict == Err(Rejection::Stale), "P3: {seat:?} answered a retired set's import with {verdict:?}");
-            decided.0[3].is_multiple_of(2).then(|| self.clients.refused.insert(seat.partition, entry));
+            self.clients.refused.insert(seat.partition, entry);
             self.coverage.reach(Path::RetiredImport);
         }
         Ok(())
