@@ -27,8 +27,8 @@ const CROWDED_FOR_MS: u64 = 1_000;
 struct Waiting<T> {
     item: T,
     work: u64,
-    /// When it came, by the real clock and by the window's.
-    came_ms: (u64, u64),
+    /// By the window's clock.
+    came_ms: u64,
 }
 
 pub struct Backlog<T> {
@@ -58,7 +58,7 @@ impl<T> Backlog<T> {
 
     pub fn push(&mut self, client: Client, work: u64, item: T, now_ms: u64) {
         self.last_came_ms = self.window.served_ms(now_ms);
-        self.queues.entry(client).or_default().push_back(Waiting { item, work, came_ms: (now_ms, self.last_came_ms) });
+        self.queues.entry(client).or_default().push_back(Waiting { item, work, came_ms: self.last_came_ms });
     }
 
     /// Takes out what fits beside the batches `in_flight`, and what has waited too long. Then it sets the gate.
@@ -71,9 +71,7 @@ impl<T> Backlog<T> {
         if has_refused {
             self.last_came_ms = self.window.served_ms(now_ms);
         }
-        let is_late = |&mut Waiting { came_ms, .. }: &mut Waiting<T>| {
-            self.last_came_ms > came_ms.1 + WAIT_MAX_MS || now_ms > came_ms.0 + STALLED_FROM_MS
-        };
+        let is_late = |waiting: &mut Waiting<T>| self.last_came_ms > waiting.came_ms + WAIT_MAX_MS;
         self.queues.retain(|_, queue| {
             turned_away.extend(std::iter::from_fn(|| queue.pop_front_if(is_late)).map(|waiting| waiting.item));
             !queue.is_empty()
@@ -146,7 +144,7 @@ mod tests {
     use crate::Permit;
 
     const WORK: u64 = 12;
-    const STEP_MS: u64 = 25;
+    const STEP_MS: u64 = 50;
     const TRIP_MS: u64 = 250;
 
     #[derive(Default)]
@@ -154,19 +152,27 @@ mod tests {
         turned_away: usize,
         /// When each finished booking came, and how long it took.
         waits: Vec<(u64, u64)>,
+        /// How long the oldest unfinished one had waited by the end.
+        left_ms: u64,
     }
 
     impl Seen {
         fn longest_from(&self, since_ms: u64) -> u64 {
-            self.waits.iter().filter(|(came_ms, _)| *came_ms >= since_ms).map(|&(_, ms)| ms).max().unwrap()
+            let waits = self.waits.iter().filter(|(came_ms, _)| *came_ms >= since_ms);
+            waits.fold(self.left_ms, |longest, &(_, ms)| longest.max(ms))
         }
     }
 
-    /// For a minute, two clients offer so many bookings in each step, to a partition that finishes so many in each.
-    fn serve(offered: impl Fn(u64) -> [u64; 2], capacity: impl Fn(u64) -> usize) -> [Seen; 2] {
+    /// For some seconds, two clients offer so many bookings in each step, to a partition that is a trip away and finishes so
+    /// many in each.
+    fn serve_for(
+        (seconds, trip_ms): (u64, u64),
+        offered: impl Fn(u64) -> [u64; 2],
+        capacity: impl Fn(u64) -> usize,
+    ) -> [Seen; 2] {
         let (gate, mut seen) = (Arc::<Gate>::default(), <[Seen; 2]>::default());
         let (mut backlog, mut sent) = (Backlog::new(gate.clone()), VecDeque::<(Sent, (usize, u64, Permit))>::new());
-        for now_ms in (0..60_000).step_by(STEP_MS as usize) {
+        for now_ms in (0..seconds * 1_000).step_by(STEP_MS as usize) {
             for (index, count) in offered(now_ms).into_iter().enumerate() {
                 let client = Client::numbered(index as u64);
                 for _ in 0..count {
@@ -176,18 +182,27 @@ mod tests {
                     }
                 }
             }
-            for _ in 0..capacity(now_ms) {
-                let is_due = |(batch, _): &mut (Sent, _)| now_ms >= batch.at_ms + TRIP_MS;
-                let Some((batch, (index, came_ms, _))) = sent.pop_front_if(is_due) else { break };
-                backlog.finish(batch, now_ms);
-                seen[index].waits.push((came_ms, now_ms - came_ms));
-            }
             let release = backlog.release(sent.iter().map(|(batch, _)| *batch), now_ms);
             release.turned_away.iter().for_each(|(index, ..)| seen[*index].turned_away += 1);
             for booking in release.admitted {
                 sent.push_back((backlog.send(WORK, WORK * sent.len() as u64, now_ms), booking));
             }
+            for _ in 0..capacity(now_ms) {
+                let is_due = |(batch, _): &mut (Sent, _)| now_ms >= batch.at_ms + trip_ms;
+                let Some((batch, (index, came_ms, _))) = sent.pop_front_if(is_due) else { break };
+                backlog.finish(batch, now_ms);
+                seen[index].waits.push((came_ms, now_ms - came_ms));
+            }
         }
+        for (_, (index, came_ms, _)) in sent.into_iter().rev() {
+            seen[index].left_ms = seconds * 1_000 - came_ms;
+        }
+        seen
+    }
+
+    /// One client, for two minutes. The partition is next door.
+    fn serve(offered: u64, capacity: impl Fn(u64) -> usize) -> Seen {
+        let [seen, _] = serve_for((120, 0), |_| [offered, 0], capacity);
         seen
     }
 
@@ -195,7 +210,8 @@ mod tests {
     fn a_crowd_fills_the_partition_and_leaves_a_bystander_and_the_time_after_it_alone() {
         for times in [2, 10] {
             let is_sale = |now_ms| (10_000..40_000).contains(&now_ms);
-            let [crowd, bystander] = serve(|now_ms| [if is_sale(now_ms) { 200 * times } else { 50 }, 2], |_| 200);
+            let offered = |now_ms| [if is_sale(now_ms) { 400 * times } else { 100 }, 4];
+            let [crowd, bystander] = serve_for((60, TRIP_MS), offered, |_| 400);
             assert!(crowd.waits.iter().filter(|(came_ms, _)| is_sale(*came_ms)).count() > 1_200 * 190);
             assert!(crowd.longest_from(0) < 1_000, "{} ms", crowd.longest_from(0));
             assert_eq!((crowd.longest_from(42_000), bystander.turned_away), (TRIP_MS, 0));
@@ -204,28 +220,29 @@ mod tests {
 
     #[test]
     fn what_a_slow_partition_cannot_finish_is_turned_away() {
-        let [crowd, _] = serve(|_| [3, 0], |_| 1);
-        assert!(crowd.longest_from(0) < 13_000, "{} ms", crowd.longest_from(0));
-        assert!(crowd.waits.len() >= 2_380, "the partition is kept busy");
+        let seen = serve(6, |_| 2);
+        assert!(seen.longest_from(0) < 13_000, "{} ms", seen.longest_from(0));
+        assert!(seen.turned_away <= 4 * 2_400 && seen.waits.len() == 2 * 2_400, "the partition is kept busy");
     }
 
     #[test]
     fn so_is_a_burst_from_its_start() {
-        assert!(serve(|_| [30, 0], |_| 1)[0].longest_from(0) < 30_000);
+        assert!(serve(60, |_| 2).longest_from(0) < 30_000);
     }
 
     #[test]
     fn a_burst_that_ends_is_waited_out() {
-        let [burst, _] = serve(|now_ms| [if (5_000..5_100).contains(&now_ms) { 10_000 } else { 0 }, 0], |_| 1_000);
-        assert_eq!(burst.waits.len(), 40_000);
+        let offered = |now_ms| [if (5_000..5_100).contains(&now_ms) { 20_000 } else { 0 }, 0];
+        assert_eq!(serve_for((60, TRIP_MS), offered, |_| 2_000)[0].waits.len(), 40_000);
     }
 
     #[test]
     fn a_change_of_leader_turns_nothing_away_and_an_outage_only_while_it_lasts() {
-        let with_gap = |ms: u64| {
-            serve(|_| [12, 0], |now_ms| if (10_000..10_000 + ms).contains(&now_ms) { 0 } else { 500 })[0].turned_away
-        };
-        assert_eq!([with_gap(800), with_gap(3_700)], [0; 2]);
-        assert!((12_000..14_400).contains(&with_gap(30_000)));
+        let gap = |ms: u64| move |now_ms| if (10_000..10_000 + ms).contains(&now_ms) { 0 } else { 1_000 };
+        assert_eq!(serve(25, gap(3_900)).turned_away, 0);
+        assert!((12_000..13_200).contains(&serve(25, gap(30_000)).turned_away));
+        let afar = |ms| serve_for((60, TRIP_MS), |_| [25, 0], gap(ms))[0].turned_away;
+        assert_eq!([afar(800), afar(3_900 - TRIP_MS)], [0; 2]);
+        assert!((12_000..13_200 + 125).contains(&afar(30_000)));
     }
 }
