@@ -193,10 +193,11 @@ pub const CARRY_DELAY: Duration = ms(400);
 /// The least and the most time over which the others then take their turns.
 pub const CARRY_SPREAD: Duration = ms(2_000);
 pub const CARRY_SPREAD_MAX: Duration = ms(30_000);
-/// Accounts are held back while validators are this far behind.
-pub const THROTTLED_FROM: Duration = ms(15);
+/// Beside another account, the busiest is slowed while validators are this far behind, and a flood while they are the second.
+pub const THROTTLED_FROM: Duration = ms(20);
+pub const FLOOD_HELD_FROM: Duration = ms(4);
 /// The time over which an account's present rate is taken.
-pub const ACCOUNT_RATE_SPAN: Duration = ms(500);
+pub const ACCOUNT_RATE_SPAN: Duration = ms(1_000);
 /// How long an account counts as active after one of its batches was ordered.
 pub const ACCOUNT_ACTIVE_FOR: Duration = ms(2_000);
 /// A flow may save up its rate for this long, which covers the time between blocks.

@@ -279,7 +279,7 @@ pub struct Heartbeat {
     pub stalled: bool,
     /// The leader gives way to the leader of this many terms later.
     pub handoff: Option<u32>,
-    /// The work a second to which it holds each account, if it does. Its successor begins there.
+    /// The work a second that the busiest account usually has ordered. Its successor begins there.
     pub account_rate: Option<u32>,
     /// The newest polka, and the decision on a tip that nothing follows. In a stall, all that a voter may need.
     pub quorums: Vec<Quorum>,

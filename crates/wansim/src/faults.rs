@@ -144,8 +144,8 @@ impl World {
             Fault::Sale => {
                 self.load.sale = self.now..self.now + self.scenario.settle_seconds.saturating_sub(2) * SECOND
             }
-            Fault::FloodOfBookings => self.flood(1_000, 1),
-            Fault::FloodOfWork => self.flood(16, 250),
+            Fault::FloodOfBookings => self.flood(1_000, 1, MS),
+            Fault::FloodOfWork => self.flood(16, 250, MS),
             Fault::Bulk => self.load.hand_out_bulk(14),
             Fault::Import => self.carry_import(0),
             Fault::HalfTheCores => {

@@ -36,6 +36,9 @@ pub struct Scenario {
     pub validators: Validators,
     #[arg(long, value_enum, default_value_t = Hardware::Reference)]
     pub hardware: Hardware,
+    /// Of each machine, in place of the hardware's.
+    #[arg(long)]
+    pub cores: Option<usize>,
     #[arg(long, value_enum, default_value_t = Transport::Streams)]
     pub transport: Transport,
     /// The partition whose leader the faults aim at.
@@ -75,6 +78,9 @@ pub struct Scenario {
     /// Gateways turn bookings away as real ones do. Otherwise all wait, as for clients that never give up.
     #[arg(long)]
     pub admission: bool,
+    /// Another account books twice a second, from a second before the fault.
+    #[arg(long)]
+    pub company: bool,
     /// The least time between blocks. The default is the node's.
     #[arg(long)]
     pub block_interval_ms: Option<u64>,
@@ -99,6 +105,7 @@ impl Default for Scenario {
         Scenario {
             validators: Validators::Tessera,
             hardware: Hardware::Reference,
+            cores: None,
             transport: Transport::Streams,
             partition: LOADED[0].0.into(),
             all_partitions: false,
@@ -112,6 +119,7 @@ impl Default for Scenario {
             slowness: 100,
             times: 20,
             admission: false,
+            company: false,
             block_interval_ms: None,
             replay_ms: 0,
             seconds: 6,
@@ -136,6 +144,9 @@ pub fn run(scenario: &Scenario, fault: Fault) -> Report {
     world.start_load(end);
     world.run_until(START + WARMING);
     world.start_measuring();
+    if scenario.company {
+        world.flood(1, 1, SECOND / 2);
+    }
     world.run_until(fault_at);
     world.inflict(fault);
     world.plan_stalls(end);

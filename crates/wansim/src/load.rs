@@ -163,14 +163,15 @@ impl World {
         }
     }
 
-    pub fn flood(&mut self, bookings: usize, weight: u8) {
-        let leader = self.seats[0].replica.status().ledgers[0].leader.identity;
+    pub fn flood(&mut self, bookings: usize, weight: u8, interval: Micros) {
+        let gateway = self.load.gateways().next().expect("the load has begun");
+        let leader = self.seats[gateway].replica.status().ledgers[0].leader.identity;
         self.load.batches += 1;
         let entry = rivals_batch(self.load.batches, bookings, weight);
         let (bytes, message) = (entry.size() as u64, Message::Submit(entry).into());
         self.deliver(self.seat_of[&(leader, self.partitions[0].0)], Input::Message(RIVAL.identity(), message, bytes));
         if self.now < self.load.end {
-            self.schedule(self.now + MS, Event::Flood(bookings, weight));
+            self.schedule(self.now + interval, Event::Flood(bookings, weight, interval));
         }
     }
 

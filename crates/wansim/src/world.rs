@@ -31,8 +31,8 @@ pub enum Event {
     Turn(SeatId),
     Synced(SeatId),
     Seal(SeatId),
-    /// The rival account sends a leader a batch of so many bookings, of this weight each.
-    Flood(usize, u8),
+    /// The rival account sends a leader a batch of so many bookings, of this weight each, and again after this time.
+    Flood(usize, u8, Micros),
     Cores(usize),
     Kill(usize),
     Restart(usize),
@@ -130,7 +130,7 @@ impl World {
         // A partition that runs alone would have had a third of the cores.
         let cores = layout.cores_per_machine.div_ceil(if scenario.all_partitions { 1 } else { 3 });
         let machine = |_| Machine {
-            cores: vec![0; cores],
+            cores: vec![0; scenario.cores.unwrap_or(cores)],
             card_free_at: 0,
             intake_free_at: 0,
             sync_time: if scenario.noisy { 3 * MS } else { MS },
@@ -198,7 +198,7 @@ impl World {
                 Event::Turn(seat) => self.take_turn(seat),
                 Event::Synced(seat) => self.on_synced(seat),
                 Event::Seal(seat) => self.seal_batch(seat),
-                Event::Flood(bookings, weight) => self.flood(bookings, weight),
+                Event::Flood(bookings, weight, interval) => self.flood(bookings, weight, interval),
                 Event::Heal => {
                     self.health.fill(Health::Well);
                     (0..self.seats.len()).for_each(|seat| self.wake(seat, at));

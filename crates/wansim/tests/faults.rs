@@ -130,3 +130,11 @@ fn ten_times_what_validators_can_order_leaves_them_at_work_and_bookings_prompt()
     let is_at_work = gated.committed_per_s * 10 >= open.committed_per_s * 9 && gated.terms == 0;
     assert!(is_prompt && is_at_work && open.p99 > 4_000, "\n{}\n{open}\n{gated}", Report::HEADINGS);
 }
+
+/// The flood's first seconds count too.
+#[test]
+fn a_flood_raises_another_accounts_p99_by_at_most_21_percent() {
+    let scenario = Scenario { transport: Transport::Datagrams, ..brief() };
+    let [calm, flooded] = [Fault::None, Fault::FloodOfWork].map(|fault| run(&scenario, fault));
+    assert!(flooded.p99 * 100 <= calm.p99 * 121 && flooded.terms == 0, "\n{}\n{calm}\n{flooded}", Report::HEADINGS);
+}

@@ -380,13 +380,13 @@ impl Mempool {
     }
 
     /// A polka has shown this leader how far `behind` the validators are.
-    pub fn on_polka(&mut self, cx: &Context, behind: Duration) {
-        self.queue.throttle.adjust(behind, cx.now.monotonic);
+    pub fn on_polka(&mut self, behind: Duration) {
+        self.queue.throttle.on_polka(behind);
     }
 
-    /// The work a second to which this leader holds each account, if it does.
+    /// The work a second that the busiest account usually has ordered.
     pub fn account_rate(&self) -> Option<u32> {
-        self.queue.throttle.rate()
+        self.queue.throttle.usual_rate()
     }
 
     pub fn inherit_account_rate(&mut self, cx: &Context, rate: Option<u32>) {

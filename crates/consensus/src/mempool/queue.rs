@@ -288,7 +288,8 @@ impl Queue {
                 break;
             }
             (flow.served, lane.served) = (self.clock, flow.clock);
-            self.throttle.charge(id, next.admission.work, next.bytes, now);
+            let has_more = lane.arrivals.len() > 1 || flow.lanes.len() > 1;
+            self.throttle.charge(id, next.admission.work, next.bytes, has_more, now);
             picked.has_own_business |= next.admission.owner.is_some() && !next.carried;
             picked.hashes.push(hash);
             picked.entries.extend(self.remove(&hash).map(|queued| queued.entry));

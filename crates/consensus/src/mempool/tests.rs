@@ -260,8 +260,10 @@ fn the_throttle_holds_no_complaint_back_for_a_timeout() {
 #[test]
 fn a_second_account_does_not_hold_the_first_back_while_validators_keep_up() {
     let mut bench = Bench::new(true);
-    bench.submit(GATEWAY + 1, Stub::batch(2, 0, 100, 0));
-    for number in 0..50 {
+    for number in 0..300 {
+        if number >= 100 && number % 50 == 0 {
+            bench.submit(GATEWAY + 1, Stub::batch(2, 0, 100, number));
+        }
         bench.submit(GATEWAY, Stub::batch(1, 0, 20_000, number));
         bench.wait(TIMEOUT / 50);
         bench.mempool.pick(&bench.cx, &joint_ballot(0), false, Aim::new(usize::MAX, Duration::ZERO), [].into_iter());

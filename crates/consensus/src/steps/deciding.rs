@@ -88,7 +88,7 @@ impl<D: Disk> Deciding<'_, D> {
         if quorum.statement.kind == Kind::OneB
             && let Some(lead) = self.proposer.get(&quorum.statement.ballot)
         {
-            self.mempool.on_polka(self.cx, lead.lateness());
+            self.mempool.on_polka(lead.lateness());
         }
         // A standby here may lead the partition that waits.
         if self.chain.tree().get(&quorum.statement.block).is_some_and(|node| node.concerns.is_urgent) {
