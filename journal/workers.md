@@ -26,7 +26,16 @@ since the last, or each failed dial would wake them all.
 | One log for a worker | Damage, pruning, backups and old directories would all change. |
 | **A journal of copies of frames, which a start puts back at their positions** | Chosen. The logs' format stays, and a crash in the redo is harmless. |
 
-The price is that a journal which is damaged between a crash and the next start doesn't say whose votes it had. All shared partitions then count as lost.
+A journal that was damaged between a crash and the next start at first didn't say whose votes it had, so all shared partitions counted as lost. One bad bit on each of
+a third of the validators would then have needed a recovery of every partition, where separate logs needed none.
+
+| Option | Verdict |
+|---|---|
+| Each record twice | Twice the bytes, and both copies share a page. |
+| Each log notes in its own files that it relies on the journal | A second sync before the first vote of every partition that wakes. |
+| **Each job ends with a table of where the logs end** | Chosen. It costs 16 bytes for each partition that has been active in the last 5 s. A log that is shorter after the redo gets a gap of its own, so all rules on damage stay as they were. |
+
+If no table follows the damage, as when the newest file is gone, that worker's quarter of the shared partitions counts as lost.
 
 The first version redid a journal before it checked whose folder it wrote to. A start on somebody else's folder was refused as before, but had by then written to that folder and removed the journal, so
 the right folder lacked its last votes. An existing test of foreign folders found that.

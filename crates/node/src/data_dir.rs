@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::Record;
+use chimera_net::Trunk;
 use chimera_ops::Author;
 use chimera_store::{Durability, FolderLock, Store};
 use chimera_types::{Disk, HandoverStore, Hash, Identity, LedgerId, Network, PartitionId, Sets};
@@ -170,13 +171,13 @@ impl DataDir {
     pub fn claim(&self) -> Result<Age> {
         let age = self.check_label()?;
         let check = |folder: &str| {
-            let known = folder.strip_suffix(STORE_SUFFIX).and_then(|name| self.network().partition_named(name));
+            let known = folder.strip_suffix(STORE_SUFFIX).and_then(|name| self.network().combination_named(name));
             known.map_or(Ok(()), |partition| self.store(partition).map(drop))
         };
-        if journals::redo(&self.path, check)? {
-            tracing::warn!("found damage in a journal, so every shared partition's log may lack votes. Check the disk");
-            let is_shared = |partition: &PartitionId| self.network().ledgers_of(*partition).len() > 1;
-            for partition in self.partitions()?.into_iter().filter(is_shared) {
+        for trunk in journals::redo(&self.path, check)? {
+            tracing::warn!("the end of a journal is lost, so its partitions' logs may lack votes. Check the disk");
+            let is_its_own = |partition: &PartitionId| Trunk::of(&self.network(), *partition) == trunk;
+            for partition in self.partitions()?.into_iter().filter(is_its_own) {
                 self.mark_lost(partition)?;
             }
         }

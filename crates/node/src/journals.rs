@@ -2,12 +2,13 @@
 //!
 //! They exist only while the process runs, and after it was killed.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use chimera_net::Waker;
+use chimera_net::{COMMON_TRUNKS, Trunk, Waker};
 use chimera_store::{Journal, OsDirectory, Redo, Store};
 
 use crate::data_dir::names_in;
@@ -33,7 +34,7 @@ pub(crate) struct SharedLog {
 
 impl SharedLog {
     pub fn begin(data_dir: &Path, number: u8, zeros_ahead: bool, writes: Writes, worker: Waker) -> Result<SharedLog> {
-        let folder = OsDirectory::in_locked(&data_dir.join(format!("{number}{SUFFIX}")))?;
+        let folder = OsDirectory::in_locked(&path_of(data_dir, number))?;
         let journal = Journal::open_in(Arc::new(folder.with_zeros_ahead(zeros_ahead)))?;
         Ok(SharedLog { journal, writes, worker, waiting: Vec::new() })
     }
@@ -65,23 +66,35 @@ impl SharedLog {
     }
 }
 
+fn path_of(data_dir: &Path, number: u8) -> PathBuf {
+    data_dir.join(format!("{number}{SUFFIX}"))
+}
+
 fn journals_in(data_dir: &Path) -> Result<Vec<PathBuf>> {
     let names = names_in(data_dir)?.into_iter().filter(|name| name.as_encoded_bytes().ends_with(SUFFIX.as_bytes()));
     Ok(names.map(|name| data_dir.join(name)).collect())
 }
 
-/// Completes the logs of a process that was killed. Returns whether a journal is damaged, so that any of them may lack votes.
+/// Completes the logs of a process that was killed. Returns the workers whose partitions may lack votes without showing it.
 ///
 /// `check` must refuse a folder that is somebody else's, or the journal would be spent on that one.
-pub(crate) fn redo(data_dir: &Path, check: impl Fn(&str) -> Result<()>) -> Result<bool> {
-    let mut is_damaged = false;
-    for path in journals_in(data_dir)? {
+pub(crate) fn redo(data_dir: &Path, check: impl Fn(&str) -> Result<()>) -> Result<Vec<Trunk>> {
+    let (mut in_doubt, folders) = (Vec::new(), names_in(data_dir)?);
+    for number in 0..COMMON_TRUNKS {
+        let path = path_of(data_dir, number);
+        if !files::exists(&path)? {
+            continue;
+        }
         let redo = Redo::read(Store::open_read_only(&path)?)?;
-        redo.stores().try_for_each(&check)?;
-        redo.stores().try_for_each(|name| redo.apply(name, &OsDirectory::in_locked(&data_dir.join(name))?))?;
-        is_damaged |= redo.is_damaged;
+        let present = folders.iter().filter_map(|name| name.to_str()).filter(|name| redo.concerns(name));
+        let stores = BTreeSet::from_iter(present.chain(redo.stores()));
+        stores.iter().try_for_each(|name| check(name))?;
+        for name in stores {
+            redo.apply(name, Arc::new(OsDirectory::in_locked(&data_dir.join(name))?))?;
+        }
+        in_doubt.extend(redo.may_lack_any.then_some(Trunk::Common(number)));
     }
-    Ok(is_damaged)
+    Ok(in_doubt)
 }
 
 /// Reads a store in somebody else's data directory, with what only its journals have. That takes a copy in `scratch`.
@@ -89,9 +102,9 @@ pub(crate) fn read_store(store: &Path, scratch: &Path) -> Result<Store> {
     let (data_dir, name) = store.parent().zip(store.file_name()).context("it is in no data directory")?;
     for path in journals_in(data_dir)? {
         let redo = Redo::read(Store::open_read_only(&path)?)?;
-        if let Some(name) = redo.stores().find(|other| *other == name) {
+        if let Some(name) = name.to_str().filter(|name| redo.concerns(name)) {
             chimera_store::copy_in_use(store, scratch)?;
-            redo.apply(name, &OsDirectory::in_locked(scratch)?)?;
+            redo.apply(name, Arc::new(OsDirectory::in_locked(scratch)?))?;
             return Ok(Store::open_read_only(scratch)?);
         }
     }

@@ -4,9 +4,13 @@
 //! store writes its own files seconds later, in one job, and the copies are then dropped. After a crash, [`Redo`] puts them
 //! where that job would have, so nothing else needs to know of journals, and the logs stay apart.
 //!
+//! Each job ends with a table of where those logs end that rely on the journal. So damage to the journal becomes damage to
+//! just the logs whose frames it has taken, as if they had written those themselves.
+//!
 //! ```text
 //! record   the length of the store's name u16 | that name | one or more runs
 //! run      the segment's header | offset u32 | length u32 | frames, as they lie there
+//! table    0 u16 | for each store: the hash of its name, cut to a u64 | where its log ends u64
 //! ```
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,11 +19,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::{Buf, Bytes};
-use chimera_types::{Disk, Position};
+use chimera_types::{Disk, Hash, Position};
 
 use crate::format::{self, Frame, HEADER_BYTES, Header, HeaderCopy, SPARE_SUFFIX};
 use crate::writer::{self, Append};
 use crate::{Access, Directory, Durability, Job, Store, StoreError, Ticket};
+
+/// No store has an empty name.
+const TABLE: &[u8] = &[0; 2];
 
 /// How far a store's writes have come, for any thread.
 #[derive(Default)]
@@ -40,6 +47,10 @@ pub(crate) struct Cover {
 }
 
 impl Cover {
+    fn is_written(&self) -> bool {
+        self.progress.written.load(Ordering::Acquire) >= self.ticket
+    }
+
     pub fn complete(&self) {
         self.progress.journaled_end.store(self.end, Ordering::Release);
         self.progress.journaled.store(self.ticket, Ordering::Release);
@@ -52,6 +63,13 @@ pub struct Journal {
     needed: VecDeque<(Position, Cover)>,
     /// Those that no job has taken yet.
     buffered: Vec<Cover>,
+    /// The newest of each store's, by [`key_of`] its name.
+    newest: BTreeMap<u64, Cover>,
+}
+
+fn key_of(name: &str) -> u64 {
+    let hash = Hash::of("chimera/4/store", &name);
+    u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
 }
 
 impl Journal {
@@ -60,7 +78,7 @@ impl Journal {
         let mut log = Store::open_in(directory, Durability::Synced)?;
         // The first job makes the first file, before any vote waits for that.
         log.append(Bytes::new());
-        Ok(Journal { log, needed: VecDeque::new(), buffered: Vec::new() })
+        Ok(Journal { log, needed: VecDeque::new(), buffered: Vec::new(), newest: BTreeMap::new() })
     }
 
     /// Has the next job complete all of a store's writes so far. Returns false if they are large or include a piece of a
@@ -71,12 +89,18 @@ impl Journal {
             return false;
         };
         self.needed.push_back((self.log.append(record.into()), cover.clone()));
+        self.newest.insert(key_of(name), cover.clone());
         self.buffered.push(cover);
         true
     }
 
     /// All that is buffered, unless there is nothing or the last job hasn't succeeded yet.
     pub fn take_job(&mut self) -> Option<Job> {
+        if self.log.is_writing() || self.log.ticket() == self.log.written() {
+            return None;
+        }
+        let ends = self.newest.iter().flat_map(|(key, cover)| [key, &cover.end]).flat_map(|word| word.to_le_bytes());
+        self.log.append(Bytes::from_iter(TABLE.iter().copied().chain(ends)));
         self.log.take_job().map(|job| Job { covers: std::mem::take(&mut self.buffered), ..job })
     }
 
@@ -86,8 +110,8 @@ impl Journal {
 
     /// Has the next job drop what the stores have in their own files by now.
     pub fn trim(&mut self) {
-        let is_written = |(_, cover): &(_, Cover)| cover.progress.written.load(Ordering::Acquire) >= cover.ticket;
-        let count = self.needed.iter().take_while(|record| is_written(record)).count();
+        self.newest.retain(|_, cover| !cover.is_written());
+        let count = self.needed.iter().take_while(|(_, cover)| cover.is_written()).count();
         if count > 0 {
             self.needed.drain(..count);
             self.log.drop_before(self.needed.front().map_or(Position::MAX, |(position, _)| *position));
@@ -131,30 +155,48 @@ fn read_record(mut record: Bytes) -> Option<(String, Vec<Run>)> {
 /// What a journal had when its process ended.
 pub struct Redo {
     runs: BTreeMap<String, Vec<Run>>,
-    /// Synced records are lost, and nothing says whose they were.
-    pub is_damaged: bool,
+    /// The last table, if synced records are lost.
+    ends: BTreeMap<u64, Position>,
+    /// Synced records are lost, and so is every table that would say whose they were.
+    pub may_lack_any: bool,
 }
 
 impl Redo {
     pub fn read(mut journal: Store) -> Result<Redo, StoreError> {
-        let mut runs = BTreeMap::<_, Vec<_>>::new();
+        let (mut runs, mut table) = (BTreeMap::<_, Vec<_>>::new(), (0, Bytes::new()));
         for position in journal.recovered() {
-            if let Some((name, more)) = journal.read(position).and_then(read_record) {
+            let Some(record) = journal.read(position) else { continue };
+            if record.starts_with(TABLE) {
+                table = (position, record.slice(TABLE.len()..));
+            } else if let Some((name, more)) = read_record(record) {
                 runs.entry(name).or_default().extend(more);
             }
         }
         journal.check_reads()?;
-        Ok(Redo { runs, is_damaged: !journal.take_damage().gaps.is_empty() })
+        let damage_end = journal.take_damage().gaps.iter().map(|gap| gap.end).max();
+        let ends = table.1.chunks_exact(16).map(|mut row| (row.get_u64_le(), row.get_u64_le()));
+        let ends = ends.filter(|_| damage_end.is_some()).collect();
+        Ok(Redo { runs, ends, may_lack_any: damage_end > Some(table.0) })
     }
 
+    /// The stores whose frames it has.
     pub fn stores(&self) -> impl Iterator<Item = &str> {
         self.runs.keys().map(String::as_str)
     }
 
+    /// Whether it has frames of this store, or may have lost some.
+    pub fn concerns(&self, name: &str) -> bool {
+        self.runs.contains_key(name) || self.ends.contains_key(&key_of(name))
+    }
+
     /// Completes a store that isn't open. This can be repeated, also after a crash in it.
-    pub fn apply(&self, name: &str, store: &dyn Directory) -> Result<(), StoreError> {
+    pub fn apply(&self, name: &str, store: Arc<dyn Directory>) -> Result<(), StoreError> {
         let runs = self.runs.get(name).map_or(&[][..], Vec::as_slice);
-        apply(runs, store).map_err(|cause| StoreError::io(store.name(), "complete the log", cause))
+        apply(runs, &*store).map_err(|cause| StoreError::io(store.name(), "complete the log", cause))?;
+        match self.ends.get(&key_of(name)) {
+            Some(&end) => Store::open_in(store, Durability::Synced)?.close_after(end),
+            None => Ok(()),
+        }
     }
 }
 

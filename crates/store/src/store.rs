@@ -261,6 +261,16 @@ impl Store {
         self.flush()
     }
 
+    /// Records that the log once reached `end`. What it lacks of that is damage from now on.
+    pub(crate) fn close_after(mut self, end: Position) -> Result<(), StoreError> {
+        if self.end >= end {
+            return Ok(());
+        }
+        self.end = end;
+        self.append_floor();
+        self.close()
+    }
+
     fn flush(&mut self) -> Result<(), StoreError> {
         self.check_reads()?;
         self.ticket += 1;

@@ -513,8 +513,8 @@ fn a_store_in_use_can_be_read_and_is_left_as_it_was() {
 
 fn redo(journal: &MemoryDirectory, folders: &[MemoryDirectory]) -> Result<(), StoreError> {
     let redo = Redo::read(open(journal))?;
-    assert!(!redo.is_damaged);
-    (0..folders.len()).try_for_each(|name| redo.apply(&name.to_string(), &folders[name]))
+    assert!(!redo.may_lack_any);
+    (0..folders.len()).try_for_each(|name| redo.apply(&name.to_string(), Arc::new(folders[name].clone())))
 }
 
 #[test]
@@ -555,11 +555,39 @@ fn a_journal_hides_no_loss_of_its_own_or_of_a_store() {
         redo(&disk, std::slice::from_ref(&folder)).unwrap();
         assert_eq!(open(&folder).damaged(), is_damaged);
     }
-    disk.tamper(FIRST_SEGMENT, |bytes| bytes[100] ^= 1).unwrap();
-    assert!(Redo::read(open(&disk)).unwrap().is_damaged);
+    disk.remove(FIRST_SEGMENT).unwrap();
+    assert!(Redo::read(open(&disk)).unwrap().may_lack_any);
 
     store.put_piece(Hash::of_bulk(b"piece"), "piece".into());
     assert!(!journal.cover("0", &mut store), "a later record would be durable before the piece");
+}
+
+#[test]
+fn a_bad_bit_anywhere_in_a_journal_damages_at_most_one_log_and_no_loss_is_silent() {
+    let (disk, folders) = (MemoryDirectory::default(), [(); 4].map(|()| MemoryDirectory::default()));
+    let (mut journal, mut stores) = (Journal::open_in(Arc::new(disk.clone())).unwrap(), folders.each_ref().map(open));
+    fill(&mut stores[0], 1, 40);
+    let (mut counts, mut last_job) = ([1, 0, 0, 0], 0);
+    for name in [0, 1, 0, 2, 3] {
+        // Damage to the last job looks like a torn write, in any log.
+        disk.tamper(FIRST_SEGMENT, |bytes| last_job = bytes.iter().rposition(|&byte| byte > 0).unwrap_or(0)).ok();
+        stores[name].append(record(name, 40));
+        counts[name] += 1;
+        assert!(journal.cover(&name.to_string(), &mut stores[name]));
+        journal.take_job().unwrap().run().unwrap();
+    }
+    let mut harmed = BTreeSet::new();
+    for at in (12..last_job).step_by(4) {
+        let (disk, folders) = (disk.copy(), folders.each_ref().map(MemoryDirectory::copy));
+        disk.tamper(FIRST_SEGMENT, |bytes| bytes[at] ^= 1).unwrap();
+        (0..2).for_each(|_| redo(&disk, &folders).unwrap());
+        let mut after = folders.each_ref().map(open);
+        let lacking = Vec::from_iter((0..4).filter(|&name| contents(&mut after[name]).len() < counts[name]));
+        assert_eq!(Vec::from_iter((0..4).filter(|&name| after[name].damaged())), lacking, "byte {at}");
+        assert!(lacking.len() <= 1);
+        harmed.extend(lacking);
+    }
+    assert_eq!(Vec::from_iter(harmed), [0, 1, 2]);
 }
 
 proptest! {
