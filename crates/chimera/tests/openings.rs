@@ -141,3 +141,23 @@ fn an_account_reads_what_others_have_in_a_partition_that_it_has_never_used() {
     assert_eq!(found["pools"][0]["elsewhere"], json!({"air+hotel": 3, "bus+hotel": 2, "hotel": 100}));
     assert!(!has_opened(&net, "hotel+rail"));
 }
+
+/// Neither a new folder nor the name of its owner is synced before the first vote, so a power cut can take them.
+#[test]
+fn validators_that_are_killed_return_without_a_new_partitions_folder_or_with_no_disk() {
+    let net = up("1");
+    book(&net, "first", "air+hotel");
+    for (lost, other) in [("air+hotel.store", "b"), ("air+hotel.store/owner.toml", "c"), ("", "d")] {
+        net.control().ask(Request::Kill("a".into())).unwrap();
+        let path = net.validator("a").data_dir.join(lost);
+        std::fs::remove_file(&path).or_else(|_| std::fs::remove_dir_all(&path)).unwrap();
+        net.control().ask(Request::Start("a".into())).unwrap();
+        eventually("its return", || (net.run("status --stop", &[other]).code == 0).then_some(()));
+        // Every quorum now has its vote.
+        net.control().ask(Request::Kill(other.into())).unwrap();
+        book(&net, other, "air+hotel");
+        assert_eq!(state(&net, 1, "first", "air+hotel"), "booked");
+        net.control().ask(Request::Start(other.into())).unwrap();
+        eventually("the other's return", || (net.run("status --stop a", &[]).code == 0).then_some(()));
+    }
+}

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use chimera_consensus::Record;
 use chimera_store::{Durability, Store};
-use chimera_types::{Disk, Hash, Identity, Network, PartitionId, ProofError, Sets};
+use chimera_types::{Disk, Hash, Identity, LedgerId, Network, PartitionId, ProofError, Sets};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, Existing, PRIVATE, Stored};
@@ -119,8 +119,15 @@ pub(crate) fn claim_handovers(
 /// Judges a folder that names no owner, as those of 0.1.0 don't.
 fn is_foreign(folder: &Path, network: &Arc<Network>, partition: PartitionId) -> Result<bool> {
     let (mut store, mut sets) = (Store::open(folder, Durability::Synced)?, Sets::new(network.clone(), partition));
+    if partition.is_opened() {
+        // It has no first sets of its own, but any quorum under its base chains' will do.
+        let first = |&ledger: &LedgerId| network.set_at_origin(network.base_chain(ledger), ledger).clone();
+        sets = Sets::starting(network.clone(), partition, sets.ledgers().iter().map(first).collect());
+    }
     let verdicts = store.recovered().into_iter().filter_map(|position| match Record::read(&mut store, position)? {
-        Record::Handover(handover) if handover.set.id.epoch == 1 => Some(sets.adopt(&handover).map(drop)),
+        Record::Handover(handover) if handover.set.id.epoch == 1 && !partition.is_opened() => {
+            Some(sets.adopt(&handover).map(drop))
+        }
         Record::Quorum(quorum) | Record::Authenticated(quorum) => Some(sets.verify(&quorum).map(drop)),
         _ => None,
     });
