@@ -29,6 +29,7 @@ pub(crate) fn tells_of_blocks(message: &Message) -> bool {
             | LongBlocks(_)
             | Slice { .. }
             | Submit(_)
+            | SubmitAfter(..)
             | Complain(_)
             | Quorum(_)
             | Status(_)

@@ -186,6 +186,8 @@ pub const VOTES_BURIED_MAX: Duration = ms(1_000);
 
 /// How long a leader keeps a peer's entry. The sender offers it again if it still matters.
 pub const QUEUED_ENTRY_LIFETIME: Duration = ms(5_000);
+/// How long a leader keeps an entry back for an import. Pulled units are kept for their booking about as long.
+pub const IMPORT_AWAITED_FOR: Duration = ms(1_000);
 /// A sender whose oldest entry has waited this long has a backlog, which its payments pass.
 pub const BACKLOG_FROM: Duration = ms(40);
 /// Every validator of a ledger carries the same entries, so each gives the leader time to carry its own.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
     Ballot, Block, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId, Mac, Network, Quorum, Secret,
-    SetId, Signature, Signers, Statement, Step, Vote,
+    SetId, Signature, Signers, Statement, Step, Transit, Vote,
 };
 
 use crate::acceptor::Mark;
@@ -151,6 +151,8 @@ pub enum Message {
     OpeningVote(Vote),
     /// Asks for a ledger's opening, and for the handovers of its base chain that lead there from this set.
     FetchOpening(SetId),
+    /// An entry for the leader, which is of use only once these transfers are imported.
+    SubmitAfter(Entry, Vec<Transit>),
 }
 
 /// Stands for a [`Message::Snapshot`] or [`Message::Export`] that no frame holds.

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Application, Block, Disk, Entry, Hash, Height, Identity, LedgerId, Party, Proof, SetId, Sets, Validator, Vote,
+    Application, Block, Disk, Entry, Hash, Height, Identity, LedgerId, Party, Proof, SetId, Sets, Transit, Validator,
+    Vote,
 };
 
 use self::dormancy::Dormancy;
@@ -153,7 +154,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Quorum(quorum) => deciding!(self).on_quorum(from, quorum),
             Message::Spoiled(statement) => gathering!(self).on_spoiled(&statement),
             Message::PartialPolka(votes) => voting!(self).on_partial_polka(from, votes),
-            Message::Submit(entry) => submitting!(self).on_submit(from, entry),
+            Message::Submit(entry) => submitting!(self).on_submit(from, entry, Vec::new()),
+            Message::SubmitAfter(entry, awaited) => submitting!(self).on_submit(from, entry, awaited),
             Message::NoRoom(hash) => submitting!(self).on_no_room(from, &hash),
             Message::Complain(entry) => submitting!(self).on_complaint(from, entry),
             Message::Unknown => {
@@ -371,6 +373,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// It may be ordered more than once. A marketplace's entry waits while the partition is solo.
     pub fn submit(&mut self, entry: Entry) -> Result<Hash, Refusal> {
         submitting!(self).submit(entry)
+    }
+
+    /// Like that, but the leader keeps it back for a moment, to order it right after the import of these transfers.
+    pub fn submit_after(&mut self, entry: Entry, awaited: Vec<Transit>) -> Result<Hash, Refusal> {
+        submitting!(self).submit_after(entry, awaited)
     }
 
     /// Like [`Replica::submit`], for an entry that every validator of its ledger has an equivalent of. It is offered

@@ -181,6 +181,11 @@ impl Application for Stub {
         }
     }
 
+    /// Each of account 0's batches brings one.
+    fn transfers_after(&self, next: &[Entry], _: LedgerId, _: PartitionId) -> u64 {
+        next.iter().filter(|entry| matches!(entry, Entry::Application(bytes) if bytes[0] == 0)).count() as u64
+    }
+
     fn execute(&mut self, _: &Draft, _: &[Entry]) -> Result<Execution, String> {
         Err("the stub executes nothing".into())
     }

@@ -11,12 +11,21 @@ use crate::config::HOT_CHUNKS_DEFAULT;
 use crate::executor::execute::Failure;
 use crate::inventory::Inventory;
 use crate::local::import::Checks;
+use crate::local::opened::Opened;
 use crate::policy::restoring::Page;
 use crate::state::track::Track;
 
 impl Application for Inventory {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         self.screen(entry)
+    }
+
+    fn transfers_after(&self, next: &[Entry], ledger: LedgerId, from: PartitionId) -> u64 {
+        let brought = next.iter().filter_map(|entry| match Opened::new(&self.network, self.partition, entry)? {
+            Opened::Import(import) if (import.ledger, import.source()) == (ledger, from) => Some(import.brings()),
+            _ => None,
+        });
+        brought.fold(self.received_so_far(ledger, from), u64::max)
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {

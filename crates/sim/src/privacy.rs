@@ -75,7 +75,7 @@ impl World {
         let reveals = match message {
             Message::Proposal(proposal) => is_whole(&proposal.block),
             Message::Blocks { blocks, .. } => blocks.iter().any(is_whole),
-            Message::Piece(_) | Message::Submit(_) | Message::Complain(_) => true,
+            Message::Piece(_) | Message::Submit(_) | Message::SubmitAfter(..) | Message::Complain(_) => true,
             _ => false,
         };
         let to_gateway = KEYS.gateways.iter().any(|gateway| to.contains(&gateway.identity()));

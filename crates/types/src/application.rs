@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{Draft, Entry, Epoch, Hash, Header, Identity, LedgerId, PartitionId, Results, ValidatorSet, Workers};
@@ -23,6 +24,15 @@ impl Party {
     pub fn account(name: &str) -> Party {
         Party::Account(Hash::of("chimera/1/party", name))
     }
+}
+
+/// Something is on its way until partition `to` has received `count` transfers of `ledger` from `from`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transit {
+    pub ledger: LedgerId,
+    pub from: PartitionId,
+    pub to: PartitionId,
+    pub count: u64,
 }
 
 /// What a leader must know to place an entry in a block.
@@ -149,6 +159,12 @@ pub trait PieceStore: Send + Sync {
 pub trait Application {
     /// Screens an entry for the leader's queue, against the most recently executed state. Never sees a marker.
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection>;
+
+    /// How many of a ledger's transfers will have come `from` another partition, once the `next` entries follow the most
+    /// recently executed block. Only the order of a leader's entries rests on it.
+    fn transfers_after(&self, _next: &[Entry], _ledger: LedgerId, _from: PartitionId) -> u64 {
+        u64::MAX
+    }
 
     /// Executes a block on the state that its parents give, and keeps it under the hash of `Header { draft, results }`.
     ///

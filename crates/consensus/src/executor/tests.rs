@@ -49,7 +49,7 @@ fn a_proposal_without_outcomes_is_blamed_on_its_sender_however_old_the_clock_mak
     let Modules { mempool, cx, outbox, app, chain, quota, .. } = &mut modules;
     let around =
         &mut crate::mempool::Surroundings { cx, outbox, app: &mut **app, tree: chain.tree(), quota, routes, patience };
-    let entry = mempool.submit(around, Stub::batch(1, 0, 100, 0)).unwrap();
+    let entry = mempool.submit(around, Stub::batch(1, 0, 100, 0), Vec::new()).unwrap();
     (modules.app.withholder, modules.cx.mirrors) = (Some(Withholder(entry)), true);
     modules.cx.now.wall_ms = block.header.draft.time_ms + 4_500;
 

@@ -149,6 +149,7 @@ impl Gossip {
             Message::Follow { .. }
             | Message::Ask { .. }
             | Message::Submit(_)
+            | Message::SubmitAfter(..)
             | Message::Complain(_)
             | Message::Fetch { .. } => {
                 around.outbox.send([from], Message::Unknown);

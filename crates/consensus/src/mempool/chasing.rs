@@ -44,10 +44,20 @@ impl Mempool {
         }
         if to.extract_if(.., |peer| *peer == cx.me).count() > 0 && item.included_in.is_none() {
             let (entry, bytes, carried) = (item.entry.clone(), item.bytes, item.role == Role::Carried);
-            let (sender, submitter) = (cx.me, None);
-            self.queue.push(Queued { entry, hash: *hash, bytes, admission, sender, submitter, carried, born_at: now });
+            let (sender, submitter, awaited) = (cx.me, None, Vec::new());
+            self.queue.push(Queued {
+                entry,
+                hash: *hash,
+                bytes,
+                admission,
+                sender,
+                submitter,
+                carried,
+                awaited,
+                born_at: now,
+            });
         }
-        around.outbox.send(to, Message::Submit(item.entry.clone()));
+        around.outbox.send(to, item.submission(now));
     }
 
     /// The leader has dropped an entry, which so waits behind no other. That excuses nothing: its time runs on.
@@ -95,6 +105,7 @@ impl Mempool {
     pub fn on_timer(&mut self, around: &mut Surroundings) {
         let now = around.cx.now.monotonic;
         self.queue.sweep(now);
+        self.end_waits(around.app, &[], now);
         if around.routes.values().any(|route| route.is_restricted) {
             self.queue.remove_if(|queued| around.bars(&queued.entry, queued.admission));
         }
@@ -198,7 +209,7 @@ fn is_ignored(around: &Surroundings, item: &Tracked, backlog: Duration, as_of: D
     let Some(offered_at) = item.offered_at.filter(|_| item.admission.is_some()) else { return false };
     // A block is no excuse for ever, since the leader may have shown it to this replica alone.
     let deciding = DECIDING_TIMEOUTS * route.timeout * u32::from(item.included_in.is_some());
-    let waited = as_of.saturating_sub(offered_at + route.lag + deciding);
+    let waited = as_of.saturating_sub(offered_at.max(item.awaits_until()) + route.lag + deciding);
     // A validator's fellows have the same entries and see for themselves, unless it is the one that is cut off.
     // They take turns, since each complaint goes to all.
     // Of markers, they share only the one that replaces a stuck lock, whose nonce is the decided block.

@@ -4,6 +4,7 @@
 //! to every validator. Those pass the entry on and watch it, and the pacemaker learns from them how long it has waited.
 //! A leader keeps what it is offered in a [`queue`] that is fair among accounts.
 
+mod awaiting;
 mod chasing;
 mod queue;
 mod room;
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use chimera_types::{
     Admission, Application, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Entry, Hash, Height, Identity, LedgerId, Party,
-    Rejection, Served,
+    Rejection, Served, Transit,
 };
 
 pub(crate) use self::queue::{Aim, Picked};
@@ -214,15 +215,21 @@ pub(crate) struct Mempool {
 
 /// Taking entries in.
 impl Mempool {
-    pub fn submit(&mut self, around: &mut Surroundings, entry: Entry) -> Result<Hash, Refusal> {
-        self.track_own(around, entry, Role::Own)
+    pub fn submit(&mut self, around: &mut Surroundings, entry: Entry, awaited: Vec<Transit>) -> Result<Hash, Refusal> {
+        self.track_own(around, entry, Role::Own, awaited)
     }
 
     pub fn carry(&mut self, around: &mut Surroundings, entry: Entry) -> Result<Hash, Refusal> {
-        self.track_own(around, entry, Role::Carried)
+        self.track_own(around, entry, Role::Carried, Vec::new())
     }
 
-    fn track_own(&mut self, around: &mut Surroundings, entry: Entry, role: Role) -> Result<Hash, Refusal> {
+    fn track_own(
+        &mut self,
+        around: &mut Surroundings,
+        entry: Entry,
+        role: Role,
+        awaited: Vec<Transit>,
+    ) -> Result<Hash, Refusal> {
         let (hash, now) = (entry.hash(), around.cx.now.monotonic);
         if let Some(item) = self.get_mut(&hash) {
             item.role = if item.role == Role::Carried { item.role } else { role };
@@ -235,7 +242,7 @@ impl Mempool {
                 Err(Rejection::Early) => None,
                 verdict => Some(verdict.map_err(Refusal::Rejected)?),
             };
-            let mut item = Tracked::new(entry, hash, role, admission, now);
+            let mut item = Tracked { awaited, ..Tracked::new(entry, hash, role, admission, now) };
             item.offer_at += if waits { item.turn_delay(around.cx) } else { Duration::ZERO };
             self.track(item);
         }
@@ -246,7 +253,14 @@ impl Mempool {
     }
 
     /// The sender offers an entry again if it is refused. So one that is early isn't kept, to be screened again and again.
-    pub fn on_submit(&mut self, around: &mut Surroundings, from: Identity, submitter: Submitter, entry: Entry) {
+    pub fn on_submit(
+        &mut self,
+        around: &mut Surroundings,
+        from: Identity,
+        submitter: Submitter,
+        entry: Entry,
+        awaited: Vec<Transit>,
+    ) {
         if !around.may_send(&from, &entry) {
             return;
         }
@@ -271,7 +285,9 @@ impl Mempool {
             {
                 around.outbox.send([next], Message::Submit(entry.clone()));
             }
+            let awaited = self.still_awaited(around, submitter, awaited);
             self.queue.push(Queued {
+                awaited,
                 entry,
                 hash,
                 bytes,
@@ -367,7 +383,7 @@ impl Mempool {
     /// The entries for the next block, leaving out those that its undecided ancestors hold.
     pub fn pick<'a>(
         &mut self,
-        cx: &Context,
+        (cx, app): (&Context, &dyn Application),
         ballot: &Ballot,
         essential_only: bool,
         aim: Aim,
@@ -376,7 +392,12 @@ impl Mempool {
         for node in ancestors.take_while(|node| !node.committed && node.decided_through.is_empty()) {
             self.mark_included(&node.entry_hashes, node.hash);
         }
-        self.queue.pick(ballot, essential_only, aim, cx.now.monotonic)
+        let now = cx.now.monotonic;
+        let picked = self.queue.pick(ballot, essential_only, aim, now);
+        match self.end_waits(app, &picked.entries, now) {
+            true => self.queue.pick_more(picked, ballot, essential_only, aim, now),
+            false => picked,
+        }
     }
 
     /// A polka has shown this leader how far `behind` the validators are.

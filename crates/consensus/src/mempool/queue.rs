@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chimera_types::{
-    Admission, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Committee, Entry, Hash, Identity, LedgerId, Party,
+    Admission, BLOCK_BYTES_MAX, BLOCK_WORK_MAX, Ballot, Committee, Entry, Hash, Identity, LedgerId, Party, Transit,
 };
 
 use super::room::Room;
@@ -71,6 +71,8 @@ pub(super) struct Queued {
     /// `None` is this replica, which holds the entry anyway.
     pub submitter: Option<Submitter>,
     pub carried: bool,
+    /// It has no turn while any of these is still to be imported.
+    pub awaited: Vec<Transit>,
     pub born_at: Duration,
 }
 
@@ -113,6 +115,8 @@ pub(super) struct Queue {
     entries: BTreeMap<u64, Queued>,
     by_hash: BTreeMap<(Hash, Option<Submitter>), u64>,
     arrivals: u64,
+    /// The entries that await an import.
+    awaiting: BTreeSet<u64>,
     flows: BTreeMap<Flow, FlowQueue>,
     /// How much the flow that went last had been served.
     clock: u64,
@@ -127,6 +131,8 @@ pub(crate) struct Picked {
     pub entries: Vec<Entry>,
     pub hashes: Vec<Hash>,
     pub has_own_business: bool,
+    bytes: usize,
+    work: u64,
 }
 
 impl Picked {
@@ -171,6 +177,7 @@ impl Queue {
             self.room.usage.add(bytes, cost);
             self.room.sent.entry(validator).or_default().add(bytes, cost);
         }
+        self.awaiting.extend((!queued.awaited.is_empty()).then_some(self.arrivals));
         self.by_hash.insert((queued.hash, queued.submitter), self.arrivals);
         self.entries.insert(self.arrivals, queued);
     }
@@ -185,7 +192,8 @@ impl Queue {
     /// Gives an entry that is waiting already a place in this submitter's lane too.
     pub fn push_again(&mut self, hash: &Hash, sender: Identity, submitter: Submitter, born_at: Duration) {
         if let Some(arrival) = self.find(hash) {
-            self.push(Queued { sender, submitter: Some(submitter), born_at, ..self.entries[&arrival].clone() });
+            let (submitter, awaited) = (Some(submitter), Vec::new());
+            self.push(Queued { sender, submitter, awaited, born_at, ..self.entries[&arrival].clone() });
         }
     }
 
@@ -196,6 +204,7 @@ impl Queue {
     fn remove_place(&mut self, arrival: u64) -> Option<Queued> {
         let queued = self.entries.remove(&arrival)?;
         self.by_hash.remove(&(queued.hash, queued.submitter));
+        self.awaiting.remove(&arrival);
         let ((flow_id, lane_id), bytes, cost) = (queued.place(), queued.bytes, queued.cost());
         let flow = self.flows.get_mut(&flow_id)?;
         let lane = flow.lanes.get_mut(&lane_id)?;
@@ -237,6 +246,13 @@ impl Queue {
         }
     }
 
+    /// Gives their turns to the entries whose wait `is_over`, and returns whether there were any.
+    pub fn end_waits(&mut self, mut is_over: impl FnMut(&Queued) -> bool) -> bool {
+        let ended = Vec::from_iter(self.awaiting.extract_if(.., |arrival| is_over(&self.entries[arrival])));
+        ended.iter().for_each(|arrival| _ = self.entries.get_mut(arrival).map(|queued| queued.awaited.clear()));
+        !ended.is_empty()
+    }
+
     pub fn remove_if(&mut self, is_barred: impl Fn(&&Queued) -> bool) {
         for hash in self.entries.values().filter(is_barred).map(|queued| queued.hash).collect::<Vec<_>>() {
             self.remove(&hash);
@@ -248,7 +264,8 @@ impl Queue {
         let fits = |owner: Option<LedgerId>| owner.map_or(ballot.is_joint(), |owner| ballot.rank(owner).is_some());
         let heads = flow.lanes.iter().filter(|((_, owner, _), _)| fits(*owner)).filter_map(|(_, lane)| {
             let mut entries = lane.arrivals.iter().map(|arrival| (arrival, &self.entries[arrival]));
-            let (arrival, head) = entries.find(|(_, queued)| queued.admission.essential || !essential_only)?;
+            let is_due = |queued: &Queued| queued.awaited.is_empty() && (queued.admission.essential || !essential_only);
+            let (arrival, head) = entries.find(|(_, queued)| is_due(queued))?;
             Some(((lane.served + head.cost(), arrival), head))
         });
         heads.min_by_key(|(turn, _)| *turn).map(|(_, head)| head)
@@ -262,6 +279,17 @@ impl Queue {
 
     /// Takes out the entries for the next block. It ends at the first that doesn't fit, which then leads the next one.
     pub fn pick(&mut self, ballot: &Ballot, essential_only: bool, aim: Aim, now: Duration) -> Picked {
+        self.pick_more(Picked::default(), ballot, essential_only, aim, now)
+    }
+
+    pub fn pick_more(
+        &mut self,
+        mut picked: Picked,
+        ballot: &Ballot,
+        essential_only: bool,
+        aim: Aim,
+        now: Duration,
+    ) -> Picked {
         let turn_of = |queue: &Queue, id: Flow| {
             let flow = queue.flows.get(&id).filter(|_| queue.throttle.allows(id, now))?;
             queue
@@ -269,7 +297,7 @@ impl Queue {
                 .map(|head| (flow.served + head.cost(), id, head.hash, head.submitter))
         };
         let mut turns: BTreeSet<_> = self.flows.keys().filter_map(|&id| turn_of(self, id)).collect();
-        let (mut picked, mut bytes, mut work) = (Picked::default(), 0, 0);
+        let (mut bytes, mut work) = (picked.bytes, picked.work);
         while let Some((served, id, hash, submitter)) =
             turns.pop_first().filter(|_| work < aim.work && bytes < aim.bytes)
         {
@@ -295,7 +323,7 @@ impl Queue {
             picked.entries.extend(self.remove(&hash).map(|queued| queued.entry));
             turns.extend(turn_of(self, id));
         }
-        picked
+        Picked { bytes, work, ..picked }
     }
 }
 
@@ -325,6 +353,7 @@ mod tests {
             sender,
             submitter,
             carried: false,
+            awaited: Vec::new(),
             born_at: Duration::ZERO,
         });
         hash

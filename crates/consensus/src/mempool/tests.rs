@@ -47,12 +47,12 @@ impl Bench {
 
     fn submit(&mut self, from: u8, entry: Entry) {
         let (from, submitter) = (secret(from).identity(), Submitter::Party(party(from)));
-        self.with(|mempool, around| mempool.on_submit(around, from, submitter, entry));
+        self.with(|mempool, around| mempool.on_submit(around, from, submitter, entry, Vec::new()));
     }
 
     fn relay(&mut self, from: u8, entry: Entry) {
         let from = secret(from).identity();
-        self.with(|mempool, around| mempool.on_submit(around, from, Submitter::Validator(from), entry));
+        self.with(|mempool, around| mempool.on_submit(around, from, Submitter::Validator(from), entry, Vec::new()));
     }
 
     /// The validators but this one.
@@ -65,7 +65,7 @@ impl Bench {
         let aim = Aim::new(usize::MAX, Duration::ZERO);
         let block = || {
             self.cx.now.monotonic += TIMEOUT;
-            self.mempool.pick(&self.cx, &joint_ballot(0), false, aim, [].into_iter()).entries
+            self.mempool.pick((&self.cx, &self.app), &joint_ballot(0), false, aim, [].into_iter()).entries
         };
         std::iter::repeat_with(block).take_while(|entries| !entries.is_empty()).flatten().collect()
     }
@@ -99,7 +99,13 @@ fn a_peers_early_entry_is_screened_once_and_a_full_queue_screens_nothing() {
     assert_eq!(
         bench
             .mempool
-            .pick(&bench.cx, &joint_ballot(0), false, Aim::new(usize::MAX, Duration::ZERO), [].into_iter())
+            .pick(
+                (&bench.cx, &bench.app),
+                &joint_ballot(0),
+                false,
+                Aim::new(usize::MAX, Duration::ZERO),
+                [].into_iter()
+            )
             .entries[0],
         Stub::batch(2, 0, 100, 0)
     );
@@ -266,7 +272,13 @@ fn a_second_account_does_not_hold_the_first_back_while_validators_keep_up() {
         }
         bench.submit(GATEWAY, Stub::batch(1, 0, 20_000, number));
         bench.wait(TIMEOUT / 50);
-        bench.mempool.pick(&bench.cx, &joint_ballot(0), false, Aim::new(usize::MAX, Duration::ZERO), [].into_iter());
+        bench.mempool.pick(
+            (&bench.cx, &bench.app),
+            &joint_ballot(0),
+            false,
+            Aim::new(usize::MAX, Duration::ZERO),
+            [].into_iter(),
+        );
         assert!(bench.mempool.is_empty(), "batch {number} waits");
     }
 }
@@ -276,7 +288,7 @@ fn a_leader_says_what_it_drops_and_that_is_offered_again_as_soon_as_there_is_roo
     let (mut leader, mut sender) = (Bench::new(true), Bench::new(false));
     let entries = Vec::from_iter((0..102).map(|number| Stub::batch(1, 0, 100_000, number)));
     for entry in &entries {
-        sender.with(|mempool, around| assert!(mempool.submit(around, entry.clone()).is_ok()));
+        sender.with(|mempool, around| assert!(mempool.submit(around, entry.clone(), Vec::new()).is_ok()));
         leader.submit(GATEWAY, entry.clone());
     }
     let sent = |bench: &mut Bench| Vec::from_iter(bench.outbox.take_messages().into_iter().map(|(_, message)| message));
@@ -287,4 +299,48 @@ fn a_leader_says_what_it_drops_and_that_is_offered_again_as_soon_as_there_is_roo
     sender.mempool.on_block(&sender.cx, Hash::ZERO, &[entries[0].hash()], &[]);
     sender.wait(TIMEOUT / 50);
     assert_eq!(sent(&mut sender), [Message::Submit(entries[100].clone())]);
+}
+
+fn after(count: u64) -> Vec<Transit> {
+    let (from, to) = (chimera_types::PartitionId::listed(0), crate::testing::JOINT);
+    vec![Transit { ledger: A, from, to, count }]
+}
+
+#[test]
+fn an_entry_follows_the_import_that_it_awaits_in_one_block_and_holds_up_no_other() {
+    let mut bench = Bench::new(true);
+    let [first, second, plain] = [0, 1, 2].map(|number| Stub::batch(1, 0, 100, number));
+    let (from, submitter, import) =
+        (secret(GATEWAY).identity(), Submitter::Party(party(GATEWAY)), Stub::batch(0, 0, 900, 0));
+    for (entry, count) in [(&first, 1), (&second, 2)] {
+        bench.with(|mempool, around| mempool.on_submit(around, from, submitter, entry.clone(), after(count)));
+    }
+    assert!(!bench.mempool.has_work_for(&bench.cx, &joint_ballot(0), false));
+    bench.submit(GATEWAY, plain.clone());
+    bench.relay(bench.peers()[0], import.clone());
+    let block = |bench: &mut Bench| {
+        let aim = Aim::new(usize::MAX, Duration::ZERO);
+        bench.mempool.pick((&bench.cx, &bench.app), &joint_ballot(0), false, aim, [].into_iter()).entries
+    };
+    assert_eq!(block(&mut bench), [plain, import, first]);
+    assert_eq!(block(&mut bench), []);
+    bench.wait(crate::durations::IMPORT_AWAITED_FOR);
+    assert!(bench.mempool.has_work_for(&bench.cx, &joint_ballot(0), false));
+    assert_eq!(block(&mut bench), [second]);
+}
+
+#[test]
+fn a_complaint_ends_the_wait_for_an_import_and_none_is_made_while_that_may_last() {
+    let (mut leader, mut sender, entry) = (Bench::new(true), Bench::new(false), Stub::batch(1, 0, 100, 0));
+    sender.with(|mempool, around| assert!(mempool.submit(around, entry.clone(), after(1)).is_ok()));
+    sender.wait(crate::durations::IMPORT_AWAITED_FOR - TIMEOUT / 10);
+    let sent = sender.outbox.take_messages();
+    assert!(!sent.is_empty() && sent.iter().all(|(_, sent)| *sent == Message::SubmitAfter(entry.clone(), after(1))));
+    sender.wait(2 * TIMEOUT);
+    assert!(sender.outbox.take_messages().iter().any(|(_, sent)| *sent == Message::Complain(entry.clone())));
+
+    let (from, submitter) = (secret(GATEWAY).identity(), Submitter::Party(party(GATEWAY)));
+    leader.with(|mempool, around| mempool.on_submit(around, from, submitter, entry.clone(), after(1)));
+    leader.relay(leader.peers()[0], entry.clone());
+    assert_eq!(leader.drain(), [entry]);
 }

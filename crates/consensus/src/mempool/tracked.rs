@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chimera_types::{Admission, Entry, Hash, Height, LedgerId, Party, Served};
+use chimera_types::{Admission, Entry, Hash, Height, LedgerId, Party, Served, Transit};
 
 use super::queue::BLOCK_WORK_AIM;
 use super::throttle::{COSTLY_FROM, price_of};
@@ -34,6 +34,8 @@ pub(super) struct Tracked {
     pub role: Role,
     /// `None` while the application calls it early.
     pub admission: Option<Admission>,
+    /// The transfers that a leader should import first.
+    pub awaited: Vec<Transit>,
     pub born_at: Duration,
     /// Since when the current leader owes it.
     pub offered_at: Option<Duration>,
@@ -58,6 +60,7 @@ impl Tracked {
             hash,
             role,
             admission,
+            awaited: Vec::new(),
             born_at: now,
             offered_at: None,
             offer_at: now,

@@ -169,7 +169,7 @@ impl Lead {
         let (frugal, aim) = (self.is_frugal(facts, ballot), Aim::new(self.window.block_bytes(), pause));
         let mut picked = match bare || (ballot.is_joint() && facts.quota.must_settle(facts.snapshots.is_pending(cx))) {
             true => Default::default(),
-            false => mempool.pick(cx, ballot, frugal, aim, tree.chain(ledger, &parent.hash)),
+            false => mempool.pick((cx, app), ballot, frugal, aim, tree.chain(ledger, &parent.hash)),
         };
         if !bare && needs_snapshot(facts, ballot, parent) {
             picked.add_if_room(Entry::SnapshotRequest);

@@ -1,6 +1,6 @@
 //! Gives the mempool this replica's entries and its peers', and tells it who leads.
 
-use chimera_types::{Disk, Entry, Hash, Identity, LedgerId};
+use chimera_types::{Disk, Entry, Hash, Identity, LedgerId, Transit};
 
 use super::gossiping::gossiping;
 use crate::facts::facts;
@@ -25,7 +25,11 @@ impl<D: Disk> Submitting<'_, D> {
     }
 
     pub fn submit(&mut self, entry: Entry) -> Result<Hash, Refusal> {
-        self.with_mempool(|mempool, around| mempool.submit(around, entry))
+        self.submit_after(entry, Vec::new())
+    }
+
+    pub fn submit_after(&mut self, entry: Entry, awaited: Vec<Transit>) -> Result<Hash, Refusal> {
+        self.with_mempool(|mempool, around| mempool.submit(around, entry, awaited))
     }
 
     pub fn carry(&mut self, entry: Entry) -> Result<Hash, Refusal> {
@@ -34,7 +38,7 @@ impl<D: Disk> Submitting<'_, D> {
 
     /// One of the next leaders keeps an entry too. Any validator passes a follower's on, since only that follower may have
     /// lost the leader.
-    pub fn on_submit(&mut self, from: Identity, entry: Entry) {
+    pub fn on_submit(&mut self, from: Identity, entry: Entry, awaited: Vec<Transit>) {
         let leads = self.proposer.leads_any();
         if !leads {
             gossiping!(self).prompt(from);
@@ -43,7 +47,7 @@ impl<D: Disk> Submitting<'_, D> {
         if let Some(submitter) = self.followers.submitter_of(self.cx, self.app, &from)
             && (keeps || (!self.cx.mine().is_empty() && self.mempool.would_pass_on(submitter)))
         {
-            self.with_mempool(|mempool, around| mempool.on_submit(around, from, submitter, entry));
+            self.with_mempool(|mempool, around| mempool.on_submit(around, from, submitter, entry, awaited));
         }
     }
 

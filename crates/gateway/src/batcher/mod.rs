@@ -3,6 +3,7 @@
 mod repeats;
 mod write;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use chimera_consensus::{Output, Refusal};
 use chimera_inventory::Receipts;
 use chimera_ops::wire::{Body, Key};
 use chimera_ops::{Assurance, Author, BatchSigner, BookingState, OpError, Reach, Reason};
-use chimera_types::{Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret};
+use chimera_types::{Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret, Transit};
 
 use self::repeats::Repeats;
 pub use self::write::{Pulling, Vetted, Write};
@@ -33,11 +34,21 @@ const REVIEW_INTERVAL_MS: u64 = 50;
 /// Once a write is in a batcher, its `wait_ms` counts from the service's time 0.
 type Writes = Vec<Box<Write>>;
 
+/// A leader keeps the order of each one's batches, which vouch for each other.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lane {
+    /// Under overload, all but new bookings.
+    Passing,
+    Ordinary,
+    /// Bookings whose pulled units are still on their way.
+    Awaiting,
+}
+
 pub struct Batcher {
     author: Author,
     identity: Identity,
-    /// Under overload the second signs all but new bookings, in batches of their own that pass the others at the leader.
-    signers: [BatchSigner; 2],
+    /// One for each [`Lane`].
+    signers: [BatchSigner; 3],
     /// New bookings wait here for room, and all else goes into the next batch.
     backlog: Backlog<Box<Write>>,
     repeats: Repeats,
@@ -98,7 +109,8 @@ impl Batcher {
     ) -> Batcher {
         Batcher {
             identity: secret.identity(),
-            signers: [secret.clone(), secret].map(|secret| batch_signer(network, partition, author.clone(), secret)),
+            signers: [secret.clone(), secret.clone(), secret]
+                .map(|secret| batch_signer(network, partition, author.clone(), secret)),
             author,
             backlog: Backlog::new(gate),
             repeats: Repeats::default(),
@@ -250,20 +262,24 @@ impl Batcher {
         rest.iter_mut().for_each(|write| write.sealed = sealed);
         let (is_operator, account_era) = (self.operator().is_some(), app.era());
         let (date_ms, is_crowded) = (app.batch_date(self.operator()), !is_operator && self.backlog.is_narrowed());
-        let passes = |write: &Write| is_crowded && !write.books();
-        rest.sort_by_key(|write| !passes(write));
+        let lane_of = |write: &Write| match write {
+            _ if write.awaits_import() => Lane::Awaiting,
+            _ if is_crowded && !write.books() => Lane::Passing,
+            _ => Lane::Ordinary,
+        };
+        rest.sort_by_key(|write| lane_of(write));
         let era_of = |write: &Write| if is_operator { write.operator_era() } else { account_era };
         let mut ahead = self.batches.values().map(|batch| batch.sent.work).sum();
-        while let Some((era, is_passing)) = rest.first().map(|write| (era_of(write), passes(write))) {
-            let alike = rest.iter().take_while(|write| (era_of(write), passes(write)) == (era, is_passing));
-            let signer = &mut self.signers[usize::from(is_passing)];
+        while let Some((era, lane)) = rest.first().map(|write| (era_of(write), lane_of(write))) {
+            let alike = rest.iter().take_while(|write| (era_of(write), lane_of(write)) == (era, lane));
+            let signer = &mut self.signers[lane as usize];
             signer.date_ms = Some(date_ms);
             let (entry, count) = signer.seal(era, alike.map(|write| &write.command));
             let Entry::Application(bytes) = entry.clone() else { unreachable!("a batch is an application's entry") };
             let mut writes: Writes = rest.drain(..count).collect();
             writes.iter_mut().enumerate().for_each(|(position, write)| write.position = position);
             context.replica.app_mut().note_own_batch(&bytes);
-            match context.replica.submit(entry) {
+            match context.replica.submit_after(entry, take_awaited(&mut writes)) {
                 Ok(hash) => {
                     let expires_ms = writes.iter().map(|write| write.wait_ms).min().unwrap_or(u64::MAX);
                     self.next_review_ms = self.next_review_ms.min(expires_ms);
@@ -476,6 +492,15 @@ fn congested_for(ledger: LedgerId, body: &Body, context: &Context) -> Option<Par
         }
         _ => None,
     })
+}
+
+/// The last transfer that any of them awaits on each channel.
+fn take_awaited(writes: &mut Writes) -> Vec<Transit> {
+    let pulling = writes.iter_mut().filter_map(|write| write.pulling.as_mut());
+    let mut awaited = Vec::from_iter(pulling.flat_map(|pulling| std::mem::take(&mut pulling.awaited)));
+    awaited.sort_unstable_by_key(|transit| (transit.ledger, transit.from, Reverse(transit.count)));
+    awaited.dedup_by_key(|transit| (transit.ledger, transit.from));
+    awaited
 }
 
 fn fail(writes: Writes, error: &OpError, context: &mut Context) {

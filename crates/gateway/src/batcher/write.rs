@@ -7,7 +7,7 @@ use std::time::Instant;
 use chimera_inventory::{Holdings, Inventory, Receipts};
 use chimera_ops::wire::{Body, Command, PoolDigest};
 use chimera_ops::{Assurance, CountQuery, ErrorCode, Holding, OpError, Outcome, PoolNames, Reason, Salt, Seniority};
-use chimera_types::{Epoch, Height, LedgerId, Network, PartitionId};
+use chimera_types::{Epoch, Height, LedgerId, Network, PartitionId, Transit};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::reply::{Answer, Certified, Reply, SharedProof};
@@ -50,6 +50,8 @@ pub struct Pulling {
     pub pulls: u32,
     /// By partition, the read that it began when it first came there.
     pub reads: BTreeMap<PartitionId, u64>,
+    /// What must arrive before its leader orders it. Only its next batch says so.
+    pub awaited: Vec<Transit>,
     /// What its last pulls of quota have counted.
     pub holdings: Holdings,
     /// Where the account booked the most during its last round of quota.
@@ -77,6 +79,7 @@ impl Pulling {
             rounds,
             pulls,
             reads,
+            awaited: Vec::new(),
             holdings,
             busiest: None,
             forecast: Some(Holdings::new()),
@@ -108,6 +111,10 @@ impl Write {
     pub(super) fn waits_for_room(&self) -> bool {
         let is_fresh = self.put_off.is_none() && self.pulling.is_none() && self.ordinary_work().is_some();
         is_fresh && self.books()
+    }
+
+    pub(super) fn awaits_import(&self) -> bool {
+        self.pulling.as_ref().is_some_and(|pulling| !pulling.awaited.is_empty())
     }
 
     pub(super) fn books(&self) -> bool {

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use chimera_inventory::{Headrooms, plan};
+use chimera_inventory::{Headrooms, Plan, plan};
 use chimera_ops::{Ask, Reason};
 use chimera_types::{LedgerId, PartitionId};
 
@@ -24,7 +24,7 @@ impl PullTask {
         let listings = &self.round.listings;
         let asks = match planned {
             Ok(plan) if listings.values().all(|(pools, _)| pools.values().all(|pool| !pool.may_bar)) => {
-                Vec::from_iter(plan.into_iter().map(|((source, ledger), needs)| (source, ledger, Ask::Units(needs))))
+                return self.open_with(plan, peers, context);
             }
             _ => Vec::from_iter(
                 listings
@@ -34,6 +34,12 @@ impl PullTask {
         };
         self.next_round(Step::SeekUnits);
         self.open(asks, peers, context);
+    }
+
+    pub(super) fn open_with(&mut self, plan: Plan, peers: Peers, context: &Context) {
+        self.next_round(Step::SeekUnits);
+        let asks = plan.into_iter().map(|((source, ledger), needs)| (source, ledger, Ask::Units(needs)));
+        self.open(asks.collect(), peers, context);
     }
 
     /// At home: lays out these pulls and those that open the partition. The steps below follow once it is open.

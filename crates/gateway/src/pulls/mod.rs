@@ -10,6 +10,7 @@ mod first_use;
 mod forecast;
 mod gains;
 mod introducing;
+mod quick;
 mod quota;
 mod sender;
 mod strangers;

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use chimera_consensus::Output;
-use chimera_inventory::Transit;
 use chimera_ops::wire::{Body, Command, PoolDigest};
 use chimera_ops::{Ask, BatchSigner, Reason};
-use chimera_types::{Entry, Hash, Height, LedgerId, PartitionId};
+use chimera_types::{Entry, Hash, Height, LedgerId, PartitionId, Transit};
 
 use crate::view::Context;
 

@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use chimera_inventory::{Headrooms, Holdings, Listing, PULL_LIFE_MS, Supply, Transit, has_rival_legs};
+use chimera_inventory::{Headrooms, Holdings, Listing, PULL_LIFE_MS, Supply, has_rival_legs};
 use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
 use chimera_ops::{Ask, CountQuery, OpError, Pull, Reason, Seniority};
-use chimera_types::{Hash, Height, LedgerId, PartitionId};
+use chimera_types::{Hash, Height, LedgerId, PartitionId, Transit};
 
 use super::gains::{Gains, Watch};
 use super::sender::{DARK_AFTER_MS, Heard, Sender, Ticket};
@@ -71,10 +71,17 @@ pub(super) struct Round {
     pub tallies: BTreeMap<(LedgerId, PoolDigest), Vec<CountQuery>>,
     /// Some pull has brought something, or may if it is tried again.
     pub has_hope: bool,
+    /// While its pulls may be all that the booking needs: how many are still to be granted, and what those have sent.
+    pub along: Option<(usize, Vec<Transit>)>,
 }
 
 pub(super) enum Step {
+    /// At a base chain: notes what can be pulled from it, which needs no fresh read.
+    Glance(LedgerId),
+    PullFromBases,
     SeekUnits,
+    /// Has the booking sent while its units are on their way, if all of its pulls were granted.
+    SendAlong,
     SeekQuota,
     Pause(Instant),
     Look(LedgerId),
@@ -251,12 +258,22 @@ impl PullTask {
             return Progress::Book;
         }
         while let Some((_, step)) = self.steps.pop_if(|(place, _)| *place == context.partition) {
+            if let (Step::Await(transit), Some((_, awaited))) = (&step, &mut self.round.along)
+                && transit.to == self.home
+            {
+                awaited.push(*transit);
+                continue;
+            }
             if self.must_wait(&step, senders, context) {
                 self.steps.push((context.partition, step));
                 return Progress::Wait;
             }
             match step {
+                Step::SeekUnits if self.pulling().rounds == 1 => self.glance_at_bases(peers, context),
+                Step::Glance(ledger) if can_pull(senders, ledger, context) => self.glance(ledger, context),
+                Step::PullFromBases => self.pull_from_bases(peers, context),
                 Step::SeekUnits => self.seek_units(peers, context),
+                Step::SendAlong => self.send_along(),
                 Step::SeekQuota => self.seek_quota(peers, context),
                 Step::Look(ledger) => self.look(ledger, can_pull(senders, ledger, context), context),
                 Step::FindHolders(ledger) => {

@@ -7,10 +7,10 @@
 //! It can't see a source that is closed to the account, or an opened one that the account hasn't used,
 //! so the ledger's validators look at that in its place.
 
-use chimera_inventory::{Headrooms, Listing, Sight, Supply, Transit, plan, short_leg};
+use chimera_inventory::{Headrooms, Listing, Sight, Supply, plan, short_leg};
 use chimera_ops::wire::PoolRef;
 use chimera_ops::{Ask, Grounds, Reason, Units};
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{LedgerId, PartitionId, Transit};
 
 use super::sender::Heard;
 use super::strangers::is_opening;
@@ -23,11 +23,17 @@ fn sources_of<'a>(ledger: LedgerId, all: impl IntoIterator<Item = &'a (Partition
 }
 
 impl PullTask {
-    pub(super) fn seek_units(&mut self, peers: Peers, context: &Context) {
+    /// At home: the ledgers of which the booking names a pool that is shared, or may be.
+    pub(super) fn lacking_ledgers(&mut self, context: &Context) -> Vec<LedgerId> {
         let (app, mut ledgers) = (context.replica.app(), context.ledgers().to_vec());
         ledgers.retain(|&ledger| {
             !(app.shared_pools(self.bundle(), ledger).is_empty() && app.lacking_pools(self.bundle(), ledger).is_empty())
         });
+        ledgers
+    }
+
+    pub(super) fn seek_units(&mut self, peers: Peers, context: &Context) {
+        let ledgers = self.lacking_ledgers(context);
         let mut sources = self.begin_round(ledgers.into_iter(), Closure::Confirmed, peers, context);
         sources.sort_unstable_by_key(|&(source, ledger)| (source != context.network.base_chain(ledger), source));
         self.steps.push((self.home, Step::Decide));
@@ -80,6 +86,7 @@ impl PullTask {
 
     /// A sibling's units come by way of the base chain.
     pub(super) fn hear_of_units(&mut self, ledger: LedgerId, heard: &Heard, context: &Context) {
+        self.round.along.iter_mut().for_each(|(open, _)| *open = open.saturating_sub(heard.result.is_ok().into()));
         let stop = heard.result.ok().map(|transit| (transit.to, ledger));
         let stop = stop.filter(|stop| self.round.followed.contains(stop));
         self.steps.extend(stop.map(|(base, _)| (base, Step::FollowOn(ledger))));
@@ -140,9 +147,7 @@ impl PullTask {
             Ok(plan) => {
                 self.doubt(Reason::Busy, plan.keys().map(|&(source, _)| source));
                 let Some(plan) = self.heed_caps(plan, (&own, &pullable), peers, context) else { return };
-                self.next_round(Step::SeekUnits);
-                let ask = |((source, ledger), needs)| (source, Step::Ask(ledger, Ask::Units(needs)));
-                self.steps.extend(plan.into_iter().map(ask));
+                self.pull(plan);
             }
             Err(_) => self.refuse_unless_in_doubt(own, context),
         }

@@ -7,10 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use chimera_inventory::Transit;
 use chimera_node::roll::Survey;
 use chimera_ops::wire::PoolDigest;
-use chimera_types::{Identity, LedgerId, PartitionId, ValidatorSet};
+use chimera_types::{Identity, LedgerId, PartitionId, Transit, ValidatorSet};
 use parking_lot::Mutex;
 
 pub type Pool = (LedgerId, PoolDigest);

@@ -126,6 +126,11 @@ impl Import {
         if plain { work } else { work.max(BLOCK_WORK_MAX) }
     }
 
+    /// How many transfers the channel has once it has these.
+    pub fn brings(&self) -> u64 {
+        self.first + self.transfers.len() as u64
+    }
+
     pub fn brings_units(&self) -> bool {
         self.transfers.iter().flatten().any(|item| matches!(item, Item::Units(_)))
     }

@@ -1,21 +1,12 @@
 //! The units that a mirror has seen leave for another partition, and that may still be on their way.
 
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::PartitionId;
 
 use crate::storage::Tree;
 
 const SWEEP_INTERVAL_MS: u64 = 5_000;
 /// Stands for every pool.
 const ANY_POOL: u32 = u32::MAX;
-
-/// Something is on its way until partition `to` has received `count` transfers of `ledger` from `from`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Transit {
-    pub ledger: LedgerId,
-    pub from: PartitionId,
-    pub to: PartitionId,
-    pub count: u64,
-}
 
 /// A mirror's note of the pools that units have left, since units on their way show in no partition.
 #[derive(Clone, Default)]

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Bundle, Key, PoolDigest, PoolRef, Want};
 use chimera_ops::{Advice, Grounds, Held, Holding, Neighbours, Units};
-use chimera_types::{Height, LedgerId, PartitionId, Rules};
+use chimera_types::{Height, LedgerId, PartitionId, Rules, Transit};
 use smallvec::SmallVec;
 
 use crate::inventory::Inventory;
@@ -15,7 +15,6 @@ use crate::joint::headroom::{
 };
 use crate::joint::stays::are_apart;
 use crate::joint::trial;
-use crate::policy::departures::Transit;
 use crate::policy::policies::rules_digest;
 use crate::pools::change::UNKNOWN_POOL;
 use crate::pools::numbers::number_of;
