@@ -142,8 +142,8 @@ impl PullTask {
         let headrooms = self.headrooms(context);
         match plan(self.bundle(), (&own, &headrooms), &pullable, attempt) {
             Ok(plan) if plan.is_empty() => self.advise(true),
-            // Only its own partition judges the rules, before units are pulled in vain and before a refusal.
-            ref planned if self.fetch_policies(|pool| pool.may_bar || planned.is_err(), context) => {}
+            // Only its own partition judges the rules, before units are pulled in vain.
+            Ok(_) if self.fetch_policies(|pool| pool.may_bar, context) => {}
             Ok(plan) => {
                 self.doubt(Reason::Busy, plan.keys().map(|&(source, _)| source));
                 let Some(plan) = self.heed_caps(plan, (&own, &pullable), peers, context) else { return };
@@ -154,6 +154,10 @@ impl PullTask {
     }
 
     pub(super) fn refuse_unless_in_doubt(&mut self, mut own: Vec<Option<Units>>, context: &mut Context) {
+        // Its block would blame the first pool that it doesn't know.
+        if self.fetch_policies(|_| true, context) {
+            return;
+        }
         context.ledgers().iter().for_each(|&ledger| self.look(ledger, false, context));
         let (app, home, free) = (context.replica.app(), self.home, own.clone());
         app.widen(&mut own, self.bundle(), context.wall_ms);

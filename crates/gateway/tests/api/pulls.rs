@@ -603,3 +603,19 @@ fn a_replacement_keeps_a_room_and_pulls_another_up_to_its_cap() {
     let third = cluster.send(&json!({"op": "book", "key": "c", "replaces": "b", "legs": legs}));
     assert_eq!((third.reason, third.leg), (Some(Reason::MaxPerAccount), Some(3)));
 }
+
+#[test]
+fn a_refusal_for_a_cap_does_not_blame_a_shared_pool_that_its_partition_has_never_had() {
+    let cluster = with_rooms_at_home("0-9", json!({"shared": true}));
+    let stock =
+        json!({"op": "stock", "key": "s", "ledger": "rail", "pool": "capped", "units": "0-9", "partition": "rail"});
+    cluster.commit(RAIL, &stock);
+    let rules = json!({"shared": true, "max_per_account": 1});
+    cluster
+        .commit(RAIL, &json!({"op": "set_rules", "key": "r", "ledger": "rail", "pools": ["capped"], "rules": rules}));
+    let options = ["none", "capped"].map(|pool| json!({"pools": [pool], "count": 2}));
+    let legs = json!([{"ledger": "hotel", "pools": ["room"], "count": 1}, {"ledger": "rail", "any_of": options}]);
+    let refusal =
+        cluster.send(&json!({"op": "book", "key": "k", "legs": legs, "wait_ms": PATIENCE.as_millis() as u64}));
+    assert_eq!((refusal.status, refusal.leg), (Status::Refused, Some(1)), "{refusal:?}");
+}
