@@ -39,7 +39,7 @@ pub(crate) fn next_step(facts: Facts, reader: &Reader, ledger: LedgerId, query: 
     let Facts { cx, chain, pacemaker, rejoin, .. } = facts;
     let (votes, set) = (cx.mine().contains(&ledger), cx.sets().latest(ledger));
     // A snapshot that only a partner has vouched for may be of another past, however high it is.
-    let next_link = || chain.tree().get(&chain.decided(ledger).1)?.child_link(ledger);
+    let next_link = || chain.tree().get(&chain.decided(ledger).1)?.child_link_under(set.id);
     if !cx.sets().has_begun(ledger) {
         None
     } else if !votes || rejoin.is_ready(ledger) {
@@ -51,7 +51,7 @@ pub(crate) fn next_step(facts: Facts, reader: &Reader, ledger: LedgerId, query: 
     } else if rejoin.standing(ledger) == Standing::Starting
         && rejoin.may_trust_log(set, cx.me, pacemaker.progressed_at(ledger), cx.now.monotonic)
         && facts.has_caught_up(ledger)
-        && next_link().is_some_and(|link| link.set == set.id)
+        && next_link().is_some()
     {
         Some(Step::TrustLog)
     } else {

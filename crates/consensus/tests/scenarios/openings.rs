@@ -165,6 +165,18 @@ fn a_lost_disk_rejoins_and_a_restart_of_all_trusts_the_logs() {
 }
 
 #[test]
+fn sides_without_a_block_go_on_after_a_restart_of_all() {
+    let mut cluster = opened();
+    cluster.run(200);
+    (0..8).for_each(|index| cluster.start(index));
+    begin(&mut cluster, (A, 0), 0..4, Standing::Starting);
+    begin(&mut cluster, (B, 0), 4..8, Standing::Starting);
+    cluster.start(GATEWAY);
+    cluster.run(8_000);
+    assert!(cluster.load(200, |_, _| {}) <= 160);
+}
+
+#[test]
 fn a_validator_of_both_ledgers_votes_for_one_only_on_its_own_base_chains_word() {
     let mut cluster = Cluster::unopened(0..4, 3..7);
     begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
