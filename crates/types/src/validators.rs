@@ -135,10 +135,11 @@ impl ValidatorSet {
         self.validators.iter().find(|v| v.card.identity == *identity).map_or(0, |v| v.weight)
     }
 
-    /// Whether these, who must be distinct, have more weight than the fault bound allows to be Byzantine.
+    /// Whether these, who must be distinct, have more weight than the fault bound allows to be Byzantine. Nobody speaks
+    /// for the empty set of a side that hasn't opened.
     pub fn has_correct_among(&self, identities: impl Iterator<Item = Identity>) -> bool {
         let total: u64 = self.validators.iter().map(|validator| u64::from(validator.weight)).sum();
-        3 * identities.map(|identity| u64::from(self.weight_of(&identity))).sum::<u64>() >= total
+        3 * identities.map(|identity| u64::from(self.weight_of(&identity))).sum::<u64>() >= total.max(1)
     }
 
     /// Checks everything but the cards' signatures; see [`Card::check`].
