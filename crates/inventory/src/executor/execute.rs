@@ -305,7 +305,7 @@ impl Inventory {
             Opened::PeerHandover(carried) => drop(side.learn(&self.network, &carried.handover)),
             Opened::Handover(handover) => {
                 if next_set.is_none()
-                    && handover.set.id.epoch == side.summary.set.id.epoch + 1
+                    && handover.set.id.epoch.checked_sub(1) == Some(side.summary.set.id.epoch)
                     && side.take_handover(handover)
                 {
                     *next_set = Some(ValidatorSet::clone(&handover.set));

@@ -112,7 +112,8 @@ impl Inventory {
         let Some(summary) = self.side(ledger).map(|side| &side.decided().summary) else {
             return ExportVersion::default();
         };
-        let handovers = sets.ledgers().iter().map(|&l| u64::from(sets.latest(l).id.epoch - sets.first(l).id.epoch));
+        let handovers =
+            sets.ledgers().iter().map(|&l| u64::from(sets.last_handover(l).map_or(0, |last| last.set.id.epoch)));
         ExportVersion { last_change: summary.channels.last_change(), handovers: handovers.sum() }
     }
 

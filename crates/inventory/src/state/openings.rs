@@ -9,17 +9,13 @@ use std::sync::Arc;
 
 use chimera_ops::Reason;
 use chimera_ops::limits::{ACCOUNT_OPENINGS_MAX, SIDES_MAX};
-use chimera_types::{LedgerId, PartitionId, Scheme};
+use chimera_types::{LedgerId, PartitionId};
 
 use crate::channels::Item;
 use crate::policy::authority::Account;
 use crate::policy::openings::Partners;
 use crate::state::side::Side;
 
-/// With this, any ledgers that allow each other can be booked together with no set-up. It is off because validators don't yet
-/// run an opened partition, so units that were sent to one would never return. Turn it on once they do, and the simulator
-/// passes with openings. Until then only networks with simulated keys open sides. See journal/opening.md.
-const OPENS_ON_REAL_NETWORKS: bool = true;
 /// Accounts leave this many sides to the operator.
 const OPERATOR_SIDES: usize = SIDES_MAX / 8;
 
@@ -58,7 +54,6 @@ impl Side {
         self.partition == self.base
             && self.summary.rules.opens_sides()
             && partition.is_opened()
-            && (OPENS_ON_REAL_NETWORKS || self.network.scheme() != Scheme::Bls)
             && !self.summary.openings.sides.contains_key(&partition)
     }
 
