@@ -5,6 +5,7 @@
 //! unused              `init` has begun here, and no process has started since
 //! backup              empty: this is a backup, and no process has started on it
 //! additions           the last addition to the network that the process has taken on, and since when the key has this disk
+//! births              which sides had opened before the key had this disk, and where it has voted on it
 //! LEDGER.joined       empty: the validator has been in that ledger, so it runs the ledger's partitions
 //! PARTITION.store/    a partition's log and snapshot, and in `owner.toml` whose they are
 //!   parties           in a gateway's, a digest of the accounts and operators whose records it has

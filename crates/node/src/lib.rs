@@ -6,6 +6,7 @@
 
 mod additions;
 mod backup;
+mod births;
 mod census;
 mod config;
 mod contacts;
@@ -49,6 +50,7 @@ mod worker;
 mod writes;
 
 pub use backup::{back_up, copy_archive};
+pub use births::Births;
 pub use census::Connected;
 pub use chimera_consensus::{Now, Output};
 pub use chimera_net::VERSION;

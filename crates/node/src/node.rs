@@ -19,6 +19,7 @@ use crate::launcher::Launcher;
 use crate::lookout::{self, SharedLookout};
 use crate::metrics::Metrics;
 use crate::pool::Pools;
+use crate::sides::Sides;
 use crate::worker::{self, Porch};
 use crate::{Config, Handle, Hook, Replica, last_votes, read_checkpoint_for, read_key, read_network};
 
@@ -132,6 +133,7 @@ impl<R: Send + 'static> Node<R> {
         let age = claim(&data, validates)?;
         let additions = Additions::open(&data, &config.genesis, validates)?;
         data.mark_used()?;
+        let sides = Sides::open(data.path(), additions.is_first_disk())?.into();
 
         let (connected, shutdown, doors, handovers, grow) = Default::default();
         let (duties, genesis, metrics) = (Arc::new(duties).into(), config.genesis.clone(), Metrics::new());
@@ -174,7 +176,7 @@ impl<R: Send + 'static> Node<R> {
             taken_parcels: Default::default(),
             divergences: Default::default(),
             newest_sets: Default::default(),
-            sides: Default::default(),
+            sides,
         });
         let weak = Arc::downgrade(&launcher);
         shared.follow.get_or_init(|| Box::new(move |id| weak.upgrade().map_or(Ok(()), |launcher| launcher.follow(id))));

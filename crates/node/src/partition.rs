@@ -47,6 +47,7 @@ pub(crate) struct Partition<H: Hook> {
     is_on_probation: bool,
     /// All sides that this process has opened here have begun.
     has_begun: bool,
+    has_voted: bool,
     peers: Peers,
     keeper: Keeper,
     frames: Frames,
@@ -186,6 +187,7 @@ impl<H: Hook> Partition<H> {
             replica,
             turn_at: Duration::ZERO,
             has_begun: false,
+            has_voted: false,
             is_on_probation: !launcher.is_wanted(id),
             peers: Peers::new(launcher.config.seeds.clone(), launcher.contacts.clone(), shared.lineages.clone()),
             keeper,
@@ -459,6 +461,9 @@ impl<H: Hook> Partition<H> {
         while let Some(letter) = self.storage.release(replica.disk_mut()) {
             if let (Some(last_votes), Message::Vote(vote, _)) = (&mut self.last_votes, &letter.1) {
                 last_votes.note(vote);
+                if !std::mem::replace(&mut self.has_voted, true) {
+                    self.launcher.note_vote(self.id);
+                }
             }
             self.send(links, letter);
         }

@@ -2,16 +2,21 @@
 //!
 //! A validator or an archive learns them from its own ledgers' base chains, after each start anew, and never from a peer.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
 use chimera_consensus::{Now, Standing};
 use chimera_types::{Application, LedgerId, PartitionId, SetId};
 
+use crate::births::Births;
+use crate::files::{self, Existing, PRIVATE, Stored};
 use crate::launcher::{Birth, Launcher};
 use crate::{Hook, Replica};
+
+const BIRTHS: &str = "births";
 
 #[derive(Default)]
 pub(crate) struct Sides {
@@ -19,11 +24,21 @@ pub(crate) struct Sides {
     wanted: BTreeMap<PartitionId, BTreeMap<SetId, Standing>>,
     /// That of each base chain's list when it was last read.
     versions: BTreeMap<LedgerId, u64>,
-    /// This run of the process has caught up with their base chains, and has started all that those had opened.
-    current: BTreeSet<LedgerId>,
+    births: Births,
+    /// A task is writing the births, and whether they have changed since it took them.
+    is_storing: bool,
+    has_news: bool,
 }
 
 impl Sides {
+    pub fn open(data_dir: &Path, is_first_disk: bool) -> Result<Sides> {
+        let births = match Stored::read(&data_dir.join(BIRTHS), |bytes| Some(bytes.to_vec()))? {
+            Stored::Whole(bytes) => Births::open(Some(&bytes), is_first_disk),
+            stored => Births::open(None, is_first_disk && stored == Stored::Absent),
+        };
+        Ok(Sides { births, ..Sides::default() })
+    }
+
     pub fn wants(&self, partition: PartitionId) -> bool {
         self.wanted.contains_key(&partition)
     }
@@ -52,9 +67,11 @@ impl<H: Hook> Launcher<H> {
             for (partition, epoch) in base.app().sides().into_iter().filter(|side| duties.may_open(side.0)) {
                 let (mut sides, set) = (self.sides.lock(), SetId { ledger, epoch });
                 let (standing, birth) = match self.validates() {
-                    true if sides.current.contains(&ledger) => (Standing::Ready, Birth::Unvoted),
-                    true if self.additions.is_first_disk() => (Standing::Starting, Birth::Unvoted),
-                    _ => (Standing::Lost, Birth::Unknown),
+                    true if !sides.births.has_logged(partition) => {
+                        (sides.births.standing(ledger, partition), Birth::Unvoted)
+                    }
+                    true => (sides.births.standing(ledger, partition), Birth::Unknown),
+                    false => (Standing::Lost, Birth::Unknown),
                 };
                 if let Entry::Vacant(side) = sides.wanted.entry(partition).or_default().entry(set) {
                     side.insert(standing);
@@ -64,10 +81,36 @@ impl<H: Hook> Launcher<H> {
                 }
             }
         }
-        if base.has_started(ledger) {
-            self.sides.lock().current.insert(ledger);
+        if self.validates() && self.sides.lock().births.note_base_chain(ledger, base) {
+            self.store_births();
         }
         Ok(())
+    }
+
+    /// A vote has been synced to a partition's log.
+    pub fn note_vote(self: &Arc<Self>, partition: PartitionId) {
+        if self.sides.lock().births.note_vote(partition) {
+            self.store_births();
+        }
+    }
+
+    /// One write serves all the changes that have come since the last began.
+    fn store_births(self: &Arc<Self>) {
+        let (mut sides, launcher) = (self.sides.lock(), self.clone());
+        sides.has_news = true;
+        if std::mem::replace(&mut sides.is_storing, true) {
+            return;
+        }
+        self.pools.chores.run(move || {
+            let take_news = || {
+                let mut sides = launcher.sides.lock();
+                sides.is_storing = std::mem::take(&mut sides.has_news);
+                sides.is_storing.then(|| sides.births.encode())
+            };
+            let path = launcher.data.path().join(BIRTHS);
+            std::iter::from_fn(take_news)
+                .try_for_each(|bytes| files::write_file(&path, &bytes, PRIVATE, Existing::Replace))
+        });
     }
 
     /// The network has grown, so a side that was passed over may have become known.
