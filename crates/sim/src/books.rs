@@ -427,7 +427,7 @@ impl World {
 
     fn enter_outcome(&mut self, draft: &Draft, ledger: LedgerId, leaf: &Leaf) -> Verdict {
         let (key, units, network) = (&leaf.key.to_string(), units_of(leaf, ledger), self.network.clone());
-        let named = |name: &str| network.partition_named(name).expect("the workload names real partitions");
+        let named = |name: &str| network.combination_named(name).expect("the workload names real partitions");
         if leaf.verdict.reason.is_some() {
             ensure!(units.is_empty(), "{key} was refused, and took {units:?}");
             self.coverage.reach(Path::Refused);

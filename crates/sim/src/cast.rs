@@ -91,8 +91,8 @@ enum Villainy {
 }
 
 impl Cast {
-    pub fn draw(dice: &mut Dice, theme: Theme, has_newcomer: bool) -> Cast {
-        let ledgers = if !has_newcomer && dice.percent(82) { 2 } else { 3 };
+    pub fn draw(dice: &mut Dice, theme: Theme, has_newcomer: bool, opens: bool) -> Cast {
+        let ledgers = if !has_newcomer && dice.percent(if opens { 60 } else { 82 }) { 2 } else { 3 };
         // A ledger can be wholly Byzantine only if it shares little.
         let (villainy, shared) = match (theme, dice.below(100)) {
             (Theme::Sabotage { .. }, _) => (Villainy::Ledger, &[0, 0, 1][..]),
@@ -109,6 +109,7 @@ impl Cast {
         let mut genesis = genesis(dice, &cards, &weights);
         let newcomer = genesis.ledgers.pop_if(|_| has_newcomer);
         genesis.partitions.retain(|members| members.iter().all(|&ledger| usize::from(ledger) < genesis.ledgers.len()));
+        genesis.partitions.retain(|members| !opens || members.len() == 1);
         let network = Network::with_scheme(genesis, Scheme::Simulated).expect("the drawn genesis is well formed");
         let mut cast = Cast { network, cards, weights, adversaries: BTreeMap::new(), rogue: None, newcomer: None };
         match villainy {

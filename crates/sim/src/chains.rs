@@ -13,6 +13,7 @@ use chimera_types::*;
 use crate::books::Unit;
 use crate::cast::{Cast, ValidatorId, Weights, within_bound};
 use crate::clients::receipts_of;
+use crate::opening::partitions;
 use crate::pulling::is_pull;
 use crate::wire::{Group, group};
 use crate::workload::pool_named;
@@ -74,7 +75,7 @@ impl Chains {
             assured: BTreeSet::new(),
             snapshots: BTreeMap::new(),
         };
-        cast.network.partitions().for_each(|partition| chains.add(cast, partition));
+        partitions(&cast.network).for_each(|partition| chains.add(cast, partition));
         chains
     }
 
@@ -82,13 +83,18 @@ impl Chains {
     pub fn add(&mut self, cast: &Cast, partition: PartitionId) {
         let network = &cast.network;
         for &ledger in network.ledgers_of(partition) {
-            let epoch = network.first_set(partition, ledger).id.epoch;
+            let epoch = network.set_at_origin(partition, ledger).id.epoch;
             self.chains.insert((partition, ledger), Chain { tip: (0, network.origin(partition)), epoch, seen: 0 });
         }
         for ledger in &network.ledgers()[self.latest.len()..] {
             self.weights.insert(ledger.set.id, cast.weights_of(&ledger.set));
             self.latest.push(ledger.set.clone());
         }
+    }
+
+    /// A base chain has opened its side under this set.
+    pub fn begin(&mut self, partition: PartitionId, set: SetId) {
+        self.chains.entry((partition, set.ledger)).and_modify(|chain| chain.epoch = set.epoch);
     }
 
     pub fn seen(&self, partition: PartitionId, ledger: LedgerId) -> Height {

@@ -63,11 +63,12 @@ fn verify(network: &Network, outcome: &Outcome, operation: &Operation, sets: &Se
     ProvenBlock::verify(proof.ok_or(VerifyError::Missing)?, sets)?.check_in(network, outcome, Some(operation).into())
 }
 
-/// Like a real gateway, it sends a move between siblings only once the base chain can reach its destination.
+/// Like a real gateway, it sends a move between siblings only once the base chain can reach or open its destination.
 fn can_be_passed_on(moved: &Move, network: &Network, gateway: &Process) -> bool {
     let ledger = network.ledger_named(&moved.ledger).expect("the workload names real ledgers");
     let reached = gateway.hosts.get(&network.base_chain(ledger)).map(|host| host.replica.app().destinations(ledger));
     [&moved.from, &moved.to].contains(&&moved.ledger)
+        || network.combination_named(&moved.to).is_some_and(PartitionId::is_opened)
         || reached.into_iter().flatten().any(|to| network.partition_name(to) == moved.to)
 }
 
@@ -119,16 +120,24 @@ impl World {
         }
     }
 
-    /// Whether the latest rules leave the order's author any key to sign with.
+    /// Whether the latest rules leave the order's author any key to sign with, and its partition has been told of it.
     pub fn can_be_signed(&self, order: &Order) -> bool {
         let ledgers = self.network.ledgers_of(order.partition).iter().copied();
         let concerned = ledgers.filter(|&ledger| order.author.operator().is_none_or(|own| own == ledger));
         let admitted = |identity| concerned.clone().all(|ledger| self.rules.admits(ledger, &order.author, &identity));
-        KEYS.ring(&order.author).iter().any(|secret| admitted(secret.identity()))
+        let is_known = concerned.clone().all(|ledger| self.is_introduced(&order.author, ledger, order.partition));
+        is_known && KEYS.ring(&order.author).iter().any(|secret| admitted(secret.identity()))
     }
 
     /// Hands each order that is due to a gateway. An unanswered one is due again a little later.
     pub fn send_orders(&mut self) -> Verdict {
+        let is_stranger = |order: &&Order| {
+            let mut ledgers = self.network.ledgers_of(order.partition).iter();
+            order.author.operator().is_none()
+                && !ledgers.all(|&ledger| self.is_introduced(&order.author, ledger, order.partition))
+        };
+        let waiting = self.clients.orders.values().filter(|order| !order.answered && order.partition.is_opened());
+        self.introduce(waiting.filter(is_stranger).map(|order| (order.author.clone(), order.partition)).collect())?;
         let mut batches: Vec<(Seat, Author, Vec<_>)> = Vec::new();
         let gateways: Vec<_> = self.seats().filter(|seat| self.processes[seat.process].validator.is_none()).collect();
         let turn = self.dice.below(gateways.len().max(1));

@@ -202,6 +202,14 @@ paths! {
     IdleWentHome,
     /// A long outage sent shared units to the base chain. That takes small limits.
     SentHome,
+    /// A side opened under a later set than its ledger's first. This and the rest take a network whose partitions open.
+    OpenedAfterHandover,
+    /// A validator began a side that had opened before it had caught up, on a disk that could have had its votes.
+    BegunAfterRestart,
+    /// The same, on a disk that came after the opening.
+    BegunAsLost,
+    /// A validator lost one side's folder, and nothing else.
+    FolderRemoved,
 }
 
 /// How often each path was reached.
@@ -213,9 +221,9 @@ impl Coverage {
         self.0.get(&path).copied().unwrap_or(0)
     }
 
-    /// Of those that the usual limits allow.
+    /// Of those that the ordinary seeds can reach.
     pub fn unreached(&self) -> Vec<Path> {
-        Path::ALL.iter().copied().filter(|&path| path != Path::SentHome && self.count(path) == 0).collect()
+        Path::ALL.iter().copied().filter(|&path| path < Path::SentHome && self.count(path) == 0).collect()
     }
 
     pub(crate) fn reach(&mut self, path: Path) {

@@ -10,6 +10,7 @@ use chimera_consensus::{Manifest, Note, Output, Record, Repairs, Standing};
 use chimera_store::{Access, Directory, Durability, MemoryDirectory, Store, place_of};
 use chimera_types::{Disk, Hash, Height, Kind, LedgerId, PartitionId, Position, Step};
 
+use crate::opening::slot;
 use crate::process::ProcessId;
 use crate::world::{MS, Micros, SECOND, Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -25,10 +26,16 @@ pub struct Contents {
     items: BTreeSet<Hash>,
     /// The last record of votes, and the ledgers that it calls lost.
     votes: Option<(Position, Vec<LedgerId>)>,
+    /// The ledgers for which that record has a vote.
+    voted: Vec<LedgerId>,
     damaged_to: Position,
 }
 
 impl Contents {
+    pub fn new_born() -> Contents {
+        Contents { votes: Some((0, Vec::new())), ..Contents::default() }
+    }
+
     pub fn of(disk: &MemoryDirectory) -> Contents {
         let mut store = Store::open_in(Arc::new(disk.copy()), Durability::Lazy).expect("memory doesn't fail");
         let (mut contents, mut manifests, mut listed) = (Contents::default(), BTreeSet::new(), Vec::new());
@@ -48,7 +55,10 @@ impl Contents {
                 Some(Record::Quorum(quorum)) if quorum.statement.kind == Kind::Snapshot => {
                     contents.items.extend(manifests.get(&quorum.statement.block));
                 }
-                Some(Record::Voter { lost, .. }) => contents.votes = Some((position, lost)),
+                Some(Record::Voter { votes, lost, .. }) => {
+                    contents.votes = Some((position, lost));
+                    contents.voted = votes.marks().map(|(ledger, _)| ledger).collect();
+                }
                 Some(Record::Born) => contents.votes = Some((position, Vec::new())),
                 _ => {}
             }
@@ -121,7 +131,7 @@ impl World {
             if self.dice.percent(crash_chance) {
                 self.crash_until(id, until);
             }
-            let seats: Vec<_> = self.network.partitions().map(|partition| Seat { process: id, partition }).collect();
+            let seats: Vec<_> = self.partitions().map(|partition| Seat { process: id, partition }).collect();
             let harms = (0..self.dice.pick(&[1, 1, 3])).flat_map(|_| &seats);
             let done = harms.map(|&seat| self.damage(seat)).collect::<Result<Vec<_>, _>>()?;
             struck += usize::from(done.contains(&true));
@@ -209,7 +219,7 @@ impl World {
     }
 
     fn disk(&self, seat: Seat) -> &MemoryDirectory {
-        &self.processes[seat.process].disks[seat.partition.index()]
+        &self.processes[seat.process].disks[slot(seat.partition)]
     }
 
     /// Whether each of these is on the disk of another correct validator, in each sound ledger.
@@ -253,7 +263,9 @@ impl World {
         // A twin can find the other's signature in its own log.
         let correct = self.replica(seat).filter(|_| self.processes[seat.process].adversary.is_none());
         for side in correct.into_iter().flat_map(|replica| replica.status().ledgers) {
-            let lost = contents.may_lack_votes(side.set.ledger);
+            // In an opened partition a log with no vote says nothing until the base chain has.
+            let is_unborn = seat.partition.is_opened() && !contents.voted.contains(&side.set.ledger);
+            let lost = contents.may_lack_votes(side.set.ledger) || is_unborn;
             let agrees = side.standing.is_none_or(|standing| (standing == Standing::Lost) == lost);
             ensure!(agrees, "{seat:?} starts as {:?}, and its latest votes may be missing: {lost}", side.standing);
         }
@@ -266,7 +278,7 @@ impl World {
         let mut unscrubbed = seats.to_vec();
         let first_lives: Vec<_> = self.processes.iter().map(|process| process.life).collect();
         // A gateway that starts one partition afresh restarts the others, which forget what their scrubs had just found.
-        for _ in 0..self.network.partitions().count() {
+        for _ in 0..self.partitions().count() {
             let lives: Vec<_> = self.processes.iter().map(|process| process.life).collect();
             self.scrub_and_await_repairs(&unscrubbed, seats)?;
             unscrubbed.retain(|seat| {

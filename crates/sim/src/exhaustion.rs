@@ -1,6 +1,6 @@
 //! Adversaries that try to fill a shared partition's replicas, and the check that they can't.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use borsh::BorshDeserialize;
@@ -10,6 +10,7 @@ use chimera_types::*;
 
 use crate::adversary::Adversary;
 use crate::cast::GHOSTS;
+use crate::opening::slot;
 use crate::retired::IMPORT_TAG;
 use crate::wire::EVERYONE;
 use crate::world::{Micros, SECOND, Seat, World};
@@ -21,13 +22,9 @@ const BYTES_PER_EARLIER_BLOCK: u64 = 16 << 10;
 /// What a block may be charged beyond its size, and for each pairing that its entries' proofs need.
 const BLOCK_CHARGE: u64 = 6 << 10;
 const PAIRING_CHARGE: u64 = 5_000;
-/// A block that learns of another partition's handovers copies its list of that one's sets, at this much for each ledger.
-const COPIED_SETS_CHARGE: u64 = 4 << 10;
 const PEER_HANDOVER_TAG: u8 = 3;
 /// Solo quorums are charged too, even in rounds that have no block.
 const QUORUMS_BYTES_MAX: u64 = QUOTA_BYTES / 2;
-/// That margin has room for this much of copied sets too, so only more raises the bound.
-const COPIED_BYTES_COVERED: u64 = QUORUMS_BYTES_MAX / 2;
 /// What `docs/guarantees.md` promises, in quotas, for a partition of this many ledgers.
 const MEMORY_MAX: fn(u64) -> u64 = |ledgers| 2 * ledgers + 5;
 const LOG_MAX: fn(u64) -> u64 = |ledgers| 16 + MEMORY_MAX(ledgers);
@@ -49,18 +46,6 @@ pub struct Exhaustion {
     markers: u64,
     began_at: Micros,
     is_over: bool,
-}
-
-/// The handovers of which a block tells `ledger`, each as its partition and its new set.
-fn handovers_for(ledger: LedgerId, block: &Block) -> impl Iterator<Item = (PartitionId, SetId)> {
-    block.entries.iter().filter_map(move |entry| {
-        let (told, handover) = match entry {
-            Entry::Handover(handover) => (handover.set.id.ledger, handover.clone()),
-            Entry::Application(bytes) => borsh::from_slice(bytes.strip_prefix(&[PEER_HANDOVER_TAG])?).ok()?,
-            _ => return None,
-        };
-        (told == ledger).then_some((handover.header.draft.partition, handover.set.id))
-    })
 }
 
 impl World {
@@ -92,10 +77,7 @@ impl World {
                     *partition == seat.partition && links.iter().all(|link| link.set.ledger == side.set.ledger)
                 };
                 let blocks = BTreeMap::from_iter(known.chain(&self.plot.forks)).into_values().filter(is_solo);
-                let (due, copied) = blocks.fold((0, 0), |(due, copied), block| {
-                    (due + self.charge_due_for(block), copied + self.charge_for_copied_sets(block))
-                });
-                let due = due + u64::saturating_sub(copied, COPIED_BYTES_COVERED);
+                let due: u64 = blocks.map(|block| self.charge_due_for(block)).sum();
                 ensure!(
                     side.solo_bytes <= due + QUORUMS_BYTES_MAX,
                     "P6: {seat:?} charges {} bytes for blocks of {due}",
@@ -120,18 +102,6 @@ impl World {
             _ => 0,
         };
         BLOCK_CHARGE + block.size() as u64 + PAIRING_CHARGE * block.entries.iter().map(pairings).sum::<u64>()
-    }
-
-    /// A handover that the ledger's chain has had before copies nothing, and nor does a second one of the same partition.
-    fn charge_for_copied_sets(&self, block: &Block) -> u64 {
-        let ledger = block.header.draft.links[0].set.ledger;
-        let mut news = BTreeSet::from_iter(handovers_for(ledger, block).filter(|(_, set)| set.epoch > 0));
-        if !news.is_empty() {
-            self.ancestors(block).flat_map(|below| handovers_for(ledger, below)).for_each(|old| _ = news.remove(&old));
-        }
-        let sources = BTreeSet::from_iter(news.into_iter().map(|(source, _)| source));
-        let known = self.network.partitions().filter(|partition| sources.contains(partition));
-        COPIED_SETS_CHARGE * known.map(|source| self.network.ledgers_of(source).len() as u64).sum::<u64>()
     }
 
     /// The quota stays as it is.
@@ -245,16 +215,19 @@ impl World {
     fn cook(&mut self, seat: Seat, sets: &[SetId], parent: Hash, below: &Draft) -> Option<Vec<Arc<Block>>> {
         let ledger = sets[0].ledger;
         let marker = Entry::Marker { ledger, nonce: Hash::of("course", &self.now), rejoin: false };
-        let entries = vec![marker, self.ballast(seat, ledger)?, Entry::SnapshotRequest];
+        let (ballast, mut entries) = (self.ballast(seat, ledger)?, self.openings_after(seat, below, sets));
+        let count = if entries.is_empty() { COURSE_BLOCKS } else { 1 };
+        let bytes = count * ballast.size();
+        entries.extend([marker, ballast, Entry::SnapshotRequest]);
         let draft = Draft {
             height: below.height + 1,
             links: sets.iter().map(|&set| Link { set, parent }).collect(),
             body: body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>()),
             ..below.clone()
         };
-        let headers = self.rehearse_line(seat, draft, &entries, COURSE_BLOCKS)?.into_iter();
+        let headers = self.rehearse_line(seat, draft, &entries, count)?.into_iter();
         let blocks: Vec<_> = headers.map(|header| Arc::new(Block { header, entries: entries.clone() })).collect();
-        self.exhaustion.as_mut()?.served += (COURSE_BLOCKS * entries[1].size()) as u64;
+        self.exhaustion.as_mut()?.served += bytes as u64;
         self.plot.forks.extend(blocks.iter().map(|block| (block.header.hash(), block.clone())));
         Some(blocks)
     }
@@ -281,42 +254,11 @@ impl World {
             let held = blocks.flat_map(|block| &block.entries).map(Entry::size).sum::<usize>() as u64;
             let name = &process.name;
             ensure!(held <= MEMORY_MAX(ledgers) * quota_bytes, "P6: {name} holds {held} bytes of blocks in memory");
-            let copy = Arc::new(process.disks[partition.index()].copy());
+            let copy = Arc::new(process.disks[slot(partition)].copy());
             let mut log = Store::open_in(copy, Durability::Lazy).map_err(|error| error.to_string())?;
             let logged: usize = log.recovered().into_iter().filter_map(|at| log.read(at)).map(|r| r.len()).sum();
             ensure!(logged as u64 <= LOG_MAX(ledgers) * quota_bytes, "P6: {name} has {logged} bytes in its log");
         }
-        Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_handover_that_is_news_is_due_a_copy_of_sets() -> Verdict {
-        let mut worlds = (0..).map(|seed| World::new(seed, false));
-        let mut world = worlds.find(|world| world.cast.adversaries.is_empty()).unwrap();
-        world.heal()?;
-        world.order_stock();
-        let mut block = loop {
-            world.churn()?;
-            world.calm_down()?;
-            let blocks = world.chains.blocks.values().map(|known| &*known.block);
-            let told = blocks.filter(|block| {
-                block.header.draft.partition == PartitionId::listed(0) && handovers_for(0, block).count() > 0
-            });
-            if let Some(first) = told.min_by_key(|block| block.header.draft.height) {
-                break first.clone();
-            }
-        };
-        let due = world.charge_for_copied_sets(&block);
-        assert!(due >= 2 * COPIED_SETS_CHARGE);
-        block.entries.extend_from_within(..);
-        assert_eq!(world.charge_for_copied_sets(&block), due);
-        block.header.draft.links[0].parent = block.header.hash();
-        assert_eq!(world.charge_for_copied_sets(&block), 0);
         Ok(())
     }
 }

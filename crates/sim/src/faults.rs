@@ -10,6 +10,7 @@ use crate::adversary::Adversary;
 use crate::cast::{ValidatorId, Weights, within_bound};
 use crate::decay::HEADER_COPY_SUFFIX;
 use crate::dice::Dice;
+use crate::opening::slot;
 use crate::process::{ProcessId, new_disks};
 use crate::theme::Theme;
 use crate::wire::{EVERYONE, Group, Harm, Traffic, Trouble, group};
@@ -188,7 +189,7 @@ impl World {
         let camp = group((0..self.processes.len()).filter(|&id| self.processes[id].camp));
         let choices = [group([victim]), self.some(), camp];
         let (side, partition) =
-            (self.dice.pick(&choices), self.dice.any(self.network.partitions()).unwrap_or(PartitionId::listed(0)));
+            (self.dice.pick(&choices), self.dice.any(self.partitions()).unwrap_or(PartitionId::listed(0)));
         let traffic = if self.dice.percent(20) { Traffic::Partition(partition) } else { Traffic::All };
         let harm = Harm::Lose { percent: 100, refused: false };
         match self.dice.below(4) {
@@ -295,7 +296,7 @@ impl World {
 
     pub fn note_who_has_rejoined(&mut self) {
         let rejoined = |&(id, ledger): &(ValidatorId, LedgerId)| {
-            self.network.partitions().filter(|&p| self.network.ledgers_of(p).contains(&ledger)).all(|partition| {
+            self.partitions_of(ledger).into_iter().all(|partition| {
                 self.processes[id].hosts.get(&partition).is_some_and(|host| {
                     let member = host.replica.sets().latest(ledger).weight_of(&self.cast.cards[id].identity) > 0;
                     member
@@ -334,11 +335,12 @@ impl World {
         self.crash_until(victim, until);
         self.trace(|| format!("{} is rolled back, to before its first start: {born}", self.processes[victim].name));
         self.coverage.reach(if born { Path::BornAgain } else { Path::RolledBack });
-        let process = &mut self.processes[victim];
+        let (partitions, process) = (self.partitions(), &mut self.processes[victim]);
         let sides = |partition| self.network.ledgers_of(partition).iter().map(move |&ledger| (partition, ledger));
         (process.disks, process.tampered) = (disks, true);
-        process.rolled_back = self.network.partitions().flat_map(sides).collect();
+        process.rolled_back = partitions.flat_map(sides).collect();
         process.joined.retain(|_| !born);
+        self.openings.forgotten.retain(|(seat, _)| seat.process != victim);
     }
 
     /// Whether the faulty, with this process, are a whole quorum of some set, which an old disk may take for the latest.
@@ -364,7 +366,12 @@ impl World {
             return;
         }
         self.crash_until(victim, until);
+        let opened = Vec::from_iter(self.partitions().filter(|partition| partition.is_opened()));
+        if wipe && !opened.is_empty() && self.dice.percent(40) {
+            return self.remove_a_folder(victim, &opened);
+        }
         self.trace(|| format!("{} has its disks spoiled, wiped: {wipe}", self.processes[victim].name));
+        self.openings.forget(victim, |_| wipe);
         let process = &mut self.processes[victim];
         process.tampered = !wipe;
         process.joined.retain(|_| !wipe);
@@ -382,6 +389,17 @@ impl World {
                 disk.tamper(&name, flip).expect("the file was just listed");
             }
         }
+    }
+
+    /// As an administrator may, to make room or to be rid of damage.
+    fn remove_a_folder(&mut self, victim: ProcessId, opened: &[PartitionId]) {
+        let partition = self.dice.pick(opened);
+        self.trace(|| format!("{} loses its folder of {partition}", self.processes[victim].name));
+        self.processes[victim].disks[slot(partition)] = MemoryDirectory::default();
+        // An old disk may not know that it ever had one.
+        let is_old = !self.processes[victim].rolled_back.is_empty();
+        self.openings.forget(victim, |lost| lost == partition && !is_old);
+        self.coverage.reach(Path::FolderRemoved);
     }
 
     fn regroup_twins(&mut self) {

@@ -107,8 +107,8 @@ impl World {
             process.hosts.values_mut().for_each(|host| host.replica.app_mut().learn_of(network.clone()));
         }
         for id in self.dice.shuffled(0..self.processes.len()) {
-            self.processes[id].up = false;
             self.start(id)?;
+            self.open_wanted(id)?;
             self.seats()
                 .filter(|seat| seat.process == id)
                 .collect::<Vec<_>>()

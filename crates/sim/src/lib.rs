@@ -22,6 +22,7 @@ mod joining;
 mod keeping;
 mod lookouts;
 mod meddling;
+mod opening;
 mod overlap;
 mod privacy;
 mod process;
@@ -50,6 +51,7 @@ mod world;
 
 pub use coverage::{Coverage, Path};
 pub use joining::JOINING_SEEDS;
+pub use opening::OPENING_SEEDS;
 pub use survey::{Failure, Report, Survey, run, survey};
 pub use world::SMALL_LIMIT_SEEDS;
 

@@ -21,6 +21,9 @@ impl World {
     }
 
     pub fn take_sight(&mut self, id: ProcessId, life: u32, sight: Sight) {
+        if let Sight::Pulse(from, pulse) = &sight {
+            self.trace(|| format!("{} <{} {pulse:x?}", self.processes[id].name, self.name_of(from)));
+        }
         let (process, now) = (&mut self.processes[id], Duration::from_micros(self.now));
         match sight {
             _ if process.life != life || !process.up => return,

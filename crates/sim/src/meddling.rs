@@ -106,7 +106,7 @@ impl World {
 
     /// The adversaries that lead some partition, as a gateway sees it.
     pub fn faulty_leaders(&self) -> Vec<ValidatorId> {
-        let replicas = self.network.partitions().filter_map(|partition| self.replica(self.gateway_seat(partition)));
+        let replicas = self.partitions().filter_map(|partition| self.replica(self.gateway_seat(partition)));
         let leaders: Vec<_> = replicas.map(|replica| replica.status().ledgers[0].leader.identity).collect();
         self.cast.adversaries.keys().copied().filter(|&id| leaders.contains(&self.cast.cards[id].identity)).collect()
     }

@@ -11,6 +11,7 @@ use chimera_store::MemoryDirectory;
 use chimera_types::{Application, Block, Entry, Identity, LedgerId, PartitionId, Secret};
 
 use crate::cast::{ACCOUNTS, HOUSE, KEYS};
+use crate::opening::slot;
 use crate::process::ProcessId;
 use crate::workload::POOLS;
 use crate::world::{Seat, World};
@@ -220,7 +221,7 @@ impl World {
         }
         self.coverage.reach(Path::StartedAfresh);
         self.crash(seat.process, false);
-        self.processes[seat.process].disks[seat.partition.index()] = MemoryDirectory::default();
+        self.processes[seat.process].disks[slot(seat.partition)] = MemoryDirectory::default();
         self.start(seat.process)
     }
 }

@@ -16,6 +16,7 @@ use crate::cast::{Cast, KEYS, ValidatorId};
 use crate::decay::Contents;
 use crate::dice::Dice;
 use crate::lookouts::Sight;
+use crate::opening::{Sides, disks_for_sides, slot, slots};
 use crate::reads::{Read, TokenRead};
 use crate::rumours::Rumours;
 use crate::world::{MS, Micros, Seat, World};
@@ -39,6 +40,7 @@ pub struct Process {
     pub handovers: Vec<Arc<MemoryHandovers>>,
     /// The ledgers that it has joined since the genesis. This is on disk too.
     pub joined: BTreeSet<LedgerId>,
+    pub sides: Sides,
     /// A disk of this process was tampered with at some time.
     pub tampered: bool,
     /// The same, by damage that `decay` has done.
@@ -97,8 +99,9 @@ impl Process {
             adversary: validator.and_then(|id| cast.adversaries.get(&id).copied()),
             camp: dice.percent(50),
             disks: new_disks(&cast.network, validator.is_some()),
-            handovers: cast.network.partitions().map(|_| Arc::default()).collect(),
+            handovers: slots(&cast.network).map(|_| Arc::default()).collect(),
             joined: BTreeSet::new(),
+            sides: Sides::default(),
             tampered: false,
             decayed: false,
             lost_header_copy: false,
@@ -127,7 +130,7 @@ impl Process {
 
     /// A node always starts from its store of handovers too. Here a rollback leaves that alone, which would give it away.
     pub fn checkpoint(&self, partition: PartitionId) -> Option<Vec<Step>> {
-        (!self.tampered).then(|| self.handovers[partition.index()].newest())
+        (!self.tampered).then(|| self.handovers[slot(partition)].newest())
     }
 
     pub fn now(&self, now: Micros) -> Now {
@@ -140,7 +143,7 @@ impl Process {
 }
 
 pub fn new_disks(network: &Network, validator: bool) -> Vec<MemoryDirectory> {
-    network.partitions().map(|_| new_disk(validator)).collect()
+    network.partitions().map(|_| new_disk(validator)).chain(disks_for_sides(network)).collect()
 }
 
 /// A validator's is initialized for its key's first start.
@@ -177,6 +180,7 @@ impl World {
         self.trace(|| format!("{} starts", self.processes[id].name));
         self.processes[id].lookout = Lookout::new(self.processes[id].life.into(), Duration::from_micros(self.now));
         self.schedule_sight(self.now, id, Sight::Timer);
+        self.recall_births(id);
         self.open_wanted(id)
     }
 
@@ -190,20 +194,20 @@ impl World {
         self.open_wanted(seat.process)
     }
 
-    fn open_wanted(&mut self, id: ProcessId) -> Verdict {
+    pub fn open_wanted(&mut self, id: ProcessId) -> Verdict {
         let process = &self.processes[id];
         let founded =
             |ledger: &LedgerId| process.validator.is_none_or(|id| self.cast.weights[usize::from(*ledger)][id] > 0);
         let wanted = |partition: &PartitionId| {
             !process.hosts.contains_key(partition)
+                && !(partition.is_opened() && process.validator.is_some())
                 && self
                     .network
                     .ledgers_of(*partition)
                     .iter()
                     .any(|ledger| founded(ledger) || process.joined.contains(ledger))
         };
-        let seats: Vec<_> =
-            self.network.partitions().filter(wanted).map(|partition| Seat { process: id, partition }).collect();
+        let seats: Vec<_> = self.partitions().filter(wanted).map(|partition| Seat { process: id, partition }).collect();
         seats.iter().try_for_each(|&seat| self.open(seat))?;
         seats.into_iter().try_for_each(|seat| self.turn(seat))
     }
@@ -211,15 +215,22 @@ impl World {
     pub fn open(&mut self, Seat { process: id, partition }: Seat) -> Verdict {
         let process = &mut self.processes[id];
         let durability = if process.validator.is_some() { Durability::Synced } else { Durability::Lazy };
-        let directory = Arc::new(process.disks[partition.index()].clone());
-        let store = Store::open_in(directory, durability).map_err(|error| error.to_string())?;
-        let (seat, contents) = (Seat { process: id, partition }, Contents::of(&process.disks[partition.index()]));
+        let directory = Arc::new(process.disks[slot(partition)].clone());
+        let mut store = Store::open_in(directory, durability).map_err(|error| error.to_string())?;
+        let (seat, mut contents) = (Seat { process: id, partition }, Contents::of(&process.disks[slot(partition)]));
+        if partition.is_opened() && process.validator.is_some() && !process.sides.births.has_logged(partition) {
+            store.begin_with(|store| {
+                contents = Contents::new_born();
+                Record::Born.append_to(store)
+            });
+        }
         if store.damaged() {
             ensure!(process.tampered || process.decayed, "{} took a torn write for damage", process.name);
             self.coverage.reach(Path::DamagedLog);
         }
         for &ledger in self.network.ledgers_of(partition) {
-            self.restarts.begin(seat, ledger, contents.may_lack_votes(ledger), self.now);
+            let is_lost = contents.may_lack_votes(ledger) || self.openings.has_forgotten(seat, ledger);
+            self.restarts.begin(seat, ledger, is_lost, self.now);
             if store.damaged() && process.validator.is_some() && !contents.may_lack_votes(ledger) {
                 self.coverage.reach(Path::StandingKept);
             }
@@ -297,10 +308,10 @@ impl World {
             seeds: Vec::new(),
             // A short tail makes replicas use the store of handovers.
             history: History {
-                store: process.handovers[partition.index()].clone(),
+                store: process.handovers[slot(partition)].clone(),
                 tail: 1,
                 checkpoint,
-                ..History::default()
+                lineages: process.sides.lineages.clone(),
             },
             timing: self.timing,
         };
@@ -317,8 +328,9 @@ impl World {
         self.trace(|| format!("{} crashes, power lost: {power_lost}", self.processes[id].name));
         let process = &mut self.processes[id];
         (process.life, process.paused_until, process.parcels) = (process.life + 1, 0, Vec::new());
+        process.sides = Sides::default();
         for (partition, host) in std::mem::take(&mut process.hosts) {
-            let disk = &process.disks[partition.index()];
+            let disk = &process.disks[slot(partition)];
             disk.fail_after(self.dice.below(4), std::io::ErrorKind::Other);
             if host.job.is_some_and(|job| job.run().is_err()) && power_lost {
                 self.coverage.reach(Path::TornWrite);

@@ -127,17 +127,22 @@ impl World {
         plan.unwrap_or_default().into_iter().map(|((at, _), needs)| (at, Ask::Units(needs))).collect()
     }
 
-    fn send_a_pull(
+    pub fn send_a_pull(
         &mut self,
         author: &Author,
         ledger: LedgerId,
         (source, home): (PartitionId, PartitionId),
         ask: Ask,
     ) -> Verdict {
+        if !self.openings.allows(ledger, home) {
+            return Ok(());
+        }
         let (key, seat) = (format!("pull {}", self.pulls.sent.len()), self.gateway_seat(source));
         let seniority =
             Seniority { since_ms: self.gateway_ms().saturating_sub(AGE_MS), lot: self.dice.below(9) as u64 };
         let is_for_pools = matches!(ask, Ask::Pools(_));
+        // One that only introduces its account is repeated for as long as its ledger is dark, and nothing waits for it.
+        let life = if matches!(&ask, Ask::Pools(pools) if pools.is_empty()) { 0 } else { LIFE };
         let is_for_quota = matches!(ask, Ask::Quota(_));
         let body = Body::Pull(Pull { ledger, to: home, seniority, ask }.into());
         let command = [Command { key: Key::new(&key).expect("it is short"), body }];
@@ -147,7 +152,7 @@ impl World {
         self.pulls.of_pools.extend(is_for_pools.then(|| key.clone()));
         self.pulls.of_quota.extend(is_for_quota.then(|| key.clone()));
         self.pulls.since_ms.insert(key.clone(), seniority.since_ms);
-        self.pulls.sent.insert(key, (home, self.now + LIFE));
+        self.pulls.sent.insert(key, (home, self.now + life));
         (0..self.dice.pick(&[1, 1, 2])).try_for_each(|_| self.submit(seat, author, place, &command))
     }
 

@@ -24,7 +24,7 @@ fn pieces(frozen: Box<dyn Frozen>) -> Vec<Bytes> {
 impl World {
     pub fn check_restores(&mut self) -> Verdict {
         let mut dice = Dice::new(self.events);
-        self.network.clone().partitions().try_for_each(|partition| self.check_restores_in(partition, &mut dice))
+        self.partitions().try_for_each(|partition| self.check_restores_in(partition, &mut dice))
     }
 
     fn check_restores_in(&mut self, partition: PartitionId, dice: &mut Dice) -> Verdict {

@@ -164,10 +164,11 @@ impl World {
         for peer in to.iter().filter(|peer| self.cast.cards.iter().any(|card| card.identity == **peer)) {
             let last_block = |handover: &Arc<Handover>| {
                 let id = handover.set.id;
-                serves(peer, SetId { epoch: id.epoch - 1, ..id }).then_some(handover.header.draft.height)
+                serves(peer, id.previous()).then_some(handover.header.draft.height)
             };
             let in_office = sets.latest_ids().into_iter().any(|id| serves(peer, id));
-            let last = sets.history().iter().filter_map(last_block).max().unwrap_or(0);
+            let steps = sets.following(&sets.first_ids());
+            let last = steps.filter_map(|step| last_block(&step.handover)).max().unwrap_or(0);
             let too_new = blocks.iter().map(|block| block.header.draft.height).find(|&height| height > last);
             ensure!(in_office || too_new.is_none(), "P8: {} left at {last}, and got {too_new:?}", self.name_of(peer));
         }

@@ -295,7 +295,10 @@ impl World {
             let Some(replica) = self.replica(seat) else { continue };
             for author in ACCOUNTS.map(|name| Author::Account(name.into())) {
                 for key in KEYS.ring(&author).iter().map(|secret| secret.identity()) {
-                    let is_admitted = ledgers.iter().all(|&ledger| self.rules.latest(ledger).admits(&author, &key));
+                    let admits = |ledger| {
+                        self.rules.admits(ledger, &author, &key) && self.is_introduced(&author, ledger, partition)
+                    };
+                    let is_admitted = ledgers.iter().copied().all(admits);
                     let accepts = replica.app().may_sign(&author, &key);
                     ensure!(accepts == is_admitted, "{seat:?} accepts {key:?} for {author:?}: {accepts}");
                 }

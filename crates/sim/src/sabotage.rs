@@ -221,23 +221,24 @@ impl World {
     fn fork(&mut self, seat: Seat) -> Option<Header> {
         let set = self.rogue_set(seat)?.id;
         let (parent, below) = self.recent(seat, set.ledger)?;
+        let entries = self.openings_after(seat, &below, &[set]);
         let draft = Draft {
             height: below.height + 1,
             links: vec![Link { set, parent }],
-            body: body_digest(&[]),
+            body: body_digest(&Vec::from_iter(entries.iter().map(Entry::hash))),
             time_ms: below.time_ms.saturating_add(self.dice.pick(&[0, 0, 1, 2, 3, u64::MAX])),
             settled: self.dice.pick(&[below.settled, below.settled, below.height]),
             ..below
         };
         let count = self.dice.pick(&[1, 1, 2, 4, 21]);
-        let mut line = self.rehearse_line(seat, draft, &[], count)?;
-        line.iter().try_for_each(|header| self.keep_fork(header).map(drop))?;
+        let mut line = self.rehearse_line(seat, draft, &entries, if entries.is_empty() { count } else { 1 })?;
+        line.iter().try_for_each(|header| self.keep_fork(header, &entries).map(drop))?;
         line.pop()
     }
 
-    fn keep_fork(&mut self, header: &Header) -> Option<Hash> {
+    fn keep_fork(&mut self, header: &Header, entries: &[Entry]) -> Option<Hash> {
         (self.plot.forks.len() < FORKED_BLOCKS_MAX || self.exhaustion.is_some()).then(|| {
-            self.plot.forks.insert(header.hash(), Arc::new(Block { header: header.clone(), entries: Vec::new() }));
+            self.plot.forks.insert(header.hash(), Arc::new(Block { header: header.clone(), entries: entries.into() }));
             header.hash()
         })
     }
@@ -277,7 +278,7 @@ impl World {
             ..fork.draft
         };
         let header = self.rehearse(seat, draft, &[])?;
-        self.keep_fork(&header).map(|_| header)
+        self.keep_fork(&header, &[]).map(|_| header)
     }
 
     /// A snapshot of a solo block or a merge, with only this ledger's signatures.

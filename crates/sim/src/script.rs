@@ -35,6 +35,7 @@ impl World {
             self.survive_an_outage()?;
             self.heal()?;
         }
+        self.open_the_rest()?;
         if self.cast.rogue.is_none() {
             self.read_while_partners_are_dark()?;
         }
@@ -71,7 +72,7 @@ impl World {
             self.withstand_floods(partition)?;
         }
         if !self.faulty_leaders().is_empty() {
-            for partition in self.network.partitions() {
+            for partition in self.partitions() {
                 let hold = Book { hold_ms: Some(HOLD_MS), ..self.bundle(partition) };
                 self.order(Operation::Book(hold));
             }
@@ -80,7 +81,7 @@ impl World {
             let due_ms = self.processes[self.cast.cards.len()].now(self.now).wall_ms + HOLD_MS;
             self.demand("P7: holds end on quiet partitions", |world| {
                 let is_overdue = |&partition: &_| world.gateway(partition).due_ms().is_some_and(|ms| ms <= due_ms);
-                world.network.partitions().find(is_overdue).map_or(Ok(()), |at| Err(format!("one lives on in {at}")))
+                world.partitions().find(is_overdue).map_or(Ok(()), |at| Err(format!("one lives on in {at}")))
             })?;
         }
         Ok(())
@@ -175,7 +176,7 @@ impl World {
         self.rage(6 * SECOND)?;
         self.heal()?;
         self.calm_down()?;
-        let sound = self.network.partitions().filter(|&partition| self.is_sound(partition));
+        let sound = self.partitions().filter(|&partition| self.is_sound(partition));
         let sides = sound.flat_map(|partition| self.network.ledgers_of(partition).iter().map(move |&l| (partition, l)));
         let seats: BTreeSet<_> = sides.flat_map(|(partition, ledger)| self.witnesses(partition, ledger)).collect();
         self.await_whole_disks(&Vec::from_iter(seats))
@@ -257,7 +258,7 @@ impl World {
     }
 
     fn bring_home(&mut self, ledger: LedgerId) -> Verdict {
-        let (home, partitions) = (self.network.base_chain(ledger), self.partitions_of(ledger));
+        let home = self.network.base_chain(ledger);
         // A revocation in a shared partition needs every ledger.
         let is_own =
             |order: &Order| order.author.operator() == Some(ledger) && !matches!(order.operation, Operation::Revoke(_));
@@ -273,6 +274,7 @@ impl World {
             let waiting = put_off(self);
             self.forget_seen_pulls(ledger);
             self.await_transfers("P6: transfers arrive", ledger)?;
+            let partitions = self.partitions_of(ledger);
             partitions.iter().filter(|&&from| from != home).for_each(|&from| self.order_all_moved(ledger, from, home));
             self.demand("P6: the moves home are ordered", |world| world.all_answered(concerned))?;
             if std::mem::take(&mut pulls_late) {
@@ -326,7 +328,7 @@ impl World {
     /// Every operation gets its answer, every replica catches up and votes again, and every unit is accounted for.
     pub fn calm_down(&mut self) -> Verdict {
         let rogue = self.cast.rogue;
-        let sound: Vec<_> = self.network.partitions().filter(|&partition| self.is_sound(partition)).collect();
+        let sound: Vec<_> = self.partitions().filter(|&partition| self.is_sound(partition)).collect();
         let promised = |order: &Order| {
             let own = order.author.operator().filter(|_| !matches!(order.operation, Operation::Revoke(_)));
             // A move that was rightly put off needs a verdict, which a Byzantine partner may never give.
@@ -409,8 +411,9 @@ impl World {
     /// The gateways and the ledger's correct validators.
     pub fn witnesses(&self, partition: PartitionId, ledger: LedgerId) -> Vec<Seat> {
         let weights = self.chains.latest_weights(ledger);
-        // A Byzantine newcomer needn't admit any account.
-        let admits_accounts = self.network.addition_of(partition).is_none() || self.is_sound(partition);
+        // In a new partition, a Byzantine ledger needn't admit any account.
+        let is_new = partition.is_opened() || self.network.addition_of(partition).is_some();
+        let admits_accounts = !is_new || self.is_sound(partition);
         let counts = |process: &usize| match self.processes[*process].validator {
             Some(id) => weights[id] > 0 && self.cast.is_correct(id),
             None => admits_accounts || self.acts_for(*process, &Author::Operator(ledger)),

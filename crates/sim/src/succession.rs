@@ -9,6 +9,7 @@ use chimera_store::MemoryDirectory;
 use chimera_types::{Hash, Identity, LedgerId, SetId};
 
 use crate::cast::ValidatorId;
+use crate::opening::slot;
 use crate::wire::{Harm, Traffic, group};
 use crate::world::{MS, SECOND, Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -51,7 +52,7 @@ impl World {
         let (offer, until) = (Message::Snapshot { manifest, quorum }, self.now + 5 * SECOND);
         self.false_state = Some(FalseState { victim: Seat { process: victim, partition }, latest: latest.id, offer });
         self.crash_until(victim, self.now + MS);
-        self.processes[victim].disks[partition.index()] = MemoryDirectory::default();
+        self.processes[victim].disks[slot(partition)] = MemoryDirectory::default();
         let (others, harm) = (!group([liar, victim]), Harm::Lose { percent: 100, refused: true });
         self.trouble(1 << victim, others, Traffic::Partition(partition), harm, until);
         self.trouble(others, 1 << victim, Traffic::Partition(partition), harm, until);

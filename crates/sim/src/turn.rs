@@ -14,6 +14,10 @@ const FLUSH_DELAY_MAX: Micros = 100 * MS;
 impl World {
     pub fn take_input(&mut self, seat: Seat, input: Input) -> Verdict {
         if self.replica(seat).is_none() {
+            if seat.partition.is_opened() {
+                self.keep_early(seat, input);
+                return Ok(());
+            }
             self.open(seat)?;
         }
         let (at, now) = (self.now, self.processes[seat.process].now(self.now));
@@ -67,6 +71,7 @@ impl World {
             self.take_output(seat, output)?;
         }
         self.note_readiness(seat);
+        self.begin_sides(seat)?;
         self.flood_a_new_leader(seat);
         self.finish_reads(seat)?;
         self.finish_token_reads(seat)?;
@@ -164,6 +169,7 @@ impl World {
         let process = &mut self.processes[seat.process];
         if let Note::Rejoined(ledger) = note {
             self.restarts.end(seat, ledger);
+            self.openings.forgotten.remove(&(seat, ledger));
             process.rolled_back.remove(&(seat.partition, ledger));
         }
         let (name, peaceful) = (&self.processes[seat.process].name, self.cast.adversaries.is_empty());
@@ -199,6 +205,9 @@ impl World {
     fn drive_disk(&mut self, seat: Seat) -> Verdict {
         let completed = self.host(seat).replica.disk_mut().completed();
         while let Some((_, to, message)) = self.host(seat).held.pop_front_if(|(ticket, ..)| *ticket <= completed) {
+            if let Message::Vote(vote, _) = &message {
+                self.note_logged_vote(seat, &vote.statement);
+            }
             self.emit(seat, &to, message)?;
         }
         let host = self.host(seat);

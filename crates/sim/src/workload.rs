@@ -10,6 +10,7 @@ use chimera_types::{Card, Hash, Identity, LedgerId, MIN_MARGIN_DEFAULT, Partitio
 
 use crate::Verdict;
 use crate::cast::{ACCOUNTS, KEYS, Weights, weigh};
+use crate::opening::slot;
 use crate::world::World;
 
 pub const POOLS: [&str; 3] = ["first", RULED, PAST];
@@ -26,13 +27,20 @@ pub fn pool_named(name: &str) -> usize {
 
 /// The units of each pool that start in a partition.
 pub fn stock_of(partition: PartitionId) -> RangeInclusive<u16> {
-    let number = partition.index() as u16;
+    let number = slot(partition) as u16;
     number * UNITS_PER_PARTITION..=(number + 1) * UNITS_PER_PARTITION - 1
 }
 
 impl World {
+    /// Those in which its side has opened.
     pub fn partitions_of(&self, ledger: LedgerId) -> Vec<PartitionId> {
-        self.network.partitions().filter(|&partition| self.network.ledgers_of(partition).contains(&ledger)).collect()
+        self.destinations_of(ledger).into_iter().filter(|&partition| self.openings.has(ledger, partition)).collect()
+    }
+
+    /// Those too that it may be asked to open.
+    fn destinations_of(&self, ledger: LedgerId) -> Vec<PartitionId> {
+        let allowed = self.partitions().filter(|&partition| self.openings.allows(ledger, partition));
+        allowed.filter(|&partition| self.network.ledgers_of(partition).contains(&ledger)).collect()
     }
 
     fn names(&self, ledger: LedgerId, partition: PartitionId) -> (String, String, String) {
@@ -47,7 +55,10 @@ impl World {
         self.order_first_rules();
         for ledger in self.cast.ledgers() {
             self.partitions_of(ledger).into_iter().for_each(|partition| self.order_stock_in(ledger, partition));
+            let opened = self.destinations_of(ledger).into_iter().filter(|partition| partition.is_opened());
+            self.openings.unstocked.extend(opened.map(|partition| (ledger, partition)));
         }
+        self.draw_a_shy_ledger();
     }
 
     pub fn order_stock_in(&mut self, ledger: LedgerId, partition: PartitionId) {
@@ -58,11 +69,12 @@ impl World {
 
     /// Shared partitions get most of the traffic.
     pub fn any_partition(&mut self) -> PartitionId {
-        let draws = [(); 2].map(|()| self.dice.any(self.network.partitions()).unwrap_or(PartitionId::listed(0)));
+        let draws = [(); 2].map(|()| self.dice.any(self.partitions()).unwrap_or(PartitionId::listed(0)));
         draws.into_iter().max_by_key(|&draw| self.network.ledgers_of(draw).len()).unwrap_or(PartitionId::listed(0))
     }
 
     pub fn order_something(&mut self) -> Verdict {
+        self.stock_a_side_sometimes();
         let partition = self.any_partition();
         let ledger = self.dice.pick(&self.network.ledgers_of(partition));
         match self.dice.below(100) {
@@ -137,7 +149,7 @@ impl World {
     }
 
     fn order_units_out(&mut self, ledger: LedgerId, partition: PartitionId) {
-        let others = self.partitions_of(ledger).into_iter().filter(|&other| other != partition);
+        let others = self.destinations_of(ledger).into_iter().filter(|&other| other != partition);
         let Some(to) = self.dice.any(others).map(|to| self.network.partition_name(to).into()) else { return };
         let (key, ledger, from) = self.names(ledger, partition);
         let (pools, count) = (vec![self.dice.pick(&POOLS).to_string()], Some(1 + self.dice.below(2) as u32));

@@ -17,6 +17,7 @@ use crate::exhaustion::Exhaustion;
 use crate::faults::Storm;
 use crate::lookouts::Sight;
 use crate::meddling::Meddling;
+use crate::opening::{OPENING_SEEDS, Openings};
 use crate::overlap::Sightings;
 use crate::process::{Process, ProcessId};
 use crate::pulling::Pulls;
@@ -96,6 +97,7 @@ pub struct World {
     pub chains: Chains,
     pub books: Books,
     pub pulls: Pulls,
+    pub openings: Openings,
     pub sightings: Sightings,
     pub sweeps: Vec<Sweep>,
     pub restarts: Restarts,
@@ -113,7 +115,7 @@ impl World {
         let mut dice = Dice::new(seed);
         let theme = Theme::of(seed);
         let has_small_limits = SMALL_LIMIT_SEEDS.contains(&seed);
-        let cast = Cast::draw(&mut dice, theme, seed >= crate::JOINING_SEEDS);
+        let cast = Cast::draw(&mut dice, theme, seed >= crate::JOINING_SEEDS, OPENING_SEEDS.contains(&seed));
         World {
             network: cast.network.clone(),
             timing: Timing {
@@ -139,6 +141,7 @@ impl World {
             chains: Chains::new(&cast),
             books: Books::default(),
             pulls: Pulls::default(),
+            openings: Openings::default(),
             sightings: Sightings::default(),
             sweeps: Vec::new(),
             restarts: Restarts::default(),

@@ -1,4 +1,4 @@
-use chimera_sim::{JOINING_SEEDS, Path, SMALL_LIMIT_SEEDS, run, survey};
+use chimera_sim::{JOINING_SEEDS, OPENING_SEEDS, Path, SMALL_LIMIT_SEEDS, run, survey};
 
 /// Twelve of each theme. The rarest path comes about eight times in them, whatever a change does to each single run.
 const SEEDS: u64 = 192;
@@ -29,6 +29,16 @@ fn a_ledger_joins_and_the_others_keep_their_promises_even_if_it_is_byzantine() {
     let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(survey.coverage.count(Path::PartnerForked) + survey.coverage.count(Path::RivalSets) > 0);
+}
+
+#[test]
+fn partitions_open_amid_the_storm_and_keep_every_promise() {
+    let survey = survey(OPENING_SEEDS.start..OPENING_SEEDS.start + 48, cores(), |_| {});
+    let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for path in [Path::OpenedAfterHandover, Path::BegunAfterRestart, Path::BegunAsLost] {
+        assert!(survey.coverage.count(path) > 0, "{path:?}");
+    }
 }
 
 #[test]
