@@ -40,7 +40,8 @@ fn unsigned(cx: &Context) -> impl Iterator<Item = &Arc<Handover>> {
 
 /// Whether some opening is unknown or unsigned here.
 pub(crate) fn are_incomplete(cx: &Context) -> bool {
-    cx.config.partition.is_opened() && (cx.members.lacks_a_side() || unsigned(cx).next().is_some())
+    let is_lacking = |&ledger: &LedgerId| cx.sets().opening(ledger).is_none_or(|own| own.is_unsigned_opening());
+    cx.config.partition.is_opened() && cx.ledgers().iter().any(is_lacking)
 }
 
 fn signers_of(cx: &Context, opening: &Handover) -> Arc<Placement> {
@@ -76,7 +77,7 @@ impl Openings {
         }
         for &ledger in cx.ledgers() {
             let own = cx.sets().opening(ledger);
-            if own.map_or(!cx.sets().has_begun(ledger), |own| own.is_unsigned_opening() && attempt > 0) {
+            if own.is_none_or(|own| own.is_unsigned_opening() && attempt > 0) {
                 let present = cx.config.history.lineages.latest(network, ledger);
                 let asked = &present.validators[(attempt + usize::from(cx.me.0[0])) % present.validators.len()];
                 outbox.send([asked.card.identity], Message::FetchOpening(present.id));

@@ -200,7 +200,7 @@ impl World {
             |ledger: &LedgerId| process.validator.is_none_or(|id| self.cast.weights[usize::from(*ledger)][id] > 0);
         let wanted = |partition: &PartitionId| {
             !process.hosts.contains_key(partition)
-                && !(partition.is_opened() && process.validator.is_some())
+                && (!partition.is_opened() || process.validator.is_none())
                 && self
                     .network
                     .ledgers_of(*partition)

@@ -269,6 +269,10 @@ impl Sets {
         let ledger = opening.set.id.ledger;
         let is_news = match self.opening(ledger) {
             Some(own) => own.is_unsigned_opening() && own.header == opening.header,
+            // Later handovers may have outlived the log that had it. Old quorums still need its set.
+            None if self.last_handover(ledger).is_some() => {
+                self.has_retired(opening.set.id) && self.step(opening.set.id).is_none()
+            }
             None => !(self.ledgers.contains(&ledger) && self.has_begun(ledger)),
         };
         if is_news {

@@ -39,7 +39,8 @@ impl<D: Disk> Views<'_, D> {
     pub fn hand_over(&mut self, from: Identity, mut handover: Handover) -> Option<Vec<LedgerId>> {
         let (old, ledger) = (self.cx.members.everyone().clone(), handover.set.id.ledger);
         let readable = self.cx.members.unwrap_enclosed(&mut handover.decision);
-        let (handover, had_begun) = (Arc::new(handover), self.cx.sets().opening(ledger).is_some());
+        let (handover, had_begun) =
+            (Arc::new(handover), self.cx.ledgers().contains(&ledger) && self.cx.sets().has_begun(ledger));
         if !readable || !self.cx.members.adopt(&handover) {
             if !self.cx.members.is_disputed(ledger) && self.cx.sets().is_rival(&handover) {
                 self.expose(from, &handover);
