@@ -64,6 +64,13 @@ impl Births {
         self.record.logged.contains(&partition)
     }
 
+    /// The sides to run although `base` may not list them. Nobody mends the base chain of a validator that has left, and a
+    /// side that has yet to hand over still needs its votes.
+    pub fn left_behind(&self, ledger: LedgerId, base: &Replica) -> Vec<PartitionId> {
+        let is_own = |side: &PartitionId| side.members().is_some_and(|members| members.contains(&ledger));
+        self.record.logged.iter().copied().take_while(|_| base.has_left()).filter(is_own).collect()
+    }
+
     /// A vote has been synced to the partition's log. Returns whether the record has changed.
     pub fn note_vote(&mut self, partition: PartitionId) -> bool {
         partition.is_opened() && self.record.logged.insert(partition)

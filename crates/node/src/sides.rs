@@ -81,6 +81,13 @@ impl<H: Hook> Launcher<H> {
                 }
             }
         }
+        let mut left_behind = self.sides.lock().births.left_behind(ledger, base);
+        left_behind.retain(|&side| !self.sides.lock().wants(side) && self.shared.duties().may_open(side));
+        for partition in left_behind {
+            self.sides.lock().wanted.entry(partition).or_default();
+            self.start(partition, Birth::Unknown)?;
+            self.open_door(partition);
+        }
         if self.validates() && self.sides.lock().births.note_base_chain(ledger, base) {
             self.store_births();
         }

@@ -219,6 +219,14 @@ impl World {
                 self.begin_side(seat, SetId { ledger, epoch }, standing)?;
             }
         }
+        let process = &self.processes[base.process];
+        for partition in process.sides.births.left_behind(ledger, &process.hosts[&base.partition].replica) {
+            let seat = Seat { partition, ..base };
+            if self.replica(seat).is_none() {
+                self.open(seat)?;
+                self.wake(seat, self.now);
+            }
+        }
         let process = &mut self.processes[base.process];
         if process.sides.births.note_base_chain(ledger, &process.hosts[&base.partition].replica) {
             self.store_births(base.process);
