@@ -3,7 +3,7 @@
 //! Each side opens at its own time: by stock, a move, a pull, or the first operation of an account. Often nobody asks one
 //! *shy* ledger to open anything until the others have been through their outage.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_consensus::Standing;
 use chimera_node::Births;
@@ -27,7 +27,8 @@ const FIRST_DISK: &str = "first";
 pub struct Sides {
     pub births: Births,
     pub lineages: Lineages,
-    begun: BTreeSet<(LedgerId, PartitionId)>,
+    /// With the standing of each that has yet to begin.
+    seen: BTreeMap<(LedgerId, PartitionId), Option<Standing>>,
     /// Those that were open when the process started.
     older: BTreeSet<(LedgerId, PartitionId)>,
     early: Vec<(Seat, (Micros, Input))>,
@@ -214,8 +215,9 @@ impl World {
         };
         for (partition, epoch) in self.host(base).replica.app().sides() {
             let (seat, sides) = (Seat { partition, ..base }, &mut self.processes[base.process].sides);
-            if sides.begun.insert((ledger, partition)) {
-                let standing = sides.births.standing(ledger, partition);
+            if let Some(standing) =
+                *sides.seen.entry((ledger, partition)).or_insert_with(|| Some(sides.births.standing(ledger, partition)))
+            {
                 self.begin_side(seat, SetId { ledger, epoch }, standing)?;
             }
         }
@@ -243,6 +245,7 @@ impl World {
         }
         if self.replica(seat).is_none() {
             self.open(seat)?;
+            self.wake(seat, self.now);
         }
         // One that was running at the opening hasn't restarted. It only lags, as any replica may.
         if standing == Standing::Ready
@@ -251,7 +254,11 @@ impl World {
             self.host(seat).backlog.retain(|(ledger, _)| *ledger != set.ledger);
         }
         let now = self.processes[seat.process].now(self.now);
-        ensure!(self.host(seat).replica.begin_side(set, standing, now), "{seat:?} lacks its own base chain's {set:?}");
+        // A damaged base chain may list a side before it has fetched that set again.
+        if !self.host(seat).replica.begin_side(set, standing, now) {
+            return Ok(());
+        }
+        self.processes[seat.process].sides.seen.insert((set.ledger, seat.partition), None);
         self.trace_seat(seat, || format!("begins the side of {set:?} as {standing:?}"));
         let process = &self.processes[seat.process];
         // A base chain's log that was old and was trusted counts against the bound.

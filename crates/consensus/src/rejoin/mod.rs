@@ -121,8 +121,11 @@ impl Rejoin {
     /// This key has cast a vote that the log lacks. Returns whether that is news, and the replica must start over.
     pub fn on_unlogged_vote(&mut self, cx: &Context, outbox: &mut Outbox, voter: &mut Voter, vote: &Statement) -> bool {
         let ledgers = rollback::unlogged(cx, voter, vote);
-        let is_news =
-            ledgers.iter().any(|&ledger| self.standing(ledger) != Standing::Lost || self.unborn.contains(&ledger));
+        // One log serves all ledgers, so a vote that it lacks for an unborn one casts doubt on the others.
+        let is_unborn = ledgers.iter().any(|ledger| self.unborn.contains(ledger));
+        self.unborn.retain(|_| !is_unborn);
+        let mut doubted = self.standings.iter().filter(|(ledger, _)| is_unborn || ledgers.contains(ledger));
+        let is_news = doubted.any(|(_, &standing)| standing != Standing::Lost);
         // Then nobody can show this vote again as proof of another rollback.
         ledgers.iter().for_each(|&ledger| voter.recall(ledger, vote));
         if is_news {
