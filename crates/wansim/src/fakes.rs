@@ -173,6 +173,10 @@ impl Log {
     pub fn new(blocks: Blocks) -> Log {
         Log { records: Vec::new(), blocks, appended_bytes: 0, ends: Vec::new(), synced_bytes: 0 }
     }
+
+    pub fn wipe(&mut self) {
+        *self = Log::new(self.blocks.clone());
+    }
 }
 
 impl Disk for Log {

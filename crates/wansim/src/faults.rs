@@ -5,6 +5,8 @@ use crate::{MS, Micros, SECOND};
 
 /// Machines that hold 32.9% of some ledger of `tessera`, and nearly as much of the others.
 const THIRD_OF_THE_WEIGHT: [usize; 8] = [2, 3, 7, 9, 10, 15, 16, 18];
+/// How long a process takes to stop.
+const STOPPING: Micros = SECOND;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Fault {
@@ -72,6 +74,12 @@ pub enum Fault {
     RestartLeader,
     /// The same for the leader and others, just over a third of some ledger in all.
     RestartThird,
+    /// The same for the leader alone, which returns with an empty disk.
+    WipeLeader,
+    /// Every 2 s the validators of one more machine are stopped, beginning with the leader's, and start again at once.
+    RollingRestart,
+    /// The farthest gateway is killed, and its clients repeat their bookings at another, and stay there.
+    KillGateway,
     /// Every validator is killed, and starts again at once.
     RestartAll,
     /// One ledger has no quorum for 3.5 s, and again 3 s later for as long as the load lasts.
@@ -98,13 +106,21 @@ impl World {
         match fault {
             Fault::None => {}
             Fault::KillLeader => self.kill(leader),
-            Fault::StopLeader => {
-                for seat in (0..self.seats.len()).filter(|&seat| self.seats[seat].process == leader).collect::<Vec<_>>()
-                {
-                    self.seats[seat].replica.step_down();
-                    self.wake(seat, self.now);
+            Fault::StopLeader => self.stop(leader),
+            Fault::RollingRestart => {
+                let machines = (leaders..self.layout.machines).chain(0..leaders);
+                for (turn, victims) in (0..).zip(Vec::from_iter(machines.map(on))) {
+                    for process in victims {
+                        let at = self.now + turn * 2 * SECOND;
+                        self.schedule(at, Event::Stop(process));
+                        self.schedule(at + STOPPING + 200 * MS, Event::Restart(process));
+                    }
                 }
-                self.schedule(self.now + SECOND, Event::Kill(leader));
+            }
+            Fault::KillGateway => self.kill_gateway(gateway.expect("each region has a gateway")),
+            Fault::WipeLeader => {
+                self.kill_for(&[leader], 2 * SECOND);
+                self.schedule(self.now + SECOND, Event::Wipe(leader));
             }
             Fault::SilentLeader => afflicted.1 = vec![leader],
             Fault::SilentAggregator => afflicted.1 = vec![aggregator],
@@ -172,6 +188,14 @@ impl World {
         let (health, victims) = afflicted;
         self.trace(0, || format!("{fault:?} hits {:.1}% of the weight", 100.0 * self.layout.share_of(&victims)));
         victims.into_iter().for_each(|process| self.health[process] = health);
+    }
+
+    pub fn stop(&mut self, process: usize) {
+        for seat in self.seats_of(process) {
+            self.seats[seat].replica.step_down();
+            self.wake(seat, self.now);
+        }
+        self.schedule(self.now + STOPPING, Event::Kill(process));
     }
 
     fn kill_for(&mut self, processes: &[usize], time: Micros) {

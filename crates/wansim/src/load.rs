@@ -27,6 +27,8 @@ struct Batcher {
     in_flight: usize,
     /// The large entries that it has yet to submit.
     bulk: usize,
+    /// How many other regions' clients have come here.
+    guests: u64,
     seal_due: bool,
     committed_at: Micros,
     admission: Option<Admission>,
@@ -86,6 +88,18 @@ impl World {
         }
     }
 
+    pub fn kill_gateway(&mut self, process: usize) {
+        self.kill(process);
+        for seat in self.seats_of(process) {
+            let Batcher { queue, batches, admission, .. } = self.load.batchers.remove(&seat).expect("it has load");
+            let is_fellow = |(other, _): &(&SeatId, _)| self.seats[**other].partition == self.seats[seat].partition;
+            let (_, next) = self.load.batchers.iter_mut().find(is_fellow).expect("there are other gateways");
+            let unsent = admission.into_iter().flat_map(Admission::into_queue);
+            next.queue.extend(batches.into_values().flatten().chain(unsent).chain(queue));
+            next.guests += 1;
+        }
+    }
+
     pub fn has_bookings_waiting(&self) -> bool {
         self.load.waiting().next().is_some()
     }
@@ -93,11 +107,12 @@ impl World {
     pub fn seal_batch(&mut self, seat: SeatId) {
         /// Arrivals are a sum of this many draws, which is close to Poisson's law.
         const TRIALS: u64 = 256;
+        let Some(regions) = self.load.batchers.get(&seat).map(|batcher| 1 + batcher.guests) else { return };
         let share = self.partitions.iter().find(|(id, _)| *id == self.seats[seat].partition).map_or(0, |p| p.1);
         let surge = if self.now < self.load.surge_until { 3 } else { 1 };
         let is_sale = self.load.sale.contains(&self.now) && self.seats[seat].partition == self.partitions[0].0;
         let surge = if is_sale { self.scenario.times } else { surge };
-        let per_second = surge * self.scenario.rate * share / 1_000 / self.layout.regions.len() as u64;
+        let per_second = regions * surge * self.scenario.rate * share / 1_000 / self.layout.regions.len() as u64;
         // A gateway turns bundles away while a partner is dark.
         let is_open = !self.outages.have_begun() || self.seats[seat].replica.is_joint();
         let expected = per_second * SEAL_INTERVAL * u64::from(is_open && self.now < self.load.end);

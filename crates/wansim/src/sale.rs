@@ -47,6 +47,11 @@ impl Admission {
         arrivals
     }
 
+    /// The arrivals of the bookings that haven't left.
+    pub fn into_queue(mut self) -> impl Iterator<Item = Micros> {
+        self.backlog.withdraw(|_| true).into_iter().map(|(arrival, _)| arrival)
+    }
+
     pub fn finish(&mut self, number: u64, now: Micros) {
         if let Some((sent, _)) = self.batches.remove(&number) {
             self.backlog.finish(sent, now / MS);

@@ -34,7 +34,9 @@ pub enum Event {
     /// The rival account sends a leader a batch of so many bookings, of this weight each, and again after this time.
     Flood(usize, u8, Micros),
     Cores(usize),
+    Stop(usize),
     Kill(usize),
+    Wipe(usize),
     Restart(usize),
     Heal,
     Darken,
@@ -166,7 +168,7 @@ impl World {
     /// Starts a process that was killed, on what its logs have. Replaying them takes no time.
     fn restart(&mut self, process: usize) {
         self.health[process] = Health::Well;
-        for seat in (0..self.seats.len()).filter(|&seat| self.seats[seat].process == process).collect::<Vec<_>>() {
+        for seat in self.seats_of(process) {
             let (old, now) = (&mut self.seats[seat], self.now);
             let config = config(&self.scenario, &self.layout, process, old.partition, now << 16 | seat as u64);
             let log = std::mem::take(old.replica.disk_mut());
@@ -178,6 +180,10 @@ impl World {
             self.links.close(seat);
             self.wake(seat, now);
         }
+    }
+
+    pub fn seats_of(&self, process: usize) -> Vec<SeatId> {
+        (0..self.seats.len()).filter(|&seat| self.seats[seat].process == process).collect()
     }
 
     pub fn draw(&mut self, bound: u64) -> u64 {
@@ -205,6 +211,10 @@ impl World {
                 }
                 Event::Import(place) => self.carry_import(place),
                 Event::Darken => self.darken_partner(),
+                Event::Stop(process) => self.stop(process),
+                Event::Wipe(process) => {
+                    self.seats_of(process).into_iter().for_each(|seat| self.seats[seat].replica.disk_mut().wipe())
+                }
                 Event::Kill(process) => self.kill(process),
                 Event::Restart(process) => self.restart(process),
                 Event::Cores(count) => self.machines.iter_mut().for_each(|machine| machine.cores.resize(count, at)),
