@@ -20,7 +20,7 @@ const STALLED_FROM_MS: u64 = 4_000;
 /// What is admitted then: about 50 bookings.
 const STALLED_WORK: u64 = 600;
 /// A crowded partition's queue is one in this many parts of its window.
-const WINDOWS_PER_QUEUE: u64 = 4;
+const WINDOWS_PER_QUEUE: u64 = 8;
 /// How long it stays crowded after the last booking was turned away.
 const CROWDED_FOR_MS: u64 = 1_000;
 

@@ -13,12 +13,14 @@ const SPARE_WORK: u64 = 4_000;
 const SPARE_MS: u64 = 2_000;
 /// The target leaves room for surges and a change of leader. Under overload there is nothing to leave room for, so it is
 /// only as much above the quickest batch as full blocks need.
-const TARGET_MS: u64 = 600;
-const CROWDED_SLACK_MS: u64 = 300;
+const TARGET_MS: u64 = 650;
+const CROWDED_SLACK_MS: u64 = 400;
 /// The quickest batch is that of the last one or two such spans without overload.
 const QUICKEST_SPAN_MS: u64 = 10_000;
 /// A longer time in which nothing finishes is a stall, and says nothing about load.
 const GAP_MAX_MS: u64 = 250;
+/// But full validators commit in lumps, which a larger window would only draw further apart.
+const CROWDED_GAP_MAX_MS: u64 = 2 * TARGET_MS;
 
 /// What a batch remembers of its start.
 #[derive(Clone, Copy)]
@@ -38,6 +40,8 @@ pub(crate) struct Window {
     span_began_ms: u64,
     /// When a batch last finished, and [`Window::served_ms`] then.
     finished_ms: (u64, u64),
+    /// Whether the partition was crowded then.
+    was_crowded: bool,
 }
 
 impl Window {
@@ -47,7 +51,8 @@ impl Window {
 
     /// A clock that stands still during stalls.
     pub fn served_ms(&self, now_ms: u64) -> u64 {
-        self.finished_ms.1 + now_ms.saturating_sub(self.finished_ms.0).min(GAP_MAX_MS)
+        let gap_max_ms = if self.was_crowded { CROWDED_GAP_MAX_MS } else { GAP_MAX_MS };
+        self.finished_ms.1 + now_ms.saturating_sub(self.finished_ms.0).min(gap_max_ms)
     }
 
     pub fn send(&self, work: u64, ahead: u64, now_ms: u64) -> Sent {
@@ -56,6 +61,7 @@ impl Window {
 
     pub fn finish(&mut self, sent: Sent, is_crowded: bool, now_ms: u64) {
         self.finished_ms = (now_ms, self.served_ms(now_ms));
+        self.was_crowded = is_crowded;
         if !is_crowded && now_ms >= self.span_began_ms + QUICKEST_SPAN_MS {
             (self.quickest_ms, self.span_began_ms) = ([self.quickest_ms[1], None], now_ms);
         }

@@ -131,6 +131,16 @@ fn ten_times_what_validators_can_order_leaves_them_at_work_and_bookings_prompt()
     assert!(is_prompt && is_at_work && open.p99 > 4_000, "\n{}\n{open}\n{gated}", Report::HEADINGS);
 }
 
+/// On one core they commit only about twice a second.
+#[test]
+fn validators_that_are_short_of_cpu_keep_bookings_prompt_too() {
+    let (validators, hardware, transport) = (Validators::Small, Hardware::OneHost, Transport::Datagrams);
+    let sale = Scenario { rate: 10_000, times: 30, admission: true, seconds: 13, settle_seconds: 12, ..brief() };
+    let report = run(&Scenario { validators, hardware, transport, cores: Some(1), ..sale }, Fault::Sale);
+    let is_prompt = report.p99 < 1_000 && report.p99_settled < 400 && report.unfinished == 0;
+    assert!(is_prompt && report.terms == 0, "\n{}\n{report}", Report::HEADINGS);
+}
+
 /// The flood's first seconds count too.
 #[test]
 fn a_flood_raises_another_accounts_p99_by_at_most_21_percent() {
