@@ -126,6 +126,10 @@ fn an_account_reads_what_others_have_in_a_partition_that_it_has_never_used() {
     let net = up("2");
     let rival = net.manifest().other_gateways[0].clone();
     let booked = send(&net, &rival, rival.token.as_ref().unwrap(), bundle("theirs", "air+rail"));
+    let validator = GatewayEntry { url: net.manifest().validators[0].url.clone(), ..rival };
+    let own = json!({"op": "read_booking", "partition": "air+rail", "booking": "theirs"});
+    let read = send(&net, &validator, &net.manifest().token, own);
+    assert!(read["booking"]["state"] == "unknown" && read["height"].as_u64() >= booked["height"].as_u64(), "{read}");
     let read = ask(&net, 0, json!({"op": "read_pool", "partition": "air+rail", "ledger": "air", "pool": "seats"}));
     assert_eq!(read["booked"], booked["holds"][0]["units"], "{read}");
     assert!(read["height"].as_u64() >= booked["height"].as_u64());
@@ -134,6 +138,7 @@ fn an_account_reads_what_others_have_in_a_partition_that_it_has_never_used() {
     for (partition, units) in [("bus+hotel", "100-101"), ("air+hotel", "102-104")] {
         let stock = json!({"op": "stock", "key": units, "ledger": "hotel", "partition": partition, "pool": "seats", "units": units});
         operate(&net, "hotel", stock);
+        operate(&net, "hotel", json!({"op": "feed", "ledger": "hotel", "partition": partition}));
     }
     let read = ask(&net, 0, json!({"op": "read_pool", "partition": "bus+hotel", "ledger": "hotel", "pool": "seats"}));
     assert_eq!(read["free"], json!([100, 101]), "{read}");

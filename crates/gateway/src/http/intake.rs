@@ -265,7 +265,7 @@ impl<'a> Intake<'a> {
         places.retain(|place| place.partition == partition);
 
         let wait_ms = request.wait_ms();
-        let lists = matches!(request.op, Operation::ListBookings(_));
+        let lists = !matches!(request.op, Operation::ReadAccount(_));
         let reader = self.ledger(request.op.operator_role())?;
         let mut read = Read::new(request, &self.network, partition, side, places);
         let partition = read.next_stop(self.shared, &self.network);

@@ -27,6 +27,7 @@ impl Read {
         let own = self.only_ledger(network);
         let lacks = |&ledger: &_| match own.filter(|_| !self.awaits_introduction) {
             Some(own) => own == ledger && !shared.is_shown(ledger, self.home),
+            None if !shared.authority.is_gateway() => !shared.is_shown(ledger, self.home),
             None => !shared.sides.has(ledger, Known::Account, self.home),
         };
         let mut bases = members.iter().copied().filter(lacks).map(|ledger| network.base_chain(ledger));
@@ -65,12 +66,10 @@ impl Read {
         }
         let is_open = view.peers(view.ledgers()[0]).any(|peer| peer == self.home);
         if is_open || self.awaits_introduction {
-            match self.seek_introduction(view) {
-                Ok(()) => return Progress::Wait(Read { is_fresh: true, awaits_introduction: true, ..self }),
-                Err(error) if self.side.is_some() => return Progress::Answer(Answer::error(None, error)),
-                // An account has no records where it isn't known.
-                Err(_) => {}
-            }
+            return match self.seek_introduction(view) {
+                Ok(()) => Progress::Wait(Read { is_fresh: true, awaits_introduction: true, ..self }),
+                Err(error) => Progress::Answer(Answer::error(None, error)),
+            };
         }
         let is_awaited =
             self.only_ledger(view.network).is_some() && (self.has_seen_blocks() || !self.deliveries.is_empty());
