@@ -11,7 +11,7 @@ import uuid
 from pathlib import Path
 
 from chimera_client import Client
-from chimera_client.shapes import Leg
+from chimera_client.shapes import CheckOption, Leg
 
 localnet = json.loads(Path(sys.argv[1], "localnet.json").read_bytes())
 genesis = json.loads(Path(localnet["genesis"]).read_bytes())
@@ -20,14 +20,19 @@ gateways = [gateway["url"] for gateway in localnet["gateways"]]
 carrier = sys.argv[2] if len(sys.argv) > 2 else "rail"
 key, partition = str(uuid.uuid4()), "+".join(sorted([carrier, "hotel"]))
 legs: list[Leg] = []
+options: list[CheckOption] = []
 for ledger, pool in [(carrier, f"Wien-Graz/{key}"), ("hotel", f"Graz/Double/{key}")]:
     with Client(genesis, gateways, localnet["operator_tokens"][ledger]) as operator:
         operator.send(
             {"op": "stock", "key": key, "ledger": ledger, "pool": pool, "units": "0-9", "partition": partition}
         )
     legs.append({"ledger": ledger, "pools": [pool], "count": 1})
+    options.append({"ledger": ledger, "pools": [pool], "count": 1})
 
 with Client(genesis, gateways, localnet["token"]) as client:
+    checked = client.send({"op": "check", "partition": partition, "options": options})
+    print("free:", [option["free"] for option in checked["options"]])
+
     booked = client.send({"op": "book", "key": key, "traveler": "t-204", "legs": legs})
     if booked["status"] != "committed":
         sys.exit(f"not booked: {booked}")
@@ -35,7 +40,7 @@ with Client(genesis, gateways, localnet["token"]) as client:
         print("booked and verified:", hold["pool"], hold["units"])
 
     # A local read is fast, and still includes the booking, because the client carries its token.
-    seen = client.send({"op": "read_booking", "partition": partition, "booking": key, "consistency": "local"})
+    seen = client.send({"op": "read_booking", "booking": key, "consistency": "local"})
     print("state:", seen["booking"]["state"])
 
     # The traveler takes seat 7, and keeps the room, which is leg 1.

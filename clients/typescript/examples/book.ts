@@ -22,12 +22,16 @@ for (const [ledger, pool] of Object.entries({ [carrier]: `Wien-Graz/${key}`, hot
 }
 
 const client = new Client({ genesis, gateways, token: localnet.token });
+const options = legs.map(({ ledger, pools = [] }) => ({ ledger, pools, count: 1 }));
+const checked = await client.send({ op: "check", partition, options });
+if (!checked.options?.every(({ available }) => available)) throw new Error(`not free: ${JSON.stringify(checked)}`);
+
 const booked = await client.send({ op: "book", key, traveler: "t-204", legs });
 if (booked.status !== "committed") throw new Error(`not booked: ${JSON.stringify(booked)}`);
 for (const hold of booked.holds ?? []) console.log("booked and verified:", hold.pool, hold.units);
 
 // A local read is fast, and still includes the booking, because the client carries its token.
-const seen = await client.send({ op: "read_booking", partition, booking: key, consistency: "local" });
+const seen = await client.send({ op: "read_booking", booking: key, consistency: "local" });
 if (seen.status !== "ok") throw new Error(`not read: ${JSON.stringify(seen)}`);
 console.log("state:", seen.booking?.state);
 

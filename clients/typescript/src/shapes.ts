@@ -63,6 +63,50 @@ export type Scope = "all" | "own";
  */
 export type Assurance = "full" | "overlap";
 /**
+ * Why an operation was refused.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Reason".
+ */
+export type Reason =
+  | "sold_out"
+  | "unit_unavailable"
+  | "unknown_pool"
+  | "cancelled"
+  | "key_reused"
+  | "already_stocked"
+  | "insufficient_overlap"
+  | "unknown_booking"
+  | "expired"
+  | "replaced"
+  | "account_suspended"
+  | "account_limit"
+  | "unknown_account"
+  | "too_many_accounts"
+  | "invalid_validators"
+  | "retired"
+  | "replacement_open"
+  | "too_complex"
+  | "invalid"
+  | "unsettled"
+  | "busy"
+  | "account_full"
+  | "unknown_leg"
+  | "revoked"
+  | "min_pools"
+  | "max_hold_ms"
+  | "sell_until_ms"
+  | "cancel_until_ms"
+  | "max_per_account"
+  | "validators_changed"
+  | "rival_addition"
+  | "preempted"
+  | "given_up"
+  | "not_in_leg"
+  | "min_nights"
+  | "not_allowed"
+  | "too_many_partitions";
+/**
  * Either `pools` with `count` or `units`, or `any_of`, or `keep`.
  *
  * This interface was referenced by `Amount`'s JSON-Schema
@@ -154,6 +198,27 @@ export type OnRevoke = "bundle" | "leg";
 export type BookingState =
   "booked" | "cancelled" | "refused" | "pending" | "unknown" | "held" | "expired" | "replaced" | "revoked";
 /**
+ * Any `count` units, or the listed `units`, of every one of `pools`.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "CheckOption".
+ */
+export type CheckOption =
+  | {
+      count: number;
+      ledger: string;
+      pools: string[];
+      same_units?: boolean;
+      units?: never;
+    }
+  | {
+      count?: never;
+      ledger: string;
+      pools: string[];
+      same_units?: boolean;
+      units: number[];
+    };
+/**
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "Consistency".
  */
@@ -188,50 +253,6 @@ export type ErrorCode =
   | "behind"
   | "cursor_pruned"
   | "account_full";
-/**
- * Why an operation was refused.
- *
- * This interface was referenced by `Amount`'s JSON-Schema
- * via the `definition` "Reason".
- */
-export type Reason =
-  | "sold_out"
-  | "unit_unavailable"
-  | "unknown_pool"
-  | "cancelled"
-  | "key_reused"
-  | "already_stocked"
-  | "insufficient_overlap"
-  | "unknown_booking"
-  | "expired"
-  | "replaced"
-  | "account_suspended"
-  | "account_limit"
-  | "unknown_account"
-  | "too_many_accounts"
-  | "invalid_validators"
-  | "retired"
-  | "replacement_open"
-  | "too_complex"
-  | "invalid"
-  | "unsettled"
-  | "busy"
-  | "account_full"
-  | "unknown_leg"
-  | "revoked"
-  | "min_pools"
-  | "max_hold_ms"
-  | "sell_until_ms"
-  | "cancel_until_ms"
-  | "max_per_account"
-  | "validators_changed"
-  | "rival_addition"
-  | "preempted"
-  | "given_up"
-  | "not_in_leg"
-  | "min_nights"
-  | "not_allowed"
-  | "too_many_partitions";
 /**
  * One item of a list of bookings.
  *
@@ -527,7 +548,7 @@ export type Read = {
    */
   after?: After[];
   consistency?: Consistency;
-} & (ReadPool | ReadBooking | ListBookings | ReadAccount | Search | Feed);
+} & (ReadPool | ReadBooking | ListBookings | ReadAccount | Search | Feed | Check);
 /**
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "ReadBooking".
@@ -541,14 +562,20 @@ export type ReadBooking =
        */
       ledger: string;
       op: "read_booking";
-      partition: string;
+      /**
+       * Left out, the key is looked up in all partitions.
+       */
+      partition?: string;
     }
   | {
       account?: never;
       booking: string;
       ledger?: never;
       op: "read_booking";
-      partition: string;
+      /**
+       * Left out, the key is looked up in all partitions.
+       */
+      partition?: string;
     };
 /**
  * Counts the units of the listed `pools`, or of those whose names start with `prefix`, in order of name.
@@ -632,7 +659,8 @@ export type Outcome =
       partition?: string;
       /**
        * With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
-       * refusal: those that are closed to the account. It is only the gateway's word.
+       * refusal: those that are closed to the account. In a read of several partitions: those that gave no answer. It is only
+       * the gateway's word.
        */
       passed_over?: string[];
       reason?: Reason;
@@ -654,7 +682,7 @@ export type Tally = number[] | number;
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "PartitionRead".
  */
-export type PartitionRead = ReadPool | ReadBooking | ReadAccount | Search | Feed;
+export type PartitionRead = ReadPool | ReadAccount | Search;
 
 export interface Amount {
   /**
@@ -813,6 +841,20 @@ export interface Approve {
   op: "approve";
 }
 /**
+ * What `check` says of one option.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Availability".
+ */
+export interface Availability {
+  available: boolean;
+  /**
+   * How many units are free that would serve it, whatever the rules and caps.
+   */
+  free: number;
+  reason?: Reason;
+}
+/**
  * Takes every leg or none, in the partition of exactly the legs' ledgers.
  *
  * This interface was referenced by `Amount`'s JSON-Schema
@@ -903,6 +945,10 @@ export interface Change {
   booking: string;
   height: number;
   holds: Hold[];
+  /**
+   * Only in a feed of all partitions.
+   */
+  partition?: string;
   reason?: string;
   /**
    * After a cancel or a revocation of some legs: what those held. The state is unchanged, and `holds` has what remains.
@@ -922,6 +968,25 @@ export interface Change {
    * That of its block, unless 0.1.0 made that.
    */
   time_ms?: number;
+}
+/**
+ * Judges each option by itself, as `book` would, and takes nothing.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Check".
+ */
+export interface Check {
+  /**
+   * That of the booking, if it is to be a hold.
+   */
+  hold_ms?: number | bigint;
+  op: "check";
+  options: CheckOption[];
+  /**
+   * The ledgers of the bundle that the options are for, such as `hotel+rail`. Left out, each is booked alone. It
+   * matters to pools that aren't shared, and to an account's `max_units`.
+   */
+  partition?: string;
 }
 /**
  * Takes units out of sale in every partition, or puts them back. A booked unit stays booked, and closed.
@@ -971,7 +1036,10 @@ export interface Feed {
   ledger?: string;
   limit?: number;
   op: "feed";
-  partition: string;
+  /**
+   * Left out, the feed is of all partitions, and each change names its own.
+   */
+  partition?: string;
 }
 /**
  * This interface was referenced by `Amount`'s JSON-Schema
@@ -1003,6 +1071,10 @@ export interface FinalOutcome {
    */
   moved?: Lot[];
   /**
+   * For `check`, in the order of its own.
+   */
+  options?: Availability[];
+  /**
    * For a move of `all`, a refused one too: how many pages the ledger's pools fill.
    */
   pages?: number;
@@ -1012,7 +1084,8 @@ export interface FinalOutcome {
   partition: string;
   /**
    * With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
-   * refusal: those that are closed to the account. It is only the gateway's word.
+   * refusal: those that are closed to the account. In a read of several partitions: those that gave no answer.
+   * It is only the gateway's word.
    */
   passed_over?: string[];
   /**
@@ -1091,6 +1164,10 @@ export interface Movement {
   height: number;
   key: string;
   moved: Lot[];
+  /**
+   * Only in a feed of all partitions.
+   */
+  partition?: string;
   /**
    * The partition that they go to. A withdrawal has none.
    */
@@ -1292,6 +1369,10 @@ export interface ReadOutcome {
    * The `cursor` of the next page. A search has none on its last page, and a feed always has one.
    */
   next?: string;
+  /**
+   * For `check`, in the order of its own.
+   */
+  options?: Availability[];
   pending?: Tally;
   pools?: PoolCounts[];
   /**

@@ -10,8 +10,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commands::target::Key;
 use crate::commands::{
-    accounts, bookings, control, directory, ending, feed, items, manifest, pools, rebalance, status, stock, validators,
-    verify,
+    accounts, available, bookings, control, directory, ending, feed, items, manifest, pools, rebalance, status, stock,
+    validators, verify,
 };
 use crate::setup::{configure, genesis, keygen, tokens};
 use crate::{archive, demo, localnet, logging, recover, serve, tables};
@@ -57,6 +57,8 @@ enum Command {
     Pool(pools::PoolArgs),
     /// Counts the units of many pools
     Search(pools::SearchArgs),
+    /// Says which options could be booked, and exits with 3 if none could
+    Available(available::Args),
     /// Lists the changes to an account's bookings, or to a ledger's items
     Feed(feed::Args),
     /// Sends any operation from a JSON file
@@ -169,6 +171,7 @@ impl Cli {
             Command::Bookings(args) => block_on(manifest::run(args)),
             Command::Pool(args) => block_on(pools::pool(args)),
             Command::Search(args) => block_on(pools::search(args)),
+            Command::Available(args) => block_on(available::run(args)),
             Command::Feed(args) => block_on(feed::run(args)),
             Command::Send(args) => block_on(bookings::send(args)),
             Command::Verify(args) => block_on(verify::run(args)),

@@ -166,3 +166,146 @@ fn validators_that_are_killed_return_without_a_new_partitions_folder_or_with_no_
         eventually("the other's return", || (net.run("status --stop a", &[]).code == 0).then_some(()));
     }
 }
+
+/// The partitions and keys of a feed of all partitions from `cursor` on, and where it ends.
+fn whole_feed(ask: impl Fn(Value) -> Value, mut request: Value) -> (Vec<String>, Value) {
+    let mut all = Vec::new();
+    loop {
+        let mut page = ask(request.clone());
+        let changes = page["changes"].as_array().unwrap_or_else(|| panic!("{page}"));
+        assert!(changes.len() <= 2 && page["passed_over"].is_null(), "{page}");
+        all.extend(changes.iter().map(|one| format!("{} {}", one["partition"], one["booking"]).replace('"', "")));
+        request["cursor"] = page["next"].take();
+        if page["more"] == false {
+            all.sort();
+            return (all, request["cursor"].take());
+        }
+    }
+}
+
+#[test]
+fn a_party_finds_its_bookings_and_follows_them_without_naming_a_partition() {
+    let net = up("1");
+    let find = |key: &str| ask(&net, 1, json!({"op": "read_booking", "booking": key}));
+    assert_eq!((&find("a")["booking"]["state"], &find("a")["bookings"]), (&json!("unknown"), &json!([])));
+    let now = ask(&net, 0, json!({"op": "feed", "cursor": "now"}))["next"].take();
+    let followed = std::thread::scope(|scope| {
+        let follower =
+            scope.spawn(|| ask(&net, 1, json!({"op": "feed", "cursor": now, "follow": true, "wait_ms": 60_000})));
+        book(&net, "a", "air+rail");
+        follower.join().unwrap()
+    });
+    assert_eq!(followed["changes"][0]["partition"], "air+rail", "{followed}");
+    for (key, partition) in [("b", "air+rail"), ("c", "air+rail"), ("d", "bus"), ("e", "bus+hotel+rail")] {
+        book(&net, key, partition);
+        assert_eq!(find(key)["partition"], partition);
+    }
+    net.run("cancel a", &[]).ok();
+    book(&net, "a", "hotel");
+    let both = find("a");
+    assert_eq!((&both["partition"], &both["bookings"][1]["state"]), (&json!("hotel"), &json!("cancelled")), "{both}");
+    assert!(net.run("booking a", &[]).ok().out.contains("cancelled in air+rail"));
+    assert!(net.run("cancel a", &[]).err.contains("give --partition"));
+
+    let (all, end) = whole_feed(|page| ask(&net, 1, page), json!({"op": "feed", "limit": 2}));
+    assert_eq!(all, ["air+rail a", "air+rail a", "air+rail b", "air+rail c", "bus d", "bus+hotel+rail e", "hotel a"]);
+    book(&net, "f", "air+bus");
+    assert_eq!(whole_feed(|page| ask(&net, 0, page), json!({"op": "feed", "cursor": end})).0, ["air+bus f"]);
+    // Only bus opens this one.
+    let stock =
+        json!({"op": "stock", "key": "t", "ledger": "bus", "partition": "bus+hotel", "pool": "x", "units": "0"});
+    operate(&net, "bus", stock);
+    let (own, cursor) =
+        whole_feed(|page| operate(&net, "bus", page), json!({"op": "feed", "ledger": "bus", "limit": 1}));
+    assert_eq!(own, ["air+bus f", "bus d", "bus+hotel+rail e"]);
+    assert_eq!(ask(&net, 0, json!({"op": "feed", "cursor": cursor}))["error"]["field"], "cursor");
+
+    // A dark ledger hides only its own partitions, and nobody is told that they have nothing.
+    net.run("validators set --ledger bus e=9", &[]).ok();
+    net.control().ask(Request::Kill("e".into())).unwrap();
+    let found = ask(&net, 1, json!({"op": "read_booking", "booking": "b"}));
+    assert!(found["booking"]["state"] == "booked" && found["passed_over"][0] == "bus", "{found}");
+    assert!(net.run("booking d --timeout 1", &[]).err.contains("partition unavailable"));
+}
+
+#[test]
+fn check_judges_each_option_as_a_booking_is_judged() {
+    let net = up("2");
+    let mut keys = 0..;
+    let mut order = |mut op: Value| {
+        (op["key"], op["ledger"]) = (json!(format!("k{:?}", keys.next())), json!("hotel"));
+        operate(&net, "hotel", op);
+    };
+    let pools = [
+        ("mon", "0-1", "hotel", json!({"shared": true})),
+        ("tue", "2-3", "air+hotel", json!({"shared": true})),
+        ("here", "0", "hotel+rail", json!({})),
+        ("there", "0", "hotel", json!({})),
+        ("closed", "0", "hotel", json!({"shared": true})),
+        ("retired", "0", "hotel", json!({"shared": true})),
+        ("weekly", "0", "hotel", json!({"shared": true, "min_pools": 2})),
+        ("past", "0", "hotel", json!({"shared": true, "sell_until_ms": 1})),
+        ("brief", "0", "hotel", json!({"shared": true, "max_hold_ms": 1_000})),
+        ("capped", "0-9", "hotel", json!({"shared": true, "max_per_account": 2})),
+    ];
+    for (pool, units, partition, rules) in pools {
+        order(json!({"op": "stock", "partition": partition, "pool": pool, "units": units}));
+        order(json!({"op": "set_rules", "pools": [pool], "rules": rules}));
+    }
+    order(json!({"op": "close", "pools": ["closed"]}));
+    order(json!({"op": "retire", "pools": ["retired"]}));
+    let own = json!({"op": "book", "key": "own", "legs": [{"ledger": "hotel", "pools": ["capped"], "count": 1}]});
+    let account = ask(&net, 0, own)["certificate"]["author"]["account"].take();
+    order(json!({"op": "limit_account", "account": account, "max_units": 10}));
+
+    let cases = [
+        (json!({"pools": ["mon", "tue"], "count": 1, "same_units": true}), json!("sold_out")),
+        (json!({"pools": ["mon"], "count": 3}), json!("sold_out")),
+        (json!({"pools": ["tue"], "units": [1]}), json!("unit_unavailable")),
+        (json!({"pools": ["there"], "count": 1}), json!("unknown_pool")),
+        (json!({"pools": ["nowhere"], "count": 1}), json!("unknown_pool")),
+        (json!({"pools": ["retired"], "count": 1}), json!("unknown_pool")),
+        (json!({"pools": ["closed"], "count": 1}), json!("sold_out")),
+        (json!({"pools": ["weekly"], "count": 1}), json!("min_pools")),
+        (json!({"pools": ["past"], "count": 1}), json!("sell_until_ms")),
+        (json!({"pools": ["brief"], "count": 1}), json!("max_hold_ms")),
+        (json!({"pools": ["capped"], "count": 2}), json!("max_per_account")),
+        (json!({"pools": ["seats"], "count": 11}), json!("account_limit")),
+        (json!({"pools": ["capped"], "count": 1}), Value::Null),
+        (json!({"pools": ["here"], "count": 1}), Value::Null),
+        (json!({"pools": ["mon", "tue"], "count": 2}), Value::Null),
+    ]
+    .map(|(mut option, reason)| {
+        option["ledger"] = "hotel".into();
+        (option, reason)
+    });
+    let filler =
+        (0..).map(|nth| json!({"ledger": "rail", "pools": [format!("a{nth}"), format!("b{nth}")], "count": 1}));
+    let options = Vec::from_iter(cases.iter().map(|(option, _)| option.clone()).chain(filler).take(1_024));
+    let check = json!({"op": "check", "partition": "hotel+rail", "hold_ms": 600_000, "options": options});
+    let answer = ask(&net, 0, check.clone());
+    assert_eq!(
+        (&answer["options"][14]["free"], &answer["options"][1_023]["reason"]),
+        (&json!(2), &json!("unknown_pool")),
+        "{answer}"
+    );
+    for (at, (option, reason)) in cases.into_iter().enumerate() {
+        let legs = json!([option, {"ledger": "rail", "pools": ["seats"], "count": 1}]);
+        let booked = ask(&net, 0, json!({"op": "book", "key": at.to_string(), "hold_ms": 600_000, "legs": legs}));
+        let judged = &answer["options"][at];
+        assert_eq!((&judged["reason"], &booked["reason"]), (&reason, &reason), "{option}");
+        assert_eq!(judged["available"], booked["status"] == "committed", "{option}: {booked}");
+    }
+    let listed = net.run("available hotel:there or hotel:mon hotel:tue bus:seats", &[]).ok().out;
+    assert_eq!(
+        Vec::from_iter(listed.lines().skip(1).map(|line| line.ends_with("yes"))),
+        [true, false, true],
+        "{listed}"
+    );
+    operate(
+        &net,
+        "rail",
+        json!({"op": "suspend_account", "key": "x", "ledger": "rail", "account": account, "suspended": true}),
+    );
+    assert_eq!(ask(&net, 0, check)["options"][0]["reason"], "account_suspended");
+}

@@ -36,11 +36,7 @@ async fn main() -> anyhow::Result<()> {
     booked.holds.iter().for_each(|hold| println!("booked and verified: {} {:?}", hold.pool, hold.units));
 
     // A local read is fast, and still includes the booking, because the client carries its token.
-    let read = Operation::ReadBooking(ReadBooking {
-        partition: partition.clone(),
-        booking: key.clone(),
-        ..ReadBooking::default()
-    });
+    let read = Operation::ReadBooking(ReadBooking { booking: key.clone(), ..ReadBooking::default() });
     let seen = client.send(Request { consistency: Some(Consistency::Local), ..read.into() }).await?;
     println!("state: {:?}", seen.booking.context("the read failed")?.state);
 

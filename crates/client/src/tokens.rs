@@ -158,6 +158,9 @@ impl ReadTokens {
 
     /// The partitions that a read may be of, among those that were seen. Unless its own is listed, that may be any which was added.
     fn partitions_for(&self, request: &Request, seen: &Chains) -> BTreeSet<PartitionId> {
+        if request.op.spans_partitions() {
+            return seen.keys().map(|key| key.0).collect();
+        }
         let (network, own) = (self.network(), request.op.partition(self.network()).ok());
         let last = match own {
             Some(own) if !own.is_opened() => return [own].into(),
@@ -187,6 +190,10 @@ impl ReadTokens {
             }
         }
         if request.after.len() + tokens.len() > AFTER_MAX {
+            if request.op.spans_partitions() {
+                request.consistency = Some(Consistency::Latest);
+                return Attached::default();
+            }
             self.condense(request);
         }
         attached.count = tokens.len();

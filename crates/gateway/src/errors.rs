@@ -6,6 +6,10 @@ pub fn overloaded() -> OpError {
     OpError::new(ErrorCode::Overloaded, "too much is waiting; try again shortly")
 }
 
+pub fn unread_answers() -> OpError {
+    OpError::new(ErrorCode::Overloaded, "take the answers that are waiting on this stream first")
+}
+
 pub fn behind() -> OpError {
     OpError::new(ErrorCode::Behind, "this node is catching up with the partition")
 }

@@ -28,6 +28,8 @@ mod workflows;
 
 mod router;
 
+mod spanning;
+
 mod growth;
 mod http;
 mod service;

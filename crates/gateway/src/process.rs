@@ -100,6 +100,7 @@ impl Server {
             registry,
             pending_keys: Default::default(),
             pressure: Default::default(),
+            spanning: Default::default(),
             started: Instant::now(),
         }));
         let handles = workers.iter().map(|worker| worker.handle().clone()).collect();

@@ -86,10 +86,7 @@ fn usual(field: &str) -> Value {
         "pool" => text(POOL_NAME),
         "pools" => pools(POOLS),
         "count" => between(POOL_UNITS),
-        "cursor" => {
-            let position = format!(r"now|[+]?[0-9]+(\.[+]?[0-9]+){{0,{}}}", crate::FeedCursor::NUMBERS - 1);
-            json!({"pattern": crate::cursor::pattern(&position)})
-        }
+        "cursor" => json!({"pattern": crate::cursor::pattern(&format!("now|{}", feed_position()))}),
         "reason" => text(REASON),
         "terms" => hash(),
         "after" => items(AFTER),
@@ -100,6 +97,10 @@ fn usual(field: &str) -> Value {
         "page" | "max_units" | "max_per_account" | "weight" => json!({"minimum": 0, "maximum": u32::MAX}),
         _ => Value::Null,
     }
+}
+
+pub(crate) fn feed_position() -> String {
+    format!(r"[+]?[0-9]+(\.[+]?[0-9]+){{0,{}}}", crate::FeedCursor::NUMBERS - 1)
 }
 
 /// An empty list counts as absent, so only the alternatives say where one must have items.

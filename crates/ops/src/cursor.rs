@@ -4,8 +4,9 @@
 //! is `KIND:DIGEST:POSITION`, with a digest of the read that it belongs to. Earlier releases gave the position alone.
 //! A search in order of name needs neither, since its cursor is a pool's name, which means the same everywhere.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::str::FromStr;
 
 use borsh::BorshSerialize;
 use chimera_types::{Hash, LEDGERS_PER_PARTITION_MAX, Network, PartitionId};
@@ -15,6 +16,8 @@ use crate::{Feed, ListBookings, OpError, Search, nfc};
 const FEED: &str = "feed";
 const LIST: &str = "list";
 const SEARCH: &str = "search";
+/// It begins the position in a feed of all partitions.
+const ALL: &str = "all";
 const DIGEST_BYTES: usize = 6;
 
 /// The beginning that all cursors of one read share.
@@ -110,15 +113,60 @@ impl Feed {
 
     /// Only a node knows the account, so this doesn't check the cursor's [scope](Feed::scope).
     pub fn start(&self) -> Result<FeedCursor, OpError> {
-        let text = match self.cursor.as_deref().map(position) {
-            None => return Ok(FeedCursor::START),
-            Some(Feed::NOW) => return Ok(FeedCursor::NOW),
-            Some(text) => text,
-        };
-        let (mut numbers, invalid) =
-            ([0; FeedCursor::NUMBERS], || OpError::invalid("cursor", "must be `now` or an earlier page's `next`"));
+        match self.cursor.as_deref().map(position) {
+            None => Ok(FeedCursor::START),
+            Some(Feed::NOW) => Ok(FeedCursor::NOW),
+            Some(text) => text.parse(),
+        }
+    }
+
+    /// That of a feed of all partitions.
+    pub fn scope_of_all(&self, network: &Network, account: Option<&str>) -> CursorScope {
+        CursorScope::new(FEED, network, (ALL, &self.ledger, account.filter(|_| self.ledger.is_none())))
+    }
+
+    /// Where a feed of all partitions goes on. `None` stands for `now`.
+    pub fn starts(&self) -> Result<Option<FeedCursors>, OpError> {
+        match self.cursor.as_deref().map(position) {
+            Some(Feed::NOW) => Ok(None),
+            text => text.unwrap_or(ALL).parse().map(Some),
+        }
+    }
+}
+
+/// A position in each partition that has been read. The others are read from their beginning.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct FeedCursors(pub BTreeMap<PartitionId, FeedCursor>);
+
+impl FromStr for FeedCursors {
+    type Err = OpError;
+
+    fn from_str(text: &str) -> Result<FeedCursors, OpError> {
+        let mut parts = text.split(',');
+        parts.next().filter(|&first| first == ALL).ok_or_else(CursorScope::foreign)?;
+        let one = |part: &str| part.split_once('=').and_then(|(id, at)| id.parse().ok().zip(at.parse().ok()));
+        parts.map(one).collect::<Option<_>>().map(FeedCursors).ok_or_else(not_a_cursor)
+    }
+}
+
+impl fmt::Display for FeedCursors {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(ALL)?;
+        self.0.iter().try_for_each(|(partition, at)| write!(f, ",{partition}={at}"))
+    }
+}
+
+fn not_a_cursor() -> OpError {
+    OpError::invalid("cursor", "must be `now` or an earlier page's `next`")
+}
+
+impl FromStr for FeedCursor {
+    type Err = OpError;
+
+    fn from_str(text: &str) -> Result<FeedCursor, OpError> {
+        let mut numbers = [0; FeedCursor::NUMBERS];
         for (at, part) in text.split('.').enumerate() {
-            *numbers.get_mut(at).ok_or_else(invalid)? = part.parse().map_err(|_| invalid())?;
+            *numbers.get_mut(at).ok_or_else(not_a_cursor)? = part.parse().map_err(|_| not_a_cursor())?;
         }
         let bookmark = |at: usize| Bookmark { next: numbers[at], gaps_end: numbers[at + 2] };
         Ok(FeedCursor {

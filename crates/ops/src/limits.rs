@@ -74,6 +74,7 @@ table! {
     PREFIX: 0..=POOL_NAME_BYTES_MAX, "bytes";
     LEGS: 1..=LEGS_MAX, "legs";
     OPTIONS: 1..=OPTIONS_PER_LEG_MAX, "options";
+    CHECKED: 1..=PAGE_MAX, "options";
     OPTION_POOLS: 1..=POOLS_PER_OPTION_MAX, "pools";
     OPTION_UNITS: 1..=UNITS_PER_LEG_MAX, "units";
     HOLD: 1..=HOLD_MS_MAX, "ms";

@@ -201,6 +201,16 @@ parts! {
         pub units: u64,
     }
 
+    /// What `check` says of one option.
+    pub struct Availability {
+        pub available: bool,
+        /// That for which a booking would be refused.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub reason: Option<Reason>,
+        /// How many units are free that would serve it, whatever the rules and caps.
+        pub free: u32,
+    }
+
     /// One pool of a search.
     pub struct PoolCounts {
         pub pool: String,
@@ -223,6 +233,9 @@ parts! {
 
     /// One item of a feed: a booking entered `state`, and took, kept or released `holds`.
     pub struct Change {
+        /// Only in a feed of all partitions.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub partition: Option<String>,
         pub height: u64,
         pub account: String,
         pub booking: String,
@@ -249,6 +262,9 @@ parts! {
 
     /// In a ledger's feed: its operator took free units out of the partition.
     pub struct Movement {
+        /// Only in a feed of all partitions.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub partition: Option<String>,
         pub height: u64,
         pub key: String,
         /// The partition that they go to. A withdrawal has none.
@@ -340,7 +356,8 @@ pub struct Outcome {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unsettled: bool,
     /// With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
-    /// refusal: those that are closed to the account. It is only the gateway's word.
+    /// refusal: those that are closed to the account. In a read of several partitions: those that gave no answer.
+    /// It is only the gateway's word.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub passed_over: Vec<String>,
     /// The number of the validator set that `set_validators` made.
@@ -367,6 +384,9 @@ pub struct Outcome {
     pub account: Option<AccountStanding>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub pools: Option<Vec<PoolCounts>>,
+    /// For `check`, in the order of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub options: Option<Vec<Availability>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub changes: Option<Vec<Change>>,
     /// In a ledger's feed, beside `changes`.

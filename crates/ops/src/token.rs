@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 const FORMAT: &str = "1.";
-const PLACES_MAX: usize = 64;
 /// The text of a token with two places.
 const USUAL_BYTES: usize = 48;
 
@@ -85,6 +84,8 @@ impl Cuts {
 pub struct Token(pub String);
 
 impl Token {
+    pub const PLACES_MAX: usize = 64;
+
     pub fn new(network: &Network, places: impl IntoIterator<Item = Place>) -> Token {
         let mut text = String::with_capacity(USUAL_BYTES);
         text.extend([FORMAT, network_tag(network).as_str()]);
@@ -132,7 +133,7 @@ impl Token {
     fn parse(&self, network: &Network) -> Option<impl Iterator<Item = Option<Place>>> {
         let tag = network_tag(network);
         let places = [FORMAT, tag.as_str(), "."].into_iter().try_fold(self.0.as_str(), str::strip_prefix)?;
-        Some(places.splitn(PLACES_MAX, ['.']).map(Place::parse))
+        Some(places.splitn(Token::PLACES_MAX, ['.']).map(Place::parse))
     }
 }
 

@@ -67,6 +67,18 @@ BookingState: TypeAlias = Literal[
 ]
 
 
+class CheckOption(TypedDict):
+    """
+    Any `count` units, or the listed `units`, of every one of `pools`.
+    """
+
+    count: NotRequired[int]
+    ledger: str
+    pools: list[str]
+    same_units: NotRequired[bool]
+    units: NotRequired[list[int]]
+
+
 Consistency: TypeAlias = Literal["latest", "local"]
 
 
@@ -153,6 +165,9 @@ class Movement(TypedDict):
     height: int
     key: str
     moved: list[Lot]
+    partition: NotRequired[str]
+    """Only in a feed of all partitions."""
+
     to: NotRequired[str]
     """The partition that they go to. A withdrawal has none."""
 
@@ -486,6 +501,18 @@ class Approve(TypedDict):
     """How long to wait for the answer, before it is `pending` or `behind`."""
 
 
+class Availability(TypedDict):
+    """
+    What `check` says of one option.
+    """
+
+    available: bool
+    free: int
+    """How many units are free that would serve it, whatever the rules and caps."""
+
+    reason: NotRequired[Reason]
+
+
 class Booking(TypedDict):
     cancel_until_ms: NotRequired[int]
     """Until when all of it can be cancelled, if its pools had such a rule."""
@@ -536,6 +563,9 @@ class Change(TypedDict):
     booking: str
     height: int
     holds: list[Hold]
+    partition: NotRequired[str]
+    """Only in a feed of all partitions."""
+
     reason: NotRequired[str]
     released: NotRequired[list[Hold]]
     """After a cancel or a revocation of some legs: what those held. The state is unchanged, and `holds` has what remains."""
@@ -718,6 +748,31 @@ class Book(TypedDict):
     """How long to wait for the answer, before it is `pending` or `behind`."""
 
 
+class Check(TypedDict):
+    """
+    Judges each option by itself, as `book` would, and takes nothing.
+    """
+
+    after: NotRequired[list[After]]
+    """For reads only."""
+
+    assurance: NotRequired[Assurance]
+    consistency: NotRequired[Consistency]
+    hold_ms: NotRequired[int]
+    """That of the booking, if it is to be a hold."""
+
+    op: Literal["check"]
+    options: list[CheckOption]
+    partition: NotRequired[str]
+    """
+    The ledgers of the bundle that the options are for, such as `hotel+rail`. Left out, each is booked alone. It
+    matters to pools that aren't shared, and to an account's `max_units`.
+    """
+
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
 class Feed(TypedDict):
     """
     Committed changes to the account's bookings, in order.
@@ -739,7 +794,9 @@ class Feed(TypedDict):
 
     limit: NotRequired[int]
     op: Literal["feed"]
-    partition: str
+    partition: NotRequired[str]
+    """Left out, the feed is of all partitions, and each change names its own."""
+
     wait_ms: NotRequired[int]
     """How long to wait for the answer, before it is `pending` or `behind`."""
 
@@ -808,6 +865,9 @@ class Outcome(TypedDict):
     next: NotRequired[str]
     """The `cursor` of the next page. A search has none on its last page, and a feed always has one."""
 
+    options: NotRequired[list[Availability]]
+    """For `check`, in the order of its own."""
+
     pages: NotRequired[int]
     """For a move of `all`, a refused one too: how many pages the ledger's pools fill."""
 
@@ -817,7 +877,8 @@ class Outcome(TypedDict):
     passed_over: NotRequired[list[str]]
     """
     With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
-    refusal: those that are closed to the account. It is only the gateway's word.
+    refusal: those that are closed to the account. In a read of several partitions: those that gave no answer.
+    It is only the gateway's word.
     """
 
     pending: NotRequired[Tally]
@@ -871,7 +932,9 @@ class ReadBooking(TypedDict):
     """For an operator, with `account`: that account's booking, with only this ledger's legs."""
 
     op: Literal["read_booking"]
-    partition: str
+    partition: NotRequired[str]
+    """Left out, the key is looked up in all partitions."""
+
     wait_ms: NotRequired[int]
     """How long to wait for the answer, before it is `pending` or `behind`."""
 
@@ -947,6 +1010,7 @@ Operation: TypeAlias = (
     | ReadAccount
     | Search
     | Feed
+    | Check
     | Amend
     | Close
 )

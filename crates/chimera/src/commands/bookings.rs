@@ -11,7 +11,7 @@ use chimera_types::Hash;
 use super::ending::of_repeat;
 use super::output::{EXIT_PENDING, EXIT_REFUSED, printable, show};
 use super::target::{Accept, Key, Target};
-use super::whereabouts::stands_elsewhere;
+use super::whereabouts::{home_of, stands_elsewhere};
 use crate::files;
 
 /// A cancel whose booking had already ended has done its job, and looks only this long for another with the same key.
@@ -75,9 +75,8 @@ fn cut(text: &str, mark: char) -> (&str, Option<&str>) {
     text.split_once(mark).map_or((text, None), |(before, after)| (before, Some(after)))
 }
 
-pub async fn book(args: BookArgs) -> Result<ExitCode> {
-    let BookArgs { legs, traveler, hold_ms, replaces, terms, on_revoke, same_units, give_up, key, accept, target } =
-        args;
+/// Neighbours that differ only in the pool make one leg.
+pub fn merge(legs: impl IntoIterator<Item = Leg>, same_units: bool) -> Vec<Leg> {
     let mut merged: Vec<Leg> = Vec::new();
     for leg in legs {
         let continues = |last: &&mut Leg| {
@@ -89,6 +88,13 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
             None => merged.push(Leg { same_units: same_units && leg.keep.is_none(), ..leg }),
         }
     }
+    merged
+}
+
+pub async fn book(args: BookArgs) -> Result<ExitCode> {
+    let BookArgs { legs, traveler, hold_ms, replaces, terms, on_revoke, same_units, give_up, key, accept, target } =
+        args;
+    let merged = merge(legs, same_units);
     let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms, on_revoke, give_up };
     let connection = key.connect(&target).await?.accepting(accept);
     key.announce(&book.key);
@@ -111,9 +117,9 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
 pub struct BookingArgs {
     /// The booking's key
     booking: String,
-    /// The booking's partition, such as hotel+rail
+    /// The booking's partition, such as hotel+rail [default: the one that has this key]
     #[arg(long)]
-    partition: String,
+    partition: Option<String>,
     #[command(flatten)]
     accept: Accept,
     #[command(flatten)]
@@ -144,7 +150,11 @@ pub async fn cancel(CancelArgs { legs, amend: args }: CancelArgs) -> Result<Exit
 /// `operation` makes a cancel or a confirm.
 pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amend) -> Operation) -> Result<ExitCode> {
     let connection = key.connect(&of.target).await?.accepting(of.accept);
-    let (partition, booking) = (connection.partition(&of.partition)?, of.booking);
+    let booking = of.booking;
+    let partition = match of.partition {
+        Some(name) => connection.partition(&name)?,
+        None => home_of(&connection, &booking).await?,
+    };
     let amend = Amend { key: key.or_random()?, partition: partition.clone(), booking: booking.clone(), legs: None };
     let operation = operation(amend);
     let names_legs = matches!(operation, Operation::Cancel(Amend { legs: Some(_), .. }));
@@ -197,7 +207,8 @@ pub struct ReadArgs {
 pub async fn read(ReadArgs { ledger, account, of }: ReadArgs) -> Result<ExitCode> {
     let connection = of.target.connect().await?.accepting(of.accept);
     let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
-    let read = ReadBooking { partition: connection.partition(&of.partition)?, booking: of.booking, ledger, account };
+    let partition = of.partition.map(|name| connection.partition(&name)).transpose()?.unwrap_or_default();
+    let read = ReadBooking { partition, booking: of.booking, ledger, account };
     show(&connection.send(Operation::ReadBooking(read)).await?, of.target.json)
 }
 

@@ -1,17 +1,20 @@
 //! `chimera feed`: the changes to an account's bookings, or to a ledger's items, for reconciliation.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::{Change, Consistency, Feed, Lot, Movement, Operation};
 
 use super::catalog::following;
+use super::ending::TurnedAway;
 use super::output::{hold_line, pool_and_units, print_json, printable, pruned, succeeded, words};
 use super::target::{Accept, Target};
+use super::whereabouts::cannot_read;
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// [default: all]
     #[arg(long)]
-    partition: String,
+    partition: Option<String>,
     /// For an operator: every account's changes to this ledger's items [default: the account's own bookings]
     #[arg(long)]
     ledger: Option<String>,
@@ -31,8 +34,9 @@ pub struct Args {
 pub async fn run(Args { partition, ledger, cursor, follow, accept, target }: Args) -> Result<()> {
     let connection = target.connect().await?.accepting(accept);
     let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
-    let mut feed = Feed { partition: connection.partition(&partition)?, ledger, cursor, follow, limit: Some(PAGE_MAX) };
-    let (mut first_token, mut pruned_ms) = (None, None);
+    let partition = partition.map(|name| connection.partition(&name)).transpose()?.unwrap_or_default();
+    let mut feed = Feed { partition, ledger, cursor, follow, limit: Some(PAGE_MAX) };
+    let (mut first_token, mut pruned_ms, mut unread) = (None, None, Vec::new());
     loop {
         // A failure must name a cursor from which nothing is skipped, and `now` is none.
         feed.follow = follow && feed.cursor.as_deref() != Some(Feed::NOW);
@@ -58,6 +62,10 @@ pub async fn run(Args { partition, ledger, cursor, follow, accept, target }: Arg
             }
         }
         (feed.cursor, first_token) = (page.next, first_token.or(page.token));
+        let is_news = std::mem::replace(&mut unread, page.passed_over) != unread;
+        if follow && is_news && !unread.is_empty() {
+            eprintln!("Note: some changes may come late, since {}.", cannot_read(&unread));
+        }
         if page.more != Some(true) && !follow {
             break;
         }
@@ -65,11 +73,12 @@ pub async fn run(Args { partition, ledger, cursor, follow, accept, target }: Arg
     if !target.json {
         println!("To continue from here, give --cursor {}", printable(&feed.cursor.unwrap_or_default()));
     }
+    ensure!(unread.is_empty(), TurnedAway(format!("changes may be missing, since {}", cannot_read(&unread))));
     Ok(())
 }
 
 fn describe_change(
-    Change { height, account, booking, state, holds, released, replaced_by, revoked_by, reason, .. }: &Change,
+    Change { partition, height, account, booking, state, holds, released, replaced_by, revoked_by, reason, .. }: &Change,
 ) -> String {
     let (deed, holds) = match replaced_by {
         _ if let Some((ledger, reason)) = revoked_by.as_ref().zip(reason.as_ref()) => {
@@ -81,11 +90,15 @@ fn describe_change(
         None => (format!("is {}", words(state)), holds),
     };
     let holds: String = holds.iter().map(|hold| hold_line(hold) + "\n").collect();
-    format!("Height {height}: {} of {} {deed}\n{holds}", printable(booking), printable(account))
+    format!("{}: {} of {} {deed}\n{holds}", place(partition, *height), printable(booking), printable(account))
 }
 
-fn describe_move(Movement { height, key, to, moved }: &Movement) -> String {
+fn describe_move(Movement { partition, height, key, to, moved }: &Movement) -> String {
     let lots: String = moved.iter().map(|Lot { pool, units }| format!("  {}\n", pool_and_units(pool, units))).collect();
     let deed = to.as_ref().map_or("withdrew these".into(), |to| format!("moved these to {}", printable(to)));
-    format!("Height {height}: {} {deed}\n{lots}", printable(key))
+    format!("{}: {} {deed}\n{lots}", place(partition, *height), printable(key))
+}
+
+fn place(partition: &Option<String>, height: u64) -> String {
+    partition.iter().fold(format!("Height {height}"), |place, name| format!("{place} of {}", printable(name)))
 }

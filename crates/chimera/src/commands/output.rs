@@ -24,6 +24,7 @@ pub fn show(outcome: &Outcome, json: bool) -> Result<ExitCode> {
         let sources = printable(&outcome.passed_over.join(", "));
         match outcome.status {
             Status::Pending => println!("  it waits for {sources}"),
+            Status::Ok => println!("  there is no answer from {sources}"),
             _ => println!("  this takes no account of {sources}, where the account can't book"),
         }
     }
@@ -76,6 +77,12 @@ pub fn describe(outcome: &Outcome) -> String {
     );
     let terms = outcome.booking.as_ref().map_or(outcome.terms, |booking| booking.terms);
     lines.extend(terms.map(|terms| format!("  terms {terms}")));
+    let namesakes = outcome.bookings.iter().flatten().skip(1).filter(|_| outcome.booking.is_some());
+    lines.extend(
+        namesakes.map(|one| {
+            format!("Another with this key is {} in {}", words(one.details.state), printable(&one.partition))
+        }),
+    );
     lines.join("\n")
 }
 
@@ -101,7 +108,8 @@ pub fn headline(outcome: &Outcome) -> String {
             None => "the gateway gave no reason".into(),
         },
         Status::Ok => match &outcome.booking {
-            Some(booking) => format!("The booking is {}", words(booking.state)),
+            Some(booking) if partition.is_empty() => format!("The booking is {}", words(booking.state)),
+            Some(booking) => format!("The booking is {} in {}", words(booking.state), printable(partition)),
             None => format!("Read at height {}", outcome.height.unwrap_or(0)),
         },
     }

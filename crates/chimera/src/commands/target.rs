@@ -336,25 +336,17 @@ impl Connection {
     /// The ledger's partitions, with all that it had opened when this was called.
     pub async fn partitions_of(&self, ledger: LedgerId) -> Result<Vec<String>> {
         let listed = self.network.partitions_of(ledger).map(|id| self.network.partition_name(id).into());
-        Ok(listed.chain(self.opened(self.operator(&self.network.ledger(ledger).name), &[ledger]).await?).collect())
-    }
-
-    /// The partitions that these ledgers have opened for the client's party.
-    pub async fn opened(&self, client: &Client, ledgers: &[LedgerId]) -> Result<BTreeSet<String>> {
         if self.network.lists_every_combination() {
-            return Ok(BTreeSet::new());
+            return Ok(listed.collect());
         }
-        let names = Vec::from_iter(ledgers.iter().map(|&ledger| &self.network.ledger(ledger).name));
-        let catch_up = async |name: &&String| {
-            let read =
-                ReadPool { partition: name.to_string(), ledger: name.to_string(), pool: "any".into(), counts: true };
-            let answer = client.send(Operation::ReadPool(read)).await.map_err(Into::into).and_then(succeeded);
-            answer.with_context(|| format!("cannot read {name}, which knows its partitions"))
-        };
-        futures_util::future::try_join_all(names.iter().map(catch_up)).await?;
-        let ask = || async { Ok(patiently(self.patience(), || client.get("/v1/status")).await?) };
-        let status = self.await_reports(|partition| names.iter().any(|name| *name == partition), ask).await?;
-        Ok(status.ledgers.into_iter().filter(|one| names.contains(&&one.name)).flat_map(|one| one.opened).collect())
+        let name = &self.network.ledger(ledger).name;
+        let read = ReadPool { partition: name.clone(), ledger: name.clone(), pool: "any".into(), counts: true };
+        let answer = self.operator(name).send(Operation::ReadPool(read)).await.map_err(Into::into).and_then(succeeded);
+        answer.with_context(|| format!("cannot read {name}, which knows its partitions"))?;
+        let ask = || async { Ok(patiently(self.patience(), || self.operator(name).get("/v1/status")).await?) };
+        let ledgers = self.await_reports(|partition| partition == name, ask).await?.ledgers;
+        let opened = ledgers.into_iter().filter(|one| one.name == *name).flat_map(|one| one.opened);
+        Ok(listed.chain(BTreeSet::from_iter(opened)).collect())
     }
 }
 

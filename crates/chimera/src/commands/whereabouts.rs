@@ -1,39 +1,57 @@
 //! Looks for a booking in the partitions that a command didn't name. Keys are unique only within a partition.
 
-use anyhow::{Context, Result, ensure};
-use chimera_ops::{Assurance, BookingState, Operation, ReadBooking, Request};
-use futures_util::stream::{FuturesUnordered, StreamExt};
+use anyhow::{Context, Result, bail, ensure};
+use chimera_ops::{Assurance, BookingState, Listed, Operation, ReadBooking, Request};
 
-use super::output::succeeded;
+use super::output::{printable, succeeded};
 use super::target::{Connection, QUORUM_WAIT_MS};
 
 /// Another partition in which the booking stands. Fails if none shows it and some can't be read.
 pub async fn stands_elsewhere(connection: &Connection, named: &str, booking: &str) -> Result<Option<String>> {
-    let network = &connection.network;
-    let ledgers = Vec::from_iter(network.ledgers().iter().map(|ledger| ledger.set.id.ledger));
-    let mut others = connection.opened(&connection.client, &ledgers).await?;
-    others.extend(network.partitions().map(|id| network.partition_name(id).into()));
-    others.remove(named);
-    let look = async |other| (other, stands_in(connection, other, booking).await);
-    let (mut looks, mut unread) = (FuturesUnordered::from_iter(others.iter().map(|name| look(name))), Vec::new());
-    while let Some((other, stands)) = looks.next().await {
-        match stands {
-            Ok(true) => return Ok(Some(other.to_owned())),
-            Ok(false) => {}
-            Err(error) => unread.push(format!("\n  {other}: {error:#}")),
-        }
+    let (found, unread) = find(connection, booking).await?;
+    let stands =
+        |one: &Listed| matches!(one.details.state, BookingState::Booked | BookingState::Held | BookingState::Pending);
+    let other = found.into_iter().find(|one| one.partition != named && stands(one));
+    let lines = String::from_iter(
+        unread.iter().map(|name| format!("\n  {}: silent, or closed to the account", printable(name))),
+    );
+    ensure!(other.is_some() || unread.is_empty(), "these can't be read now{lines}");
+    if other.is_none() {
+        connection.ensure_knows_partitions(&connection.client, None).await?;
     }
-    unread.sort();
-    ensure!(unread.is_empty(), "these can't be read now{}", unread.concat());
-    connection.ensure_knows_partitions(&connection.client, None).await?;
-    Ok(None)
+    Ok(other.map(|one| one.partition))
 }
 
-/// Only a `latest` read shows that it doesn't. With `overlap` one ledger's quorum will do, so a partner may be dark.
-async fn stands_in(connection: &Connection, partition: &str, booking: &str) -> Result<bool> {
-    let read = ReadBooking { partition: partition.into(), booking: booking.into(), ..ReadBooking::default() };
+/// The only partition in which a booking was made under this key, or else one that has refused it.
+pub async fn home_of(connection: &Connection, booking: &str) -> Result<String> {
+    let (found, _) = find(connection, booking).await.context("give --partition, since the booking wasn't found")?;
+    let made = Vec::from_iter(
+        found.iter().filter(|one| one.details.state != BookingState::Refused).map(|one| &*one.partition),
+    );
+    let name = printable(booking);
+    match found.first() {
+        None => bail!("no partition has a booking {name}; if it may still arrive, give --partition"),
+        Some(_) if made.len() > 1 => {
+            bail!("give --partition, since each of {} has a booking {name}", printable(&made.join(", ")))
+        }
+        Some(first) => connection.partition(&first.partition),
+    }
+}
+
+/// The bookings with this key, and the partitions that gave no answer. With `overlap` one ledger's quorum will do, so a
+/// partner may be dark.
+async fn find(connection: &Connection, booking: &str) -> Result<(Vec<Listed>, Vec<String>)> {
+    let read = ReadBooking { booking: booking.into(), ..ReadBooking::default() };
     let (assurance, wait_ms) = (Some(Assurance::Overlap), Some(QUORUM_WAIT_MS));
     let answer = connection.client.send(Request { assurance, wait_ms, ..Operation::ReadBooking(read).into() }).await?;
-    let state = succeeded(answer)?.booking.context("the answer shows no booking")?.state;
-    Ok(matches!(state, BookingState::Booked | BookingState::Held | BookingState::Pending))
+    let unread = answer.passed_over.clone();
+    match succeeded(answer) {
+        Ok(answer) => Ok((answer.bookings.context("the answer shows no bookings")?, unread)),
+        Err(error) if unread.is_empty() => Err(error),
+        Err(error) => Err(error.context(cannot_read(&unread))),
+    }
+}
+
+pub fn cannot_read(partitions: &[String]) -> String {
+    format!("these can't be read now: {}", printable(&partitions.join(", ")))
 }

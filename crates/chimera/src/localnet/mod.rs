@@ -136,8 +136,8 @@ pub struct Running {
 }
 
 impl Up {
-    pub fn in_dir(dir: PathBuf) -> Up {
-        Up { dir, ..Up::default() }
+    pub fn in_dir(dir: PathBuf, network: String) -> Up {
+        Up { dir, network: Some(network), ..Up::default() }
     }
 
     /// Returns once the network is ready and stocked.

@@ -39,10 +39,6 @@ impl StockRow {
     }
 }
 
-pub fn example_inventory() -> Source {
-    Source::new("the example inventory", include_str!("../../networks/inventory.csv"))
-}
-
 /// Checks the whole file, and returns its rows sorted by ledger and pool.
 pub fn parse_inventory(source: &Source, network: &Network) -> Result<Vec<StockRow>> {
     parse_rows(source, |ledger, partition| {

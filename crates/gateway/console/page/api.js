@@ -10,7 +10,8 @@
  *   margins: Margin[], sides: Side[], in_flight: number}} Partition
  * @typedef {{role: string, ready: boolean, partitions: Partition[], ledgers: Ledger[], warnings: string[],
  *   unreported?: string[], troubles: {kind: string}[]}} Status
- * @typedef {{pool: string, free: number, booked: number, pending: number, closed?: number}} Pool
+ * @typedef {{pool: string, free: number, booked: number, pending: number, closed?: number,
+ *   elsewhere?: Record<string, number>}} Pool
  * @typedef {{books: boolean, operates: string[]}} Me
  * @typedef {{block: string, operation: string, author: {account?: string},
  *   proof: {header: {draft: {height: number}}, quorums: {signature: string}[]}}} Certificate
@@ -21,7 +22,8 @@
  * @typedef {{status: "committed" | "refused" | "pending" | "ok" | "error", key?: string, partition?: string,
  *   error?: {code: string, field?: string}, reason?: string, leg?: number, effect?: string, height?: number,
  *   index?: number, assurance?: string, holds?: Hold[], certificate?: Certificate, pools?: Pool[], time_ms?: number,
- *   booking?: BookingState, changes?: Change[], next?: string, more?: boolean}} Outcome
+ *   booking?: BookingState, changes?: Change[], next?: string, more?: boolean, passed_over?: string[],
+ *   bookings?: (BookingState & {partition: string})[], options?: {reason?: string, free: number}[]}} Outcome
  */
 
 /** Longer than an operation's default `wait_ms`. */
@@ -29,6 +31,8 @@ const WRITE_WAIT_MS_MAX = 15_000;
 const READ_WAIT_MS_MAX = 5_000;
 /** A partition without a quorum holds up a look-up for this long. */
 const LOOKUP_WAIT_MS = 2_000;
+/** So many partitions' units fit side by side. */
+const COMPARED_MAX = 6;
 
 export class Unauthorized extends Error {
   constructor() {
@@ -101,12 +105,31 @@ export class Api {
   }
 
   /**
-   * The booking's present state, which a quorum confirms. It is undefined if that can't be had.
-   * @type {(partition: string, booking: string) => Promise<BookingState | undefined>}
+   * The bookings with this key, which a quorum confirms. With no answer the outcome is `pending`.
+   * @type {(booking: string, partition?: string) => Promise<Outcome>}
    */
-  async booking(partition, booking) {
+  lookUp(booking, partition) {
     const read = this.read("read_booking", { partition, booking, consistency: "latest", wait_ms: LOOKUP_WAIT_MS });
-    return (await read.catch(() => undefined))?.booking;
+    return read.catch(() => ({ status: "pending" }));
+  }
+
+  /** @type {(partition: string, booking: string) => Promise<BookingState | undefined>} */
+  async booking(partition, booking) {
+    return (await this.lookUp(booking, partition)).booking;
+  }
+
+  /**
+   * A ledger's partitions, with its base chain first. Of many, it gives those with the most free units of these pools.
+   * @type {(partitions: Partition[], ledger: string, pools: string[]) => Promise<string[]>}
+   */
+  async fullest(partitions, ledger, pools) {
+    const names = partitionsOf(partitions, ledger).sort((a, b) => Number(b === ledger) - Number(a === ledger));
+    if (names.length <= COMPARED_MAX) return names;
+    const found = await this.read("search", { ledger, partition: ledger, pools }).catch(() => undefined);
+    /** @param {string} name */
+    const free = (name) => (found?.pools ?? []).reduce((sum, { elsewhere }) => sum + (elsewhere?.[name] ?? 0), 0);
+    const others = names.filter((name) => free(name) > 0).sort((a, b) => free(b) - free(a));
+    return [ledger, ...others].slice(0, COMPARED_MAX);
   }
 
   /**

@@ -1,10 +1,10 @@
 // The form that books a bundle, and its outcome.
 
 /** @import {Api, Outcome, Status} from "./api.js" */
-import { canNeverAct, freshKey, partitionsOf } from "./api.js";
+import { canNeverAct, freshKey } from "./api.js";
 import { certificateView } from "./certificate.js";
 import { badge, element, figure, find, muted, offer, show, table } from "./dom.js";
-import { explainError, explainRefusal, holdsTable, stands, stateBadge, visible } from "./words.js";
+import { explainError, explainRefusal, holdsTable, NO_ANSWER, stands, stateBadge, visible } from "./words.js";
 
 /** @typedef {{ledger: string, pools: string[], count: number}} Leg */
 /** @typedef {{key: string, legs: Leg[], cancelKey?: string}} Order One with a `cancelKey` is being given up. */
@@ -34,6 +34,7 @@ export class Booking {
   #legs = find("#legs", HTMLFieldSetElement);
   #key = find("#booking-key", HTMLInputElement);
   #add = find("#add-leg", HTMLButtonElement);
+  #check = find("#check", HTMLButtonElement);
   #giveUp = find("#give-up", HTMLButtonElement);
   #submit = find("#booking [type=submit]", HTMLButtonElement);
   /** @type {Order | undefined} One that was sent, and may yet take effect. */
@@ -44,13 +45,14 @@ export class Booking {
   /**
    * @param {Api} api
    * @param {Status} status
-   * @param {(partition: string) => void} booked
+   * @param {() => void} booked
    */
   constructor(api, status, booked) {
     this.#api = api;
     this.#status = status;
     this.#booked = booked;
     this.#add.onclick = () => this.#addLeg();
+    this.#check.onclick = () => this.#judge();
     this.#giveUp.onclick = () => this.#abandon();
     find("#booking", HTMLFormElement).onsubmit = (event) => {
       event.preventDefault();
@@ -90,7 +92,7 @@ export class Booking {
     else sessionStorage.removeItem(UNDECIDED);
     this.#legs.disabled = this.#key.disabled = Boolean(order);
     this.#add.disabled = Boolean(order) || this.#legs.children.length >= LEGS_MAX;
-    this.#giveUp.hidden = !order;
+    [this.#giveUp.hidden, this.#check.hidden] = [!order, Boolean(order)];
     this.#submit.disabled = Boolean(order?.cancelKey);
   }
 
@@ -138,21 +140,43 @@ export class Booking {
     }
   }
 
-  /** The key changes only after a final outcome, and a commit empties the form, so pressing again can't book twice. */
-  async #book() {
-    const legs = [...this.#legs.children].map(fieldsOf).map(({ ledger, pool, count }) => ({
+  get #entered() {
+    return [...this.#legs.children].map(fieldsOf).map(({ ledger, pool, count }) => ({
       ledger: ledger.value,
       pools: [pool.value],
       count: count.valueAsNumber,
     }));
+  }
+
+  /** Shows whether each leg could be booked, and takes nothing. */
+  async #judge() {
+    const options = this.#entered;
+    this.#fields.disabled = true;
+    const query = { options, partition: partitionOf({ key: "", legs: options }) };
+    const answer = await this.#api.read("check", query).catch(() => undefined);
+    this.#fields.disabled = false;
+    if (!answer?.options) return show("#outcome", element("p", "problem", answer ? explainError(answer) : NO_ANSWER));
+    const rows = answer.options.map(({ reason, free }, at) => [
+      visible(options[at]?.pools[0] ?? ""),
+      figure(free),
+      reason ? `No: ${explainRefusal({ status: "refused", reason })}.` : "Yes",
+    ]);
+    show("#outcome", table(["Pool", "Free", "Available"], rows));
+  }
+
+  /** The key changes only after a final outcome, and a commit empties the form, so pressing again can't book twice. */
+  async #book() {
     const [earlier, start] = [this.#undecided, performance.now()];
-    const order = earlier ?? { key: this.#key.value, legs };
+    const order = earlier ?? { key: this.#key.value, legs: this.#entered };
     // Once it is sent, the form would stay locked for as long as the partition is out of reach.
     const partition = this.#status.partitions.find(({ name }) => name === partitionOf(order));
     if (!earlier && this.#status.unreported?.includes(partitionOf(order)))
       return showNotBooked("This gateway is too busy in the partition of these ledgers. Try again.");
-    if (!earlier && !partition) return showNotBooked("This gateway follows no partition of exactly these ledgers.");
-    if (!earlier && partition?.mode === "solo")
+    const followed = [...this.#status.partitions.map(({ name }) => name), ...(this.#status.unreported ?? [])];
+    if (!earlier && !partition && !order.legs.every(({ ledger }) => followed.includes(ledger)))
+      return showNotBooked("This gateway follows no partition of exactly these ledgers, and can't open one.");
+    // A side that has opened alone is solo until the first bundle.
+    if (!earlier && partition?.mode === "solo" && partition.height > 0)
       return showNotBooked(explainError({ status: "error", error: { code: "partition_unavailable" } }));
     this.#await(order);
     this.#fields.disabled = true;
@@ -222,7 +246,7 @@ export class Booking {
     show("#outcome", heading, ...(note ? [note] : []), ...details, ...proof);
     this.#fill(outcome.reason ? { legs } : {});
     this.#await(undefined);
-    this.#booked(outcome.partition ?? "");
+    this.#booked();
   }
 
   /**
@@ -244,7 +268,7 @@ export class Booking {
     if (!leg) return [element("p", "", `Nothing was booked: ${explainRefusal(outcome)}.`)];
     const { ledger, pools, count } = leg;
     const wanted = `The bundle needs ${count} of ${ledger}'s ${visible(pools[0] ?? "")} in ${outcome.partition}`;
-    const rows = partitionsOf(this.#status.partitions, ledger).map(async (partition) => {
+    const rows = (await this.#api.fullest(this.#status.partitions, ledger, pools)).map(async (partition) => {
       const found = await this.#api.read("search", { ledger, partition, pools }).catch(() => undefined);
       const { free = 0, closed = 0 } = found?.pools?.[0] ?? {};
       return [

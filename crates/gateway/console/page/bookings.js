@@ -1,12 +1,13 @@
-// Lists a partition's latest bookings from its feed, finds one by its key, and cancels it.
+// Lists the latest bookings from the feed, finds one by its key, and cancels it.
 
-/** @import {Api, BookingState, Change, Me, Outcome, Status} from "./api.js" */
-import { freshKey, partitionsOf } from "./api.js";
-import { element, find, muted, offer, show, table } from "./dom.js";
-import { explainError, explainRefusal, holdsTable, NO_ANSWER, stands, stateBadge, visible } from "./words.js";
+/** @import {Api, BookingState, Change, Me, Outcome} from "./api.js" */
+import { freshKey } from "./api.js";
+import { element, find, muted, show, table } from "./dom.js";
+import { explainError, explainRefusal, holdsTable, NO_ANSWER, some, stands, stateBadge, visible } from "./words.js";
 
 const LISTED_MAX = 8;
 const PAGE_CHANGES = 1_024;
+const PAGE_WAIT_MS = 1_000;
 /** A feed with more news than this is read on from its end. */
 const PAGES_MAX = 4;
 const REVOKED_BY_LEG = "If a supplier revokes one of its legs, the others stand.";
@@ -18,16 +19,15 @@ export class Bookings {
   #api;
   /** The ledger whose feed an operator sees. A marketplace sees its own. */
   #ledger;
-  #partition = find("#bookings-partition", HTMLSelectElement);
   #key = find("#bookings-key", HTMLInputElement);
-  /** @type {Map<string, Feed>} */
-  #feeds = new Map();
+  /** @type {Feed} */
+  #feed = { hasGaps: false, latest: new Map() };
   /** The reads of a feed take turns. */
   #listing = Promise.resolve();
   /** The key whose state is shown. */
   #shown = "";
-  /** @type {[string, BookingState | undefined][] | undefined} Each partition, and what it last said of that key. */
-  #states;
+  /** @type {Outcome | undefined} What the node last said of that key. */
+  #answer;
   /** @type {Map<string, Cancel>} By partition and booking. A cancel outlasts the card that it was begun on. */
   #cancels = new Map();
   /** Counts the look-ups, so that a late answer to an earlier one is dropped. */
@@ -41,8 +41,6 @@ export class Bookings {
   constructor(api, me) {
     this.#api = api;
     this.#ledger = me.books ? undefined : me.operates[0];
-    this.#partition.replaceChildren();
-    this.#partition.onchange = () => this.#list();
     show("#found");
     const form = find("#find-booking", HTMLFormElement);
     form.hidden = !me.books;
@@ -52,39 +50,20 @@ export class Bookings {
     };
   }
 
-  /** @param {Status} status */
-  async refresh({ partitions, unreported = [] }) {
-    const names = this.#ledger ? partitionsOf(partitions, this.#ledger) : partitions.map(({ name }) => name);
-    names.push(...unreported.filter((name) => !this.#ledger || name.split("+").includes(this.#ledger)));
-    offer(
-      this.#partition,
-      names.sort((a, b) => Number(b.includes("+")) - Number(a.includes("+"))),
-    );
+  async refresh() {
     await Promise.all([this.#list(), this.#shown && this.#open === 0 && this.#lookUp()]);
   }
 
-  /** @param {string} partition */
-  turnTo(partition) {
-    this.#partition.value = partition;
-    void this.#list();
-  }
-
   #list() {
-    const [partition, failed] = [this.#partition.value, () => [element("p", "problem", NO_ANSWER)]];
-    this.#listing = this.#listing.then(async () => {
-      const view = await this.#readOn(partition).catch(failed);
-      if (partition === this.#partition.value) show("#bookings", ...view);
-    });
+    const failed = () => [element("p", "problem", NO_ANSWER)];
+    this.#listing = this.#listing.then(async () => show("#bookings", ...(await this.#readOn().catch(failed))));
     return this.#listing;
   }
 
-  /** @param {string} partition */
-  async #readOn(partition) {
-    /** @type {Feed} */
-    const feed = this.#feeds.get(partition) ?? { hasGaps: false, latest: new Map() };
-    this.#feeds.set(partition, feed);
+  async #readOn() {
+    const feed = this.#feed;
     for (let pages = 1; ; pages++) {
-      const query = { partition, ledger: this.#ledger, cursor: feed.cursor, limit: PAGE_CHANGES };
+      const query = { ledger: this.#ledger, cursor: feed.cursor, limit: PAGE_CHANGES, wait_ms: PAGE_WAIT_MS };
       const page = await this.#api.read("feed", query);
       const isPruned = page.error?.code === "cursor_pruned";
       if (page.error && !isPruned) return [element("p", "problem", explainError(page))];
@@ -98,7 +77,7 @@ export class Bookings {
       // What is skipped may have changed the bookings so far, so they are dropped.
       if (isPruned || (page.more && pages === PAGES_MAX))
         Object.assign(feed, { cursor: "now", hasGaps: true, latest: new Map() });
-      else if (!page.more) return this.#view(feed);
+      else if (!page.more) return [...this.#view(feed), ...silence(page)];
     }
   }
 
@@ -114,48 +93,42 @@ export class Bookings {
       ? "Only bookings that change from now on are listed."
       : rows.length > 0
         ? ""
-        : "This partition has no bookings yet.";
+        : "There are no bookings yet.";
     const list = rows.length > 0 ? [table(["Latest bookings", "State", "Pools"], rows)] : [];
     return note ? [...list, element("p", "muted", note)] : list;
   }
 
   /** @param {string} key */
   async #find(key) {
-    [this.#key.value, this.#shown, this.#states] = [key, key, undefined];
+    [this.#key.value, this.#shown, this.#answer] = [key, key, undefined];
     this.#draw();
     await this.#lookUp();
   }
 
-  /** A key is unique only within a partition, so each is asked. */
   async #lookUp() {
-    const [key, lookup] = [this.#shown, ++this.#lookups];
-    const partitions = [...this.#partition.options].map(({ value }) => value);
+    const lookup = ++this.#lookups;
     this.#open += 1;
-    const states = await Promise.all(partitions.map((partition) => this.#api.booking(partition, key)));
+    const answer = await this.#api.lookUp(this.#shown);
     this.#open -= 1;
     if (lookup !== this.#lookups) return;
-    this.#states = partitions.map((partition, at) => [partition, states[at]]);
+    this.#answer = answer;
     this.#draw();
   }
 
   #draw() {
-    const [key, states] = [this.#shown, this.#states];
-    if (!states) return show("#found", muted("Looking…"));
-    const found = states.flatMap(([partition, booking]) =>
-      booking && booking.state !== "unknown" ? this.#booking(partition, key, booking) : [],
-    );
+    const [key, answer] = [this.#shown, this.#answer];
+    if (!answer) return show("#found", muted("Looking…"));
+    const { bookings = [], status, error } = answer;
+    const found = bookings.flatMap((booking) => this.#booking(booking.partition, key, booking));
     // Once a booking has ended, its state says more than the answer to a cancel does.
-    const answers = states.flatMap(([partition, { state = "pending" } = {}]) => {
-      const { note } = this.#cancelOf(partition, key);
-      return note && (stands(state) || state === "pending") ? [element("p", "problem", note)] : [];
+    const answers = [...this.#cancels].flatMap(([id, { note }]) => {
+      const [partition, booking] = JSON.parse(id);
+      const { state = "pending" } = bookings.find((one) => one.partition === partition) ?? {};
+      return note && booking === key && (stands(state) || state === "pending") ? [element("p", "problem", note)] : [];
     });
-    const silent = states.filter(([, booking]) => !booking).map(([partition]) => partition);
-    const none = `${silent.length > 0 ? "No other" : "No"} partition has a booking with that key.`;
-    const notes = [
-      ...(silent.length > 0 ? [`There is no answer from ${silent.join(", ")}.`] : []),
-      ...(found.length > 0 ? [] : [none]),
-    ];
-    show("#found", ...found, ...answers, ...notes.map((note) => element("p", "muted", note)));
+    const failure = error ? explainError(answer) : NO_ANSWER;
+    const none = element("p", "muted", status === "ok" ? "No partition has a booking with that key." : failure);
+    show("#found", ...found, ...answers, ...silence(answer), ...(found.length > 0 ? [] : [none]));
   }
 
   /** @type {(partition: string, key: string, booking: BookingState) => HTMLElement[]} */
@@ -197,6 +170,10 @@ export class Bookings {
     if (outcome.status === "committed") await Promise.all([this.#lookUp(), this.#list()]);
   }
 }
+
+/** @type {(answer: Outcome) => HTMLElement[]} */
+const silence = ({ passed_over = [] }) =>
+  passed_over.length > 0 ? [element("p", "muted", `There is no answer from ${some(passed_over)}.`)] : [];
 
 /** @param {Outcome} outcome */
 function explainCancel(outcome) {

@@ -1,7 +1,6 @@
 // Shows a page of one ledger's pools, with their units in each of its partitions.
 
 /** @import {Api, Outcome, Status} from "./api.js" */
-import { partitionsOf } from "./api.js";
 import { element, figure, find, muted, offer, show, table } from "./dom.js";
 import { explainError, NO_ANSWER, visible } from "./words.js";
 
@@ -95,9 +94,7 @@ export class Inventory {
     if (!Array.isArray(pools)) return element("p", "problem", explainError(pools));
     if (pools.length === 0)
       return element("p", "muted", this.#next ? "No pools so far. Next searches on." : "No pools.");
-    const partitions = partitionsOf(this.#partitions, ledger).sort(
-      (a, b) => Number(b === ledger) - Number(a === ledger),
-    );
+    const partitions = await this.#api.fullest(this.#partitions, ledger, pools);
     const found = await Promise.all(
       partitions.map((partition) => this.#api.read("search", { ledger, partition, pools })),
     );

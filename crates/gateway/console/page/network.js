@@ -3,6 +3,8 @@
 /** @import {Ledger, Margin, Partition, Status, Validator} from "./api.js" */
 import { badge, drawing, element, figure, muted, shape, show, table } from "./dom.js";
 
+const ROWS_MAX = 16;
+
 /** @type {(ledger: Ledger) => boolean} */
 const lacksQuorum = ({ reachable_weight, quorum }) => reachable_weight !== null && reachable_weight < quorum;
 
@@ -10,9 +12,23 @@ const lacksQuorum = ({ reachable_weight, quorum }) => reachable_weight !== null 
 export function showNetwork({ warnings, ledgers, partitions }) {
   show("#warnings", ...warnings.map((warning) => element("li", "", warning)));
   show("#ledgers", ...ledgers.map((ledger) => ledgerSummary(ledger, ledgers)));
-  show("#overlap", table(["Ledgers", "Shared validators", "Margins", "State"], overlapRows(ledgers, partitions)));
-  const rows = partitions.map((partition) => partitionRow(partition, ledgers));
-  show("#partitions", table(["Partition", "Mode", "Leader", "Height", "In flight"], rows));
+  show("#overlap", ...digest(["Ledgers", "Shared validators", "Margins", "State"], overlapRows(ledgers, partitions)));
+  const busiest = partitions.length > ROWS_MAX ? [...partitions].sort((a, b) => b.height - a.height) : partitions;
+  const rows = busiest.map((partition) => partitionRow(partition, ledgers));
+  show("#partitions", ...digest(["Partition", "Mode", "Leader", "Height", "In flight"], rows));
+}
+
+/**
+ * A table, which is cut short if it is long. The rows that need attention then come first.
+ * @type {(headings: string[], rows: (Node | string)[][]) => HTMLElement[]}
+ */
+function digest(headings, rows) {
+  if (rows.length <= ROWS_MAX) return [table(headings, rows)];
+  /** @param {Node | string} cell */
+  const isGood = (cell) => cell instanceof Element && (cell.matches(".good") || cell.querySelector(".good") !== null);
+  const [troubled, sound] = [rows.filter((row) => !row.some(isGood)), rows.filter((row) => row.some(isGood))];
+  const note = `These are ${ROWS_MAX} of ${figure(rows.length)}, of which ${figure(troubled.length)} need attention.`;
+  return [table(headings, [...troubled, ...sound].slice(0, ROWS_MAX)), element("p", "muted", note)];
 }
 
 /** @type {(ledger: Ledger, name: string) => boolean} */

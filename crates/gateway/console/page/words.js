@@ -86,3 +86,9 @@ export function ranges(units) {
   const lasts = units.filter((unit, at) => units[at + 1] !== unit + 1);
   return firsts.map((first, at) => (first === lasts[at] ? first : `${first}-${lasts[at]}`)).join(", ");
 }
+
+const NAMED_MAX = 8;
+
+/** @type {(names: string[]) => string} */
+export const some = (names) =>
+  names.slice(0, NAMED_MAX).join(", ") + (names.length > NAMED_MAX ? ` and ${names.length - NAMED_MAX} more` : "");

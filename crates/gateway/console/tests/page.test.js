@@ -277,7 +277,7 @@ pageTest("a booking whose cancel is in doubt can only be given up again", async 
 });
 
 /**
- * Has the status look like that of a gateway which doesn't follow the trips' partition.
+ * Has the status look like that of a gateway which follows neither the trips' partition nor rail.
  * @param {Page} page
  * @param {string[]} unreported
  */
@@ -285,7 +285,9 @@ async function unfollow(page, unreported = []) {
   await shows(page.locator("#partitions"), /(?<!\+)hotel\+rail/);
   const headers = { Authorization: `Bearer ${net.token}` };
   const status = await (await fetch(`${net.url}/v1/status`, { headers })).json();
-  const partitions = status.partitions.filter((/** @type {{name: string}} */ { name }) => name !== "hotel+rail");
+  const partitions = status.partitions.filter(
+    (/** @type {{name: string}} */ { name }) => !["hotel+rail", "rail"].includes(name),
+  );
   await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, partitions, unreported } }));
   await page.locator("#partitions", { hasNotText: /(?<!\+)hotel\+rail/ }).waitFor();
 }
@@ -299,17 +301,37 @@ pageTest("a booking for a partition that the gateway doesn't follow leaves the f
   assert.ok(await page.getByLabel("Booking key").isEnabled());
 });
 
-pageTest("a partition that is too busy to report is still searched for a key", async (page) => {
+pageTest("a partition that is too busy to report or to answer is not taken to lack a key", async (page) => {
   await fillTrip(page, "nowhere");
   await unfollow(page, ["hotel+rail"]);
   await submit(page);
   await shows(page.locator("#outcome"), /too busy/);
+  const json = { status: "error", error: { code: "partition_unavailable" }, passed_over: ["hotel+rail"] };
   await page.route("**/v1/ops", (route) =>
-    route.request().postData()?.includes("order-80") ? route.abort() : route.continue(),
+    route.request().postData()?.includes("order-80") ? route.fulfill({ json }) : route.continue(),
   );
   await page.getByLabel("Key to find").fill("order-80");
   await page.getByRole("button", { name: "Find" }).click();
   await shows(page.locator("#found"), /no answer from.* hotel\+rail/);
+  assert.doesNotMatch(await page.locator("#found").innerText(), /No partition has/);
+});
+
+pageTest("Check judges each leg, and books nothing", async (page) => {
+  await fillTrip(page, "zone/Tromsø", 5);
+  await page.getByRole("button", { name: "Check" }).click();
+  await shows(page.locator("#outcome"), /train\d+Yeszone\/Tromsø4No: /);
+});
+
+pageTest("of a thousand partitions it shows a few, and first those that need attention", async (page) => {
+  const headers = { Authorization: `Bearer ${net.token}` };
+  const status = await (await fetch(`${net.url}/v1/status`, { headers })).json();
+  const model = status.partitions.find((/** @type {{name: string}} */ { name }) => name === "air+hotel");
+  for (let nth = 0; nth < 1_000; nth++)
+    status.partitions.push({ ...model, name: `air+x${nth}`, mode: nth === 900 ? "solo" : "joint" });
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await shows(page.locator("#partitions tbody tr").first(), "air+x900solo");
+  assert.equal(await page.locator("#partitions tbody tr").count(), 16);
+  await shows(page.locator("#inventory thead"), /units inairair\+hotel$/);
 });
 
 pageTest("giving up never books, even if the status lacks the partition", async (page) => {
@@ -516,7 +538,6 @@ pageTest(
   async (page) => {
     await shows(page.locator("#partitions tr"), "hotel+rail");
     assert.ok(await page.locator("#booking").isHidden());
-    await page.getByLabel("Listed partition").selectOption("hotel+rail");
     await shows(page.locator("#bookings tr"), /^marketplace: order-81cancelledroom$/);
     await page.locator("#inventory").getByRole("button", { name: "room", exact: true }).click();
     await page.getByLabel("Unit numbers").fill("10-11");
@@ -599,7 +620,6 @@ pageTest("a booking shows the leg that was revoked, and its replacement the one 
   const run = (/** @type {string} */ line) => chimera(...line.split(" "), "--dir", net.dir);
   await run("book --key night-1 --on-revoke leg rail:zone/sleeper hotel:zone/lodge");
   await run("revoke --ledger rail zone/sleeper --keep-open --reason landslide");
-  await page.locator("#bookings-partition").selectOption("hotel+rail");
   await shows(page.locator("#bookings tr"), /^night-1bookedzone\/lodge \(rail revoked zone\/sleeper: landslide\)/);
   await run("book --key night-2 --on-revoke leg --replaces night-1 rail@3:zone/sleeper hotel=keep1");
   await shows(page.locator("#bookings tr"), /^night-1replaced.*now night-2/);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use chimera_admission::{PendingKeys, Pressure};
+use chimera_admission::{Gates, PendingKeys, Pressure};
 use prometheus_client::registry::Registry;
 
 use super::metrics::Metrics;
@@ -19,6 +19,8 @@ pub struct Api {
     pub registry: Registry,
     pub pending_keys: PendingKeys,
     pub pressure: Pressure,
+    /// For the reads of several partitions.
+    pub spanning: Gates,
     /// The streams' doors count their time from here.
     pub started: Instant,
 }

@@ -14,21 +14,21 @@ use super::caller::Caller;
 use super::tokens::Roles;
 use super::vetting::{Checks, vet};
 use crate::batcher::Write;
+use crate::budget::Holder;
 use crate::errors::{self, unauthorized};
-use crate::queries::{Query, Read};
+use crate::queries::{Query, READ_WORK, Read};
 use crate::reply::{Answer, Class, Label, Mailbox, Outbox, Reply};
 use crate::router::{Job, Router};
 use crate::shared::Shared;
+use crate::spanning;
 use crate::workflows::Workflow;
 use chimera_admission::{BULKY_WORK_MIN, Client, Door, Gate, Glance, Rank};
-
-/// The work of reading one pool or booking.
-const READ_WORK: u64 = 5;
 
 /// Takes some requests of one client, and hands them over together.
 pub struct Intake<'a> {
     api: &'a Api,
     client: Client,
+    holder: &'a Arc<Holder>,
     shared: &'a Shared,
     router: &'a Arc<Router>,
     network: Arc<Network>,
@@ -59,10 +59,11 @@ impl<'a> Intake<'a> {
     pub fn new(api: &'a Api, caller: &'a Caller, mailbox: &'a Arc<Mailbox>, scratch: &'a mut Scratch) -> Intake<'a> {
         let network = api.shared.network();
         scratch.full.clear();
-        let Caller { ref roles, client, .. } = *caller;
+        let Caller { ref roles, ref holder, client, .. } = *caller;
         Intake {
             api,
             client,
+            holder,
             shared: &api.shared,
             router: &api.router,
             network,
@@ -248,7 +249,7 @@ impl<'a> Intake<'a> {
     }
 
     fn read(&mut self, request: Request, bytes: u64, reply: Reply) -> Result<(), OpError> {
-        let partition = request.op.partition(&self.network)?;
+        let partition = (!request.op.spans_partitions()).then(|| request.op.partition(&self.network)).transpose()?;
         let (side, items) = (self.ledger(request.op.side())?, request.op.items());
         match request.op.role() {
             Role::Operator(ledger) => self.require(self.ledger(Some(ledger))?)?,
@@ -261,29 +262,14 @@ impl<'a> Intake<'a> {
             }
             Role::Anyone => {}
         }
-        let mut places = request.places(&self.network)?;
-        places.retain(|place| place.partition == partition);
-
-        let wait_ms = request.wait_ms();
-        let lists = !matches!(request.op, Operation::ReadAccount(_));
-        let reader = self.ledger(request.op.operator_role())?;
-        let mut read = Read::new(request, &self.network, partition, side, places);
-        let partition = read.next_stop(self.shared, &self.network);
-        if partition.is_opened() && !self.shared.runs(partition) {
-            return Err(self.router.not_ready(partition));
-        }
-        let lists_alone = self.router.route(partition).solo.load(Relaxed) && lists;
-        read.lister = reader.filter(|_| lists_alone && !read.takes_any_ledger());
-        let gates = self.router.gates(partition, read.ledger()).or_else(|error| {
-            let mut ledgers = self.network.ledgers_of(partition).iter().filter(|_| read.takes_any_ledger());
-            let to_appeal = self.router.route(partition).gates_to_appeal().filter(|_| side.or(reader).is_none());
-            ledgers.find_map(|&ledger| self.router.gates(partition, Some(ledger)).ok()).or(to_appeal).ok_or(error)
-        })?;
-        let gate = match self.router.route(partition).parties.get(&reader) {
-            Some(party) if side.is_none() => &party.gates.own_reads,
-            _ => &gates.reads,
+        let Some(partition) = partition else {
+            let permit = self.api.spanning.reads.admit(self.client, READ_WORK * u64::from(items), bytes);
+            let caller = (self.client, self.holder.clone(), permit.ok_or_else(errors::overloaded)?);
+            return spanning::begin(request, self.router, caller, reply);
         };
-        let permit = gate.admit(self.client, READ_WORK * u64::from(items), bytes).ok_or_else(errors::overloaded)?;
+        let (places, wait_ms) = (request.places(&self.network)?, request.wait_ms());
+        let mut read = Read::new(request, &self.network, partition, side, &places);
+        let (partition, permit) = self.router.admit_read(&mut read, &self.network, self.client, (items, bytes))?;
         let (is_inline, bucket) = (read.is_inline(), self.bucket(partition));
         let query = Query { task: Workflow::Read(read), wait_ms, reply, permit };
         if is_inline {

@@ -18,12 +18,14 @@ use self::deadline::Deadline;
 pub use self::delivery::Delivery;
 use self::queue::Queue;
 pub use self::queue::TURN;
-pub use self::read::{Progress, Read};
+pub use self::read::{Progress, Read, Subject};
 use crate::errors;
 use crate::reply::{Answer, Reply};
 use crate::view::{Context, ReadView};
 use chimera_admission::{FOLLOWER_WORK, Permit};
 
+/// The work of reading one pool or booking.
+pub const READ_WORK: u64 = 5;
 /// Queries time out up to this late, so that many short waits cost one pass.
 const EXPIRY_INTERVAL_MS: u64 = 10;
 

@@ -6,7 +6,7 @@ mod unopened;
 
 use std::time::SystemTime;
 
-use chimera_inventory::{Audience, View};
+use chimera_inventory::{Audience, Moment, View};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{
     After, Assurance, Consistency, CursorScope, Feed, FeedCursor, OpError, Operation, Outcome, Place, Places, Request,
@@ -29,8 +29,10 @@ pub struct Read {
     awaits_introduction: bool,
     /// The side that it reads, or `None` for the bookings.
     pub side: Option<LedgerId>,
-    /// A ledger that lists its bookings. Its own word will do while it has decided no joint block, since there are none.
+    /// A ledger that reads its bookings. Its own word will do while it has decided no joint block, since there are none.
     pub lister: Option<LedgerId>,
+    /// It is a part of a read that must reach all of its ledgers' partitions.
+    pub is_part: bool,
     pub consistency: Consistency,
     pub assurance: Assurance,
     /// How often a search has started over.
@@ -54,14 +56,18 @@ pub struct Read {
     orders: Option<u64>,
 }
 
-enum Subject {
+pub enum Subject {
     /// The common read, which waits without holding any memory of its own.
     Pool {
         digest: PoolDigest,
         counts: bool,
     },
     Other(Box<Operation>),
+    Probe(Probe),
 }
+
+/// Looks at a side for the account, keeps what it finds, and returns whether some of that awaits a verdict. Its last look counts.
+pub type Probe = Box<dyn Fn(View, Moment, ReadView) -> bool + Send>;
 
 /// The heights at which a read found part of its answer awaiting a verdict.
 #[derive(Clone, Copy)]
@@ -105,22 +111,34 @@ fn feed_scope(feed: &Feed, view: ReadView) -> CursorScope {
 
 impl Read {
     pub fn new(
-        request: Request,
+        Request { op, consistency, assurance, after, .. }: Request,
         network: &Network,
         partition: PartitionId,
         side: Option<LedgerId>,
-        mut after: Places,
+        places: &[Place],
     ) -> Read {
-        let deliveries = Vec::from_iter(request.after.iter().filter_map(|after| match after {
-            After::Certificate(certificate) => Delivery::claimed(certificate, partition),
-            After::Token(_) => None,
-        }));
-        let cited = Cited::new(&request.after, &mut after, network, partition);
-        let (consistency, assurance) = (request.consistency.unwrap_or_default(), request.assurance.unwrap_or_default());
-        let subject = match request.op {
+        let subject = match op {
             Operation::ReadPool(read) => Subject::Pool { digest: PoolDigest::of(&read.pool), counts: read.counts },
             op => Subject::Other(Box::new(op)),
         };
+        let (consistency, assurance) = (consistency.unwrap_or_default(), assurance.unwrap_or_default());
+        Read { consistency, assurance, ..Read::of(subject, network, (partition, side), (&after, places)) }
+    }
+
+    /// `places` are all that `cited` names.
+    pub fn of(
+        subject: Subject,
+        network: &Network,
+        (partition, side): (PartitionId, Option<LedgerId>),
+        (cited, places): (&[After], &[Place]),
+    ) -> Read {
+        let mut after = Places::from_iter(places.iter().copied().filter(|place| place.partition == partition));
+        let deliveries = Vec::from_iter(cited.iter().filter_map(|after| match after {
+            After::Certificate(certificate) => Delivery::claimed(certificate, partition),
+            After::Token(_) => None,
+        }));
+        let cited = Cited::new(cited, &mut after, network, partition);
+        let (consistency, assurance) = Default::default();
         let begun_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let (lister, restarts, is_fresh, undecided, barrier, awaits_partners, orders) = Default::default();
         Read {
@@ -129,6 +147,7 @@ impl Read {
             awaits_introduction: false,
             side,
             lister,
+            is_part: false,
             consistency,
             assurance,
             restarts,
@@ -345,6 +364,7 @@ impl Read {
     fn would_omit_a_partition(&self, view: ReadView) -> bool {
         let of_all = self.op().filter(|op| matches!(op, Operation::ListBookings(list) if list.partition.is_none()));
         of_all.and_then(|op| operator(op, view)).is_some_and(|ledger| view.lacks_partition_of(ledger))
+            || (self.is_part && view.lacks_addition())
     }
 
     /// The pool that it reads, if only the base chain can know that.

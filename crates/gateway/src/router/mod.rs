@@ -2,6 +2,7 @@
 
 mod inbox;
 mod job;
+mod reads;
 mod route;
 mod routes;
 

@@ -170,6 +170,9 @@ impl Turn<'_> {
         if matches!(output, Output::ReadsFresh | Output::Changed) {
             queries.unblock_on_partners();
         }
+        if matches!(output, Output::Decided { .. } | Output::Restored | Output::Overlap { .. }) {
+            _ = context.shared.advances.send(context.partition);
+        }
         if matches!(output, Output::Overlap { .. }) {
             queries.unblock_on_overlap();
         }

@@ -17,6 +17,7 @@ use std::sync::{Arc, OnceLock};
 use chimera_node::Handle;
 use chimera_types::{Identity, LedgerId, Network, PartitionId};
 use parking_lot::RwLock;
+use tokio::sync::broadcast;
 
 use self::appeals::Appeals;
 pub use self::appeals::{Claim, Ruling};
@@ -37,6 +38,9 @@ use self::surveys::Surveys;
 pub use self::surveys::{Looks, Pool};
 use crate::status::Role;
 
+/// A reader that has missed more looks at all of its partitions.
+const ADVANCES_KEPT: usize = 4_096;
+
 pub struct Shared {
     pub authority: Authority,
     pub destinations: Destinations,
@@ -44,6 +48,8 @@ pub struct Shared {
     pub exclusions: Exclusions,
     pub sides: Sides,
     pub introductions: Introductions,
+    /// Names each partition whose reads may have a new answer.
+    pub advances: broadcast::Sender<PartitionId>,
     pub surveys: Surveys,
     pub appeals: Appeals,
     pub hearings: Hearings,
@@ -61,6 +67,7 @@ impl Shared {
             drain,
             sides: Sides::default(),
             introductions: Introductions::default(),
+            advances: broadcast::Sender::new(ADVANCES_KEPT),
             exclusions,
             surveys,
             appeals,

@@ -38,6 +38,17 @@ impl Sides {
         members.filter(|&ledger| !self.has(ledger, Known::Account, partition)).collect()
     }
 
+    /// Those that may have records of an operator, or for `None` of the account.
+    pub fn of_party(&self, operator: Option<LedgerId>) -> Vec<PartitionId> {
+        if let Some(ledger) = operator {
+            return self.of(ledger);
+        }
+        let mut told = BTreeMap::<_, usize>::new();
+        self.0.read().keys().filter(|key| key.1 == Known::Account).for_each(|key| *told.entry(key.2).or_default() += 1);
+        told.retain(|partition, count| partition.members().is_some_and(|members| members.len() == *count));
+        told.into_keys().collect()
+    }
+
     /// Ascending.
     pub fn of(&self, ledger: LedgerId) -> Vec<PartitionId> {
         std::iter::successors(self.after(ledger, PartitionId::MIN), |&last| self.after(ledger, last)).collect()

@@ -7,7 +7,7 @@ mod untold;
 
 use chimera_inventory::ColdStorage;
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{ErrorCode, OpError, Outcome};
+use chimera_ops::{OpError, Outcome};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use self::appeal::Appeal;
@@ -61,8 +61,7 @@ impl Task for Workflow {
     fn step(self, reply: &Reply, patient: bool, view: ReadView) -> Step<Workflow> {
         match self {
             Workflow::Read(_) if reply.mailbox.is_congested() => {
-                let message = "take the answers that are waiting on this stream first";
-                Step::Answer(Answer::error(None, OpError::new(ErrorCode::Overloaded, message)))
+                Step::Answer(Answer::error(None, errors::unread_answers()))
             }
             Workflow::Read(read) => match ColdStorage::attempt(|| read.step(patient, view)) {
                 None => Step::Answer(Answer::error(None, errors::unreadable())),

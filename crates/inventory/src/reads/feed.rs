@@ -166,6 +166,7 @@ impl Inventory {
         let Role::Release(to) = head.role else { return None };
         let answer = side.keys.answer(ordinal).filter(|answer| answer.verdict.reason.is_none())?;
         Some(Movement {
+            partition: None,
             height: head.height.0,
             key: head.name.key.to_string(),
             to: to.map(|to| self.network.partition_name(to).into()),
@@ -208,6 +209,7 @@ impl Inventory {
         let (revoked_by, reason) =
             revocation.map(|by| (self.network.ledger(by.ledger).name.clone(), by.reason)).unzip();
         Some(Change {
+            partition: None,
             height: head.height.0,
             account: account.into(),
             booking: head.name.key.to_string(),

@@ -326,6 +326,12 @@ impl Inventory {
         self.capped_pools_among(&self.own_supply(account, bundle), bundle, headrooms)
     }
 
+    /// The first rule of its pools that a booking of one option breaks at this time.
+    pub fn broken_rule(&self, bundle: &Bundle, now_ms: u64) -> Option<chimera_ops::Reason> {
+        let (sides, numbers): (Vec<_>, Vec<_>) = self.find_pools(bundle).flatten().unzip();
+        sides.first().and_then(|side| side.broken_rule(bundle, &numbers, now_ms.max(side.pools.time_ms)))
+    }
+
     pub fn names_capped_pool(&self, bundle: &Bundle) -> bool {
         self.find_pools(bundle).flatten().any(|(side, pool)| side.cap_of(pool).is_some())
     }

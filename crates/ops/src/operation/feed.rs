@@ -1,10 +1,14 @@
 //! `feed` lists the changes to an account's bookings, or to a ledger's items, from a [cursor](crate::FeedCursor) on.
 
+use serde_json::json;
+
 use super::prelude::*;
 
 bodies! {
     /// Committed changes to the account's bookings, in order.
     pub struct Feed {
+        /// Left out, the feed is of all partitions, and each change names its own.
+        #[serde(default, skip_serializing_if = "String::is_empty")]
         pub partition: String,
         /// For an operator: every account's changes to this ledger's items instead.
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -22,7 +26,18 @@ bodies! {
 
 impl Json for Feed {
     fn check(&self) -> Checked {
-        self.start().and(page_size(self.limit))
+        page_size(self.limit)?;
+        if self.partition.is_empty() { self.starts().map(drop) } else { self.start().map(drop) }
+    }
+
+    fn constraints() -> Constraints {
+        let one = feed_position();
+        let each = format!("[0-9+@]+=({one})");
+        let cursor = |position: &str| json!({"pattern": crate::cursor::pattern(&format!("now|{position}"))});
+        Constraints::default().field("cursor", json!({})).any_of([
+            json!({"required": ["partition"], "properties": {"partition": {"minLength": 1}, "cursor": cursor(&one)}}),
+            json!({"properties": {"partition": {"maxLength": 0}, "cursor": cursor(&format!("all(,{each})*"))}}),
+        ])
     }
 
     fn partition(&self, network: &Network) -> Result<PartitionId, OpError> {

@@ -5,6 +5,7 @@ mod allow_partners;
 mod approve;
 mod book;
 mod cancel;
+mod check;
 mod close;
 mod confirm;
 mod feed;
@@ -32,7 +33,7 @@ pub(crate) use self::table::Sender;
 pub(crate) use self::traits::{Form, Site};
 pub use self::traits::{Pools, Reach, Role};
 pub use self::{
-    admit_account::*, allow_partners::*, approve::*, book::*, cancel::*, close::*, feed::*, limit_account::*,
+    admit_account::*, allow_partners::*, approve::*, book::*, cancel::*, check::*, close::*, feed::*, limit_account::*,
     list_bookings::*, move_units::*, read_account::*, read_booking::*, read_pool::*, retire::*, revoke::*,
     rotate_operator::*, search::*, set_rules::*, set_validators::*, stock::*, suspend_account::*, upgrade::*,
     withdraw::*,
@@ -77,12 +78,23 @@ table::operations! {
         "read_account" ReadAccount;
         "search" Search;
         "feed" Feed;
+        "check" Check;
     }
 }
 
 impl Operation {
     pub fn is_read(&self) -> bool {
         self.key().is_none()
+    }
+
+    /// Whether it is a read whose answer comes from several partitions.
+    pub fn spans_partitions(&self) -> bool {
+        match self {
+            Self::Feed(Feed { partition, .. }) | Self::ReadBooking(ReadBooking { partition, .. }) => {
+                partition.is_empty()
+            }
+            op => matches!(op, Self::Check(_)),
+        }
     }
 
     /// The ledger whose operator alone may send this write.

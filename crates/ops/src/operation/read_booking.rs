@@ -4,6 +4,8 @@ use super::prelude::*;
 
 bodies! {
     pub struct ReadBooking {
+        /// Left out, the key is looked up in all partitions.
+        #[serde(default, skip_serializing_if = "String::is_empty")]
         pub partition: String,
         pub booking: String,
         /// For an operator, with `account`: that account's booking, with only this ledger's legs.

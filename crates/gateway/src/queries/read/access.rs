@@ -57,12 +57,15 @@ impl Read {
 
     /// Whose records it reads, if anybody's.
     pub(super) fn owner(&self, view: ReadView) -> Option<Author> {
-        let Subject::Other(op) = &self.subject else { return None };
+        let account = || view.shared.authority.account.clone().map(Author::Account);
+        let op = match &self.subject {
+            Subject::Other(op) => op,
+            Subject::Probe(_) if view.ledgers().len() == 1 => return account(),
+            _ => return None,
+        };
         match (op.operator_role(), &**op) {
             (Some(name), _) => view.network.ledger_named(name).map(Author::Operator),
-            (None, Operation::Feed(_) | Operation::ReadBooking(_) | Operation::ReadAccount(_)) => {
-                view.shared.authority.account.clone().map(Author::Account)
-            }
+            (None, Operation::Feed(_) | Operation::ReadBooking(_) | Operation::ReadAccount(_)) => account(),
             _ => None,
         }
     }

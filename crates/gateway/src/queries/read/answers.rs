@@ -64,6 +64,7 @@ impl Read {
                     || outcome.bookings.iter().flatten().any(|listed| listed.details.state == BookingState::Pending);
                 (outcome.into(), awaits_verdict)
             }
+            (Subject::Probe(probe), _) => (source.outcome(view.network).into(), probe(state, at, view)),
             (Subject::Pool { .. }, None) => unreachable!("a pool has a ledger"),
         }
     }

@@ -80,8 +80,8 @@ impl Read {
             (Ok(answer), &Subject::Pool { digest, .. }, Some(ledger)) => {
                 Progress::Untold((ledger, digest), answer.into())
             }
-            (Ok(page), _, Some(ledger)) => Progress::Page(self, ledger, View::Decided, page.into()),
-            (Ok(answer), _, None) => Progress::Answer(answer.into()),
+            (Ok(page), Subject::Other(_), Some(ledger)) => Progress::Page(self, ledger, View::Decided, page.into()),
+            (Ok(answer), ..) => Progress::Answer(answer.into()),
         }
     }
 
@@ -107,6 +107,7 @@ impl Read {
         let mut answer = Source { shown: place, committed: place }.outcome(network);
         let op = match &self.subject {
             Subject::Other(op) => &**op,
+            Subject::Probe(_) => return Ok(answer),
             Subject::Pool { counts, .. } => {
                 let none = || Some(if *counts { Tally::Count(0) } else { Tally::Units(Vec::new()) });
                 return Ok(Outcome { free: none(), booked: none(), pending: none(), ..answer });

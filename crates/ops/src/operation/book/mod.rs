@@ -128,21 +128,16 @@ impl Json for Book {
     }
 
     fn constraints() -> Constraints {
-        let option = Constraints::default()
-            .field("pools", pools(OPTION_POOLS))
-            .field("count", between(OPTION_UNITS))
-            .field("units", with_type(["array", "null"], units(OPTION_UNITS)));
-        let leg = option.clone().field("any_of", json!({"maxItems": OPTIONS.most}));
+        let leg = option_constraints().field("any_of", json!({"maxItems": OPTIONS.most}));
         let leg = leg.field("keep", json!({"minimum": 0, "maximum": LEGS.most - 1})).any_of([
             given(&["any_of"], &["pools", "count", "units", "keep"]),
             given(&["pools", "count"], &["units", "any_of", "keep"]),
             given(&["pools", "units"], &["count", "any_of", "keep"]),
             given(&["keep"], &["count", "any_of", "same_units"]),
         ]);
-        let option = option.any_of([given(&["pools", "count"], &["units"]), given(&["pools", "units"], &["count"])]);
         let keeps_none = json!({"properties": {"legs": {"items": given(&[], &["keep"])}}});
         let book = Constraints::default().field("legs", items(LEGS)).any_of([keeps_none, given(&["replaces"], &[])]);
-        book.part("Leg", leg).part("LegOption", option)
+        book.part("Leg", leg).part("LegOption", option_constraints())
     }
 
     fn partition(&self, network: &Network) -> Result<PartitionId, OpError> {
@@ -221,7 +216,15 @@ fn check_leg(book: &Book, index: usize) -> Checked {
     leg.options().enumerate().try_for_each(check)
 }
 
-fn check_option(option: OptionView) -> Checked {
+pub(super) fn option_constraints() -> Constraints {
+    Constraints::default()
+        .field("pools", pools(OPTION_POOLS))
+        .field("count", between(OPTION_UNITS))
+        .field("units", with_type(["array", "null"], units(OPTION_UNITS)))
+        .any_of([given(&["pools", "count"], &["units"]), given(&["pools", "units"], &["count"])])
+}
+
+pub(super) fn check_option(option: OptionView) -> Checked {
     distinct_pools(option.pools, OPTION_POOLS)?;
     match (option.count, option.units) {
         (Some(count), None) => within("count", count as usize, OPTION_UNITS),

@@ -1,0 +1,52 @@
+//! Finds a booking by its key alone. A key is unique only within a partition, so there may be several.
+
+use chimera_ops::{BookingState, Listed, Operation, Outcome, ReadBooking};
+
+use super::records::Records;
+use super::span::{Answered, PART_WAIT_MAX, Span};
+
+pub async fn find(span: &Span, read: &ReadBooking) -> Answered {
+    let mut records = Records::new(span)?;
+    records.read_all(|_| Operation::ReadBooking(read.clone()), (span.consistency(), PART_WAIT_MAX)).await?;
+    let account = read.account.as_ref().or(span.shared().authority.account.as_ref()).cloned().unwrap_or_default();
+    let (mut found, mut tokens, mut unknown) = (Vec::new(), Vec::new(), None);
+    for (&partition, answer) in &records.answers {
+        match answer.booking.clone() {
+            Some(details) if details.state != BookingState::Unknown => {
+                found.push(Listed {
+                    account: account.clone(),
+                    booking: read.booking.clone(),
+                    partition: span.name(partition),
+                    details,
+                });
+                tokens.extend(&answer.token);
+            }
+            none => unknown = none,
+        }
+    }
+    found.sort_by_key(|listed| rank(listed.details.state));
+    // Its client would take any other state to mean that nothing is booked under this key.
+    let stands = found.first().is_some_and(|first| rank(first.details.state) <= rank(BookingState::Pending));
+    if let Some(failure) = records.silent.values().next().filter(|_| !stands) {
+        let mut failure = failure.clone();
+        failure.0.passed_over = records.silent.keys().map(|&partition| span.name(partition)).collect();
+        return Err(failure);
+    }
+    let was_made = found.iter().any(|listed| listed.details.state != BookingState::Refused);
+    Ok(Outcome {
+        partition: found.first().map(|first| first.partition.clone()),
+        booking: found.first().map(|first| first.details.clone()).or(unknown),
+        bookings: Some(found),
+        pruned_ms: records.answers.values().filter_map(|answer| answer.pruned_ms).max().filter(|_| !was_made),
+        ..span.outcome(tokens, records.silent.keys().chain(records.closed.keys()).copied())
+    })
+}
+
+fn rank(state: BookingState) -> u8 {
+    match state {
+        BookingState::Booked | BookingState::Held => 0,
+        BookingState::Pending => 1,
+        BookingState::Refused => 3,
+        _ => 2,
+    }
+}

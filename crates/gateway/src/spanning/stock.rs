@@ -1,0 +1,110 @@
+//! What one partition has of some of a ledger's pools, for `check`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_inventory::{Moment, PoolView, View};
+use chimera_ops::limits::PAGE_MAX;
+use chimera_ops::wire::PoolDigest;
+use chimera_ops::{AccountStanding, Consistency, Token, Units};
+use chimera_types::{LedgerId, PartitionId};
+use parking_lot::Mutex;
+
+use super::span::{Answered, Span};
+use crate::queries::Subject;
+use crate::view::ReadView;
+
+pub type Pools = BTreeMap<PoolDigest, String>;
+
+#[derive(Default)]
+pub struct Stock {
+    /// Only those that the partition knows.
+    pub pools: BTreeMap<PoolDigest, PoolView>,
+    /// The account's units of those that have a cap.
+    pub held: BTreeMap<PoolDigest, Units>,
+    pub standing: Option<AccountStanding>,
+    pub lacks_overlap: bool,
+    /// On a base chain: the other partitions whose units or bookings bear on a booking in `home`, and that the node can see.
+    pub holders: BTreeSet<PartitionId>,
+    pub token: Option<Token>,
+}
+
+/// Where a ledger's pools are looked at, for a booking in `home`.
+#[derive(Clone, Copy)]
+pub struct Site {
+    pub ledger: LedgerId,
+    pub partition: PartitionId,
+    pub home: PartitionId,
+}
+
+impl Site {
+    pub async fn stock(self, span: &Span, pools: &Arc<Pools>, wait_max: Duration) -> Answered<Stock> {
+        let (wanted, items) = (pools.clone(), pools.len() as u32);
+        let look = move |state, at, view: ReadView| {
+            let stock = self.look(&wanted, (state, at), view);
+            (stock.pools.values().any(|pool| !pool.pending.is_empty()), stock)
+        };
+        let (mut stock, token) = self.probe(span, (look, items), (span.consistency(), wait_max)).await?;
+        let capped =
+            stock.pools.iter().filter(|(_, pool)| pool.rules.max_per_account.is_some() && !pool.booked.is_empty());
+        let capped = Arc::from_iter(capped.map(|(digest, _)| pools[digest].clone()));
+        (stock.held, stock.token) = (self.held(span, capped).await?, token);
+        Ok(stock)
+    }
+
+    /// `look` also says whether what it has found awaits a verdict. A partition that hasn't opened gives the default.
+    pub async fn probe<T: Default + Send + 'static>(
+        self,
+        span: &Span,
+        (look, items): (impl Fn(View, Moment, ReadView) -> (bool, T) + Send + 'static, u32),
+        how: (Consistency, Duration),
+    ) -> Answered<(T, Option<Token>)> {
+        let found = Arc::<Mutex<T>>::default();
+        let kept = found.clone();
+        let subject = Subject::Probe(Box::new(move |state, at, view| {
+            let awaits_verdict;
+            (awaits_verdict, *kept.lock()) = look(state, at, view);
+            awaits_verdict
+        }));
+        let answer = span.read((self.partition, Some(self.ledger)), (subject, items), how).await?;
+        Ok((std::mem::take(&mut found.lock()), answer.token))
+    }
+
+    fn look(self, pools: &Pools, (state, at): (View, Moment), view: ReadView) -> Stock {
+        let (app, ledger) = (view.replica.app(), self.ledger);
+        let known = pools.keys().filter(|digest| app.pool_number(ledger, digest).is_some());
+        let pools = BTreeMap::from_iter(known.map(|digest| (*digest, app.read_pool_by_digest(at, ledger, digest))));
+        let mut holders = BTreeSet::new();
+        for (digest, PoolView { rules, .. }) in pools.iter().filter(|_| view.ledgers().len() == 1) {
+            let bears = |&holder: &_| holder == self.home || rules.shared || rules.max_per_account.is_some();
+            holders.extend(app.holders(ledger, digest).into_iter().filter(bears));
+        }
+        holders.retain(|&holder| match holder.is_opened() {
+            true => view.network.knows(holder) && view.reaches_holder(ledger, holder),
+            false => !view.shared.health.is_turned_away_from(holder),
+        });
+        let standing = view.shared.authority.account.as_ref().and_then(|name| app.read_account_in(state, ledger, name));
+        Stock { pools, holders, standing, lacks_overlap: app.lacks_overlap(), ..Stock::default() }
+    }
+
+    /// Goes through the account's bookings on these pools, a page at a time.
+    async fn held(self, span: &Span, pools: Arc<[String]>) -> Answered<BTreeMap<PoolDigest, Units>> {
+        let (mut held, mut next) = (BTreeMap::<_, Units>::new(), (!pools.is_empty()).then_some(0));
+        while let Some(start) = next {
+            let pools = pools.clone();
+            let look = move |_, at, view: ReadView| {
+                (false, view.replica.app().list_bookings((self.ledger, &pools, None), start, PAGE_MAX as usize, at))
+            };
+            let (page, _) = self.probe(span, (look, PAGE_MAX), (Consistency::Local, Duration::ZERO)).await?;
+            let own =
+                page.bookings.into_iter().filter(|one| Some(&one.account) == span.shared().authority.account.as_ref());
+            for hold in own.flat_map(|listed| listed.details.holds) {
+                let units = held.entry(PoolDigest::of(&hold.pool)).or_default();
+                *units = units.union(&hold.units.into_iter().collect());
+            }
+            next = page.next;
+        }
+        Ok(held)
+    }
+}
