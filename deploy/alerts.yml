@@ -1,4 +1,5 @@
 # Example Prometheus rules. Scrape /metrics of your validators, gateways and archives under the job name "chimera".
+# The partition "*" stands for all that have opened by themselves, and `chimera status` names those concerned.
 # increase() misses what a process counts before its first scrape, so alerts on single events also look at young processes.
 groups:
   - name: chimera
@@ -51,7 +52,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up with {{ $labels.partition }}."
       - alert: ChimeraLedgersDisconnected
-        expr: max by (ledger, toward) (chimera_status_connected) == 0 and max by (ledger, toward) (chimera_status_connected offset 1d) == 1
+        expr: max by (ledger, toward) (chimera_status_connected offset 1d) == 1 unless max by (ledger, toward) (chimera_status_connected) == 1
         for: 5m
         labels: { severity: ticket }
         annotations:

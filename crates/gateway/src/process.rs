@@ -14,16 +14,16 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::{ApiConfig, GatewayConfig, ValidatorConfig};
+use crate::growth;
 use crate::http::api::Api;
 use crate::http::listen::{self, Listener};
 use crate::http::metrics::Metrics;
 use crate::http::routes;
 use crate::http::seats::Seats;
 use crate::http::tokens::Keyring;
-use crate::router::Router;
+use crate::router::{self, Router};
 use crate::service::Service;
 use crate::shared::{Authority, Phase, Shared, probe_disk};
-use crate::{growth, troubles};
 
 const VALIDATOR_WORKERS: usize = 1;
 const GATEWAY_WORKERS_MAX: usize = 8;
@@ -88,7 +88,7 @@ impl Server {
         })?;
         shared.connect(node.handle());
         probe_disk(Arc::downgrade(&shared.health), data_dir)?;
-        workers[0].spawn(troubles::log_changes(shared.clone()));
+        workers[0].spawn(router::watch(router.clone()));
         let mut registry = Registry::default();
         node.handle().register_metrics(&mut registry);
         let metrics = Metrics::register(&mut registry);

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 
 /// A clock further than this from its ledger's is wrong. Any two that aren't agree well enough to vote together.
 pub const CLOCK_ERROR_MAX_MS: u64 = CLOCK_TOLERANCE_MS / 2;
+const LIKE_LINES_MAX: usize = 6;
 
 /// The network as one node sees it. A validator sees only the partitions of its ledgers.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -26,7 +27,7 @@ pub struct Status {
     pub peer_versions: BTreeMap<String, u32>,
     /// How many of them UDP doesn't reach, so that their messages go by TCP.
     pub peers_without_udp: usize,
-    /// Whether the node has caught up and should be sent requests, as `/readyz` says, and all its partitions have reported.
+    /// Whether `/readyz` says so, and none of its partitions has fallen behind, is stalled or has failed to report.
     pub ready: bool,
     pub partitions: Vec<PartitionStatus>,
     /// The partitions that run on this node and were too busy to report. The other fields leave them out.
@@ -74,7 +75,24 @@ pub struct Trouble {
     pub text: String,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+impl Trouble {
+    /// Whether the whole process should be sent no requests. One partition's standstill shows only in its own answers.
+    pub fn disables_process(&self) -> bool {
+        self.kind.disables() && !(self.kind == TroubleKind::Stalled && self.partition.is_some())
+    }
+}
+
+/// The first few of many like lines. The last of them counts the `others`.
+pub fn few(lines: impl IntoIterator<Item = String>, others: &str) -> Vec<String> {
+    let mut lines = lines.into_iter();
+    let mut shown = Vec::from_iter(lines.by_ref().take(LIKE_LINES_MAX));
+    if let count @ 1.. = lines.count() {
+        shown.last_mut().into_iter().for_each(|last| *last += &format!(" (and {count} more {others})"));
+    }
+    shown
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TroubleKind {
     Stopping,

@@ -1,20 +1,18 @@
 //! What is wrong with this process, if anything. `/readyz`, the status, the metrics and the log all take it from here.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chimera_consensus::Repairs;
 use chimera_node::roll::Attendance;
 use chimera_ops::{ErrorCode, OpError};
-use chimera_types::PartitionId;
+use chimera_types::{LedgerId, PartitionId};
 
-use crate::shared::{Findings, Shared};
-use crate::status::{Role, Trouble, TroubleKind};
+use crate::shared::{Findings, Shared, Vitals};
+use crate::status::{Role, Trouble, TroubleKind, few};
 
 const TURN_GAP_MAX: Duration = Duration::from_secs(5);
 const STANDSTILL_MAX: Duration = Duration::from_secs(10);
-const LOG_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn cut_off() -> Trouble {
     let text = "this node is cut off: no other validator answers it, so it can't tell how the ledgers are";
@@ -22,73 +20,91 @@ pub fn cut_off() -> Trouble {
 }
 
 pub fn troubles(shared: &Shared) -> Vec<Trouble> {
+    let (mut troubles, hung) = (of_process(shared), hung(shared));
+    let has_wrong_clock = troubles.iter().any(|trouble| trouble.kind == TroubleKind::WrongClock);
+    for &partition in &hung {
+        let name = shared.network().partition_name(partition).into_owned();
+        let text = format!("{name} has stood still on this node for seconds");
+        troubles.push(Trouble { kind: TroubleKind::Stalled, partition: Some(name), text });
+    }
+    for (partition, mut vitals) in shared.health.vitals() {
+        vitals.time_ahead_ms.take_if(|_| has_wrong_clock);
+        vitals.stuck_since.take_if(|_| hung.contains(&partition));
+        troubles.extend(of_partition(shared, partition, &vitals));
+    }
+    troubles
+}
+
+/// The partitions whose worker owes them a turn. A dormant one is owed none until something calls it.
+pub fn hung(shared: &Shared) -> BTreeSet<PartitionId> {
+    let silent = shared.health.vitals().into_iter().filter(|(_, vitals)| vitals.overdue_by() > TURN_GAP_MAX);
+    let called = shared.node().into_iter().flat_map(|node| node.unanswered_for(TURN_GAP_MAX));
+    silent.map(|(partition, _)| partition).chain(called).collect()
+}
+
+fn of_process(shared: &Shared) -> Vec<Trouble> {
     use TroubleKind::*;
     let (health, network, mut troubles) = (&shared.health, shared.network(), Vec::new());
-    let partitions = health.vitals();
+    let partitions = health.listed_vitals();
     let findings = || partitions.values().map(|vitals| &vitals.findings);
     let is_silent = health.hears_nobody();
     let is_running = partitions.values().all(|vitals| vitals.overdue_by() <= TURN_GAP_MAX);
     let is_cut_off = is_silent && is_running && findings().any(|found| found.needs_others);
     troubles.extend(is_cut_off.then(cut_off));
-    let mut add = |kind, partition: Option<&str>, text| {
-        troubles.push(Trouble { kind, partition: partition.map(Into::into), text })
-    };
+    let mut add = |kind, text| troubles.push(Trouble { kind, partition: None, text });
     if shared.drain.admit().is_err() {
-        add(Stopping, None, "stopping".into());
+        add(Stopping, "stopping".into());
     }
     let is_out_of_reach =
         |&ledger: &_| partitions.get(&network.base_chain(ledger)).is_some_and(|base| base.findings.is_out_of_reach);
     let is_blocked = |&partition: &_| network.ledgers_of(partition).iter().any(is_out_of_reach);
     if shared.role() == Role::Gateway && !is_cut_off && !partitions.is_empty() && partitions.keys().all(is_blocked) {
         let cause = "it is cut off together with some validators, or the others are down";
-        add(Stalled, None, format!("this gateway reaches too few validators to book in any partition: {cause}"));
+        add(Stalled, format!("this gateway reaches too few validators to book in any partition: {cause}"));
+    }
+    if !partitions.is_empty() && partitions.values().all(|vitals| vitals.overdue_by() > TURN_GAP_MAX) {
+        add(Stalled, "all of this node's base chains have stood still for seconds".into());
     }
     if health.disk_is_stuck() {
-        add(StuckDisk, None, "this node's disk is stuck: a write has not finished for seconds".into());
+        add(StuckDisk, "this node's disk is stuck: a write has not finished for seconds".into());
     }
     if health.has_twin() {
-        add(SharedKey, None, "another process is running with this node's key; stop one of them".into());
+        add(SharedKey, "another process is running with this node's key; stop one of them".into());
     }
-    let clock_error_ms = clock_error_ms(findings(), shared.role());
-    if let Some(error_ms) = clock_error_ms {
+    if let Some(error_ms) = clock_error_ms(findings(), shared.role()) {
         let (seconds, way) =
             (error_ms.unsigned_abs().div_ceil(1_000), if error_ms > 0 { "ahead of" } else { "behind" });
-        add(WrongClock, None, format!("this node's clock is wrong: it is about {seconds} s {way} the validators'"));
-    }
-    for (&partition, vitals) in &partitions {
-        let name = network.partition_name(partition);
-        let mut add = |kind, text| add(kind, Some(&name), text);
-        if vitals.overdue_by() > TURN_GAP_MAX {
-            add(Stalled, format!("{name} has stood still on this node for seconds"));
-        } else if vitals.stuck_since.is_some_and(|since| since.elapsed() > STANDSTILL_MAX) {
-            add(Stalled, format!("this node lacks decided blocks of {name}, and has got no further for seconds"));
-        }
-        if let Some(ahead_ms) = vitals.time_ahead_ms.filter(|_| clock_error_ms.is_none()) {
-            add(TimeAhead, format!("the time of {name} is {} s ahead of this node's clock", ahead_ms / 1_000));
-        }
-        if vitals.findings.is_unknown || vitals.account_is_refused {
-            add(NotAdmitted, not_admitted(shared, partition));
-        }
-        if vitals.is_on_dropped_fork {
-            let advice = "stop it, keep the data directory as evidence, and start it on an empty one";
-            add(DroppedFork, format!("this node's copy of {name} has blocks that a recovery has dropped; {advice}"));
-        }
-        let Repairs { gaps, blocks, pieces, diverged } = vitals.repairs;
-        if diverged {
-            add(Damaged, format!("this node's state of {name} differs from the certified one, which it is fetching"));
-        } else if gaps + blocks + pieces > 0 {
-            let parts = format!("{gaps} stretches of the log, {blocks} blocks and {pieces} pieces");
-            add(Damaged, format!("this node's copy of {name} is damaged: it is repairing {parts} from its peers"));
-        }
+        add(WrongClock, format!("this node's clock is wrong: it is about {seconds} s {way} the validators'"));
     }
     troubles
 }
 
-/// Whether the trouble keeps this process from being ready.
-pub fn disables(shared: &Shared, trouble: &Trouble) -> bool {
-    let partition = trouble.partition.as_deref().and_then(|name| shared.network().combination_named(name));
-    let is_excused = partition.is_some_and(|partition| shared.health.is_excused_in(partition));
-    trouble.kind.disables() && !(trouble.kind == TroubleKind::Stalled && is_excused && !shared.health.is_relieved())
+fn of_partition(shared: &Shared, partition: PartitionId, vitals: &Vitals) -> Vec<Trouble> {
+    use TroubleKind::*;
+    let (network, mut troubles) = (shared.network(), Vec::new());
+    let name = network.partition_name(partition);
+    let mut add = |kind, text| troubles.push(Trouble { kind, partition: Some(name.to_string()), text });
+    if vitals.stuck_since.is_some_and(|since| since.elapsed() > STANDSTILL_MAX) {
+        add(Stalled, format!("this node lacks decided blocks of {name}, and has got no further for seconds"));
+    }
+    if let Some(ahead_ms) = vitals.time_ahead_ms {
+        add(TimeAhead, format!("the time of {name} is {} s ahead of this node's clock", ahead_ms / 1_000));
+    }
+    if vitals.findings.is_unknown || vitals.account_is_refused {
+        add(NotAdmitted, not_admitted(shared, partition));
+    }
+    if vitals.is_on_dropped_fork {
+        let advice = "stop it, keep the data directory as evidence, and start it on an empty one";
+        add(DroppedFork, format!("this node's copy of {name} has blocks that a recovery has dropped; {advice}"));
+    }
+    let Repairs { gaps, blocks, pieces, diverged } = vitals.repairs;
+    if diverged {
+        add(Damaged, format!("this node's state of {name} differs from the certified one, which it is fetching"));
+    } else if gaps + blocks + pieces > 0 {
+        let parts = format!("{gaps} stretches of the log, {blocks} blocks and {pieces} pieces");
+        add(Damaged, format!("this node's copy of {name} is damaged: it is repairing {parts} from its peers"));
+    }
+    troubles
 }
 
 /// A validator can't vote in a ledger whose time it doesn't keep. A gateway's clock is wrong only if no ledger with a quorum
@@ -104,10 +120,9 @@ fn clock_error_ms<'a>(mut findings: impl Iterator<Item = &'a Findings> + Clone, 
 /// Whether the partition may go on without this process learning of it.
 pub fn is_out_of_touch(shared: &Shared, partition: PartitionId) -> bool {
     use TroubleKind::*;
-    let network = shared.network();
-    let is_here =
-        |trouble: &Trouble| trouble.partition.as_deref().is_none_or(|name| name == network.partition_name(partition));
-    troubles(shared).iter().any(|trouble| matches!(trouble.kind, CutOff | Stalled | DroppedFork) && is_here(trouble))
+    let own =
+        shared.health.vitals_of(partition).into_iter().flat_map(|vitals| of_partition(shared, partition, &vitals));
+    own.chain(of_process(shared)).any(|trouble| matches!(trouble.kind, CutOff | Stalled | DroppedFork))
 }
 
 pub fn shut_out(shared: &Shared, partition: PartitionId) -> OpError {
@@ -119,25 +134,36 @@ fn not_admitted(shared: &Shared, partition: PartitionId) -> String {
     format!("{} does not admit this gateway's key for {holder}", shared.network().partition_name(partition))
 }
 
+/// The troubles in words, with only a few of each kind.
+pub fn in_words<'a>(troubles: impl Iterator<Item = &'a Trouble> + Clone) -> Vec<String> {
+    let of_kind = |kind| troubles.clone().filter(move |one| one.kind == kind).map(|one| one.text.clone());
+    TroubleKind::ALL.into_iter().flat_map(|kind| few(of_kind(kind), "partitions")).collect()
+}
+
 /// Logs each trouble when it begins and when it ends, and each ledger's loss of its quorum.
-pub async fn log_changes(shared: Arc<Shared>) {
-    let (mut known, mut quorate) = (Vec::<Trouble>::new(), BTreeMap::new());
-    let is_in =
-        |list: &[Trouble], one: &Trouble| list.iter().any(|t| (t.kind, &t.partition) == (one.kind, &one.partition));
-    loop {
-        tokio::time::sleep(LOG_INTERVAL).await;
-        let mut found = troubles(&shared);
+#[derive(Default)]
+pub struct Logger {
+    known: BTreeMap<(TroubleKind, Option<String>), Trouble>,
+    quorate: BTreeMap<LedgerId, bool>,
+}
+
+impl Logger {
+    pub fn log_changes(&mut self, shared: &Shared) {
         // These have lines of their own.
-        found.retain(|trouble| !matches!(trouble.kind, TroubleKind::Stopping | TroubleKind::Damaged));
-        found.iter().filter(|new| !is_in(&known, new)).for_each(|new| tracing::warn!("{}", new.text));
-        known.iter().filter(|old| !is_in(&found, old)).for_each(|old| tracing::info!("no longer so: {}", old.text));
-        known = found;
-        if is_in(&known, &cut_off()) {
-            continue;
+        let is_logged = |trouble: &Trouble| !matches!(trouble.kind, TroubleKind::Stopping | TroubleKind::Damaged);
+        let found = troubles(shared).into_iter().filter(is_logged).map(|one| ((one.kind, one.partition.clone()), one));
+        let before = std::mem::replace(&mut self.known, found.collect());
+        let only_in = |one: &BTreeMap<_, Trouble>, other: &BTreeMap<_, _>| {
+            in_words(one.iter().filter(|(key, _)| !other.contains_key(*key)).map(|(_, trouble)| trouble))
+        };
+        only_in(&self.known, &before).iter().for_each(|text| tracing::warn!("{text}"));
+        only_in(&before, &self.known).iter().for_each(|text| tracing::info!("no longer so: {text}"));
+        if self.known.contains_key(&(TroubleKind::CutOff, None)) {
+            return;
         }
         for (id, Attendance { spare_weight, missing }) in shared.health.attendance() {
             let ledger = shared.network().ledger(id).name.clone();
-            match (quorate.insert(id, spare_weight >= 0), spare_weight >= 0) {
+            match (self.quorate.insert(id, spare_weight >= 0), spare_weight >= 0) {
                 (None | Some(true), false) => tracing::warn!(ledger, missing, "a ledger has no quorum"),
                 (Some(false), true) => tracing::info!(ledger, missing, "a ledger has its quorum again"),
                 _ => {}

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, PoisonError, RwLock};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use chimera_types::{Identity, Lineages, Network, PartitionId};
@@ -69,6 +70,17 @@ impl<R> Handle<R> {
     /// The partitions that take requests. A validator gains more when it joins a ledger.
     pub fn running(&self) -> Vec<PartitionId> {
         self.0.doors.read().unwrap_or_else(PoisonError::into_inner).keys().copied().collect()
+    }
+
+    pub fn partition_count(&self) -> usize {
+        self.0.doors.read().unwrap_or_else(PoisonError::into_inner).len()
+    }
+
+    /// Those that were called so long ago, and that their worker has yet to visit.
+    pub fn unanswered_for(&self, time: Duration) -> Vec<PartitionId> {
+        let (doors, now) = (self.0.doors.read().unwrap_or_else(PoisonError::into_inner), Instant::now());
+        let is_late = |mailbox: &Mailbox<R>| mailbox.bell.called_at().is_some_and(|at| now > at + time);
+        doors.iter().filter(|(_, mailbox)| is_late(mailbox)).map(|(&partition, _)| partition).collect()
     }
 
     /// `None` until the partition takes requests and has opened its log.

@@ -69,6 +69,7 @@ pub use handle::Handle;
 pub use hearsay::{Hearsay, Heeded};
 pub use hook::{Hook, Replica, SharedReplica};
 pub use mailbox::{Bell, REQUESTS_QUEUED_MAX, Refused};
+pub use metrics::OPENED_LABEL;
 pub use node::{Node, Role, initialize, is_initialized};
 pub use old_handovers::Handovers;
 pub use partition::must_start_afresh;

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Instant;
 
 use chimera_net::{Event, FRAME_BYTES_MAX, UNKNOWN_PEER_BYTES_MAX, Waker};
 use chimera_types::{Identity, PartitionId};
@@ -34,6 +35,8 @@ struct Wire {
     worker: Option<Arc<Calls>>,
     /// Set until the next visit: whether that must include a turn.
     call: Option<bool>,
+    /// Since when its worker has owed it that visit.
+    called_at: Option<Instant>,
 }
 
 impl Bell {
@@ -52,6 +55,7 @@ impl Bell {
         let earlier = wire.call;
         wire.call = earlier.max(Some(wants_turn));
         if let Some(worker) = wire.worker.clone().filter(|_| earlier.is_none()) {
+            wire.called_at = Some(Instant::now());
             drop(wire);
             worker.partitions.lock().push(self.0);
             worker.waker.interrupt();
@@ -65,7 +69,13 @@ impl Bell {
 
     /// Returns whether it was rung.
     pub(crate) fn answer(&self) -> bool {
-        self.1.lock().call.take() == Some(true)
+        let mut wire = self.1.lock();
+        wire.called_at = None;
+        wire.call.take() == Some(true)
+    }
+
+    pub(crate) fn called_at(&self) -> Option<Instant> {
+        self.1.lock().called_at
     }
 }
 

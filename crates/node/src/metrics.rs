@@ -1,4 +1,5 @@
-//! A node's Prometheus metrics, each labelled with its partition.
+//! A node's Prometheus metrics. Those of a partition have its name as a label, but all that have opened by themselves are
+//! added up under one, since there may be thousands.
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -8,7 +9,13 @@ use prometheus_client::registry::Registry;
 
 use crate::kinds::Kinds;
 
+/// The label of all opened partitions together. No ledger can have this name.
+pub const OPENED_LABEL: &str = "*";
+
 type Labels = [(&'static str, String); 1];
+
+const JOINT_HELP: &str = "1 while all of the partition's ledgers are in one joint ballot";
+const READY_HELP: &str = "1 while a validator votes for all of its ledgers, or a follower has caught up";
 
 fn seconds() -> Histogram {
     Histogram::new(exponential_buckets(0.000_25, 2.0, 14))
@@ -20,28 +27,36 @@ macro_rules! metrics {
         pub(crate) struct Metrics {
             pub kinds: Kinds,
             pub totals: Totals,
+            joint: Family<Labels, Gauge>,
+            ready: Family<Labels, Gauge>,
             $($name: Family<Labels, $kind>,)*
         }
 
-        #[derive(Clone)]
         pub(crate) struct Meters {
+            pub joint: Gauge,
+            pub ready: Gauge,
             $(pub $name: $kind,)*
         }
 
         impl Metrics {
             pub fn new() -> Metrics {
-                Metrics { kinds: Kinds::default(), totals: Totals::new(), $($name: Family::new_with_constructor($new),)* }
+                let (kinds, joint, ready) = Default::default();
+                Metrics { kinds, totals: Totals::new(), joint, ready, $($name: Family::new_with_constructor($new),)* }
             }
 
             pub fn register(&self, registry: &mut Registry) {
                 self.kinds.register(registry);
                 self.totals.register(registry);
+                registry.register("chimera_joint", JOINT_HELP, self.joint.clone());
+                registry.register("chimera_ready", READY_HELP, self.ready.clone());
                 $(registry.register(concat!("chimera_", stringify!($name)), $help, self.$name.clone());)*
             }
 
-            pub fn of(&self, partition: &str) -> Meters {
-                let labels = [("partition", partition.to_owned())];
-                Meters { $($name: self.$name.get_or_create_owned(&labels),)* }
+            /// `name` is `None` for an opened partition, which has no flags, since those can't be added up.
+            pub fn of(&self, name: Option<&str>) -> Meters {
+                let labels = [("partition", name.unwrap_or(OPENED_LABEL).to_owned())];
+                let flag = |family: &Family<_, Gauge>| name.map_or_else(Gauge::default, |_| family.get_or_create_owned(&labels));
+                Meters { joint: flag(&self.joint), ready: flag(&self.ready), $($name: self.$name.get_or_create_owned(&labels),)* }
             }
         }
     };
@@ -49,8 +64,6 @@ macro_rules! metrics {
 
 metrics! {
     committed_height: Gauge = Gauge::default, "The highest block that every ledger has decided";
-    joint: Gauge = Gauge::default, "1 while all of the partition's ledgers are in one joint ballot";
-    ready: Gauge = Gauge::default, "1 while a validator votes for all of its ledgers, or a follower has caught up";
     leader_changes: Counter = Counter::default, "New ballots, counted for each ledger";
     blocks_executed: Counter = Counter::default, "Blocks executed, decided or not";
     ordered_bytes: Counter = Counter::default, "Bytes of the entries in executed blocks";

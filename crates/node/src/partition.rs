@@ -169,7 +169,7 @@ impl<H: Hook> Partition<H> {
         let keeper = Keeper::new(handovers, &replica, pool.clone(), mailbox.bell.clone());
         shared.handovers.write().unwrap_or_else(PoisonError::into_inner).insert(id, keeper.handovers.clone());
         tracing::info!(seconds = started.elapsed().as_secs_f64(), "opened the log");
-        let meters = shared.metrics.of(&shared.network().partition_name(id));
+        let meters = shared.metrics.of((!id.is_opened()).then_some(&shared.network().partition_name(id)));
         // A start opens thousands.
         replica.disk_mut().close_readers();
         launcher.lookout.attend(&mut replica);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chimera_consensus::{LedgerStatus, Note, Output, PartitionStatus, VoteRefusal};
+use chimera_consensus::{LedgerStatus, Note, Output, PartitionStatus, Repairs, VoteRefusal};
 use tracing::{error, info, warn};
 
 use crate::Replica;
@@ -12,6 +12,8 @@ const PERIOD: Duration = Duration::from_millis(200);
 
 pub(crate) struct Report {
     meters: Meters,
+    /// What it has added to the gauges that it may share with other partitions.
+    levels: [i64; 3],
     last: Option<PartitionStatus>,
     next_at: Duration,
     /// Something has happened since the last report.
@@ -20,9 +22,15 @@ pub(crate) struct Report {
     refusals: Vec<VoteRefusal>,
 }
 
+impl Drop for Report {
+    fn drop(&mut self) {
+        self.set_levels([0; 3]);
+    }
+}
+
 impl Report {
     pub fn new(meters: Meters) -> Report {
-        Report { meters, last: None, next_at: Duration::ZERO, is_stale: true, refusals: Vec::new() }
+        Report { meters, levels: [0; 3], last: None, next_at: Duration::ZERO, is_stale: true, refusals: Vec::new() }
     }
 
     pub fn deadline(&self) -> Option<Duration> {
@@ -115,10 +123,10 @@ impl Report {
         }
         (self.next_at, self.is_stale) = (now + PERIOD, false);
         self.refusals.clear();
-        let (status, meters) = (replica.status(), &self.meters);
-        meters.committed_height.set(status.committed as i64);
-        meters.disk_damage_unrepaired.set((status.repairs.gaps + status.repairs.pieces) as i64);
-        meters.diverged.set(status.repairs.diverged.into());
+        let status = replica.status();
+        let Repairs { gaps, pieces, diverged, .. } = status.repairs;
+        self.set_levels([status.committed as i64, (gaps + pieces) as i64, diverged.into()]);
+        let meters = &self.meters;
         meters.joint.set(status.joint.into());
         // A validator finds out whether it is up to date with another's ledger only when a client reads from it.
         let validates = status.ledgers.iter().any(|side| side.standing.is_some());
@@ -135,6 +143,13 @@ impl Report {
             self.compare(name, last.as_ref().and_then(|last| last.ledgers.get(index)), side);
         }
         self.last = Some(status);
+    }
+
+    fn set_levels(&mut self, new: [i64; 3]) {
+        let gauges = [&self.meters.committed_height, &self.meters.disk_damage_unrepaired, &self.meters.diverged];
+        for ((gauge, new), old) in gauges.into_iter().zip(new).zip(std::mem::replace(&mut self.levels, new)) {
+            gauge.inc_by(new - old);
+        }
     }
 
     fn compare(&self, ledger: &str, old: Option<&LedgerStatus>, new: &LedgerStatus) {

@@ -1,5 +1,5 @@
 //! The roll call: how processes ask each other whether they are able to vote. Nothing in it is signed or believed by
-//! consensus. It informs the status, the checks that an operator's commands make, a gateway's pulls and readiness, and its errors for accounts.
+//! consensus. It informs the status, the checks that an operator's commands make, a gateway's pulls, and its errors for accounts.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -47,17 +47,6 @@ pub enum RollCall {
     Denial(u64, PartitionId),
     /// Takes the place of a `Denial` while one of that partition's ledgers is silent, or has yet to join it.
     Survey(Survey),
-    /// This gateway has fallen behind, and asks whether another with its keys serves these partitions. A validator passes
-    /// it on to those. It knows only the keys for its own partition, so `parties` lists the ledgers that the
-    /// gateway operates, and `None` for an account.
-    Straggler {
-        gateway: Identity,
-        region: String,
-        parties: Vec<Option<LedgerId>>,
-        partitions: Vec<PartitionId>,
-    },
-    /// One of those answers that gateway, by the same way, and names its own region.
-    Relief(Identity, String),
     /// Asks how far a ledger has come with restoring bookings after a recovery, and may bring the page that it awaits.
     Restore(LedgerId, Option<Box<Page>>),
     /// See [`chimera_inventory::Inventory::pages_restored`].

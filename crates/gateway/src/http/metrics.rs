@@ -1,8 +1,10 @@
 //! The API's Prometheus metrics.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
+use chimera_node::OPENED_LABEL;
 use chimera_ops::{ErrorCode, Outcome, Status};
 use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::metrics::counter::Counter;
@@ -13,7 +15,7 @@ use prometheus_client::registry::Registry;
 
 use crate::reply::{Certified, Class};
 use crate::shared::Shared;
-use crate::status::{self, Mode, TroubleKind};
+use crate::status::{self, Mode, PartitionStatus, TroubleKind};
 
 const WAIT_BUCKETS_S: [f64; 15] = [0.001, 0.005, 0.02, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.6, 1.0, 2.0, 5.0, 10.0];
 const STAGE_BUCKETS_S: [f64; 12] = [0.0005, 0.001, 0.002, 0.003, 0.004, 0.005, 0.006, 0.008, 0.012, 0.02, 0.05, 0.2];
@@ -104,19 +106,33 @@ pub fn exposition(registry: &Registry, status: &status::Status, shared: &Shared)
     let oldest = family("oldest_pending_seconds", "The age of the oldest write that awaits its outcome");
     let margin = family("margin_percent", "A ledger's margin toward another");
     let connected = family("connected", "1 if two ledgers overlap as much as both require");
-    status.unreported.iter().for_each(|name| ready(&[("partition", name)], 0.0));
-    for partition in &status.partitions {
-        let name = ("partition", partition.name.as_str());
-        ready(&[name], partition.ready.into());
-        solo(&[name], (partition.mode == Mode::Solo).into());
-        in_flight(&[name], partition.in_flight as f64);
-        oldest(&[name], partition.oldest_pending_ms.unwrap_or(0) as f64 / 1e3);
-        for pair in &partition.margins {
+    let network = shared.network();
+    let label = |name| if network.partition_named(name).is_some() { name } else { OPENED_LABEL };
+    let mut groups = BTreeMap::<_, Vec<&PartitionStatus>>::new();
+    // One that has been asked for and hasn't opened waits for nobody's help.
+    for partition in status.partitions.iter().filter(|one| one.height > 0 || label(&one.name) != OPENED_LABEL) {
+        groups.entry(label(&partition.name)).or_default().push(partition);
+    }
+    let is_solo = |one: &&&PartitionStatus| one.mode == Mode::Solo;
+    for (&name, group) in &groups {
+        let (is_opened, name) = (name == OPENED_LABEL, ("partition", name));
+        ready(&[name], group.iter().all(|one| one.ready).into());
+        solo(&[name], group.iter().any(|one| is_solo(&one)).into());
+        in_flight(&[name], group.iter().map(|one| one.in_flight as f64).sum());
+        oldest(&[name], group.iter().filter_map(|one| one.oldest_pending_ms).max().unwrap_or(0) as f64 / 1e3);
+        // Most pairs of a large network share no validators.
+        for pair in group.iter().flat_map(|one| &one.margins).filter(|pair| !is_opened || pair.percent > 0.0) {
             let labels = [name, ("ledger", &pair.ledger), ("toward", &pair.toward)];
             margin(&labels, pair.percent);
             connected(&labels, pair.connected.into());
         }
     }
+    status.unreported.iter().for_each(|name| ready(&[("partition", label(name))], 0.0));
+    let (count, all) =
+        (family("partitions", "The partitions that run here, and those in a state"), groups.values().flatten());
+    count(&[("state", "running")], (all.clone().count() + status.unreported.len()) as f64);
+    count(&[("state", "solo")], all.clone().filter(is_solo).count() as f64);
+    count(&[("state", "behind")], (all.filter(|one| !one.ready).count() + status.unreported.len()) as f64);
     let spare = family("spare_weight", "A ledger's reachable weight, less its quorum");
     let missing = family("missing_validators", "A ledger's validators that are not reachable");
     let trouble = family("trouble", "1 while this node has the trouble");
@@ -125,7 +141,6 @@ pub fn exposition(registry: &Registry, status: &status::Status, shared: &Shared)
         let name = serde_json::to_value(kind).map_err(|_| std::fmt::Error)?;
         trouble(&[("kind", name.as_str().unwrap_or_default())], has(kind).into());
     }
-    let network = shared.network();
     // Without a roll call, as on a validator, the leaders' counts serve.
     for (ledger, counted) in shared.health.attendance().into_iter().filter(|_| !has(TroubleKind::CutOff)) {
         let labels = [("ledger", network.ledger(ledger).name.as_str())];

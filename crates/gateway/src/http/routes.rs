@@ -27,8 +27,7 @@ use super::session::Session;
 use super::{console, sets, status, stream};
 use crate::budget::Holder;
 use crate::reply::Class;
-use crate::status::{Status, TroubleKind};
-use crate::troubles::{disables, troubles};
+use crate::status::Status;
 
 const BODY_WAIT_MAX: Duration = Duration::from_secs(30);
 /// A stream's request that states a length up to this is received before any of it is answered.
@@ -173,7 +172,7 @@ async fn operate_many(
     (status = 401, description = "`unauthorized`", body = Outcome),
 ))]
 async fn get_status(State(api): State<Arc<Api>>, _: Caller) -> Json<Status> {
-    Json(status::gather(&api.router, true).await)
+    Json(status::gather(&api.router).await)
 }
 
 #[derive(Serialize, ToSchema)]
@@ -202,25 +201,15 @@ async fn healthz() -> &'static str {
     "ok\n"
 }
 
-/// Whether the node has caught up, and should be sent requests.
+/// Whether the node has caught up once, and should be sent requests.
 #[utoipa::path(get, path = "/readyz", responses(
     (status = 200, description = "Ready", body = String),
     (status = 503, description = "Why it is not", body = String),
 ))]
 async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
-    let troubles = troubles(&api.shared);
-    if let Some(trouble) = troubles.iter().find(|trouble| disables(&api.shared, trouble)) {
-        return (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", trouble.text));
-    }
-    let (running, network) = (api.router.running(), api.shared.network());
-    let names: Vec<_> = api.router.awaited().into_iter().map(|partition| network.partition_name(partition)).collect();
-    match (running.is_empty(), names.is_empty()) {
-        (false, true) => (StatusCode::OK, "ready\n".into()),
-        (true, _) => (StatusCode::SERVICE_UNAVAILABLE, "replicating no partition yet\n".into()),
-        (false, false) => match troubles.iter().find(|trouble| trouble.kind == TroubleKind::NotAdmitted) {
-            Some(trouble) => (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", trouble.text)),
-            None => (StatusCode::SERVICE_UNAVAILABLE, format!("catching up with {}\n", names.join(", "))),
-        },
+    match api.router.readiness() {
+        Ok(()) => (StatusCode::OK, "ready\n".into()),
+        Err(why) => (StatusCode::SERVICE_UNAVAILABLE, why + "\n"),
     }
 }
 
@@ -230,7 +219,8 @@ async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
 ))]
 async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, StatusCode> {
     // If every validator called the roll at every scrape, each would have to connect to all the others.
-    let status = status::gather(&api.router, api.shared.authority.is_gateway()).await;
+    let is_gateway = api.shared.authority.is_gateway();
+    let status = status::gather_calling(&api.router, |partition| is_gateway && !partition.is_opened()).await;
     api.metrics.note_uptime();
     let text = exposition(&api.registry, &status, &api.shared);
     Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?))

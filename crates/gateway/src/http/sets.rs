@@ -59,7 +59,7 @@ async fn read<T: Send + 'static>(
     partition: PartitionId,
     read: impl FnOnce(&Handovers) -> anyhow::Result<T> + Send + 'static,
 ) -> Result<T, OpError> {
-    if api.shared.health.vitals().get(&partition).is_some_and(|vitals| vitals.is_on_dropped_fork) {
+    if api.shared.health.vitals_of(partition).is_some_and(|vitals| vitals.is_on_dropped_fork) {
         return Err(OpError::new(ErrorCode::Behind, "this node has blocks that a recovery has dropped; ask another"));
     }
     let handovers = api.router.shared().node().and_then(|node| node.handovers(partition));
@@ -158,7 +158,7 @@ pub async fn get_step(
 ))]
 pub async fn get_checkpoint(State(api): State<Arc<Api>>, _: Caller) -> Result<Json<Checkpoint>, Failure> {
     // The status leaves out the approvals of what is installed, so the network must be no older.
-    let (status, network) = (gather(&api.router, true).await, api.router.shared().network());
+    let (status, network) = (gather(&api.router).await, api.router.shared().network());
     let directory = horizon(&network, &status);
     let mut checkpoint = Checkpoint { network: network.id(), partitions: Default::default(), directory };
     for partition in listed(&api) {

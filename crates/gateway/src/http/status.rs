@@ -19,10 +19,18 @@ const PENDING_WARNING_MS: u64 = 5_000;
 
 type Reports = BTreeMap<PartitionId, Report>;
 
-pub(super) async fn reports(router: &Router, partitions: &[PartitionId], roll_call: bool) -> Reports {
+pub(super) async fn reports(
+    router: &Router,
+    partitions: &[PartitionId],
+    calls_roll: impl Fn(PartitionId) -> bool,
+) -> Reports {
     let ask = |&partition| {
         let (sender, report) = oneshot::channel();
-        router.send(partition, &mut vec![Job::Report { sender, roll_call }], &mut Outbox::default());
+        router.send(
+            partition,
+            &mut vec![Job::Report { sender, roll_call: calls_roll(partition) }],
+            &mut Outbox::default(),
+        );
         (partition, report)
     };
     let (asked, deadline) = (partitions.iter().map(ask).collect::<Vec<_>>(), Instant::now() + REPORT_WAIT_MAX);
@@ -35,11 +43,16 @@ pub(super) async fn reports(router: &Router, partitions: &[PartitionId], roll_ca
     reports
 }
 
-pub async fn gather(router: &Router, roll_call: bool) -> Status {
+pub async fn gather(router: &Router) -> Status {
+    gather_calling(router, |_| true).await
+}
+
+/// It knows who is reachable only from the partitions in which it `calls_roll`.
+pub async fn gather_calling(router: &Router, calls_roll: impl Fn(PartitionId) -> bool) -> Status {
     let (running, network) = (router.running(), router.shared().network());
-    let reports = reports(router, &running, roll_call).await;
+    let reports = reports(router, &running, &calls_roll).await;
     let mut troubles = troubles::troubles(router.shared());
-    if roll_call && !reports.is_empty() {
+    if reports.keys().any(|&id| calls_roll(id)) {
         troubles.retain(|trouble| trouble.kind != TroubleKind::CutOff);
         troubles.extend(hears_nobody(router, &reports).then(troubles::cut_off));
     }
@@ -47,7 +60,7 @@ pub async fn gather(router: &Router, roll_call: bool) -> Status {
     let picture = Picture::new(router.shared(), &network, &reports, is_cut_off);
     let silent = running.iter().filter(|id| !reports.contains_key(id));
     let unreported: Vec<String> = silent.map(|&id| network.partition_name(id).into()).collect();
-    let caught_up = !running.is_empty() && router.awaited().is_empty() && unreported.is_empty();
+    let caught_up = !running.is_empty() && router.awaited_among(&running).is_empty() && unreported.is_empty();
     let connected = router.connected();
     let mut status = Status {
         role: router.shared().role(),
@@ -56,7 +69,7 @@ pub async fn gather(router: &Router, roll_call: bool) -> Status {
         checks_changes: true,
         peer_versions: connected.versions(),
         peers_without_udp: connected.without_udp(),
-        ready: caught_up && !troubles.iter().any(|trouble| troubles::disables(router.shared(), trouble)),
+        ready: caught_up && !troubles.iter().any(|trouble| trouble.kind.disables()),
         partitions: reports.iter().map(|(&id, report)| picture.partition(id, report, router)).collect(),
         ledgers: picture.latest.values().map(|set| picture.ledger(set, unreported.is_empty())).collect(),
         unreported,
@@ -68,7 +81,7 @@ pub async fn gather(router: &Router, roll_call: bool) -> Status {
         warnings: Vec::new(),
     };
     let busy = status.unreported.iter().map(|name| format!("{name} is too busy on this node to report"));
-    status.warnings = busy.chain(warnings(&status)).collect();
+    status.warnings = few(busy, "partitions").into_iter().chain(warnings(&status)).collect();
     status
 }
 
@@ -159,7 +172,7 @@ impl<'a> Picture<'a> {
             mode: if report.status.joint { Mode::Joint } else { Mode::Solo },
             height: report.status.committed,
             leader: sides.first().filter(|_| report.status.joint).and_then(|side| side.leader.clone()),
-            ready: report.ready && !router.has_fallen_behind_in(id),
+            ready: report.ready,
             margins: pairs.filter(|(own, other)| own.id != other.id).map(margin).collect(),
             sides,
             in_flight: router.route(id).writes_in_flight(),
@@ -307,7 +320,7 @@ fn percent(hundredths: u32) -> f64 {
 }
 
 fn warnings(status: &Status) -> Vec<String> {
-    let mut warnings: Vec<_> = status.troubles.iter().map(|trouble| trouble.text.clone()).collect();
+    let mut warnings = troubles::in_words(status.troubles.iter());
     for LedgerStatus { name, reachable_weight, weight, quorum, missing, .. } in &status.ledgers {
         match reachable_weight {
             Some(reachable) if reachable < quorum => warnings.push(format!(
@@ -324,30 +337,31 @@ fn warnings(status: &Status) -> Vec<String> {
     let validators = status.ledgers.iter().flat_map(|ledger| &ledger.validators);
     let reasons = validators.filter_map(|v| Some((&v.name, v.absence.filter(|&why| why != Absence::Silent)?)));
     warnings.extend(BTreeSet::from_iter(reasons).into_iter().map(|(name, why)| format!("{name} {}", why.words())));
-    let mut apart = BTreeSet::new();
-    for partition in &status.partitions {
-        let name = &partition.name;
-        let is_refused =
-            |trouble: &Trouble| trouble.kind == TroubleKind::NotAdmitted && trouble.partition.as_ref() == Some(name);
-        if !partition.ready && !status.troubles.iter().any(is_refused) {
-            warnings.push(format!("this node is catching up with {name}"));
-        }
-        if partition.mode == Mode::Solo {
-            warnings.push(format!("{name} is solo, and takes no bundles"));
-        }
-        if let Some(age_ms) = partition.oldest_pending_ms.filter(|&age_ms| age_ms >= PENDING_WARNING_MS) {
-            warnings.push(format!("a write in {name} has been pending for {} s", age_ms / 1_000));
-        }
-        let unconnected = partition.margins.iter().filter(|margin| !margin.connected && margin.ledger < margin.toward);
-        apart.extend(unconnected.map(|margin| (&margin.ledger, &margin.toward)));
-    }
-    for (one, other) in apart {
-        let strict = |ledger: &LedgerStatus| ledger.require_overlap && [one, other].contains(&&ledger.name);
-        let effect = match status.ledgers.iter().any(strict) {
-            true => "their bundles are refused",
-            false => "if one goes dark, their bundles in flight stay pending",
+    let refused = status.troubles.iter().filter(|trouble| trouble.kind == TroubleKind::NotAdmitted);
+    let refused = BTreeSet::from_iter(refused.filter_map(|trouble| trouble.partition.as_ref()));
+    let mut warn = |words: &dyn Fn(&PartitionStatus) -> Option<String>| {
+        warnings.extend(few(status.partitions.iter().filter_map(words), "partitions"))
+    };
+    warn(&|one| {
+        (!one.ready && !refused.contains(&one.name)).then(|| format!("this node is catching up with {}", one.name))
+    });
+    warn(&|one| (one.mode == Mode::Solo).then(|| format!("{} is solo, and takes no bundles", one.name)));
+    warn(&|one| {
+        let age_ms = one.oldest_pending_ms.filter(|&age_ms| age_ms >= PENDING_WARNING_MS)?;
+        Some(format!("a write in {} has been pending for {} s", one.name, age_ms / 1_000))
+    });
+    let margins = status.partitions.iter().flat_map(|partition| &partition.margins);
+    let apart = margins.filter(|margin| !margin.connected && margin.ledger < margin.toward);
+    let strict = Vec::from_iter(status.ledgers.iter().filter(|one| one.require_overlap).map(|one| &one.name));
+    let is_lenient = |margin: &Margin| !strict.contains(&&margin.ledger) && !strict.contains(&&margin.toward);
+    let apart = BTreeSet::from_iter(apart.map(|margin| (is_lenient(margin), &margin.ledger, &margin.toward)));
+    let words = |(is_lenient, one, other)| {
+        let effect = match is_lenient {
+            true => "if one goes dark, their bundles in flight stay pending",
+            false => "their bundles are refused",
         };
-        warnings.push(format!("{one} and {other} overlap too little to be connected: {effect}"));
-    }
+        format!("{one} and {other} overlap too little to be connected: {effect}")
+    };
+    warnings.extend(few(apart.into_iter().map(words), "pairs"));
     warnings
 }

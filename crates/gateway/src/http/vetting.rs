@@ -108,7 +108,7 @@ async fn attempt_consent(
     able: &mut BTreeSet<Identity>,
 ) -> Result<(), OpError> {
     let base = router.shared().network().base_chain(ledger);
-    let report = reports(router, &[base], true).await.remove(&base).ok_or_else(errors::behind)?;
+    let report = reports(router, &[base], |_| true).await.remove(&base).ok_or_else(errors::behind)?;
     let set = report.serving().next().ok_or_else(errors::behind)?;
     let refusal = |shortfall| Err(OpError::invalid("rules", format!("too few validators know these: {shortfall}")));
     shortfall_under(rules, set, (&report.reachable, &report.particulars), able).map_or(Ok(()), refusal)
@@ -139,7 +139,7 @@ async fn attempt(
     body: &Body,
     able: &mut BTreeSet<Identity>,
 ) -> Result<Epoch, OpError> {
-    let (mut status, network) = (gather(router, true).await, router.shared().network());
+    let (mut status, network) = (gather(router).await, router.shared().network());
     let refusal = |objection: &str| OpError::invalid("validators", succession::refusal(&network, ledger, objection));
     if let Some(unseen) = status.unseen_partitions(&network, ledger).next() {
         let is_running = network.combination_named(&unseen).is_some_and(|unseen| router.running().contains(&unseen));

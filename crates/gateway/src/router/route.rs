@@ -19,8 +19,8 @@ pub struct Route {
     /// ledger's readers can't starve another's.
     pub parties: BTreeMap<Option<LedgerId>, Party>,
     pub solo: AtomicBool,
-    /// The gateway has gone into service without a dark ledger, and has yet to catch up with that.
-    pub is_deferred: AtomicBool,
+    /// Its worker has stood still for seconds. That alone is set from outside.
+    pub hangs: AtomicBool,
     /// The replica is catching up, and gives no local reads.
     pub lagging: AtomicBool,
     /// See [`crate::view::ReadView::is_shut_out`].
@@ -37,7 +37,7 @@ pub struct Route {
 #[derive(Default)]
 pub struct Party {
     pub gates: Gates,
-    /// Whether the replica has caught up with this ledger, or for the account with all.
+    /// Whether the replica has caught up with this ledger, or for the account with all, and hasn't fallen behind since.
     pub ready: AtomicBool,
 }
 

@@ -1,14 +1,11 @@
-//! Whether a replica that lacks decided blocks should take its process out of service.
-//!
-//! When a ledger returns from an outage, all gateways fetch its solo chain at once. A load balancer that dropped them for
-//! that would stop the other partitions too.
+//! Tells a replica that has fallen behind from one that only fetches a block now and then.
 
 use std::time::{Duration, Instant};
 
 use chimera_types::Height;
 
-/// By then a replica has connected to a ledger that is back, and knows what it has missed.
-const AFTERMATH: Duration = Duration::from_secs(15);
+/// A busy network has replicas fetch blocks for a moment, which must not turn their clients away.
+const BEHIND_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sample {
@@ -22,54 +19,27 @@ pub(super) struct Sample {
     pub is_fetching: bool,
     /// It is a gateway's, and the partition is solo or it has yet to execute the merge.
     pub is_apart: bool,
-    /// It operates several of the partition's ledgers, so each is the partner of one that it operates.
-    pub operates_several: bool,
-    /// The quorum of one of the partition's ledgers is out of reach.
-    pub has_dark_ledger: bool,
-}
-
-impl Sample {
-    fn excuses_lag(self) -> bool {
-        self.is_apart && (self.lags_on_partner || !self.lags)
-    }
-
-    pub fn excuses_standstill(self) -> bool {
-        self.excuses_lag() || (self.is_apart && self.operates_several)
-    }
 }
 
 #[derive(Default)]
 pub(super) struct Backlog {
     /// The heights at which it began to lag or last advanced, and when.
     stuck: Option<(Height, Instant)>,
-    pub behind_since: Option<Instant>,
-    /// The same, whatever may excuse it.
-    pub trails_since: Option<Instant>,
-    is_in_outage: bool,
-    /// When it last saw an outage, or was still behind since one, if that was lately.
-    outage_at: Option<Instant>,
+    behind_since: Option<Instant>,
 }
 
 impl Backlog {
     pub fn note(&mut self, sample: Sample, now: Instant) {
-        let Sample { heights, lags, is_fetching, is_apart, .. } = sample;
+        let Sample { heights, lags, lags_on_partner, is_fetching, is_apart } = sample;
         self.stuck = lags.then(|| self.stuck.filter(|&(before, _)| before == heights).unwrap_or((heights, now)));
-        let go_on = |since: Option<Instant>| {
-            (lags && (is_fetching || (is_apart && since.is_some()))).then(|| since.unwrap_or(now))
-        };
-        self.trails_since = go_on(self.trails_since);
-        self.behind_since = go_on(self.behind_since).filter(|_| !sample.excuses_lag());
-        // A merge can hold up the thread, so an outage lasts until the first sample without it.
-        let was_in_outage = std::mem::replace(&mut self.is_in_outage, is_apart || sample.has_dark_ledger);
-        if was_in_outage || self.is_in_outage || (self.follows_outage() && self.behind_since.is_some()) {
-            self.outage_at = Some(now);
-        }
-        let lacks_only_its_own = is_apart && !sample.excuses_standstill();
-        self.outage_at.take_if(|at| lacks_only_its_own || now >= *at + AFTERMATH);
+        // A returning partner's solo chain must not hold up a ledger's own business.
+        let is_behind = lags
+            && if is_apart { !lags_on_partner && (is_fetching || self.behind_since.is_some()) } else { is_fetching };
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
     }
 
-    pub fn follows_outage(&self) -> bool {
-        self.outage_at.is_some()
+    pub fn has_fallen_behind(&self, now: Instant) -> bool {
+        self.behind_since.is_some_and(|since| now > since + BEHIND_MAX)
     }
 
     pub fn stuck_since(&self) -> Option<Instant> {
@@ -93,28 +63,13 @@ mod tests {
     }
 
     #[test]
-    fn a_lag_is_put_down_to_an_outage_only_if_it_begins_soon_after_one() {
-        let calm = Sample::default();
-        let (apart, dark) = (Sample { is_apart: true, ..calm }, Sample { has_dark_ledger: true, ..calm });
-        let lag = Sample { lags: true, is_fetching: true, ..calm };
-        let follows_outage = |steps: &[(u64, Sample)]| {
-            let (mut backlog, start) = (Backlog::default(), Instant::now());
-            steps.iter().for_each(|&(second, sample)| backlog.note(sample, start + Duration::from_secs(second)));
-            backlog.follows_outage()
-        };
-        assert!(!follows_outage(&[(0, calm), (1, lag)]));
-        assert!(!follows_outage(&[(0, apart), (1, Sample { is_apart: true, ..lag })]));
-        for outage in [apart, dark] {
-            assert!(follows_outage(&[(0, outage), (30, calm), (40, calm), (41, lag), (300, lag)]));
-            assert!(!follows_outage(&[(0, outage), (1, calm), (20, calm), (21, lag)]));
+    fn a_replica_has_fallen_behind_after_seconds_of_fetching_and_until_it_has_caught_up() {
+        let (mut backlog, start) = (Backlog::default(), Instant::now());
+        for (second, lags, is_behind) in [(0, true, false), (2, true, false), (5, true, true), (6, false, false)] {
+            let now = start + Duration::from_secs(second);
+            backlog.note(Sample { lags, is_fetching: true, ..Sample::default() }, now);
+            assert_eq!(backlog.has_fallen_behind(now), is_behind, "second {second}");
         }
-    }
-
-    #[test]
-    fn a_merge_may_hold_up_a_gateway_that_operates_both_ledgers() {
-        let both = Sample { lags: true, is_apart: true, operates_several: true, ..Sample::default() };
-        let samples = [both, Sample { is_apart: false, ..both }, Sample { operates_several: false, ..both }];
-        assert_eq!(samples.map(Sample::excuses_standstill), [true, false, false]);
     }
 
     #[test]
@@ -131,7 +86,6 @@ mod tests {
         for (step, (sample, is_behind)) in steps.into_iter().enumerate() {
             backlog.note(sample, Instant::now());
             assert_eq!(backlog.behind_since.is_some(), is_behind, "step {step}");
-            assert_eq!(backlog.trails_since.is_some(), is_behind || sample.is_fetching, "step {step}");
         }
     }
 }

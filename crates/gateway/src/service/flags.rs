@@ -1,9 +1,11 @@
 //! Shows the replica's condition on the partition's route, where other threads see it without asking.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use chimera_node::must_start_afresh;
 
+use super::backlog::{Backlog, Sample};
 use crate::router::Route;
 use crate::shared::Phase;
 use crate::view::Context;
@@ -22,6 +24,7 @@ pub(super) struct Flags {
     is_lagging: bool,
     is_shut_out: bool,
     lacks_overlap: bool,
+    backlog: Backlog,
 }
 
 impl Flags {
@@ -35,6 +38,10 @@ impl Flags {
 
     pub fn lacks_overlap(&self) -> bool {
         self.lacks_overlap
+    }
+
+    pub fn stuck_since(&self) -> Option<Instant> {
+        self.backlog.stuck_since()
     }
 
     pub fn invalidate(&mut self) {
@@ -59,10 +66,13 @@ impl Flags {
         let validating = own.peek().is_some() && own.all(|ledger| ledger.ready);
         // A gateway learns that it must start afresh just as it catches up, and would be ready until it has stopped.
         let goes_on = !must_start_afresh(context.replica);
+        let now = Instant::now();
+        self.backlog.note(sample(context, status.behind), now);
         for (&side, party) in &route.parties {
-            party.ready.store(goes_on && (validating || context.view().is_ready(side)), Relaxed);
+            let is_behind = self.backlog.has_fallen_behind(now) && side.is_none_or(|own| context.replica.lags(own));
+            party.ready.store(goes_on && !is_behind && (validating || context.view().is_ready(side)), Relaxed);
         }
-        route.is_deferred.fetch_and(goes_on && !route.is_ready(None), Relaxed);
+        route.hangs.store(false, Relaxed);
         route.closed.store(context.replica.has_left(), Relaxed);
         if context.shared.drain.has_reached(Phase::Draining) {
             context.replica.step_down();
@@ -84,6 +94,24 @@ impl Flags {
         publish_admissions(context);
         publish_destinations(context);
         true
+    }
+}
+
+fn sample(context: &Context, is_fetching: bool) -> Sample {
+    let (replica, ledgers, authority) = (&*context.replica, context.ledgers(), &context.shared.authority);
+    // A faulty partner can sign a decision for a block that nobody has, so its word alone doesn't count.
+    let lacked = ledgers.iter().filter(|&&ledger| replica.lags(ledger));
+    let partners = lacked.clone().filter(|&&ledger| authority.signers.get(&Some(ledger)).is_none()).count();
+    let mut tips = ledgers.iter().filter_map(|&ledger| replica.block(&replica.decided(ledger).1));
+    let is_apart = authority.is_gateway()
+        && ledgers.len() > 1
+        && (!replica.is_joint() || tips.any(|block| block.header.draft.links.len() < ledgers.len()));
+    Sample {
+        heights: ledgers.iter().map(|&ledger| replica.decided(ledger).0).sum(),
+        lags: lacked.count() > partners || partners == ledgers.len(),
+        lags_on_partner: partners > 0,
+        is_fetching: context.is_lagging || (is_apart && is_fetching),
+        is_apart,
     }
 }
 

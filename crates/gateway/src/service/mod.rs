@@ -2,7 +2,6 @@
 
 mod appeals;
 mod backlog;
-mod fellows;
 mod flags;
 mod recalls;
 mod report;
@@ -19,7 +18,6 @@ use chimera_ops::limits::WAIT_MS_MAX;
 use chimera_types::{Height, Identity, LedgerId, Network, PartitionId};
 
 use self::appeals::Appellant;
-use self::fellows::Fellows;
 use self::flags::Flags;
 use self::recalls::Recalls;
 use self::report::Reporter;
@@ -58,7 +56,6 @@ struct Parts {
     recalls: Recalls,
     reporter: Reporter,
     roster: Roster,
-    fellows: Fellows,
     sides: sides::Herald,
     era: Height,
     /// Empty between calls.
@@ -148,7 +145,6 @@ impl Turn<'_> {
                 flags::publish_destinations(context);
                 queries.unblock();
             }
-            fellows::receive(*from, bytes, self.router, roster, context);
             return roster.receive(*from, bytes, context);
         }
         if matches!(output, Output::Executed { .. }) {
@@ -187,12 +183,12 @@ impl Turn<'_> {
 
     fn work(&mut self) {
         self.parts.sides.publish(self.router, &self.context);
-        let (Parts { batchers, pulls, queries, appellant, recalls, reporter, roster, fellows, era, .. }, context) =
+        let (Parts { batchers, pulls, queries, appellant, recalls, reporter, roster, era, .. }, context) =
             (&mut *self.parts, &mut self.context);
         let route = self.router.route(context.partition);
         if self.flags.refresh(route, roster.findings.is_unknown, context) {
             queries.end_excluded(context);
-            reporter.publish_vitals(roster, context);
+            reporter.publish_vitals(roster, self.flags.stuck_since(), context);
         }
         pulls.turn(&peers(self.router, context.partition), context);
         pulls.take_ready().for_each(|write| batch(batchers, queries, write, context));
@@ -217,7 +213,6 @@ impl Turn<'_> {
         if roster.findings != findings {
             self.flags.invalidate();
         }
-        fellows.turn(self.router, context);
         reporter.turn(route, batchers, roster, context);
         while let Some((partition, forwarded)) = queries.take_forwarded() {
             self.router.send(partition, &mut forwarded.map(Job::Query).collect(), context.outbox);

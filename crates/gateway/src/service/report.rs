@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 use chimera_types::CLOCK_TOLERANCE_MS;
 use tokio::sync::oneshot;
 
-use super::backlog::{Backlog, Sample};
-use super::roll::Roster;
+use super::roll::{Roster, is_unwatched};
 use crate::batcher::Batcher;
 use crate::router::{Report, Roll, Route, Statements};
 use crate::shared::Vitals;
@@ -23,7 +22,6 @@ pub(super) struct Reporter {
     /// With whether each needs a roll call.
     waiting: Vec<(oneshot::Sender<Report>, bool)>,
     unwritten: Option<Unwritten>,
-    backlog: Backlog,
     next_poll_ms: u64,
 }
 
@@ -74,40 +72,17 @@ impl Reporter {
         self.unwritten.is_some()
     }
 
-    pub fn publish_vitals(&mut self, roster: &Roster, context: &mut Context) {
+    pub fn publish_vitals(&mut self, roster: &Roster, stuck_since: Option<Instant>, context: &mut Context) {
         let (at, log) = (Instant::now(), context.replica.disk_mut());
         self.unwritten =
             (log.ticket() > log.completed()).then(|| Unwritten::after(self.unwritten, log.completed(), at));
         let replica = &*context.replica;
         let tips = context.ledgers().iter().filter_map(|&ledger| replica.block(&replica.decided(ledger).1));
-        let ahead_ms = tips.clone().map(|block| block.header.draft.time_ms.saturating_sub(context.wall_ms)).max();
-        // A faulty partner can sign a decision for a block that nobody has, so its word alone doesn't count.
-        let (ledgers, signers) = (context.ledgers(), &context.shared.authority.signers);
-        let operates = |&ledger: &_| signers.get(&Some(ledger)).is_some();
-        let (own, others): (Vec<_>, Vec<_>) =
-            ledgers.iter().copied().filter(|&ledger| replica.lags(ledger)).partition(operates);
-        let is_apart = context.shared.authority.is_gateway()
-            && ledgers.len() > 1
-            && (!replica.is_joint() || tips.clone().any(|block| block.header.draft.links.len() < ledgers.len()));
-        let is_dark = |&ledger: &_| context.shared.health.is_out_of_reach(context.network.base_chain(ledger));
-        let sample = Sample {
-            heights: ledgers.iter().map(|&ledger| replica.decided(ledger).0).sum(),
-            lags: !own.is_empty() || others.len() == ledgers.len(),
-            lags_on_partner: !others.is_empty(),
-            is_fetching: context.is_lagging || (is_apart && replica.status().behind),
-            is_apart,
-            operates_several: ledgers.iter().copied().filter(operates).count() > 1,
-            has_dark_ledger: ledgers.iter().any(is_dark),
-        };
-        self.backlog.note(sample, at);
+        let ahead_ms = tips.map(|block| block.header.draft.time_ms.saturating_sub(context.wall_ms)).max();
         let vitals = Vitals {
-            behind_since: self.backlog.behind_since,
-            trails_since: self.backlog.trails_since,
-            stuck_since: self.backlog.stuck_since(),
-            is_excused: sample.excuses_standstill(),
-            follows_outage: self.backlog.follows_outage(),
+            stuck_since,
             at,
-            is_dormant: replica.is_dormant() && ledgers.len() > 1,
+            is_dormant: is_unwatched(context),
             findings: roster.findings,
             unwritten_for: self.unwritten.map_or(Duration::ZERO, |unwritten| unwritten.waited),
             time_ahead_ms: ahead_ms.filter(|&ahead_ms| ahead_ms > CLOCK_TOLERANCE_MS),

@@ -15,8 +15,6 @@ pub struct Authority {
     /// A validator has none.
     pub signers: Signers,
     pub travelers: Option<TravelerKey>,
-    /// Where a gateway serves.
-    pub region: String,
 }
 
 /// Keys by operated ledger, and under `None` the account's. The list only grows, so looking one up takes no lock.
@@ -73,8 +71,7 @@ impl Authority {
     }
 
     pub fn of_gateway(config: &GatewayConfig, network: &Network) -> Result<Authority> {
-        let mut authority =
-            Authority { region: config.node.region.clone().unwrap_or_default(), ..Authority::default() };
+        let mut authority = Authority::default();
         authority.add_operators(config, network, 0)?;
         let Some(account_key) = &config.account_key else { return Ok(authority) };
         let secret = read_key(account_key)?;

@@ -26,7 +26,7 @@ use self::destinations::Destinations;
 pub use self::drain::{Drain, Phase};
 pub use self::exclusions::Closure;
 use self::exclusions::Exclusions;
-pub use self::health::{Fellow, Findings, Health, SILENCE_MAX, Vitals, probe_disk};
+pub use self::health::{Findings, Health, SILENCE_MAX, Vitals, probe_disk};
 use self::hearings::Hearings;
 pub use self::hearings::Origin;
 pub use self::introductions::INTRODUCTION_MAX;

@@ -3,7 +3,6 @@
 mod access;
 mod admissions;
 mod cluster;
-mod fellows;
 mod floods;
 mod hearsay;
 mod memory;

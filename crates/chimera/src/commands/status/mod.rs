@@ -3,11 +3,12 @@
 mod approvals;
 mod leaving;
 
+use std::cmp::Reverse;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use chimera_gateway::status::{LedgerStatus, Mode, PartitionStatus, Status};
+use chimera_gateway::status::{LedgerStatus, Mode, PartitionStatus, Status, few};
 use chimera_ops::Proposal;
 use chimera_types::Addition;
 use serde_json::json;
@@ -17,6 +18,8 @@ use super::output::{EXIT_REFUSED, print_json, print_table, printable, words};
 use super::target::Target;
 use crate::files;
 use crate::setup::keygen::PublicCard;
+
+const ROWS_MAX: usize = 24;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,11 +32,14 @@ pub struct Args {
     /// A proposal that was approved and isn't installed, to show that it has no need of the key or can never pass
     #[arg(long, value_name = "FILE", requires = "retired")]
     proposal: Vec<PathBuf>,
+    /// Lists every partition, and not just the 24 that most deserve a look
+    #[arg(long, conflicts_with_all = ["stop", "retired"])]
+    all: bool,
     #[command(flatten)]
     target: Target,
 }
 
-pub async fn run(Args { stop, retired, proposal, target }: Args) -> Result<ExitCode> {
+pub async fn run(Args { stop, retired, proposal, all, target }: Args) -> Result<ExitCode> {
     let retired = retired.as_deref().map(PublicCard::read_validator).transpose()?;
     let read = |file: &PathBuf| Ok(Addition::clone(&files::read_json::<Proposal>(file)?.addition));
     let proposals = proposal.iter().map(read).collect::<Result<Vec<_>>>()?;
@@ -56,7 +62,7 @@ pub async fn run(Args { stop, retired, proposal, target }: Args) -> Result<ExitC
     } else {
         match target.json {
             true => print_json(&status)?,
-            false => print(&status),
+            false => print(&status, if all { usize::MAX } else { ROWS_MAX }),
         }
         return Ok(ExitCode::SUCCESS);
     };
@@ -74,25 +80,43 @@ pub async fn run(Args { stop, retired, proposal, target }: Args) -> Result<ExitC
     Ok(if objections.is_empty() { ExitCode::SUCCESS } else { EXIT_REFUSED.into() })
 }
 
-fn print(status: &Status) {
+/// Those in trouble come before those at work, and those before the ones that have had most work. They stay in their order.
+fn most_notable(partitions: &[PartitionStatus], count: usize) -> impl Iterator<Item = &PartitionStatus> {
+    let mut ranked = Vec::from_iter(partitions.iter().enumerate());
+    ranked.sort_by_key(|(_, one)| Reverse((!one.ready, one.mode == Mode::Solo, one.oldest_pending_ms, one.height)));
+    ranked.truncate(count);
+    ranked.sort_by_key(|(index, _)| *index);
+    ranked.into_iter().map(|(_, one)| one)
+}
+
+fn print(status: &Status, rows_max: usize) {
     let headings = ["LEDGER", "SET", "VALIDATORS", "REACHABLE WEIGHT", "QUORUM", "MIN MARGIN", "MISSING"];
     print_table(headings, status.ledgers.iter().map(ledger_row));
     println!();
     let headings = ["PARTITION", "MODE", "HEIGHT", "LEADER", "OLDEST PENDING", "MARGINS"];
-    print_table(headings, status.partitions.iter().map(partition_row));
+    print_table(headings, most_notable(&status.partitions, rows_max).map(partition_row));
+    let count_rest = |count: usize, things: &str| {
+        if count > rows_max {
+            println!("... and {} more {things}, which --all lists.", count - rows_max);
+        }
+    };
+    count_rest(status.partitions.len(), "partitions");
     println!();
-    for moves in &status.moves {
+    for moves in status.moves.iter().take(rows_max) {
         println!("Unfinished moves: {} of {}, from {} to {}", moves.unfinished, moves.ledger, moves.from, moves.to);
     }
-    for handover in &status.handovers {
+    count_rest(status.moves.len(), "channels with unfinished moves");
+    for handover in status.handovers.iter().take(rows_max) {
         let (partition, ledger) = (&handover.partition, &handover.ledger);
         println!(
             "Unfinished handover: {partition} has set {} of {ledger}, not {}",
             handover.epoch, handover.latest_epoch
         );
     }
+    count_rest(status.handovers.len(), "unfinished handovers");
     if !status.unreported.is_empty() {
-        println!("The moves and handovers of {} are unknown.", printable(&status.unreported.join(", ")));
+        let names = few(status.unreported.iter().cloned(), "partitions").join(", ");
+        println!("The moves and handovers of {} are unknown.", printable(&names));
     } else if status.moves.is_empty() && status.handovers.is_empty() {
         println!("No unfinished moves or handovers.");
     }

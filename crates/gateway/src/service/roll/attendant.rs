@@ -1,6 +1,6 @@
 //! Answers roll calls.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use chimera_consensus::Standing;
 use chimera_node::particulars::{Approved, Particulars};
@@ -28,8 +28,6 @@ struct Caller {
     /// The last process that has called with this key, and the one before.
     processes: [Option<u64>; 2],
     twin_ms: Option<u64>,
-    /// From when its fellows may be asked again.
-    may_ask_ms: u64,
 }
 
 #[derive(Default)]
@@ -59,12 +57,6 @@ pub(super) fn seats(context: &Context) -> Vec<Seat> {
         Seat { set: side.set, votes, lost: replica.is_lost(side.set.ledger) }
     };
     replica.status().ledgers.into_iter().map(seat).collect()
-}
-
-/// Whether these are two gateways with the same keys.
-pub fn are_fellows(one: &Identity, other: &Identity, context: &Context) -> bool {
-    let keys = |peer| BTreeSet::from_iter(context.replica.keys_of(peer));
-    one != other && keys(one) == keys(other) && context.replica.knows(one)
 }
 
 fn particulars(context: &Context) -> Vec<Particulars> {
@@ -126,14 +118,6 @@ impl Attendant {
         unreached.retain(|leader| !self.probed_ms.contains_key(leader));
         self.probed_ms.extend(unreached.iter().map(|&leader| (leader, now_ms)));
         unreached
-    }
-
-    /// Those of its fellows that have lately called here. There are none if it asks too often.
-    pub(super) fn fellows_to_ask(&mut self, straggler: Identity, context: &Context) -> Vec<Identity> {
-        let caller = self.callers.get_mut(&straggler).filter(|caller| context.now_ms >= caller.may_ask_ms);
-        let Some(caller) = caller else { return Vec::new() };
-        caller.may_ask_ms = context.now_ms + PROBE_GAP_MS;
-        self.callers.keys().copied().filter(|other| are_fellows(&straggler, other, context)).collect()
     }
 
     /// Returns whether the caller has a twin. A restart brings a new process too, but then the old one never returns.

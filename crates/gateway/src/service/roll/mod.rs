@@ -16,10 +16,9 @@ use std::time::Duration;
 
 use chimera_node::particulars::Particulars;
 use chimera_node::roll::{Call, Presence, RollCall};
-use chimera_node::{Hearsay, Heeded};
+use chimera_node::{Handle, Hearsay, Heeded};
 use chimera_types::{Identity, LedgerId, SetId};
 
-pub(super) use self::attendant::are_fellows;
 use self::attendant::{Attendant, LEADERS_PER_LEDGER, WATCH_INTERVAL_MS, attendance, seats};
 use self::doubts::{DOUBTFUL_ROLL_GAP_MS, Doubts};
 use self::hearing::Docket;
@@ -100,6 +99,13 @@ fn watches(ledger: LedgerId, context: &Context) -> bool {
         && (context.shared.authority.is_gateway() || context.shared.identity().is_some_and(is_member))
 }
 
+/// A dormant shared partition needs no watch, as long as a base chain shows whether this process is in touch.
+pub(super) fn is_unwatched(context: &Context) -> bool {
+    context.replica.is_dormant()
+        && context.ledgers().len() > 1
+        && context.ledgers().iter().any(|&ledger| context.shared.runs(context.network.base_chain(ledger)))
+}
+
 impl Round {
     fn judge(&self, context: &Context) -> Roll {
         let mut roll = Roll::new();
@@ -113,7 +119,7 @@ impl Round {
 
     /// Whether a dormant shared partition would get the same answers again. Base chains show clocks and disks.
     fn still_holds(&self, context: &Context) -> bool {
-        let life_ms = ROLL_LIFE_PER_PARTITION_MS * context.shared.health.partition_count() as u64;
+        let life_ms = ROLL_LIFE_PER_PARTITION_MS * context.shared.node().map_or(0, Handle::partition_count) as u64;
         let is_lasting = |((_, validator), absence): (_, Option<Absence>)| {
             absence == context.replica.is_silent(&validator).then_some(Absence::Silent)
         };
@@ -203,10 +209,6 @@ impl Roster {
         self.heard.insert(from, answer);
     }
 
-    pub fn fellows_to_ask(&mut self, straggler: Identity, context: &Context) -> Vec<Identity> {
-        self.attendant.fellows_to_ask(straggler, context)
-    }
-
     /// Validators send news only to a process that they know, so their word to the contrary is out of date.
     pub fn note_being_served(&mut self) {
         self.heard.retain(|_, answer| answer.presence.knows_caller);
@@ -263,7 +265,7 @@ impl Roster {
         self.inquirer.turn(context);
         self.docket.turn(context);
         self.surveyor.turn(context);
-        let is_dormant = context.replica.is_dormant() && context.ledgers().len() > 1 && !self.findings.is_unknown;
+        let is_dormant = is_unwatched(context) && !self.findings.is_unknown;
         if std::mem::replace(&mut self.is_dormant, is_dormant) || is_dormant {
             self.watch_due_ms = context.now_ms + WATCH_INTERVAL_MS;
         } else if context.now_ms >= self.watch_due_ms {
