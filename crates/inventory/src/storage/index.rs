@@ -9,6 +9,8 @@ use siphasher::sip::SipHasher13;
 
 const SLOTS_PER_LINE: usize = 8;
 const SHARDS: usize = 256;
+/// An index is one shard up to this many entries, since a process has thousands that are nearly empty.
+const UNSHARDED_ENTRIES: usize = 256;
 /// A shard is one table up to this many entries, and then [`TABLES_PER_LARGE_SHARD`].
 const SMALL_SHARD_ENTRIES: usize = 1 << 12;
 const TABLES_PER_LARGE_SHARD: usize = 32;
@@ -39,7 +41,10 @@ struct Shard(Box<[Table]>);
 
 pub struct Index {
     hasher: SipHasher13,
+    /// One, or all.
     shards: Vec<Shard>,
+    /// While there is one: each slot with the shard that it will go to.
+    unsharded: Vec<(usize, u64)>,
 }
 
 /// What [`Index::load`] takes: each shard's slots.
@@ -137,13 +142,27 @@ impl Table {
 
 impl Index {
     pub fn new(seed: &[u8; 16]) -> Index {
-        Index { hasher: SipHasher13::new_with_key(seed), shards: vec![Shard::of(&[]); SHARDS] }
+        Index { hasher: SipHasher13::new_with_key(seed), shards: vec![Shard::of(&[])], unsharded: Vec::new() }
     }
 
     /// Fills an empty index, one shard at a time. In their own order the entries would each miss every cache.
     pub fn load(&mut self, Entries(entries): Entries, workers: Workers) {
+        if entries.iter().map(Vec::len).sum::<usize>() <= UNSHARDED_ENTRIES {
+            let of_shard = |(shard, slots): (_, Vec<_>)| slots.into_iter().map(move |slot| (shard, slot));
+            return self.insert_slots(entries.into_iter().enumerate().flat_map(of_shard).collect());
+        }
+        self.shards = vec![Shard::of(&[]); SHARDS];
         let workers = workers.only_if(entries[0].len() >= SMALL_SHARD_ENTRIES / 4);
         workers.map(self.shards.iter_mut().zip(entries), |(shard, slots)| *shard = Shard::of(&slots));
+    }
+
+    fn insert_slots(&mut self, slots: Vec<(usize, u64)>) {
+        slots.into_iter().for_each(|(shard, slot)| self.insert(Probe { shard, tag: slot & !POSITION_MASK }, slot));
+    }
+
+    #[inline]
+    fn shard_of(&self, probe: Probe) -> usize {
+        probe.shard & (self.shards.len() - 1)
     }
 
     pub fn probe(&self, name: &[u8]) -> Probe {
@@ -157,7 +176,7 @@ impl Index {
     /// Starts loading the probe's slot, and the cache line after it, into which a search for a new name often runs.
     #[inline]
     pub fn prefetch(&self, probe: Probe) {
-        let table = self.shards[probe.shard].table(probe.tag);
+        let table = self.shards[self.shard_of(probe)].table(probe.tag);
         let home = table.home(probe.tag);
         prefetch_index(&*table.slots, home);
         prefetch_index(&*table.slots, home + SLOTS_PER_LINE);
@@ -166,7 +185,7 @@ impl Index {
     /// Whether there are no [`Index::candidates`].
     #[inline]
     pub fn lacks(&self, probe: Probe) -> bool {
-        let table = self.shards[probe.shard].table(probe.tag);
+        let table = self.shards[self.shard_of(probe)].table(probe.tag);
         let (before, after) = table.slots.split_at(table.home(probe.tag));
         let ends = |slot: &&u64| **slot == EMPTY || **slot & !POSITION_MASK == probe.tag;
         after.iter().find(ends).or_else(|| before.iter().find(ends)).is_none_or(|&slot| slot == EMPTY)
@@ -174,13 +193,21 @@ impl Index {
 
     /// The positions of the name, modulo 2^32, and seldom those of another.
     pub fn candidates(&self, probe: Probe) -> impl Iterator<Item = u64> {
-        let table = self.shards[probe.shard].table(probe.tag);
+        let table = self.shards[self.shard_of(probe)].table(probe.tag);
         let slots = table.cluster(probe.tag).map(|at| table.slots[at]);
         slots.filter(move |slot| slot & !POSITION_MASK == probe.tag).map(|slot| slot & POSITION_MASK)
     }
 
     pub fn insert(&mut self, probe: Probe, position: u64) {
-        let shard = &mut self.shards[probe.shard];
+        if self.unsharded.len() == UNSHARDED_ENTRIES {
+            self.shards = vec![Shard::of(&[]); SHARDS];
+            let slots = std::mem::take(&mut self.unsharded);
+            self.insert_slots(slots);
+        } else if self.shards.len() == 1 {
+            self.unsharded.push((probe.shard, probe.slot(position)));
+        }
+        let number = self.shard_of(probe);
+        let shard = &mut self.shards[number];
         if let [only] = &*shard.0
             && only.used >= SMALL_SHARD_ENTRIES + probe.shard * SMALL_SHARD_ENTRIES / SHARDS
         {
@@ -199,7 +226,11 @@ impl Index {
     }
 
     pub fn remove(&mut self, probe: Probe, position: u64) {
-        let table = self.shards[probe.shard].table_mut(probe.tag);
+        if let Some(at) = self.unsharded.iter().position(|&entry| entry == (probe.shard, probe.slot(position))) {
+            self.unsharded.swap_remove(at);
+        }
+        let number = self.shard_of(probe);
+        let table = self.shards[number].table_mut(probe.tag);
         let found = table.cluster(probe.tag).find(|&at| table.slots[at] == probe.slot(position));
         if let Some(at) = found {
             table.vacate(at);
@@ -213,6 +244,23 @@ impl Index {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_small_index_keeps_just_its_entries_when_it_is_sharded() {
+        let mut index = Index::new(&[7; 16]);
+        let probes = Vec::from_iter((0..4 * UNSHARDED_ENTRIES).map(|name| index.probe(&name.to_le_bytes())));
+        for (&probe, position) in probes.iter().zip(0..) {
+            assert!(index.shards.len() == 1 || position >= 2 * UNSHARDED_ENTRIES as u64);
+            index.insert(probe, position);
+            if position % 2 == 0 {
+                index.remove(probe, position);
+            }
+        }
+        assert_eq!((index.shards.len(), index.unsharded.len()), (SHARDS, 0));
+        for (&probe, position) in probes.iter().zip(0..) {
+            assert!(index.candidates(probe).eq((position % 2 == 1).then_some(position)));
+        }
+    }
 
     #[test]
     fn entries_survive_splitting_and_no_table_is_large() {
