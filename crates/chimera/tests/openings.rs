@@ -147,6 +147,17 @@ fn an_account_reads_what_others_have_in_a_partition_that_it_has_never_used() {
     assert!(!has_opened(&net, "hotel+rail"));
 }
 
+#[test]
+fn a_key_that_has_served_an_opened_partition_can_be_retired() {
+    let net = up("1");
+    book(&net, "first", "bus+rail");
+    let retired = || net.run("status --retired net/keys/e.card.json", &[]);
+    net.run("validators set --ledger bus e=0 d=1", &[]).ok();
+    assert!(retired().exits(3).out.contains("it has weight 1 in rail"));
+    net.run("validators set --ledger rail e=0 a=1", &[]).ok();
+    eventually("the key to be of no use", || (retired().code == 0).then_some(()));
+}
+
 /// Neither a new folder nor the name of its owner is synced before the first vote, so a power cut can take them.
 #[test]
 fn validators_that_are_killed_return_without_a_new_partitions_folder_or_with_no_disk() {

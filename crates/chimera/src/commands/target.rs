@@ -293,8 +293,10 @@ impl Connection {
     pub async fn sets_with(&self, ledger: LedgerId, status: &Status) -> Result<Option<Sets>> {
         let name = &self.network.ledger(ledger).name;
         let epoch = |partition: &PartitionStatus| Some(partition.sides.iter().find(|side| side.ledger == *name)?.epoch);
-        let newest = status.partitions.iter().max_by_key(|partition| epoch(partition));
-        let partition = newest.and_then(|partition| self.network.combination_named(&partition.name));
+        // An opened partition has only the sets since its opening.
+        let listed =
+            status.partitions.iter().filter_map(|one| Some((epoch(one), self.network.partition_named(&one.name)?)));
+        let partition = listed.max_by_key(|(epoch, _)| *epoch).map(|(_, partition)| partition);
         match partition.filter(|&partition| self.network.ledgers_of(partition).contains(&ledger)) {
             Some(partition) => Ok(Some(self.client.sets(partition).await?)),
             None => Ok(None),
