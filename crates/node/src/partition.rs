@@ -25,7 +25,7 @@ use crate::load::Load;
 use crate::mailbox::{Calls, Mailbox};
 use crate::old_handovers::Keeper;
 use crate::peers::Peers;
-use crate::report::Report;
+use crate::report::{Report, routine};
 use crate::storage::{Letter, Storage};
 use crate::worker::{Links, Tools};
 use crate::writes::Writes;
@@ -168,7 +168,7 @@ impl<H: Hook> Partition<H> {
         let pool = if replica.sets().ledgers().len() == 1 { &launcher.pools.urgent } else { &launcher.pools.fetchers };
         let keeper = Keeper::new(handovers, &replica, pool.clone(), mailbox.bell.clone());
         shared.handovers.write().unwrap_or_else(PoisonError::into_inner).insert(id, keeper.handovers.clone());
-        tracing::info!(seconds = started.elapsed().as_secs_f64(), "opened the log");
+        routine!(id, info, seconds = started.elapsed().as_secs_f64(), "opened the log");
         let meters = shared.metrics.of((!id.is_opened()).then_some(&shared.network().partition_name(id)));
         // A start opens thousands.
         replica.disk_mut().close_readers();
@@ -197,7 +197,7 @@ impl<H: Hook> Partition<H> {
             last_votes,
             unsighted,
             mailbox,
-            report: Report::new(meters),
+            report: Report::new(id, meters),
             load: Load::new(shared.loads.clone(), id),
             own_messages: Vec::new(),
             kinds: shared.metrics.kinds.counter(shared.identity, shared.network().ledgers_of(id).len()),

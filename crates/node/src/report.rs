@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use chimera_consensus::{LedgerStatus, Note, Output, PartitionStatus, Repairs, VoteRefusal};
+use chimera_types::PartitionId;
 use tracing::{error, info, warn};
 
 use crate::Replica;
@@ -10,7 +11,16 @@ use crate::metrics::Meters;
 
 const PERIOD: Duration = Duration::from_millis(200);
 
+/// A restart or an outage would have each of a thousand opened partitions say this, so there it is only for debugging.
+macro_rules! routine {
+    ($partition:expr, $level:ident, $($line:tt)*) => {
+        if $partition.is_opened() { tracing::debug!($($line)*) } else { tracing::$level!($($line)*) }
+    };
+}
+pub(crate) use routine;
+
 pub(crate) struct Report {
+    id: PartitionId,
     meters: Meters,
     /// What it has added to the gauges that it may share with other partitions.
     levels: [i64; 3],
@@ -29,8 +39,8 @@ impl Drop for Report {
 }
 
 impl Report {
-    pub fn new(meters: Meters) -> Report {
-        Report { meters, levels: [0; 3], last: None, next_at: Duration::ZERO, is_stale: true, refusals: Vec::new() }
+    pub fn new(id: PartitionId, meters: Meters) -> Report {
+        Report { id, meters, levels: [0; 3], last: None, next_at: Duration::ZERO, is_stale: true, refusals: Vec::new() }
     }
 
     pub fn deadline(&self) -> Option<Duration> {
@@ -60,7 +70,7 @@ impl Report {
                 self.meters.double_signings.inc();
                 warn!(offender = %evidence.offender, "a validator signed two blocks of one height");
             }
-            Output::Noted(Note::TimedOut(reason)) => info!(%reason, "asked for another ballot"),
+            Output::Noted(Note::TimedOut(reason)) => routine!(self.id, info, %reason, "asked for another ballot"),
             Output::Noted(Note::RefusedVote(height, refusal)) => {
                 // One cause, such as a wrong clock, refuses many blocks a second.
                 if self.refusals.contains(refusal) {
@@ -70,7 +80,7 @@ impl Report {
                     info!(height, reason = refusal.explanation(), "refused a vote");
                 }
             }
-            Output::Noted(Note::Rejoined(ledger)) => info!(ledger = name(*ledger), "votes again"),
+            Output::Noted(Note::Rejoined(ledger)) => routine!(self.id, info, ledger = name(*ledger), "votes again"),
             Output::Noted(Note::FeedsArchive(archive)) => info!(%archive, "an operator has permitted an archive"),
             Output::Noted(Note::RolledBack) => warn!("the disk is older than a vote of this key; abstaining"),
             Output::Noted(Note::InvalidBlock(problem)) => warn!(problem, "refused a block"),
@@ -134,8 +144,10 @@ impl Report {
 
         let last = self.last.take();
         match (last.as_ref().map(|last| last.joint), status.joint) {
-            (Some(false), true) => info!("the partition is joint again"),
-            (None | Some(true), false) => warn!("the partition's ledgers are not in one joint ballot"),
+            (Some(false), true) => routine!(self.id, info, "the partition is joint again"),
+            (None | Some(true), false) => {
+                routine!(self.id, warn, "the partition's ledgers are not in one joint ballot")
+            }
             _ => {}
         }
         for (index, side) in status.ledgers.iter().enumerate() {
@@ -154,15 +166,15 @@ impl Report {
 
     fn compare(&self, ledger: &str, old: Option<&LedgerStatus>, new: &LedgerStatus) {
         if old.is_some_and(|old| old.set != new.set) {
-            info!(ledger, epoch = new.set.epoch, "a new validator set took over");
+            routine!(self.id, info, ledger, epoch = new.set.epoch, "a new validator set took over");
         }
         let ballot = |side: &LedgerStatus| (side.term, side.round, side.leader.identity);
         if old.is_none_or(|old| ballot(old) != ballot(new)) {
             self.meters.leader_changes.inc_by(old.is_some().into());
-            info!(ledger, leader = new.leader.name, term = new.term, round = new.round, "leader");
+            routine!(self.id, info, ledger, leader = new.leader.name, term = new.term, round = new.round, "leader");
         }
         if old.is_none_or(|old| (old.standing, old.ready) != (new.standing, new.ready)) {
-            info!(ledger, standing = ?new.standing, ready = new.ready, height = new.decided, "standing");
+            routine!(self.id, info, ledger, standing = ?new.standing, ready = new.ready, height = new.decided, "standing");
         }
     }
 }
