@@ -27,6 +27,7 @@ pub struct Route {
     pub shut_out: AtomicBool,
     /// This validator has left the partition, and may never catch up with it.
     pub closed: AtomicBool,
+    /// It should hand off before it stops.
     pub leads: AtomicBool,
     /// Changes of validators take turns on a base chain.
     pub succession: Arc<tokio::sync::Mutex<()>>,

@@ -74,10 +74,12 @@ impl Flags {
         }
         route.hangs.store(false, Relaxed);
         route.closed.store(context.replica.has_left(), Relaxed);
-        if context.shared.drain.has_reached(Phase::Draining) {
+        // The others replace a leader that has gone at the partition's next work, which spares a stop hundreds of handoffs.
+        let may_just_go = context.partition.is_opened() && context.replica.is_dormant();
+        if context.shared.drain.has_reached(Phase::Draining) && !may_just_go {
             context.replica.step_down();
         }
-        route.leads.store(context.replica.is_leader(), Relaxed);
+        route.leads.store(context.replica.is_leader() && !may_just_go, Relaxed);
         // While solo, the blocks that it lacks may be a dark ledger's, which must not hold up the others' reads.
         let since_ms = self.behind_since_ms.unwrap_or(context.now_ms);
         self.behind_since_ms = (status.behind && status.joint).then_some(since_ms);
