@@ -10,6 +10,28 @@
 //! 3. Handle [`Replica::outputs`]. The blocks that they name stay in the replica and the application until the next tick.
 //! 4. Let the process's [`Lookout`] attend the replica.
 //! 5. Sleep until there is input, or until [`Replica::deadline`].
+//!
+//! Only `replica.rs` and `replica/` implement [`Replica`], and no other module has access to it. `facts.rs` answers the questions that
+//! span several modules, and `steps/` has the code that changes several. These own state:
+//!
+//! | Module | Owns |
+//! |---|---|
+//! | `safety/` | all that agreement rests on: the voting rules, checked quorums, the tree of blocks and what is decided |
+//! | `membership.rs`, `lines.rs` | the validator sets, who leads, rival handovers, and the peers that have taken others |
+//! | `mempool/` | entries on their way into a block, and the leader's fair queue |
+//! | `proposer/` | a leader's blocks and heartbeats, their pace, and how much may be in flight |
+//! | `overlay/`, `aggregator.rs` | the route that spreads blocks, its repair, and the sums of votes |
+//! | `offers.rs`, `executor/` | the proposals that await a vote, and the blocks that await their ancestors and execution |
+//! | `peers/`, `penalties.rs` | the failure detector, and the limit on each peer's false signatures |
+//! | `pacemaker/` | timeout votes, views, and when a leader is replaced |
+//! | `storage/` | the disk: the log (`wal/`), snapshots, their download, and the repair of damage |
+//! | `sync/` | whom to ask for blocks, headers and pieces of snapshots |
+//! | `rejoin/` | when a restarted validator may vote again |
+//! | `salvage.rs`, `leaps.rs`, `witnesses.rs` | a replica's part in a recovery, and who can vouch that it loses nothing |
+//! | `gossip/`, `reader.rs` | statuses and subscriptions, and the rounds of linearizable reads |
+//! | `followers.rs`, `credentials.rs`, `extracts.rs` | the gateways that follow a validator, and what they are sent in place of blocks |
+//! | `schedule.rs`, `durations.rs` | when the next tick is due, and the table of every wait |
+//! | `quota.rs` | bounds on what another ledger can make a replica hold |
 
 mod aggregator;
 mod authenticators;

@@ -1,8 +1,24 @@
 //! Chimera's HTTP API, and the two processes that serve it: the gateway and the validator. An archive serves only its status.
 //!
-//! A request is parsed and admitted in `http`, and the `router` takes it to the `service` on its partition's thread.
+//! A request is parsed and admitted in `http`, and the `router` takes it to the `service` on its partition's worker.
 //! There the `batcher` signs writes in batches, and `queries` holds reads until they may be answered. Answers return
 //! through a mailbox (`reply`), and become JSON in `http` again.
+//!
+//! Each module imports only those above it.
+//!
+//! | Module | Owns |
+//! |---|---|
+//! | `reply`, `errors`, `status` | answers, and the mailboxes that take them to a client |
+//! | `budget` | the bound on what connections hold in memory |
+//! | `succession` | whether a new validator set would have a running quorum, for `http` and the commands |
+//! | `shared`, `troubles` | the network, keys, draining and health, which all threads share |
+//! | `view` | how the API reads one partition, at a validator or a follower |
+//! | `batcher` | one key's writes in a partition, from signed batches to certificates |
+//! | `queries` | read barriers, and the reads and feeds that wait |
+//! | `workflows`, `pulls` | operations that visit several partitions, such as a search, a move's arrival or a booking that pulls units |
+//! | `router` | the way into each partition and its readiness, in a map that can grow |
+//! | `service` | one partition's work on its worker, and its polls of the validators for the status |
+//! | `http` | connections, tokens, parsing, JSON and metrics |
 
 // Each group imports only from those above it.
 

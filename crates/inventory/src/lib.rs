@@ -2,7 +2,27 @@
 //!
 //! The state is a *side* for each ledger and one *book* of bookings. Each is on a `Track`, which holds a single copy
 //! and moves it between executed blocks by undoing and redoing their effects. Start reading at `executor/execute.rs`.
-//! `docs/architecture.md` lists the modules, each of which imports only those above it.
+//!
+//! Each module imports only those above it.
+//!
+//! | Module | Owns |
+//! |---|---|
+//! | `storage`, `config` | containers that are cheap to freeze for a snapshot, and a process's settings |
+//! | `pools` | a side's units, and the journal of their changes |
+//! | `records` | what each key was answered, what became of each booking, and a block's receipts |
+//! | `policy` | the values that every block copies: accounts, rules of sale, caps, claims, orders to revoke, and how far pruning has come |
+//! | `channels` | the outboxes between a ledger's partitions, and the peers' validator sets |
+//! | `state` | the side and the book that hold all of those, and the `Track` that undoes and redoes blocks |
+//! | `local` | a ledger's own business, which is never voided: stock, rules, validators, moves and pulls |
+//! | `joint` | what a merge may void: booking, confirming, cancelling, expiring, revoking and pruning |
+//! | `extracts` | the form of what gateways are shown |
+//! | `inventory` | the `Inventory`: the state at every executed block, and its indexes |
+//! | `reads` | reads of pools, bookings, feeds and supply, and in `counted.rs` which blocks they count |
+//! | `views` | making extracts at a validator, and applying them to a gateway's mirror |
+//! | `older` | what only replays the blocks and snapshots of earlier releases |
+//! | `executor` | admitting entries, executing blocks, and snapshots |
+//! | `evidence` | verifying what others have kept of lost blocks, and working out what a recovery restores |
+//! | `application` | the `Application` trait, which consensus calls |
 
 mod application;
 mod channels;

@@ -1,7 +1,28 @@
 //! The steps that change several modules at once. They have no state of their own.
 //!
 //! Each file has a struct that borrows the modules which it names, so the compiler holds it to that list. They form no
-//! cycle, so none can be entered again through another. `docs/architecture.md` lists them in their order.
+//! cycle, so none can be entered again through another.
+//!
+//! Each calls only those above it.
+//!
+//! | Steps | Job |
+//! |---|---|
+//! | `traffic.rs` | checks and relays proposals and heartbeats |
+//! | `voting.rs` | casts, logs and sends this validator's votes |
+//! | `gathering.rs` | counts others' votes, and passes their quorums on |
+//! | `learner.rs` | verifies quorums, and enters the views that they show |
+//! | `egress.rs` | gives each recipient only what it may see of a message |
+//! | `gossiping.rs` | sends statuses and subscriptions |
+//! | `contacts.rs` | keeps in touch with peers, takes on followers, and turns from peers that fail |
+//! | `submitting.rs` | gives the mempool its entries, and tells it who leads |
+//! | `rejoining.rs` | stops a validator from voting while its log is in doubt, and lets it resume |
+//! | `storing.rs` | moves the root up, and writes, compares, fetches and installs snapshots |
+//! | `views.rs` | adopts new validator sets, and tells every module of a new ballot |
+//! | `deciding.rs` | does all that follows from a quorum: polkas, decisions, views and handovers |
+//! | `counting.rs` | takes in votes, and acts on what they add up to |
+//! | `receiving.rs` | takes in proposals, heartbeats, statuses and fetched blocks, and has blocks executed |
+//! | `leading.rs` | builds and proposes a leader's blocks, and sends its heartbeats |
+//! | `replaying.rs` | replays the log at a start |
 
 /// Declares a struct of borrowed modules, and a macro that builds it from anything that has those modules as fields: the
 /// replica, a later step or a test's fixture. A method couldn't do that, since it would borrow all of its owner.

@@ -1,4 +1,8 @@
 //! Which packets have arrived. That both keeps replays out and makes the acknowledgements.
+//!
+//! A packet that others have overtaken is still accepted for a second. It counts as lost after 40 ms, or on a path that has
+//! lately reordered packets, after twice the longest such delay. So reordering costs repeated shards, but is not taken for
+//! congestion.
 
 use std::collections::VecDeque;
 use std::ops::Range;

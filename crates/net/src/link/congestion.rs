@@ -3,6 +3,12 @@
 //! TCP's controllers start small, shrink when idle and take every loss for congestion, so a block waits round trips for
 //! its window. This one starts with room for any usual burst. It shrinks as CUBIC does, but only when loss comes with a
 //! queue, or is too heavy to be chance.
+//!
+//! A link counts as congested when more loss than usual comes with a standing queue of 8 ms, or when over 15% is lost in
+//! two round trips in a row. Its window then shrinks by 30%, or by the share lost if that is more. For the next 5 s packets
+//! are evenly spaced, the window grows in equal steps, and loss adds no parity.
+//!
+//! Round trips are measured between the kernel's timestamps, so a busy thread doesn't look like a queue.
 
 use std::time::Duration;
 

@@ -1,4 +1,9 @@
 //! How many spares a part needs, so that it almost never waits for a retransmission.
+//!
+//! The sender assumes at least 0.3% of loss. On a path with a round trip under 8 ms a retransmission is cheap, so it accepts one in
+//! 500, and assumes no loss.
+//!
+//! With loss in bursts it adds spares only while each lowers the chance of a retransmission by one in 4,000.
 
 use std::time::Duration;
 

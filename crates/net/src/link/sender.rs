@@ -1,4 +1,7 @@
 //! Keeps parts until they are delivered, and says which shard goes next.
+//!
+//! A copy gets a packet of its own if the next has no room for it, or if none has left within 10 ms. On a path that loses
+//! under 0.2%, a copy waits for a ride until the original's acknowledgement is overdue.
 
 use std::collections::VecDeque;
 use std::time::Duration;
