@@ -122,6 +122,23 @@ fn any_ledgers_are_booked_together_with_no_set_up() {
 }
 
 #[test]
+#[ignore = "it waits for a minute"]
+fn a_gateway_stops_following_a_partition_that_never_opened() {
+    let net = up("1");
+    let allow = |key: &str, partners: &[&str]| {
+        operate(&net, "rail", json!({"op": "allow_partners", "key": key, "ledger": "rail", "partners": partners}))
+    };
+    let is_followed = || net.run("status --json --url", &[&net.manifest().gateways[0].url]).out.contains("bus+rail");
+    allow("none", &[]);
+    assert_eq!(ask(&net, 0, bundle("early", "bus+rail"))["status"], "error");
+    assert!(is_followed());
+    std::thread::sleep(std::time::Duration::from_secs(60));
+    eventually("its end", || (!is_followed()).then_some(()));
+    allow("bus", &["bus"]);
+    book(&net, "early", "bus+rail");
+}
+
+#[test]
 fn an_account_reads_what_others_have_in_a_partition_that_it_has_never_used() {
     let net = up("2");
     let rival = net.manifest().other_gateways[0].clone();

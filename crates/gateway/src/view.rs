@@ -59,7 +59,7 @@ impl<'a> ReadView<'a> {
             if !(is_sought && shared.introductions.is_under_way(holder)) {
                 return false;
             }
-            shared.node().inspect(|node| node.follow(holder));
+            shared.node().inspect(|node| node.expect(holder));
         }
         shared.runs(holder)
     }

@@ -27,7 +27,7 @@ pub(crate) struct Shared<R> {
     pub partition_count: AtomicUsize,
     pub genesis: PathBuf,
     pub grow: OnceLock<Box<dyn Fn(Duties) -> Result<()> + Send + Sync>>,
-    pub follow: OnceLock<Box<dyn Fn(PartitionId) -> Result<()> + Send + Sync>>,
+    pub follow: OnceLock<Box<dyn Fn(PartitionId, bool) -> Result<()> + Send + Sync>>,
     pub lineages: Lineages,
     pub identity: Identity,
     pub metrics: Metrics,
@@ -108,7 +108,16 @@ impl<R> Handle<R> {
 
     /// Has a gateway follow an opened partition until it stops, as far as its config allows. It never blocks.
     pub fn follow(&self, partition: PartitionId) {
-        if let Some(Err(error)) = self.0.follow.get().map(|follow| follow(partition)) {
+        self.start_following(partition, true);
+    }
+
+    /// The same for one that may be about to open. It stops after a minute, unless it is [followed](Handle::follow) by then.
+    pub fn expect(&self, partition: PartitionId) {
+        self.start_following(partition, false);
+    }
+
+    fn start_following(&self, partition: PartitionId, is_open: bool) {
+        if let Some(Err(error)) = self.0.follow.get().map(|follow| follow(partition, is_open)) {
             self.0.shutdown.end(Err(error));
         }
     }

@@ -179,7 +179,9 @@ impl<R: Send + 'static> Node<R> {
             sides,
         });
         let weak = Arc::downgrade(&launcher);
-        shared.follow.get_or_init(|| Box::new(move |id| weak.upgrade().map_or(Ok(()), |launcher| launcher.follow(id))));
+        shared.follow.get_or_init(|| {
+            Box::new(move |id, is_open| weak.upgrade().map_or(Ok(()), |launcher| launcher.follow(id, is_open)))
+        });
         let weak = Arc::downgrade(&launcher);
         shared
             .grow

@@ -32,7 +32,8 @@ use crate::writes::Writes;
 use crate::{Hook, Relayer, Replica, SharedReplica, random};
 
 const REQUESTS_PER_TURN_MAX: usize = 1_024;
-/// How long a partition that a peer woke may take to learn that this validator is one of its members.
+/// How long a partition that a peer woke may take to learn that this validator is one of its members, and one that
+/// a gateway expects may take to open.
 const PROBATION: Duration = Duration::from_secs(60);
 
 pub(crate) struct Partition<H: Hook> {
@@ -188,7 +189,7 @@ impl<H: Hook> Partition<H> {
             turn_at: Duration::ZERO,
             has_begun: false,
             has_voted: false,
-            is_on_probation: !launcher.is_wanted(id),
+            is_on_probation: !launcher.is_wanted(id) || (id.is_opened() && launcher.mirrors()),
             peers: Peers::new(launcher.config.seeds.clone(), launcher.contacts.clone(), shared.lineages.clone()),
             keeper,
             frames: Frames::default(),
@@ -291,8 +292,9 @@ impl<H: Hook> Partition<H> {
     fn must_stop(&mut self, replica: &Replica) -> Result<bool> {
         if self.is_on_probation && self.started.elapsed() >= PROBATION {
             self.is_on_probation = false;
+            self.launcher.end_expectation(self.id);
             if !self.launcher.is_wanted(self.id) {
-                tracing::info!("stopping: this validator is in none of the partition's ledgers");
+                tracing::info!("stopping: this process has no part in the partition");
                 return Ok(true);
             }
         }

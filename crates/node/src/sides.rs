@@ -2,7 +2,7 @@
 //!
 //! A validator or an archive learns them from its own ledgers' base chains, after each start anew, and never from a peer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::collections::btree_map::Entry;
 use std::path::Path;
 use std::sync::Arc;
@@ -22,6 +22,8 @@ const BIRTHS: &str = "births";
 pub(crate) struct Sides {
     /// With the sets under which this process's own ledgers have opened them. A gateway has none of those.
     wanted: BTreeMap<PartitionId, BTreeMap<SetId, Standing>>,
+    /// A gateway follows these for a request alone. No base chain has told it of them.
+    expected: BTreeSet<PartitionId>,
     /// That of each base chain's list when it was last read.
     versions: BTreeMap<LedgerId, u64>,
     births: Births,
@@ -52,12 +54,27 @@ impl Sides {
 
 impl<H: Hook> Launcher<H> {
     /// Has a gateway follow a partition, if it follows the base chain of one of its ledgers.
-    pub fn follow(self: &Arc<Self>, partition: PartitionId) -> Result<()> {
+    pub fn follow(self: &Arc<Self>, partition: PartitionId, is_open: bool) -> Result<()> {
         if !(self.mirrors() && self.shared.duties().may_open(partition)) {
             return Ok(());
         }
-        self.sides.lock().wanted.entry(partition).or_default();
+        let mut sides = self.sides.lock();
+        if is_open {
+            sides.expected.remove(&partition);
+        } else if !sides.wants(partition) {
+            sides.expected.insert(partition);
+        }
+        sides.wanted.entry(partition).or_default();
         self.start(partition, Birth::Unknown).map(|()| self.open_door(partition))
+    }
+
+    /// A partition that a gateway has expected in vain is wanted no more.
+    pub fn end_expectation(&self, partition: PartitionId) {
+        let mut sides = self.sides.lock();
+        if sides.expected.remove(&partition) {
+            sides.wanted.remove(&partition);
+            self.shared.doors.write().unwrap_or_else(std::sync::PoisonError::into_inner).remove(&partition);
+        }
     }
 
     /// Starts the sides that a base chain has opened.

@@ -31,7 +31,7 @@ impl Introducer {
             }
         }
         for to in introductions.take_unsent(ledger) {
-            if self.awaited.iter().any(|&(awaited, _)| awaited == to) {
+            if sender.is_dark(context.now_ms) || self.awaited.iter().any(|&(awaited, _)| awaited == to) {
                 continue;
             }
             self.sent += 1;

@@ -71,9 +71,11 @@ impl Router {
         if !partition.is_opened() || self.shared.runs(partition) {
             return Ok(());
         } else if !self.routes.expect(partition) {
+            // If the base chains open it, a repeat finds it followed.
+            self.shared.seek_introduction(partition, &self.shared.network());
             return Err(errors::too_many_unopened());
         }
-        self.shared.node().inspect(|node| node.follow(partition));
+        self.shared.node().inspect(|node| node.expect(partition));
         if !self.shared.runs(partition) {
             self.routes.confirm(partition);
             return Err(self.not_ready(partition));

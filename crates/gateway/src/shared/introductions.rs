@@ -11,8 +11,10 @@ use parking_lot::Mutex;
 
 /// An introduction that takes longer has met a dark ledger, or was lost.
 pub const INTRODUCTION_MAX: Duration = Duration::from_secs(3);
+/// A ledger has no more sides, so any further requests are for invented ones.
+const ASKED_MAX: usize = chimera_ops::limits::SIDES_MAX;
 
-/// By the ledger whose base chain is to make each. They are only of partitions with an open side, which bounds them.
+/// By the ledger whose base chain is to make each.
 #[derive(Default)]
 pub struct Introductions(Mutex<BTreeMap<LedgerId, Desk>>);
 
@@ -33,8 +35,11 @@ impl Introductions {
     pub(super) fn ask(&self, ledger: LedgerId, partition: PartitionId) -> bool {
         let (mut desks, now) = (self.0.lock(), Instant::now());
         let desk = desks.entry(ledger).or_default();
+        if desk.asked.len() >= ASKED_MAX {
+            desk.asked.retain(|_, asked| now < asked.last + INTRODUCTION_MAX);
+        }
         let earlier = desk.asked.get(&partition);
-        let is_due = earlier.is_none_or(|asked| now >= asked.last + INTRODUCTION_MAX);
+        let is_due = earlier.map_or(desk.asked.len() < ASKED_MAX, |asked| now >= asked.last + INTRODUCTION_MAX);
         if is_due {
             let first = earlier.map_or(now, |asked| asked.first);
             desk.asked.insert(partition, Asked { first, last: now, refusal: None });
