@@ -659,8 +659,8 @@ export type Outcome =
       partition?: string;
       /**
        * With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
-       * refusal: those that are closed to the account. In a read of several partitions: those that gave no answer. It is only
-       * the gateway's word.
+       * refusal: those that are closed to the account. In a read of several partitions: those that gave no answer.
+       * It is only the gateway's word.
        */
       passed_over?: string[];
       reason?: Reason;
