@@ -14,6 +14,12 @@
 | `check` and holders that the account never used | Follow them | A popular pool has been in nearly all of its ledger's partitions. | Follow only those that the operator has stocked |
 | | Surveys | They say only whether a pool is exhausted, for 100 pools every 250 ms. | |
 
+## Under load
+
+One run of 40 s had ten clients book in 98 partitions of seven ledgers, with four validators and two gateways, one of each killed once. Each request went to a random gateway.
+Two feeds each had all 973 changes once and in order, 1,160 look-ups found their bookings, and 75 checks of 901 options never counted a sold unit. The cursor took 1,054 bytes.
+On a debug build and a shared machine, the medians were 16 ms for a `local` look-up, 76 ms for a `latest` one, 85 ms for a check and 68 ms for a booking.
+
 ## What is left
 
 - `check` misses a unit that another account has pulled or freed in a partition that this one never used, until it has gone home.

@@ -21,13 +21,16 @@ use crate::{Connected, Handovers};
 /// Reaches a running node from any thread.
 pub struct Handle<R>(pub(crate) Arc<Shared<R>>);
 
+/// Is also told whether the partition is known to be open.
+type Follow = Box<dyn Fn(PartitionId, bool) -> Result<()> + Send + Sync>;
+
 pub(crate) struct Shared<R> {
     pub duties: RwLock<Arc<Duties>>,
     /// Tells without a lock that the network has grown.
     pub partition_count: AtomicUsize,
     pub genesis: PathBuf,
     pub grow: OnceLock<Box<dyn Fn(Duties) -> Result<()> + Send + Sync>>,
-    pub follow: OnceLock<Box<dyn Fn(PartitionId, bool) -> Result<()> + Send + Sync>>,
+    pub follow: OnceLock<Follow>,
     pub lineages: Lineages,
     pub identity: Identity,
     pub metrics: Metrics,

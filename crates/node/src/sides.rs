@@ -2,8 +2,8 @@
 //!
 //! A validator or an archive learns them from its own ledgers' base chains, after each start anew, and never from a peer.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
