@@ -18,12 +18,12 @@ SHARED_CLASSES = {"Amend": ["Cancel", "Confirm"], "Close": ["Close", "Reopen"]}
 OPTIONS, READ_OPTIONS = {"wait_ms", "assurance"}, {"consistency", "after"}
 # TypeScript tells outcomes apart by their status. A field that is named in neither set is offered on both kinds.
 ONLY_OF_WRITES = {
-    *("key", "partition", "reason", "leg", "effect", "index", "time_ms", "unsettled", "passed_over", "assurance"),
+    *("key", "reason", "leg", "effect", "index", "time_ms", "unsettled"),
     *("holds", "expires_ms", "terms", "moved", "pages", "epoch", "certificate"),
 }
 ONLY_OF_READS = {
     *("free", "booked", "pending", "closed", "rules", "booking", "bookings", "account", "pools", "changes", "moves"),
-    "next",
+    *("options", "next"),
 }
 
 
@@ -118,7 +118,8 @@ def typescript(types: Schema, operations: Schema) -> Schema:
 
     writes = that_need("key", operations)
     reads = [name for name in operations if name not in writes]
-    by_operator, of_partition = that_need("ledger", writes), that_need("partition", reads)
+    by_operator = that_need("ledger", writes)
+    of_partition = [name for name in reads if "partition" in operations[name]["properties"]]
     write, read, outcome = operations[writes[0]], operations[reads[0]], types["Outcome"]
 
     def answer(statuses: list[str], fields: Collection[str], required: Iterable[str] = ()) -> Schema:
@@ -139,7 +140,7 @@ def typescript(types: Schema, operations: Schema) -> Schema:
         "ReadOutcome": answer(["ok"], fields - ONLY_OF_WRITES),
         "Outcome": union(["FinalOutcome", "ReadOutcome"]),
     }
-    roots["Outcome"]["oneOf"] += [pending, answer(["error"], ["key", "error"], ["error"])]
+    roots["Outcome"]["oneOf"] += [pending, answer(["error"], ["key", "error", "partition", "passed_over"], ["error"])]
     for name, operation in operations.items():
         types[name] = operation | only(operation, operation["properties"].keys() - {"key", *OPTIONS, *READ_OPTIONS})
     definitions = with_parts(roots, {name: spelled_out(schema) for name, schema in types.items()})

@@ -24,7 +24,8 @@ for (const [ledger, pool] of Object.entries({ [carrier]: `Wien-Graz/${key}`, hot
 const client = new Client({ genesis, gateways, token: localnet.token });
 const options = legs.map(({ ledger, pools = [] }) => ({ ledger, pools, count: 1 }));
 const checked = await client.send({ op: "check", partition, options });
-if (!checked.options?.every(({ available }) => available)) throw new Error(`not free: ${JSON.stringify(checked)}`);
+const areFree = checked.status === "ok" && checked.options?.every(({ available }) => available);
+if (!areFree) throw new Error(`not free: ${JSON.stringify(checked)}`);
 
 const booked = await client.send({ op: "book", key, traveler: "t-204", legs });
 if (booked.status !== "committed") throw new Error(`not booked: ${JSON.stringify(booked)}`);

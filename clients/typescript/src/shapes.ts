@@ -669,6 +669,16 @@ export type Outcome =
   | {
       error: OpError;
       key?: string;
+      /**
+       * Where the operation was ordered: a move's source, and the base chain for stock.
+       */
+      partition?: string;
+      /**
+       * With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
+       * refusal: those that are closed to the account. In a read of several partitions: those that gave no answer.
+       * It is only the gateway's word.
+       */
+      passed_over?: string[];
       status: "error";
     };
 /**
@@ -682,7 +692,7 @@ export type Tally = number[] | number;
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "PartitionRead".
  */
-export type PartitionRead = ReadPool | ReadAccount | Search;
+export type PartitionRead = ReadPool | ReadBooking | ListBookings | ReadAccount | Search | Feed | Check;
 
 export interface Amount {
   /**
@@ -1071,10 +1081,6 @@ export interface FinalOutcome {
    */
   moved?: Lot[];
   /**
-   * For `check`, in the order of its own.
-   */
-  options?: Availability[];
-  /**
    * For a move of `all`, a refused one too: how many pages the ledger's pools fill.
    */
   pages?: number;
@@ -1350,6 +1356,7 @@ export interface ReadAccount {
  */
 export interface ReadOutcome {
   account?: AccountStanding;
+  assurance?: Assurance;
   booked?: Tally;
   booking?: Booking;
   bookings?: Listed[];
@@ -1373,6 +1380,16 @@ export interface ReadOutcome {
    * For `check`, in the order of its own.
    */
   options?: Availability[];
+  /**
+   * Where the operation was ordered: a move's source, and the base chain for stock.
+   */
+  partition?: string;
+  /**
+   * With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
+   * refusal: those that are closed to the account. In a read of several partitions: those that gave no answer.
+   * It is only the gateway's word.
+   */
+  passed_over?: string[];
   pending?: Tally;
   pools?: PoolCounts[];
   /**
