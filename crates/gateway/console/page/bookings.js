@@ -126,7 +126,7 @@ export class Bookings {
       const { state = "pending" } = bookings.find((one) => one.partition === partition) ?? {};
       return note && booking === key && (stands(state) || state === "pending") ? [element("p", "problem", note)] : [];
     });
-    const failure = error ? explainError(answer) : NO_ANSWER;
+    const failure = error ? explainError(answer) : "There is no answer from this node.";
     const none = element("p", "muted", status === "ok" ? "No partition has a booking with that key." : failure);
     show("#found", ...found, ...answers, ...silence(answer), ...(found.length > 0 ? [] : [none]));
   }
