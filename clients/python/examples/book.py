@@ -15,6 +15,8 @@ from chimera_client.shapes import CheckOption, Leg
 
 localnet = json.loads(Path(sys.argv[1], "localnet.json").read_bytes())
 genesis = json.loads(Path(localnet["genesis"]).read_bytes())
+joined = Path(localnet["genesis"]).with_name("charters.json")
+charters = json.loads(joined.read_bytes()) if joined.exists() else []
 gateways = [gateway["url"] for gateway in localnet["gateways"]]
 
 carrier = sys.argv[2] if len(sys.argv) > 2 else "rail"
@@ -22,14 +24,14 @@ key, partition = str(uuid.uuid4()), "+".join(sorted([carrier, "hotel"]))
 legs: list[Leg] = []
 options: list[CheckOption] = []
 for ledger, pool in [(carrier, f"Wien-Graz/{key}"), ("hotel", f"Graz/Double/{key}")]:
-    with Client(genesis, gateways, localnet["operator_tokens"][ledger]) as operator:
+    with Client(genesis, gateways, localnet["operator_tokens"][ledger], charters=charters) as operator:
         operator.send(
             {"op": "stock", "key": key, "ledger": ledger, "pool": pool, "units": "0-9", "partition": partition}
         )
     legs.append({"ledger": ledger, "pools": [pool], "count": 1})
     options.append({"ledger": ledger, "pools": [pool], "count": 1})
 
-with Client(genesis, gateways, localnet["token"]) as client:
+with Client(genesis, gateways, localnet["token"], charters=charters) as client:
     checked = client.send({"op": "check", "partition": partition, "options": options})
     print("free:", [option["free"] for option in checked["options"]])
 

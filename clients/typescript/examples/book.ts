@@ -5,23 +5,26 @@
 // The seat is that ledger's, by default rail's. It may have joined since the genesis.
 
 import { randomUUID } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
+import { dirname, join } from "node:path";
 import { Client, type Leg } from "chimera-client";
 
 const localnet = JSON.parse(readFileSync(`${process.argv[2]}/localnet.json`, "utf8"));
 const genesis = JSON.parse(readFileSync(localnet.genesis, "utf8"));
+const joined = join(dirname(localnet.genesis), "charters.json");
+const charters = existsSync(joined) ? JSON.parse(readFileSync(joined, "utf8")) : [];
 const gateways: string[] = localnet.gateways.map((gateway: { url: string }) => gateway.url);
 
 const carrier = process.argv[3] ?? "rail";
 const [key, partition] = [randomUUID(), [carrier, "hotel"].sort().join("+")];
 const legs: Leg[] = [];
 for (const [ledger, pool] of Object.entries({ [carrier]: `Wien-Graz/${key}`, hotel: `Graz/Double/${key}` })) {
-  const operator = new Client({ genesis, gateways, token: localnet.operator_tokens[ledger] });
+  const operator = new Client({ genesis, charters, gateways, token: localnet.operator_tokens[ledger] });
   await operator.send({ op: "stock", key, ledger, pool, units: "0-9", partition });
   legs.push({ ledger, pools: [pool], count: 1 });
 }
 
-const client = new Client({ genesis, gateways, token: localnet.token });
+const client = new Client({ genesis, charters, gateways, token: localnet.token });
 const options = legs.map(({ ledger, pools = [] }) => ({ ledger, pools, count: 1 }));
 const checked = await client.send({ op: "check", partition, options });
 const areFree = checked.status === "ok" && checked.options?.every(({ available }) => available);

@@ -34,6 +34,12 @@ export interface Genesis {
   round_trips_ms: Record<string, Record<string, number>>;
 }
 
+/** What a ledger joins a network with. */
+export interface Charter {
+  network: string;
+  ledger: Ledger;
+}
+
 interface Link {
   set: SetId;
   parent: string;

@@ -1,6 +1,6 @@
 import { readFileSync } from "node:fs";
 import { rootCertificates } from "node:tls";
-import type { Genesis } from "./chain.js";
+import type { Charter, Genesis } from "./chain.js";
 import { ChimeraError } from "./errors.js";
 import { parse, stringify } from "./json.js";
 import { native, type Session, translate, translated } from "./native.js";
@@ -14,6 +14,8 @@ export type Result = Outcome | ChimeraError;
 
 export interface ClientOptions {
   genesis: Genesis;
+  /** Those of the ledgers that have joined since the genesis. */
+  charters?: Charter[];
   /** Base URLs, in order of preference. */
   gateways: string[];
   /** The bearer token. */
@@ -39,8 +41,9 @@ export class Client {
   readonly readTokens: ReadTokens;
   readonly #session: Session;
 
-  constructor({ genesis, gateways, token, account, patienceMs = 30_000, caPem }: ClientOptions) {
+  constructor({ genesis, charters = [], gateways, token, account, patienceMs = 30_000, caPem }: ClientOptions) {
     this.verifier = new Verifier(genesis);
+    for (const charter of charters) this.verifier.accept(charter);
     this.readTokens = new ReadTokens(this.verifier);
     const ca_pem = caPem ?? (gateways.some((url) => url.startsWith("https:")) ? nodeAuthorities() : undefined);
     const settings = { gateways, token, account, ca_pem, patience_ms: Math.min(patienceMs, Number.MAX_SAFE_INTEGER) };

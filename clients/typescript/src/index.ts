@@ -1,4 +1,4 @@
-export type { Card, Genesis, Handover, SetHistory } from "./chain.js";
+export type { Card, Charter, Genesis, Handover, SetHistory } from "./chain.js";
 export { Client, type ClientOptions, type Result } from "./client.js";
 export { ChimeraError, UnknownSetError, UnreachableError, VerifyError } from "./errors.js";
 export { parse, stringify } from "./json.js";

@@ -5,6 +5,7 @@ import { ChimeraError, UnknownSetError, UnreachableError, VerifyError } from "./
 
 export interface Knowledge {
   adopt(sets: string): void;
+  accept(charter: string): void;
   trust(checkpoint: string): void;
   checkpoint(): string;
   verify(outcome: string, op?: string, account?: string): string;

@@ -1,6 +1,6 @@
 // What a client knows of a network: its validator sets, and how far it has seen each chain.
 
-import type { Genesis, SetHistory } from "./chain.js";
+import type { Charter, Genesis, SetHistory } from "./chain.js";
 import { stringify } from "./json.js";
 import { type Knowledge, native, translated } from "./native.js";
 import type { Operation, Outcome } from "./shapes.js";
@@ -19,6 +19,11 @@ export class Verifier {
   /** Takes in the answer of `GET /v1/sets`. Throws `VerifyError` at the first handover that is not valid. */
   adopt(history: SetHistory): void {
     translated(() => this[KNOWLEDGE].adopt(stringify(history)));
+  }
+
+  /** Takes a ledger that has joined by this charter for true. Its source must be trusted, as that of the genesis is. */
+  accept(charter: Charter): void {
+    translated(() => this[KNOWLEDGE].accept(stringify(charter)));
   }
 
   /** Starts from the validator sets in a checkpoint's JSON. Nothing verifies them, so its source must be trusted. */

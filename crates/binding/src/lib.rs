@@ -91,6 +91,13 @@ impl Knowledge {
         Ok(self.verifier.adopt(&history).map_err(VerifyError::Proof)?)
     }
 
+    pub fn accept(&self, charter: &str) -> Result<(), Failure> {
+        let _working = working();
+        self.verifier.accept(serde_json::from_str(charter).map_err(failure("verify"))?).map_err(failure("verify"))?;
+        self.read_tokens.learn_of(self.verifier.network());
+        Ok(())
+    }
+
     pub fn trust(&self, checkpoint: &str) -> Result<(), Failure> {
         let _working = working();
         self.verifier.trust(&serde_json::from_str(checkpoint).map_err(failure("verify"))?).map_err(failure("verify"))

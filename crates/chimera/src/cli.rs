@@ -10,8 +10,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commands::target::Key;
 use crate::commands::{
-    accounts, available, bookings, control, directory, ending, feed, items, manifest, pools, rebalance, status, stock,
-    validators, verify,
+    accounts, available, bookings, charters, control, directory, ending, feed, items, manifest, partners, pools,
+    rebalance, status, stock, validators, verify,
 };
 use crate::setup::{configure, genesis, keygen, tokens};
 use crate::{archive, demo, localnet, logging, recover, serve, tables};
@@ -96,11 +96,14 @@ enum Command {
     Validators(validators::Command),
     /// Adds a ledger to a running network
     #[command(subcommand)]
-    Ledger(directory::LedgerCommand),
-    /// Adds a partition to a running network
+    Ledger(charters::Command),
+    /// Says with which ledgers a ledger may be booked
     #[command(subcommand)]
-    Partition(directory::PartitionCommand),
-    /// Approves a new ledger or partition, and installs it
+    Partners(partners::Command),
+    /// Lets a localnet's ledgers be booked together
+    #[command(subcommand)]
+    Partition(partners::PartitionCommand),
+    /// Installs a ledger's charter, or an addition of an earlier release
     #[command(subcommand)]
     Directory(directory::Command),
     /// Shows the network's health, and whether a validator is safe to stop
@@ -187,8 +190,9 @@ impl Cli {
             Command::Account(command) => block_on(accounts::account(command)),
             Command::Operator(command) => block_on(accounts::operator(command)),
             Command::Validators(command) => block_on(validators::run(command)),
-            Command::Ledger(command) => block_on(directory::ledger(command)),
-            Command::Partition(command) => block_on(directory::partition(command)),
+            Command::Ledger(command) => block_on(charters::run(command)),
+            Command::Partners(command) => block_on(partners::run(command)),
+            Command::Partition(command) => block_on(partners::partition(command)),
             Command::Directory(command) => block_on(directory::run(command)),
             Command::Status(args) => block_on(status::run(args)),
             Command::Keygen(args) => keygen::run(args).map(Termination::report),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use chimera_types::trust::WHOLE;
-use chimera_types::{LedgerId, Network, ValidatorSet};
+use chimera_types::{Network, ValidatorSet};
 use serde::Serialize;
 
 /// Turns `12.5` or `12.5%` into hundredths of a percent.
@@ -33,13 +33,13 @@ pub struct Pair {
 /// `sets` holds one set for each ledger, in the order of their ids.
 pub fn pairs(network: &Network, sets: &[Arc<ValidatorSet>]) -> Vec<Pair> {
     // Any two may come to share a partition.
-    let count = sets.len() as LedgerId;
+    let count = sets.len();
     let ids = (0..count).flat_map(|a| (a + 1..count).map(move |b| (a, b)));
-    let pair = |(a, b): (LedgerId, LedgerId)| {
-        let (one, other) = (&sets[usize::from(a)], &sets[usize::from(b)]);
+    let pair = |(a, b): (usize, usize)| {
+        let (one, other) = (&sets[a], &sets[b]);
         let connected = one.connected_to(other);
         Pair {
-            ledgers: [a, b].map(|id| network.ledger(id).name.clone()),
+            ledgers: [one, other].map(|set| network.ledger(set.id.ledger).name.clone()),
             margins_percent: [one.margin_toward(other), other.margin_toward(one)].map(percent),
             min_margins_percent: [one.min_margin, other.min_margin].map(percent),
             connected,

@@ -32,6 +32,9 @@ enum ValidatorStep {
         /// Where NAME.key.unused has been moved to, if the key is on a read-only mount
         #[arg(long, value_name = "FILE")]
         pass: Option<PathBuf>,
+        /// For a key that serves others on a disk which isn't its first: says that it has never voted for this new ledger
+        #[arg(long, conflicts_with = "pass")]
+        ledger: Option<String>,
     },
     /// Copies the data directory of a stopped validator. Whoever starts on the copy has its data, but not its standing
     Backup {
@@ -49,7 +52,10 @@ enum ValidatorStep {
 pub fn validator(args: ValidatorArgs) -> Result<()> {
     forbid_core_dumps()?;
     match args.step {
-        Some(ValidatorStep::Init { file, pass }) => return init(file, pass),
+        Some(ValidatorStep::Init { file, ledger: Some(ledger), .. }) => {
+            return chimera_node::initialize_ledger(&ValidatorConfig::read(&file.config)?.node, &ledger);
+        }
+        Some(ValidatorStep::Init { file, pass, ledger: None }) => return init(file, pass),
         Some(ValidatorStep::Backup { file, to, from }) => return back_up(file, &to, from),
         None => {}
     }

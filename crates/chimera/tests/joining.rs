@@ -20,12 +20,11 @@ fn move_rooms(net: &Net, count: u32, from: &str, to: &str) {
     net.run(&format!("move --ledger hotel --count {count} --from {from} --to {to}"), &[ROOM]).ok();
 }
 
-/// Adds `ferry` and `ferry+hotel`, with seats there and ten rooms.
+/// Adds `ferry`, and puts seats and ten rooms in `ferry+hotel`.
 fn add_ferry(net: &Net) {
     let shared = net.manifest().validators.into_iter().find(|v| v.weights.contains_key("hotel")).unwrap().name;
     let added = net.run(&format!("ledger add ferry --json f1=1 f2=1 f3=1 {shared}=1"), &[]).ok().json();
     assert_eq!(added, json!({ "partition": "ferry", "ready": true }));
-    assert_eq!(net.run("partition add hotel+ferry --json", &[]).ok().json()["ready"], true);
     net.write("ferry.csv", format!("ledger,pool,units,partition\nferry,{DECK},0-99,ferry+hotel\nferry,cars,0-9,ferry"));
     net.run("stock import ferry.csv", &[]).ok();
     move_rooms(net, 10, "hotel+rail", "ferry+hotel");
@@ -58,7 +57,8 @@ fn a_ledger_joins_while_bookings_go_on() {
     assert!(pids.iter().all(|pid| net.pids().contains(pid)), "a process was restarted");
     assert!(manifest.operator_tokens.contains_key("ferry"));
     net.run("ledger add ferry f1=1", &[]).fails_with("has a ledger ferry already");
-    net.run("partition add ferry+hotel", &[]).fails_with("has a partition ferry+hotel already");
+    assert_eq!(net.run("partition add hotel+ferry --json", &[]).ok().json()["ready"], true);
+    net.run("partition add rail+hotel", &[]).fails_with("has a partition hotel+rail already");
     net.run("partition add ferry+zeppelin", &[]).fails_with("zeppelin");
 
     let new = cruise(&net, "new");
@@ -68,10 +68,13 @@ fn a_ledger_joins_while_bookings_go_on() {
     move_rooms(&net, 2, "ferry+hotel", "air+hotel");
     assert_eq!(net.free_rooms(ROOM, "ferry+hotel"), 7);
 
-    // Whoever has only the genesis verifies old and new certificates, online and offline.
+    // Whoever has only the genesis and the charter verifies old and new certificates, online and offline.
+    net.write("new.json", &new);
+    net.run("verify new.json --fetch --genesis outside/genesis.json", &[]).fails_with("charter");
+    std::fs::copy(net.path("net/charters.json"), net.path("outside/charters.json")).unwrap();
     net.run("validators set --ledger ferry f1=2", &[]).ok();
     let (network, url) =
-        (chimera_node::read_genesis(&net.path("outside/genesis.json")).unwrap(), &manifest.gateways[0].url);
+        (chimera_node::read_network(&net.path("outside/genesis.json")).unwrap(), &manifest.gateways[0].url);
     let legs =
         json!([{ "ledger": "ferry", "pools": [DECK], "count": 1 }, { "ledger": "hotel", "pools": [ROOM], "count": 1 }]);
     let request = chimera_ops::Request::from_value(json!({ "op": "book", "key": "rust", "legs": legs })).unwrap();
@@ -87,10 +90,9 @@ fn a_ledger_joins_while_bookings_go_on() {
     net.write("cabins.csv", "ledger,pool,units,partition\nhotel,cabin,0-9,ferry+hotel");
     outside(&format!("stock import cabins.csv --dry-run --url {url}")).ok();
     net.write("old.json", &old);
-    net.write("new.json", &new);
     net.write("sets.json", net.run("validators history", &[]).ok().out);
     outside("verify old.json").ok();
-    outside("verify new.json").fails_with("needs --sets or --fetch");
+    outside("verify new.json").fails_with("handovers are needed; give --sets or --fetch");
     outside("verify new.json old.json --sets sets.json").ok();
     outside("verify new.json --fetch").ok();
 
@@ -118,4 +120,18 @@ fn with_rival_marketplaces_the_newcomer_gets_its_own_gateway_and_archive() {
     net.assert_kept(&cruise(&net, "new"), &[]);
     let archive = &net.manifest().archives["ferry"];
     eventually("the archive", || archive.data_dir.join("ferry+hotel.store").exists().then_some(()));
+}
+
+#[test]
+fn a_dead_ledger_holds_up_no_newcomer() {
+    let net = Net::up(&[]);
+    let add = |name: &str| net.run(&format!("ledger add {name} {name}-1=1"), &[]).ok();
+    add("zeppelin");
+    net.control().ask(Request::Kill("zeppelin-1".into())).unwrap();
+    eventually("the status", || net.run("status", &[]).out.contains("no quorum").then_some(()));
+    assert!(add("ferry").err.contains("zeppelin has no quorum"));
+    add("bus");
+    net.write("new.csv", "ledger,pool,units,partition\nferry,deck,0-9,bus+ferry\nbus,seat,0-9,bus+ferry");
+    net.run("stock import new.csv", &[]).ok();
+    net.run("book ferry:deck bus:seat", &[]).ok();
 }

@@ -49,7 +49,7 @@ impl Client {
                 self.follow_directory(Some(gateway)).await?;
             }
             if !self.network().knows(partition) {
-                return Err(VerifyError::Proof(ProofError::Malformed).into());
+                return Err(VerifyError::UnknownPartition.into());
             }
             self.follow(Some(gateway), partition).await
         };

@@ -61,7 +61,7 @@ impl ReadTokens {
 
     /// Takes in a network that may have grown.
     pub fn learn_of(&self, network: &Arc<Network>) {
-        let is_newer = || network.partitions().end > self.network().partitions().end;
+        let is_newer = || network.partitions().len() > self.network().partitions().len();
         if is_newer() {
             let _alone = lock(&self.seen);
             if is_newer() {

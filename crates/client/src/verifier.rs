@@ -10,7 +10,8 @@ use chimera_ops::{
     Certificate, Directory, Expected, Operation, Outcome, ProvenBlock, SetHistory, VerifyError, retired_sets,
 };
 use chimera_types::{
-    Checkpoint, Handover, Hash, Horizon, Network, PartitionId, Proof, ProofError, Quorum, SetId, Sets, Step,
+    Charter, Checkpoint, Handover, Hash, Horizon, ListedTable, Network, PartitionId, Proof, ProofError, Quorum, SetId,
+    Sets, Step,
 };
 use smallvec::SmallVec;
 
@@ -84,7 +85,7 @@ fn restore_forgotten(sets: &mut Sets, history: &[Arc<Handover>]) -> Result<(), P
 pub struct Verifier {
     /// The network as it was given, and then after each growth. Both lists only grow, so reading them takes no lock.
     networks: boxcar::Vec<Arc<Network>>,
-    partitions: boxcar::Vec<Partition>,
+    partitions: ListedTable<Partition>,
     /// Held while the network grows. It has checkpoints' steps for the partitions that aren't known yet, by name.
     awaited: Mutex<BTreeMap<String, Vec<Step>>>,
     /// Only checkpoints move it. A handover doesn't tell what the old set had approved.
@@ -103,14 +104,29 @@ impl Verifier {
     }
 
     fn publish(&self, network: Arc<Network>, awaited: &mut BTreeMap<String, Vec<Step>>) {
-        for id in network.partitions().skip(self.partitions.count()) {
+        self.partitions.grow(&network, |id| {
             let mut sets = Sets::new(network.clone(), id);
             sets.skip_to(&awaited.remove(&*network.partition_name(id)).unwrap_or_default());
             let sets = Mutex::new(Arc::new(sets));
             let proving = Kept { last: SETS_KEPT, recalled: VecDeque::new() }.into();
-            self.partitions.push(Partition { sets, advances: Mutex::default(), proving });
-        }
+            Partition { sets, advances: Mutex::default(), proving }
+        });
         self.networks.push(network);
+    }
+
+    fn listed(&self, partition: PartitionId) -> &Partition {
+        self.partitions.get(partition).expect("the partition is of this network")
+    }
+
+    /// Takes a ledger that has joined by this charter for true. Its source must be trusted, so no gateway's word will do.
+    pub fn accept(&self, charter: Charter) -> Result<(), String> {
+        let mut awaited = lock(&self.awaited);
+        let grown = self.network().accept(&[charter.into()])?;
+        lock(&self.horizon).check(&grown)?;
+        if grown.partitions() != self.network().partitions() {
+            self.publish(grown, &mut awaited);
+        }
+        Ok(())
     }
 
     /// With the additions that have been verified so far.
@@ -136,7 +152,7 @@ impl Verifier {
             let bases = self.sources(partition).map(|base| self.sets(base)).collect();
             return Arc::new(Sets::of_base_chains(self.network().clone(), partition, bases));
         }
-        lock(&self.partitions[partition.index()].sets).clone()
+        lock(&self.listed(partition).sets).clone()
     }
 
     /// The listed partitions whose handovers tell this one's sets, in ascending order. An unknown one has none.
@@ -184,7 +200,11 @@ impl Verifier {
         step: impl Fn(&mut Sets, &[Arc<Handover>], &mut Kept) -> Result<(), ProofError>,
     ) -> Result<(), ProofError> {
         handovers.partitions.iter().filter(|(_, history)| !history.is_empty()).try_for_each(|(name, history)| {
-            let id = self.network().partition_named(name).ok_or(ProofError::Malformed)?;
+            let id = match self.network().partition_named(name) {
+                // A gateway may know ledgers whose charters this verifier hasn't been given.
+                None if history[0].header.draft.partition.chartered_ledger().is_some() => return Ok(()),
+                id => id.ok_or(ProofError::Malformed)?,
+            };
             self.change_sets(id, |sets, kept| step(sets, history, kept))
         })
     }
@@ -214,7 +234,8 @@ impl Verifier {
         let mut partitions = lock(&self.awaited).clone();
         let steps = |id| (self.network().partition_name(id).into(), self.sets(id).tail(1));
         partitions.extend(self.network().partitions().map(steps));
-        Checkpoint { network: self.network().id(), partitions, directory: lock(&self.horizon).clone() }
+        let directory = lock(&self.horizon).clone().with_charters_of(self.network());
+        Checkpoint { network: self.network().id(), partitions, directory }
     }
 
     /// Keeps old steps that a known one has proven, until as many others as are kept of new ones have followed.
@@ -229,7 +250,7 @@ impl Verifier {
     }
 
     fn change_sets<T>(&self, id: PartitionId, change: impl FnOnce(&mut Sets, &mut Kept) -> T) -> T {
-        let partition = &self.partitions[id.index()];
+        let partition = self.listed(id);
         let (mut kept, before) = (lock(&partition.proving), self.sets(id));
         let mut sets = Sets::clone(&before);
         let result = change(&mut sets, &mut kept);
@@ -331,7 +352,7 @@ impl Verifier {
 
     fn sources_of(&self, certificate: &Certificate) -> impl Iterator<Item = &Partition> {
         let sources = certificate.proof.iter().flat_map(|proof| self.sources(proof.header.draft.partition));
-        sources.map(|source| &self.partitions[source.index()])
+        sources.map(|source| self.listed(source))
     }
 
     pub(crate) fn has_proof_of(&self, block: Hash) -> bool {
@@ -362,7 +383,7 @@ impl Verifier {
         if !self.network().knows(id) {
             return Err(ProofError::Malformed);
         }
-        let _listed = id.number().map(|number| lock(&self.partitions[number.into()].proving));
+        let _listed = self.partitions.get(id).map(|listed| lock(&listed.proving));
         let _opened = id.is_opened().then(|| lock(&self.proving[usize::from(block.0[0]) % self.proving.len()]));
         if let Some(known) = sufficient() {
             return Ok(known);

@@ -245,7 +245,8 @@ impl Proposal {
     }
 
     fn digest(&self, network: &Network) -> Hash {
-        Hash::of("chimera/1/proposal", &(network.id(), &self.ballot, self.block.header.hash(), &self.route, self.more))
+        let domain = network.domain(self.block.header.draft.partition);
+        Hash::of("chimera/1/proposal", &(domain, &self.ballot, self.block.header.hash(), &self.route, self.more))
     }
 }
 

@@ -1,12 +1,12 @@
-//! Takes on the ledgers and partitions that are added to the directory while the process runs.
+//! Takes on ledgers and partitions while the process runs: those that its user installs, and its own ledgers' new partners.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use chimera_node::{Handle, Role, directory_path, extend_network, read_checkpoint_for};
-use chimera_types::Network;
+use chimera_node::{Handle, Role, charters_path, directory_path, extend_network, read_checkpoint_for};
+use chimera_types::{Network, Source};
 
 use crate::config::{GatewayConfig, ValidatorConfig};
 use crate::router::Router;
@@ -23,14 +23,15 @@ pub fn follow_directory(
     let stamp = |path: &Path| -> Option<(SystemTime, u64)> {
         path.metadata().ok().and_then(|file| Some((file.modified().ok()?, file.len())))
     };
-    let (directory, mut tried) = (directory_path(node.genesis()), None);
+    let (files, mut tried) = ([directory_path(node.genesis()), charters_path(node.genesis()), config], None);
     std::thread::Builder::new().name("directory".into()).spawn(move || {
         while !node.has_ended() {
-            let stamps = stamp(&directory).map(|directory| (directory, stamp(&config)));
-            if std::mem::replace(&mut tried, stamps) != stamps
-                && let Err(error) = take_on(&node, &grow)
-            {
-                tracing::warn!("keeping the ledgers and partitions as they are: {error:#}");
+            let stamps = Some((files.each_ref().map(|file| stamp(file)), node.consented_charters().len()));
+            if std::mem::replace(&mut tried, stamps) != stamps {
+                // A wrong file doesn't keep the process from its ledgers' partners.
+                let given = extend_network(&node.network(), node.genesis());
+                take_on(&node.network(), given, &grow);
+                take_on(&node.network(), Ok(with_partners(&node)), &grow);
             }
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -38,16 +39,26 @@ pub fn follow_directory(
     Ok(())
 }
 
-fn take_on(node: &Handle<()>, grow: impl Fn(Arc<Network>) -> Result<()>) -> Result<()> {
-    let known = node.network();
-    let network = extend_network(&known, node.genesis())?;
-    let added: Vec<_> =
-        network.partitions().skip(known.partitions().len()).map(|id| network.partition_name(id)).collect();
-    if !added.is_empty() {
-        grow(network.clone())?;
-        tracing::info!(partitions = added.join(", "), "the network has grown");
-    }
-    Ok(())
+/// The base chains have checked their cards.
+fn with_partners(node: &Handle<()>) -> Arc<Network> {
+    node.consented_charters().iter().fold(node.network(), |network, charter| {
+        network.with_charter(charter, Source::Consent).unwrap_or_else(|problem| {
+            tracing::warn!("this process takes no part in a partner's partitions: {problem}");
+            network
+        })
+    })
+}
+
+fn take_on(known: &Arc<Network>, network: Result<Arc<Network>>, grow: impl Fn(Arc<Network>) -> Result<()>) {
+    let grown = network.and_then(|network| {
+        if !Arc::ptr_eq(known, &network) {
+            grow(network.clone())?;
+            let added = network.partitions().filter(|&id| !known.knows(id)).map(|id| network.partition_name(id));
+            tracing::info!(partitions = Vec::from_iter(added).join(", "), "the network has grown");
+        }
+        Ok(())
+    });
+    grown.unwrap_or_else(|error| tracing::warn!("keeping the ledgers and partitions as they are: {error:#}"));
 }
 
 /// The config is read again, since it may name a new ledger: one that a validator serves, or a gateway operates.
@@ -60,7 +71,7 @@ pub fn grow(router: &Router, node: &Handle<()>, config: &Path, network: Arc<Netw
     let (config, role) = if authority.is_gateway() {
         let config = GatewayConfig::read(config)?;
         let vetted = vetted(config.node.clone())?;
-        authority.add_operators(&config, &network, known.ledgers().len())?;
+        authority.add_operators(&config, &network, known.ledgers())?;
         (vetted, Role::Follower { accounts: authority.keys_to_follow(&network) })
     } else {
         (vetted(ValidatorConfig::read(config)?.node)?, Role::Validator)

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use chimera_node::{Node, Role, read_network};
+use chimera_node::{Node, Role, read_network_of};
 use prometheus_client::registry::Registry;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -46,7 +46,7 @@ pub struct Server {
 
 impl Server {
     pub fn gateway(config: &GatewayConfig) -> Result<Server> {
-        let network = read_network(&config.node.genesis)?;
+        let network = read_network_of(&config.node)?;
         let authority = Authority::of_gateway(config, &network)?;
         ensure!(authority.is_gateway(), "a gateway needs account_key or operator_keys");
         let role = Role::Follower { accounts: authority.keys_to_follow(&network) };
@@ -55,7 +55,7 @@ impl Server {
     }
 
     pub fn validator(config: &ValidatorConfig) -> Result<Server> {
-        let network = read_network(&config.node.genesis)?;
+        let network = read_network_of(&config.node)?;
         let authority = Authority::of_validator(config, &network);
         Server::start(&config.node, Role::Validator, &config.api, VALIDATOR_WORKERS, Shared::new(network, authority)?)
     }

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use chimera_client::{Config, Connections};
 use chimera_localnet::{GatewayEntry, Manifest, ValidatorEntry};
-use chimera_types::Network;
 
 /// One process's API.
 #[derive(Clone, Debug)]
@@ -78,10 +77,7 @@ impl From<&Manifest> for Target {
 impl Target {
     /// For a client of the marketplace, at all the gateways.
     pub fn config(&self) -> Result<Config> {
-        let genesis = serde_json::from_slice(&read(&self.genesis)?).map_err(|error| error.to_string());
-        let network = genesis.and_then(|genesis| Network::new(genesis).map_err(|problem| problem.to_string()));
-        let network =
-            network.map_err(anyhow::Error::msg).with_context(|| format!("cannot read {}", self.genesis.display()))?;
+        let network = chimera_localnet::client_network(&self.genesis)?;
         let urls = self.gateways.iter().map(|gateway| gateway.url.clone()).collect();
         Ok(Config {
             ca_pem: self.ca.as_deref().map(read).transpose()?,

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
-use chimera_types::{Card, Network};
+use anyhow::{Context, Result};
+use chimera_types::{CHARTERS_FILE, Card, Network};
 use serde::{Deserialize, Serialize};
 
 pub use manifest::*;
@@ -31,8 +31,8 @@ pub enum Request {
         name: String,
         region: Option<String>,
     },
-    /// Adds the ledger or partition of `proposal.json` in the localnet's directory, which every ledger has approved.
-    InstallProposal,
+    /// Starts the ledger of `charter.json` in the localnet's directory.
+    InstallCharter,
     /// Kills a process with SIGKILL, and keeps it down until `Start`.
     Kill(String),
     /// Starts a process unless it is running.
@@ -42,6 +42,17 @@ pub enum Request {
     Resume(String),
     /// Kills a validator, empties its disk, and keeps it down until `Start`.
     Wipe(String),
+}
+
+/// A genesis with the charters beside it. A client learns any additions from its gateway.
+pub fn client_network(genesis: &Path) -> Result<Arc<Network>> {
+    let (charters, unreadable) =
+        (genesis.with_file_name(CHARTERS_FILE), |path: &Path| format!("cannot read {}", path.display()));
+    let begin = || Network::new(serde_json::from_slice(&std::fs::read(genesis)?)?).map_err(anyhow::Error::msg);
+    let network = begin().with_context(|| unreadable(genesis))?;
+    let grow =
+        || network.accept(&serde_json::from_slice::<Vec<_>>(&std::fs::read(&charters)?)?).map_err(anyhow::Error::msg);
+    if charters.exists() { grow().with_context(|| unreadable(&charters)) } else { Ok(network) }
 }
 
 /// One line of JSON to the supervisor.
@@ -73,9 +84,7 @@ impl Localnet {
     }
 
     pub fn network(&self) -> Result<Arc<Network>> {
-        let path = self.manifest()?.genesis;
-        let text = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        Network::new(serde_json::from_slice(&text)?).map_err(|problem| anyhow!("{}: {problem}", path.display()))
+        client_network(&self.manifest()?.genesis)
     }
 
     pub fn cut(&self, names: &[String]) -> Result<()> {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::data_dir::{ADDITIONS, DataDir};
 use crate::files::{self, Existing, PRIVATE, Stored};
-use crate::{Replica, directory_path, read_directory};
+use crate::{Replica, charters, directory_path, read_directory};
 
 /// Where a base chain stood once this disk had caught up with it.
 #[derive(Clone, PartialEq, Serialize, Deserialize, BorshSerialize)]
@@ -94,6 +94,7 @@ fn goes_back_to_init(data: &DataDir) -> Result<bool> {
 pub(crate) struct Additions {
     path: PathBuf,
     genesis: PathBuf,
+    validates: bool,
     recorded: Mutex<Recorded>,
 }
 
@@ -107,7 +108,7 @@ impl Additions {
         let proves_first =
             data.is_unused()? || (validates && recorded.tenure == Tenure::default() && goes_back_to_init(data)?);
         recorded.tenure.is_first_disk |= proves_first;
-        let additions = Additions { path, genesis: genesis.into(), recorded: recorded.into() };
+        let additions = Additions { path, genesis: genesis.into(), validates, recorded: recorded.into() };
         additions.take_on(data, network)?;
         if !is_there || proves_first {
             additions.write(&additions.recorded.lock())?;
@@ -120,6 +121,7 @@ impl Additions {
         let mut recorded = self.recorded.lock();
         data.set_network(network.clone());
         let Recorded { head, tenure, .. } = &*recorded;
+        charters::keep(data, tenure.is_first_disk && self.validates)?;
         if *head == network.head() {
             return Ok(());
         }

@@ -11,7 +11,7 @@ use chimera_types::{Height, Sets};
 use crate::data_dir::{self, ADDITIONS, DataDir};
 use crate::label::Age;
 use crate::node::lock_validators_disk;
-use crate::{Config, files, read_key, read_network};
+use crate::{Config, files, read_key, read_network_of};
 
 /// A pass fails only if a snapshot falls into it, and those are seconds apart at the highest load.
 const PASSES_MAX: usize = 8;
@@ -19,7 +19,7 @@ const PASSES_MAX: usize = 8;
 /// Each log of the copy ends by saying that it may lack votes. A validator that is restored from it has the data, but
 /// never trusts it for its standing. The copy takes its name only once it is whole.
 pub fn back_up(config: &Config, to: &Path) -> Result<()> {
-    let (network, identity) = (read_network(&config.genesis)?, read_key(&config.key)?.identity());
+    let (network, identity) = (read_network_of(config)?, read_key(&config.key)?.identity());
     ensure!(config.data_dir.exists(), "there is no data directory {}", config.data_dir.display());
     let (source, _) = lock_validators_disk(config)?;
     ensure!(!source.is_empty()? && !source.is_unused()?, "{} holds nothing yet", config.data_dir.display());
@@ -52,7 +52,7 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
 /// The archive drops old files meanwhile, so each partition is copied until its snapshot leads to its last block. Pieces
 /// never change, so a repeat copies only the log and the new ones.
 pub fn copy_archive(config: &Config, to: &Path) -> Result<Vec<(String, Height)>> {
-    let (network, from) = (read_network(&config.genesis)?, &config.data_dir);
+    let (network, from) = (read_network_of(config)?, &config.data_dir);
     let (partitions, partial) = (data_dir::partitions_in(from, &network)?, partial_name(config, to)?);
     ensure!(!partitions.is_empty(), "{} holds nothing yet", from.display());
     let copy = |partition| {

@@ -81,11 +81,13 @@ impl Config {
     pub(crate) fn served_ledgers(&self, network: &Network, validator: &Identity) -> Result<Vec<LedgerId>> {
         if !self.ledgers.is_empty() {
             let find = |name: &String| {
-                network.ledger_named(name).with_context(|| format!("the network has no ledger {name:?}"))
+                let given = network.ledger_named(name).filter(|&ledger| !network.is_only_a_partner(ledger));
+                given.with_context(|| format!("the network has no ledger {name:?}. If it is new, install its charter"))
             };
             return self.ledgers.iter().map(find).collect();
         }
         let sets = network.ledgers().iter().map(|ledger| &ledger.set);
+        let sets = sets.filter(|set| !network.is_only_a_partner(set.id.ledger));
         let founded: Vec<_> = sets.filter(|set| set.weight_of(validator) > 0).map(|set| set.id.ledger).collect();
         ensure!(
             !founded.is_empty(),

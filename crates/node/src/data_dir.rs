@@ -6,6 +6,7 @@
 //! backup              empty: this is a backup, and no process has started on it
 //! additions           the last addition to the network that the process has taken on, and since when the key has this disk
 //! births              which sides had opened before the key had this disk, and where it has voted on it
+//! known-charters      the charters that it has taken on
 //! LEDGER.joined       empty: the validator has been in that ledger, so it runs the ledger's partitions
 //! PARTITION.store/    a partition's log and snapshot, and in `owner.toml` whose they are
 //!   parties           in a gateway's, a digest of the accounts and operators whose records it has
@@ -79,8 +80,12 @@ fn stores_in(folder: &Path) -> Result<Vec<String>> {
 /// Those partitions. It fails unless the network knows them all.
 pub(crate) fn partitions_in(folder: &Path, network: &Network) -> Result<Vec<PartitionId>> {
     let known = |name: &String| {
-        let lacking =
-            || format!("{} has the partition {name}, which directory.json beside the genesis lacks", folder.display());
+        let lacking = || {
+            format!(
+                "{} has the partition {name}, which directory.json beside the genesis lacks, as does charters.json",
+                folder.display()
+            )
+        };
         let partition = network.combination_named(name).with_context(lacking)?;
         ensure!(!(partition.is_opened() && owner::is_listed(&store_in(folder, network, partition))?), lacking());
         Ok(partition)

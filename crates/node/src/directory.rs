@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow};
 use chimera_ops::Directory;
 use chimera_types::{Checkpoint, Network};
 
-use crate::{read_checkpoint, read_genesis, read_text};
+use crate::{charters, read_checkpoint, read_genesis, read_text};
 
 pub fn directory_path(genesis: &Path) -> PathBuf {
     genesis.with_file_name("directory.json")
@@ -22,11 +22,12 @@ pub fn read_directory(path: &Path) -> Result<Directory> {
     read().with_context(|| format!("cannot read the directory {}", path.display()))
 }
 
-/// The network with all that the directory beside `genesis` adds to it.
+/// The network with all that the directory and the charters beside `genesis` add to it.
 pub fn extend_network(network: &Arc<Network>, genesis: &Path) -> Result<Arc<Network>> {
     let path = directory_path(genesis);
     let extended = read_directory(&path)?.extend(network);
-    extended.map_err(|problem| anyhow!("the directory {} is not this network's: {problem}", path.display()))
+    let wrong = |problem| anyhow!("the directory {} is not this network's: {problem}", path.display());
+    charters::with_given(&extended.map_err(wrong)?, genesis)
 }
 
 /// Reads a checkpoint, and holds against it the `network` that the directory beside `genesis` has made.
@@ -36,7 +37,7 @@ pub fn read_checkpoint_for(path: &Path, network: &Network, genesis: &Path) -> Re
     checked.map(|()| checkpoint).map_err(|problem| anyhow!("cannot use the directory {}: {problem}", path.display()))
 }
 
-/// Reads a genesis and its directory.
+/// Reads a genesis, and the directory and the charters beside it.
 pub fn read_network(genesis: &Path) -> Result<Arc<Network>> {
     extend_network(&read_genesis(genesis)?, genesis)
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use chimera_types::{Identity, Lineages, Network, PartitionId};
+use chimera_types::{Charter, Identity, LedgerId, Lineages, Network, PartitionId};
 use prometheus_client::registry::Registry;
 
 use crate::duties::Duties;
@@ -31,6 +31,8 @@ pub(crate) struct Shared<R> {
     pub genesis: PathBuf,
     pub grow: OnceLock<Box<dyn Fn(Duties) -> Result<()> + Send + Sync>>,
     pub follow: OnceLock<Follow>,
+    /// By own ledger, the charters that its base chain has decided on.
+    pub consented: parking_lot::Mutex<BTreeMap<LedgerId, Vec<Arc<Charter>>>>,
     pub lineages: Lineages,
     pub identity: Identity,
     pub metrics: Metrics,
@@ -98,6 +100,11 @@ impl<R> Handle<R> {
 
     pub fn genesis(&self) -> &Path {
         &self.0.genesis
+    }
+
+    /// The charters of the partners that this process's own ledgers have allowed.
+    pub fn consented_charters(&self) -> Vec<Arc<Charter>> {
+        self.0.consented.lock().values().flatten().cloned().collect()
     }
 
     /// Starts the partitions that `network` adds, as far as `config` allows. A config that doesn't fit changes nothing.

@@ -42,7 +42,16 @@ fn read(path: &Path) -> Result<impl Iterator<Item = Vote> + use<>> {
 
 /// Where there is a vote of this key, if anywhere.
 pub(crate) fn find(data_dir: &Path, network: &Network, secret: &Secret) -> Result<Option<PathBuf>> {
-    for partition in network.partitions() {
+    find_in(data_dir, network, secret, network.partitions())
+}
+
+pub(crate) fn find_in(
+    data_dir: &Path,
+    network: &Network,
+    secret: &Secret,
+    partitions: impl IntoIterator<Item = PartitionId>,
+) -> Result<Option<PathBuf>> {
+    for partition in partitions {
         let path = path_of(data_dir, network, partition)?;
         if read(&path)?.any(|vote| vote.signed_by(&secret.vote_key(), network, partition)) {
             return Ok(Some(path));

@@ -175,7 +175,7 @@ impl<H: Hook> Launcher<H> {
     /// Such a ledger counts this validator as down, though the process is ready.
     pub fn warn_of_unserved_ledgers(&self) {
         let network = self.shared.network();
-        for (ledger, id) in network.ledgers().iter().zip(0..) {
+        for (ledger, id) in network.ledgers().iter().zip(network.ledger_ids()) {
             if self.data.has_joined(id) && !self.shared.duties().allowed.contains(&network.base_chain(id)) {
                 tracing::warn!(ledger = ledger.name, "the config omits a ledger that has or had this validator");
             }

@@ -21,7 +21,7 @@ use crate::metrics::Metrics;
 use crate::pool::Pools;
 use crate::sides::Sides;
 use crate::worker::{self, Porch};
-use crate::{Config, Handle, Hook, Replica, last_votes, read_checkpoint_for, read_key, read_network};
+use crate::{Config, Handle, Hook, Replica, last_votes, read_checkpoint_for, read_key, read_network_of};
 
 #[derive(Clone)]
 pub enum Role {
@@ -83,6 +83,22 @@ pub fn initialize(config: &Config) -> Result<()> {
     data.mark_unused(true)
 }
 
+/// The same for the base chain of a new ledger, on a disk that has been used for others and isn't the key's first.
+pub fn initialize_ledger(config: &Config, name: &str) -> Result<()> {
+    let (data, _) = lock_validators_disk(config)?;
+    let (network, shown) = (data.network(), config.data_dir.display());
+    let chartered = network.ledger_named(name).filter(|&ledger| network.charter_id(ledger).is_some());
+    let base = PartitionId::chartered(chartered.with_context(|| format!("no charter of {name} is installed"))?);
+    ensure!(!data.is_empty()?, "{shown} is empty, so it may be a lost disk");
+    if let Some(path) = last_votes::find_in(&config.data_dir, &network, &read_key(&config.key)?, [base])? {
+        bail!("{} has a vote of this key for {name}. Start it without `init`", path.display());
+    }
+    data.claim()?;
+    data.mark_born(base)?;
+    ensure!(data.is_unbroken(base)?, "this validator has run {name} on {shown} already");
+    Ok(())
+}
+
 /// Whether [`initialize`] has finished, and no process has started since.
 pub fn is_initialized(config: &Config) -> bool {
     config.data_dir.exists() && lock_validators_disk(config).is_ok_and(|(data, _)| data.is_prepared())
@@ -90,7 +106,7 @@ pub fn is_initialized(config: &Config) -> bool {
 
 /// Also returns the partitions that the configuration allows.
 pub(crate) fn lock_validators_disk(config: &Config) -> Result<(DataDir, Vec<PartitionId>)> {
-    let (network, secret) = (read_network(&config.genesis)?, read_key(&config.key)?);
+    let (network, secret) = (read_network_of(config)?, read_key(&config.key)?);
     let partitions = config.check(&network)?;
     config.served_ledgers(&network, &secret.identity())?;
     Ok((DataDir::lock(&config.data_dir, network, secret.identity())?, partitions))
@@ -103,7 +119,7 @@ impl<R: Send + 'static> Node<R> {
         role: Role,
         make_hook: impl Fn(PartitionId, &mut Replica) -> H + Send + Sync + 'static,
     ) -> Result<Node<R>> {
-        Node::start_in(read_network(&config.genesis)?, config, role, make_hook)
+        Node::start_in(read_network_of(config)?, config, role, make_hook)
     }
 
     /// The same for a caller that has read the network. The directory may have grown since.
@@ -144,6 +160,7 @@ impl<R: Send + 'static> Node<R> {
             genesis,
             grow,
             follow: Default::default(),
+            consented: Default::default(),
             lineages: Default::default(),
             identity,
             metrics,

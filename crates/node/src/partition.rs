@@ -368,8 +368,11 @@ impl<H: Hook> Partition<H> {
         self.hook.turn(replica, now);
         let news = self.handle_outputs(replica, tools)?;
 
-        if let (&[ledger], false) = (replica.sets().ledgers(), self.launcher.mirrors()) {
-            self.launcher.start_sides(ledger, replica)?;
+        if let &[ledger] = replica.sets().ledgers() {
+            self.launcher.note_charters(ledger, replica);
+            if !self.launcher.mirrors() {
+                self.launcher.start_sides(ledger, replica)?;
+            }
         }
         if let Some(ledger) = self.unsighted.take_if(|ledger| replica.has_started(*ledger)) {
             self.launcher.additions.note(Sighting::of(replica, ledger))?;

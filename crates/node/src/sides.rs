@@ -24,6 +24,8 @@ pub(crate) struct Sides {
     wanted: BTreeMap<PartitionId, BTreeMap<SetId, Standing>>,
     /// A gateway follows these for a request alone. No base chain has told it of them.
     expected: BTreeSet<PartitionId>,
+    /// The sides that have yet to start, since the process lacks a member's charter, as they stood when it saw them.
+    passed_over: BTreeMap<(PartitionId, SetId), (Standing, Birth)>,
     /// That of each base chain's list when it was last read.
     versions: BTreeMap<LedgerId, u64>,
     births: Births,
@@ -79,9 +81,11 @@ impl<H: Hook> Launcher<H> {
 
     /// Starts the sides that a base chain has opened.
     pub fn start_sides(self: &Arc<Self>, ledger: LedgerId, base: &Replica) -> Result<()> {
-        let (version, duties) = (base.app().sides_version(), self.shared.duties());
+        let version = base.app().sides_version();
         if self.sides.lock().versions.insert(ledger, version) != Some(version) {
-            for (partition, epoch) in base.app().sides().into_iter().filter(|side| duties.may_open(side.0)) {
+            // Only now, or the review that follows a growth could be lost.
+            let duties = self.shared.duties();
+            for (partition, epoch) in base.app().sides() {
                 let (mut sides, set) = (self.sides.lock(), SetId { ledger, epoch });
                 let (standing, birth) = match self.validates() {
                     true if !sides.births.has_logged(partition) => {
@@ -90,7 +94,10 @@ impl<H: Hook> Launcher<H> {
                     true => (sides.births.standing(ledger, partition), Birth::Unknown),
                     false => (Standing::Lost, Birth::Unknown),
                 };
-                if let Entry::Vacant(side) = sides.wanted.entry(partition).or_default().entry(set) {
+                let (standing, birth) = sides.passed_over.remove(&(partition, set)).unwrap_or((standing, birth));
+                if !(duties.may_open(partition) && base.app().agrees_on(partition, &duties.network)) {
+                    sides.passed_over.insert((partition, set), (standing, birth));
+                } else if let Entry::Vacant(side) = sides.wanted.entry(partition).or_default().entry(set) {
                     side.insert(standing);
                     self.start(partition, birth)?;
                     self.open_door(partition);
@@ -135,6 +142,16 @@ impl<H: Hook> Launcher<H> {
             std::iter::from_fn(take_news)
                 .try_for_each(|bytes| files::write_file(&path, &bytes, PRIVATE, Existing::Replace))
         });
+    }
+
+    /// Shows other threads the charters that a base chain has decided on.
+    pub fn note_charters(&self, ledger: LedgerId, base: &Replica) {
+        let mut consented = self.shared.consented.lock();
+        let known = consented.entry(ledger).or_default();
+        if known.len() != base.app().charters().len() {
+            *known = base.app().charters().cloned().collect();
+            self.review_sides();
+        }
     }
 
     /// The network has grown, so a side that was passed over may have become known.

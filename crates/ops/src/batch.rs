@@ -94,7 +94,15 @@ impl<'a> Batch<'a> {
         let date_ms = date.map(|(_, date_ms)| date_ms.0);
         let owner = head.author.operator().or_else(|| pulled_ledger(commands));
         let local = owner.is_none_or(|ledger| network.ledgers_of(partition).contains(&ledger));
-        local.then(|| Batch { head, owner, date_ms, signature, signed, place: (network.id(), partition), commands })
+        local.then(|| Batch {
+            head,
+            owner,
+            date_ms,
+            signature,
+            signed,
+            place: (network.domain(partition), partition),
+            commands,
+        })
     }
 
     /// What is signed. Most batches of a block need none, since a later one vouches for them.
@@ -191,7 +199,7 @@ impl BatchSigner {
             }
             count += 1;
         }
-        let digest = digest((self.network.id(), self.partition), &signed);
+        let digest = digest((self.network.domain(self.partition), self.partition), &signed);
         let signature = self.network.scheme().sign(&self.secret, &digest);
         let entry = Entry::Application([&[BATCH_TAG][..], &signature.0, &signed].concat().into());
         self.previous = entry.hash();

@@ -1,4 +1,4 @@
-//! The directory: every addition to a network, with proof that each ledger that was there before has approved it.
+//! The directory: every addition that releases up to 0.3.0 made to a network, with proof that each ledger that was there before has approved it.
 //!
 //! A base chain approves one addition in each place, so one correct ledger keeps the directory from forking. The proofs lead
 //! back to the genesis, so it doesn't matter who hands the directory over.
@@ -83,12 +83,13 @@ impl Proposal {
     pub fn check(&self, network: &Arc<Network>) -> Result<(Arc<Network>, Vec<String>), String> {
         let grown = network.with(self.addition.clone())?;
         for (name, approved) in &self.approvals {
-            let ledger = network.ledger_named(name).ok_or_else(|| format!("there is no ledger {name:.64}"))?;
+            let ledger = network.ledger_named(name).filter(|&ledger| network.charter_id(ledger).is_none());
+            let ledger = ledger.ok_or_else(|| format!("there is no ledger {name:.64}"))?;
             let verdict = self.check_approval(network, ledger, approved);
             verdict.map_err(|problem| format!("the approval of {name} is not valid: {problem}"))?;
         }
         self.addition.check_cards(network.scheme())?;
-        let names = network.ledgers().iter().map(|ledger| &ledger.name);
+        let names = network.listed_ledgers().iter().map(|ledger| &ledger.name);
         Ok((grown, names.filter(|name| !self.approvals.contains_key(*name)).cloned().collect()))
     }
 

@@ -103,6 +103,10 @@ words! {
         NotAllowed,
         /// The ledger, or the account for it, has opened as many partitions as it may.
         TooManyPartitions,
+        /// The ledger knows another ledger by that charter's name or number.
+        RivalCharter,
+        /// A partner has a charter that the ledger has not been given.
+        UnknownCharter,
     }
 
     /// Whose decision makes an outcome final.

@@ -30,7 +30,7 @@ pub enum VerifyError {
     Account,
     #[error("the certificate is signed by validators that had retired before the operation was sent")]
     Retired,
-    #[error("the outcome names a partition that is unknown: a newer directory is needed")]
+    #[error("the outcome names a partition that is unknown: a ledger's charter or a newer directory is needed")]
     UnknownPartition,
     #[error("the directory is not this network's: {0}")]
     Directory(String),

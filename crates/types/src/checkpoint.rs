@@ -25,6 +25,9 @@ pub struct Horizon {
     pub additions: Vec<Hash>,
     /// By name. Nothing is known of a ledger that is left out.
     pub ledgers: BTreeMap<String, Approver>,
+    /// The ids of the charters that the checkpoint's names stand for.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub charters: BTreeMap<String, Hash>,
 }
 
 /// A ledger's present set, and what the ledger had approved beyond the installed additions.
@@ -56,8 +59,20 @@ impl Horizon {
         *self == Horizon::default()
     }
 
-    /// Fails if the network has another addition in the place of one that was installed.
+    /// Records which ledgers the network's chartered names stand for.
+    #[must_use]
+    pub fn with_charters_of(mut self, network: &Network) -> Horizon {
+        self.charters.extend(network.charters().map(|(charter, _)| (charter.ledger.name.clone(), charter.id())));
+        self
+    }
+
+    /// Fails if the network has another addition in the place of one that was installed, or another ledger of a charter's name.
     pub fn check(&self, network: &Network) -> Result<(), String> {
+        for (name, &id) in &self.charters {
+            if network.ledger_named(name).is_some_and(|ledger| network.charter_id(ledger) != Some(id)) {
+                return Err(format!("the checkpoint is of another ledger named {name}"));
+            }
+        }
         let rival = network.additions().iter().zip(&self.additions).find(|(addition, hash)| addition.hash() != **hash);
         rival.map_or(Ok(()), |(addition, _)| {
             Err(format!(
@@ -70,6 +85,7 @@ impl Horizon {
     /// Takes what is later in `other`.
     pub fn advance(&mut self, other: &Horizon) {
         self.additions.extend(other.additions.iter().skip(self.additions.len()));
+        self.charters.extend(other.charters.clone());
         for (name, approver) in &other.ledgers {
             if self.ledgers.get(name).is_none_or(|known| known.epoch <= approver.epoch) {
                 self.ledgers.insert(name.clone(), *approver);

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Identity, LEDGERS_MAX, LEDGERS_PER_PARTITION_MAX, LISTED_MAX, LedgerId, Members, Scheme, SetId, ValidatorSet,
+    CHARTERED_FROM, Identity, LEDGERS_MAX, LEDGERS_PER_PARTITION_MAX, LedgerId, Members, Scheme, SetId, ValidatorSet,
 };
 
 /// Formats 1 and 2 have the same fields and meaning.
@@ -59,7 +59,7 @@ impl Genesis {
         }
         let distinct =
             self.partitions.iter().filter(|p| is_partition(p, self.ledgers.len())).collect::<BTreeSet<_>>().len();
-        if distinct != self.partitions.len() || distinct > usize::from(LISTED_MAX) {
+        if distinct != self.partitions.len() || distinct > usize::from(CHARTERED_FROM) {
             return Err(format!("each partition is listed once, as 1 to {LEDGERS_PER_PARTITION_MAX} ledgers in order"));
         }
         Ok(())

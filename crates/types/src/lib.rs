@@ -4,6 +4,7 @@
 
 mod application;
 mod block;
+mod charter;
 mod checkpoint;
 mod committee;
 mod disk;
@@ -13,6 +14,7 @@ mod handover;
 mod hash;
 mod keys;
 mod lineages;
+mod listed_table;
 mod mac;
 mod manifest;
 pub mod merkle;
@@ -31,6 +33,7 @@ mod workers;
 
 pub use application::*;
 pub use block::*;
+pub use charter::*;
 pub use checkpoint::*;
 pub use committee::*;
 pub use disk::*;
@@ -40,6 +43,7 @@ pub use handover::*;
 pub use hash::*;
 pub use keys::*;
 pub use lineages::*;
+pub use listed_table::*;
 pub use mac::*;
 pub use manifest::Manifest;
 pub use network::*;

@@ -1,4 +1,5 @@
-//! A network's ledgers and partitions: those of its genesis, and those that were added since.
+//! A network's ledgers and partitions, as far as one process knows them: those of its genesis, the additions that releases
+//! up to 0.3.0 made, and the ledgers whose [charters](crate::Charter) it has.
 //!
 //! The list only grows, so an id keeps its meaning. Processes learn of an addition at different times, so executing a block
 //! may rest only on what was known when its own partition began. Opened partitions are on no list: their ids describe them.
@@ -12,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::genesis::{check_cards, is_partition};
 use crate::{
-    Genesis, Hash, LEDGERS_MAX, LEDGERS_PER_PARTITION_MAX, LISTED_MAX, Ledger, LedgerId, Listed, Members, PartitionId,
-    Scheme, ValidatorSet,
+    CHARTERED_FROM, Charter, Genesis, Hash, LEDGERS_MAX, LEDGERS_PER_PARTITION_MAX, Ledger, LedgerId, Listed, Members,
+    PartitionId, Scheme, Source, ValidatorSet,
 };
 
 /// One more partition: the base chain of a new ledger, or a partition that ledgers of the network share.
@@ -42,13 +43,24 @@ impl Addition {
     }
 }
 
-/// A genesis and its additions, whose shapes were checked.
+#[derive(Debug, Clone)]
+struct Chartered {
+    charter: Arc<Charter>,
+    id: Hash,
+    source: Source,
+}
+
+/// A genesis, its additions and some charters, whose shapes were checked.
 #[derive(Debug, Clone)]
 pub struct Network {
-    genesis: Genesis,
+    genesis: Arc<Genesis>,
     id: Hash,
     scheme: Scheme,
     additions: Vec<Arc<Addition>>,
+    charters: BTreeMap<LedgerId, Chartered>,
+    /// Their numbers.
+    chartered: Arc<[LedgerId]>,
+    /// Ascending. The chartered ones come last, and may leave gaps.
     ledgers: Vec<Ledger>,
     ledgers_by_name: BTreeMap<String, LedgerId>,
     /// The listed ones, with their names.
@@ -65,9 +77,11 @@ impl Network {
         genesis.check_shape()?;
         let mut network = Network {
             id: Hash::of("chimera/1/genesis", &genesis),
-            genesis: genesis.clone(),
+            genesis: genesis.clone().into(),
             scheme,
             additions: Vec::new(),
+            charters: BTreeMap::new(),
+            chartered: Arc::default(),
             ledgers: Vec::new(),
             ledgers_by_name: BTreeMap::new(),
             partitions: Vec::new(),
@@ -78,7 +92,8 @@ impl Network {
         Ok(Arc::new(network))
     }
 
-    /// The next addition: a partition of `ledgers`, or else the base chain of a `newcomer`.
+    /// The next addition, as 0.3.0 made it: a partition of `ledgers`, or else the base chain of a `newcomer`.
+    #[cfg(feature = "testing")]
     pub fn propose(
         &self,
         mut ledgers: Vec<LedgerId>,
@@ -94,32 +109,31 @@ impl Network {
     pub fn with(&self, addition: Arc<Addition>) -> Result<Arc<Network>, String> {
         let Addition { previous, partition, ledgers, newcomer, sets } = &*addition;
         if (*previous, *partition) != (self.head(), self.partitions().end)
-            || *partition == PartitionId::listed(LISTED_MAX)
+            || *partition == PartitionId::listed(CHARTERED_FROM)
         {
             return Err("the addition does not follow the network's last one".into());
         }
-        if !sets.iter().map(|set| usize::from(set.id.ledger)).eq(0..self.ledgers.len()) {
+        let count = self.listed_ledgers().len();
+        if !sets.iter().map(|set| usize::from(set.id.ledger)).eq(0..count) {
             return Err("an addition lists the validators of every ledger".into());
         }
         sets.iter().try_for_each(|set| set.check_shape())?;
         let mut next = self.clone();
         if let Some(newcomer) = newcomer {
-            if self.ledger_named(&newcomer.name).is_some() {
-                return Err(format!("the network has a ledger {} already", newcomer.name));
-            }
-            let id = self.ledgers.len() as LedgerId;
-            if self.ledgers.len() == LEDGERS_MAX || *ledgers != [id] {
+            let id = count as LedgerId;
+            if count == LEDGERS_MAX || *ledgers != [id] {
                 return Err(format!("a new ledger comes with its base chain, and there are at most {LEDGERS_MAX}"));
             }
             newcomer.check_shape(id)?;
+            self.check_free(newcomer)?;
             next.push_ledger(newcomer);
         }
-        if !is_partition(ledgers, next.ledgers.len()) {
+        if !is_partition(ledgers, next.listed_ledgers().len()) {
             return Err(format!(
                 "a partition has 1 to {LEDGERS_PER_PARTITION_MAX} of the network's ledgers, each once"
             ));
         }
-        let name = name_of(ledgers, &next.ledgers);
+        let name = next.name_of(ledgers);
         if self.partition_of(ledgers).is_some() {
             return Err(format!("the network has a partition {name} already"));
         }
@@ -128,31 +142,77 @@ impl Network {
         Ok(Arc::new(next))
     }
 
+    /// The network with a chartered ledger. Its cards are for the caller to check.
+    pub fn with_charter(self: &Arc<Network>, charter: &Arc<Charter>, source: Source) -> Result<Arc<Network>, String> {
+        let (number, name) = (charter.number(), &charter.ledger.name);
+        let known = self.charters.get(&number).filter(|known| known.charter == *charter);
+        if known.is_some_and(|known| known.source >= source) {
+            return Ok(self.clone());
+        }
+        let mut next = Network::clone(self);
+        if known.is_none() {
+            charter.check_shape()?;
+            if charter.network != self.id {
+                return Err(format!("the charter of {name} is for another network, {}", charter.network));
+            }
+            self.check_free(&charter.ledger)?;
+            next.push_ledger(&charter.ledger);
+        }
+        next.charters.insert(number, Chartered { charter: charter.clone(), id: charter.id(), source });
+        next.chartered = next.charters.keys().copied().collect();
+        Ok(Arc::new(next))
+    }
+
+    /// The network with charters that the user has given. The cards of those that are new are checked.
+    pub fn accept(self: &Arc<Network>, charters: &[Arc<Charter>]) -> Result<Arc<Network>, String> {
+        charters.iter().try_fold(self.clone(), |network, charter| {
+            let grown = network.with_charter(charter, Source::User)?;
+            if network.charter_id(charter.number()).is_none() {
+                charter.check_cards(self.scheme).map_err(|problem| format!("{}: {problem}", charter.ledger.name))?;
+            }
+            Ok(grown)
+        })
+    }
+
+    fn check_free(&self, Ledger { name, set, .. }: &Ledger) -> Result<(), String> {
+        match self.find_ledger(set.id.ledger) {
+            _ if self.ledger_named(name).is_some() => Err(format!("the network has a ledger {name} already")),
+            Some(other) => Err(format!("{name} has the number {}, which {} has here", set.id.ledger, other.name)),
+            None => Ok(()),
+        }
+    }
+
     fn push_ledger(&mut self, ledger: &Ledger) {
-        self.ledgers_by_name.insert(ledger.name.clone(), self.ledgers.len() as LedgerId);
-        self.ledgers.push(ledger.clone());
+        self.ledgers_by_name.insert(ledger.name.clone(), ledger.set.id.ledger);
+        self.ledgers.insert(self.ledgers.partition_point(|other| other.set.id < ledger.set.id), ledger.clone());
     }
 
     fn push_partition(&mut self, ledgers: &[LedgerId]) {
         let members = Members::new(ledgers).expect("its shape was checked");
         self.by_members.insert(members, self.partitions().end);
-        self.partitions.push((members, name_of(ledgers, &self.ledgers)));
+        self.partitions.push((members, self.name_of(ledgers)));
     }
 
-    /// Without what was added after this partition, or after an opened one's newest ledger, so that all of its replicas
-    /// have the same.
+    /// Without what was added after this partition, or after an opened one's newest ledger, and without others' charters,
+    /// so that all of its replicas have the same.
     pub fn as_of(self: &Arc<Network>, partition: PartitionId) -> Arc<Network> {
-        let last = partition.members().map_or(partition, |members| self.base_chain(members[members.len() - 1]));
-        let count = self.genesis.partitions.len().max(last.index() + 1);
-        if count >= self.partitions.len() {
+        let members = self.ledgers_of(partition);
+        let sources = members.iter().map(|&ledger| self.base_chain(ledger)).chain([partition]);
+        let last = sources.filter_map(PartitionId::number).filter(|&number| number < CHARTERED_FROM).max();
+        let count = self.genesis.partitions.len().max(last.map_or(0, |last| usize::from(last) + 1));
+        if count >= self.partitions.len() && self.chartered.iter().all(|ledger| members.contains(ledger)) {
             return self.clone();
         }
         let mut earlier = Network::clone(self);
-        let later = earlier.additions.split_off(count - self.genesis.partitions.len());
-        earlier.ledgers.truncate(self.ledgers.len() - later.iter().filter(|added| added.newcomer.is_some()).count());
+        earlier.additions.truncate(count - self.genesis.partitions.len());
+        let listed = self.genesis.ledgers.len() + earlier.additions.iter().flat_map(|added| &added.newcomer).count();
+        let stays = |ledger: LedgerId| usize::from(ledger) < listed || members.contains(&ledger);
+        earlier.charters.retain(|&ledger, _| stays(ledger));
+        earlier.chartered = earlier.charters.keys().copied().collect();
+        earlier.ledgers.retain(|ledger| stays(ledger.set.id.ledger));
+        earlier.ledgers_by_name.retain(|_, ledger| stays(*ledger));
         earlier.partitions.truncate(count);
         earlier.by_members.retain(|_, listed| listed.index() < count);
-        earlier.ledgers_by_name.retain(|_, ledger| usize::from(*ledger) < earlier.ledgers.len());
         Arc::new(earlier)
     }
 
@@ -175,25 +235,67 @@ impl Network {
 
     /// The listed partitions. Only base chains know which others have opened.
     pub fn partitions(&self) -> Listed {
-        Listed { start: PartitionId::MIN, end: PartitionId::listed(self.partitions.len() as u16) }
+        let (end, chartered) = (PartitionId::listed(self.partitions.len() as u16), self.chartered.clone());
+        Listed { start: PartitionId::MIN, end, rest: 0..chartered.len(), chartered }
     }
 
     /// If so, no partition can open by itself.
     pub fn lists_every_combination(&self) -> bool {
-        1usize.checked_shl(self.ledgers.len() as u32) == Some(self.partitions.len() + 1)
+        1usize.checked_shl(self.ledgers.len() as u32) == Some(self.partitions().len() + 1)
     }
 
     /// Whether the partition is listed, or could be opened by ledgers of this network.
     pub fn knows(&self, partition: PartitionId) -> bool {
         match partition.members() {
             Some(members) => self.combination(&members).is_some_and(PartitionId::is_opened),
-            None => self.partitions().contains(&partition),
+            None if let Some(ledger) = partition.chartered_ledger() => self.charters.contains_key(&ledger),
+            None => partition.index() < self.partitions.len(),
         }
     }
 
-    /// By id.
+    /// In the order of their ids, which need not be their places here.
     pub fn ledgers(&self) -> &[Ledger] {
         &self.ledgers
+    }
+
+    /// Those of the genesis and its additions, by id.
+    pub fn listed_ledgers(&self) -> &[Ledger] {
+        &self.ledgers[..self.ledgers.len() - self.charters.len()]
+    }
+
+    pub fn ledger_ids(&self) -> impl Iterator<Item = LedgerId> + Clone {
+        self.ledgers.iter().map(|ledger| ledger.set.id.ledger)
+    }
+
+    pub fn find_ledger(&self, id: LedgerId) -> Option<&Ledger> {
+        self.listed_ledgers().get(usize::from(id)).or_else(|| Some(&self.charters.get(&id)?.charter.ledger))
+    }
+
+    /// In the order of their numbers.
+    pub fn charters(&self) -> impl Iterator<Item = (&Arc<Charter>, Source)> {
+        self.charters.values().map(|known| (&known.charter, known.source))
+    }
+
+    pub fn charter_id(&self, ledger: LedgerId) -> Option<Hash> {
+        self.charters.get(&ledger).map(|known| known.id)
+    }
+
+    /// Whether the process knows a ledger only because one of its own allows it.
+    pub fn is_only_a_partner(&self, ledger: LedgerId) -> bool {
+        self.charters.get(&ledger).is_some_and(|known| known.source == Source::Consent)
+    }
+
+    /// The network's name in all that is signed for a partition. It covers the charters of the partition's ledgers, whose
+    /// numbers mean other ledgers elsewhere.
+    pub fn domain(&self, partition: PartitionId) -> Hash {
+        let members = partition.members().or_else(|| Members::new(&[partition.chartered_ledger()?]));
+        let charters = members.into_iter().flatten().filter_map(|&ledger| self.charter_id(ledger));
+        charters.fold(self.id, |domain, charter| Hash::of("chimera/4/domain", &(domain, charter)))
+    }
+
+    /// Any other partition may be waiting for other parties.
+    pub fn began_with(&self, partition: PartitionId) -> bool {
+        partition.number().is_some_and(|number| usize::from(number) < self.genesis.partitions.len())
     }
 
     /// The listed partitions that have this ledger.
@@ -205,6 +307,7 @@ impl Network {
     pub fn may_have(&self, partition: PartitionId, ledger: LedgerId) -> bool {
         match partition.members() {
             Some(members) => members.contains(&ledger),
+            None if let Some(own) = partition.chartered_ledger() => own == ledger,
             None => self.genesis.partitions.get(partition.index()).is_none_or(|ledgers| ledgers.contains(&ledger)),
         }
     }
@@ -232,23 +335,25 @@ impl Network {
 
     /// A ledger's set at the last addition, or else its first.
     pub fn newest_set(&self, ledger: LedgerId) -> &Arc<ValidatorSet> {
-        self.first_set(self.partitions().next_back().expect("there is a base chain"), ledger)
+        self.first_set(PartitionId::listed(self.partitions.len() as u16 - 1), ledger)
     }
 
     /// Panics on an id that isn't from this network, like the other look-ups by id.
     pub fn ledger(&self, id: LedgerId) -> &Ledger {
-        &self.ledgers[usize::from(id)]
+        self.find_ledger(id).expect("the ledger is of this network")
     }
 
     pub fn ledgers_of(&self, partition: PartitionId) -> Members {
-        partition.members().unwrap_or_else(|| self.partitions[partition.index()].0)
+        let chartered = || Members::new(&[partition.chartered_ledger()?]);
+        partition.members().or_else(chartered).unwrap_or_else(|| self.partitions[partition.index()].0)
     }
 
     /// A chain can name a partition of which this process has yet to learn. All serials have the same name.
     pub fn partition_name(&self, partition: PartitionId) -> Cow<'_, str> {
         let name = match partition.members() {
-            Some(members) => {
-                is_partition(&members, self.ledgers.len()).then(|| name_of(&members, &self.ledgers).into())
+            Some(members) => self.has_all(&members).then(|| self.name_of(&members).into()),
+            None if let Some(ledger) = partition.chartered_ledger() => {
+                self.charters.get(&ledger).map(|known| Cow::from(&known.charter.ledger.name))
             }
             None => self.partitions.get(partition.index()).map(|(_, name)| name.into()),
         };
@@ -266,12 +371,15 @@ impl Network {
 
     /// The listed partition of exactly these ledgers, given in ascending order.
     pub fn partition_of(&self, ledgers: &[LedgerId]) -> Option<PartitionId> {
-        self.by_members.get(&Members::new(ledgers)?).copied()
+        match *ledgers {
+            [ledger] if self.charters.contains_key(&ledger) => Some(PartitionId::chartered(ledger)),
+            _ => self.by_members.get(&Members::new(ledgers)?).copied(),
+        }
     }
 
     /// The listed partition of these ledgers, or else the first that they would open.
     pub fn combination(&self, ledgers: &[LedgerId]) -> Option<PartitionId> {
-        let opened = || PartitionId::opened(ledgers, 0).filter(|_| is_partition(ledgers, self.ledgers.len()));
+        let opened = || PartitionId::opened(ledgers, 0).filter(|_| self.has_all(ledgers));
         self.partition_of(ledgers).or_else(opened)
     }
 
@@ -292,17 +400,21 @@ impl Network {
 
     /// What a partition's first blocks name as their parent.
     pub fn origin(&self, partition: PartitionId) -> Hash {
-        Hash::of("chimera/1/origin", &(self.id, partition))
+        Hash::of("chimera/1/origin", &(self.domain(partition), partition))
     }
 
     pub fn round_trip_ms(&self, from: &str, to: &str) -> Option<u32> {
         self.genesis.round_trips_ms.get(from)?.get(to).copied()
     }
-}
 
-/// The names of its ledgers, in alphabetical order.
-fn name_of(partition: &[LedgerId], ledgers: &[Ledger]) -> String {
-    let mut names: Vec<_> = partition.iter().map(|&id| ledgers[usize::from(id)].name.as_str()).collect();
-    names.sort_unstable();
-    names.join("+")
+    fn has_all(&self, ledgers: &[LedgerId]) -> bool {
+        ledgers.iter().all(|&ledger| self.find_ledger(ledger).is_some())
+    }
+
+    /// The names of these ledgers, in alphabetical order.
+    fn name_of(&self, ledgers: &[LedgerId]) -> String {
+        let mut names: Vec<_> = ledgers.iter().map(|&id| self.ledger(id).name.as_str()).collect();
+        names.sort_unstable();
+        names.join("+")
+    }
 }

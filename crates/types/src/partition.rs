@@ -1,6 +1,7 @@
 //! A partition's id describes the partition, so every process understands it without asking anybody.
 //!
-//! A *listed* partition is in the genesis or came with an addition, and its id is its number there. An *opened* one is
+//! A *listed* partition is in the genesis or came with an addition, and its id is its number there. The base chain of a ledger
+//! with a charter is listed too, as 65,280 plus the ledger's number. An *opened* one is
 //! named by its ledgers and a serial, which tells it from earlier partitions of the same ledgers. No table holds those ids,
 //! so an invented one costs nothing, and it says nothing about whether any ledger has opened that partition.
 //!
@@ -10,12 +11,14 @@
 //! | Opened | `0xFFFF`, the count of ledgers as `u8`, the ledgers, the serial as `u64` | `"3+7@0"` |
 
 use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::sync::Arc;
 use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-/// A ledger's position in the network's list.
+/// A ledger's position in the genesis and its additions, or the number that its charter names.
 pub type LedgerId = u8;
 
 pub const LEDGERS_MAX: usize = 255;
@@ -24,6 +27,8 @@ pub const LEDGERS_PER_PARTITION_MAX: usize = 8;
 pub const SERIAL_MAX: u64 = (1 << 56) - 1;
 /// Listed partitions have lower numbers. In their place, this one says that an opened partition follows.
 pub const LISTED_MAX: u16 = u16::MAX;
+/// The numbers from here on are those of chartered ledgers' base chains.
+pub const CHARTERED_FROM: u16 = LISTED_MAX - LEDGERS_MAX as u16;
 
 /// A partition's ledgers, ascending. It is used like a `&[LedgerId]`, but borrows nothing.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,11 +46,15 @@ pub struct PartitionId {
     ordinal: [u8; 7],
 }
 
-/// Consecutive listed partitions.
+/// Consecutive listed partitions, and then chartered ledgers' base chains.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Listed {
     pub start: PartitionId,
     pub end: PartitionId,
+    /// Ascending.
+    pub(crate) chartered: Arc<[LedgerId]>,
+    /// The places in that of those which are left.
+    pub(crate) rest: Range<usize>,
 }
 
 impl Members {
@@ -110,6 +119,16 @@ impl PartitionId {
         PartitionId::new(Members::NONE, number as u64)
     }
 
+    /// The base chain of a ledger that has a charter.
+    pub const fn chartered(ledger: LedgerId) -> PartitionId {
+        PartitionId::listed(CHARTERED_FROM + ledger as u16)
+    }
+
+    /// The ledger, if this is such a base chain.
+    pub fn chartered_ledger(self) -> Option<LedgerId> {
+        self.number()?.checked_sub(CHARTERED_FROM)?.try_into().ok()
+    }
+
     /// `None` unless these are 2 to 8 ledgers in ascending order. Their first partition has serial 0.
     pub fn opened(ledgers: &[LedgerId], serial: u64) -> Option<PartitionId> {
         let members = Members::new(ledgers).filter(|members| members.len() > 1 && serial <= SERIAL_MAX)?;
@@ -125,7 +144,7 @@ impl PartitionId {
         if self.is_opened() { None } else { Some(self.ordinal() as u16) }
     }
 
-    /// A listed partition's place in a table of those. Panics on an opened one.
+    /// The place of a partition of the genesis or an addition in a table of those. Panics on an opened one.
     pub const fn index(self) -> usize {
         self.number().expect("only listed partitions have numbers") as usize
     }
@@ -246,7 +265,10 @@ impl<'de> Deserialize<'de> for PartitionId {
 
 impl Listed {
     pub fn contains(&self, partition: &PartitionId) -> bool {
-        (self.start..self.end).contains(partition)
+        match partition.chartered_ledger() {
+            Some(ledger) => self.chartered[self.rest.clone()].contains(&ledger),
+            None => (self.start..self.end).contains(partition),
+        }
     }
 }
 
@@ -254,18 +276,23 @@ impl Iterator for Listed {
     type Item = PartitionId;
 
     fn next(&mut self) -> Option<PartitionId> {
-        let next = Some(self.start).filter(|&start| start < self.end)?;
-        self.start = PartitionId::listed(next.number()? + 1);
-        Some(next)
+        if self.start >= self.end {
+            return self.rest.next().map(|at| PartitionId::chartered(self.chartered[at]));
+        }
+        let next = PartitionId::listed(self.start.number()? + 1);
+        Some(std::mem::replace(&mut self.start, next))
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {
-        (self.start.index()..self.end.index()).size_hint()
+        (self.start.index()..self.end.index()).chain(self.rest.clone()).size_hint()
     }
 }
 
 impl DoubleEndedIterator for Listed {
     fn next_back(&mut self) -> Option<PartitionId> {
+        if let Some(at) = self.rest.next_back() {
+            return Some(PartitionId::chartered(self.chartered[at]));
+        }
         self.end = PartitionId::listed(self.end.number().filter(|_| self.start < self.end)? - 1);
         Some(self.end)
     }

@@ -71,7 +71,7 @@ impl Statement {
     }
 
     pub fn digest(&self, network: &Network, partition: PartitionId) -> Hash {
-        Hash::of("chimera/1/vote", &(network.id(), partition, self))
+        Hash::of("chimera/1/vote", &(network.domain(partition), partition, self))
     }
 }
 

@@ -46,6 +46,10 @@ impl Knowledge {
         py.detach(|| self.0.adopt(sets)).map_err(raise)
     }
 
+    fn accept(&self, py: Python, charter: &str) -> PyResult<()> {
+        py.detach(|| self.0.accept(charter)).map_err(raise)
+    }
+
     fn trust(&self, py: Python, checkpoint: &str) -> PyResult<()> {
         py.detach(|| self.0.trust(checkpoint)).map_err(raise)
     }

@@ -43,6 +43,7 @@ class _Base:
         gateways: Sequence[str],
         token: str,
         *,
+        charters: Sequence[Json] = (),
         account: str | None = None,
         patience_s: float = 30.0,
         tls: ssl.SSLContext | None = None,
@@ -50,12 +51,16 @@ class _Base:
     ) -> None:
         """`gateways` are base URLs in order of preference. With `account`, certificates must name that account.
 
+        `charters` are those of the ledgers that have joined since the genesis.
+
         No attempt starts later than `patience_s` after the first. `ca_pem`, or the authorities that were loaded into
         `tls`, replace the system's certificate authorities.
         """
         if tls and ca_pem is None:
             ca_pem = "".join(map(ssl.DER_cert_to_PEM_cert, tls.get_ca_certs(binary_form=True)))
         self.verifier = Verifier(genesis)
+        for charter in charters:
+            self.verifier.accept(charter)
         self.read_tokens = ReadTokens(self.verifier)
         # An endless patience has no JSON.
         patience_ms = min(patience_s, threading.TIMEOUT_MAX) * 1e3

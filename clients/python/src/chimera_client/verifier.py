@@ -28,6 +28,11 @@ class Verifier:
         with translated():
             self._knowledge.adopt(json.dumps(sets))
 
+    def accept(self, charter: Json) -> None:
+        """Takes a ledger that has joined by this charter for true. Its source must be trusted, as that of the genesis is."""
+        with translated():
+            self._knowledge.accept(json.dumps(charter))
+
     def trust(self, checkpoint: Json) -> None:
         """Starts from the validator sets in a checkpoint. Nothing verifies them, so its source must be trusted."""
         with translated():

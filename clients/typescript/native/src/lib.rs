@@ -27,6 +27,11 @@ impl Knowledge {
     }
 
     #[napi(catch_unwind)]
+    pub fn accept(&self, charter: String) -> Result<()> {
+        self.inner.accept(&charter).map_err(throw)
+    }
+
+    #[napi(catch_unwind)]
     pub fn trust(&self, checkpoint: String) -> Result<()> {
         self.inner.trust(&checkpoint).map_err(throw)
     }

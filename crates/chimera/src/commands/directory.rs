@@ -1,53 +1,25 @@
-//! `chimera ledger add`, `partition add` and `directory`: proposing an addition to the network, approving and installing it.
+//! `chimera directory`: installing charters, and finishing the additions that releases up to 0.3.0 proposed.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use chimera_gateway::status::{Status, TroubleKind};
-use chimera_localnet::{Localnet, Request};
+use anyhow::{Result, anyhow, ensure};
 use chimera_ops::{Approve, Approved, Directory, Operation, Outcome, Proposal, Reason};
-use chimera_types::{
-    Addition, Card, Ledger, LedgerId, MIN_MARGIN_DEFAULT, Network, PartitionId, SetId, Validator, ValidatorSet,
-};
+use chimera_types::{Addition, Network, PartitionId};
 use serde_json::json;
 
-use super::output::{print_json, printable, show};
-use super::target::{Connection, Operator, Target, random_key};
-use super::validators::parse_weight;
+use super::charters;
+use super::output::{print_json, show};
+use super::target::{Connection, Operator, Target};
 use crate::files::{self, PUBLIC};
-use crate::localnet::Layout;
-use crate::margins::{self, parse_percent};
-use crate::setup::keygen::PublicCard;
-use crate::setup::{directory, genesis};
-use crate::tables::{ledger_named, plain_name};
-
-const START_WAIT_MAX: Duration = Duration::from_secs(60);
-const START_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-#[derive(clap::Subcommand)]
-pub enum LedgerCommand {
-    /// Adds a ledger to a localnet. Elsewhere, writes the proposal for every ledger to approve
-    Add(NewLedger),
-}
-
-#[derive(clap::Subcommand)]
-pub enum PartitionCommand {
-    /// Adds a partition to a localnet. Elsewhere, writes the proposal for every ledger to approve
-    Add {
-        /// Its ledgers, as in ferry+hotel
-        name: String,
-        #[command(flatten)]
-        how: How,
-    },
-}
+use crate::margins;
+use crate::setup::directory;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Shows a proposal, approves it for one ledger, and adds the certificate to the file
+    /// Shows a proposal of 0.3.0 or earlier, approves it for one ledger, and adds the certificate to the file
     Approve {
         #[arg(value_name = "PROPOSAL.json")]
         file: PathBuf,
@@ -60,9 +32,9 @@ pub enum Command {
         #[command(flatten)]
         by: Operator,
     },
-    /// Verifies additions and writes them to directory.json beside the genesis, where running processes find them
+    /// Checks charters and additions, and writes them beside the genesis, where running processes find them
     Install {
-        /// Copies of a proposal that have every approval between them, or a directory [default: the gateway's]
+        /// Charters, copies of a proposal that have every approval between them, or a directory [default: the gateway's directory]
         #[arg(value_name = "FILE")]
         files: Vec<PathBuf>,
         #[command(flatten)]
@@ -70,71 +42,18 @@ pub enum Command {
     },
 }
 
-#[derive(clap::Args)]
-pub struct NewLedger {
-    name: String,
-    /// On a localnet a new name gets keys, an empty disk and a process
-    #[arg(value_name = "VALIDATOR=WEIGHT", value_parser = parse_weight, required = true)]
-    weights: Vec<(String, u32)>,
-    /// A card, or a folder of them: the operator's, new validators', and those of the accounts to admit
-    #[arg(long, value_name = "PATH")]
-    cards: Vec<PathBuf>,
-    /// On a localnet, where new validators run [default: the region with the fewest]
-    #[arg(long, requires = "dir")]
-    region: Option<String>,
-    /// The margin below which this ledger isn't connected to another [default: 10]
-    #[arg(long, value_name = "PERCENT", value_parser = parse_percent)]
-    min_margin: Option<u32>,
-    /// Refuses bundles with a ledger that this one isn't connected to
-    #[arg(long)]
-    require_overlap: bool,
-    #[command(flatten)]
-    how: How,
-}
-
-#[derive(clap::Args)]
-pub struct How {
-    /// Where the proposal goes [default: NAME.proposal.json]
-    #[arg(long, value_name = "FILE", conflicts_with = "dir")]
-    out: Option<PathBuf>,
-    /// The output of `chimera validators history` for a ledger that the gateway doesn't follow
-    #[arg(long, value_name = "FILE")]
-    sets: Vec<PathBuf>,
-    #[command(flatten)]
-    target: Target,
-}
-
-/// A proposal in the making.
-struct Draft<'a> {
-    how: &'a How,
-    connection: Connection,
-    /// Each ledger's present validators.
-    sets: Vec<Arc<ValidatorSet>>,
-    /// A localnet's additions take turns.
-    _turn: Option<std::fs::File>,
-}
-
-pub async fn ledger(LedgerCommand::Add(new): LedgerCommand) -> Result<ExitCode> {
-    let draft = Draft::begin(&new.how).await?;
-    let newcomer = new.ledger(&draft)?;
-    draft.finish(Vec::new(), Some(newcomer)).await
-}
-
-pub async fn partition(PartitionCommand::Add { name, how }: PartitionCommand) -> Result<ExitCode> {
-    let draft = Draft::begin(&how).await?;
-    let ledgers = name.split('+').map(|name| ledger_named(&draft.connection.network, name));
-    let ledgers = ledgers.collect::<Result<_>>()?;
-    draft.finish(ledgers, None).await
-}
-
 pub async fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Approve { file, dry_run, replace, by } => {
             let (connection, ledger, key) = by.connect().await?;
+            let has_charter = connection.network.charter_id(connection.ledger(&ledger)?.0).is_some();
+            ensure!(!has_charter, "{ledger} has joined with a charter, so no addition needs its approval");
             let (mut proposal, json): (Proposal, _) = (files::read_json(&file)?, by.target.json);
             let network = network_before(&connection.network, &proposal.addition);
             let (grown, _) = proposal.check(&network).map_err(|problem| anyhow!("{}: {problem}", file.display()))?;
-            ensure_keys_are_live(&connection, &proposal.addition).await?;
+            if let Some(newcomer) = &proposal.addition.newcomer {
+                charters::ensure_keys_are_live(&connection, newcomer, &proposal.addition.sets).await?;
+            }
             if !json {
                 describe(&grown);
             }
@@ -151,173 +70,25 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             report(&network, &proposal, &file, json)
         }
         Command::Install { files, target } => {
-            let offered = match files.is_empty() {
-                true => target.connect().await?.client.get::<Directory>("/v1/directory").await?,
+            let (offered, charters) = match files.is_empty() {
+                true => (target.connect().await?.client.get::<Directory>("/v1/directory").await?, Vec::new()),
                 false => directory::gather(&files)?,
             };
             let genesis = target.genesis()?;
-            let network = directory::install(&genesis, offered, target.checkpoint.as_deref())?;
-            let names: Vec<_> =
-                network.additions().iter().map(|added| network.partition_name(added.partition)).collect();
-            let path = chimera_node::directory_path(&genesis);
-            match target.json {
-                true => print_json(&json!({ "directory": path, "additions": names }))?,
-                false if names.is_empty() => println!("Nothing has been added to the network."),
-                false => println!("{} adds {} to the genesis.", path.display(), names.join(", ")),
+            let network = directory::install(&genesis, offered, &charters, target.checkpoint.as_deref())?;
+            let added = network.partitions().filter(|&partition| !network.began_with(partition));
+            let names = Vec::from_iter(added.map(|partition| network.partition_name(partition)));
+            if target.json {
+                print_json(&json!({ "directory": chimera_node::directory_path(&genesis), "additions": names }))?;
+            } else if names.is_empty() {
+                println!("Nothing has been added to the network.");
+            } else {
+                charters.iter().for_each(|charter| charters::describe(charter));
+                println!("The files beside {} add {} to it.", genesis.display(), names.join(", "));
             }
             Ok(ExitCode::SUCCESS)
         }
     }
-}
-
-impl NewLedger {
-    fn ledger(&self, draft: &Draft) -> Result<Ledger> {
-        let (name, network) = (self.name.to_lowercase(), &draft.connection.network);
-        let id = LedgerId::try_from(network.ledgers().len())?;
-        Ledger::check_name(&name).map_err(anyhow::Error::msg)?;
-        ensure!(network.ledger_named(&name).is_none(), "the network has a ledger {name} already");
-        for (nth, (validator, weight)) in self.weights.iter().enumerate() {
-            ensure!(*weight > 0, "{} has no weight", plain_name(validator)?);
-            ensure!(self.weights[..nth].iter().all(|(other, _)| other != validator), "{validator} is named twice");
-        }
-        let mut cards = genesis::read_cards(&self.cards)?;
-        if let Some(dir) = &self.how.target.dir {
-            cards.extend(Layout(dir.clone()).cards_for_ledger(&name)?);
-        }
-        let Some(&PublicCard::Operator { identity: operator, .. }) = cards.get(&format!("{name}.operator")) else {
-            bail!("--cards has no card for the operator of {name}; it makes one with `chimera keygen operator {name}`");
-        };
-        let validator = |(name, weight): &(String, u32)| {
-            let card = match cards.get(name) {
-                Some(PublicCard::Validator(card)) => Card::clone(card),
-                _ => self.card_of(name, draft)?,
-            };
-            Ok(Validator { card, weight: *weight })
-        };
-        let set = ValidatorSet {
-            id: SetId { ledger: id, epoch: 0 },
-            validators: self.weights.iter().map(validator).collect::<Result<_>>()?,
-            min_margin: self.min_margin.unwrap_or(MIN_MARGIN_DEFAULT),
-            require_overlap: self.require_overlap,
-        };
-        Ok(Ledger { name, operator, accounts: genesis::accounts(&cards), set: set.into() })
-    }
-
-    /// That of another ledger's validator, or one that the localnet makes.
-    fn card_of(&self, name: &str, draft: &Draft) -> Result<Card> {
-        let cards = draft.sets.iter().flat_map(|set| &set.validators).map(|validator| &validator.card);
-        let known: Vec<_> = cards.filter(|card| card.name == name).collect();
-        match (known.first(), &self.how.target.dir) {
-            (Some(&card), _) if known.iter().all(|other| *other == card) => Ok(card.clone()),
-            (Some(_), _) => bail!("{name} has several cards: choose with --cards"),
-            (None, Some(dir)) => Localnet::open(dir)?.add_validator(name, self.region.as_deref()),
-            (None, None) => bail!("{name} is new: give its card with --cards"),
-        }
-    }
-}
-
-impl Draft<'_> {
-    async fn begin(how: &How) -> Result<Draft<'_>> {
-        let _turn = how.target.dir.as_ref().map(|_| files::lock(&how.target.genesis()?)).transpose()?;
-        let connection = how.target.connect().await?;
-        for file in &how.sets {
-            connection.client.verifier().adopt(&files::read_json(file)?).with_context(|| file.display().to_string())?;
-        }
-        let status = connection.status_with(|partition| connection.is_base_chain(partition)).await?;
-        let (network, mut sets) = (&connection.network, Vec::new());
-        for ledger in network.ledgers().iter().map(|ledger| ledger.set.id.ledger) {
-            let given = connection.client.verifier().sets(network.base_chain(ledger));
-            let seen = connection.sets_with(ledger, &status).await?;
-            let known =
-                seen.iter().chain([&*given]).map(|sets| sets.latest(ledger)).chain([network.newest_set(ledger)]);
-            sets.extend(known.max_by_key(|set| set.id).cloned());
-        }
-        Ok(Draft { how, connection, sets, _turn })
-    }
-
-    async fn finish(&self, ledgers: Vec<LedgerId>, newcomer: Option<Ledger>) -> Result<ExitCode> {
-        let (network, json) = (&self.connection.network, self.how.target.json);
-        let mut proposal = Proposal::new(network.propose(ledgers, newcomer, self.sets.clone()));
-        let (grown, approvers) = proposal.check(network).map_err(anyhow::Error::msg)?;
-        let name = grown.partition_name(proposal.addition.partition);
-        ensure_keys_are_live(&self.connection, &proposal.addition).await?;
-        if !json {
-            describe(&grown);
-        }
-        let Some(dir) = &self.how.target.dir else {
-            let file = self.how.out.clone().unwrap_or_else(|| format!("{name}.proposal.json").into());
-            files::create(&file, &files::json_text(&proposal)?, PUBLIC)?;
-            return report(network, &proposal, &file, json);
-        };
-        // One party runs every ledger here, so an earlier proposal that got no further is its own to give up.
-        for ledger in &approvers {
-            if let Some(outcome) = approve(&self.connection, &mut proposal, ledger, random_key()?, true).await? {
-                return refusal(&outcome, json);
-            }
-        }
-        files::replace(&Layout(dir.clone()).proposal(), &files::json_text(&proposal)?, PUBLIC)?;
-        Localnet::open(dir)?.ask(Request::InstallProposal)?;
-        let is_ready = self.await_start(&name).await?;
-        match (json, is_ready) {
-            (true, _) => print_json(&json!({ "partition": name, "ready": is_ready }))?,
-            (false, true) => println!("Added {name}. It is ready for stock and bookings."),
-            (false, false) => println!("Added {name}, which has yet to start. `chimera status` shows what it lacks."),
-        }
-        Ok(ExitCode::SUCCESS)
-    }
-
-    /// Whether each gateway that answers was ready for the partition in time, with the ledgers' policies there.
-    async fn await_start(&self, partition: &str) -> Result<bool> {
-        let serves = |status: &Status| {
-            let concerns = |name: Option<&str>| name == Some(partition);
-            status.partitions.iter().any(|seen| seen.name == partition && seen.ready)
-                && !status
-                    .troubles
-                    .iter()
-                    .any(|t| t.kind == TroubleKind::NotAdmitted && concerns(t.partition.as_deref()))
-                && status.moves.iter().all(|open| open.to != partition)
-        };
-        let deadline = Instant::now() + START_WAIT_MAX;
-        for url in self.connection.urls() {
-            let probe = self.connection.probe(url)?;
-            while probe.get::<Status>("/v1/status").await.is_ok_and(|status| !serves(&status)) {
-                if Instant::now() >= deadline {
-                    return Ok(false);
-                }
-                tokio::time::sleep(START_POLL_INTERVAL).await;
-            }
-        }
-        Ok(true)
-    }
-}
-
-/// Fails if a new ledger would start with a card that the network has given up, as far as the gateway's base chains tell.
-/// Such a ledger might never start, and every later addition would need its approval.
-async fn ensure_keys_are_live(connection: &Connection, addition: &Addition) -> Result<()> {
-    let Some(newcomer) = &addition.newcomer else { return Ok(()) };
-    let is_present = |card: &&Card| addition.sets.iter().flat_map(|set| &set.validators).any(|v| v.card == **card);
-    let strangers: Vec<_> = newcomer.set.validators.iter().map(|v| &v.card).filter(|card| !is_present(card)).collect();
-    let status = connection.status_with(|partition| connection.is_base_chain(partition)).await?;
-    let (network, mut stale) = (&connection.network, None);
-    for present in &addition.sets {
-        let (ledger, base) = (present.id.ledger, network.base_chain(present.id.ledger));
-        let mut note = |set: &ValidatorSet| {
-            let known = strangers.iter().find(|card| set.id <= present.id && set.weight_of(&card.identity) > 0);
-            stale = stale.or(known.map(|card| (&card.name, ledger)));
-        };
-        [network.first_set(base, ledger), network.newest_set(ledger), present].into_iter().for_each(|set| note(set));
-        if !strangers.is_empty() && status.partitions.iter().any(|seen| seen.name == network.partition_name(base)) {
-            connection.client.read_history(base, |handover| note(&handover.set)).await?;
-        }
-    }
-    let Some((name, ledger)) = stale else { return Ok(()) };
-    bail!(
-        "the card of {} is one that {} has replaced or removed, so {} might never start. Make the proposal with a \
-         present card, or with none for a validator of another ledger",
-        printable(name),
-        network.ledger(ledger).name,
-        newcomer.name
-    )
 }
 
 /// An approval that was given up still verifies. If the others install that addition, the ledger has to approve it again.
@@ -371,7 +142,7 @@ fn refusal(outcome: &Outcome, json: bool) -> Result<ExitCode> {
     match outcome.reason.filter(|_| !json) {
         Some(Reason::ValidatorsChanged) => {
             println!(
-                "The proposal names other validators than the ledger has now. Make it anew, or if it is installed, give --replace."
+                "The proposal names other validators than the ledger has now. If it is installed, give --replace. Otherwise drop it."
             )
         }
         Some(Reason::RivalAddition) => println!(
@@ -388,13 +159,7 @@ fn describe(network: &Network) {
     let Some(addition) = network.additions().last() else { return };
     let kind = if addition.newcomer.is_some() { "ledger" } else { "partition" };
     println!("Proposal {} adds the {kind} {}.", addition.hash(), network.partition_name(addition.partition));
-    if let Some(Ledger { operator, accounts, set, .. }) = &addition.newcomer {
-        println!("  operator {operator}");
-        accounts.iter().for_each(|(name, key)| println!("  account {}: {key}", printable(name)));
-        for Validator { card: Card { name, address, identity, .. }, weight } in &set.validators {
-            println!("  validator {}, weight {weight}, at {}: {identity}", printable(name), printable(address));
-        }
-    }
+    addition.newcomer.iter().for_each(charters::describe_keys);
     let sets: Vec<_> =
         network.ledgers().iter().map(|ledger| network.newest_set(ledger.set.id.ledger).clone()).collect();
     let is_member = |name: &String| network.ledger_named(name).is_some_and(|id| addition.ledgers.contains(&id));

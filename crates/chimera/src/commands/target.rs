@@ -34,7 +34,7 @@ pub struct Target {
     pub dir: Option<PathBuf>,
     /// A gateway. With several, a request moves on when one fails
     #[arg(long, env = URL_VARIABLE, value_delimiter = ',')]
-    url: Vec<String>,
+    pub url: Vec<String>,
     /// The genesis that certificates are verified against
     #[arg(long, env = "CHIMERA_GENESIS", value_name = "FILE")]
     genesis: Option<PathBuf>,

@@ -42,8 +42,8 @@ impl Layout {
         self.keys().join(format!("{party}.tokens.toml"))
     }
 
-    pub fn proposal(&self) -> PathBuf {
-        self.0.join("proposal.json")
+    pub fn charter(&self) -> PathBuf {
+        self.0.join("charter.json")
     }
 
     /// Those of the marketplaces, and of a new ledger's operator, whose key is made if need be.
@@ -289,16 +289,15 @@ impl Site {
         Ok(member)
     }
 
-    /// Installs the layout's proposal. Returns a new ledger's archive and its operator's own gateway, if the others have such.
+    /// Installs the layout's charter. Returns the new ledger's archive and its operator's own gateway, if the others have such.
     pub fn grow(&mut self) -> Result<Vec<Member>> {
-        let offered = directory::gather(&[self.layout.proposal()])?;
-        let grown = offered.extend(&self.network).map_err(anyhow::Error::msg)?;
-        let newcomer = grown.ledgers().get(self.network.ledgers().len()).map(|ledger| ledger.name.clone());
-        // Processes read their configs again when they find the addition, so those come first.
-        newcomer.iter().try_for_each(|ledger| self.name_in_configs(ledger))?;
-        self.network = directory::install(&self.layout.genesis(), offered, None)?;
-        files::remove(&self.layout.proposal())?;
-        let Some(ledger) = newcomer else { return Ok(Vec::new()) };
+        let (none, charters) = directory::gather(&[self.layout.charter()])?;
+        self.network.accept(&charters).map_err(anyhow::Error::msg)?;
+        let ledger = charters.first().context("that is no charter")?.ledger.name.clone();
+        // Processes read their configs again when they find the charter, so those come first.
+        self.name_in_configs(&ledger)?;
+        self.network = directory::install(&self.layout.genesis(), none, &charters, None)?;
+        files::remove(&self.layout.charter())?;
         let has_archives = self.plan.members.iter().any(|member| member.archive.is_some());
         let mut added = if has_archives { self.add_archives()? } else { Vec::new() };
         let token = tokens::add(&self.layout.tokens(), Some(&ledger))?;

@@ -98,7 +98,9 @@ impl Supervisor {
 
     fn learn_sets(&mut self, seen: Vec<Arc<ValidatorSet>>) {
         for set in seen {
-            if let Some(known) = self.sets.get_mut(usize::from(set.id.ledger)).filter(|known| known.id < set.id) {
+            if let Some(known) =
+                self.sets.iter_mut().find(|known| known.id.ledger == set.id.ledger && known.id < set.id)
+            {
                 *known = set;
             }
         }
@@ -139,7 +141,7 @@ impl Supervisor {
     pub async fn supervise(&mut self, restart: bool) -> Result<()> {
         let (connection, (sender, mut seen)) = (Connection::to_localnet(&self.manifest)?, mpsc::channel(1));
         let gateways = connection.urls().iter().map(|url| connection.probe(url)).collect::<Result<_>>()?;
-        tokio::spawn(follow_sets(gateways, sender));
+        tokio::spawn(follow_sets(gateways, self.manifest.genesis.clone(), sender));
         let mut poll = tokio::time::interval(POLL_INTERVAL);
         loop {
             tokio::select! {
@@ -182,7 +184,7 @@ impl Supervisor {
     pub fn obey(&mut self, request: Request) -> Result<Option<Card>> {
         match request {
             Request::AddValidator { name, region } => return self.add_validator(&name, region.as_deref()).map(Some),
-            Request::InstallProposal => self.grow()?,
+            Request::InstallCharter => self.grow()?,
             Request::Cut(names) => self.site.cut(&names)?,
             Request::Kill(name) => self.process(&name)?.kill(),
             Request::Start(name) => self.process(&name)?.start()?,
@@ -213,7 +215,9 @@ impl Supervisor {
 
     fn grow(&mut self) -> Result<()> {
         let newcomers = self.site.grow()?;
-        self.sets.extend(self.site.network.ledgers()[self.sets.len()..].iter().map(|ledger| ledger.set.clone()));
+        let first = self.site.network.ledgers().iter().map(|ledger| ledger.set.clone()).collect();
+        let known = std::mem::replace(&mut self.sets, first);
+        self.learn_sets(known);
         self.manifest.operator_tokens = operator_tokens(tokens::read(&self.site.layout.tokens())?);
         newcomers.iter().try_for_each(|member| self.launch(member))?;
         self.manifest = self.current_manifest();
@@ -300,9 +304,12 @@ async fn base_chain_sets(gateway: &Client) -> Vec<Arc<ValidatorSet>> {
 }
 
 /// Anyone with an operator's token can change the validators, so the supervisor asks each gateway in turn.
-async fn follow_sets(gateways: Vec<Client>, seen: mpsc::Sender<Vec<Arc<ValidatorSet>>>) {
+async fn follow_sets(gateways: Vec<Client>, genesis: std::path::PathBuf, seen: mpsc::Sender<Vec<Arc<ValidatorSet>>>) {
     for gateway in gateways.iter().cycle() {
         tokio::time::sleep(SETS_POLL_INTERVAL).await;
+        for charter in chimera_node::read_charters(&chimera_node::charters_path(&genesis)).unwrap_or_default() {
+            gateway.verifier().accept(Arc::unwrap_or_clone(charter)).ok();
+        }
         if seen.send(base_chain_sets(gateway).await).await.is_err() {
             return;
         }

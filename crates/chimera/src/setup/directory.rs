@@ -1,23 +1,28 @@
-//! Writing `directory.json`, which only ever grows.
+//! Writing `charters.json` and `directory.json`, which only ever grow.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
-use chimera_node::{directory_path, read_checkpoint, read_directory, read_genesis};
+use chimera_node::{charters_path, directory_path, read_checkpoint, read_directory, read_genesis};
 use chimera_ops::{Directory, Proposal};
-use chimera_types::Network;
+use chimera_types::{Charter, Network};
 use serde_json::{Map, Value};
 
 use crate::files::{self, PUBLIC};
 
-/// Reads proposals and directories. Copies of one proposal pool their approvals.
-pub fn gather(paths: &[PathBuf]) -> Result<Directory> {
-    let mut gathered = BTreeMap::<_, Arc<Proposal>>::new();
+/// Reads charters, proposals and directories. Copies of one proposal pool their approvals.
+pub fn gather(paths: &[PathBuf]) -> Result<(Directory, Vec<Arc<Charter>>)> {
+    let (mut gathered, mut charters) = (BTreeMap::<_, Arc<Proposal>>::new(), Vec::new());
     for path in paths {
         let text = files::read_text(path)?;
-        let proposals = match files::parse_json::<Map<String, Value>>(&text, path)?.contains_key("additions") {
+        let fields = files::parse_json::<Map<String, Value>>(&text, path)?;
+        if fields.contains_key("ledger") {
+            charters.push(files::parse_json(&text, path)?);
+            continue;
+        }
+        let proposals = match fields.contains_key("additions") {
             true => files::parse_json::<Directory>(&text, path)?.additions,
             false => vec![files::parse_json(&text, path)?],
         };
@@ -27,16 +32,21 @@ pub fn gather(paths: &[PathBuf]) -> Result<Directory> {
             Arc::make_mut(known).approvals.extend(proposal.approvals.clone());
         }
     }
-    Ok(Directory { additions: gathered.into_values().collect() })
+    Ok((Directory { additions: gathered.into_values().collect() }, charters))
 }
 
-/// Verifies the additions that the directory beside `genesis` lacks, and appends them.
-pub fn install(genesis: &Path, offered: Directory, checkpoint: Option<&Path>) -> Result<Arc<Network>> {
+/// Checks the additions and charters that the files beside `genesis` lack, and appends them.
+pub fn install(
+    genesis: &Path,
+    offered: Directory,
+    charters: &[Arc<Charter>],
+    checkpoint: Option<&Path>,
+) -> Result<Arc<Network>> {
     let (path, _turn) = (directory_path(genesis), files::lock(genesis.with_file_name(".").as_path())?);
     let mut directory = read_directory(&path)?;
     let known = chimera_node::extend_network(&read_genesis(genesis)?, genesis)?;
     let refusal = |problem| anyhow!("nothing was installed: {problem}");
-    let grown = offered.extend(&known).map_err(refusal)?;
+    let grown = offered.extend(&known).and_then(|grown| grown.accept(charters)).map_err(refusal)?;
     if let Some(path) = checkpoint {
         offered
             .check_within(&read_checkpoint(path, &known)?.directory, &grown, known.additions().len())
@@ -44,8 +54,12 @@ pub fn install(genesis: &Path, offered: Directory, checkpoint: Option<&Path>) ->
     }
     let is_new = |proposal: &Arc<Proposal>| !known.partitions().contains(&proposal.addition.partition);
     directory.additions.extend(offered.additions.into_iter().filter(is_new));
-    if grown.partitions() != known.partitions() {
+    if grown.head() != known.head() {
         files::replace(&path, &files::json_text(&directory)?, PUBLIC)?;
+    }
+    if grown.charters().count() > known.charters().count() {
+        let all = Vec::from_iter(grown.charters().map(|(charter, _)| charter));
+        files::replace(&charters_path(genesis), &files::json_text(&all)?, PUBLIC)?;
     }
     Ok(grown)
 }

@@ -10,7 +10,7 @@ const RETIRED: &str = "had retired before the checkpoint";
 
 fn approve(site: &Site, name: &str) {
     site.local(&format!("keygen operator {name}")).ok();
-    site.run("account", &format!("ledger add {name} a=1 --cards {name}.operator.card.json")).ok();
+    site.propose("account", &format!("ledger add {name} a=1 --cards {name}.operator.card.json")).ok();
     approve_by_all(site, &format!("{name}.proposal.json"), &["hotel", "rail"], "");
 }
 

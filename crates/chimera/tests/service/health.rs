@@ -134,7 +134,7 @@ fn two_validators_with_one_key_are_named() {
 fn a_partition_that_validators_have_yet_to_install_costs_no_ledger_its_quorum() {
     let mut site = Site::up(&["a"]);
     site.local("keygen operator ferry").ok();
-    site.run("account", "ledger add ferry a=1 --cards ferry.operator.card.json").ok();
+    site.propose("account", "ledger add ferry a=1 --cards ferry.operator.card.json").ok();
     let add = |site: &Site, name: &str, ledgers: &[&str], genesis: &str| {
         for ledger in ledgers {
             site.run(ledger, &format!("directory approve {name}.proposal.json --ledger {ledger}")).ok();
@@ -153,7 +153,7 @@ fn a_partition_that_validators_have_yet_to_install_costs_no_ledger_its_quorum() 
     site.write("../ferry.token", site.local("token add --file tokens.toml --operator ferry").ok().out);
     site.start(GATEWAY);
     site.await_ready(GATEWAY);
-    site.run("ferry", "partition add ferry+hotel").ok();
+    site.propose("ferry", "partition add ferry+hotel").ok();
     add(&site, "ferry+hotel", &["ferry", "hotel", "rail"], "own/genesis.json");
 
     eventually("the status has the partition, and every quorum", || {

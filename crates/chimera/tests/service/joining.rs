@@ -1,12 +1,14 @@
-//! A ledger joins a network whose parties each use their own key, and pass files between them.
+//! Additions that 0.3.0 proposed, in a network whose parties each use their own key, and pass files between them.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 
+use chimera_ops::Proposal;
+use chimera_types::{Addition, Charter, LedgerId};
 use serde_json::{Value, json};
 
-use crate::common::eventually;
+use crate::common::{Ran, eventually};
 use crate::site::*;
 
 pub fn approve_by_all(site: &Site, file: &str, ledgers: &[&str], flags: &str) {
@@ -20,6 +22,35 @@ pub fn install(site: &Site, files: &str) -> crate::common::Ran {
 }
 
 impl Site {
+    /// Writes the proposal that `ledger add` or `partition add` wrote in 0.3.0.
+    pub fn propose(&self, role: &str, command: &str) -> Ran {
+        let (command, out) = command.split_once(" --out ").map_or((command, None), |(rest, out)| (rest, Some(out)));
+        let (name, network) =
+            (command.split(' ').nth(2).unwrap(), chimera_node::read_network(&self.path("genesis.json")).unwrap());
+        let out = out.map_or(format!("{name}.proposal.json"), Into::into);
+        let (mut ledgers, mut newcomer) =
+            (Vec::from_iter(name.split('+').flat_map(|one| network.ledger_named(one))), None);
+        if command.starts_with("ledger") {
+            ledgers = vec![network.ledgers().len() as LedgerId];
+            let ran = self.run(role, &format!("{command} --number {} --out {out}", ledgers[0]));
+            let Ok(Charter { ledger, .. }) = serde_json::from_str(&self.read(&out)) else { return ran };
+            newcomer = Some(ledger);
+        }
+        ledgers.sort_unstable();
+        let ran = self.run(role, "status --json");
+        let shown = ran.json()["ledgers"].clone();
+        let present = |ledger: LedgerId| {
+            let seen = shown.as_array()?.iter().find(|one| one["name"] == network.ledger(ledger).name)?;
+            serde_json::from_value(seen["set"].clone()).ok()
+        };
+        let sets =
+            network.ledger_ids().map(|id| present(id).unwrap_or_else(|| network.newest_set(id).clone())).collect();
+        let addition =
+            Addition { previous: network.head(), partition: network.partitions().end, ledgers, newcomer, sets };
+        self.write(&out, json!(Proposal::new(addition)).to_string());
+        ran
+    }
+
     /// The gateway takes ferry's token only once it has read the new directory.
     pub fn await_ferry(&self) {
         self.await_ready("f");
@@ -40,14 +71,16 @@ fn a_ledger_joins_once_every_ledger_has_approved() {
     site.configure_validator("f", "ferry");
     let propose = |site: &Site, ledger: &str, out: &str| {
         let cards = format!("--cards f.card.json --cards {ledger}.operator.card.json");
-        site.run("account", &format!("ledger add {ledger} f=1 a=1 {cards} --out {out}")).ok();
+        site.propose("account", &format!("ledger add {ledger} f=1 a=1 {cards} --out {out}")).ok();
     };
-    site.run("account", "ledger add ferry f=1 --cards f.card.json").fails_with("no card for the operator of ferry");
+    site.propose("account", "ledger add ferry f=1 --cards f.card.json").fails_with("no card for the operator of ferry");
 
     // A proposal with retired validators is refused.
     propose(&site, "ferry", "stale.json");
     site.run("hotel", "validators set --ledger hotel a=2").ok();
-    assert!(site.run("hotel", "directory approve stale.json --ledger hotel").exits(3).out.contains("Make it anew"));
+    assert!(
+        site.run("hotel", "directory approve stale.json --ledger hotel").exits(3).out.contains("Otherwise drop it")
+    );
 
     // Two ledgers try to join at once, and each gets one approval.
     propose(&site, "ferry", "ferry.json");
@@ -80,7 +113,7 @@ fn a_ledger_joins_once_every_ledger_has_approved() {
     site.book("meanwhile");
     site.run("ferry", "account admit marketplace --ledger ferry --card ../keys/marketplace.account.card.json").ok();
 
-    site.run("ferry", "partition add ferry+hotel").ok();
+    site.propose("ferry", "partition add ferry+hotel").ok();
     approve_by_all(&site, "ferry+hotel.proposal.json", &["ferry", "hotel", "rail"], "");
     install(&site, "ferry+hotel.proposal.json").ok();
     site.await_log(GATEWAY, "ferry+hotel");
@@ -108,7 +141,7 @@ fn site_with_ferry() -> Site {
     site.local("keygen operator ferry").ok();
     site.configure_validator("f", "ferry");
     let cards = ["f", "ferry.operator", "../keys/marketplace.account"].map(|of| format!("--cards {of}.card.json"));
-    site.run("account", &format!("ledger add ferry f=1 {}", cards.join(" "))).ok();
+    site.propose("account", &format!("ledger add ferry f=1 {}", cards.join(" "))).ok();
     approve_by_all(&site, "ferry.proposal.json", &["hotel", "rail"], "");
     site.give_the_gateway_ferrys_key();
     install(&site, "ferry.proposal.json").ok();
@@ -124,7 +157,7 @@ fn site_with_abandoned_partition() -> Site {
     let site = site_with_ferry();
     ["ferry+hotel", "ferry+rail"]
         .iter()
-        .for_each(|name| drop(site.run("ferry", &format!("partition add {name}")).ok()));
+        .for_each(|name| drop(site.propose("ferry", &format!("partition add {name}")).ok()));
     let (first, rival) = ("ferry+hotel.proposal.json", "ferry+rail.proposal.json");
     approve_by_all(&site, first, &["hotel"], "");
     approve_by_all(&site, rival, &["hotel"], " --replace");
@@ -183,7 +216,7 @@ fn it_can_do_so_after_a_change_of_its_validators_too() {
 #[test]
 fn it_can_do_so_after_a_later_addition_too() {
     let site = site_with_abandoned_partition();
-    site.run("ferry", "partition add ferry+rail --out later.json").ok();
+    site.propose("ferry", "partition add ferry+rail --out later.json").ok();
     approve_by_all(&site, "later.json", &["ferry", "hotel", "rail"], " --replace");
     install(&site, "later.json").ok();
     site.run("hotel", "directory approve ferry+hotel.proposal.json --ledger hotel --replace").ok();
@@ -230,7 +263,7 @@ fn a_gateway_that_lacks_an_added_partition_gives_no_answer_for_all_partitions() 
     site.write("gateway.gateway.toml", site.read("gateway.gateway.toml").replace("genesis.json", "late/genesis.json"));
     site.start(GATEWAY);
     site.await_ready(GATEWAY);
-    site.run("ferry", "partition add ferry+hotel").ok();
+    site.propose("ferry", "partition add ferry+hotel").ok();
     approve_by_all(&site, "ferry+hotel.proposal.json", &["ferry", "hotel", "rail"], "");
     let counts_elsewhere = || {
         let page = site.run("account", "search home --ledger hotel --partition hotel --json").ok().json();
@@ -262,7 +295,7 @@ fn a_gateway_that_lacks_an_added_partition_gives_no_answer_for_all_partitions() 
 fn a_key_is_not_retired_while_an_approved_partition_would_start_with_it() {
     let mut site = site_with_ferry();
     site.add_validator("g", "ferry", true);
-    site.run("ferry", "partition add ferry+hotel").ok();
+    site.propose("ferry", "partition add ferry+hotel").ok();
     approve_by_all(&site, "ferry+hotel.proposal.json", &["ferry", "hotel", "rail"], "");
 
     site.run("ferry", "validators set --ledger ferry f=0 g=1 --card g.card.json").ok();
@@ -279,7 +312,7 @@ fn a_key_is_not_retired_while_an_approved_partition_would_start_with_it() {
 fn a_cancel_allows_for_a_ledger_that_may_have_joined_unknown_to_the_gateway() {
     let site = Site::up(&["a"]);
     site.local("keygen operator ferry").ok();
-    site.run("account", "ledger add ferry a=1 --cards ferry.operator.card.json").ok();
+    site.propose("account", "ledger add ferry a=1 --cards ferry.operator.card.json").ok();
     let cancel = || site.run("account", "cancel order --partition hotel");
     approve_by_all(&site, "ferry.proposal.json", &["hotel"], "");
     cancel().exits(3);
@@ -291,7 +324,7 @@ fn a_cancel_allows_for_a_ledger_that_may_have_joined_unknown_to_the_gateway() {
 #[test]
 fn a_partition_that_the_partner_has_yet_to_join_holds_up_only_the_pools_that_have_units_there() {
     let mut site = site_with_ferry();
-    site.run("ferry", "partition add ferry+hotel").ok();
+    site.propose("ferry", "partition add ferry+hotel").ok();
     approve_by_all(&site, "ferry+hotel.proposal.json", &["ferry", "hotel", "rail"], "");
     site.kill("f");
     install(&site, "ferry+hotel.proposal.json").ok();

@@ -10,7 +10,7 @@ use crate::joining::{approve_by_all, install};
 use crate::site::*;
 
 /// Starts `a` on an empty directory and an empty `DATA_DIR.votes`, and waits until it votes again.
-fn replace_machine(site: &mut Site) {
+pub fn replace_machine(site: &mut Site) {
     site.kill("a");
     ["data/a", "data/a.votes"].iter().for_each(|folder| std::fs::remove_dir_all(site.path(folder)).unwrap());
     site.start("a");
@@ -27,7 +27,7 @@ fn upgrade(site: &mut Site) {
 
 fn approve_ferry(site: &Site) {
     site.local("keygen operator ferry").ok();
-    site.run("account", "ledger add ferry a=1 --cards ferry.operator.card.json").ok();
+    site.propose("account", "ledger add ferry a=1 --cards ferry.operator.card.json").ok();
     approve_by_all(site, "ferry.proposal.json", &["hotel", "rail"], "");
 }
 
@@ -60,7 +60,7 @@ fn it_does_so_even_if_the_approval_is_then_given_again() {
 /// Every ledger approves the ferry, and the first two then go back to the addition before it.
 fn approve_ferry_and_go_back(site: &Site) {
     site.local("keygen operator tram").ok();
-    site.run("account", "ledger add tram b=1 --cards tram.operator.card.json").ok();
+    site.propose("account", "ledger add tram b=1 --cards tram.operator.card.json").ok();
     approve_by_all(site, "tram.proposal.json", &["hotel", "rail"], "");
     let (config, keys) = (site.read("gateway.gateway.toml"), "[operator_keys]\ntram = 'tram.operator.key'");
     site.write("gateway.gateway.toml", config.replace("[operator_keys]", keys));
@@ -85,7 +85,7 @@ fn a_rival_proposal_that_was_approved_before_the_disk_began_does_not_count_again
     let mut site = Site::up(&["a", "b", "c", "d"]);
     for name in ["tram", "ferry"] {
         site.local(&format!("keygen operator {name}")).ok();
-        site.run("account", &format!("ledger add {name} a=1 --cards {name}.operator.card.json")).ok();
+        site.propose("account", &format!("ledger add {name} a=1 --cards {name}.operator.card.json")).ok();
     }
     approve_by_all(&site, "tram.proposal.json", &["hotel"], "");
     replace_machine(&mut site);
@@ -141,7 +141,7 @@ fn an_addition_that_is_installed_while_a_gateway_starts_is_taken_on() {
     let mut site = Site::up(&["a"]);
     site.local("keygen operator ferry").ok();
     let cards = "--cards ferry.operator.card.json --cards ../keys/marketplace.account.card.json";
-    site.run("account", &format!("ledger add ferry a=1 {cards}")).ok();
+    site.propose("account", &format!("ledger add ferry a=1 {cards}")).ok();
     approve_by_all(&site, "ferry.proposal.json", &["hotel", "rail"], "");
     site.kill(GATEWAY);
     // The gateway reads this key after the directory, and a pipe makes it wait there.

@@ -359,7 +359,7 @@ fn ledgers_recover_on_a_network_that_has_grown_since_their_backups() {
     site.local("keygen operator ferry").ok();
     ["f", "g"].iter().for_each(|name| site.configure_validator(name, "ferry"));
     let cards = ["f", "g", "ferry.operator", "../keys/marketplace.account"].map(|of| format!("--cards {of}.card.json"));
-    site.run("account", &format!("ledger add ferry f=1 g=1 {}", cards.join(" "))).ok();
+    site.propose("account", &format!("ledger add ferry f=1 g=1 {}", cards.join(" "))).ok();
     approve_by_all(&site, "ferry.proposal.json", &["hotel", "rail"], "");
     site.give_the_gateway_ferrys_key();
     install(&site, "ferry.proposal.json").ok();
@@ -369,7 +369,7 @@ fn ledgers_recover_on_a_network_that_has_grown_since_their_backups() {
         site.start(name);
     }
     let approve = |site: &Site, partition: &str| {
-        site.run("account", &format!("partition add {partition}")).ok();
+        site.propose("account", &format!("partition add {partition}")).ok();
         approve_by_all(site, &format!("{partition}.proposal.json"), &["ferry", "hotel", "rail"], "");
     };
     let add = |site: &Site, partition: &str| {

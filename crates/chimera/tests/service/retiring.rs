@@ -15,7 +15,7 @@ impl Site {
         if !self.path(&format!("{name}.operator.key")).exists() {
             self.local(&format!("keygen operator {name}")).ok();
         }
-        self.run("account", &format!("ledger add {name} {members} {cards} --out {name}.json"))
+        self.propose("account", &format!("ledger add {name} {members} {cards} --out {name}.json"))
     }
 
     /// Adds the ledger ferry, of the one validator f, beside hotel and rail.
@@ -100,7 +100,7 @@ fn a_partition_that_its_partner_can_no_longer_approve_keeps_no_key() {
     site.first_start();
     site.add_ferry();
     site.add_validator("next", "hotel", true);
-    site.run("hotel", "partition add ferry+hotel --out shared.json").ok();
+    site.propose("hotel", "partition add ferry+hotel --out shared.json").ok();
     approve_by_all(&site, "shared.json", &["hotel"], "");
     site.replace("hotel", "a", "next");
     site.await_only_reason(RETIRED, "hotel has approved a partition");
@@ -113,7 +113,7 @@ fn a_ledger_uses_a_new_partition_and_retires_a_key_while_its_partner_has_not_sta
     let mut site = Site::generate_with(&[("a", 1, 0), ("b", 3, 0), ("r", 0, 1)]);
     site.first_start();
     site.add_ferry();
-    site.run("hotel", "partition add ferry+hotel --out shared.json").ok();
+    site.propose("hotel", "partition add ferry+hotel --out shared.json").ok();
     approve_by_all(&site, "shared.json", &["ferry", "hotel", "rail"], "");
     site.restart_with("f", "validator", |config| config.replace("[node]", "[node]\npartitions = ['ferry']"));
     site.add_gateway("market");

@@ -99,7 +99,11 @@ impl Site {
 
     /// Sets up another gateway of the account, and doesn't start it.
     pub fn add_gateway(&mut self, name: &str) {
-        let (files, own) = (self.enrol(name), "--region eu --account-key marketplace.account.key");
+        self.add_gateway_with(name, "--account-key marketplace.account.key");
+    }
+
+    pub fn add_gateway_with(&mut self, name: &str, keys: &str) {
+        let (files, own) = (self.enrol(name), format!("--region eu {keys}"));
         self.local(&format!("keygen gateway {name}")).ok();
         self.local(&format!("configure gateway --out {name}.gateway.toml --key {name}.gateway.key {files} {own}")).ok();
     }

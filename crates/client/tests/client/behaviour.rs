@@ -326,8 +326,11 @@ fn a_checkpoint_keeps_retired_keys_from_approving_an_addition() {
         let approver = |ledger: &Ledger| {
             (ledger.name.clone(), Approver { epoch: 1, set: retire(ledger).1[0].handover.set.hash(), approved })
         };
-        let directory =
-            Horizon { additions: additions.into(), ledgers: first.ledgers().iter().map(approver).collect() };
+        let directory = Horizon {
+            additions: additions.into(),
+            ledgers: first.ledgers().iter().map(approver).collect(),
+            ..Horizon::default()
+        };
         let (partitions, verifier) = (first.ledgers().iter().map(retire).collect(), Verifier::new(first.clone()));
         verifier.trust(&Checkpoint { network: first.id(), partitions, directory }).unwrap();
         verifier

@@ -17,7 +17,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
-use chimera_node::{Handle, Node, PermitFile, read_key, read_network};
+use chimera_node::{Handle, Node, PermitFile, read_key, read_network_of};
 use chimera_types::LedgerId;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::family::Family;
@@ -66,7 +66,7 @@ struct PartitionStatus {
 impl Archive {
     /// `file` is where the config is from. The API is served on the current runtime.
     pub async fn start(config: &ArchiveConfig, file: &Path) -> Result<Archive> {
-        let (network, identity) = (read_network(&config.node.genesis)?, read_key(&config.node.key)?.identity());
+        let (network, identity) = (read_network_of(&config.node)?, read_key(&config.node.key)?.identity());
         ensure!(
             config.node.partitions.is_none(),
             "an archive keeps all of its ledger's partitions; remove `partitions`"

@@ -22,7 +22,7 @@ fn said<'a>(report: &'a Report, set: &ValidatorSet, validator: &Validator) -> Op
 /// marketplace is shown none of its blocks until every ledger has admitted it there, so the validators' word counts too.
 pub(super) fn has_begun(network: &Network, (id, report): (PartitionId, &Report), ledger: LedgerId) -> bool {
     let sides = &report.status.ledgers;
-    (network.addition_of(id).is_none() && !id.is_opened())
+    network.began_with(id)
         || sides.len() == 1
         || sides.iter().any(|side| side.set.ledger == ledger && side.decided > 0)
         || report.particulars.values().any(|said| said.ledger == ledger && said.has_begun)
@@ -44,7 +44,7 @@ pub(super) fn testimony(
     };
     let lacking = set.validators.iter().filter(|v| !has_all(v)).map(|v| v.card.name.clone());
     let pending = |Approved { partition, addition, sets }: Approved| {
-        let known = sets.iter().filter_map(|id| Some((network.ledgers().get(usize::from(id.ledger))?, id.epoch)));
+        let known = sets.iter().filter_map(|id| Some((network.find_ledger(id.ledger)?, id.epoch)));
         ApprovedAddition { partition, addition, epochs: known.map(|(of, epoch)| (of.name.clone(), epoch)).collect() }
     };
     Some(Testimony {

@@ -177,7 +177,8 @@ fn horizon(network: &Network, status: &Status) -> Horizon {
         last.is_none_or(|last| last.partition == network.partitions().end).then(|| (ledger.name.clone(), approver))
     };
     let additions = network.additions().iter().map(|addition| addition.hash()).collect();
-    Horizon { additions, ledgers: status.ledgers.iter().filter_map(approver).collect() }
+    let ledgers = status.ledgers.iter().filter_map(approver).collect();
+    Horizon { additions, ledgers, charters: Default::default() }.with_charters_of(network)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use chimera_types::{Network, PartitionId};
+use chimera_types::{ListedTable, Network, PartitionId};
 use parking_lot::{Mutex, RwLock};
 
 use super::route::Route;
@@ -13,7 +13,7 @@ const UNCONFIRMED_MAX: usize = 1_024;
 /// The lists only grow, so looking up a listed partition takes no lock.
 #[derive(Default)]
 pub struct Routes {
-    listed: boxcar::Vec<Route>,
+    listed: ListedTable<Route>,
     opened: boxcar::Vec<Route>,
     places: RwLock<HashMap<PartitionId, usize>>,
     /// No base chain has shown these to be open.
@@ -23,14 +23,13 @@ pub struct Routes {
 impl Routes {
     /// Returns whether the network lists further partitions. Callers take turns.
     pub fn grow(&self, network: &Network) -> bool {
-        let added = network.partitions().skip(self.listed.count());
-        added.map(|partition| self.listed.push(Route::new(&network.ledgers_of(partition)))).max().is_some()
+        self.listed.grow(network, |partition| Route::new(&network.ledgers_of(partition)))
     }
 
     pub fn get(&self, partition: PartitionId) -> Option<&Route> {
-        match partition.number() {
-            Some(number) => self.listed.get(number.into()),
-            None => self.opened.get(*self.places.read().get(&partition)?),
+        match partition.is_opened() {
+            false => self.listed.get(partition),
+            true => self.opened.get(*self.places.read().get(&partition)?),
         }
     }
 

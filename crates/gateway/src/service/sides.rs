@@ -9,8 +9,8 @@ use crate::view::Context;
 
 #[derive(Default)]
 pub(super) struct Herald {
-    /// That of the sides when they were last shown.
-    version: Option<u64>,
+    /// That of the sides when they were last shown, and the count of the ledgers that were known.
+    version: Option<(u64, usize)>,
 }
 
 impl Herald {
@@ -18,13 +18,16 @@ impl Herald {
     pub fn publish(&mut self, router: &Router, context: &Context) {
         let [ledger] = *context.ledgers() else { return };
         let (app, shared) = (context.replica.app(), context.shared);
-        let version = Some(app.introductions_version());
+        let version = Some((app.introductions_version(), context.network.ledgers().len()));
         if shared.node().is_none() || std::mem::replace(&mut self.version, version) == version {
             return;
         }
         let note = |known, partitions: Vec<PartitionId>| {
-            let is_news =
-                |&partition: &_| !shared.sides.has(ledger, known, partition) && context.network.knows(partition);
+            let is_news = |&partition: &_| {
+                !shared.sides.has(ledger, known, partition)
+                    && context.network.knows(partition)
+                    && app.agrees_on(partition, context.network)
+            };
             for partition in partitions.into_iter().filter(is_news) {
                 router.follow(partition);
                 [Known::Side, known].into_iter().for_each(|known| shared.sides.note(ledger, known, partition));

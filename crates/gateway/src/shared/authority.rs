@@ -59,11 +59,11 @@ impl Authority {
         Authority { account: config.api.account.clone().or(only), ..Authority::default() }
     }
 
-    /// Reads the operators' keys of the ledgers from the `first` on. Partitions that are running can't take further keys.
-    pub fn add_operators(&self, config: &GatewayConfig, network: &Network, first: usize) -> Result<()> {
+    /// Reads the operators' keys of the ledgers that aren't `known`. Partitions that are running can't take further keys.
+    pub fn add_operators(&self, config: &GatewayConfig, network: &Network, known: &[Ledger]) -> Result<()> {
         for (name, path) in &config.operator_keys {
             let ledger = network.ledger_named(name).with_context(|| format!("operator_keys: no ledger is {name:?}"))?;
-            if usize::from(ledger) >= first && self.signers.get(&Some(ledger)).is_none() {
+            if known.iter().all(|other| other.name != *name) && self.signers.get(&Some(ledger)).is_none() {
                 self.signers.0.push((Some(ledger), (Author::Operator(ledger), read_key(path)?)));
             }
         }
@@ -72,7 +72,7 @@ impl Authority {
 
     pub fn of_gateway(config: &GatewayConfig, network: &Network) -> Result<Authority> {
         let mut authority = Authority::default();
-        authority.add_operators(config, network, 0)?;
+        authority.add_operators(config, network, &[])?;
         let Some(account_key) = &config.account_key else { return Ok(authority) };
         let secret = read_key(account_key)?;
         let account = config.api.account.as_ref().or(account_of(&secret.identity(), network.ledgers()));

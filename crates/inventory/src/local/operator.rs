@@ -1,7 +1,6 @@
 //! What an operator does to its own side.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use chimera_ops::codec::Var;
 use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
@@ -142,10 +141,7 @@ impl Local<'_> {
                 Ok(())
             }
             Body::Approve(approval) => self.side.approve(approval),
-            Body::AllowPartners(list) => {
-                self.side.summary.openings.partners = Some(Arc::new(list.partners.iter().copied().collect()));
-                Ok(())
-            }
+            Body::AllowPartners(list) => self.side.allow_partners(list),
             Body::Upgrade(UpgradeBody { rules }) => {
                 self.deliver_to_all(self.side.peers(), Item::Rules(*rules), report);
                 Ok(())

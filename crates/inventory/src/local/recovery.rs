@@ -82,7 +82,7 @@ pub struct Approved {
 impl Recovery {
     /// What the operator signs.
     pub fn digest(&self, network: &Network) -> Hash {
-        Hash::of("chimera/1/recovery", &(network.id(), self))
+        Hash::of("chimera/1/recovery", &(network.domain(network.base_chain(self.ledger)), self))
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::Author;
-use chimera_types::{Epoch, LedgerId, PartitionId};
+use chimera_types::{Charter, Epoch, LedgerId, PartitionId};
 
 use crate::storage::Tree;
 
@@ -23,6 +23,10 @@ pub struct Openings {
     pub counts: Tree<String, u32>,
     /// `None` stands for those of the genesis.
     pub partners: Option<Partners>,
+    /// Of all partners that it has ever allowed, by number.
+    pub charters: Tree<LedgerId, Arc<Charter>>,
+    /// The numbers of those that had none.
+    pub unchartered: Partners,
     /// The ledgers of each partition that the ledger has approved as an addition.
     pub added: Arc<BTreeMap<PartitionId, Vec<LedgerId>>>,
     /// The sides that this block has opened, and those that it has told of an account.
@@ -35,6 +39,7 @@ pub struct Openings {
 pub struct SidesNews {
     pub sides: Vec<PartitionId>,
     pub partners: Option<Partners>,
+    pub charters: Vec<Arc<Charter>>,
 }
 
 impl Openings {
@@ -83,18 +88,22 @@ impl Openings {
                 .sides
                 .push(*side);
         }
-        if self.partners != before.partners {
-            news.entry(Author::Operator(ledger)).or_default().partners = self.partners.clone();
+        if self.partners != before.partners || self.charters.size() != before.charters.size() {
+            let own = news.entry(Author::Operator(ledger)).or_default();
+            let new = self.charters.iter().filter(|(number, _)| !before.charters.contains_key(number));
+            (own.partners, own.charters) = (self.partners.clone(), new.map(|(_, charter)| charter.clone()).collect());
         }
         news
     }
 
     pub fn all_for(&self, party: &Author) -> SidesNews {
         match party {
-            Author::Account(name) => SidesNews { sides: self.sides_of(name).collect(), partners: None },
-            Author::Operator(_) => {
-                SidesNews { sides: self.sides.keys().copied().collect(), partners: self.partners.clone() }
-            }
+            Author::Account(name) => SidesNews { sides: self.sides_of(name).collect(), ..SidesNews::default() },
+            Author::Operator(_) => SidesNews {
+                sides: self.sides.keys().copied().collect(),
+                partners: self.partners.clone(),
+                charters: self.charters.values().cloned().collect(),
+            },
         }
     }
 
@@ -105,6 +114,7 @@ impl Openings {
                 self.known.insert_mut((name.clone(), side), ());
             }
         }
+        news.charters.iter().for_each(|charter| self.charters.insert_mut(charter.number(), charter.clone()));
         self.partners = news.partners.clone().or(self.partners.take());
     }
 }

@@ -1,7 +1,9 @@
 //! What a base chain's decided state says of the partitions that open by themselves.
 
+use std::sync::Arc;
+
 use chimera_ops::Author;
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{Charter, LedgerId, Network, PartitionId};
 
 use crate::inventory::Inventory;
 use crate::policy::openings::Openings;
@@ -35,6 +37,17 @@ impl Inventory {
     /// The id under which this base chain has opened a partition of the same ledgers, or would.
     pub fn current_id(&self, partition: PartitionId) -> PartitionId {
         self.sides[0].state.open_side_like(partition).unwrap_or(partition.with_serial(0))
+    }
+
+    /// Those of the partners that this base chain has ever allowed. An account's gateway isn't told of any.
+    pub fn charters(&self) -> impl ExactSizeIterator<Item = &Arc<Charter>> {
+        self.openings().charters.values()
+    }
+
+    /// Whether a side of this base chain is a partition of the ledgers that have its members' numbers in `network`.
+    pub fn agrees_on(&self, side: PartitionId, network: &Network) -> bool {
+        let own = &self.sides[0].state;
+        own.agrees_on(side, network) || !self.covers(&Author::Operator(own.ledger))
     }
 
     /// A member of an opened partition that this base chain doesn't allow. An account's gateway isn't told of any.

@@ -14,6 +14,7 @@ pub mod mirrored;
 pub mod opening;
 pub mod openings;
 pub mod owners;
+pub mod partners;
 pub mod peer_sets;
 pub mod policies;
 pub mod pruning;

@@ -13,7 +13,6 @@ use chimera_types::{LedgerId, PartitionId};
 
 use crate::channels::Item;
 use crate::policy::authority::Account;
-use crate::policy::openings::Partners;
 use crate::state::side::Side;
 
 /// Accounts leave this many sides to the operator.
@@ -25,23 +24,6 @@ pub fn first_refusal(refusals: impl IntoIterator<Item = (bool, Reason)>) -> Resu
 }
 
 impl Side {
-    /// The ledgers with which this one opens partitions.
-    pub fn partners(&self) -> Partners {
-        let founders = 0..self.network.genesis().ledgers.len() as LedgerId;
-        let first = || Arc::new(founders.clone().filter(|_| founders.contains(&self.ledger)).collect());
-        self.summary.openings.partners.clone().unwrap_or_else(first)
-    }
-
-    /// A member of an opened partition that this ledger doesn't allow.
-    pub fn disallowed(&self, partition: PartitionId) -> Option<LedgerId> {
-        let founders = self.network.genesis().ledgers.len();
-        let allows = |other: LedgerId| match &self.summary.openings.partners {
-            Some(partners) => partners.contains(&other),
-            None => usize::from(other.max(self.ledger)) < founders,
-        };
-        partition.members()?.iter().copied().find(|&member| member != self.ledger && !allows(member))
-    }
-
     /// Whether a listed partition has these ledgers, or may come to have them. A key could book in both.
     fn is_listed(&self, ledgers: &[LedgerId]) -> bool {
         // Replicas learn of additions at different times, so only the genesis and the ledger's own approvals count.

@@ -203,6 +203,42 @@ fn a_ledger_opens_nothing_with_one_that_it_does_not_allow() {
 }
 
 #[test]
+fn a_number_and_a_name_keep_their_meaning_for_a_ledger_that_has_allowed_them() {
+    let charter = |name: &str, ledger: LedgerId, min_margin| {
+        let set = ValidatorSet { id: SetId { ledger, epoch: 0 }, min_margin, ..(*NETWORK.ledger(HOTEL).set).clone() };
+        let ledger = Ledger { name: name.into(), set: set.into(), ..NETWORK.ledger(HOTEL).clone() };
+        std::sync::Arc::new(Charter { network: NETWORK.id(), ledger })
+    };
+    let mut market = Market::new();
+    let mut allow = |partner, charter| {
+        let list = AllowPartnersBody { partners: vec![partner], charter, merge: false };
+        market.send(NETWORK.base_chain(AIR), operator(AIR), Body::AllowPartners(list.into()))
+    };
+    let named = |charter: &Charter| (charter.number(), Some(charter.id()));
+    let ferry = charter("ferry", 77, 1);
+    assert_eq!(allow(named(&ferry), None), Some(Reason::UnknownCharter));
+    assert_eq!([allow(named(&ferry), Some(ferry.clone())), allow((9, None), None)], [None; 2]);
+    let rivals = [("ferry", 77, 2), ("ferry", 78, 1), ("bus", 77, 1), ("bus", 9, 1), ("bus", RAIL, 1), ("rail", 78, 1)];
+    for rival in rivals.map(|(name, number, margin)| charter(name, number, margin)) {
+        assert_eq!(allow(named(&rival), Some(rival)), Some(Reason::RivalCharter));
+    }
+    assert_eq!([allow((77, None), None), allow(named(&ferry), None)], [Some(Reason::RivalCharter), None]);
+    let mut unsound = (*charter("bus", 78, 1)).clone();
+    std::sync::Arc::make_mut(&mut unsound.ledger.set).validators[0].card.address.push('0');
+    assert_eq!(allow(named(&unsound), Some(unsound.into())), Some(Reason::InvalidValidators));
+
+    let (base, side) = (&market.base(AIR).app, PartitionId::opened(&[AIR, 77], 0).unwrap());
+    let knowing = |charter| NETWORK.with_charter(&charter, Source::User).unwrap();
+    let [own, other] = [knowing(ferry), knowing(charter("ferry", 77, 2))];
+    assert_eq!([&own, &other, &NETWORK].map(|network| base.agrees_on(side, network)), [true, false, false]);
+    for partition in [side, PartitionId::chartered(77)] {
+        assert_ne!(own.domain(partition), other.domain(partition));
+        assert_eq!(own.as_of(partition).domain(partition), own.domain(partition));
+    }
+    assert_eq!((own.domain(pair()), own.as_of(pair()).ledgers().len()), (NETWORK.id(), 3));
+}
+
+#[test]
 fn the_same_ledgers_never_get_a_second_partition() {
     let open = |market: &mut Market, to| market.pull_to(to, AIR, acme(), Ask::Pools(Vec::new()));
     let mut market = Market::new();

@@ -64,7 +64,7 @@ table::operations! {
             16 SetRules(SetRulesBody), 20 CreateWithRules(CreateWithRulesBody), 22 MergeRules(Box<MergeRulesBody>)
         ];
         16 "revoke" Revoke(Revoke) by Operator => [17 RevokeBooking(RevokeBookingBody), 18 RevokePools(RevokePoolsBody)];
-        19 "allow_partners" AllowPartners(AllowPartners) by Operator => [23 AllowPartners(AllowPartnersBody)];
+        19 "allow_partners" AllowPartners(AllowPartners) by Operator => [23 AllowPartners(Box<AllowPartnersBody>)];
     }
     // What has a wire form, but no JSON.
     internal {

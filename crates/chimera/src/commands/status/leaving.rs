@@ -50,7 +50,7 @@ impl Inquiry<'_> {
     pub async fn objections(&self) -> Result<Vec<String>> {
         let network = &self.connection.network;
         let (mut objections, mut served, mut unsearched, mut doubts) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        for (ledger, id) in network.ledgers().iter().zip(0..) {
+        for (ledger, id) in network.ledgers().iter().zip(network.ledger_ids()) {
             let seen = self.status.ledgers.iter().find(|seen| seen.name == ledger.name);
             let Some((seen, sets)) = seen.zip(self.connection.sets_with(id, self.status).await?) else {
                 let doubt = format!("this node doesn't follow {}; ask one that does", ledger.name);

@@ -50,7 +50,8 @@ impl Draft {
                 None => Arc::new(ValidatorSet { validators: Vec::new(), ..*first }),
             });
         }
-        let own = usize::from(connection.ledger(&ledger)?.0);
+        let id = connection.ledger(&ledger)?.0;
+        let own = sets.partition_point(|set| set.id.ledger < id);
         ensure!(!sets[own].validators.is_empty(), "the gateway doesn't follow {ledger}");
         Ok(Draft { connection, ledger, key, may_repeat: by.has_key(), status, able: Prospects::new(), sets, own })
     }

@@ -13,7 +13,7 @@ pub fn with_a_proposal(validators: &[(&str, u32, u32)]) -> Site {
     site.local("keygen operator ferry").ok();
     site.configure_validator("f", "ferry");
     let cards = ["f", "ferry.operator", "../keys/marketplace.account"].map(|of| format!("--cards {of}.card.json"));
-    site.run("account", &format!("ledger add ferry f=1 {}", cards.join(" "))).ok();
+    site.propose("account", &format!("ledger add ferry f=1 {}", cards.join(" "))).ok();
     approve_by_all(&site, "ferry.proposal.json", &["hotel", "rail"], "");
     site.give_the_gateway_ferrys_key();
     install(&site, "ferry.proposal.json").ok();
@@ -21,7 +21,7 @@ pub fn with_a_proposal(validators: &[(&str, u32, u32)]) -> Site {
     site.local("validator init --config f.validator.toml").ok();
     site.start("f");
     site.await_ferry();
-    site.run("account", "partition add ferry+hotel").ok();
+    site.propose("account", "partition add ferry+hotel").ok();
     approve_by_all(&site, PROPOSAL, &["ferry", "hotel", "rail"], "");
     site
 }

@@ -1,0 +1,131 @@
+//! A ledger joins with a charter. Each company has its own keys and files, and they pass only the charter between them.
+
+use crate::common::{Ran, eventually};
+use crate::site::*;
+
+const FERRYS: &str = "ferry-gateway";
+const MARKETS: &str = "market-gateway";
+
+impl Site {
+    /// Moves a process to a company's own copy of the genesis.
+    fn move_to(&self, company: &str, config: &str) {
+        std::fs::create_dir_all(self.path(company)).unwrap();
+        self.write(&format!("{company}/genesis.json"), self.read("genesis.json"));
+        self.write(config, self.read(config).replace("genesis.json", &format!("{company}/genesis.json")));
+    }
+
+    fn install_at(&self, company: &str, charter: &str) -> Ran {
+        self.local(&format!("directory install {charter} --genesis {company}/genesis.json"))
+    }
+
+    fn run_as(&self, company: &str, words: &str) -> Ran {
+        let (gateway, role) = if company == "ferry" { (FERRYS, "ferry") } else { (MARKETS, "account") };
+        let target = format!("--url http://{} --genesis {company}/genesis.json", self.api(gateway));
+        self.local(&format!("{words} {target} --token-file ../{role}.token"))
+    }
+
+    /// Writes `FILE.json` with no gateway's help.
+    fn write_charter(&self, name: &str, validator: &str, flags: &str, file: &str) -> Ran {
+        self.local(&format!("keygen operator {name}"));
+        let cards = [validator, &format!("{name}.operator"), "../keys/marketplace.account"];
+        let cards = cards.map(|of| format!("--cards {of}.card.json")).join(" ");
+        let validator = validator.rsplit('/').next().unwrap();
+        self.local(&format!("ledger add {name} {validator}=1 {cards} {flags} --genesis genesis.json --out {file}.json"))
+    }
+}
+
+/// The ferry runs, and the marketplace has its charter. The first gateway stands for the hotel's, and the railway is dead.
+fn site_with_a_ferry() -> Site {
+    let mut site = Site::generate_with(&[("a", 1, 0), ("r", 0, 1)]);
+    site.first_start();
+    site.kill("r");
+    site.configure_validator("f", "ferry");
+    site.write_charter("ferry", "f", "--number 77", "ferry").ok();
+    site.add_gateway(MARKETS);
+    site.add_gateway_with(FERRYS, "--operator-key ferry=ferry.operator.key");
+    site.move_to("ferry", "f.validator.toml");
+    site.move_to("ferry", &format!("{FERRYS}.gateway.toml"));
+    site.move_to("market", &format!("{MARKETS}.gateway.toml"));
+    site.local("validator init --config f.validator.toml").fails_with("install its charter");
+    site.install_at("ferry", "ferry.json").ok();
+    site.local("validator init --config f.validator.toml").ok();
+    for config in ["f.validator.toml", &format!("{FERRYS}.gateway.toml")] {
+        site.write(config, site.read(config).replace("tokens.toml", "ferry/tokens.toml"));
+    }
+    site.write("../ferry.token", site.local("token add --file ferry/tokens.toml --operator ferry").ok().out);
+    ["f", FERRYS, MARKETS].iter().for_each(|name| site.start(name));
+    site.await_log(MARKETS, "serving the API");
+    site.install_at("market", "ferry.json").ok();
+    site.await_log(MARKETS, "the network has grown");
+    site.await_log(FERRYS, "serving the API");
+    site.write("ferry.csv", "ledger,pool,units,partition\nferry,deck,0-9,ferry");
+    site.run_as("ferry", "stock import ferry.csv").ok();
+    site.run_as("ferry", "rules --ledger ferry deck --shared").ok();
+    site.run("hotel", "rules --ledger hotel home --shared").ok();
+    site
+}
+
+fn allow_each_other(site: &Site) {
+    site.run_as("ferry", "partners allow hotel --ledger ferry").ok();
+    site.run("hotel", "partners allow ferry.json --ledger hotel").ok();
+}
+
+fn cruise(site: &Site, key: &str) -> Ran {
+    site.run_as("market", &format!("book --json --key {key} ferry:deck hotel:home"))
+}
+
+#[test]
+fn a_ledger_joins_with_one_partners_consent_while_another_ledger_is_dead() {
+    let mut site = site_with_a_ferry();
+    site.run_as("market", "book ferry:deck").ok();
+    assert_eq!(cruise(&site, "early").json()["error"]["code"], "not_allowed");
+    allow_each_other(&site);
+    site.write("cruise.json", cruise(&site, "cruise").ok().out);
+
+    // The hotel's processes were given no file. They remember the ferry, and pass its charter to nobody.
+    site.await_log(GATEWAY, "the network has grown");
+    assert!(!site.path("charters.json").exists());
+    for name in ["a", GATEWAY] {
+        site.kill(name);
+        site.start(name);
+    }
+    cruise(&site, "later").ok();
+    site.run("hotel", "verify cruise.json --fetch").fails_with("charter");
+    site.local("verify cruise.json --genesis market/genesis.json").ok();
+
+    // The same number, name and validators, in another charter.
+    site.write_charter("ferry", "f", "--number 77 --min-margin 20", "twin").ok();
+    site.move_to("misled", "twin.json");
+    site.install_at("misled", "twin.json").ok();
+    site.local("verify cruise.json --genesis misled/genesis.json").fails_with("signature");
+    site.install_at("market", "twin.json").fails_with("has a ledger ferry already");
+    site.write_charter("bus", "f", "--number 77", "bus").ok();
+    site.install_at("market", "bus.json").fails_with("bus has the number 77, which ferry has here");
+    site.run("hotel", "partners allow bus.json --ledger hotel").fails_with("which ferry has here");
+
+    site.start("r");
+    site.await_ready("r");
+    site.book("founders");
+    assert!(!site.read("r.log").contains("ferry") && !site.path("data/r/known-charters").exists());
+}
+
+#[test]
+fn a_partners_charter_makes_no_validator_serve_it_and_a_later_disk_needs_its_owners_word() {
+    let mut site = Site::up(&FOUR);
+    site.write("a.validator.toml", site.read("a.validator.toml").replace("ledgers =", "#"));
+    crate::late_directory::replace_machine(&mut site);
+    site.write_charter("ferry", "../keys/a", "", "ferry").ok();
+    site.run("hotel", "partners allow ferry.json --ledger hotel").ok();
+    site.await_log("a", "the config omits a ledger");
+    assert!(!site.path("data/a/ferry.store").exists());
+
+    site.kill("a");
+    site.install_at(".", "ferry.json").ok();
+    site.local("validator init --config a.validator.toml --ledger ferry").ok();
+    site.start("a");
+    let refusal = || Some(site.run("account", "book --json ferry:deck")).filter(|ran| ran.code == 3);
+    assert_eq!(eventually("the ferry's answer", refusal).json()["reason"], "unknown_pool");
+    site.kill("a");
+    std::fs::remove_dir_all(site.path("data/a/ferry.store")).unwrap();
+    site.local("validator init --config a.validator.toml --ledger ferry").fails_with("has a vote of this key");
+}

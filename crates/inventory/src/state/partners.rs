@@ -1,0 +1,84 @@
+//! Whom a ledger deals with. Its operator alone decides that, on its base chain, where its validators find the charters.
+//!
+//! A number or a name that the ledger has once allowed keeps its meaning there for good. See journal/charters.md.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use chimera_ops::{AllowPartnersBody, Reason};
+use chimera_types::{Charter, Hash, LedgerId, Network, PartitionId};
+
+use crate::policy::openings::Partners;
+use crate::state::side::Side;
+
+impl Side {
+    /// The ledgers with which this one opens partitions.
+    pub fn partners(&self) -> Partners {
+        let founders = 0..self.network.genesis().ledgers.len() as LedgerId;
+        let first = || Arc::new(founders.clone().filter(|_| founders.contains(&self.ledger)).collect());
+        self.summary.openings.partners.clone().unwrap_or_else(first)
+    }
+
+    /// A member of an opened partition that this ledger doesn't allow.
+    pub fn disallowed(&self, partition: PartitionId) -> Option<LedgerId> {
+        let founders = self.network.genesis().ledgers.len();
+        let allows = |other: LedgerId| match &self.summary.openings.partners {
+            Some(partners) => partners.contains(&other),
+            None => usize::from(other.max(self.ledger)) < founders,
+        };
+        partition.members()?.iter().copied().find(|&member| member != self.ledger && !allows(member))
+    }
+
+    pub fn allow_partners(
+        &mut self,
+        AllowPartnersBody { partners, charter, merge }: &AllowPartnersBody,
+    ) -> Result<(), Reason> {
+        let new = charter.as_ref().filter(|charter| self.charter_id(charter.number()) != Some(charter.id()));
+        if new.is_some_and(|charter| self.has_rival_of(charter)) {
+            return Err(Reason::RivalCharter);
+        }
+        for &(ledger, id) in partners.iter().filter(|(ledger, _)| new.is_none_or(|new| new.number() != *ledger)) {
+            match self.charter_id(ledger) {
+                known if known == id => {}
+                None => return Err(Reason::UnknownCharter),
+                Some(_) => return Err(Reason::RivalCharter),
+            }
+        }
+        // A key without its proof of possession could cancel this ledger's own keys in a sum.
+        if new.is_some_and(|charter| charter.check_cards(self.network.scheme()).is_err()) {
+            return Err(Reason::InvalidValidators);
+        }
+        let mut allowed = if *merge { BTreeSet::clone(&self.partners()) } else { BTreeSet::new() };
+        allowed.extend(partners.iter().map(|partner| partner.0));
+        let openings = &mut self.summary.openings;
+        Arc::make_mut(&mut openings.unchartered).extend(partners.iter().filter(|one| one.1.is_none()).map(|one| one.0));
+        if let Some(charter) = new {
+            openings.charters.insert_mut(charter.number(), charter.clone());
+        }
+        openings.partners = Some(allowed.into());
+        Ok(())
+    }
+
+    /// Replicas learn of other ledgers at different times, so only what this chain has been told counts.
+    fn charter_id(&self, ledger: LedgerId) -> Option<Hash> {
+        match ledger == self.ledger {
+            true => self.network.charter_id(ledger),
+            false => self.summary.openings.charters.get(&ledger).map(|charter| charter.id()),
+        }
+    }
+
+    /// Whether the charter's number or name stands for another ledger here.
+    fn has_rival_of(&self, charter: &Charter) -> bool {
+        let (openings, number) = (&self.summary.openings, charter.number());
+        let known = self.network.genesis().ledgers.iter().chain([self.network.ledger(self.ledger)]);
+        let mut known = known.chain(openings.charters.values().map(|other| &other.ledger));
+        known.any(|other| other.set.id.ledger == number || other.name == charter.ledger.name)
+            || openings.unchartered.contains(&number)
+            || openings.added.values().flatten().any(|&ledger| ledger == number)
+    }
+
+    /// Whether a partition's members are the same ledgers for this base chain as in a process's network.
+    pub fn agrees_on(&self, partition: PartitionId, network: &Network) -> bool {
+        partition.members().into_iter().flatten().all(|&member| self.charter_id(member) == network.charter_id(member))
+    }
+}
