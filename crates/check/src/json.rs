@@ -39,6 +39,8 @@ pub enum Kind {
     LimitAccount,
     SuspendAccount,
     RotateOperator,
+    AllowPartners,
+    LeavePartner,
     Close,
     Reopen,
     SetRules,
@@ -114,6 +116,10 @@ pub struct Request {
     pub rules: Option<Box<GivenRules>>,
     #[serde(default)]
     pub merge: bool,
+    partner: Option<Name>,
+    #[serde(default)]
+    partners: Box<[Name]>,
+    charter: Option<Box<serde_json::Value>>,
 }
 
 impl Request {
@@ -125,7 +131,13 @@ impl Request {
         let rules = self.rules.as_ref().map(|given| (given.rules, self.merge.then_some(&given.names)));
         let standing = (self.account, &self.identities, self.max_units, self.suspended, rules);
         let flags = [self.same_units, self.all_or_none, self.create, self.revokes_by_leg()];
-        (self.op, self.partition, marketplace, operator, standing, flags)
+        (self.op, self.partition, marketplace, operator, standing, flags, (self.partner, &self.partners, &self.charter))
+    }
+
+    /// Those that it allows or leaves.
+    pub fn named_partners(&self) -> impl Iterator<Item = Name> {
+        let chartered = self.charter.as_ref().and_then(|charter| charter["ledger"]["name"].as_str().map(Name::new));
+        self.partners.iter().copied().chain(self.partner).chain(chartered)
     }
 
     pub fn revokes_by_leg(&self) -> bool {

@@ -19,6 +19,7 @@ mod legs;
 mod name;
 mod order;
 mod partial;
+mod partners;
 mod placement;
 mod pool_state;
 mod refusals;
@@ -60,6 +61,7 @@ pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     control::check_across_partitions(&writes, &fates, &origins, &rules, &mut report);
     report.absorb(sharing::check(history, &writes, &fates, &origins, &rules));
     sequels::check(history, &writes, &fates, &mut report);
+    partners::check(&writes, &mut report);
     standing::check(&writes, &fates, &mut report);
     standing::check_reads(history, &writes, &fates, &mut report);
     let (replays, (holds, placements)) = rayon::join(

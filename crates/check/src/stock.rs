@@ -53,6 +53,8 @@ pub struct Origins<'a> {
     created: HashMap<Pool, RoaringBitmap>,
     /// Units that the history may have created.
     offered: HashMap<Pool, RoaringBitmap>,
+    /// By ledger, each partner that it may have left, with the times of that request and its answer.
+    departures: HashMap<Name, Vec<(Name, [f64; 2])>>,
 }
 
 impl<'a> Origins<'a> {
@@ -85,7 +87,18 @@ impl<'a> Origins<'a> {
                 write.op.pools.iter().for_each(|pool| *offered.entry((write.op.ledger, *pool)).or_default() |= units);
             }
         }
-        Self { inventory, scope, created, offered }
+        let mut departures = HashMap::<_, Vec<_>>::default();
+        for write in writes.iter().filter(|write| write.op.op == Kind::LeavePartner && write.may_count()) {
+            let left = write.op.named_partners().map(|partner| (partner, [write.sent_ms, write.done_ms]));
+            departures.entry(write.op.ledger).or_default().extend(left);
+        }
+        Self { inventory, scope, created, offered, departures }
+    }
+
+    /// When the ledger left partners, if that sends units from or to this partition. Its base chain has its name.
+    pub fn departures(&self, ledger: Name, partition: Name) -> impl Iterator<Item = [f64; 2]> {
+        let bears = move |partner| partition == ledger || partition.ledgers().any(|member| member == partner);
+        self.departures.get(&ledger).into_iter().flatten().filter(move |left| bears(left.0)).map(|left| left.1)
     }
 
     /// Whether the history or the inventory stocks the pool, and only the history's clients use it.
@@ -135,6 +148,8 @@ impl<'a> Origins<'a> {
             (pool_state.restricted_ms, pool_state.shared_ms) =
                 (Some(f64::NEG_INFINITY), shared.then_some(f64::NEG_INFINITY));
         }
+        let departures = self.departures(pool.0, partition).map(|[sent_ms, _]| sent_ms);
+        pool_state.shared_ms = departures.chain(pool_state.shared_ms).reduce(f64::min);
         if let Some(listed) = listed {
             pool_state.free = listed.get(&partition).cloned().unwrap_or_default();
         } else if !is_ours {

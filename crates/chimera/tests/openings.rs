@@ -116,7 +116,7 @@ fn any_ledgers_are_booked_together_with_no_set_up() {
     net.control().ask(Request::Start(second)).unwrap();
     assert_eq!(state(&net, 1, "new", "air+bus"), "booked");
 
-    operate(&net, "rail", json!({"op": "allow_partners", "key": "p", "ledger": "rail", "partners": ["air", "hotel"]}));
+    operate(&net, "rail", json!({"op": "leave_partner", "key": "p", "ledger": "rail", "partner": "bus"}));
     let refusal = ask(&net, 0, bundle("barred", "bus+rail"));
     assert!(refusal["error"]["message"].as_str().is_some_and(|text| text.contains("allow")), "{refusal}");
 }

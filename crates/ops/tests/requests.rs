@@ -35,6 +35,7 @@ fn every_operation_survives_a_trip_through_json() {
         json!({"op": "limit_account", "key": "k", "ledger": "hotel", "account": "m", "max_units": 9}),
         json!({"op": "suspend_account", "key": "k", "ledger": "hotel", "account": "m", "suspended": false}),
         json!({"op": "allow_partners", "key": "k", "ledger": "hotel", "partners": ["rail"]}),
+        json!({"op": "leave_partner", "key": "k", "ledger": "hotel", "partner": "rail"}),
         json!({"op": "rotate_operator", "key": "k", "ledger": "hotel", "identities": [identity]}),
         json!({"op": "set_validators", "key": "k", "ledger": "hotel", "validators": [{"name": "v", "weight": 0}]}),
         json!({"op": "read_pool", "partition": "x", "ledger": "l", "pool": "a", "consistency": "local", "after": ["t"]}),

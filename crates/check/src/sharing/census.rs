@@ -1,4 +1,4 @@
-//! A shared pool's units are neither doubled nor lost by pulls.
+//! A shared pool's units are neither doubled nor lost by pulls, nor any pool's when its ledger leaves a partner.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,7 +31,7 @@ impl<'a> Uses<'a> {
         let mut sightings = BTreeMap::<Pool, Vec<Sighting>>::new();
         for read in history.reads.iter().filter(|read| read.is_latest) {
             if let (View::Pool { pool, free, booked, pending }, Some(ledger)) = (&read.view, read.chain.ledger)
-                && self.rules.ever((ledger, *pool)).any(|rules| rules.shared)
+                && (self.rules.ever((ledger, *pool)).any(|rules| rules.shared) || self.left_ms(ledger).is_some())
             {
                 let settled = free.clone().and(Some(booked.clone()));
                 let all = settled.clone().and(Some(pending.clone()));
@@ -42,6 +42,11 @@ impl<'a> Uses<'a> {
             sightings.iter().for_each(|sighting| self.check_not_doubled(pool, sighting, report));
             self.check_all_found(pool, &sightings, report);
         }
+    }
+
+    /// By when the ledger had last left a partner, if it ever did.
+    fn left_ms(&self, ledger: Name) -> Option<f64> {
+        self.origins.departures(ledger, ledger).map(|[_, done_ms]| done_ms).reduce(f64::max)
     }
 
     /// A read shows no unit that a booking in another partition holds throughout, or that was never stocked.
@@ -108,6 +113,12 @@ impl<'a> Uses<'a> {
         let is_whole = missing.is_empty() && doubled.is_empty();
         let read_ms = reads.iter().map(|(read, _)| read.done_ms).fold(f64::NEG_INFINITY, f64::max);
         let home_ms = self.home_by_ms(pool, quiet_ms + PULLS_OVER_MS, read_ms);
+        let home_ms = self
+            .left_ms(pool.0)
+            .map(|ms| ms.max(quiet_ms) + HOMING_OVER_MS)
+            .into_iter()
+            .chain(home_ms)
+            .reduce(f64::max);
         if !is_whole && reads.iter().any(|(read, _)| read.sent_ms < home_ms.unwrap_or(quiet_ms + PULLS_OVER_MS)) {
             return report.cannot_judge("units of shared pools that a pull may still have had on their way");
         }

@@ -33,7 +33,7 @@ struct Uses<'a> {
 
 pub fn check(history: &History, writes: &[Write], fates: &Fates, origins: &Origins, rules: &Rulebook) -> Report {
     let mut report = Report::default();
-    if !rules.is_empty() {
+    if !rules.is_empty() || writes.iter().any(|write| write.op.op == Kind::LeavePartner) {
         let uses = Uses::new(writes, fates, origins, rules);
         writes.iter().for_each(|write| uses.check_refusal(write, &mut report));
         uses.check_reads(history, &mut report);

@@ -143,6 +143,10 @@ impl Uses<'_> {
         let is_shared = self.rules.between(pool, write.span()).all(|rules| rules.shared);
         let is_known = self.is_whole(pool) && (is_shared || self.rules.ever(pool).all(|rules| !rules.shared));
         let [from_ms, until_ms] = is_known.then(|| write.span())?;
+        if !is_shared && self.origins.departures(pool.0, write.chain.partition).any(|[sent_ms, _]| sent_ms <= until_ms)
+        {
+            return None;
+        }
         let counts = |partition| is_shared || partition == write.chain.partition;
         let (mut stock, mut gone) = (RoaringBitmap::new(), RoaringBitmap::new());
         self.origins.listed(pool).filter(|(partition, _)| counts(**partition)).for_each(|(_, units)| stock |= units);

@@ -22,7 +22,7 @@ use crate::rulebook::Orders;
 use crate::stock::{Origins, Pool};
 
 /// Why a pool's free units may come and go. `sharing` judges what all partitions have of it together.
-const SHARED: &str = "which partition has the free units of a shared pool";
+const SHARED: &str = "which partition has the free units of a shared pool, or of a ledger that has left a partner";
 
 #[derive(Clone, Copy)]
 enum Event<'a> {

@@ -124,8 +124,10 @@ impl Side<'_> {
 
     fn refuse(&mut self, op: &Request, outcome: &Outcome) {
         let Some(failed) = outcome.leg.filter(|leg| is_for_want_of_units(outcome) && *leg < op.legs.len()) else {
-            if !matches!(outcome.reason(), "cancelled" | "given_up" | "account_suspended" | "account_limit")
-                && op.replaces.is_none()
+            if !matches!(
+                outcome.reason(),
+                "cancelled" | "given_up" | "not_allowed" | "account_suspended" | "account_limit"
+            ) && op.replaces.is_none()
                 && self.partition.ledgers().next() == Some(self.ledger)
             {
                 self.replay.report.cannot_judge("refusals for another reason than missing units");

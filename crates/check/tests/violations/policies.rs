@@ -226,3 +226,27 @@ fn only_the_booking_account_cancels() {
     let cancelled = [&rivals(about("cancel", "a", 2, "released"))[..], &[read(2, json!(4), json!(0))]].concat();
     breaks(Promise::TrueReads, &cancelled);
 }
+
+#[test]
+fn a_ledger_that_has_left_sells_nothing_with_that_partner_and_loses_no_unit() {
+    let leave = |partner| hotel_says("leave_partner", 2, json!({"partner": partner}));
+    let allow = hotel_says("allow_partners", 3, json!({"partners": ["rail"]}));
+    let booked = book("a", 1, &[0], &[0]);
+    let barred = refused(booked.clone(), "not_allowed");
+    passes(&[leave("rail"), barred.clone()]);
+    passes(&[during(20, 90, leave("rail")), booked.clone()]);
+    passes(&[leave("air"), booked.clone()]);
+    passes(&[booked.clone(), leave("rail"), booked.clone(), about("cancel", "a", 2, "released")]);
+    breaks(Promise::OperatorControl, &[leave("rail"), booked.clone()]);
+    breaks(Promise::JustifiedRefusals, &[leave("air"), barred.clone()]);
+    breaks(Promise::JustifiedRefusals, &[leave("rail"), allow, barred]);
+
+    let ends_with = |partner, at_home| {
+        let reads = [read(5, json!([]), json!([0])), read_home(5, at_home)].map(|read| during(100_000, 100_005, read));
+        [[booked.clone(), leave(partner)], reads].concat()
+    };
+    passes(&ends_with("rail", json!([1, 2, 3])));
+    breaks(Promise::UnitsConserved, &ends_with("air", json!([1, 2, 3])));
+    breaks(Promise::UnitsConserved, &ends_with("rail", json!([1, 2])));
+    breaks(Promise::UnitsConserved, &ends_with("rail", json!([0, 1, 2, 3])));
+}

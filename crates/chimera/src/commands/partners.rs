@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use chimera_ops::{AllowPartners, Operation, Reason, Status};
+use chimera_ops::{AllowPartners, LeavePartner, Operation, Reason, Status};
 use chimera_types::{Charter, LedgerId, Network};
 use futures_util::future::try_join_all;
 use serde_json::json;
@@ -26,6 +26,13 @@ pub enum Command {
         #[command(flatten)]
         by: Operator,
     },
+    /// Ends a ledger's sales with another, and brings its free units home from their partitions. Bookings stand
+    Leave {
+        /// A ledger's name
+        partner: String,
+        #[command(flatten)]
+        by: Operator,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -39,18 +46,23 @@ pub enum PartitionCommand {
     },
 }
 
-pub async fn run(Command::Allow { partner, by }: Command) -> Result<ExitCode> {
+pub async fn run(command: Command) -> Result<ExitCode> {
+    let (Command::Allow { partner, by } | Command::Leave { partner, by }) = &command;
     let (connection, ledger, key) = by.connect().await?;
-    let op = match partner.ends_with(".json") {
-        true => {
-            let charter: Arc<Charter> = files::read_json(Path::new(&partner))?;
+    let op = match command {
+        Command::Leave { .. } => {
+            let partner = connection.network.ledger(ledger_named(&connection.network, partner)?).name.clone();
+            Operation::LeavePartner(LeavePartner { key, ledger, partner })
+        }
+        _ if partner.ends_with(".json") => {
+            let charter: Arc<Charter> = files::read_json(Path::new(partner))?;
             // Shows what is wrong with it before anything is sent.
             connection.network.accept(std::slice::from_ref(&charter)).map_err(anyhow::Error::msg)?;
-            AllowPartners { key, ledger, partners: Vec::new(), charter: Some(charter), merge: true }
+            Operation::AllowPartners(AllowPartners { key, ledger, partners: Vec::new(), charter: Some(charter) })
         }
-        false => allowing(&connection.network, key, ledger, ledger_named(&connection.network, &partner)?),
+        _ => allowing(&connection.network, key, ledger, ledger_named(&connection.network, partner)?),
     };
-    let outcome = connection.send(Operation::AllowPartners(op)).await?;
+    let outcome = connection.send(op).await?;
     let code = show(&outcome, by.target.json)?;
     if outcome.reason == Some(Reason::RivalCharter) && !by.target.json {
         println!("The ledger has had another partner of that name or number. Ask for a charter with others.");
@@ -58,10 +70,10 @@ pub async fn run(Command::Allow { partner, by }: Command) -> Result<ExitCode> {
     Ok(code)
 }
 
-fn allowing(network: &Network, key: String, ledger: String, partner: LedgerId) -> AllowPartners {
+fn allowing(network: &Network, key: String, ledger: String, partner: LedgerId) -> Operation {
     let charter = network.charters().map(|known| known.0).find(|charter| charter.number() == partner).cloned();
     let partners = Vec::from_iter(charter.is_none().then(|| network.ledger(partner).name.clone()));
-    AllowPartners { key, ledger, partners, charter, merge: true }
+    Operation::AllowPartners(AllowPartners { key, ledger, partners, charter })
 }
 
 pub async fn partition(PartitionCommand::Add { name, target }: PartitionCommand) -> Result<ExitCode> {
@@ -96,7 +108,7 @@ pub async fn allow_on_localnet(
     let dark = wanted.extract_if(.., |name, _| is_dark(name)).map(|(name, _)| name).collect();
     let allow = async |(ledger, &partner): (&String, &LedgerId)| {
         let op = allowing(network, random_key()?, ledger.clone(), partner);
-        let outcome = connection.send(Operation::AllowPartners(op)).await?;
+        let outcome = connection.send(op).await?;
         ensure!(outcome.status == Status::Committed, "{ledger} has not allowed its partner: {}", json!(outcome));
         Ok(())
     };

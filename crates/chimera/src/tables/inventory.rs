@@ -170,7 +170,10 @@ fn parse_units(cell: &str) -> Result<Units> {
 pub fn ledger_named(network: &Network, name: &str) -> Result<LedgerId> {
     network.ledger_named(&name.trim().to_lowercase()).with_context(|| {
         let known: Vec<_> = network.ledgers().iter().map(|ledger| ledger.name.as_str()).collect();
-        format!("there is no ledger {name:?}; the ledgers are {}", known.join(", "))
+        format!(
+            "there is no ledger {name:?}; the ledgers are {}. Any other needs its charter installed",
+            known.join(", ")
+        )
     })
 }
 

@@ -1,5 +1,7 @@
 //! A ledger joins with a charter. Each company has its own keys and files, and they pass only the charter between them.
 
+use serde_json::{Value, json};
+
 use crate::common::{Ran, eventually};
 use crate::site::*;
 
@@ -78,7 +80,7 @@ fn cruise(site: &Site, key: &str) -> Ran {
 fn a_ledger_joins_with_one_partners_consent_while_another_ledger_is_dead() {
     let mut site = site_with_a_ferry();
     site.run_as("market", "book ferry:deck").ok();
-    assert_eq!(cruise(&site, "early").json()["error"]["code"], "not_allowed");
+    assert_eq!(cruise(&site, "early").json()["error"]["code"], "unauthorized");
     allow_each_other(&site);
     site.write("cruise.json", cruise(&site, "cruise").ok().out);
 
@@ -114,7 +116,7 @@ fn a_partners_charter_makes_no_validator_serve_it_and_a_later_disk_needs_its_own
     let mut site = Site::up(&FOUR);
     site.write("a.validator.toml", site.read("a.validator.toml").replace("ledgers =", "#"));
     crate::late_directory::replace_machine(&mut site);
-    site.write_charter("ferry", "../keys/a", "", "ferry").ok();
+    site.write_charter("ferry", "../keys/a", "--min-margin 10", "ferry").ok();
     site.run("hotel", "partners allow ferry.json --ledger hotel").ok();
     site.await_log("a", "the config omits a ledger");
     assert!(!site.path("data/a/ferry.store").exists());
@@ -128,4 +130,41 @@ fn a_partners_charter_makes_no_validator_serve_it_and_a_later_disk_needs_its_own
     site.kill("a");
     std::fs::remove_dir_all(site.path("data/a/ferry.store")).unwrap();
     site.local("validator init --config a.validator.toml --ledger ferry").fails_with("has a vote of this key");
+}
+
+#[test]
+fn a_ledger_leaves_a_partner_returns_and_leaves_it_again_once_that_is_dead() {
+    let mut site = site_with_a_ferry();
+    allow_each_other(&site);
+    site.run("hotel", "partners leave ferry --ledger hotel").fails_with("charter");
+    site.install_at(".", "ferry.json").ok();
+    site.run("hotel", "partners leave hotel --ledger hotel").fails_with("itself");
+    site.write("rooms.csv", "ledger,pool,units,partition\nhotel,cabin,0-3,ferry+hotel\nhotel,spa,0-3,ferry+hotel");
+    site.await_log(GATEWAY, "the network has grown");
+    site.run("hotel", "stock import rooms.csv").ok();
+    let book =
+        |site: &Site, key: &str| site.run_as("market", &format!("book --json --key {key} ferry:deck hotel:cabin"));
+    let await_at_home = |site: &Site, units: Value| {
+        site.write(
+            "read.json",
+            json!({"op": "read_pool", "partition": "hotel", "ledger": "hotel", "pool": "cabin"}).to_string(),
+        );
+        eventually("the cabins", || (site.run("hotel", "send read.json --json").json()["free"] == units).then_some(()))
+    };
+    book(&site, "first").ok();
+
+    site.run("hotel", "partners leave ferry --ledger hotel").ok();
+    assert_eq!(book(&site, "barred").json()["reason"], "not_allowed");
+    assert_eq!(cruise(&site, "shared").json()["reason"], "not_allowed");
+    book(&site, "first").ok();
+    await_at_home(&site, json!([1, 2, 3]));
+
+    site.run("hotel", "partners allow ferry --ledger hotel").ok();
+    site.run("hotel", "move --ledger hotel --from hotel --to ferry+hotel cabin").ok();
+    book(&site, "second").ok();
+    site.kill("f");
+    site.run("hotel", "partners leave ferry --ledger hotel").ok();
+    await_at_home(&site, json!([2, 3]));
+    site.run("account", "book hotel=2:cabin").ok();
+    site.run("hotel", "revoke --ledger hotel spa --reason flood").ok();
 }

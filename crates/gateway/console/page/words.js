@@ -38,6 +38,7 @@ const REASONS = new Map([
   ["max_per_account", "that is more of it than one account may hold"],
   ["account_suspended", "a ledger has suspended this account"],
   ["account_limit", "this account has reached a ledger's cap"],
+  ["not_allowed", "one of these ledgers has left another as a partner"],
   ["insufficient_overlap", "the ledgers share too few validators at the moment"],
   ["already_stocked", "the ledger already has some of those units"],
   ["retired", "the pool is retired"],

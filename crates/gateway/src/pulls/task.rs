@@ -414,14 +414,14 @@ impl PullTask {
                 self.steps.push((transit.to, Step::Await(transit)))
             }
             Err(Reason::Expired) => self.pulling().seniority.since_ms = context.replica.app().latest_time_ms(ledger),
-            Err(reason @ (Reason::NotAllowed | Reason::TooManyPartitions)) => {
-                self.fail_to_open(ledger, reason, context)
-            }
-            Err(reason @ Reason::AccountSuspended) if !knows_account(self.home, context) => {
+            Err(reason @ Reason::TooManyPartitions) => self.fail_to_open(ledger, reason, context),
+            Err(reason @ (Reason::AccountSuspended | Reason::NotAllowed)) if !knows_account(self.home, context) => {
                 self.fail_to_open(ledger, reason, context)
             }
             // Its own partition refuses the booking for that, once it knows.
-            Err(Reason::AccountSuspended) => self.steps = vec![(self.home, Step::Pause(Instant::now()))],
+            Err(Reason::AccountSuspended | Reason::NotAllowed) => {
+                self.steps = vec![(self.home, Step::Pause(Instant::now()))]
+            }
             _ => {}
         }
     }

@@ -72,7 +72,7 @@ impl Router {
         awaited.retain(|&partition| !self.route(partition).is_ready(None));
         if awaited.len() < running.len() {
             let is_gateway = self.shared.authority.is_gateway();
-            awaited.retain(|&partition| !partition.is_opened() && network.addition_of(partition).is_none());
+            awaited.retain(|&partition| network.began_with(partition));
             awaited.retain(|&partition| !(is_gateway && self.awaits_only_the_dark(&network, partition, running)));
         }
         awaited

@@ -96,6 +96,8 @@ pub enum Item {
     Knows(String),
     /// The free units of these shared pools are to go home.
     Recall(Vec<PoolDigest>),
+    /// Whether the side [has left](crate::state::partners) from now on.
+    Left(bool),
 }
 
 /// Where the news of a recovery's closure goes.
@@ -115,7 +117,7 @@ impl Item {
             }
             Item::Account(name, account) => name.len() <= KEY_BYTES_MAX && account.identities.len() <= IDENTITIES_MAX,
             Item::Operators(identities) => identities.len() <= IDENTITIES_MAX,
-            Item::Rules(_) | Item::Fence(_) | Item::EndOfNews(_) => true,
+            Item::Rules(_) | Item::Fence(_) | Item::EndOfNews(_) | Item::Left(_) => true,
             // Half of the counts are left, so that none can overflow.
             Item::EndOfMove(_, count) => *count <= u64::MAX / 2,
             Item::Onward(_, lot, claims) => {

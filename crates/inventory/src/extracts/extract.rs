@@ -146,6 +146,7 @@ pub struct StarNews {
     pub holders: HolderNews,
     /// The set that a side of an opened partition begins with.
     pub first_set: Option<Arc<ValidatorSet>>,
+    pub has_left: bool,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -193,6 +193,7 @@ impl Side {
                 siblings: new.siblings.news(&old.siblings),
                 holders: new.holders.news(&old.holders),
                 first_set: (old.set.id.is_unknown() && !new.set.id.is_unknown()).then(|| new.set.clone()),
+                has_left: new.has_left,
             },
             is_retold: awaits_retelling(&old.rewinds) && !awaits_retelling(&new.rewinds),
         }

@@ -60,6 +60,7 @@ impl Inventory {
             side.settle(draft.settled);
             part.journal = side.pools.mark().journal;
             side.block_start = part.journal;
+            side.is_solo = draft.links.len() < side.network.ledgers_of(side.partition).len();
         }
         Ok(Place { parts, trades, follows_merge })
     }

@@ -1,6 +1,7 @@
 //! Free units of shared pools go home to the base chain, where every account of the ledger can book or pull them.
 //!
-//! Those that were [pulled](crate::policy::pulled) go once they have been idle for some seconds.
+//! Those that were [pulled](crate::policy::pulled) go once they have been idle for some seconds. In a side that
+//! [has left](crate::state::partners) all units count as pulled, also closed ones and those of pools that aren't shared.
 //!
 //! In a long outage all go, and so do the unused parts of caps. Each pull would take a solo block, and those are limited,
 //! since the partner must execute them all to merge. No bundle can use the units here meanwhile.
@@ -27,7 +28,8 @@ impl Side {
     /// acknowledgement will do.
     pub fn idle_units_due_ms(&self) -> Option<u64> {
         let can_leave = || self.summary.serves_pulls_to(self.base) && self.summary.restoring.is_none();
-        self.summary.pulled.next_look().map(|(due_ms, _)| due_ms).filter(|_| can_leave())
+        let leaving = self.summary.next_to_leave.map(|_| self.pools.time_ms);
+        leaving.or(self.summary.pulled.next_look().map(|(due_ms, _)| due_ms)).filter(|_| can_leave())
     }
 
     /// At the end of every block, whose effects begin at `start` in the journal: plans or drops the looks at the pools
@@ -55,9 +57,13 @@ impl Side {
     /// Takes one step of the looks that are due, and returns its work.
     pub fn send_idle_units_home(&mut self, is_joint: bool) -> u64 {
         let mut work = 0;
-        while work < STEP_WORK
-            && let Some((due_ms, pool)) = self.summary.pulled.next_look().filter(|first| first.0 <= self.pools.time_ms)
-        {
+        while work < STEP_WORK {
+            let Some((due_ms, pool)) = self.summary.pulled.next_look().filter(|first| first.0 <= self.pools.time_ms)
+            else {
+                let Some(spent) = self.give_up_next_pool() else { break };
+                work += spent;
+                continue;
+            };
             let PulledUnits { all, look } = self.summary.pulled.take(pool);
             let free = self.free_among(pool, &all);
             // None that this block has released is idle.
@@ -78,6 +84,18 @@ impl Side {
         work as u64
     }
 
+    /// In a side that has left: makes a look at all units of one more pool due. Returns the work, unless no pool remains.
+    fn give_up_next_pool(&mut self) -> Option<usize> {
+        let pool = self.pools.numbers_from(self.summary.next_to_leave.take()?).next()?;
+        self.summary.next_to_leave = Some(pool + 1);
+        let released = self.pools.releases(pool, self.block_start).0.into_iter().map(|(_, run)| run).collect();
+        let present = self.pools.present(pool).to_units();
+        let idle = present.without(&released);
+        self.summary.pulled.take(pool);
+        self.keep_pulled(pool, &present, Some(Look { due_ms: self.pools.time_ms, idle }));
+        Some(POOL_WORK + present.runs().len() + released.runs().len())
+    }
+
     /// Records those of a pool's `pulled` units that are still here. If some are free, a look stays or is planned.
     fn keep_pulled(&mut self, pool: u32, pulled: &Units, look: Option<Look>) {
         if !self.pools.has(pool) || self.pools.get(pool).is_retired() {
@@ -91,7 +109,12 @@ impl Side {
     }
 
     fn free_among(&self, pool: u32, units: &Units) -> Units {
-        if self.is_shared(pool) { self.for_sale(pool).intersection(units) } else { Units::default() }
+        let is_off_sale = || self.pools.get(pool).is_retired() || self.summary.v2.withheld.contains(&pool);
+        match self.summary.has_left && !is_off_sale() {
+            true => self.pools.free(pool).intersection(units),
+            false if self.is_shared(pool) => self.for_sale(pool).intersection(units),
+            false => Units::default(),
+        }
     }
 
     /// Their claims go too, or an account could pull the same units in vain for ever. Returns how many those were.

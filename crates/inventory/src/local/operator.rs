@@ -6,8 +6,8 @@ use chimera_ops::codec::Var;
 use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
 use chimera_ops::wire::{Body, Command, PoolDigest};
 use chimera_ops::{
-    AdmitAccountBody, Author, CloseBody, CreateWithRulesBody, LimitAccountBody, Lot, MoveAllBody, MoveBody, Pools,
-    Reach, Reason, RetireBody, RevokeBookingBody, RevokePoolsBody, RotateOperatorBody, Sent, SetRulesBody,
+    AdmitAccountBody, Author, CloseBody, CreateWithRulesBody, LimitAccountBody, Lot, MoveAllBody, MoveBody, Partner,
+    Pools, Reach, Reason, RetireBody, RevokeBookingBody, RevokePoolsBody, RotateOperatorBody, Sent, SetRulesBody,
     SetValidatorsBody, StockBody, SuspendAccountBody, Units, UpgradeBody, WithdrawBody,
 };
 use chimera_types::PartitionId;
@@ -66,6 +66,9 @@ impl Local<'_> {
         }
         let opening = match body.reach() {
             Reach::UnitsTo(to) if self.side.has_yet_to_open(to) => self.side.check_opening(to, None),
+            Reach::UnitsTo(to) if self.partition == self.side.base && self.side.disallowed(to).is_some() => {
+                Err(Reason::NotAllowed)
+            }
             _ => Ok(()),
         };
         if opening == Err(Reason::Busy) {
@@ -141,7 +144,12 @@ impl Local<'_> {
                 Ok(())
             }
             Body::Approve(approval) => self.side.approve(approval),
-            Body::AllowPartners(list) => self.side.allow_partners(list),
+            Body::AllowPartners(list) => {
+                self.side.allow_partners(list).map(|()| self.tell_sides(&list.partners, report))
+            }
+            Body::LeavePartner(left) => {
+                self.side.leave_partner(left.partner).map(|()| self.tell_sides(&[left.partner], report))
+            }
             Body::Upgrade(UpgradeBody { rules }) => {
                 self.deliver_to_all(self.side.peers(), Item::Rules(*rules), report);
                 Ok(())
@@ -190,6 +198,11 @@ impl Local<'_> {
     /// Delivers an item to these partitions, and to this one.
     pub fn deliver_to_all(&mut self, others: Vec<PartitionId>, item: Item, report: &mut Report) {
         others.into_iter().chain([self.partition]).for_each(|to| self.deliver(to, item.clone(), report));
+    }
+
+    fn tell_sides(&mut self, partners: &[Partner], report: &mut Report) {
+        let items = self.side.consents_for(|member| partners.iter().any(|partner| partner.0 == member));
+        items.into_iter().for_each(|(side, item)| self.deliver(side, item, report));
     }
 
     /// Delivers an item to every partition that has been told of the pool.

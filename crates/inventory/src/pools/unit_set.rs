@@ -48,6 +48,13 @@ impl UnitSet {
         }
     }
 
+    pub fn count(&self) -> usize {
+        match self {
+            UnitSet::Listed(units) => units.len(),
+            UnitSet::Bitmap { words, .. } => words.iter().map(|word| word.count_ones() as usize).sum(),
+        }
+    }
+
     pub fn is_bitmap(&self) -> bool {
         matches!(self, UnitSet::Bitmap { .. })
     }

@@ -50,6 +50,11 @@ impl Inventory {
         own.agrees_on(side, network) || !self.covers(&Author::Operator(own.ledger))
     }
 
+    /// Whether one of this partition's ledgers has left it, as of the latest block.
+    pub(crate) fn is_left(&self) -> bool {
+        self.sides.iter().any(|side| side.state.summary.has_left)
+    }
+
     /// A member of an opened partition that this base chain doesn't allow. An account's gateway isn't told of any.
     pub fn disallowed(&self, partition: PartitionId) -> Option<LedgerId> {
         let side = &self.sides[0].state;

@@ -63,7 +63,7 @@ impl Inventory {
             Some(policy) => policy.rules.shared || policy.rules.max_per_account.is_some(),
             None => side.may_be_untold(pool),
         };
-        if bundle.gives_up || !self.find_pools(bundle).flatten().any(needs_advice) {
+        if bundle.gives_up || self.is_left() || !self.find_pools(bundle).flatten().any(needs_advice) {
             return None;
         }
         let same = bundle.options().zip(0..=u8::MAX).filter(|((choice, _), _)| matches!(choice.want, Want::Same(_)));

@@ -1,5 +1,6 @@
 //! What each item of a channel does to the side that receives it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chimera_ops::wire::PoolDigest;
@@ -23,8 +24,9 @@ impl Side {
                 // cost a pass over each pool.
                 if !(self.summary.rules.meters_work() && pools.present(pool).intersects(&lot.units)) {
                     let new = pools.supply(pool, &lot.units);
-                    // They count as placed here, unless claims follow.
-                    self.summary.pulled.edit(pool, |pulled| pulled.all = pulled.all.without(&new));
+                    // They count as placed here, unless claims follow or the side has left.
+                    let merge = if self.summary.has_left { Units::union } else { Units::without };
+                    self.summary.pulled.edit(pool, |pulled| pulled.all = merge(&pulled.all, &new));
                 }
             }
             Item::Withdrawn(lot) => {
@@ -54,6 +56,10 @@ impl Side {
             Item::Close(lot, closes) => self.close(&lot, closes),
             Item::Withheld(lot, spread) => self.hear_of_withholding(&lot, &spread),
             Item::Recall(pools) => pools.iter().for_each(|pool| self.heed_recall(pool)),
+            Item::Left(has_left) if self.partition != self.base && self.summary.rules.opens_sides() => {
+                (self.summary.has_left, self.summary.next_to_leave) = (has_left, has_left.then_some(0));
+            }
+            Item::Left(_) => {}
             Item::Kept(lot) => self.learn_of(&lot),
             Item::Restated(name, policy) => self.restate(&name, policy),
             Item::PoolRules(pool, rules) => self.set_rules(&pool, rules),
@@ -104,7 +110,22 @@ impl Side {
 
     /// A pool that this partition lacks has no bookings here.
     pub fn order_revocation(&mut self, pools: &[PoolDigest], units: Units, reason: String) {
-        let pools = pools.iter().filter_map(|digest| self.pools.find(digest)).collect();
+        let pools = BTreeSet::from_iter(pools.iter().filter_map(|digest| self.pools.find(digest)));
+        // Only joint blocks carry orders out, and a partner may never make one.
+        if self.is_solo
+            && self.summary.rules.opens_sides()
+            && self.summary.restoring.is_none()
+            && !pools.iter().any(|&pool| self.may_have_bookings(pool))
+        {
+            return;
+        }
         self.summary.v2.orders.push(Order { covered: Covered::Units { pools, units }, reason });
+    }
+
+    /// A merge can bring back the bookings that unsettled blocks have ended.
+    fn may_have_bookings(&self, pool: u32) -> bool {
+        let unsettled = self.summary.unsettled_above(0).unwrap_or(self.block_start);
+        self.pools.free(pool).count() < self.pools.present(pool).count()
+            || !self.pools.releases(pool, unsettled).0.is_empty()
     }
 }

@@ -62,12 +62,15 @@ impl Side {
     }
 
     /// Opens a side, unless it is open or can't be. That takes no consent, so callers [check](Side::check_opening) first,
-    /// but for a move from a sibling: the operator has ordered that, and it is certified already.
+    /// but for a move from a sibling: that is certified already, and its answer waits for the side.
     pub fn open_side(&mut self, partition: PartitionId) {
         if self.has_yet_to_open(partition) && self.is_next(partition) {
             self.summary.openings.open(partition, self.summary.set.id.epoch);
             self.open_channel(partition);
             self.send_all(&[partition], self.consent_items());
+            if self.disallowed(partition).is_some() {
+                self.send(partition, &Item::Left(true));
+            }
             self.send(partition, &Item::Operators(self.summary.authority.operators.clone()));
             self.summary.v2.pulls.urgent_sends += 1;
         }

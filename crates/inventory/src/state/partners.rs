@@ -1,13 +1,17 @@
 //! Whom a ledger deals with. Its operator alone decides that, on its base chain, where its validators find the charters.
 //!
+//! A side *has left* while its ledger doesn't allow all of the partition's members. It then takes no bookings, and its free
+//! units [go home](crate::local::homing). The partition stays, with its keys and bookings, so the ledger can return to it.
+//!
 //! A number or a name that the ledger has once allowed keeps its meaning there for good. See journal/charters.md.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use chimera_ops::{AllowPartnersBody, Reason};
-use chimera_types::{Charter, Hash, LedgerId, Network, PartitionId};
+use chimera_ops::{AllowPartnersBody, Partner, Reason};
+use chimera_types::{Charter, Hash, LedgerId, Members, Network, PartitionId};
 
+use crate::channels::Item;
 use crate::policy::openings::Partners;
 use crate::state::side::Side;
 
@@ -19,36 +23,37 @@ impl Side {
         self.summary.openings.partners.clone().unwrap_or_else(first)
     }
 
-    /// A member of an opened partition that this ledger doesn't allow.
+    /// Replicas learn of additions at different times, so only the genesis and the ledger's own approvals count.
+    fn members(&self, partition: PartitionId) -> Option<Members> {
+        let listed = || self.network.genesis().partitions.get(partition.index());
+        partition.members().or_else(|| Members::new(listed().or(self.summary.openings.added.get(&partition))?))
+    }
+
+    /// On a base chain: a member of the partition that this ledger doesn't allow.
     pub fn disallowed(&self, partition: PartitionId) -> Option<LedgerId> {
         let founders = self.network.genesis().ledgers.len();
         let allows = |other: LedgerId| match &self.summary.openings.partners {
             Some(partners) => partners.contains(&other),
             None => usize::from(other.max(self.ledger)) < founders,
         };
-        partition.members()?.iter().copied().find(|&member| member != self.ledger && !allows(member))
+        self.members(partition)?.iter().copied().find(|&member| member != self.ledger && !allows(member))
     }
 
     pub fn allow_partners(
         &mut self,
-        AllowPartnersBody { partners, charter, merge }: &AllowPartnersBody,
+        AllowPartnersBody { partners, charter }: &AllowPartnersBody,
     ) -> Result<(), Reason> {
         let new = charter.as_ref().filter(|charter| self.charter_id(charter.number()) != Some(charter.id()));
         if new.is_some_and(|charter| self.has_rival_of(charter)) {
             return Err(Reason::RivalCharter);
         }
-        for &(ledger, id) in partners.iter().filter(|(ledger, _)| new.is_none_or(|new| new.number() != *ledger)) {
-            match self.charter_id(ledger) {
-                known if known == id => {}
-                None => return Err(Reason::UnknownCharter),
-                Some(_) => return Err(Reason::RivalCharter),
-            }
-        }
+        let mut known = partners.iter().filter(|(ledger, _)| new.is_none_or(|new| new.number() != *ledger));
+        known.try_for_each(|&partner| self.check_charter(partner))?;
         // A key without its proof of possession could cancel this ledger's own keys in a sum.
         if new.is_some_and(|charter| charter.check_cards(self.network.scheme()).is_err()) {
             return Err(Reason::InvalidValidators);
         }
-        let mut allowed = if *merge { BTreeSet::clone(&self.partners()) } else { BTreeSet::new() };
+        let mut allowed = BTreeSet::clone(&self.partners());
         allowed.extend(partners.iter().map(|partner| partner.0));
         let openings = &mut self.summary.openings;
         Arc::make_mut(&mut openings.unchartered).extend(partners.iter().filter(|one| one.1.is_none()).map(|one| one.0));
@@ -57,6 +62,29 @@ impl Side {
         }
         openings.partners = Some(allowed.into());
         Ok(())
+    }
+
+    pub fn leave_partner(&mut self, partner: Partner) -> Result<(), Reason> {
+        self.check_charter(partner)?;
+        let mut allowed = self.partners();
+        Arc::make_mut(&mut allowed).remove(&partner.0);
+        self.summary.openings.partners = Some(allowed);
+        Ok(())
+    }
+
+    /// For each side with such a partner, the item that says whether it has left.
+    pub fn consents_for(&self, is_named: impl Fn(LedgerId) -> bool) -> Vec<(PartitionId, Item)> {
+        let has_one = |members: Members| members.iter().any(|&member| member != self.ledger && is_named(member));
+        let sides = self.summary.peers().filter(|&side| self.members(side).is_some_and(has_one));
+        sides.map(|side| (side, Item::Left(self.disallowed(side).is_some()))).collect()
+    }
+
+    fn check_charter(&self, (ledger, id): Partner) -> Result<(), Reason> {
+        match self.charter_id(ledger) {
+            known if known == id => Ok(()),
+            None => Err(Reason::UnknownCharter),
+            Some(_) => Err(Reason::RivalCharter),
+        }
     }
 
     /// Replicas learn of other ledgers at different times, so only what this chain has been told counts.

@@ -66,8 +66,8 @@ impl Side {
         let Some(pool) = self.pools.find(&PoolDigest::of(&lot.pool)) else { return };
         let (is_allowed, summary) = (self.disallowed(to).is_none(), &mut self.summary);
         let goes_on = match claims.is_empty() {
+            _ if !is_allowed => false,
             true => summary.reaches(to),
-            false if !is_allowed => false,
             false => {
                 !has_twins && summary.serves_pulls_to(to) && !summary.v2.quotas.counts.without_pulls.contains_key(&to)
             }

@@ -28,6 +28,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "kept_pages" => kept_pages,
     "mending" => mending,
     "newcomers" => newcomers,
+    "next_to_leave" => next_to_leave,
     "openings" => openings,
     "pull_deposits" => v2.pulls.deposits,
     "pulled" => pulled,
@@ -43,6 +44,7 @@ pub const PUBLIC_BOOK: Layout<BookSummary> = sections! {
 
 /// The same for a side.
 pub const PUBLIC_SIDE: Layout<SideSummary> = sections! {
+    "has_left" => has_left,
     "holders" => holders,
     "pauses" => pauses,
     "rewinds" => rewinds,

@@ -110,6 +110,10 @@ pub struct SideSummary {
     pub lapses: Lapses,
     pub outage: Outage,
     pub pulled: Pulled,
+    /// See [`crate::state::partners`].
+    pub has_left: bool,
+    /// The first pool whose units have yet to set out for home, since the side has left.
+    pub next_to_leave: Option<u32>,
     /// How many runs of units the last block has [sent home](crate::local::homing). They are its last effects.
     pub runs_sent_home: u64,
     /// On a base chain, of the pools that are pruned.
@@ -151,6 +155,8 @@ pub struct Side {
     pub base: PartitionId,
     /// Where the effects of the block being executed start in the journal.
     pub block_start: u64,
+    /// Whether that is a solo block.
+    pub is_solo: bool,
     /// The height of the snapshot that this replica has it from, or 0.
     pub restored_at: Height,
     pub summary: SideSummary,
@@ -215,6 +221,8 @@ impl Side {
             lapses: Lapses::default(),
             outage: Outage::default(),
             pulled: Pulled::default(),
+            has_left: false,
+            next_to_leave: None,
             runs_sent_home: 0,
             tombstones: Tombstones::default(),
             kept_pages: Tree::default(),
@@ -238,6 +246,7 @@ impl Side {
             partition,
             base,
             block_start: 0,
+            is_solo: false,
             restored_at: 0,
             summary,
             pools,

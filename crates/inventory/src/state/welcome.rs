@@ -77,6 +77,9 @@ impl Side {
             self.introduce_account(*side, account);
         }
         self.send_all(&opened, vec![Item::Operators(self.summary.authority.operators.clone())]);
+        for (side, item) in self.consents_for(|_| self.summary.rules.opens_sides()) {
+            self.send(side, &item);
+        }
         for items in [self.consent_items(), self.pool_policy_items()] {
             self.send_all(peers, items);
         }

@@ -193,12 +193,12 @@ fn a_move_opens_its_destination_also_from_a_sibling() {
 #[test]
 fn a_ledger_opens_nothing_with_one_that_it_does_not_allow() {
     let mut market = Market::new();
-    market.by("air", json!({"op": "allow_partners", "partners": ["hotel"]}));
+    market.by("air", json!({"op": "leave_partner", "partner": "rail"}));
     assert_eq!([market.pull(AIR, acme()), market.move_seats("air")], [Some(Reason::NotAllowed); 2]);
     assert_eq!((market.sides(AIR), market.base(AIR).pool(AIR, "seat")[0].clone()), (vec![], "0-9".into()));
     market.by("air", json!({"op": "allow_partners", "partners": ["rail"]}));
     assert_eq!(market.pull(AIR, acme()), None);
-    market.by("air", json!({"op": "allow_partners", "partners": []}));
+    market.by("air", json!({"op": "leave_partner", "partner": "rail"}));
     assert_eq!(market.pull(AIR, acme()), Some(Reason::NotAllowed));
 }
 
@@ -211,7 +211,7 @@ fn a_number_and_a_name_keep_their_meaning_for_a_ledger_that_has_allowed_them() {
     };
     let mut market = Market::new();
     let mut allow = |partner, charter| {
-        let list = AllowPartnersBody { partners: vec![partner], charter, merge: false };
+        let list = AllowPartnersBody { partners: vec![partner], charter };
         market.send(NETWORK.base_chain(AIR), operator(AIR), Body::AllowPartners(list.into()))
     };
     let named = |charter: &Charter| (charter.number(), Some(charter.id()));

@@ -25,7 +25,7 @@ fn world() -> World {
 }
 
 /// Lets time pass in `hotel+rail`, with the blocks that a leader would make by itself. Returns how many those were.
-fn wait(world: &mut World, ms: u64) -> usize {
+pub fn wait(world: &mut World, ms: u64) -> usize {
     let (chain, mut blocks) = (world.main(), 0);
     let until_ms = chain.time_ms + ms;
     while let Some(due_ms) = chain.app.due_ms().filter(|&due_ms| due_ms <= until_ms) {
@@ -39,7 +39,7 @@ fn wait(world: &mut World, ms: u64) -> usize {
 }
 
 /// In `hotel+rail`, and on the base chain.
-fn free(world: &mut World) -> [String; 2] {
+pub fn free(world: &mut World) -> [String; 2] {
     ["hotel+rail", "hotel"].map(|name| world.chain(name).pool(HOTEL, "room")[0].clone())
 }
 

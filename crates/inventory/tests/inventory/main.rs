@@ -24,6 +24,7 @@ mod introducing;
 mod keeping;
 mod keys;
 mod lapsing;
+mod leaving;
 mod mending;
 mod merging;
 mod moving;

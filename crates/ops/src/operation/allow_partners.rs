@@ -1,4 +1,4 @@
-//! `allow_partners` names the ledgers with which a ledger opens partitions, and tells its base chain of their charters.
+//! `allow_partners` adds to the ledgers with which a ledger is booked, and tells its base chain of their charters.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,8 +7,11 @@ use chimera_types::{Charter, Hash, LedgerId, Rules, Source};
 
 use super::prelude::*;
 
+/// A ledger, with the id of its charter if it has one.
+pub type Partner = (LedgerId, Option<Hash>);
+
 bodies! {
-    /// Sets the list of the ledgers with which this one may be booked. At first, ledgers of the genesis allow each other.
+    /// Adds to the list of the ledgers with which this one may be booked. At first, ledgers of the genesis allow each other.
     pub struct AllowPartners {
         pub key: String,
         pub ledger: String,
@@ -19,18 +22,14 @@ bodies! {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         #[cfg_attr(feature = "openapi", schema(value_type = Option<Object>))]
         pub charter: Option<Arc<Charter>>,
-        /// Adds these to the list. Otherwise they replace it.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        pub merge: bool,
     }
 }
 
 forms! {
     pub struct AllowPartnersBody {
-        /// Ascending, each with the id of its charter if it has one.
-        pub partners: Vec<(LedgerId, Option<Hash>)>,
+        /// Ascending.
+        pub partners: Vec<Partner>,
         pub charter: Option<Arc<Charter>>,
-        pub merge: bool,
     }
 }
 
@@ -59,7 +58,7 @@ impl Write for AllowPartners {
             partners.insert(charter.number(), Some(charter.id()));
         }
         let (partners, charter) = (partners.into_iter().collect(), self.charter.clone());
-        Ok(Body::AllowPartners(Box::new(AllowPartnersBody { partners, charter, merge: self.merge })))
+        Ok(Body::AllowPartners(Box::new(AllowPartnersBody { partners, charter })))
     }
 }
 
@@ -80,5 +79,9 @@ impl Form for AllowPartnersBody {
 
     fn is_known_to(&self, rules: Rules) -> bool {
         rules.opens_sides()
+    }
+
+    fn reach(&self) -> Reach {
+        Reach::Policy
     }
 }

@@ -9,6 +9,7 @@ mod check;
 mod close;
 mod confirm;
 mod feed;
+mod leave_partner;
 mod limit_account;
 mod list_bookings;
 mod move_units;
@@ -33,10 +34,10 @@ pub(crate) use self::table::Sender;
 pub(crate) use self::traits::{Form, Site};
 pub use self::traits::{Pools, Reach, Role};
 pub use self::{
-    admit_account::*, allow_partners::*, approve::*, book::*, cancel::*, check::*, close::*, feed::*, limit_account::*,
-    list_bookings::*, move_units::*, read_account::*, read_booking::*, read_pool::*, retire::*, revoke::*,
-    rotate_operator::*, search::*, set_rules::*, set_validators::*, stock::*, suspend_account::*, upgrade::*,
-    withdraw::*,
+    admit_account::*, allow_partners::*, approve::*, book::*, cancel::*, check::*, close::*, feed::*, leave_partner::*,
+    limit_account::*, list_bookings::*, move_units::*, read_account::*, read_booking::*, read_pool::*, retire::*,
+    revoke::*, rotate_operator::*, search::*, set_rules::*, set_validators::*, stock::*, suspend_account::*,
+    upgrade::*, withdraw::*,
 };
 
 // A write's row has its number in leaves, its `op`, its JSON, who sends it, and its wire forms with their tags. Stored
@@ -65,6 +66,7 @@ table::operations! {
         ];
         16 "revoke" Revoke(Revoke) by Operator => [17 RevokeBooking(RevokeBookingBody), 18 RevokePools(RevokePoolsBody)];
         19 "allow_partners" AllowPartners(AllowPartners) by Operator => [23 AllowPartners(Box<AllowPartnersBody>)];
+        20 "leave_partner" LeavePartner(LeavePartner) by Operator => [24 LeavePartner(Box<LeavePartnerBody>)];
     }
     // What has a wire form, but no JSON.
     internal {

@@ -1,0 +1,129 @@
+//! The hotel leaves the railway.
+
+use chimera_inventory::Repair;
+use chimera_ops::{BookingState, Effect, Reason};
+use chimera_types::Application;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::homing::{free, wait};
+use crate::merging::split;
+use crate::rewinding::repair;
+
+fn leave() -> Value {
+    json!({"op": "leave_partner", "key": "leave", "ledger": "hotel", "partner": "rail"})
+}
+
+fn allow() -> Value {
+    json!({"op": "allow_partners", "key": "allow", "ledger": "hotel", "partners": ["rail"]})
+}
+
+/// Orders this on the hotel's base chain while the railway is dead, and makes the solo blocks that follow.
+fn send_alone(world: &mut World, op: Value) {
+    assert_eq!(world.order(op).reason, None);
+    let imports = world.imports(HOTEL, "hotel", "hotel+rail");
+    let chain = world.main();
+    chain.solo(HOTEL, imports);
+    for blocks in 0.. {
+        let Some(due_ms) = chain.app.solo_due_ms(HOTEL) else { break };
+        assert!(blocks < 3, "it keeps making solo blocks");
+        chain.time_ms = chain.time_ms.max(due_ms);
+        chain.solo(HOTEL, vec![]);
+    }
+    world.deliver("hotel+rail", "hotel");
+}
+
+#[test]
+fn a_side_that_has_left_sells_nothing_and_keeps_only_its_bookings_until_it_returns() {
+    let mut world = World::stocked();
+    world.stock("hotel", "room", "10-11", "air+hotel");
+    world.send(trip("paid", 1));
+    world.send(with(trip("held", 1), "hold_ms", 60_000));
+    world.send(with(trip("forgotten", 1), "hold_ms", 60_000));
+    world.send(json!({"op": "close", "key": "c", "ledger": "hotel", "pools": ["room"], "units": [9]}));
+    world.send(leave());
+    world.send(json!({"op": "reopen", "key": "r", "ledger": "hotel", "pools": ["room"], "units": [9]}));
+    assert_eq!(free(&mut world), ["", "3-9"]);
+    assert_eq!(
+        [("hotel+rail", RAIL, "seat"), ("air+hotel", HOTEL, "room")]
+            .map(|(at, ledger, pool)| world.chain(at).pool(ledger, pool)[0].clone()),
+        ["3-9", "10-11"]
+    );
+    for barred in
+        [trip("late", 1), with(trip("swap", 1), "replaces", "paid"), move_rooms("m", 1, "hotel", "hotel+rail")]
+    {
+        assert_eq!(world.send(barred).reason, Some(Reason::NotAllowed));
+    }
+    assert_eq!(units(&world.send(trip("paid", 1))), [[0], [0]]);
+    assert_eq!(world.send(amend("confirm", "y", "held")).effect, Some(Effect::Confirmed));
+    assert_eq!(world.send(amend("cancel", "n", "paid")).effect, Some(Effect::Released));
+    assert_eq!(world.send(move_rooms("sibling", 1, "air+hotel", "hotel+rail")).reason, None);
+    wait(&mut world, 80_000);
+    assert_eq!(
+        (free(&mut world), world.main().state("held")),
+        (["", "0,2-10"].map(String::from), BookingState::Booked)
+    );
+    assert_eq!(wait(&mut world, 600_000), 0);
+
+    world.send(allow());
+    world.send(move_rooms("back", 2, "hotel", "hotel+rail"));
+    assert_eq!([trip("late", 1), trip("again", 1)].map(|op| world.send(op).reason), [Some(Reason::NotAllowed), None]);
+    wait(&mut world, 60_000);
+    assert_eq!(free(&mut world), ["2", "3-10"]);
+}
+
+#[test]
+fn a_dead_partner_keeps_only_the_units_that_a_merge_may_give_back() {
+    let mut world = World::stocked();
+    world.send(trip("a", 2));
+    split(world.main(), HOTEL, &[amend("cancel", "c", "a"), trip("b", 3)]);
+    send_alone(&mut world, leave());
+    assert_eq!(free(&mut world)[1], "3-9");
+
+    (0..2).for_each(|_| _ = world.main().commit(vec![]));
+    wait(&mut world, 60_000);
+    assert_eq!((world.main().pool(HOTEL, "room"), &*free(&mut world)[1]), (["", "0-1", ""].map(String::from), "2-9"));
+    assert_eq!(world.send(trip("b", 3)).reason, Some(Reason::NotAllowed));
+}
+
+#[test]
+fn a_revocation_awaits_a_dead_partner_only_where_the_pool_may_have_bookings() {
+    let mut world = World::stocked();
+    world.stock("hotel", "suite", "0-1", "hotel+rail");
+    world.send(trip("a", 1));
+    split(world.main(), HOTEL, &[amend("cancel", "c", "a")]);
+    for (pool, waiting) in [("suite", 0), ("room", 1)] {
+        send_alone(
+            &mut world,
+            json!({"op": "revoke", "key": pool, "ledger": "hotel", "pools": [pool], "reason": "fire"}),
+        );
+        assert_eq!(world.main().app.revocations(HOTEL), (waiting, 0));
+    }
+}
+
+#[test]
+fn a_large_side_leaves_in_steps_that_a_restored_replica_goes_on_with() {
+    let (mut world, pools) = (World::new(1), ["a", "b", "c", "d"]);
+    pools.iter().for_each(|pool| _ = world.stock("hotel", pool, "0-9999", "hotel+rail"));
+    world.order(leave());
+    world.deliver("hotel", "hotel+rail");
+    assert_eq!(world.main().pool(HOTEL, "d")[0], "0-9999");
+    let chain = world.main();
+    let tip = chain.tips[&HOTEL];
+    chain.app = inventory(chain.id, 2, 1);
+    chain.app.restore(&chain.blocks[&tip].header, &mut chain.snapshots[&tip].iter().cloned()).unwrap();
+    wait(&mut world, 1_000);
+    assert_eq!(pools.map(|pool| world.chain("hotel").pool(HOTEL, pool)[0].clone()), ["0-9999"; 4]);
+}
+
+#[test]
+fn a_recovery_tells_each_side_again_whether_it_has_left() {
+    let mut world = World::stocked();
+    let (side, base) = (world.main().id, NETWORK.base_chain(HOTEL));
+    world.order(leave());
+    let next = world.chain("hotel").app.channel(HOTEL, side).sent;
+    repair(world.chain("hotel"), Repair { sent: vec![(side, next)], ..Repair::default() });
+    repair(world.main(), Repair { received: vec![(base, next)], ..Repair::default() });
+    world.carry();
+    assert_eq!(free(&mut world), ["", "0-9"]);
+}
