@@ -235,8 +235,8 @@ impl World {
             self.coverage.reach(Path::HoldExpired);
         }
         let (versions, kept) = (self.rules.version_count(ledger), self.chains.blocks[&hash].kept_home.clone());
-        self.books.places.extend(kept.iter().map(|&unit| (unit, draft.partition)));
-        let moved = Vec::from_iter(kept.into_iter().filter(|unit| !self.books.pulled.contains(unit)));
+        let kept = kept.into_iter().map(|unit| (unit, self.books.places.insert(unit, draft.partition)));
+        let moved = Vec::from_iter(kept.filter(|(unit, _)| !self.books.pulled.contains(unit)));
         for (leaf, signer) in leaves.iter().zip(signers) {
             if leaf.author.operator().map_or(committed, |owner| owner == ledger) {
                 let would_hold = self.would_hold(leaf, draft);
@@ -260,8 +260,11 @@ impl World {
                 }
             }
         }
-        let is_retired = |unit: &Unit| self.rules.retired_ms(ledger, unit.1).is_some();
-        ensure!(moved.iter().all(is_retired), "the base chain has kept {moved:?}, which were moved elsewhere");
+        let may_stay = |(unit, to): &(Unit, Option<PartitionId>)| {
+            self.rules.retired_ms(ledger, unit.1).is_some()
+                || to.is_some_and(|to| self.rules.has_left_since(versions, ledger, to, &self.network))
+        };
+        ensure!(moved.iter().all(may_stay), "the base chain has kept {moved:?}, which were moved elsewhere");
         for (_, pull) in self.chains.blocks[&hash].pulls.clone().iter().filter(|(owner, _)| *owner == ledger) {
             self.enter_pull(pull, ledger, draft, versions)?;
         }

@@ -210,6 +210,11 @@ paths! {
     BegunAsLost,
     /// A validator lost one side's folder, and nothing else.
     FolderRemoved,
+    /// A ledger left a partner, or allowed it again. This and the next two take a seed in which one does.
+    ConsentChanged,
+    /// It left one that was dark or Byzantine, and its units came home.
+    LeftAlone,
+    RefusedForLeaving,
 }
 
 /// How often each path was reached.

@@ -20,6 +20,7 @@ mod flood;
 mod forgery;
 mod joining;
 mod keeping;
+mod leaving;
 mod lookouts;
 mod meddling;
 mod opening;
@@ -52,6 +53,7 @@ mod world;
 pub use coverage::{Coverage, Path};
 pub use joining::JOINING_SEEDS;
 pub use opening::OPENING_SEEDS;
+pub use leaving::LEAVING_BIT;
 pub use survey::{Failure, Report, Survey, run, survey};
 pub use world::SMALL_LIMIT_SEEDS;
 

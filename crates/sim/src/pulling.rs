@@ -187,6 +187,9 @@ impl World {
     /// P3: a block sends home only what a pull could take, and only in an outage what the operator has placed.
     pub fn enter_sent_home(&mut self, units: &[Unit], draft: &Draft, versions: usize) -> Verdict {
         let Some(&(ledger, ..)) = units.first() else { return Ok(()) };
+        if self.rules.may_have_left(draft, ledger, &self.network) {
+            return self.send_units("a side that has left", (units, self.network.base_chain(ledger)), draft);
+        }
         let were_pulled = units.iter().all(|unit| self.books.pulled.contains(unit));
         let is_solo = draft.links.len() < self.network.ledgers_of(draft.partition).len();
         ensure!(were_pulled || is_solo, "{units:?} went home from {}, where the operator put some", draft.partition);
@@ -220,6 +223,10 @@ impl World {
     ) -> Verdict {
         let is_shared = |unit: &Unit| self.rules.may_be_shared(draft, versions, *unit);
         ensure!(units.iter().all(is_shared), "{key} took {units:?}, which are closed or not shared");
+        self.send_units(key, (units, to), draft)
+    }
+
+    fn send_units(&mut self, key: &str, (units, to): (&[Unit], PartitionId), draft: &Draft) -> Verdict {
         self.books.take_out(key, units, draft.partition)?;
         self.books.places.extend(units.iter().map(|&unit| (unit, to)));
         self.pulls.units.extend(units.iter().map(|&unit| (unit, (draft.partition, draft.height))));

@@ -35,6 +35,8 @@ struct Version {
     sale: PoolRules,
     /// Whether the pool that can only be shared is.
     shares: bool,
+    /// The partners that it has left.
+    left: BTreeSet<String>,
     /// The transfers that brought this version to the other partitions.
     sent: Vec<Sent>,
 }
@@ -56,6 +58,10 @@ impl Version {
             SHARED => self.shares,
             other => other == RULED && self.sale.shared && self.closed.iter().all(|closed| closed != unit),
         }
+    }
+
+    fn has_left(&self, partition: PartitionId, network: &Network) -> bool {
+        network.ledgers_of(partition).iter().any(|&member| self.left.contains(&network.ledger(member).name))
     }
 
     fn suspends(&self, author: &Author) -> bool {
@@ -120,6 +126,7 @@ impl Rules {
             closed: Units::default(),
             sale: PoolRules::default(),
             shares: false,
+            left: BTreeSet::new(),
             sent: Vec::new(),
         };
         self.versions.extend(ledgers.iter().map(|ledger| vec![first(ledger)]));
@@ -168,6 +175,14 @@ impl Rules {
             Operation::SuspendAccount(suspend) => {
                 next.accounts.get_mut(&suspend.account)?.suspended = suspend.suspended;
                 Path::AccountSuspended
+            }
+            Operation::LeavePartner(leave) => {
+                next.left.insert(leave.partner.clone());
+                Path::ConsentChanged
+            }
+            Operation::AllowPartners(allow) => {
+                next.left.retain(|partner| !allow.partners.contains(partner));
+                Path::ConsentChanged
             }
             Operation::RotateOperator(rotate) => {
                 next.operators = rotate.identities.clone();
@@ -222,6 +237,16 @@ impl Rules {
         let versions = &self.versions[usize::from(ledger)];
         let oldest = (known - 1).min(versions.len() - self.since(draft.partition, ledger, draft.height).len());
         versions[oldest..].iter().any(|rules| rules.shares(pool, unit))
+    }
+
+    /// Whether the ledger's side may have left in a block.
+    pub fn may_have_left(&self, draft: &Draft, ledger: LedgerId, network: &Network) -> bool {
+        self.since(draft.partition, ledger, draft.height).iter().any(|rules| rules.has_left(draft.partition, network))
+    }
+
+    /// Whether the ledger has left a partition in any version from the last that was `known`.
+    pub fn has_left_since(&self, known: usize, ledger: LedgerId, partition: PartitionId, network: &Network) -> bool {
+        self.versions[usize::from(ledger)][known - 1..].iter().any(|rules| rules.has_left(partition, network))
     }
 
     /// Whether a pull could take the unit, once every partition has the latest rules.
@@ -378,6 +403,13 @@ impl World {
                 (may_rule(&|_, rules| rules.sale.max_per_account.is_some()), Path::RefusedByCap)
             }
             Some(Reason::AccountSuspended) => (may_any(&|_, rules| rules.suspends(author)), Path::RefusedSuspended),
+            Some(Reason::NotAllowed) => {
+                let to = match self.clients.operation(&key.to_string()) {
+                    Some(Operation::Move(sent)) => self.network.combination_named(&sent.to).unwrap_or(deed.partition),
+                    _ => deed.partition,
+                };
+                (may_any(&|_, rules| rules.has_left(to, &self.network)), Path::RefusedForLeaving)
+            }
             Some(Reason::AccountLimit) => (may_any(&|l, rules| capped(l, rules, |held| held.1)), Path::RefusedByLimit),
             Some(Reason::InsufficientOverlap) => (self.lacks_overlap(&deed.sets), Path::RefusedForOverlap),
             Some(Reason::Retired) if books || !deed.confirms.is_empty() => (may_any(&confirms_retired), Path::Refused),
@@ -396,6 +428,8 @@ impl World {
                 );
                 let confirms = verdict.effect == Some(Effect::Confirmed);
                 ensure!(!confirms || may_all(&|l, rules| !confirms_retired(l, rules)), "its hold is on a retired pool");
+                let stays = |_, rules: &Version| !rules.has_left(deed.partition, &self.network);
+                ensure!(!books || may_all(&stays), "one of its ledgers has left");
                 let binds = books || confirms;
                 ensure!(!binds || may_all(&|_, rules| !rules.suspends(author)), "{author:?} is suspended");
                 ensure!(may_all(&|l, rules| !capped(l, rules, |held| held.0)), "it exceeds the limit of {author:?}");

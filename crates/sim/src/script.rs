@@ -40,6 +40,9 @@ impl World {
             self.read_while_partners_are_dark()?;
         }
         self.calm_down()?;
+        if self.has_leaving {
+            self.leave_and_return()?;
+        }
         if self.cast.rogue.is_none() && (self.theme == Theme::Age || self.dice.percent(5)) {
             self.grow_old()?;
         }
@@ -243,7 +246,7 @@ impl World {
         Ok(())
     }
 
-    fn any_sound_ledger(&mut self) -> LedgerId {
+    pub fn any_sound_ledger(&mut self) -> LedgerId {
         self.dice.any(self.cast.ledgers().filter(|&ledger| self.cast.is_sound(ledger))).unwrap_or(0)
     }
 

@@ -108,6 +108,7 @@ pub struct World {
     pub digest: Hash,
     pub events: u64,
     pub tracing: bool,
+    pub has_leaving: bool,
 }
 
 impl World {
@@ -148,6 +149,7 @@ impl World {
             rules: Rules::new(&cast.network),
             read_cold: Arc::default(),
             coverage: Coverage::default(),
+            has_leaving: seed & crate::LEAVING_BIT != 0,
             digest: Hash::ZERO,
             events: 0,
             tracing,
