@@ -5,8 +5,6 @@
 **Choice.** A base chain opens its ledger's side of a partition when it is first asked to send something there: by an account's pull, which may ask for nothing, or by its operator's stock or move.
 The first transfer has the operator's keys, that account, the pools' policy and the units. No other ledger is asked. `state/openings.rs` has the rules, and `policy/openings.rs` what is kept.
 
-**It is switched off** on networks with real keys, by `OPENS_ON_REAL_NETWORKS`. Validators don't yet run an opened partition, so any account could strand shared units with one pull.
-
 ## Options
 
 None of these was measured. They were argued, and the chosen ones are tested in `tests/inventory/first_use.rs`, but for the limits and what a partition tells after a recovery.
@@ -31,8 +29,8 @@ A ledger has at most 4,096 sides, of which accounts may open 3,584, and one acco
 2. **The simulator** must open partitions on demand first. It has not run a single such seed.
 3. **Gateways still see a base chain's other sides**, in the channels' statuses, the holders and a partition's siblings. Those belong in `SidesNews`, which only the parties concerned are shown. A refusal then needs the validators' word on the holders that its gateway can't see.
    A move or pull between siblings also names each to the other's partners.
-4. **Serials and leaving.** Only serial 0 opens, and no side closes. Withdrawing consent stops openings and pulls, but stock that is there stays on sale.
+4. **Serials.** Only serial 0 opens, and no side closes. [charters.md](charters.md) has leaving.
 5. **Recovery.** A base chain that has lost an opening would use its id again. A recovered partition names its accounts to the base chain, but a change that is made before that arrives doesn't wait for it.
 6. **An addition can race an opening.** If one member approves it and another has opened, the first opens nothing with those ledgers until it replaces that approval.
 7. **Cost.** A change of the operator's keys, a consent to rules and a recovery still go to every side. Nothing was timed with thousands of sides.
-8. **The manual** needs the protocol and what each party learns, and `allow_partners` a command.
+8. **The manual** needs the protocol and what each party learns.

@@ -27,8 +27,7 @@ The change touched about 200 files. `ledgers_of` returned a borrowed slice, whic
 
 ## Charters
 
-A chartered ledger has no number, so its partitions need a third form: the hash of the members' ids and the serial. The fields are private, and the count of ledgers on the wire has the unused values 0, 1 and 9 to 255 for a tag.
-`members()` would give the places 0 to n − 1, and `Network::as_of` a network of just those ledgers. What can't be had from such an id is its members' identities, so a proof would have to name them, and a verifier compare them with the charters that its user gave it.
+A charter names its own number, so its partitions need no third form. [charters.md](charters.md) has the reasons.
 
 ## What is left
 
@@ -36,5 +35,4 @@ A chartered ledger has no number, so its partitions need a third form: the hash 
 - A gateway never lets go of a partition that a write named and no ledger opened. It takes 1,024 of those, and then turns first bookings away until it restarts.
 - An account sees a partition only from its first booking there, even if an operator has stocked it.
 - Only a key's first disk counts as intact in a side that opened while the process was down. A later disk could store how far it had followed each base chain.
-- `partition add` still makes an addition that every ledger approves.
 - `read_booking`, `feed` and `check` without a partition.
