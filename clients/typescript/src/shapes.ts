@@ -49,6 +49,7 @@ export type OpKind =
   | "set_rules"
   | "revoke"
   | "allow_partners"
+  | "leave_partner"
   | "pull";
 /**
  * Whose decision makes an outcome final.
@@ -105,7 +106,9 @@ export type Reason =
   | "not_in_leg"
   | "min_nights"
   | "not_allowed"
-  | "too_many_partitions";
+  | "too_many_partitions"
+  | "rival_charter"
+  | "unknown_charter";
 /**
  * Either `pools` with `count` or `units`, or `any_of`, or `keep`.
  *
@@ -368,7 +371,8 @@ export type OperatorWrite =
   | Reopen
   | SetRules
   | Revoke
-  | AllowPartners;
+  | AllowPartners
+  | LeavePartner;
 /**
  * Adds `units` to `pool`, or to each of `pools`. If the ledger already has any of them, all are refused.
  *
@@ -791,18 +795,24 @@ export interface Sent {
   to: number | string;
 }
 /**
- * Replaces the list of the ledgers with which this one may be booked. At first, ledgers of the genesis allow each other.
+ * Adds to the list of the ledgers with which this one may be booked. At first, ledgers of the genesis allow each other.
  *
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "AllowPartners".
  */
 export interface AllowPartners {
+  /**
+   * One more partner, of which the ledger's validators then learn. A ledger with a charter is first allowed in this way.
+   */
+  charter?: {
+    [k: string]: unknown;
+  };
   ledger: string;
   op: "allow_partners";
   /**
    * Ledgers' names. Each of them must allow this ledger too.
    */
-  partners: string[];
+  partners?: string[];
 }
 /**
  * What a base chain is told of an addition; see [`crate::Proposal`].
@@ -1123,6 +1133,18 @@ export interface FinalOutcome {
 export interface Lot {
   pool: string;
   units: string;
+}
+/**
+ * Takes a partner off the ledger's list. Their partitions take no more bookings, and the ledger's free units there go
+ * to its base chain. Bookings stand. `allow_partners` undoes it.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "LeavePartner".
+ */
+export interface LeavePartner {
+  ledger: string;
+  op: "leave_partner";
+  partner: string;
 }
 /**
  * Caps the units of this ledger that an account holds in each partition.

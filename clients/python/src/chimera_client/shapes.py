@@ -120,6 +120,21 @@ class Hold(TypedDict):
 Json: TypeAlias = Any
 
 
+class LeavePartner(TypedDict):
+    """
+    Takes a partner off the ledger's list. Their partitions take no more bookings, and the ledger's free units there go
+    to its base chain. Bookings stand. `allow_partners` undoes it.
+    """
+
+    assurance: NotRequired[Assurance]
+    key: str
+    ledger: str
+    op: Literal["leave_partner"]
+    partner: str
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
 class LegOption(TypedDict):
     """
     The lowest `count` free units, or the listed `units`, of every one of `pools`.
@@ -207,6 +222,7 @@ OpKind: TypeAlias = Literal[
     "set_rules",
     "revoke",
     "allow_partners",
+    "leave_partner",
     "pull",
 ]
 
@@ -276,6 +292,8 @@ Reason: TypeAlias = Literal[
     "min_nights",
     "not_allowed",
     "too_many_partitions",
+    "rival_charter",
+    "unknown_charter",
 ]
 
 
@@ -458,14 +476,17 @@ class AdmitAccount(TypedDict):
 
 class AllowPartners(TypedDict):
     """
-    Replaces the list of the ledgers with which this one may be booked. At first, ledgers of the genesis allow each other.
+    Adds to the list of the ledgers with which this one may be booked. At first, ledgers of the genesis allow each other.
     """
 
     assurance: NotRequired[Assurance]
+    charter: NotRequired[dict[str, Any]]
+    """One more partner, of which the ledger's validators then learn. A ledger with a charter is first allowed in this way."""
+
     key: str
     ledger: str
     op: Literal["allow_partners"]
-    partners: list[str]
+    partners: NotRequired[list[str]]
     """Ledgers' names. Each of them must allow this ledger too."""
 
     wait_ms: NotRequired[int]
@@ -1004,6 +1025,7 @@ Operation: TypeAlias = (
     | SetRules
     | Revoke
     | AllowPartners
+    | LeavePartner
     | ReadPool
     | ReadBooking
     | ListBookings
