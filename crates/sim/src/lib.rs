@@ -52,8 +52,8 @@ mod world;
 
 pub use coverage::{Coverage, Path};
 pub use joining::JOINING_SEEDS;
-pub use opening::OPENING_SEEDS;
 pub use leaving::LEAVING_BIT;
+pub use opening::OPENING_SEEDS;
 pub use survey::{Failure, Report, Survey, run, survey};
 pub use world::SMALL_LIMIT_SEEDS;
 

@@ -125,8 +125,7 @@ impl Findings {
     /// Why the account can book nothing in that partition.
     fn bar(&self) -> Option<Reason> {
         let is_suspended = self.stocks[&self.base].standing.as_ref().is_some_and(|own| own.suspended);
-        let lacks_overlap = self.stocks.get(&self.home).is_some_and(|home| home.lacks_overlap);
-        is_suspended.then_some(Reason::AccountSuspended).or(lacks_overlap.then_some(Reason::InsufficientOverlap))
+        is_suspended.then_some(Reason::AccountSuspended).or_else(|| self.stocks.get(&self.home)?.bar)
     }
 
     /// The units of a pool that a booking could take or pull.

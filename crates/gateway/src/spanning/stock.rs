@@ -7,7 +7,7 @@ use std::time::Duration;
 use chimera_inventory::{Moment, PoolView, View};
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{AccountStanding, Consistency, Token, Units};
+use chimera_ops::{AccountStanding, Consistency, Reason, Token, Units};
 use chimera_types::{LedgerId, PartitionId};
 use parking_lot::Mutex;
 
@@ -24,7 +24,8 @@ pub struct Stock {
     /// The account's units of those that have a cap.
     pub held: BTreeMap<PoolDigest, Units>,
     pub standing: Option<AccountStanding>,
-    pub lacks_overlap: bool,
+    /// Why the partition refuses every booking.
+    pub bar: Option<Reason>,
     /// On a base chain: the other partitions whose units or bookings bear on a booking in `home`, and that the node can see.
     pub holders: BTreeSet<PartitionId>,
     pub token: Option<Token>,
@@ -85,7 +86,7 @@ impl Site {
             false => !view.shared.health.is_turned_away_from(holder),
         });
         let standing = view.shared.authority.account.as_ref().and_then(|name| app.read_account_in(state, ledger, name));
-        Stock { pools, holders, standing, lacks_overlap: app.lacks_overlap(), ..Stock::default() }
+        Stock { pools, holders, standing, bar: app.bar(app.lacks_overlap()), ..Stock::default() }
     }
 
     /// Goes through the account's bookings on these pools, a page at a time.

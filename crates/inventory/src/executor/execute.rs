@@ -399,8 +399,7 @@ impl Inventory {
 
     fn permissions<'a>(&mut self, author: &'a Author, name: &str, lacks_overlap: bool) -> Permissions<'a> {
         let account = self.book.state.account_number(name, self.sides.len());
-        let barred =
-            self.is_left().then_some(Reason::NotAllowed).or(lacks_overlap.then_some(Reason::InsufficientOverlap));
+        let barred = self.bar(lacks_overlap);
         let basic_room = self.config.side_bytes_max;
         let mut permissions = Permissions { author, account, barred, max_units: Default::default(), basic_room };
         for (slot, side) in self.sides.iter().enumerate() {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chimera_ops::Author;
+use chimera_ops::{Author, Reason};
 use chimera_types::{Charter, LedgerId, Network, PartitionId};
 
 use crate::inventory::Inventory;
@@ -53,6 +53,11 @@ impl Inventory {
     /// Whether one of this partition's ledgers has left it, as of the latest block.
     pub(crate) fn is_left(&self) -> bool {
         self.sides.iter().any(|side| side.state.summary.has_left)
+    }
+
+    /// Why the partition refuses every booking.
+    pub fn bar(&self, lacks_overlap: bool) -> Option<Reason> {
+        self.is_left().then_some(Reason::NotAllowed).or(lacks_overlap.then_some(Reason::InsufficientOverlap))
     }
 
     /// A member of an opened partition that this base chain doesn't allow. An account's gateway isn't told of any.
