@@ -19,7 +19,11 @@ const REMEMBERED_MAX: usize = 64;
 pub(crate) fn without_gap(tree: &Tree, Header { draft, results }: &Header) -> Option<Draft> {
     let &[link] = &draft.links[..] else { return None };
     let parent = tree.get(&link.parent)?;
-    let ordinary = parent.child_link(link.set.ledger).filter(|ordinary| ordinary.set < link.set)?;
+    let ordinary = match parent.child_link(link.set.ledger)? {
+        // Any set can begin a side.
+        origin if origin.set.is_unknown() => link,
+        ordinary => (ordinary.set < link.set).then_some(ordinary)?,
+    };
     let fits = (parent.height() + 2..HEIGHT_MAX).contains(&draft.height) && results.handovers.len() == 1;
     fits.then(|| Draft { height: parent.height() + 1, links: vec![ordinary], ..draft.clone() })
 }

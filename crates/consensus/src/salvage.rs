@@ -172,7 +172,9 @@ pub(crate) fn anchor_at(facts: Facts, ledger: LedgerId, node: &Node) -> Result<A
     }
     let next_set = node.next_sets.iter().find(|next| next.id.ledger == ledger && next.id > set).cloned();
     let own_set = if next_set.is_some() { node.draft().link(ledger).copied() } else { node.child_link(ledger) };
-    let passed = own_set.and_then(|link| set.epoch.checked_sub(link.set.epoch));
+    // An opened partition's origin names no set.
+    let own_set = own_set.map(|link| if link.set.is_unknown() { cx.sets().first(ledger).id } else { link.set });
+    let passed = own_set.and_then(|own| set.epoch.checked_sub(own.epoch));
     let passed = passed.filter(|_| !facts.is_dropped(ledger, block)).ok_or(OUTDATED)?;
     let (term, round) = facts.pacemaker.view(ledger);
     let round = if cx.ledgers().len() > 1 { round.max(1) } else { 0 };
@@ -214,12 +216,14 @@ pub(crate) fn build(
     parent: &Node,
     entry: Entry,
 ) -> Result<Built, String> {
-    let ((link, height), entry_hashes) = (leaps::place_after(facts.cx.sets(), ledger, parent), vec![entry.hash()]);
+    let (link, height) = leaps::place_after(facts.cx.sets(), ledger, parent);
     let (partition, links, settled) = (facts.cx.config.partition, vec![link], parent.draft().settled);
     let mut draft = Draft { partition, height, links, time_ms: parent.draft().time_ms, settled, body: Hash::ZERO };
     let rules = Rules::numbered(app.agreed_rules(&draft)).ok_or("this program lacks the chain's rules")?;
+    let opening = |_| Entry::Opening(facts.cx.sets().latest(ledger).clone());
+    let entries = Vec::from_iter(facts.chain.tree().openings_due(&draft).into_iter().map(opening).chain([entry]));
+    let entry_hashes = Vec::from_iter(entries.iter().map(Entry::hash));
     draft.body = rules.body_digest(&entry_hashes);
-    let entries = vec![entry];
     let execution = app.execute(&draft, &entries)?;
     let header = Header { draft, results: execution.results.clone() };
     Ok(Built { block: Arc::new(Block { header, entries }), entry_hashes, execution })

@@ -8,6 +8,7 @@
 //! births              which sides had opened before the key had this disk, and where it has voted on it
 //! known-charters      the charters that it has taken on
 //! LEDGER.joined       empty: the validator has been in that ledger, so it runs the ledger's partitions
+//! PARTITION.LEDGER.reclaimed  empty: the validator runs that side for a recovery, though the base chain has lost it
 //! PARTITION.store/    a partition's log and snapshot, and in `owner.toml` whose they are
 //!   parties           in a gateway's, a digest of the accounts and operators whose records it has
 //! PARTITION.handovers/  its handovers, and their `owner.toml`
@@ -37,6 +38,7 @@ use crate::{journals, owner};
 pub const ADDITIONS: &str = "additions";
 const BACKUP: &str = "backup";
 const JOINED_SUFFIX: &str = ".joined";
+const RECLAIMED_SUFFIX: &str = ".reclaimed";
 const STORE_SUFFIX: &str = ".store";
 const PARTIES: &str = "parties";
 const UNUSED: &str = "unused";
@@ -358,6 +360,24 @@ impl DataDir {
         files::write_file(&self.path.join(&name), b"", PRIVATE, Existing::Replace)?;
         self.joined.write().insert(name);
         Ok(())
+    }
+
+    pub fn reclaimed(&self) -> Result<Vec<(PartitionId, LedgerId)>> {
+        let network = self.network();
+        let parse = |name: &OsString| {
+            let (side, ledger) = name.to_str()?.strip_suffix(RECLAIMED_SUFFIX)?.split_once('.')?;
+            network.combination_named(side).zip(network.ledger_named(ledger))
+        };
+        Ok(names_in(&self.path)?.iter().filter_map(parse).collect())
+    }
+
+    pub fn mark_reclaimed(&self, side: PartitionId, ledger: LedgerId, is_reclaimed: bool) -> Result<()> {
+        let network = self.network();
+        let name = format!("{}.{}{RECLAIMED_SUFFIX}", network.partition_name(side), network.ledger(ledger).name);
+        match is_reclaimed {
+            true => files::write_file(&self.path.join(name), b"", PRIVATE, Existing::Replace),
+            false => self.remove(&name),
+        }
     }
 
     fn joined_file(&self, ledger: LedgerId) -> OsString {

@@ -8,7 +8,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use chimera_types::{Charter, Identity, LedgerId, Lineages, Network, PartitionId};
+use chimera_types::{Charter, Handover, Identity, LedgerId, Lineages, Network, PartitionId, ValidatorSet};
 use prometheus_client::registry::Registry;
 
 use crate::duties::Duties;
@@ -17,6 +17,9 @@ use crate::metrics::Metrics;
 use crate::shutdown::Shutdown;
 use crate::{Config, Role};
 use crate::{Connected, Handovers};
+
+/// A side's signed opening, and its latest set.
+type BegunSide = (Arc<Handover>, Arc<ValidatorSet>);
 
 /// Reaches a running node from any thread.
 pub struct Handle<R>(pub(crate) Arc<Shared<R>>);
@@ -34,6 +37,8 @@ pub(crate) struct Shared<R> {
     /// By own ledger, the charters that its base chain has decided on.
     pub consented: parking_lot::Mutex<BTreeMap<LedgerId, Vec<Arc<Charter>>>>,
     pub lineages: Lineages,
+    /// Of each opened partition whose log is open.
+    pub begun: parking_lot::Mutex<BTreeMap<PartitionId, Vec<BegunSide>>>,
     pub identity: Identity,
     pub metrics: Metrics,
     pub connected: Connected,

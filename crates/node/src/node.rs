@@ -60,6 +60,7 @@ pub struct Node<R> {
     acceptor: Option<Listener>,
     join: Box<dyn Fn() + Send + Sync>,
     enter: Box<dyn Fn(LedgerId) -> Result<()> + Send + Sync>,
+    reclaim: Box<dyn Fn(PartitionId, LedgerId) -> Result<()> + Send + Sync>,
 }
 
 /// Prepares an empty data directory for a validator's key that has never voted, so that its log counts as intact.
@@ -162,6 +163,7 @@ impl<R: Send + 'static> Node<R> {
             follow: Default::default(),
             consented: Default::default(),
             lineages: Default::default(),
+            begun: Default::default(),
             identity,
             metrics,
             connected,
@@ -206,7 +208,11 @@ impl<R: Send + 'static> Node<R> {
         let (joined, woken) = (launcher.clone(), launcher.clone());
         let weak = Arc::downgrade(&launcher);
         let enter = Box::new(move |ledger| weak.upgrade().map_or(Ok(()), |launcher| launcher.enter(ledger)));
-        let mut node = Node { handle: Handle(shared), acceptor: None, enter, join: Box::new(move || joined.join()) };
+        let weak = Arc::downgrade(&launcher);
+        let reclaim =
+            Box::new(move |id, ledger| weak.upgrade().map_or(Ok(()), |launcher| launcher.reclaim(id, ledger)));
+        let mut node =
+            Node { handle: Handle(shared), acceptor: None, enter, reclaim, join: Box::new(move || joined.join()) };
         launcher.warn_of_unserved_ledgers();
         if age != Age::Current {
             launcher.begin_upgrade()?;
@@ -215,6 +221,7 @@ impl<R: Send + 'static> Node<R> {
         let watching = launcher.clone();
         launcher.spawn("lookout".into(), move || lookout::run(&watching, lookouts_endpoint))?;
         launcher.start_wanted()?;
+        launcher.data.reclaimed()?.into_iter().try_for_each(|(side, ledger)| launcher.reclaim(side, ledger))?;
         let wake = move |trunk| {
             if let Trunk::Own(partition) = trunk {
                 woken.wake(partition)
@@ -228,6 +235,11 @@ impl<R: Send + 'static> Node<R> {
     /// Has a validator run a ledger's partitions, although no decided handover has named it yet.
     pub fn enter(&self, ledger: LedgerId) -> Result<()> {
         (self.enter)(ledger)
+    }
+
+    /// Has a validator run a side that its ledger's base chain has lost, across restarts too, so that it can be recovered.
+    pub fn reclaim(&self, side: PartitionId, ledger: LedgerId) -> Result<()> {
+        (self.reclaim)(side, ledger)
     }
 
     pub fn handle(&self) -> Handle<R> {

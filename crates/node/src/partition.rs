@@ -11,7 +11,7 @@ use chimera_consensus::{History, Message, Note, Now, Output, Record};
 use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
 use chimera_net::{Event, Lane, UNKNOWN_PEER_BYTES_MAX};
 use chimera_store::{Durability, Job, OsDirectory, Store};
-use chimera_types::{Disk, Hash, Height, Identity, LedgerId, PartitionId};
+use chimera_types::{Disk, Hash, Height, Identity, LedgerId, PartitionId, Sets};
 use tracing::Span;
 
 use crate::additions::Sighting;
@@ -49,6 +49,8 @@ pub(crate) struct Partition<H: Hook> {
     /// All sides that this process has opened here have begun.
     has_begun: bool,
     has_voted: bool,
+    /// How many signed openings other threads have been shown.
+    openings_shown: usize,
     peers: Peers,
     keeper: Keeper,
     frames: Frames,
@@ -190,6 +192,7 @@ impl<H: Hook> Partition<H> {
             has_begun: false,
             has_voted: false,
             is_on_probation: !launcher.is_wanted(id) || (id.is_opened() && launcher.mirrors()),
+            openings_shown: 0,
             peers: Peers::new(launcher.config.seeds.clone(), launcher.contacts.clone(), shared.lineages.clone()),
             keeper,
             frames: Frames::default(),
@@ -434,6 +437,7 @@ impl<H: Hook> Partition<H> {
             self.launcher.data.claim_handovers(self.id)?;
             self.launcher.notice_membership(replica.sets())?;
         }
+        self.show_openings(replica.sets(), changed);
         let mut news = Vec::new();
         for output in replica.outputs() {
             match output {
@@ -460,6 +464,16 @@ impl<H: Hook> Partition<H> {
             self.hook.output(replica, output, now);
         }
         Ok(!news.is_empty())
+    }
+
+    fn show_openings(&mut self, sets: &Sets, have_changed: bool) {
+        let all = sets.ledgers().iter().filter_map(|&ledger| Some((sets.opening(ledger)?, sets.latest(ledger))));
+        let signed = all.filter(|(opening, _)| !opening.is_unsigned_opening());
+        if self.id.is_opened() && (have_changed || signed.clone().count() != self.openings_shown) {
+            let sides = Vec::from_iter(signed.map(|(opening, latest)| (opening.clone(), latest.clone())));
+            self.openings_shown = sides.len();
+            self.launcher.shared.begun.lock().insert(self.id, sides);
+        }
     }
 
     fn release_synced(&mut self, replica: &mut Replica, links: &mut Links) {

@@ -2,6 +2,7 @@
 //! consensus. It informs the status, the checks that an operator's commands make, a gateway's pulls, and its errors for accounts.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -11,11 +12,13 @@ use chimera_consensus::{Fit, Message};
 use chimera_inventory::Page;
 use chimera_net::{Endpoint, Event, Settings, Transport};
 use chimera_ops::wire::PoolDigest;
-use chimera_types::{Card, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, Signature, encode};
+use chimera_types::{
+    Card, Handover, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, Signature, encode,
+};
 
 use crate::particulars::Particulars;
 
-/// Longer ones are ignored, unless they bring a page.
+/// Longer ones are ignored, unless they bring a page or sides.
 const BYTES_MAX: usize = 2_048;
 /// So many fit in an inquiry.
 pub const INQUIRY_POOLS_MAX: usize = 100;
@@ -55,6 +58,26 @@ pub enum RollCall {
         steps: u64,
         is_joint: bool,
     },
+    SidesOf(SidesQuestion),
+    Sides(SidesAnswer),
+}
+
+/// Asks any base chain's validator in which partitions it has seen a ledger open its side, for that ledger's recovery.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct SidesQuestion {
+    /// The last sets that the caller knows: of that ledger, and of the one that it asks.
+    pub known: [SetId; 2],
+    /// One of that ledger, which has signed the caller's key.
+    pub validator: Identity,
+    pub signature: Signature,
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct SidesAnswer {
+    /// The next base handovers after those sets.
+    pub handovers: Vec<Arc<Handover>>,
+    /// The signatures on all members' openings in those partitions, unless the validator who asks is unknown.
+    pub openings: Option<Vec<(PartitionId, Quorum)>>,
 }
 
 /// What one ledger had decided in a partition that the caller can't follow, at one moment after the inquiry with this `number`.
@@ -133,8 +156,9 @@ impl RollCall {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<RollCall> {
-        let has_page = || bytes.first() == RollCall::Restore(0, None).encode().first();
-        (bytes.len() <= BYTES_MAX || has_page()).then(|| borsh::from_slice(bytes).ok())?
+        let long = [RollCall::Restore(0, None), RollCall::Sides(SidesAnswer { handovers: Vec::new(), openings: None })];
+        let may_be_long = || long.iter().any(|kind| bytes.first() == kind.encode().first());
+        (bytes.len() <= BYTES_MAX || may_be_long()).then(|| borsh::from_slice(bytes).ok())?
     }
 }
 
@@ -187,14 +211,17 @@ pub fn ask_from_outside<T>(
 
 /// Keeps its connections from one such question to the next.
 pub struct Outsider {
+    pub identity: Identity,
     endpoint: Endpoint,
     _transport: Transport,
 }
 
 impl Outsider {
     pub fn new(network: &Network, partition: PartitionId) -> Result<Outsider> {
-        let transport = Transport::new(Settings::new(network.id(), Secret::from_seed(crate::random()?)))?;
-        Ok(Outsider { endpoint: transport.endpoint_for(network, partition)?, _transport: transport })
+        let secret = Secret::from_seed(crate::random()?);
+        let identity = secret.identity();
+        let transport = Transport::new(Settings::new(network.id(), secret))?;
+        Ok(Outsider { identity, endpoint: transport.endpoint_for(network, partition)?, _transport: transport })
     }
 
     pub fn ask<T>(

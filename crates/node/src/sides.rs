@@ -1,6 +1,7 @@
 //! The opened partitions that a process runs, and what an empty log means in each.
 //!
 //! A validator or an archive learns them from its own ledgers' base chains, after each start anew, and never from a peer.
+//! Only the commands of a recovery add any that a base chain has lost.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +33,7 @@ pub(crate) struct Sides {
     /// A task is writing the births, and whether they have changed since it took them.
     is_storing: bool,
     has_news: bool,
+    reclaimed: Vec<(PartitionId, LedgerId)>,
 }
 
 impl Sides {
@@ -79,6 +81,18 @@ impl<H: Hook> Launcher<H> {
         }
     }
 
+    /// Runs a side until its base chain lists it again. The log has the opening, and nobody can say that it lacks no vote.
+    pub fn reclaim(self: &Arc<Self>, partition: PartitionId, ledger: LedgerId) -> Result<()> {
+        if !self.shared.duties().may_open(partition) {
+            return Ok(());
+        }
+        self.data.mark_reclaimed(partition, ledger, true)?;
+        let mut sides = self.sides.lock();
+        sides.wanted.entry(partition).or_default();
+        sides.reclaimed.push((partition, ledger));
+        self.start(partition, Birth::Unknown).map(|()| self.open_door(partition))
+    }
+
     /// Starts the sides that a base chain has opened.
     pub fn start_sides(self: &Arc<Self>, ledger: LedgerId, base: &Replica) -> Result<()> {
         let version = base.app().sides_version();
@@ -102,6 +116,9 @@ impl<H: Hook> Launcher<H> {
                     self.start(partition, birth)?;
                     self.open_door(partition);
                     self.bell(partition).inspect(|bell| bell.ring());
+                    if sides.reclaimed.contains(&(partition, ledger)) {
+                        self.data.mark_reclaimed(partition, ledger, false)?;
+                    }
                 }
             }
         }

@@ -153,6 +153,11 @@ impl Sets {
         if id == first.id { Some(first.clone()) } else { self.handover(id).map(|handover| handover.set.clone()) }
     }
 
+    /// For an opened partition, a set that it may never have reached. An epoch has the same in all of a ledger's partitions.
+    pub fn on_base_chain(&self, id: SetId) -> Option<Arc<ValidatorSet>> {
+        self.lineages.as_ref()?.get(&self.network, id)
+    }
+
     /// Whether this very set is known under its number.
     pub fn has(&self, set: &Arc<ValidatorSet>) -> bool {
         self.get(set.id).as_ref() == Some(set)

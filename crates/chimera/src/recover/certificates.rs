@@ -93,7 +93,7 @@ impl Collector<'_> {
     fn take(&mut self, value: Value) -> Result<(), String> {
         let outcome: Outcome = serde_json::from_value(value).or(Err("a field is missing or malformed"))?;
         let is_foreign = outcome.token.as_ref().is_some_and(|token| token.places(self.network).is_err());
-        let partition = outcome.partition.as_ref().and_then(|name| self.network.partition_named(name));
+        let partition = outcome.partition.as_ref().and_then(|name| self.network.combination_named(name));
         let partition = partition
             .filter(|_| !is_foreign)
             .ok_or("it is of another network, or directory.json lacks its partition")?;

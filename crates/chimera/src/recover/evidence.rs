@@ -8,9 +8,9 @@ use anyhow::{Context, Result, ensure};
 use chimera_consensus::witnesses::Loss;
 use chimera_gateway::ValidatorConfig;
 use chimera_inventory::{Appraisal, Dossier, Edge, Flaw};
-use chimera_node::{former_stores, is_mirror, read_gateways_store, take_evidence};
+use chimera_node::{Shown, former_stores, is_mirror, read_gateways_store, take_evidence};
 use chimera_ops::SetHistory;
-use chimera_types::{Handover, LedgerId, Network, PartitionId};
+use chimera_types::{Handover, LedgerId, Network, PartitionId, Sets};
 
 use super::certificates::Collector;
 use super::plan::{AllFacts, Dossiers, HEADING, Part, PlanFile};
@@ -36,6 +36,18 @@ fn is_store(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "store") && path.is_dir()
 }
 
+fn partition_of(network: &Network, store: &Path) -> Option<PartitionId> {
+    network.combination_named(store.file_stem()?.to_str()?)
+}
+
+fn read_file(path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read the evidence {}", path.display()))
+}
+
+fn each_of(all: Dossiers) -> impl Iterator<Item = (PartitionId, Dossier)> {
+    all.into_iter().flat_map(|(partition, own)| own.into_iter().map(move |one| (partition, one)))
+}
+
 impl Source {
     pub fn find(path: &Path) -> Result<Source> {
         let mut source = Source { path: path.into(), ..Source::default() };
@@ -47,16 +59,53 @@ impl Source {
     }
 
     /// Adds the whole blocks and the handovers that it has to a stopped validator's disk.
-    pub fn give_blocks_to(&self, config: &Path) -> Result<()> {
+    pub fn give_blocks_to(&self, config: &Path, shown: &Shown) -> Result<()> {
         let config = ValidatorConfig::read(config)?.node;
         for disk in &self.disks {
-            take_evidence(&config, disk)?.iter().for_each(|line| println!("{line}"));
+            take_evidence(&config, disk, shown)?.iter().for_each(|line| println!("{line}"));
         }
         Ok(())
     }
 
     pub fn handovers(&self) -> impl Iterator<Item = Arc<Handover>> {
         self.histories.iter().flat_map(|history| history.partitions.values().flatten().cloned())
+    }
+
+    pub fn show_lineages(&self, shown: &mut Shown) -> Result<()> {
+        self.disks.iter().try_for_each(|disk| shown.read_lineages(disk))?;
+        shown.take(self.handovers());
+        Ok(())
+    }
+
+    /// Adds the sides that it shows the ledger to have opened.
+    pub fn show_sides(&self, shown: &mut Shown) -> Result<()> {
+        let network = &shown.network.clone();
+        if network.lists_every_combination() {
+            return Ok(());
+        }
+        shown.take(self.handovers());
+        for store in &self.stores {
+            partition_of(network, store).map_or(Ok(()), |partition| shown.read_store(store, partition))?;
+        }
+        let (mut collector, mut dossiers) = (Collector::new(network, shown.ledger), Vec::new());
+        for path in &self.files {
+            match read_file(path)? {
+                file if file.starts_with(HEADING) => {
+                    let PlanFile { openings, evidence, .. } = PlanFile::read(path, network)?;
+                    shown.take(openings);
+                    dossiers.extend(each_of(evidence));
+                }
+                file => collector.read(&file),
+            }
+        }
+        dossiers.extend(collector.finish().0);
+        // A certificate doesn't have the opening, but shows that there was one.
+        for (partition, dossier) in dossiers.into_iter().filter(|(at, _)| at.is_opened() && network.knows(*at)) {
+            let bases = network.ledgers_of(partition).iter().map(|&ledger| shown.lineages.of(network, ledger));
+            let sets = Sets::of_base_chains(network.clone(), partition, bases.collect());
+            dossier.first_signer(&sets, shown.ledger).into_iter().for_each(|first| shown.presume(partition, first));
+        }
+        Ok(())
     }
 
     fn add(&mut self, path: &Path) -> std::io::Result<()> {
@@ -88,8 +137,8 @@ impl Source {
                 ensure!(is_taken, "{} has whole blocks, so give the data directory that it is in", store.display());
                 continue;
             }
-            let partition = store.file_stem().and_then(|name| network.partition_named(name.to_str()?));
-            let Some((&partition, &edge)) = partition.and_then(|at| edges.parts.get_key_value(&at)) else {
+            let Some((&partition, &edge)) = partition_of(network, store).and_then(|at| edges.parts.get_key_value(&at))
+            else {
                 continue;
             };
             let kept = runner.on(partition, move |replica, _| replica.app().whole_up_to(edge))?.context(GONE)?;
@@ -99,11 +148,10 @@ impl Source {
         }
         let mut collector = Collector::new(network, edges.ledger);
         for path in &self.files {
-            let file = std::fs::read(path).with_context(|| format!("cannot read the evidence {}", path.display()))?;
+            let file = read_file(path)?;
             if file.starts_with(HEADING) {
-                let earlier =
-                    PlanFile::read(path, network)?.evidence.into_iter().filter(|(at, _)| edges.parts.contains_key(at));
-                dossiers.extend(earlier.flat_map(|(partition, all)| all.into_iter().map(move |one| (partition, one))));
+                let earlier = each_of(PlanFile::read(path, network)?.evidence);
+                dossiers.extend(earlier.filter(|(at, _)| edges.parts.contains_key(at)));
                 has_plan = true;
             } else {
                 let before = collector.count;

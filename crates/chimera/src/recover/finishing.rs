@@ -15,7 +15,7 @@ use chimera_types::{
 
 use super::plan::{Part, Plan, PlanFile, names, renewed};
 use super::restoring::deliver;
-use super::runner::CALL_WAIT_MAX;
+use super::runner::{CALL_WAIT_MAX, side_by_side};
 use super::signing::SignatureFile;
 use crate::files;
 use crate::setup::genesis;
@@ -154,17 +154,21 @@ pub fn settle_on(network: &Network, plan: &Plan, signatures: &[PathBuf]) -> Resu
         signed.insert(file.validator, file);
     }
     let add = |(&partition, part)| add_up(network, partition, part, &signed).with_context(place(network, partition));
-    let (handovers, mut due) = (plan.parts.iter().map(add).collect::<Result<Vec<_>>>()?, Vec::new());
-    for ((&partition, part), handover) in plan.parts.iter().zip(&handovers) {
-        if !ensure_fits(network, partition, part, &handover.header).with_context(place(network, partition))? {
-            due.push((partition, part, handover));
-        }
-    }
+    let handovers = plan.parts.iter().map(add).collect::<Result<Vec<_>>>()?;
+    let due = side_by_side(&Vec::from_iter(plan.parts.iter().zip(&handovers)), |&((&partition, part), handover)| {
+        let has_left =
+            ensure_fits(network, partition, part, &handover.header).with_context(place(network, partition))?;
+        Ok((!has_left).then_some((partition, part, handover)))
+    })?;
+    let due = Vec::from_iter(due.into_iter().flatten());
     for &(partition, part, _) in due.iter().filter(|(_, part, _)| part.may_have_dropped_handover()) {
         ensure_successors_have_signed(network, partition, &part.next_set).with_context(place(network, partition))?;
     }
-    for (partition, part, handover) in due {
-        gather_pledges(network, partition, part, handover).with_context(place(network, partition))?;
+    // The first goes alone, so that two plans can't each win some of the partitions.
+    for due in <[_; 2]>::from(due.split_at(due.len().min(1))) {
+        side_by_side(due, |&(partition, part, handover)| {
+            gather_pledges(network, partition, part, handover).with_context(place(network, partition))
+        })?;
     }
     Ok(handovers)
 }
@@ -178,21 +182,21 @@ pub fn finish(path: &Path, signatures: &[PathBuf], genesis: &Path) -> Result<()>
     let PlanFile { plan, pages, .. } = PlanFile::read(path, network)?;
     let handovers = settle_on(network, &plan, signatures)?;
     // The set that signed a handover tells its successors.
-    for ((&partition, Part { set, .. }), handover) in plan.parts.iter().zip(handovers) {
-        let (news, stage) = (Message::Handovers(vec![Arc::new(handover)]), |seat: &Seat| seat.set > set.id);
+    side_by_side(&Vec::from_iter(plan.parts.iter().zip(&handovers)), |&((&partition, Part { set, .. }), handover)| {
+        let (news, stage) = (Message::Handovers(vec![Arc::new(handover.clone())]), |seat: &Seat| seat.set > set.id);
         await_quorum((network, partition), set, Some(&news), ("have the new epoch", stage))
-            .with_context(place(network, partition))?;
-    }
+            .with_context(place(network, partition))
+    })?;
     if plan.is_preliminary {
         println!("The change of validators is finished. If the ledger still has no quorum, make another plan.");
         return Ok(());
     }
-    for (&partition, Part { set, next_set, .. }) in &plan.parts {
+    side_by_side(&Vec::from_iter(&plan.parts), |&(&partition, Part { set, next_set, .. })| {
         let stage = |seat: &Seat| seat.set > set.id && seat.votes;
         let advice = if *next_set == renewed(set) { "" } else { ", whose new validators may need a plan of their own" };
         await_quorum((network, partition), next_set, None, ("vote in the new epoch", stage))
-            .with_context(|| place(network, partition)() + advice)?;
-    }
+            .with_context(|| place(network, partition)() + advice)
+    })?;
     println!("A quorum votes in the new epoch, in each of the ledger's partitions.");
     // The base chain counts the caps anew once it is done, so the others must know their bookings before.
     let mut lists = Vec::from_iter(&pages);

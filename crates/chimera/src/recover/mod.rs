@@ -11,6 +11,7 @@ pub mod plan;
 mod restoring;
 mod review;
 mod runner;
+mod sides;
 mod signing;
 mod survey;
 
@@ -31,7 +32,7 @@ pub enum Command {
         #[arg(long, value_name = "PATH")]
         evidence: Vec<PathBuf>,
         /// A validator that can't vouch for anything: one that won't sign, or a partner's whose disk is given up. A
-        /// partner's own name allows a plan whose chain can never merge with that partner's
+        /// partner's own name allows a plan without its word, though their chains may then never merge
         #[arg(long, value_name = "VALIDATOR")]
         without: Vec<String>,
         /// Gives up blocks that no running validator has whole, and all beyond them, with their bookings

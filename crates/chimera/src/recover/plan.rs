@@ -13,7 +13,9 @@ use chimera_inventory::{
 };
 use chimera_node::{Existing, PRIVATE, PUBLIC, write_file};
 use chimera_ops::Lot;
-use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, Sets, Signature, ValidatorSet, encode};
+use chimera_types::{
+    Handover, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, Signature, ValidatorSet, encode,
+};
 
 use crate::commands::output::{pool_and_units, printable};
 use crate::tables::write_inventory;
@@ -22,6 +24,8 @@ pub const HEADING: &[u8] = b"chimera recovery plan 3\n";
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Part {
+    /// The set with which the ledger began here.
+    pub first: SetId,
     /// The set whose epoch ends, and which signs.
     pub set: Arc<ValidatorSet>,
     pub next_set: Arc<ValidatorSet>,
@@ -64,6 +68,8 @@ pub struct PlanFile {
     /// Signers work out from this what is restored, and the repairs have the pages' hashes. So neither is signed itself.
     pub evidence: Dossiers,
     pub pages: BTreeMap<PartitionId, Vec<Page>>,
+    /// Those of the opened partitions, after the base handovers that prove them.
+    pub openings: Vec<Arc<Handover>>,
 }
 
 pub type Dossiers = BTreeMap<PartitionId, Vec<Dossier>>;
@@ -76,7 +82,9 @@ impl PlanFile {
         let file = file.with_context(|| format!("{} is not a recovery plan of this release", path.display()))?;
         let plan = &file.plan;
         ensure!(plan.network == network.id(), "{} is for another network", path.display());
-        let own = network.partitions().filter(|&partition| network.ledgers_of(partition).contains(&plan.ledger));
+        // Only signers can tell which sides have opened.
+        let is_side = |&at: &PartitionId| at.is_opened() && network.knows(at) && network.may_have(at, plan.ledger);
+        let own = network.partitions_of(plan.ledger).chain(plan.parts.keys().copied().filter(is_side));
         let (own, named): (BTreeSet<_>, BTreeSet<_>) = (own.collect(), plan.parts.keys().copied().collect());
         let is_sound = |part: &Part| {
             part.set.id.ledger == plan.ledger
@@ -135,7 +143,8 @@ pub fn compare(
     for (&partition, side) in sides {
         ensure!(
             side.peers().all(|peer| sides.contains_key(&peer)),
-            "{} has a channel to a partition that directory.json beside the genesis lacks. Install the latest directory",
+            "{} has a channel to a partition that the plan omits, or that directory.json beside the genesis lacks. Install \
+             the latest directory",
             network.partition_name(partition)
         );
     }
@@ -246,9 +255,12 @@ impl Plan {
             }
             let witnesses = names([set], |validator| witnesses.contains(validator));
             println!("  Witnesses, whose disks are intact and who must sign: {witnesses}.");
-            let name_of = |to| if network.partitions().contains(&to) { network.partition_name(to) } else { "?".into() };
+            let name_of = |to| network.partition_name(to);
             for introduction in &repair.open {
                 println!("  It opens a channel to {}, which it lacks.", name_of(introduction.peer()));
+            }
+            for &(side, _) in &repair.amends.sides {
+                println!("  It takes in {}, which lost blocks have opened.", name_of(side));
             }
             for &(to, next) in &repair.sent {
                 let to = name_of(to);

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use chimera_inventory::Repair;
-use chimera_node::Replica;
+use chimera_inventory::{Census, Repair};
+use chimera_node::{Replica, Shown};
 use chimera_types::LedgerId;
 
 use super::evidence::Edges;
@@ -26,8 +26,25 @@ pub fn ensure_next_set_is_due(runner: &Runner, plan: &Plan, part: &Part) -> Resu
     })
 }
 
+fn ensure_no_side_is_omitted(shown: &Shown, plan: &Plan, base: &Census) -> Result<()> {
+    let anchor = &plan.parts[&shown.network.base_chain(plan.ledger)].anchor;
+    for (side, first) in super::sides::due(shown, anchor, base) {
+        ensure!(
+            plan.parts.get(&side).is_some_and(|part| part.first == first),
+            "the plan omits the opening of {}, which this disk or a partner shows. Make a new one, with this validator's \
+             data directory among the --evidence",
+            shown.network.partition_name(side)
+        );
+    }
+    Ok(())
+}
+
 /// Verifies the evidence and compares the sides, as the planner did. This validator must have executed the last block that each part keeps.
-pub fn ensure_repairs_are_due(runner: &Runner, PlanFile { plan, evidence, .. }: &PlanFile) -> Result<()> {
+pub fn ensure_repairs_are_due(
+    runner: &Runner,
+    PlanFile { plan, evidence, .. }: &PlanFile,
+    shown: &Shown,
+) -> Result<()> {
     let (network, ledger, mut sides) = (&runner.network, plan.ledger, BTreeMap::new());
     for (&partition, part) in &plan.parts {
         let block = part.anchor.block;
@@ -37,6 +54,7 @@ pub fn ensure_repairs_are_due(runner: &Runner, PlanFile { plan, evidence, .. }: 
         };
         sides.insert(partition, runner.patiently(partition, census)?);
     }
+    ensure_no_side_is_omitted(shown, plan, &sides[&network.base_chain(ledger)])?;
     let (facts, _) = Edges::of(ledger, &plan.parts).examine(runner, &mut evidence.clone())?;
     let (mut audit, restoration) = compare(network, network.base_chain(ledger), &plan.parts, &sides, facts)?;
     let has_same_pages = |(at, part): (_, &Part)| {

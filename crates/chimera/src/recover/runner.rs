@@ -7,10 +7,11 @@ use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use chimera_consensus::Standing;
 use chimera_gateway::ValidatorConfig;
 use chimera_node::roll::{Call, Presence, RollCall};
-use chimera_node::{Hook, Node, Now, Output, Replica, Role};
-use chimera_types::{Handover, Identity, LedgerId, Network, PartitionId};
+use chimera_node::{Hook, Node, Now, Output, Replica, Role, Shown};
+use chimera_types::{Application, Handover, Identity, LedgerId, Network, PartitionId, SetId};
 
 use crate::setup::first_start;
 
@@ -21,6 +22,21 @@ const ROUNDS_TO_BE_HEARD: u32 = 3;
 /// How long peers that don't answer are waited for.
 const CANVASS_MAX: Duration = Duration::from_secs(8);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+const AT_ONCE_MAX: usize = 64;
+const NOT_ALL: &str = "this validator doesn't run all of the ledger's partitions";
+
+/// Does something for each of a ledger's partitions, many at once. There may be hundreds, and each waits out the same silent validators.
+pub fn side_by_side<I: Sync, T: Send>(items: &[I], task: impl Fn(&I) -> Result<T> + Sync) -> Result<Vec<T>> {
+    let mut results = Vec::new();
+    for items in items.chunks(AT_ONCE_MAX) {
+        results.extend(std::thread::scope(|scope| {
+            let tasks = Vec::from_iter(items.iter().map(|item| scope.spawn(|| task(item))));
+            tasks.into_iter().map(|task| task.join().expect("a task doesn't panic")).collect::<Result<Vec<_>>>()
+        })?);
+    }
+    Ok(results)
+}
 
 type Task = Box<dyn FnOnce(&mut Replica, &Canvasser) + Send>;
 
@@ -109,14 +125,52 @@ impl Runner {
         self.node.enter(ledger)
     }
 
+    /// The ledger's listed partitions.
     pub fn partitions_of(&self, ledger: LedgerId) -> Result<Vec<PartitionId>> {
-        let own = self.network.partitions().filter(|&partition| self.network.ledgers_of(partition).contains(&ledger));
-        let (own, running): (Vec<_>, _) = (own.collect(), self.node.handle().running());
-        ensure!(
-            own.iter().all(|partition| running.contains(partition)),
-            "this validator doesn't run all of the ledger's partitions"
-        );
+        let own = Vec::from_iter(self.network.partitions_of(ledger));
+        ensure!(own.iter().all(|&partition| self.node.handle().runs(partition)), NOT_ALL);
         Ok(own)
+    }
+
+    /// The sides that the base chain has decided to open, each with its first set.
+    pub fn decided_sides(&self, ledger: LedgerId) -> Result<BTreeMap<PartitionId, SetId>> {
+        let sides = self.on(self.network.base_chain(ledger), |replica, _| replica.app().sides())?;
+        Ok(sides.into_iter().map(|(side, epoch)| (side, SetId { ledger, epoch })).collect())
+    }
+
+    /// Runs these sides, also those that the base chain has lost, and gives each the openings that are shown.
+    pub fn run_sides(&self, sides: &BTreeMap<PartitionId, SetId>, shown: &Shown) -> Result<()> {
+        let (decided, handle, start) = (self.decided_sides(shown.ledger)?, self.node.handle(), Instant::now());
+        for &side in sides.keys() {
+            let members = self.network.ledgers_of(side);
+            members.iter().for_each(|&member| handle.lineages().note(&shown.lineages.of(&self.network, member)));
+            if !decided.contains_key(&side) {
+                self.node.reclaim(side, shown.ledger)?;
+            }
+        }
+        for (&side, &first) in sides {
+            while !handle.runs(side) {
+                ensure!(start.elapsed() < CANVASS_MAX, NOT_ALL);
+                std::thread::sleep(POLL_INTERVAL);
+            }
+            let mut signed = shown.openings_in(side);
+            signed.retain(|opening| !opening.is_unsigned_opening());
+            let begun = self.on(side, move |replica, _| {
+                if !replica.sets().has_begun(first.ledger) {
+                    replica.begin_side(first, Standing::Lost, replica.now());
+                }
+                replica.take_handovers(&signed);
+                replica.sets().first(first.ledger).id
+            })?;
+            ensure!(
+                begun == first,
+                "{} was opened by validator set {}, and this disk lacks that set or has another opening. Start it on an \
+                 empty directory, and give no evidence from before an earlier recovery",
+                self.network.partition_name(side),
+                first.epoch
+            );
+        }
+        Ok(())
     }
 
     /// They stand in for those of an added partition that has not been told them yet.

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use chimera_node::{Existing, Replica, read_key};
+use chimera_gateway::ValidatorConfig;
+use chimera_node::{Existing, Replica, read_key, read_network};
 use chimera_types::{Hash, Header, Identity, PartitionId, Vote};
 use serde::{Deserialize, Serialize};
 
 use super::plan::{Part, Plan, PlanFile};
 use super::review::{ensure_next_set_is_due, ensure_repairs_are_due};
 use super::runner::{Canvasser, Runner};
+use super::sides;
 use crate::files::{self, PUBLIC};
 use crate::setup::genesis;
 
@@ -60,12 +62,27 @@ fn halt_moving_chains(runner: &Runner, plan: &Plan) -> Result<bool> {
     Ok(has_halted)
 }
 
+/// Waits until the base chain has the plan's anchor, so that its sides run as they stand, and checks the operator's
+/// signature there, before any other side leaves a trace on this disk.
+fn await_base_chain(runner: &Runner, file: &PlanFile) -> Result<()> {
+    let (ledger, base) = (file.plan.ledger, runner.network.base_chain(file.plan.ledger));
+    let own = file.plan.parts.get(&base).filter(|part| part.set.weight_of(&runner.identity) > 0 && part.is_stuck());
+    let Some(anchor) = own.map(|part| part.anchor.clone()) else { return Ok(()) };
+    let approved = file.approved(&runner.network, base)?;
+    runner.patiently(base, move |replica: &mut Replica, _: &Canvasser| {
+        replica.build_recovery(ledger, &anchor, approved.entry()).map(drop)
+    })
+}
+
 pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()> {
     ensure!(!out.exists(), "{} exists already", out.display());
-    let runner = Runner::start(config)?;
-    let (network, me) = (runner.network.clone(), runner.identity);
+    let network = read_network(&ValidatorConfig::read(config)?.node.genesis)?;
     let file = PlanFile::read(path, &network)?;
     let (plan, ledger) = (&file.plan, file.plan.ledger);
+    let (mut shown, _) = sides::collect(config, ledger, &[])?;
+    shown.take(file.openings.iter().cloned());
+    let runner = Runner::start(config)?;
+    let me = runner.identity;
     plan.print(&network);
     let own: BTreeMap<_, _> = plan.parts.iter().filter(|(_, part)| part.set.weight_of(&me) > 0).collect();
     let succeeds = |(_, part): &(_, &Part)| part.may_have_dropped_handover() && part.next_set.weight_of(&me) > 0;
@@ -78,7 +95,13 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
     }
     runner.partitions_of(ledger)?;
     let approvals = own.keys().map(|&&partition| file.approved(&network, partition)).collect::<Result<Vec<_>>>()?;
-    runner.canvass(&Vec::from_iter(own.keys().copied().copied()))?;
+    let (opened, listed): (Vec<PartitionId>, _) = own.keys().copied().partition(|partition| partition.is_opened());
+    runner.canvass(&listed)?;
+    if !opened.is_empty() {
+        await_base_chain(&runner, &file)?;
+        runner.run_sides(&opened.iter().map(|side| (*side, plan.parts[side].first)).collect(), &shown)?;
+        runner.canvass(&opened)?;
+    }
     let (mut headers, base_operators) = (Vec::new(), runner.operators_on_base_chain(ledger)?);
     for ((&&partition, &part), approved) in own.iter().zip(approvals) {
         if part.anchor.next_set.is_none() {
@@ -113,7 +136,7 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
     let headers = headers.into_iter().collect::<Result<Vec<_>>>()?;
     // A validator isn't sent the blocks of a partition whose present set lacks it.
     if !plan.is_preliminary && own.len() == plan.parts.len() {
-        ensure_repairs_are_due(&runner, &file)?;
+        ensure_repairs_are_due(&runner, &file, &shown)?;
     }
     let mut parts = BTreeMap::new();
     for ((&partition, part), header) in own.into_iter().zip(headers) {

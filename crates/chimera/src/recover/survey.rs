@@ -6,15 +6,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::witnesses::{Loss, Stride, Testimony, is_in_every_quorum, is_quorum};
+use chimera_gateway::ValidatorConfig;
 use chimera_inventory::{Audit, Census, Repair, Restoration};
-use chimera_node::{Existing, Replica};
+use chimera_node::{Existing, Replica, Shown, read_network};
 use chimera_types::{
     BLOCK_BYTES_MAX, Handover, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
 };
 
 use super::evidence::{Edges, Source};
 use super::plan::{AllFacts, Part, Plan, PlanFile, compare, due_after, list_paths, lists, names, renewed, unit_count};
-use super::runner::{Canvasser, Runner};
+use super::runner::{Canvasser, Runner, side_by_side};
+use super::sides;
 
 /// Room in a block for the operator's signature.
 const APPROVAL_BYTES: usize = 256;
@@ -23,8 +25,10 @@ struct Finding {
     /// With no repair yet, and with the same validators next unless its anchor is a handover.
     part: Part,
     unheard: BTreeSet<Identity>,
-    /// The names of the partition's validators, of every ledger, and of the partners.
+    /// The names of the partition's validators, of every ledger.
     known: BTreeSet<String>,
+    /// The members whose opening nobody has shown.
+    unbegun: Vec<LedgerId>,
     census: Census,
 }
 
@@ -35,7 +39,7 @@ fn examine(
     replica: &mut Replica,
     canvasser: &Canvasser,
     (ledger, me): (LedgerId, Identity),
-    without: &[String],
+    (without, strangers): (&[String], &BTreeSet<Identity>),
     (has_waited, may_give_up): (bool, bool),
 ) -> Result<Option<Finding>, String> {
     let set = replica.sets().latest(ledger).clone();
@@ -43,9 +47,10 @@ fn examine(
         return Ok(None);
     }
     // A validator's standing in a ledger that it doesn't serve says nothing of its disk.
-    let is_lost = |validator: &Identity, ledger| match *validator == me {
-        true => Some(replica.is_lost(ledger)),
-        false => Some(canvasser.heard(validator)?.seat(ledger)?.lost),
+    let is_lost = |validator: &Identity, of| match canvasser.heard(validator) {
+        _ if *validator == me => Some(replica.is_lost(of)),
+        Some(presence) => Some(presence.seat(of)?.lost),
+        None => (of != ledger && strangers.contains(validator)).then_some(true),
     };
     let members = |set: &ValidatorSet, standing: Option<bool>, excused: &[String]| -> BTreeSet<_> {
         let cards = set.validators.iter().map(|validator| &validator.card).filter(|card| !excused.contains(&card.name));
@@ -69,7 +74,8 @@ fn examine(
     let voters = witnesses.iter().copied().filter(|&member| !has_left(member) && anchor.passed == 0).collect();
     // Nobody vouches for blocks that are given up.
     let witnesses = if anchor.given_up.is_some() { BTreeSet::new() } else { witnesses };
-    let partners = replica.sets().ledgers().iter().filter(|&&partner| partner != ledger);
+    // One that hasn't begun here has been asked on its base chain.
+    let partners = replica.sets().ledgers().iter().filter(|&&other| other != ledger && replica.sets().has_begun(other));
     let partners = Vec::from_iter(partners.map(|&partner| replica.sets().latest(partner)));
     let name_of = |set: &ValidatorSet| replica.sets().network().ledger(set.id.ledger).name.clone();
     // A partner's word may be false, so it can't bar a recovery for good.
@@ -106,11 +112,12 @@ fn examine(
         ));
     }
     let loss = Loss::of(&set, &witnesses, &testimonies);
-    for &set in partners.iter().filter(|_| loss == Loss::AnyBlock) {
+    for &set in partners.iter().filter(|set| loss == Loss::AnyBlock && !without.contains(&name_of(set))) {
         let (partner, silent) = (name_of(set), members(set, None, without));
         if !is_quorum(set, |validator| is_lost(validator, set.id.ledger).is_some()) {
             return Err(format!(
-                "no quorum of {partner} answers, and it may have decided bundles that nobody here has"
+                "no quorum of {partner} answers, and it may have decided bundles that nobody here has. If it is gone for \
+                 good, give those up by --without {partner}"
             ));
         } else if !silent.is_empty() {
             return Err(format!(
@@ -121,15 +128,15 @@ fn examine(
         }
     }
     let validators = partners.iter().copied().chain([&set]).flat_map(|set| &set.validators);
-    let known =
-        validators.map(|member| member.card.name.clone()).chain(partners.iter().map(|set| name_of(set))).collect();
-    let sets = replica.sets().clone();
+    let (known, sets) = (validators.map(|member| member.card.name.clone()).collect(), replica.sets().clone());
+    let unbegun = sets.ledgers().iter().copied().filter(|&member| !sets.has_begun(member)).collect();
     let census = replica.app_mut().census(ledger, anchor.block, &sets);
     let (census, operators) =
         census.zip(replica.app().operators(ledger, anchor.block)).ok_or("the last block's state is gone")?;
     let next_set = anchor.next_set.clone().unwrap_or_else(|| renewed(&set));
-    let part = Part { set, next_set, anchor, witnesses, voters, loss, operators, repair: Repair::default() };
-    Ok(Some(Finding { part, unheard, known, census }))
+    let first = sets.first(ledger).id;
+    let part = Part { first, set, next_set, anchor, witnesses, voters, loss, operators, repair: Repair::default() };
+    Ok(Some(Finding { part, unheard, known, unbegun, census }))
 }
 
 /// The partitions in which a change of validators must be finished by a plan of its own, before any can be repaired.
@@ -194,41 +201,61 @@ fn audit(
 /// Returns the validator's findings, the partitions that it has none for, and the base chain's sets.
 fn survey(
     runner: &Runner,
-    ledger: LedgerId,
+    shown: &Shown,
     without: &[String],
     may_give_up: bool,
-    shown: &[Arc<Handover>],
+    handovers: &[Arc<Handover>],
 ) -> Result<(Findings, Vec<PartitionId>, Sets)> {
-    let (partitions, me) = (runner.partitions_of(ledger)?, runner.identity);
-    runner.take_handovers(&partitions, shown)?;
-    runner.canvass(&partitions)?;
-    let (mut findings, mut unseen) = (Findings::new(), Vec::new());
-    for &partition in &partitions {
+    let (ledger, me, base) = (shown.ledger, runner.identity, runner.network.base_chain(shown.ledger));
+    let find = |&partition: &PartitionId| {
         // Blocks that are on their way are waited for, as in any plan.
         let has_all = move |replica: &mut Replica, _: &Canvasser| {
             let may_do_without = may_give_up || replica.anchor_past_handovers(ledger).is_some();
             if may_do_without { replica.anchor(ledger).map(drop) } else { Ok(()) }
         };
         let (without, gives_up) = (without.to_vec(), (runner.patiently(partition, has_all).is_err(), may_give_up));
-        let task =
-            move |replica: &mut Replica, heard: &Canvasser| examine(replica, heard, (ledger, me), &without, gives_up);
-        match runner.patiently(partition, task)? {
-            Some(mut finding) => {
-                if finding.part.operators.is_empty() {
-                    finding.part.operators = runner.operators_on_base_chain(ledger)?;
-                }
-                findings.insert(partition, finding);
-            }
-            None => unseen.push(partition),
+        let strangers = shown.strangers_to(partition);
+        let task = move |replica: &mut Replica, heard: &Canvasser| {
+            examine(replica, heard, (ledger, me), (&without, &strangers), gives_up)
+        };
+        let mut finding = runner.patiently(partition, task)?;
+        if let Some(Finding { part, .. }) = finding.as_mut().filter(|finding| finding.part.operators.is_empty()) {
+            part.operators = runner.operators_on_base_chain(ledger)?;
         }
-    }
+        Ok(finding)
+    };
+    let find_all = |partitions: &[PartitionId]| {
+        runner.take_handovers(partitions, handovers)?;
+        runner.canvass(partitions)?;
+        let found = partitions.iter().zip(side_by_side(partitions, find)?);
+        anyhow::Ok(Findings::from_iter(found.filter_map(|(&partition, finding)| Some((partition, finding?)))))
+    };
+    let mut partitions = runner.partitions_of(ledger)?;
+    let mut findings = find_all(&partitions)?;
+    let opened = match findings.get(&base) {
+        Some(Finding { part, census, .. }) => sides::due(shown, &part.anchor, census),
+        None => runner.decided_sides(ledger)?,
+    };
+    runner.run_sides(&opened, shown)?;
+    findings.extend(find_all(&Vec::from_iter(opened.keys().copied()))?);
+    partitions.extend(opened.keys());
     // A partition has the last handovers of the others, also those whose blocks are lost.
     let proven = Vec::from_iter(findings.values().flat_map(|finding| finding.census.peer_handovers()));
     if runner.take_handovers(&partitions, &proven)? {
-        return survey(runner, ledger, without, may_give_up, shown);
+        return survey(runner, shown, without, may_give_up, handovers);
     }
-    let base_sets = runner.on(runner.network.base_chain(ledger), |replica, _| replica.sets().clone())?;
-    Ok((findings, unseen, base_sets))
+    partitions.retain(|partition| !findings.contains_key(partition));
+    Ok((findings, partitions, runner.on(base, |replica, _| replica.sets().clone())?))
+}
+
+/// The ledgers that may have bundles with this one which no canvass would find.
+fn partners_to_hear(findings: &Findings, base: PartitionId) -> BTreeSet<LedgerId> {
+    let lossy = findings.iter().filter(|(_, finding)| finding.part.loss == Loss::AnyBlock);
+    let of = |(&at, finding): (&PartitionId, &Finding)| match at == base {
+        true => finding.census.partners.iter().copied().collect(),
+        false => finding.unbegun.clone(),
+    };
+    lossy.flat_map(of).collect()
 }
 
 pub fn plan(
@@ -246,14 +273,17 @@ pub fn plan(
         out.display()
     );
     let sources = evidence.iter().map(|path| Source::find(path)).collect::<Result<Vec<_>>>()?;
-    sources.iter().try_for_each(|source| source.give_blocks_to(config))?;
-    let shown = Vec::from_iter(sources.iter().flat_map(Source::handovers));
-    let runner = Runner::start(config)?;
-    let network = runner.network.clone();
+    let network = read_network(&ValidatorConfig::read(config)?.node.genesis)?;
     let ledger = network.ledger_named(name).with_context(|| format!("the network has no ledger {name:?}"))?;
+    let (shown, silent) = sides::collect(config, ledger, &sources)?;
+    sources.iter().try_for_each(|source| source.give_blocks_to(config, &shown))?;
+    let own = shown.lineages.of(&network, ledger).tail(usize::MAX).into_iter().map(|step| step.handover);
+    let handovers = Vec::from_iter(own.chain(sources.iter().flat_map(Source::handovers)));
+    let runner = Runner::start(config)?;
     let (base, (mut findings, unseen, base_sets)) =
-        (network.base_chain(ledger), survey(&runner, ledger, without, may_give_up, &shown)?);
-    if let Some(other) = without.iter().find(|other| findings.values().all(|finding| !finding.known.contains(*other))) {
+        (network.base_chain(ledger), survey(&runner, &shown, without, may_give_up, &handovers)?);
+    let is_validator = |name: &String| findings.values().any(|finding| finding.known.contains(name));
+    if let Some(other) = without.iter().find(|other| !is_validator(other) && network.ledger_named(other).is_none()) {
         bail!("neither {name} nor its partners have a validator {other:?}");
     }
 
@@ -268,13 +298,19 @@ pub fn plan(
         let unseen = network.partition_name(unseen);
         bail!("this validator is not in the present set of {unseen}; make the plan on one that is");
     }
-    let unheard: BTreeSet<_> = findings.values().flat_map(|finding| &finding.unheard).copied().collect();
+    // Nobody runs a lost side before signing.
+    let decided = runner.decided_sides(ledger)?;
+    let running = findings.iter().filter(|(at, _)| !at.is_opened() || decided.contains_key(at));
+    let unheard: BTreeSet<_> = running.flat_map(|(_, finding)| &finding.unheard).copied().collect();
     let answers = |finding: &Finding| is_quorum(&finding.part.set, |validator| !unheard.contains(validator));
     ensure!(findings.values().all(answers), "no quorum of {name} answers; start its validators first");
     ensure!(
         findings.values().any(|finding| finding.part.is_stuck()),
         "a quorum of {name} has intact disks, so it needs no recovery"
     );
+    if !is_preliminary {
+        sides::ensure_partners_have_told(&shown, (partners_to_hear(&findings, base), &silent), without)?;
+    }
     for Finding { part, .. } in findings.values_mut().filter(|finding| finding.part.anchor.next_set.is_none()) {
         part.next_set = due_after(&part.set, &base_sets).map_err(anyhow::Error::msg)?;
     }
@@ -311,7 +347,8 @@ pub fn plan(
             "\nA partition still has a quorum, and must add no block. Keep this validator stopped until it has signed."
         );
     }
-    PlanFile { plan, approvals: BTreeMap::new(), evidence, pages: restoration.pages }.write(out, Existing::Refuse)?;
+    let (openings, pages) = (shown.proofs_of(plan.parts.keys().copied()), restoration.pages);
+    PlanFile { plan, approvals: BTreeMap::new(), evidence, pages, openings }.write(out, Existing::Refuse)?;
     println!(
         "\nWrote {}. {} lists the units that it would withdraw, {} those that it would close, {} any of \
          those that are closed already, and {} those that stay off sale. Nothing is changed yet.",

@@ -8,6 +8,7 @@ mod evidence;
 mod former;
 mod mishaps;
 mod partners;
+mod sides;
 mod tokens;
 
 use std::collections::BTreeSet;

@@ -36,12 +36,17 @@ impl Site {
 
     /// With each validator's weights in hotel and in rail.
     pub fn generate_with(validators: &[(&str, u32, u32)]) -> Site {
+        let rows = validators.iter().map(|&(name, hotel, rail)| (name, format!("{hotel},{rail}")));
+        Site::generate_for("hotel,rail", &Vec::from_iter(rows))
+    }
+
+    /// The same for any ledgers. Commas separate those, and the weights.
+    pub fn generate_for(ledgers: &str, validators: &[(&str, String)]) -> Site {
         let _turn = Turn::take();
         let host = _turn.host();
         let home = tempfile::tempdir().unwrap();
-        let rows: String =
-            validators.iter().map(|(name, hotel, rail)| format!("{name},eu,{host},{hotel},{rail}\n")).collect();
-        std::fs::write(home.path().join("network.csv"), format!("name,region,host,hotel,rail\n{rows}")).unwrap();
+        let rows: String = validators.iter().map(|(name, weights)| format!("{name},eu,{host},{weights}\n")).collect();
+        std::fs::write(home.path().join("network.csv"), format!("name,region,host,{ledgers}\n{rows}")).unwrap();
         let mut script = Command::new(format!("{DEPLOY}/generate.sh"));
         script.current_dir(home.path()).args(["network.csv", "out", &format!("eu={host}")]).env("CHIMERA", PROGRAM);
         script.envs([("LISTEN", host.to_string()), ("API_LISTEN", host.to_string())]);
@@ -63,7 +68,7 @@ impl Site {
         site
     }
 
-    pub fn first_start(&mut self) {
+    pub fn start_all(&mut self) {
         for name in self.names.clone() {
             if name != GATEWAY {
                 self.local(&format!("validator init --config {name}.validator.toml")).ok();
@@ -71,6 +76,10 @@ impl Site {
             self.start(&name);
         }
         self.names.iter().for_each(|name| self.await_ready(name));
+    }
+
+    pub fn first_start(&mut self) {
+        self.start_all();
         for (ledger, rows) in
             [("hotel", "room,0-99,hotel+rail\nhotel,home,0-99,hotel"), ("rail", "seat,0-99,hotel+rail")]
         {

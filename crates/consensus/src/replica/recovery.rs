@@ -34,7 +34,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn take_handovers(&mut self, handovers: &[Arc<Handover>]) -> bool {
         let (me, first, mut before) = (self.cx.me, self.sets().latest_ids(), Vec::new());
         while std::mem::replace(&mut before, self.sets().latest_ids()) != before {
-            let is_next = |handover: &&Arc<Handover>| before.iter().any(|set| set.next() == handover.set.id);
+            let is_next = |handover: &&Arc<Handover>| {
+                handover.is_opening() || before.iter().any(|set| !set.is_unknown() && set.next() == handover.set.id)
+            };
             handovers.iter().filter(is_next).for_each(|handover| deciding!(self).take_handover(me, handover));
         }
         before != first

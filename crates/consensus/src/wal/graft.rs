@@ -124,6 +124,16 @@ pub fn graft<D: Disk, E: From<OpenError>>(
     scion.blocks.retain(|_, (header, _)| !is_dropped(header));
     let dropped = before - scion.blocks.len();
 
+    // Their decisions couldn't be verified, and the blocks would be given up in silence.
+    let links = scion.blocks.values().flat_map(|(header, _)| &header.draft.links);
+    if let Some(link) =
+        links.into_iter().find(|link| sets.ledgers().contains(&link.set.ledger) && !sets.has_begun(link.set.ledger))
+    {
+        let name = &sets.network().ledger(link.set.ledger).name;
+        let advice = "Start its validators, or give a gateway's data directory too";
+        return Err(OpenError::Unread(format!("nothing proves the opening of {name}. {advice}")).into());
+    }
+
     let mut held = stock.reached(own, sets);
     if let Some((manifest, quorum)) = scion.snapshot_above(other, sets, stock.reach(&held).whole, is_dropped) {
         for &hash in &manifest.pieces {

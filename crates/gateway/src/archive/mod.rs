@@ -112,7 +112,8 @@ impl Desk {
             let status = PartitionStatus { height, epoch, lag_seconds: lag.as_secs_f64(), trouble };
             (network.partition_name(partition).into(), status)
         };
-        let partitions: BTreeMap<_, _> = network.partitions_of(self.ledger).map(of).collect();
+        let sides = self.node.running().into_iter().filter(|partition| partition.is_opened());
+        let partitions: BTreeMap<_, _> = network.partitions_of(self.ledger).chain(sides).map(of).collect();
         let ready = partitions.values().all(|partition| partition.trouble.is_none());
         Status { role: "archive", ledger: network.ledger(self.ledger).name.clone(), ready, partitions }
     }

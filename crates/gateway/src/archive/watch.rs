@@ -54,7 +54,7 @@ impl Watch {
             Some("its copy is damaged, and is being repaired from the validators")
         } else if replica.is_refused() {
             Some("the validators refuse its permit, which must be signed with the operator's present key")
-        } else if !app.peers(self.ledger).all(|peer| app.network().partitions().contains(&peer)) {
+        } else if !app.peers(self.ledger).all(|peer| app.network().knows(peer)) {
             Some("the ledger has a partition that directory.json beside the genesis lacks; install the latest")
         } else if !replica.has_started(self.ledger) {
             Some("it is catching up, which takes the word of a quorum")

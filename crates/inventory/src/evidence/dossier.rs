@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::wire::Body;
 use chimera_ops::{Operation, Outcome, Salt, claimed_leaf};
-use chimera_types::{Hash, Header, Manifest, Network, Proof, Quorum};
+use chimera_types::{Hash, Header, LedgerId, Manifest, Network, Proof, Quorum, SetId, Sets};
 
 use crate::channels::heads::Heads;
 
@@ -50,6 +50,15 @@ pub struct Dossier {
 impl Dossier {
     pub fn is_empty(&self) -> bool {
         self.blocks.is_empty() && self.snapshots.is_empty()
+    }
+
+    /// The earliest of a ledger's sets that has signed any of these blocks.
+    pub fn first_signer(&self, sets: &Sets, ledger: LedgerId) -> Option<SetId> {
+        let quorums = self.blocks.values().flat_map(|exhibit| &exhibit.quorums);
+        let own = |quorum: &Quorum| quorum.statement.ballot.sets.iter().copied().find(|id| id.ledger == ledger);
+        let mut quorums = Vec::from_iter(quorums.filter_map(|quorum| Some((own(quorum)?, quorum))));
+        quorums.sort_by_key(|&(set, _)| set);
+        quorums.into_iter().find_map(|(set, quorum)| sets.verify(quorum).ok()?.contains(&ledger).then_some(set))
     }
 
     pub(super) fn exhibit(&mut self, header: &Header) -> &mut Exhibit {

@@ -139,7 +139,8 @@ impl Examiner<'_> {
     /// Whether the kept chain may lack the block at this height on the chain of `header`.
     fn may_lack(&self, header: &Header, height: Height) -> bool {
         let Some(epoch) = header.draft.link(self.edge.ledger).map(|link| link.set.epoch) else { return false };
-        (epoch >= self.kept.summary.set.id.epoch && height > self.edge.decided)
+        let kept = self.kept.summary.set.id;
+        ((kept.is_unknown() || epoch >= kept.epoch) && height > self.edge.decided)
             || self.kept.summary.rewinds.iter().any(|cut| cut.epoch >= epoch && cut.height <= height)
     }
 
@@ -150,10 +151,11 @@ impl Examiner<'_> {
 
     /// The sets that a header names, as if they had always served. A recovery has ended their epochs below a lost block.
     fn signers_of(&mut self, header: &Header) -> Result<&Sets, Flaw> {
-        let (known, present) = (self.known, &self.kept.summary.set);
+        let (known, kept) = (self.known, &self.kept.summary.set);
+        let present = if kept.id.is_unknown() { known.first(kept.id.ledger) } else { kept };
         let set_of = |&ledger: &LedgerId| {
             let id = header.draft.link(ledger).map_or(known.latest(ledger).id, |link| link.set);
-            let set = known.get(id).ok_or(Flaw::UnknownSet(id))?;
+            let set = known.get(id).or_else(|| known.on_base_chain(id)).ok_or(Flaw::UnknownSet(id))?;
             let has_left = |old: &chimera_types::Validator| present.weight_of(&old.card.identity) == 0;
             let has_retired = ledger == present.id.ledger && id < present.id && set.validators.iter().any(has_left);
             if has_retired { Err(Flaw::RetiredSet(id)) } else { Ok(set) }

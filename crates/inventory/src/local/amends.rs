@@ -27,6 +27,8 @@ const RESTORING_TAG: u8 = 4;
 const TAIL_TAG: u8 = 6;
 /// It comes before the full form, with [`Amends::moves`].
 const MOVES_TAG: u8 = 5;
+/// It comes after that, with [`Amends::sides`].
+const SIDES_TAG: u8 = 7;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Amends {
@@ -58,6 +60,8 @@ pub struct Amends {
     /// The hash of the first page of what the side [restores](crate::policy::restoring).
     pub first_page: Option<Hash>,
     pub moves: Vec<Moves>,
+    /// On a base chain, the sides that lost blocks have opened, each with the epoch of its opening.
+    pub sides: Vec<(PartitionId, Epoch)>,
 }
 
 /// The highest counts that any partition remembers of the [moves](crate::state::relay) to a sibling, and from it.
@@ -190,11 +194,15 @@ impl BorshSerialize for Amends {
             tail,
             first_page,
             moves,
+            sides,
         } = self;
         tail.iter().try_for_each(|tail| (TAIL_TAG, tail).serialize(writer))?;
         first_page.iter().try_for_each(|page| (RESTORING_TAG, page).serialize(writer))?;
         if !moves.is_empty() {
             (MOVES_TAG, moves).serialize(writer)?;
+        }
+        if !sides.is_empty() {
+            (SIDES_TAG, sides).serialize(writer)?;
         }
         match self.is_short() {
             true => approved.serialize(writer),
@@ -231,6 +239,10 @@ impl BorshDeserialize for Amends {
         if tag == [MOVES_TAG] {
             (moves, tag) = BorshDeserialize::deserialize_reader(reader)?;
         }
+        let mut sides = Vec::new();
+        if tag == [SIDES_TAG] {
+            (sides, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        }
         if tag != [FULL_FORM_TAG] {
             return Ok(Amends { approved: Option::deserialize_reader(&mut tag.chain(reader))?, ..Amends::default() });
         }
@@ -264,6 +276,7 @@ impl BorshDeserialize for Amends {
             tail,
             first_page,
             moves,
+            sides,
         })
     }
 }

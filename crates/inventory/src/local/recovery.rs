@@ -122,10 +122,12 @@ impl Side {
         recovery.next_set.check_shape().map_err(|problem| problem.to_string())?;
         let (repair, base) = (&recovery.repair, network.base_chain(self.ledger));
         repair.open.iter().for_each(|introduction| self.reopen(introduction));
+        repair.amends.sides.iter().for_each(|&(side, epoch)| self.reclaim_side(side, epoch));
         if draft.partition == base && self.summary.rules.forms_a_star() {
             // Lost blocks may have made any partition a holder.
             self.summary.v2.private_pools = Default::default();
             self.presume_all_holders();
+            self.peers().into_iter().for_each(|peer| self.summary.holders.note_stocked(peer));
         }
         let retold = self.summary.channels.get(&base).filter(|_| repair.amends.retelling.is_some());
         let untold = retold.map(|channel| (base, channel.head.received));
@@ -177,6 +179,7 @@ impl Side {
             self.restart_caps();
             self.tell_policy(&self.peers());
         }
+        self.retell_accounts();
         if self.summary.rules.recovery_closes_taken_units() {
             self.begin_mending(recovery.plan, &repair.amends);
         }

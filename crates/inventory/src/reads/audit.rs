@@ -92,6 +92,8 @@ pub fn reconcile(
     let is_forgotten = |last: &(PartitionId, Hash)| {
         sides.get(&base).is_some_and(|side| side.approved.is_none_or(|own| own != *last && own.0 <= last.0))
     };
+    let lost = sides.iter().filter(|&(&at, _)| at.is_opened() && sides[&base].open_channel(at).is_none());
+    audit.repair(base).amends.sides = lost.map(|(&at, side)| (at, side.first.epoch)).collect();
     audit.repair(base).amends.approved = last.filter(is_forgotten);
     audit
 }
@@ -194,7 +196,7 @@ impl Audit {
                     if !(is_begun || [from, to].contains(&base)) {
                         continue;
                     }
-                    self.repair(from).open.push(peer.introduction.clone());
+                    self.repair(from).open.extend((!to.is_opened()).then(|| peer.introduction.clone()));
                     // A greeting may still be on its way, so its number isn't used again.
                     self.renumber(from, to, side.sent(to).max(received));
                     continue;

@@ -13,6 +13,7 @@ use crate::inventory::Inventory;
 use crate::policy::authority::Authority;
 use crate::policy::heard::Heard;
 use crate::policy::mending::Mending;
+use crate::policy::openings::{Openings, Partners};
 use crate::policy::orders::SentOrder;
 use crate::policy::policies::Policy;
 use crate::policy::quotas::Round;
@@ -21,6 +22,10 @@ use crate::policy::siblings::Siblings;
 /// One side's state at one block.
 pub struct Census {
     pub set: Arc<ValidatorSet>,
+    pub(super) first: SetId,
+    /// On a base chain, the ledgers that it allows.
+    pub partners: Partners,
+    openings: Openings,
     pub(super) time_ms: u64,
     pub(super) heard: Heard,
     pub(super) mending: Mending,
@@ -50,6 +55,11 @@ pub(super) struct Holding {
 }
 
 impl Census {
+    /// The sides that a base chain has opened, each with its first set.
+    pub fn sides(&self) -> impl Iterator<Item = (PartitionId, SetId)> {
+        self.openings.sides.iter().map(|(&side, &epoch)| (side, SetId { epoch, ..self.set.id }))
+    }
+
     /// The set that each of the ledger's other partitions is known here to have reached.
     pub fn peer_sets(&self) -> impl Iterator<Item = (PartitionId, SetId)> {
         let own = self.peer_handovers().filter(|handover| handover.set.id.ledger == self.set.id.ledger);
@@ -126,7 +136,10 @@ impl Inventory {
                 (side.pools.name_text(pool), Holding { removable, bound, issued, doubtful, policy, retired })
             };
             Census {
-                set: side.summary.set.clone(),
+                set: if side.summary.set.id.is_unknown() { sets.first(ledger) } else { &side.summary.set }.clone(),
+                first: sets.first(ledger).id,
+                partners: side.partners(),
+                openings: side.summary.openings.clone(),
                 time_ms,
                 heard: side.summary.heard,
                 mending: side.summary.mending.clone(),

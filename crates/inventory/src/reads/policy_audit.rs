@@ -30,8 +30,9 @@ impl<'a> PolicyAudit<'a> {
         let own = &sides[&base];
         let (mut ahead, mut withheld) = (Vec::new(), BTreeMap::<_, Units>::new());
         for (&at, side) in sides {
-            // A new partition is told the accounts last.
-            let is_ahead = side.received(base) > own.sent(at) && !side.authority.accounts.is_empty();
+            // An added partition is told the accounts last.
+            let is_ahead =
+                side.received(base) > own.sent(at) && (at.is_opened() || !side.authority.accounts.is_empty());
             if is_ahead || own.mending.retelling.is_some_and(|retelling| retelling.informant == Some(at)) {
                 ahead.push(side);
             }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use chimera_ops::Reason;
 use chimera_ops::limits::{ACCOUNT_OPENINGS_MAX, SIDES_MAX};
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{Epoch, LedgerId, PartitionId};
 
 use crate::channels::Item;
 use crate::policy::authority::Account;
@@ -73,6 +73,14 @@ impl Side {
             }
             self.send(partition, &Item::Operators(self.summary.authority.operators.clone()));
             self.summary.v2.pulls.urgent_sends += 1;
+        }
+    }
+
+    /// In a recovery: lists a side that a lost block has opened. The recovery goes on to tell it the keys and the policy.
+    pub fn reclaim_side(&mut self, partition: PartitionId, epoch: Epoch) {
+        if self.has_yet_to_open(partition) && self.is_next(partition) {
+            self.summary.openings.open(partition, epoch);
+            self.open_channel(partition);
         }
     }
 

@@ -44,7 +44,7 @@ impl Site {
     }
 
     #[track_caller]
-    fn settle(&self, op: &Value) -> Value {
+    pub fn settle(&self, op: &Value) -> Value {
         let is_final =
             |outcome: &Value| ["committed", "refused", "ok"].iter().any(|status| outcome["status"] == *status);
         eventually("an outcome", || self.post(op).filter(is_final))
@@ -57,7 +57,7 @@ impl Site {
         self.finish(plan, signers).ok().out
     }
 
-    fn load_lists(&self, ledger: &str) {
+    pub fn load_lists(&self, ledger: &str) {
         self.run(ledger, &format!("stock import {ledger}.plan.csv --restock")).ok();
         self.run(ledger, &format!("reopen --ledger {ledger} --list {ledger}.plan.closed.csv")).ok();
     }

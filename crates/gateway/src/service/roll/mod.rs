@@ -176,6 +176,13 @@ impl Roster {
                     context.replica.send_roll_call([from], answer.encode());
                 }
             }
+            Some(RollCall::SidesOf(question)) if context.ledgers().len() == 1 => {
+                if let Some(answer) =
+                    context.shared.node().and_then(|node| node.sides_of(context.replica, from, &question))
+                {
+                    context.replica.send_roll_call([from], RollCall::Sides(answer).encode());
+                }
+            }
             Some(RollCall::Ending(set, header)) => {
                 let fit = context.replica.fit(set, &header);
                 context.replica.send_roll_call([from], RollCall::Fit(fit).encode());

@@ -1,0 +1,155 @@
+//! Recoveries on a network whose shared partitions have opened by themselves.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+
+use crate::common::eventually;
+use crate::site::*;
+
+const LEDGERS: [&str; 4] = ["air", "bus", "hotel", "rail"];
+const UNITS: usize = 24;
+
+/// The hotel has these validators, and `r` runs the other ledgers. Each ledger has the shared pool `seats`.
+fn open_site(hotel: &[&str]) -> Site {
+    let rows = hotel.iter().map(|&name| (name, "0,0,1,0".into())).chain([("r", "1,1,0,1".into())]);
+    let mut site = Site::generate_for(&LEDGERS.join(","), &Vec::from_iter(rows));
+    site.start_all();
+    for ledger in LEDGERS {
+        let rows = format!("ledger,pool,units,partition,shared\n{ledger},seats,0-{},{ledger},true", UNITS - 1);
+        site.write("stock.csv", rows);
+        site.run(ledger, "stock import stock.csv").ok();
+    }
+    site
+}
+
+fn bundle(key: &str, partition: &str) -> Value {
+    let legs = partition.split('+').map(|ledger| json!({"ledger": ledger, "pools": ["seats"], "count": 1}));
+    json!({"op": "book", "key": key, "legs": Vec::from_iter(legs)})
+}
+
+impl Site {
+    fn book_in(&self, key: &str, partition: &str) -> Value {
+        let outcome = self.settle(&bundle(key, partition));
+        assert_eq!(outcome["status"], "committed", "{outcome}");
+        outcome
+    }
+
+    /// Opens only the hotel's side.
+    fn stock_suites(&self, partition: &str) {
+        self.write("suites.csv", format!("ledger,pool,units,partition\nhotel,suites,0-1,{partition}"));
+        self.run("hotel", "stock import suites.csv").ok();
+    }
+
+    fn plan_on(&mut self, name: &str, ledger: &str, more: &str) -> crate::common::Ran {
+        eventually("its API", || self.get(name, "/healthz"));
+        self.without(name, &format!("recover plan --config {name}.validator.toml --ledger {ledger} {more}"))
+    }
+
+    /// These bundles stand, and each of the hotel's other units is sold exactly once, in old partitions and in a new one.
+    fn check_sells_the_rest(&self, kept: &[Value]) {
+        let mut partitions = vec!["air+bus+hotel+rail"];
+        for outcome in kept {
+            let [key, partition] = ["key", "partition"].map(|field| outcome[field].as_str().unwrap());
+            let read = self.settle(&json!({"op": "read_booking", "partition": partition, "booking": key}));
+            assert_eq!((&read["booking"]["state"], &read["booking"]["holds"]), (&json!("booked"), &outcome["holds"]));
+            assert_eq!(self.settle(&bundle(key, partition))["holds"], outcome["holds"]);
+            partitions.push(partition);
+        }
+        let places = (kept.len()..UNITS).zip(partitions.iter().cycle());
+        let later = Vec::from_iter(places.map(|(number, at)| self.book_in(&format!("later-{number}"), at)));
+        assert_eq!(self.settle(&bundle("one-too-many", "hotel"))["reason"], "sold_out");
+        let mut sold = BTreeSet::new();
+        for hold in kept.iter().chain(&later).flat_map(|outcome| outcome["holds"].as_array().unwrap()) {
+            assert!(sold.insert((hold["ledger"].to_string(), hold["units"].to_string())), "{hold} is sold twice");
+        }
+    }
+}
+
+#[test]
+fn partners_show_the_sides_that_have_opened_since_the_backup() {
+    let hotel = ["a", "b", "c", "d"];
+    let mut site = open_site(&hotel);
+    let mut kept = vec![site.book_in("old", "hotel+rail")];
+    site.stock_suites("air+bus+hotel");
+    site.back_up("a");
+    kept.push(site.book_in("lost", "air+hotel"));
+    site.run("hotel", "validators set --ledger hotel a=2 b=2 c=2 d=2").ok();
+    site.run("bus", "validators set --ledger bus r=2").ok();
+    kept.extend([site.book_in("newer", "hotel+rail"), site.book_in("newest", "bus+hotel+rail")]);
+    site.lose(&["a", "b", "c", "d", GATEWAY]);
+
+    let plan = site.plan_on("a", "hotel", "--out hotel.plan").ok().out;
+    assert!(plan.contains("It takes in air+hotel,") && plan.contains("It takes in bus+hotel+rail,"), "{plan}");
+    site.carry_through("hotel", &hotel[..3]);
+    site.await_ready(GATEWAY);
+    site.load_lists("hotel");
+    // The one that hasn't signed runs those sides too, and is needed now.
+    site.await_command("status --stop a", 0, "");
+    site.kill("a");
+    site.check_sells_the_rest(&kept);
+    site.run("account", "book air:seats bus:seats hotel:suites").ok();
+    assert!(!site.path("data/b/air+hotel.hotel.reclaimed").exists());
+}
+
+#[test]
+fn an_archive_keeps_every_side_of_its_ledger() {
+    let mut site = open_site(&["a", "b"]);
+    let mut kept = vec![site.book_in("before", "hotel+rail")];
+    site.add_archive("vault", "hotel");
+    site.stock_suites("bus+hotel");
+    site.run("hotel", "validators set --ledger hotel a=2").ok();
+    site.run("air", "validators set --ledger air r=2").ok();
+    kept.push(site.book_in("after", "air+hotel"));
+    kept.iter().for_each(|outcome| site.await_archived("vault", outcome));
+    let copied = site.local("archive copy --config vault.archive.toml --to copy").ok().out;
+    assert!(["air+hotel:", "bus+hotel:", "hotel+rail:"].iter().all(|name| copied.contains(name)), "{copied}");
+
+    site.stop("vault");
+    site.lose(&["a", "b", GATEWAY]);
+    site.plan_on("a", "hotel", "--out hotel.plan --evidence copy").ok();
+    site.carry_through("hotel", &["a", "b"]);
+    site.await_ready(GATEWAY);
+    site.load_lists("hotel");
+    site.check_sells_the_rest(&kept);
+    site.start("vault");
+    site.await_archived("vault", &site.run("account", "book --json bus:seats hotel:suites").ok().json());
+}
+
+#[test]
+fn evidence_brings_back_partitions_that_all_of_their_ledgers_have_lost() {
+    let mut site = open_site(&["a"]);
+    ["a", "r"].iter().for_each(|name| site.back_up(name));
+    let logged = site.book_in("logged", "hotel+rail");
+    site.stop(GATEWAY);
+    site.replace_disk(GATEWAY, None);
+    std::fs::rename(site.path("gateway.lost"), site.path("shop")).unwrap();
+    site.await_ready(GATEWAY);
+    let certified = site.book_in("certified", "air+hotel");
+    site.write("order.json", certified.to_string());
+    site.lose(&["a", "r", GATEWAY]);
+
+    for (name, ledger) in [("a", "hotel"), ("r", "rail"), ("r", "air"), ("r", "bus")] {
+        eventually("its API", || site.get("r", "/healthz"));
+        site.plan_on(name, ledger, &format!("--out {ledger}.plan --evidence shop --evidence order.json")).ok();
+        site.carry_through(ledger, &[name]);
+    }
+    site.await_ready(GATEWAY);
+    LEDGERS.iter().for_each(|ledger| site.load_lists(ledger));
+    site.check_sells_the_rest(&[logged, certified]);
+}
+
+#[test]
+fn a_plan_needs_every_partners_word_and_a_signer_refuses_one_that_omits_a_side() {
+    let mut site = open_site(&["a"]);
+    site.back_up("a");
+    site.book_in("lost", "air+hotel");
+    site.lose(&["a", GATEWAY]);
+    site.stop("r");
+    site.plan_on("a", "hotel", "--without rail").fails_with("lost blocks may have sold units there: air, bus.");
+    site.plan_on("a", "hotel", "--out blind.plan --without air --without bus --without rail").ok();
+    site.start("r");
+    eventually("its API", || site.get("r", "/healthz"));
+    site.approve("blind.plan", "hotel").ok();
+    site.sign("a", "blind.plan").fails_with("the plan omits the opening of air+hotel");
+}
