@@ -78,7 +78,8 @@ impl Collector<'_> {
                 let beside =
                     Vec::from_iter(fields.iter().filter(|(_, field)| field.is_object()).map(|(name, _)| name.clone()));
                 beside.iter().filter_map(|name| fields.remove(name)).for_each(|field| self.walk(field));
-                let tells_more = ["replaces", "booking", "on_revoke"].iter().any(|name| fields.contains_key(*name));
+                let tells_more =
+                    ["replaces", "booking", "on_revoke", "hold_ms"].iter().any(|name| fields.contains_key(*name));
                 let key = fields.get("key").and_then(Value::as_str).filter(|_| tells_more).map(String::from);
                 let parse = |key| Some((key, Request::from_value(fields.into()).ok()?.op));
                 self.operations.extend(key.and_then(parse));

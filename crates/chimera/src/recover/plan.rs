@@ -295,7 +295,7 @@ impl Plan {
                     );
                 }
                 for (keys, fate) in [
-                    (overtaken, "gave up a unit, though no evidence shows how, and so may end whole"),
+                    (overtaken, "seem to have given up a unit, though no evidence shows how, and so may end whole"),
                     (displaced, "can't be restored, since their keys have had another answer"),
                 ] {
                     let keys = keys

@@ -78,6 +78,8 @@ pub struct History {
     pub is_preempted: bool,
     /// The booking that it replaces or amends.
     pub refers_to: Option<String>,
+    /// Its operation is known, so it replaces no other.
+    pub is_told_in_full: bool,
     pub kept: Option<Kept>,
     /// Its answer is in a kept block that a merge may void.
     pub may_be_kept: bool,

@@ -112,6 +112,7 @@ impl Facts {
                 told.extend(body.map(|body| (account.clone(), body.clone())));
             } else if !answered.made.holds.is_empty() {
                 history.refers_to = body.and_then(Body::booking).map(Key::to_string).or(history.refers_to.take());
+                history.is_told_in_full = body.is_some();
                 if let Some(Body::Book(bundle)) = body.filter(|_| !answered.made.is_whole) {
                     answered.made.legs = notes_of(bundle);
                 }

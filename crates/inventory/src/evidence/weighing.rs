@@ -51,6 +51,9 @@ struct Booking {
     fate: Fate,
     ended_ms: Option<u64>,
     replaces: Option<String>,
+    /// As in [`History`].
+    is_told_in_full: bool,
+    /// It has given up a unit, or may have, and nothing shows how.
     is_overtaken: bool,
     /// It has released only some of its legs, which no open replacement can.
     was_cut: bool,
@@ -113,7 +116,7 @@ impl Booking {
             && (earlier.hold_until <= self.moment.0 || earlier.replaces.is_some());
         ((self.partition, &self.title.account) == (earlier.partition, &earlier.title.account))
             && (self.is_unconfirmed() && !self.was_cut && !had_run_out)
-            && self.replaces.as_ref().map_or(!had_ended, |key| *key == earlier.title.key)
+            && self.replaces.as_ref().map_or(!(had_ended || self.is_told_in_full), |key| *key == earlier.title.key)
     }
 }
 
@@ -172,6 +175,8 @@ fn settle_units(bookings: &mut [Booking], ledger: LedgerId, on_sale: &BTreeMap<P
                 match holder.leg_with(unit) == 0 || is_no_rival {
                     true => {}
                     false if booking.title.is_lost && !is_released && booking.may_stand_beside(holder) => {
+                        // Unless that is proven, the earlier may as well have been cancelled, and doing so again ends both.
+                        holder.is_overtaken |= booking.replaces.is_none() && booking.fate.end.is_none();
                         booking.replaces = Some(holder.title.key.clone())
                     }
                     false => holder.overtake_legs(holder.leg_with(unit), ledger, booking.moment.0),
@@ -236,6 +241,7 @@ fn sort_out(
         fate,
         ended_ms,
         replaces,
+        is_told_in_full: history.is_told_in_full,
         is_overtaken: false,
         was_cut,
         may_be_kept: history.may_be_kept,

@@ -278,6 +278,22 @@ fn a_held_replacement_stands_beside_its_original_until_it_is_confirmed() {
 }
 
 #[test]
+fn a_hold_on_a_unit_whose_cancellation_is_unproven_keeps_it_off_sale_when_that_is_repeated() {
+    for has_operations in [true, false] {
+        let mut disaster = Disaster::after(|_| ());
+        let ops = [home("old", &[0]), at_home("cancel", "end", "old"), held(home("new", &[0]))];
+        let [old, _, new] = ops.map(|op| (op.clone(), disaster.lose(op)));
+        let papers =
+            if has_operations { certificates_with_operations(&[old, new]) } else { certificates([&old.1, &new.1]) };
+        let recovered = disaster.recover(&papers);
+        disaster.load_lists(&recovered);
+        disaster.kept.send(at_home("cancel", "again", "old"));
+        assert_eq!(disaster.kept.chain("hotel").state("new") == Held, has_operations);
+        assert_eq!(disaster.kept.send(home("next", &[0])).status, Status::Refused);
+    }
+}
+
+#[test]
 fn false_papers_restore_nothing_and_spoil_no_true_ones() {
     let mut disaster = Disaster::after(|world| _ = world.send(home("old", &[0])));
     let [repeat, sound, mut altered, mut forged] =
