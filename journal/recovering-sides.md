@@ -1,0 +1,27 @@
+# Recovering partitions that opened by themselves
+
+**Problem.** A recovery took its partitions from the directory. Opened ones are listed only by the base chain, which is what has lost blocks. So a plan was refused as soon as the ledger had opened any side. Taking the base chain's list would
+have been worse: one that has lost an opening has that side's units free again, while partners hold their bookings, and it would give the id to a second chain.
+
+**Choice.** The plan takes in every opening that anybody can prove, and the base chain's recovery lists those sides again under their old ids and epochs. They are then recovered like any partition.
+
+| Question | Rejected | Why | Chosen |
+|---|---|---|---|
+| A lost side's id | A new serial, from the plan's time | The partners' sides must close first, which can take a year, and its bookings could not be cancelled. | The old one |
+| Finding sides | Trying every combination | 24 ledgers have two thousand of up to four. | One question on each ledger's base chain |
+| A silent partner | Going on | Its bundles' units would be restocked. | The plan is refused, unless `--without` names that ledger |
+| Who may ask | Anybody | The answer shows whom a ledger deals with. | One of that ledger's validators. Others learn only whether there is any such side, as a fetch of an opening already shows |
+| An answer's proof | A quorum's word | A faulty partner could make a disk log a false opening. | The signed opening, with the base handovers that lead to its set |
+| Openings of epochs before the kept block | Taking them in | Retired keys could add a side that nobody can sign for. | They are ignored |
+| Running a lost side | Starting every folder on the disk | A folder that a crash left empty would count as a lost disk. | A marker file, which `plan` and `sign` write, and the base chain's list removes |
+| A certificate with no opening | Ignoring it | Its booking would be lost. | The side begins anew, under the earliest set that signed one |
+
+A side with no block has no set in its state, so its recovery's block begins with the opening. A partner that has lost the side too doesn't run it, and its answer that it has none stands in for the canvass. The first version waited for it, and so neither ledger could go first.
+
+The commands work on 64 partitions at once, since each would wait three seconds for the same dead validator at every step. The first partition's pledges still come alone, so that two plans can't each win some.
+
+## What is left
+
+- A side that is given up with `--without` keeps its id. If the partner returns, the two openings are rivals, and that combination takes no more bundles.
+- A side needs the keys of its own last provable set. One that no partner, gateway or archive has followed since the backup may need keys that have retired.
+- A recovery's blocks name all of the ledger's partitions, and make each a holder of every pool.
