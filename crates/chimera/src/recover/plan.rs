@@ -143,8 +143,7 @@ pub fn compare(
     for (&partition, side) in sides {
         ensure!(
             side.peers().all(|peer| sides.contains_key(&peer)),
-            "{} has a channel to a partition that the plan omits, or that directory.json beside the genesis lacks. Install \
-             the latest directory",
+            "{} has a channel to a partition that directory.json beside the genesis lacks. Install the latest directory",
             network.partition_name(partition)
         );
     }
