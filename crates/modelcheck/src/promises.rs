@@ -4,7 +4,7 @@ use chimera_types::{Hash, LedgerId, Proof, Proven, Sets};
 
 use crate::facts::{self, Facts};
 use crate::gates::sufficient;
-use crate::scenario::by_ledger;
+use crate::scenario::{Content, by_ledger};
 use crate::stand_ins::PARTITION;
 use crate::world::{Exhibit, Node, World};
 
@@ -22,6 +22,8 @@ pub enum Promise {
     OverlapStands,
     /// A block that a ledger has recorded as committed is never void.
     VerdictStands,
+    /// No ledger decides a block with a false import.
+    ImportsAreTrue,
 }
 
 impl Promise {
@@ -31,6 +33,10 @@ impl Promise {
             let claims = match self {
                 Promise::NoFork => return forks(world, node),
                 Promise::OneLine => return rivals(world, node),
+                Promise::ImportsAreTrue if node.content != Content::FalseImport => return Vec::new(),
+                Promise::ImportsAreTrue => {
+                    return decisions(world, |ledger, block| world.extends(ledger, block, &node.hash));
+                }
                 _ if node.draft().links.len() < world.ledgers().len() => return Vec::new(),
                 Promise::FullStands => certificates(world, &exhibits, node, |proven| proven.full),
                 Promise::OverlapStands => certificates(world, &exhibits, node, |proven| proven.overlap),

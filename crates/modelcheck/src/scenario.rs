@@ -14,6 +14,8 @@ pub(crate) enum Content {
     Leaps(&'static str, SetId),
     /// Carries the nonce of the validator that lost its disk.
     Marker,
+    /// Has an import that no quorum has signed.
+    FalseImport,
 }
 
 impl Content {
@@ -105,6 +107,10 @@ impl Scenario {
 
     pub fn with_marker(self) -> Scenario {
         self.with_content(Content::Marker)
+    }
+
+    pub fn with_false_import(self) -> Scenario {
+        self.with_content(Content::FalseImport)
     }
 
     fn with_content(mut self, content: Content) -> Scenario {

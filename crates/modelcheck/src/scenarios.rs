@@ -1,7 +1,7 @@
 //! The scenarios. Four validators with one Byzantine is the least that has quorums with different correct members.
 //! Where only a replica's gates are in question, one validator stands for a whole ledger.
 
-use crate::Promise::{FullStands, NoFork, OneLine, OverlapStands, VerdictStands};
+use crate::Promise::{FullStands, ImportsAreTrue, NoFork, OneLine, OverlapStands, VerdictStands};
 use crate::Scenario;
 
 pub type Entry = (&'static str, fn() -> Scenario);
@@ -18,6 +18,8 @@ pub const QUICK: &[Entry] = &[
     ("second-merge", second_merge),
     ("handover", handover),
     ("joint-handover", joint_handover),
+    ("false-import", false_import),
+    ("false-import-of-a-partner", false_import_of_a_partner),
     ("lost-disk", lost_disk),
     ("recovery", recovery),
     ("recovery-with-one-witness", recovery_with_one_witness),
@@ -330,6 +332,36 @@ fn recovery_in_place_of_a_leap() -> Scenario {
 fn leap_short_of_a_handover() -> Scenario {
     let later = losing_a_handover().block("G", "A:H").handing_over_to("A2").ballot(0, 0, "A1", "G");
     later.recovering("A1", "LX", "").breaks(&[OneLine])
+}
+
+/// The leader hides a false import under a sound child, and tries again in the next term.
+fn false_import() -> Scenario {
+    base_chain()
+        .block("F", "A:origin")
+        .with_false_import()
+        .block("F2", "A:F")
+        .block("X", "A:origin")
+        .ballot(0, 0, "A0", "F F2")
+        .ballot(1, 0, "A0", "F2 X")
+        .keeps(&[NoFork, ImportsAreTrue])
+        .reaches("A:X")
+}
+
+/// B is beyond its bound, and its quorums on a joint block with a false import must not vouch for that to A.
+fn false_import_of_a_partner() -> Scenario {
+    Scenario::default()
+        .set("A0", "a")
+        .set("B0", "y")
+        .byzantine("y")
+        .block("F", "A:origin B:origin")
+        .with_false_import()
+        .block("F2", "A:F B:F")
+        .block("Fa", "A:F")
+        .block("Xa", "A:origin")
+        .ballot(0, 0, "A0 B0", "F F2")
+        .ballot(0, 1, "A0", "Fa Xa")
+        .keeps(&[ImportsAreTrue])
+        .reaches("A:Xa")
 }
 
 /// A recovers alone, beside or on top of a bundle's block, while B goes on.

@@ -110,6 +110,7 @@ impl World {
         };
         let entries = match sketch.content {
             Content::HandsOver(set) => vec![Command::NextSet(self.sets[&set].clone()).entry()],
+            Content::FalseImport => vec![Command::FalseImport.entry()],
             Content::Leaps(_, set) => vec![Command::Recovery(self.sets[&set].clone()).entry()],
             _ => Vec::new(),
         };

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use chimera_types::{
     Admission, Application, Applied, Concerns, Draft, Entry, Execution, Footprint, Frozen, Hash, Header, Height,
     Identity, LedgerId, Party, Piece, PieceSource, REQUESTS_PER_SNAPSHOT, Rejection, Results, Rules, Secret, Served,
-    ValidatorSet, Views, encode,
+    Unproven, ValidatorSet, Views, encode,
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -27,6 +27,8 @@ pub enum Command {
     Slow(u64),
     /// A bundle whose block sends what another partition waits for.
     Urgent(u64),
+    /// Own business that executes like any other, and that only voters can find out.
+    FalseImport,
 }
 
 impl Command {
@@ -64,7 +66,9 @@ pub struct Tape {
     pub extract_bytes: Option<usize>,
     /// The last such blocks.
     pub long_blocks: [Hash; 8],
-    /// With this too, followers are offered snapshots. It is the length of their guides.
+    /// The last blocks that have a [`Command::FalseImport`].
+    pub false_imports: [Hash; 4],
+    /// With `extract_bytes` and this, followers are offered snapshots. It is the length of their guides.
     pub guide_bytes: Option<usize>,
     pub piece_bytes: usize,
     /// How long every joint block takes that is no merge.
@@ -86,6 +90,7 @@ impl Default for Tape {
             admits_all: false,
             extract_bytes: None,
             long_blocks: [Hash::ZERO; 8],
+            false_imports: [Hash::ZERO; 4],
             guide_bytes: None,
             piece_bytes: 1,
             slowness_ms: 0,
@@ -109,6 +114,7 @@ impl Application for Tape {
                 (None, Party::account("account"), 1)
             }
             Command::Rivals(_, work) => (None, Party::account("rival"), work),
+            Command::FalseImport => return Err(Rejection::Invalid),
             Command::Recovery(_) => return Err(Rejection::Stale),
             Command::Own(ledger, _) => (Some(ledger), Party::Operator(ledger), 1),
             Command::NextSet(set) => (Some(set.id.ledger), Party::Operator(set.id.ledger), 1),
@@ -151,6 +157,10 @@ impl Application for Tape {
             self.long_blocks.rotate_right(1);
             self.long_blocks[0] = Header { draft: draft.clone(), results: results.clone() }.hash();
         }
+        if has(|command| matches!(command, Command::FalseImport)) {
+            self.false_imports.rotate_right(1);
+            self.false_imports[0] = Header { draft: draft.clone(), results: results.clone() }.hash();
+        }
         let shown_work_max = self.shown_work_max;
         Ok(Execution {
             results,
@@ -166,6 +176,10 @@ impl Application for Tape {
                 .collect(),
             concerns,
         })
+    }
+
+    fn check_imports(&self, block: &Hash) -> Result<(), Unproven> {
+        if self.false_imports.contains(block) { Err(Unproven::False) } else { Ok(()) }
     }
 
     fn discard(&mut self, _: &Hash) {}
