@@ -37,7 +37,7 @@ rules 4, so it drains empty channels but has no upgrade with units in flight. Th
 
 ## Figures
 
-`benchmarks/channels` counts the blocks of all partitions together, on networks with one validator and a partition for each pair of ledgers, and of three ledgers also one for all. The pool is in one shared partition. Each figure is one run.
+`benchmarks/channels` then counted the blocks of all partitions together, on networks with one validator and a partition for each pair of ledgers, and of three ledgers also one for all. The pool is in one shared partition. Each figure is one run.
 
 | The hotel's shared partitions | Close and retire a pool: 0.3.0 | The star | Change the validators: 0.3.0 | The star |
 |--:|--:|--:|--:|--:|
@@ -62,19 +62,21 @@ Much of that was [a pull's wait at a busy source](pulls.md#a-pull-from-a-busy-so
 A pull from a sibling had 542 / 687, 539 / 686 and 544 / 699 ms, within the aim of 560 / 720. One from the base chain had 426 / 575, 420 / 567 and 428 / 580, and misses the aim of a p99 of 480. One validator led all partitions,
 which is the best case, and neither 0.3.0 nor the resort's stays were run beside it.
 
+## Imports that voters check
+
+A base chain used to keep every partner's sets, to verify imports as it executed them. So a handover made blocks in other ledgers' partitions, and no channel could open before its partners' sets were known.
+
+| Who verifies, and with what | Verdict |
+|---|---|
+| Execution, with sets in the state | Four blocks in each partition for a handover, and more at the partners. |
+| Execution, with the partners' sets enclosed in each import | Each import grows by those sets, and each new card costs a pairing. It is kept for a partner that has shown rival sets. |
+| Voters, with the latest set that their process knows | Retired keys forge an import at a validator that lags. |
+| **Voters, with the ballot's own set, and partners' keys from their replica of the source** | Chosen. It covers unvouched ancestors too, which `modelcheck` checks in its two scenarios `false-import`. |
+
+`benchmarks/channels --count 0` now gives the hotel a partition with each partner, and each partner one with its neighbour. With 3, 9 and 50 ledgers a handover made two blocks on the base chain, two in each of the hotel's
+partitions, and none elsewhere. Closing and retiring a pool took 8 blocks each time. Each figure is one run, with one validator.
+
 ## What is left
 
-1. **Shared pools on demand.** Their policy, caps and retirement still go to every partition, by the first branch of `Side::told_of`. Only revocations, refusals and searches keep to their holders. Removing that branch needs all of these:
-   - A pull for a shared pool makes its partition a holder, even if no unit is left. `make_holder` does the rest.
-   - A block puts off a booking of a pool that it lacks, until the gateway's `Grounds` say that the base chain doesn't share it. `advice_for` and `seek_units` go by the booking's own partition today, and must treat an unknown pool as perhaps shared.
-   - A search by prefix and `read_pool` take shared pools and their rules from the base chain. Otherwise they would omit what can be booked.
-   - `neighbours` finds a stay's adjoining nights in its own partition's catalog, which would have gaps. Measure the refusals of `benchmarks/pulls` again.
-   - The simulator's bookings must get that advice, or they are never answered.
-2. **Accounts on demand.** Every change still goes to every partition. `Admissions` takes a partition that hasn't heard of an account as closed to it, and refusals rest on that, so change it first. It belongs with partitions that open by themselves.
-3. **Rounds for a cap's parts** still ask all partitions in the directory, and need only ask those that were told of the pool. The base chain doesn't recall units from a holder that the gateway doesn't follow.
-4. **A salted tree of heads.** An import shows all of its source's heads, at 59 bytes each, which is why a base chain has at most 256 channels. Make `Commitment` a root over one salted leaf for each head, and give imports a new tag with a path. Extracts
-   can carry that root, since they prove the channels' statuses anyway, and `evidence/gateway.rs` then needn't rebuild the heads. `StarNews` and the statuses show gateways all of a ledger's partitions too. None of that hides anything while the directory is public.
-5. **Imports that voters check**, by the ballot's own set. It is a rule of voting, so `modelcheck` comes first. It would end `peer_sets`, and bring a handover from four blocks in each partition to one or two.
-6. **Recovery** makes every partition a holder of every pool, and lists counts for each pair of siblings. Instead each partition should send `Item::Kept` for its pools before its mark, and the base chain tell the policies once it has all marks.
-7. **Drained channels** stay in the state and in each header, and are still exported within a process. One end can't know that the other has its acknowledgement. Partitions that open by themselves will have none.
-8. **Pulls.** A booking isn't yet [sent with its pull](pulls.md#next-sending-the-booking-with-its-pull).
+1. **Recovery** makes every partition a holder of every pool, and lists counts for each pair of siblings. Instead each partition should tell the base chain its pools before its mark.
+2. **Drained channels** stay in the state, since one end can't know that the other has its acknowledgement. `peer_sets`, introductions and fences serve only those, additions and old blocks.
