@@ -156,7 +156,7 @@ impl Runner {
             let mut signed = shown.openings_in(side);
             signed.retain(|opening| !opening.is_unsigned_opening());
             let begun = self.on(side, move |replica, _| {
-                if !replica.sets().has_begun(first.ledger) {
+                if replica.sets().opening(first.ledger).is_none() {
                     replica.begin_side(first, Standing::Lost, replica.now());
                 }
                 replica.take_handovers(&signed);

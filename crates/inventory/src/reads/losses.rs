@@ -116,7 +116,9 @@ impl Inventory {
         if self.cuts(Some(ledger)).any(|earlier| earlier.height == kept) {
             return cut.height;
         }
-        let epochs = sets.first(ledger).id.epoch + 1..=cut.epoch.min(sets.latest(ledger).id.epoch);
+        // A side's later handovers may be known before its opening is.
+        let first = Some(sets.first(ledger).id).filter(|first| !first.is_unknown()).map_or(0, |first| first.epoch);
+        let epochs = first + 1..=cut.epoch.min(sets.latest(ledger).id.epoch);
         let mut handovers = epochs.rev().map(|epoch| sets.handover(SetId { ledger, epoch }));
         match handovers.find(|one| one.as_ref().is_none_or(|one| one.header.draft.height <= kept)) {
             Some(Some(last)) if last.header.draft.height == kept => last.header.draft.settled + 1,
