@@ -95,7 +95,9 @@ impl ReadTokens {
         let places = outcome.token.as_ref().map(|token| token.places(self.network()));
         let Ok(places) = places.unwrap_or_else(|| Ok(proven().into_iter().collect())) else { return false };
         for (nth, &place) in places.iter().enumerate() {
-            self.raise(&mut lock(&self.seen), place, nth == 0 && outcome.is_final(), &places);
+            // Each chain keeps a copy, and reads carry that.
+            let kept = if places.len() > Token::PLACES_MAX { &places[nth..=nth] } else { &places };
+            self.raise(&mut lock(&self.seen), place, nth == 0 && outcome.is_final(), kept);
         }
         true
     }

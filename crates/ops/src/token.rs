@@ -84,7 +84,10 @@ impl Cuts {
 pub struct Token(pub String);
 
 impl Token {
+    /// For a read's token.
     pub const PLACES_MAX: usize = 64;
+    /// An operator's write names each partition that it has reached, and a ledger may have as many listed ones as sides.
+    const ARRIVALS_MAX: usize = 2 * crate::limits::SIDES_MAX;
 
     pub fn new(network: &Network, places: impl IntoIterator<Item = Place>) -> Token {
         let mut text = String::with_capacity(USUAL_BYTES);
@@ -133,7 +136,7 @@ impl Token {
     fn parse(&self, network: &Network) -> Option<impl Iterator<Item = Option<Place>>> {
         let tag = network_tag(network);
         let places = [FORMAT, tag.as_str(), "."].into_iter().try_fold(self.0.as_str(), str::strip_prefix)?;
-        Some(places.splitn(Token::PLACES_MAX, ['.']).map(Place::parse))
+        Some(places.splitn(1 + Token::ARRIVALS_MAX, ['.']).map(Place::parse))
     }
 }
 

@@ -119,3 +119,14 @@ fn no_number_of_claimed_recoveries_swells_a_clients_token_or_displaces_its_highe
     let places = tokens.latest(HOTEL_RAIL).unwrap().places(&FORGE.network).unwrap();
     assert!(places.len() == 3 && places.iter().any(|place| place.height == 40), "{places:?}");
 }
+
+#[tokio::test]
+async fn a_token_with_hundreds_of_places_is_understood_and_no_read_carries_them_all() {
+    let long = (2..=300).fold(token_at(1), |token, height| token.and(Place::new(HOTEL_RAIL, None, height)));
+    let gateway = Gateway::start(move |request| Some(Outcome { token: Some(long.clone()), ..honest(request)? })).await;
+    let config = once(&gateway.url);
+    for _ in 0..2 {
+        send(&config, false, local_read()).await.unwrap();
+    }
+    assert_eq!(gateway.received()[1].after, [After::Token(token_at(300))]);
+}
