@@ -18,7 +18,7 @@ use chimera_types::{
 
 use crate::handover_store::read_in;
 use crate::roll::{Outsider, RollCall, SidesAnswer, SidesQuestion};
-use crate::{Config, Handle, Replica, data_dir, journals, read_checkpoint_for, read_key, read_network};
+use crate::{Config, Handle, Replica, data_dir, journals, read_checkpoint_for, read_key, read_network_of};
 
 /// Of each ledger. The asker comes back for more.
 const HANDOVERS_PER_ANSWER: usize = 16;
@@ -44,7 +44,7 @@ fn warrant(ledger: LedgerId, caller: Identity) -> Hash {
 impl Shown {
     /// For one of the ledger's validators.
     pub fn new(config: &Config, ledger: LedgerId) -> Result<Shown> {
-        let (network, lineages) = (read_network(&config.genesis)?, Lineages::default());
+        let (network, lineages) = (read_network_of(config)?, Lineages::default());
         if let Some(path) = &config.checkpoint {
             let checkpoint = read_checkpoint_for(path, &network, &config.genesis)?;
             for partition in network.partitions() {
@@ -65,8 +65,7 @@ impl Shown {
 
     /// None, if no partition can open.
     fn ledgers(&self) -> Vec<LedgerId> {
-        let listed = self.network.partitions().filter(|_| !self.network.lists_every_combination());
-        listed.map(|at| self.network.ledgers_of(at)).filter(|all| all.len() == 1).map(|all| all[0]).collect()
+        self.network.ledger_ids().filter(|_| !self.network.lists_every_combination()).collect()
     }
 
     /// The ledger's sides, each with the set that has opened it.

@@ -21,6 +21,7 @@ use crate::commands::output::{pool_and_units, printable};
 use crate::tables::write_inventory;
 
 pub const HEADING: &[u8] = b"chimera recovery plan 3\n";
+pub const LACKS_CHARTER: &str = "a partner whose charter is not in charters.json beside the genesis";
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Part {
@@ -82,8 +83,10 @@ impl PlanFile {
         let file = file.with_context(|| format!("{} is not a recovery plan of this release", path.display()))?;
         let plan = &file.plan;
         ensure!(plan.network == network.id(), "{} is for another network", path.display());
+        let is_known = |&at: &PartitionId| !at.is_opened() || network.knows(at);
+        ensure!(plan.parts.keys().all(is_known), "{} has {LACKS_CHARTER}", path.display());
         // Only signers can tell which sides have opened.
-        let is_side = |&at: &PartitionId| at.is_opened() && network.knows(at) && network.may_have(at, plan.ledger);
+        let is_side = |&at: &PartitionId| at.is_opened() && network.may_have(at, plan.ledger);
         let own = network.partitions_of(plan.ledger).chain(plan.parts.keys().copied().filter(is_side));
         let (own, named): (BTreeSet<_>, BTreeSet<_>) = (own.collect(), plan.parts.keys().copied().collect());
         let is_sound = |part: &Part| {

@@ -11,6 +11,7 @@ use chimera_node::Shown;
 use chimera_types::{LedgerId, PartitionId, SetId};
 
 use super::evidence::Source;
+use super::plan::LACKS_CHARTER;
 
 /// Asks every ledger, and reads this stopped validator's disk and the sources. Also returns the ledgers that haven't told.
 pub fn collect(config: &Path, ledger: LedgerId, sources: &[Source]) -> Result<(Shown, BTreeSet<LedgerId>)> {
@@ -40,6 +41,10 @@ pub fn ensure_partners_have_told(
     (needed, silent): (BTreeSet<LedgerId>, &BTreeSet<LedgerId>),
     without: &[String],
 ) -> Result<()> {
+    ensure!(
+        needed.iter().all(|&partner| shown.network.find_ledger(partner).is_some()),
+        "the ledger has {LACKS_CHARTER}"
+    );
     let partners = needed.intersection(silent).filter(|&&partner| partner != shown.ledger);
     let names = partners.map(|&partner| shown.network.ledger(partner).name.clone());
     let names = Vec::from_iter(names.filter(|name| !without.contains(name))).join(", ");

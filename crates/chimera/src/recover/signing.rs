@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use chimera_gateway::ValidatorConfig;
-use chimera_node::{Existing, Replica, read_key, read_network};
+use chimera_node::{Existing, Replica, read_key, read_network_of};
 use chimera_types::{Hash, Header, Identity, PartitionId, Vote};
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,7 @@ fn await_base_chain(runner: &Runner, file: &PlanFile) -> Result<()> {
 
 pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()> {
     ensure!(!out.exists(), "{} exists already", out.display());
-    let network = read_network(&ValidatorConfig::read(config)?.node.genesis)?;
+    let network = read_network_of(&ValidatorConfig::read(config)?.node)?;
     let file = PlanFile::read(path, &network)?;
     let (plan, ledger) = (&file.plan, file.plan.ledger);
     let (mut shown, _) = sides::collect(config, ledger, &[])?;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::witnesses::{Loss, Stride, Testimony, is_in_every_quorum, is_quorum};
 use chimera_gateway::ValidatorConfig;
 use chimera_inventory::{Audit, Census, Repair, Restoration};
-use chimera_node::{Existing, Replica, Shown, read_network};
+use chimera_node::{Existing, Replica, Shown, read_network_of};
 use chimera_types::{
     BLOCK_BYTES_MAX, Handover, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
 };
@@ -249,10 +249,13 @@ fn survey(
 }
 
 /// The ledgers that may have bundles with this one which no canvass would find.
-fn partners_to_hear(findings: &Findings, base: PartitionId) -> BTreeSet<LedgerId> {
+fn partners_to_hear(network: &Network, findings: &Findings, base: PartitionId) -> BTreeSet<LedgerId> {
     let lossy = findings.iter().filter(|(_, finding)| finding.part.loss == Loss::AnyBlock);
     let of = |(&at, finding): (&PartitionId, &Finding)| match at == base {
-        true => finding.census.partners.iter().copied().collect(),
+        // Lost blocks may have allowed any charter.
+        true => {
+            finding.census.partners.iter().copied().chain(network.charters().map(|(one, _)| one.number())).collect()
+        }
         false => finding.unbegun.clone(),
     };
     lossy.flat_map(of).collect()
@@ -273,7 +276,7 @@ pub fn plan(
         out.display()
     );
     let sources = evidence.iter().map(|path| Source::find(path)).collect::<Result<Vec<_>>>()?;
-    let network = read_network(&ValidatorConfig::read(config)?.node.genesis)?;
+    let network = read_network_of(&ValidatorConfig::read(config)?.node)?;
     let ledger = network.ledger_named(name).with_context(|| format!("the network has no ledger {name:?}"))?;
     let (shown, silent) = sides::collect(config, ledger, &sources)?;
     sources.iter().try_for_each(|source| source.give_blocks_to(config, &shown))?;
@@ -309,7 +312,7 @@ pub fn plan(
         "a quorum of {name} has intact disks, so it needs no recovery"
     );
     if !is_preliminary {
-        sides::ensure_partners_have_told(&shown, (partners_to_hear(&findings, base), &silent), without)?;
+        sides::ensure_partners_have_told(&shown, (partners_to_hear(&network, &findings, base), &silent), without)?;
     }
     for Finding { part, .. } in findings.values_mut().filter(|finding| finding.part.anchor.next_set.is_none()) {
         part.next_set = due_after(&part.set, &base_sets).map_err(anyhow::Error::msg)?;

@@ -1,13 +1,14 @@
 //! The part of a recovery that gives all of a ledger's sides the same rules, closures and accounts again.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::limits::{CLOSED_RANGES, POOL_NAME};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Sent, Units};
-use chimera_types::{Epoch, Hash, PartitionId};
+use chimera_types::{Charter, Epoch, Hash, PartitionId};
 
 use crate::channels::Item;
 use crate::policy::authority::{ACCOUNTS_MAX, Account};
@@ -62,6 +63,8 @@ pub struct Amends {
     pub moves: Vec<Moves>,
     /// On a base chain, the sides that lost blocks have opened, each with the epoch of its opening.
     pub sides: Vec<(PartitionId, Epoch)>,
+    /// Those of their members that it has lost too. The operator must allow them again.
+    pub charters: Vec<Arc<Charter>>,
 }
 
 /// The highest counts that any partition remembers of the [moves](crate::state::relay) to a sibling, and from it.
@@ -195,6 +198,7 @@ impl BorshSerialize for Amends {
             first_page,
             moves,
             sides,
+            charters,
         } = self;
         tail.iter().try_for_each(|tail| (TAIL_TAG, tail).serialize(writer))?;
         first_page.iter().try_for_each(|page| (RESTORING_TAG, page).serialize(writer))?;
@@ -202,7 +206,7 @@ impl BorshSerialize for Amends {
             (MOVES_TAG, moves).serialize(writer)?;
         }
         if !sides.is_empty() {
-            (SIDES_TAG, sides).serialize(writer)?;
+            (SIDES_TAG, sides, charters).serialize(writer)?;
         }
         match self.is_short() {
             true => approved.serialize(writer),
@@ -239,9 +243,9 @@ impl BorshDeserialize for Amends {
         if tag == [MOVES_TAG] {
             (moves, tag) = BorshDeserialize::deserialize_reader(reader)?;
         }
-        let mut sides = Vec::new();
+        let (mut sides, mut charters) = (Vec::new(), Vec::new());
         if tag == [SIDES_TAG] {
-            (sides, tag) = BorshDeserialize::deserialize_reader(reader)?;
+            (sides, charters, tag) = BorshDeserialize::deserialize_reader(reader)?;
         }
         if tag != [FULL_FORM_TAG] {
             return Ok(Amends { approved: Option::deserialize_reader(&mut tag.chain(reader))?, ..Amends::default() });
@@ -277,6 +281,7 @@ impl BorshDeserialize for Amends {
             first_page,
             moves,
             sides,
+            charters,
         })
     }
 }

@@ -122,6 +122,7 @@ impl Side {
         recovery.next_set.check_shape().map_err(|problem| problem.to_string())?;
         let (repair, base) = (&recovery.repair, network.base_chain(self.ledger));
         repair.open.iter().for_each(|introduction| self.reopen(introduction));
+        repair.amends.charters.iter().for_each(|charter| self.recall_charter(charter));
         repair.amends.sides.iter().for_each(|&(side, epoch)| self.reclaim_side(side, epoch));
         if draft.partition == base && self.summary.rules.forms_a_star() {
             // Lost blocks may have made any partition a holder.

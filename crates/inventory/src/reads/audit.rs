@@ -93,6 +93,10 @@ pub fn reconcile(
         sides.get(&base).is_some_and(|side| side.approved.is_none_or(|own| own != *last && own.0 <= last.0))
     };
     let lost = sides.iter().filter(|&(&at, _)| at.is_opened() && sides[&base].open_channel(at).is_none());
+    let members = BTreeSet::from_iter(lost.clone().flat_map(|(&at, _)| network.ledgers_of(at)));
+    let charters = network.charters().map(|(charter, _)| charter).filter(|charter| members.contains(&charter.number()));
+    audit.repair(base).amends.charters =
+        charters.filter(|one| sides[&base].lacks_charter(one.number())).cloned().collect();
     audit.repair(base).amends.sides = lost.map(|(&at, side)| (at, side.first.epoch)).collect();
     audit.repair(base).amends.approved = last.filter(is_forgotten);
     audit

@@ -55,6 +55,10 @@ pub(super) struct Holding {
 }
 
 impl Census {
+    pub(super) fn lacks_charter(&self, ledger: LedgerId) -> bool {
+        ledger != self.set.id.ledger && !self.openings.charters.contains_key(&ledger)
+    }
+
     /// The sides that a base chain has opened, each with its first set.
     pub fn sides(&self) -> impl Iterator<Item = (PartitionId, SetId)> {
         self.openings.sides.iter().map(|(&side, &epoch)| (side, SetId { epoch, ..self.set.id }))

@@ -64,6 +64,13 @@ impl Side {
         Ok(())
     }
 
+    /// In a recovery, for a member of a lost side. Validators run that side only if the base chain has the charter.
+    pub fn recall_charter(&mut self, charter: &Arc<Charter>) {
+        if !self.has_rival_of(charter) {
+            self.summary.openings.charters.insert_mut(charter.number(), charter.clone());
+        }
+    }
+
     pub fn leave_partner(&mut self, partner: Partner) -> Result<(), Reason> {
         self.check_charter(partner)?;
         let mut allowed = self.partners();
