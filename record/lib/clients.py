@@ -12,7 +12,7 @@ from random import Random
 from time import time as now
 from typing import Any
 
-from net import FINAL, Json, Net, Node
+from net import FINAL, Json, Net, Node, partition_name
 
 
 class Clients:
@@ -81,7 +81,7 @@ class Clients:
                 self.settled.add(op["key"])
                 self.done.append(self.unsure.pop(op["key"]))
         for place in out["token"].split(".")[2:] if "token" in out else ():
-            self.tokens[self.net.partitions[int(place.split("-")[0])]] = out["token"]
+            self.tokens[partition_name(place.split("-")[0], self.net.partitions, self.net.ledgers)] = out["token"]
         self.note(
             t0=began,
             t1=ended,

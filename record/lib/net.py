@@ -61,6 +61,17 @@ NETWORKS = {
     "close": table("hotel,rail", c_1="25,33", c_2="25,33", c_3="25,33", c_4="25,33", r_1="0,34", r_2="0,34"),
     # Two ledgers with one validator in common. Either can go dark, and a cut can leave one working on each side.
     "apart": table("hotel,rail", c_1="25,25", h_1="25,0", h_2="25,0", h_3="25,0", r_1="0,25", r_2="0,25", r_3="0,25"),
+    # As `apart`, with two more ledgers. The genesis then lists only base chains, and the load opens the rest.
+    "opened": table(
+        "air,bus,hotel,rail",
+        c_1="25,25,25,25",
+        h_1="25,0,25,0",
+        h_2="25,0,25,0",
+        h_3="0,25,25,0",
+        r_1="0,25,0,25",
+        r_2="0,25,0,25",
+        r_3="25,0,0,25",
+    ),
     # Three ledgers and seven partitions. Only air and hotel are connected.
     "three": table(
         "air,hotel,rail",
@@ -74,6 +85,12 @@ NETWORKS = {
         r_2="0,0,25",
     ),
 }
+
+
+def partition_name(text: str, partitions: list[str], ledgers: list[str]) -> str:
+    """A token names a listed partition by its number, and an opened one by its ledgers', as in `0+2@0`."""
+    members, is_opened, _ = text.partition("@")
+    return "+".join(ledgers[int(n)] for n in members.split("+")) if is_opened else partitions[int(text)]
 
 
 def await_(what: str, probe: Callable[[], Any], seconds: float) -> Any:
@@ -106,6 +123,8 @@ class Net:
         genesis = json.loads((directory / "genesis.json").read_text())
         self.ledgers: list[str] = [ledger["name"] for ledger in genesis["ledgers"]]
         self.partitions = ["+".join(self.ledgers[n] for n in members) for members in genesis["partitions"]]
+        if self.partitions == self.ledgers:
+            self.partitions += ["hotel+rail", "air+bus", "air+hotel+rail"]
         if clocks:
             subprocess.run(
                 ["cc", "-O2", "-shared", "-fPIC", "-xc", "-", "-o", directory / "shim.so", "-ldl"],

@@ -8,6 +8,8 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
+from net import partition_name
+
 Json = dict[str, Any]
 ANSWER = (
     "status",
@@ -164,7 +166,7 @@ class State:
         parts = [place.split("-")[:3] for place in token.split(".")[2:]]
         return [
             (
-                self.net["partitions"][int(partition)],
+                partition_name(partition, self.net["partitions"], self.net["ledgers"]),
                 ledger if ledger == "all" else self.net["ledgers"][int(ledger)],
                 int(height),
             )
