@@ -166,6 +166,10 @@ impl FailureDetector {
             *span = if *was_dormant { span.start } else { now }..now;
         }
         *was_dormant = dormant;
+        if dormant {
+            // No more heartbeats will show that the stalls are over.
+            self.common_stalls[usize::from(self.is_solo)] = CommonStalls::default();
+        }
     }
 
     /// When it was this long ago, not counting the time in which peers had no reason to be heard.

@@ -9,7 +9,7 @@ use super::Lead;
 use super::dating::holds_blocks;
 use super::opening::{Opening, Tip, can_inherit};
 use crate::acceptor::{Chains, Mark};
-use crate::durations::progress_deadline;
+use crate::durations::{TAIL_DELAY, progress_deadline};
 use crate::duties::Asker;
 use crate::executor::Built;
 use crate::facts::{Facts, distinct};
@@ -131,6 +131,14 @@ impl Lead {
             && next.is_some_and(|next| is_padding(facts, ballot, next) && next < height_limit(facts, ballot))
     }
 
+    /// Whether a proposal promises another, which saves validators a pairing. If no work comes, keeping the promise costs a
+    /// whole block. Solo blocks are few, and their decisions go to every ledger at once.
+    pub fn promises_more(&self, facts: Facts, ballot: &Ballot, Block { header, entries }: &Block) -> bool {
+        let gated = header.draft.is_merge() || !header.results.handovers.is_empty();
+        let expects_work = !entries.is_empty() && (self.usual_lull < TAIL_DELAY || self.is_bulky(facts.cx));
+        ballot.is_joint() && !gated && (is_padding(facts, ballot, header.draft.height) || expects_work)
+    }
+
     /// The links of a block on top of the last proposal.
     pub fn next_links(&self, ballot: &Ballot) -> Option<Vec<Link>> {
         self.last
@@ -187,6 +195,9 @@ impl Lead {
         let rules = Rules::numbered(app.agreed_rules(&draft));
         draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
         let execution = app.execute_hashed(&draft, &picked.entries, &picked.hashes)?;
+        if !picked.entries.is_empty() {
+            self.note_lull(cx, facts.detector);
+        }
         self.on_built(cx, execution.work.iter().map(|served| served.work).sum(), early);
         let block = Block { header: Header { draft, results: execution.results.clone() }, entries: picked.entries };
         Ok(Built { block: Arc::new(block), entry_hashes: picked.hashes, execution })
@@ -260,10 +271,4 @@ pub(crate) fn verdict(facts: Facts, draft: &Draft) -> Option<Vec<Quorum>> {
     }
     let settled = tree.chain(link.set.ledger, &link.parent).find(|node| node.height() <= draft.settled);
     Some(settled.and_then(|node| tree.proof(&node.hash, facts.cx.sets())).map_or_else(Vec::new, |proof| proof.quorums))
-}
-
-/// Whether a proposal promises another. Solo blocks are few, and their decisions go to every ledger at once.
-pub(crate) fn promises_more(facts: Facts, ballot: &Ballot, Block { header, entries }: &Block) -> bool {
-    let gated = header.draft.is_merge() || !header.results.handovers.is_empty();
-    ballot.is_joint() && !gated && (is_padding(facts, ballot, header.draft.height) || !entries.is_empty())
 }

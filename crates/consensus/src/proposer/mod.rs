@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, LedgerId, Signers, Statement};
 
-pub(crate) use self::building::{Content, Start, promises_more, verdict};
+pub(crate) use self::building::{Content, Start, verdict};
 use self::dating::Held;
 pub(crate) use self::dating::Release;
 use self::opening::{Opening, Tip};
@@ -71,6 +71,9 @@ pub(crate) struct Lead {
     /// When it last built a block, and how long that kept its thread by the block's work.
     built_at: Duration,
     busy_for: Duration,
+    /// When it last built one with entries, and a moving average of how long it has waited for work beyond its pace.
+    worked_at: Duration,
+    usual_lull: Duration,
     /// When a block last recorded a verdict, and when one last did so early.
     settled_at: Duration,
     settled_early_at: Duration,
@@ -156,8 +159,7 @@ impl Lead {
         let is_queued = detector.is_slowed() && self.window.is_overdue(cx.now.monotonic);
         let last =
             self.last.filter(|_| !is_queued && !self.window.is_full() && self.handing_off(cx, detector).is_none())?;
-        let paced =
-            self.built_at + self.tempo.gap_after(last.bytes, &cx.config.timing, cx.busiest, detector.ambient_delay());
+        let paced = self.built_at + self.gap(cx, detector);
         let paced = self.awaited.map_or(paced, |(_, until)| paced.max(until));
         let tail = last.more.then_some(self.built_at + TAIL_DELAY);
         if work || self.owes_block {
@@ -165,6 +167,17 @@ impl Lead {
         } else {
             expiry.into_iter().chain(tail).min().map(|due| due.max(paced))
         }
+    }
+
+    fn gap(&self, cx: &Context, detector: &FailureDetector) -> Duration {
+        let bytes = self.last.map_or(0, |last| last.bytes);
+        self.tempo.gap_after(bytes, &cx.config.timing, cx.busiest, detector.ambient_delay())
+    }
+
+    /// A long rest counts only so much, so that a rush is noticed within a few blocks.
+    fn note_lull(&mut self, cx: &Context, detector: &FailureDetector) {
+        let lull = cx.now.monotonic.saturating_sub(self.worked_at + self.gap(cx, detector));
+        (self.worked_at, self.usual_lull) = (cx.now.monotonic, ((3 * self.usual_lull + lull) / 4).min(2 * TAIL_DELAY));
     }
 
     /// Whether the last verdict is old, and whether another may be recorded early for a ledger's own business.
@@ -325,6 +338,8 @@ impl Proposer {
                     owes_block: true,
                     built_at: Duration::ZERO,
                     busy_for: Duration::ZERO,
+                    worked_at: now,
+                    usual_lull: Duration::ZERO,
                     settled_at: now,
                     settled_early_at: Duration::ZERO,
                     handoff: None,

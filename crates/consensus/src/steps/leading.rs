@@ -93,7 +93,8 @@ impl<D: Disk> Leading<'_, D> {
 
     fn propose(&mut self, ballot: &Ballot, block: Arc<Block>, mut quorums: Vec<Quorum>) {
         let verdict = proposer::verdict(facts!(self), &block.header.draft);
-        let (settles, more) = (verdict.is_some(), proposer::promises_more(facts!(self), ballot, &block));
+        let settles = verdict.is_some();
+        let more = self.proposer.get(ballot).is_some_and(|lead| lead.promises_more(facts!(self), ballot, &block));
         quorums.extend(verdict.into_iter().flatten());
         let route = self.proposer.plan_route(&mut traffic!(self), ballot, block.header.draft.height, more);
         let mut proposal =

@@ -46,6 +46,17 @@ fn a_dormant_partition_sends_nothing_and_its_first_bundle_is_no_slower() {
 }
 
 #[test]
+fn a_bundle_makes_one_block_when_bundles_are_few() {
+    let mut cluster = overlapping();
+    for (number, pause_ms) in (0..).zip([4_000, 4_000, 400, 400, 900]) {
+        let before = cluster.tip(A).draft.height;
+        cluster.submit(Command::Bundle(number));
+        cluster.run(pause_ms);
+        assert!(number == 0 || cluster.tip(A).draft.height == before + 1, "{number}");
+    }
+}
+
+#[test]
 fn a_dormant_partition_replaces_a_silent_leader_at_its_first_work_and_tells_those_who_restart_of_a_live_one() {
     use TimeoutReason::{LeaderDown, LeaderSilent};
     // A bundle takes 150 ms. A known death adds three trips of 20 ms: the complaint, the timeout votes and their certificate.

@@ -176,7 +176,13 @@ fn a_solo_leader_is_replaced_if_its_clock_keeps_a_hold_alive_beyond_the_toleranc
 }
 
 /// B goes dark just as a bundle is committed, and so before any block has recorded that. Returns the bundle's height.
+///
+/// It is the last of a busy spell, so a promised block is undecided. Otherwise A would have no cause to go solo.
 fn darken_before_a_verdict(cluster: &mut Cluster) -> Height {
+    for number in 1..=6 {
+        cluster.submit(Command::Bundle(number));
+        cluster.run(50);
+    }
     let bundle = cluster.submit(Command::Bundle(0));
     while !cluster.proven(&bundle).is_some_and(|proven| proven.full) {
         cluster.run(1);
@@ -185,6 +191,19 @@ fn darken_before_a_verdict(cluster: &mut Cluster) -> Height {
     let Draft { height, settled, .. } = cluster.tip(A).draft;
     assert!(settled < height);
     height
+}
+
+#[test]
+fn a_lone_bundles_verdict_is_recorded_once_its_ledger_has_work() {
+    let mut cluster = disjoint();
+    cluster.run(5_000);
+    crate::pacemaker::time(&mut cluster, Command::Bundle(0));
+    cluster.cut.extend(4..8);
+    let height = cluster.tip(A).draft.height;
+    cluster.run(10_000);
+    cluster.submit(Command::Own(A, 0));
+    cluster.run(5_000);
+    assert!(cluster.tip(A).draft.settled >= height);
 }
 
 #[test]
