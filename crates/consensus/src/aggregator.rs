@@ -50,6 +50,8 @@ pub(crate) struct Aggregator {
     /// Voters that sent a bad share over their own connection.
     faulty: BTreeSet<Identity>,
     swept_at: Duration,
+    /// While all are slow, one ledger's votes trail another's by more, and each partial decision costs everybody a pairing.
+    extra_partial_delay: Duration,
 }
 
 impl Aggregator {
@@ -66,7 +68,7 @@ impl Aggregator {
         tally.macs.extend(macs.map(|macs| (member, macs)));
         let quorate = tally.committee.quorate(tally.shares.keys().copied()).len();
         if statement.kind == Kind::TwoA && (tally.formed.len() + 1..all).contains(&quorate) {
-            self.audit_at(statement, now + PARTIAL_DELAY);
+            self.audit_at(statement, now + PARTIAL_DELAY + self.extra_partial_delay);
         }
         quorate == all
     }
@@ -213,7 +215,7 @@ impl Aggregator {
         if now < self.swept_at + TALLY_SWEEP_INTERVAL {
             return;
         }
-        self.swept_at = now;
+        (self.swept_at, self.extra_partial_delay) = (now, detector.slowed(PARTIAL_DELAY) - PARTIAL_DELAY);
         self.open.retain(|statement, tally| {
             tally.shares.retain(|_, (_, at)| now < *at + lifetime(statement.kind, detector));
             let passed =

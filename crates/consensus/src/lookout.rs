@@ -15,6 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{Application, Disk, Identity, PartitionId};
 
 use crate::durations::{DOUBTED_AFTER, FOLLOWER_FORGOTTEN_AFTER, PULSE, PULSE_SILENCE, REJOIN_TURN};
+use crate::peers::lower_median;
 use crate::{Now, Replica};
 
 const DIGESTS_PER_PULSE_MAX: usize = 512;
@@ -46,6 +47,8 @@ pub(crate) struct Report {
     /// It must hear at once when a validator falls silent or comes back.
     pub is_watchful: bool,
     pub rejoining: Rejoining,
+    /// How late its peers answer, if it is of an opened partition and has lately measured that.
+    pub delay: Option<Duration>,
     /// The other validators, if they have changed.
     pub validators: Option<Vec<Identity>>,
     /// A new digest, and the followers who may have it.
@@ -87,6 +90,7 @@ struct Watched {
     follows: bool,
     is_watchful: bool,
     rejoining: Rejoining,
+    delay: Option<Duration>,
     /// The count of validators' silences, returns and restarts, when the replica was last told of them.
     told_of: Option<u64>,
 }
@@ -125,6 +129,9 @@ pub struct Lookout {
     /// The replicas that wait to rejoin, and since when it has been the turn of others.
     queued: BTreeSet<PartitionId>,
     rejoining: BTreeMap<PartitionId, Duration>,
+    /// The lower median of the opened partitions' delays. Most are awake too briefly to measure their own, and would take
+    /// a shortage of CPU for dead leaders.
+    common_delay: Duration,
     errands: Errands,
 }
 
@@ -140,6 +147,9 @@ impl Lookout {
         let was_dormant = self.partitions.get(&id).is_some_and(|watched| watched.dormant_since.is_some());
         let (has_woken, is_queued) = (was_dormant && !report.is_dormant, report.rejoining == Rejoining::Queued);
         self.take_report(id, report, now);
+        if id.is_opened() {
+            replica.set_common_delay(self.common_delay);
+        }
         let watched = self.partitions.entry(id).or_default();
         if watched.told_of.replace(self.peer_changes) != Some(self.peer_changes) || has_woken {
             let silent = watched.validators.iter().copied().filter(|peer| self.peers[peer].is_silent);
@@ -164,7 +174,7 @@ impl Lookout {
         }
         let watched = self.partitions.entry(id).or_default();
         watched.dormant_since = watched.dormant_since.or(Some(now)).filter(|_| report.is_dormant);
-        (watched.follows, watched.is_watchful) = (report.follows, report.is_watchful);
+        (watched.follows, watched.is_watchful, watched.delay) = (report.follows, report.is_watchful, report.delay);
         let was = std::mem::replace(&mut watched.rejoining, report.rejoining);
         if let Some((digest, mut audience)) = report.digest {
             (watched.digest, watched.dormant_since) = (digest, report.is_dormant.then_some(now));
@@ -311,6 +321,7 @@ impl Lookout {
     pub fn tick(&mut self, Now { monotonic: now, wall_ms }: Now) {
         let Some(lateness) = now.checked_sub(self.pulse_at) else { return };
         self.pulse_at = now + PULSE;
+        self.common_delay = lower_median(self.partitions.values_mut().filter_map(|watched| watched.delay.take()));
         // Holds end by the wall clock, and replicas wait for that by the other.
         let offset_ms = i128::from(wall_ms) - now.as_millis() as i128;
         if offset_ms.abs_diff(std::mem::replace(&mut self.clock_offset_ms, offset_ms)) >= PULSE.as_millis() / 2 {

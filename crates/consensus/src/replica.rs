@@ -270,7 +270,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
             decided: self.chain.decided(ledger).0,
             decision: self.chain.decision(ledger),
         });
-        self.verdicts.on_tick(&self.cx, &mut self.outbox, known, self.followers.subscribers(false));
+        self.verdicts.on_tick(
+            &self.cx,
+            &mut self.outbox,
+            known,
+            self.followers.subscribers(false),
+            self.detector.slowdown(),
+        );
         if self.dormancy.is_dormant || self.schedule.is_step_due(now.monotonic) {
             self.step();
             self.schedule.on_step(now.monotonic);

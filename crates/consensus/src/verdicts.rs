@@ -57,6 +57,7 @@ impl Verdicts {
         outbox: &mut Outbox,
         ledgers: impl Iterator<Item = Known<'a>> + Clone,
         subscribers: impl Iterator<Item = Identity>,
+        slowdown: u32,
     ) {
         let now = cx.now.monotonic;
         self.questions.retain(|_, (_, until)| now < *until);
@@ -69,11 +70,11 @@ impl Verdicts {
         }
         let height = |known: &Known| known.decision.map_or(0, |quorum| quorum.statement.height).max(known.decided);
         let mut missing = ledgers.clone().filter(|known| height(known) < self.highest).peekable();
-        self.ask_at = missing.peek().map(|_| self.ask_at.unwrap_or(now + VERDICT_QUESTION_DELAY));
+        self.ask_at = missing.peek().map(|_| self.ask_at.unwrap_or(now + VERDICT_QUESTION_DELAY * slowdown));
         if self.ask_at.is_none_or(|at| now < at) {
             return;
         }
-        self.ask_at = Some(now + VERDICT_QUESTION_INTERVAL);
+        self.ask_at = Some(now + VERDICT_QUESTION_INTERVAL * slowdown);
         let mut to: Vec<_> = ledgers.flat_map(|known| collectors(cx, known.ledger, known.view)).collect();
         if to.contains(&cx.me) {
             to.extend(cx.members.everyone().members());
@@ -102,7 +103,7 @@ mod tests {
         let known = [(A, 1, None), (B, 0, decision)];
         let known = known.iter().map(|&(ledger, decided, decision)| Known { ledger, view: (0, 0), decided, decision });
         let mut outbox = Outbox::default();
-        verdicts.on_tick(cx, &mut outbox, known, std::iter::empty());
+        verdicts.on_tick(cx, &mut outbox, known, std::iter::empty(), 1);
         outbox.take_messages()
     }
 

@@ -93,8 +93,11 @@ impl Mempool {
     pub fn on_new_leaders(&mut self, around: &mut Surroundings, ledgers: &[LedgerId]) {
         let (now, is_first) = (around.cx.now.monotonic, around.carries_first());
         for item in self.tracked.values_mut().filter(|item| item.owner().is_none_or(|l| ledgers.contains(&l))) {
-            let delay =
-                if item.role == Role::Carried && !is_first { item.turn_delay(around.cx) } else { Duration::ZERO };
+            let delay = if item.role == Role::Carried && !is_first {
+                item.turn_delay(around.cx, around.patience)
+            } else {
+                Duration::ZERO
+            };
             (item.offered_at, item.offer_at, item.included_in) = (None, now + delay, None);
         }
         self.arrears.clear();
@@ -215,7 +218,7 @@ fn is_ignored(around: &Surroundings, item: &Tracked, backlog: Duration, as_of: D
     // Of markers, they share only the one that replaces a stuck lock, whose nonce is the decided block.
     let rejoins = matches!(item.entry, Entry::Marker { nonce, .. } if nonce != route.decided);
     if item.owner().is_some() && !cx.mine().is_empty() && !rejoins {
-        return waited >= 3 * around.patience + item.turn_delay(cx);
+        return waited >= 3 * around.patience + item.turn_delay(cx, around.patience);
     }
     let complaining = COMPLAINING_TIME_PER_BYTE * (item.bytes * cx.members.validator_count()) as u32;
     waited >= around.patience + backlog.max(complaining) || (route.leader_is_down && item.included_in.is_none())

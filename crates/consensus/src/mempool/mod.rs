@@ -243,7 +243,7 @@ impl Mempool {
                 verdict => Some(verdict.map_err(Refusal::Rejected)?),
             };
             let mut item = Tracked { awaited, ..Tracked::new(entry, hash, role, admission, now) };
-            item.offer_at += if waits { item.turn_delay(around.cx) } else { Duration::ZERO };
+            item.offer_at += if waits { item.turn_delay(around.cx, around.patience) } else { Duration::ZERO };
             self.track(item);
         }
         if role == Role::Own || around.carries_first() {

@@ -136,9 +136,9 @@ impl Tracked {
     }
 
     /// Validators take turns, so that a slow leader isn't buried under copies that each cost it a pairing.
-    pub fn turn_delay(&self, cx: &Context) -> Duration {
+    pub fn turn_delay(&self, cx: &Context, patience: Duration) -> Duration {
         let turn = Hash::of("chimera/1/carrier", &(&cx.me, &self.hash)).0[0];
-        CARRY_DELAY + self.spread(cx) * u32::from(turn) / 256
+        CARRY_DELAY + patience.saturating_sub(cx.config.timing.timeout) + self.spread(cx) * u32::from(turn) / 256
     }
 
     /// How much longer than usual a validator waits before it sends a large entry again.

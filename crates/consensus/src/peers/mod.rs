@@ -20,7 +20,8 @@ use crate::Message;
 use crate::context::Context;
 use crate::durations::{
     ANNOUNCED_MARGIN_MAX, ANNOUNCEMENT_LIFETIME, BEATS_SLOWED_FROM, HEARTBEAT, IDLE_HEARTBEAT, MARGIN_MAX, MARGIN_MIN,
-    MISJUDGMENT_LIFETIME, OWN_STALL_MAX, PROBE_INTERVAL, SAMPLE_LIFETIME, SLOW_BY, SUSPICION_LIFETIME, TAKEOVER,
+    MISJUDGMENT_LIFETIME, OWN_STALL_MAX, PROBE_INTERVAL, SAMPLE_LIFETIME, SLOW_BY, SLOWDOWN_MAX, SUSPICION_LIFETIME,
+    TAKEOVER,
 };
 use crate::outbox::Outbox;
 
@@ -73,7 +74,9 @@ pub(crate) struct FailureDetector {
     arriving: BTreeSet<Identity>,
     /// For a few peers: when each last answered a probe, and how much later than the round trip.
     samples: VecDeque<(Identity, Duration, Duration)>,
-    /// Their lower median, which one slow or lying peer doesn't move.
+    /// Their lower median, that of the process's other partitions, and the greater of those.
+    sampled_delay: Duration,
+    common_delay: Duration,
     ambient_delay: Duration,
     /// The longest that a leader's heartbeat has been overdue lately.
     stall: Longest,
@@ -94,6 +97,13 @@ pub(crate) struct FailureDetector {
 /// How late the next heartbeat may be, after one that gives this as the leader's margin.
 pub(crate) fn excused_silence(margin: Duration) -> Duration {
     margin.min(STALLS_PER_MARGIN * OWN_STALL_MAX).saturating_sub(BEATS_SLOWED_FROM)
+}
+
+/// One slow or lying peer doesn't move it, so it takes two.
+pub(crate) fn lower_median(delays: impl Iterator<Item = Duration>) -> Duration {
+    let mut delays = Vec::from_iter(delays);
+    delays.sort_unstable();
+    if delays.len() < 2 { Duration::ZERO } else { delays[(delays.len() - 1) / 2] }
 }
 
 impl FailureDetector {
@@ -235,15 +245,16 @@ impl FailureDetector {
     /// The time between two rounds of a chore that is usually done in each `period`. Chores at a fixed rate would take all
     /// the time that a starved thread gets, and its peers' too.
     pub fn slowed(&self, period: Duration) -> Duration {
-        period * self.slowdown.times()
+        period * self.slowdown()
     }
 
     pub fn slowdown(&self) -> u32 {
-        self.slowdown.times()
+        let common = (DELAYS_PER_MARGIN * self.common_delay).as_millis() / MARGIN_MIN.as_millis();
+        self.slowdown.times().max(common.min(SLOWDOWN_MAX.into()) as u32)
     }
 
     pub fn is_slowed(&self) -> bool {
-        self.slowdown.times() > 1
+        self.slowdown() > 1
     }
 
     pub fn on_vote_logged(&mut self, cx: &Context, position: Position) {
@@ -373,10 +384,19 @@ impl FailureDetector {
     fn revise_ambient_delay(&mut self, now: Duration) {
         let lifetime = SAMPLE_LIFETIME + self.slowed(PROBE_INTERVAL) - PROBE_INTERVAL;
         self.samples.retain(|&(_, at, _)| now < at + lifetime);
-        let mut delays: Vec<_> = self.samples.iter().map(|&(.., lateness)| lateness).collect();
-        delays.sort_unstable();
-        let median = if delays.len() < 2 { Duration::ZERO } else { delays[(delays.len() - 1) / 2] };
-        self.ambient_delay = median.min(MARGIN_MAX * 3 / 4);
+        self.sampled_delay = lower_median(self.samples.iter().map(|&(.., lateness)| lateness));
+        self.ambient_delay = self.sampled_delay.max(self.common_delay).min(MARGIN_MAX * 3 / 4);
+    }
+
+    pub fn sampled_delay(&self, cx: &Context) -> Option<Duration> {
+        let is_fresh = |&&(_, at, _): &&_| cx.now.monotonic < at + self.slowed(SAMPLE_LIFETIME);
+        self.samples.get(1).filter(is_fresh).map(|_| self.sampled_delay)
+    }
+
+    pub fn set_common_delay(&mut self, cx: &Context, delay: Duration) {
+        if std::mem::replace(&mut self.common_delay, delay) != delay {
+            self.revise_ambient_delay(cx.now.monotonic);
+        }
     }
 
     pub fn ambient_delay(&self) -> Duration {

@@ -159,10 +159,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 (_, true) => Rejoining::UnderWay,
                 _ => Rejoining::No,
             },
+            delay: self.detector.sampled_delay(&self.cx).filter(|_| self.cx.config.partition.is_opened()),
             validators,
             digest: self.new_digest().map(|digest| (digest, self.followers.admitted(&*self.app).collect())),
             lost: std::mem::take(&mut self.dormancy.lost),
         }
+    }
+
+    pub(crate) fn set_common_delay(&mut self, delay: Duration) {
+        self.detector.set_common_delay(&self.cx, delay);
     }
 
     /// A busy replica makes one now and then too, since a faulty leader may have told others that nothing is happening.

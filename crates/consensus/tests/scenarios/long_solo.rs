@@ -194,15 +194,14 @@ fn darken_before_a_verdict(cluster: &mut Cluster) -> Height {
 }
 
 #[test]
-fn a_lone_bundles_verdict_is_recorded_once_its_ledger_has_work() {
+fn a_lone_holds_verdict_is_recorded_without_any_entry_once_it_is_due() {
     let mut cluster = disjoint();
     cluster.run(5_000);
     crate::pacemaker::time(&mut cluster, Command::Bundle(0));
     cluster.cut.extend(4..8);
-    let height = cluster.tip(A).draft.height;
+    let (height, due_ms) = (cluster.tip(A).draft.height, cluster.clock().wall_ms + 1_000);
+    (0..4).for_each(|index| cluster.replica(index).app_mut().due_ms = Some(due_ms));
     cluster.run(10_000);
-    cluster.submit(Command::Own(A, 0));
-    cluster.run(5_000);
     assert!(cluster.tip(A).draft.settled >= height);
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Weak;
+use std::time::Duration;
 
 use bytes::Bytes;
 use chimera_node::roll::{Finding, RollCall};
@@ -11,7 +12,7 @@ use crate::shared::{Claim, Ruling};
 use crate::view::Context;
 
 /// The requests that come within this time share their questions, and an open one is asked again after it.
-const ASK_INTERVAL_MS: u64 = 250;
+const ASK_INTERVAL: Duration = Duration::from_millis(250);
 /// So many are under way at once. Each that is settled makes room for another.
 const QUESTIONS_MAX: usize = 16;
 
@@ -102,7 +103,7 @@ impl Appellant {
     }
 
     fn begin_interval(&mut self, context: &Context) {
-        self.due_ms = context.now_ms + ASK_INTERVAL_MS;
+        self.due_ms = context.now_ms + context.replica.slowed(ASK_INTERVAL).as_millis() as u64;
         // Those that only a dark ledger could settle mustn't keep the others waiting.
         self.open.rotate_left(std::mem::take(&mut self.under_way));
         for (claim, ruling) in context.shared.appeals.take(context.partition).into_iter().rev() {
