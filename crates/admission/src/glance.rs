@@ -20,7 +20,7 @@ impl<'a> Glance<'a> {
             return None;
         }
         let (mut op, mut key, mut gives_up, mut destination) = (None, None, false, 0);
-        let (mut quotes, mut field) = (memchr::memchr_iter(b'"', json), &b""[..]);
+        let (mut quotes, mut field) = (quotes_in(json), &b""[..]);
         while let Some(start) = quotes.next() {
             let end = quotes.next()?;
             let text = &json[start + 1..end];
@@ -52,6 +52,26 @@ impl<'a> Glance<'a> {
     }
 }
 
+/// Where the quotes are. They lie so close together that a search for each would spend its time starting.
+fn quotes_in(json: &[u8]) -> impl Iterator<Item = usize> {
+    const LOW_BITS: u64 = u64::from_le_bytes([0x7F; 8]);
+    let (words, rest) = json.as_chunks::<8>();
+    let mut last = [0; 8];
+    last[..rest.len()].copy_from_slice(rest);
+    let (mut read, mut found) = (0, 0_u64);
+    std::iter::from_fn(move || {
+        while found == 0 {
+            let word = words.get(read).or((read == words.len()).then_some(&last))?;
+            let others = u64::from_le_bytes(*word) ^ u64::from_le_bytes([b'"'; 8]);
+            // The top bit of each byte that is zero.
+            (read, found) = (read + 1, !(((others & LOW_BITS) + LOW_BITS) | others | LOW_BITS));
+        }
+        let position = 8 * (read - 1) + found.trailing_zeros() as usize / 8;
+        found &= found - 1;
+        Some(position)
+    })
+}
+
 /// Three bits for a name, so that a set of names is the same in any order and with any repeats.
 fn bits_of(name: &[u8]) -> u64 {
     let hash = name.iter().fold(0, |hash: u64, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x9E37_79B9_7F4A_7C15));
@@ -75,6 +95,14 @@ mod tests {
         assert_ne!(at(r#"{"op":"book","key":"k","legs":[{"ledger":"rail"}]}"#).destination, plain.destination);
         let others = [r#"{"op":"search"}"#, r#"{"op":"read_pool"}"#, r#"{"op":"confirm","key":"book"}"#];
         assert_eq!(others.map(|json| at(json).rank()), [Rank::Search, Rank::Read, Rank::Settlement]);
+    }
+
+    #[test]
+    fn quotes_are_found_beside_any_byte_and_at_any_length() {
+        for (other, length) in (0..=u8::MAX).flat_map(|other| (0..26).map(move |length| (other, length))) {
+            let json = Vec::from_iter([b'"', other, other].into_iter().cycle().take(length));
+            assert!(quotes_in(&json).eq(memchr::memchr_iter(b'"', &json)), "{json:?}");
+        }
     }
 
     #[test]
