@@ -20,7 +20,7 @@ const STALLED_FROM_MS: u64 = 4_000;
 /// What is admitted then: about 50 bookings.
 const STALLED_WORK: u64 = 600;
 /// A crowded partition's queue is one in this many parts of its window.
-const WINDOWS_PER_QUEUE: u64 = 8;
+const WINDOWS_PER_QUEUE: u64 = 16;
 /// How long it stays crowded after the last booking was turned away.
 const CROWDED_FOR_MS: u64 = 1_000;
 
@@ -216,6 +216,18 @@ mod tests {
             assert!(crowd.longest_from(0) < 1_000, "{} ms", crowd.longest_from(0));
             assert_eq!((crowd.longest_from(42_000), bystander.turned_away), (TRIP_MS, 0));
         }
+    }
+
+    #[test]
+    fn so_it_does_a_client_that_wants_nearly_its_even_share() {
+        let offered = |now_ms| [if now_ms >= 10_000 { 4_000 } else { 100 }, 150];
+        let [_, neighbour] = serve_for((30, TRIP_MS), offered, |_| 400);
+        assert_eq!(neighbour.turned_away, 0);
+    }
+
+    #[test]
+    fn a_partition_that_is_slow_whatever_its_load_turns_nothing_away() {
+        assert_eq!(serve_for((30, 1_000), |now_ms| [115.min(now_ms / 100), 0], |_| 1_000)[0].turned_away, 0);
     }
 
     #[test]

@@ -35,6 +35,8 @@ pub struct Gate {
     room: AtomicU64,
     /// Up to this much, a client may still have its share of the room.
     limit: AtomicU64,
+    /// Among how many clients the room is shared.
+    sharers: AtomicU64,
     active: Usage,
     /// As much room again, for bookings while they wait for other partitions. Those can be many for as long as an outage lasts.
     aside: Usage,
@@ -87,6 +89,7 @@ impl Gate {
         Gate {
             room: work.into(),
             limit: (2 * work).into(),
+            sharers: (CLIENTS as u64).into(),
             active,
             aside,
             aside_room: work,
@@ -100,7 +103,7 @@ impl Gate {
     /// of the room however full the gate is, so all together get at most twice the room.
     pub fn refuses(&self, client: Client) -> bool {
         let room = self.room.load(Relaxed);
-        let has_its_share = || self.work_of(client).load(Relaxed) * CLIENTS as u64 >= room;
+        let has_its_share = || self.work_of(client).load(Relaxed) * self.sharers.load(Relaxed) >= room;
         let work = self.active.work.load(Relaxed);
         let refuses = (work >= room && (work >= self.limit.load(Relaxed) || has_its_share()))
             || self.active.bytes.load(Relaxed) >= BYTES_IN_FLIGHT_MAX;
@@ -130,6 +133,10 @@ impl Gate {
     pub(crate) fn set_room(&self, work: u64, has_shares: bool) {
         self.limit.store(if has_shares { 2 * self.aside_room } else { work }, Relaxed);
         self.room.store(work, Relaxed);
+        if let Some(clients) = self.clients.get() {
+            let busy = clients.iter().filter(|work| work.load(Relaxed) > 0).count();
+            self.sharers.store(busy.max(1) as u64, Relaxed);
+        }
     }
 
     /// Whether it has refused anybody since the last call.

@@ -9,7 +9,10 @@ use crate::gate::WORK_IN_FLIGHT_MAX;
 const WORK_AT_START: u64 = 12_000;
 /// Each gateway adds this much to what fits. That evens out their shares, and keeps a slow partition busy.
 const SPARE_WORK: u64 = 4_000;
-/// But no more than takes this long.
+/// Without a crowd it may have this much however slow batches are, which is a good half of a block. Their time then goes to
+/// the fixed cost of blocks, so turning a few away would make the rest hardly quicker.
+const WORK_MIN: u64 = 36_000;
+/// But neither is more than takes this long.
 const SPARE_MS: u64 = 2_000;
 /// The target leaves room for surges and a change of leader. Under overload there is nothing to leave room for, so it is
 /// only as much above the quickest batch as full blocks need.
@@ -72,7 +75,8 @@ impl Window {
         let took_ms = (self.finished_ms.1 - sent.served_ms).max(quickest_ms);
         let target_ms = if is_crowded { TARGET_MS.min(quickest_ms + CROWDED_SLACK_MS) } else { TARGET_MS };
         let done_in = |ms: u64| (sent.in_flight * ms).div_ceil(took_ms);
-        let fits = WORK_IN_FLIGHT_MAX.min(done_in(target_ms) + done_in(SPARE_MS).min(SPARE_WORK));
+        let [spare, least] = [SPARE_WORK, WORK_MIN].map(|work| work.min(done_in(SPARE_MS)));
+        let fits = (done_in(target_ms) + spare).clamp(if is_crowded { 0 } else { least }, WORK_IN_FLIGHT_MAX);
         // Each batch speaks for its part of what was in flight.
         self.work = (self.work * (sent.in_flight - sent.work) + fits * sent.work).div_ceil(sent.in_flight);
     }
