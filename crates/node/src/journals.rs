@@ -23,6 +23,8 @@ const SPENT: &str = ".spent-journal";
 const INLINE_WRITE_MAX: Duration = Duration::from_micros(500);
 /// Beyond this, partitions wait for their own files.
 const BUFFERED_BYTES_MAX: usize = 16 << 20;
+/// A log that has written so often with no other in between has no sync to share, and would only write everything twice.
+const LONE_WRITES_MAX: usize = 32;
 
 pub(crate) struct SharedLog {
     journal: Journal,
@@ -30,18 +32,26 @@ pub(crate) struct SharedLog {
     worker: Waker,
     /// Those whose writes the next job completes.
     waiting: Vec<Bell>,
+    /// The folder of the log that wrote last, and how often in a row.
+    streak: (String, usize),
 }
 
 impl SharedLog {
     pub fn begin(data_dir: &Path, number: u8, zeros_ahead: bool, writes: Writes, worker: Waker) -> Result<SharedLog> {
         let folder = OsDirectory::in_locked(&path_of(data_dir, number))?;
         let journal = Journal::open_in(Arc::new(folder.with_zeros_ahead(zeros_ahead)))?;
-        Ok(SharedLog { journal, writes, worker, waiting: Vec::new() })
+        Ok(SharedLog { journal, writes, worker, waiting: Vec::new(), streak: Default::default() })
     }
 
     /// Returns whether the journal takes on all that the store in this `folder` has buffered.
     pub fn cover(&mut self, folder: &str, store: &mut Store, bell: &Bell) -> bool {
-        let is_covered = self.journal.buffered_bytes() < BUFFERED_BYTES_MAX && self.journal.cover(folder, store);
+        if self.streak.0 != folder {
+            self.streak = (folder.into(), 0);
+        }
+        self.streak.1 += 1;
+        let is_alone = self.streak.1 > LONE_WRITES_MAX && !store.is_writing();
+        let is_covered =
+            !is_alone && self.journal.buffered_bytes() < BUFFERED_BYTES_MAX && self.journal.cover(folder, store);
         self.waiting.extend(is_covered.then(|| bell.clone()));
         is_covered
     }

@@ -210,6 +210,30 @@ fn a_busy_partition_gets_a_worker_of_its_own_whether_or_not_its_peers_find_it_bu
 }
 
 #[test]
+fn a_partition_that_has_its_common_worker_to_itself_stays_there_and_writes_only_its_own_log() {
+    let cluster = Cluster::running(&[0], &[0]);
+    let cpu_time = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    for key in 0..30 {
+        // A quarter of a core at most.
+        cluster.ask(0, BOTH, move |_| {
+            let start = cpu_time();
+            while (cpu_time() - start).tv_nsec < 15_000_000 {}
+        });
+        std::thread::sleep(std::time::Duration::from_millis(45));
+        cluster.book(GATEWAY, key.to_string().leak());
+    }
+    assert!(worker_of(&cluster, 0).is_some_and(|name| name.starts_with("worker")));
+    let written = || cluster.ask(0, BOTH, |replica| replica.disk_mut().written());
+    for key in ["a", "b", "c"] {
+        let before = written();
+        cluster.book(GATEWAY, key);
+        // Behind a journal, its own files would wait for seconds.
+        let is_writing = cluster.ask(0, BOTH, |replica| replica.disk_mut().is_writing());
+        assert!(is_writing == Some(true) || written() > before);
+    }
+}
+
+#[test]
 fn a_shared_partition_that_stands_still_holds_up_no_base_chain() {
     let (cluster, (release, gate)) = (Cluster::running(&[0], &[0]), std::sync::mpsc::channel::<()>());
     let height = || cluster.ask(GATEWAY, HOTEL, |replica| replica.decided(0).0);

@@ -19,11 +19,30 @@ use crate::mailbox::{Allowances, Calls, Mailbox};
 use crate::partition::Partition;
 use crate::rate_limiter::cpu_time;
 
-/// A partition is busy once its visits have taken this long within such a period: 5% of a core, or one slow block.
+/// A partition is busy once one visit has taken this long, or all within such a period have and its worker is crowded.
 const BUSY_CPU_MIN: Duration = Duration::from_millis(100);
+/// Until then moving costs more than it saves: handshakes, and a second thread for each frame to the peers that haven't.
+const CROWDED_CPU_MIN: Duration = Duration::from_secs(1);
 const BUSY_PERIOD: Duration = Duration::from_secs(2);
 /// Further busy partitions of one trunk stay where they are.
 const AWAY_MAX: usize = 32;
+
+/// CPU time in the present [`BUSY_PERIOD`].
+#[derive(Default)]
+pub(super) struct Usage {
+    since: Option<Instant>,
+    used: Duration,
+}
+
+impl Usage {
+    fn add(&mut self, spent: Duration, now: Instant) -> Duration {
+        if self.since.is_none_or(|since| now > since + BUSY_PERIOD) {
+            *self = Usage { since: Some(now), used: Duration::ZERO };
+        }
+        self.used += spent;
+        self.used
+    }
+}
 
 /// Where other threads leave things for a common worker.
 pub(crate) struct Porch<H: Hook> {
@@ -76,15 +95,18 @@ struct Common<H: Hook> {
     allowances: Allowances,
     /// Peers that were dialled ahead stay known until their partition has had time to start.
     sought: VecDeque<(Instant, Contact)>,
+    /// That of all visits.
+    usage: Usage,
 }
 
 pub(crate) fn start_common<H: Hook>(launcher: &Arc<Launcher<H>>, number: u8, endpoint: Endpoint) -> Result<()> {
     let (desk, contacts) = (&launcher.porches[usize::from(number)].desk, launcher.contacts.subscribe(endpoint.waker()));
     let links = Links::common(endpoint, contacts, desk.clone());
     let worker = Worker::new(launcher.clone(), Trunk::Common(number), desk.calls.clone(), links)?;
-    let (away, parked, allowances, sought) = Default::default();
-    launcher
-        .spawn(format!("worker {number}"), move || Common { worker, number, away, parked, allowances, sought }.run())
+    let (away, parked, allowances, sought, usage) = Default::default();
+    launcher.spawn(format!("worker {number}"), move || {
+        Common { worker, number, away, parked, allowances, sought, usage }.run()
+    })
 }
 
 impl<H: Hook> Common<H> {
@@ -208,15 +230,12 @@ impl<H: Hook> Common<H> {
     fn charge(&mut self, id: PartitionId, spent: Duration) -> Result<()> {
         let now = Instant::now();
         self.worker.stir(id, now);
-        let (since, used) = &mut self.worker.residents.get_mut(&id).expect("it was just visited").usage;
-        if now > *since + BUSY_PERIOD {
-            (*since, *used) = (now, Duration::ZERO);
-        }
-        *used += spent;
-        if *used < BUSY_CPU_MIN || self.away.len() >= AWAY_MAX {
+        let used = self.worker.residents.get_mut(&id).expect("it was just visited").usage.add(spent, now);
+        let is_crowded = self.usage.add(spent, now) >= CROWDED_CPU_MIN;
+        if (if is_crowded { used } else { spent }) < BUSY_CPU_MIN || self.away.len() >= AWAY_MAX {
             return Ok(());
         }
-        *used = Duration::ZERO;
+        self.usage.used = self.usage.used.saturating_sub(used);
         let launcher = self.worker.launcher.clone();
         // Without descriptors to spare, it can still work here.
         let Ok(endpoint) = launcher.transport.endpoint(Trunk::Own(id)) else { return Ok(()) };

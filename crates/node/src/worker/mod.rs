@@ -15,6 +15,7 @@ use anyhow::Result;
 use chimera_net::{Endpoint, Event, HANDSHAKE_TIME_MAX, Trunk};
 use chimera_types::PartitionId;
 
+use self::common::Usage;
 pub(crate) use self::common::{Arrival, Porch, start_common};
 pub(crate) use self::links::{ARRIVALS_INTERVAL, Links};
 use self::upkeep::Upkeep;
@@ -47,8 +48,7 @@ struct Resident<H: Hook> {
     is_ready: bool,
     /// It has been visited since it last let go of its files.
     is_stirred: bool,
-    /// The CPU time of its visits since a recent moment.
-    usage: (Instant, Duration),
+    usage: Usage,
 }
 
 struct Worker<H: Hook> {
@@ -76,7 +76,7 @@ impl<H: Hook> Worker<H> {
     }
 
     fn take_in(&mut self, mut partition: Box<Partition<H>>) {
-        let (id, usage) = (partition.id(), (Instant::now(), Duration::ZERO));
+        let (id, usage) = (partition.id(), Usage::default());
         partition.move_in(self.calls.clone(), &mut self.tools);
         let resident = Resident { partition, events: Vec::new(), due: None, is_ready: false, is_stirred: false, usage };
         self.residents.insert(id, resident);
