@@ -1,13 +1,13 @@
 //! Finds out, by trying, which quorums a real replica must have seen before it sends a 1b for a proposal.
 //!
-//! The replica is new for each try, so its own votes play no part. What remains are its rules about verdicts, merges
-//! and handovers.
+//! The replica is new for each try, so its own votes play no part. What remains are its rules about verdicts, merges,
+//! handovers and openings.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_consensus::{Message, Now, Output, Proposal, Route, fakes};
-use chimera_types::{Hash, Secret, Signature, Statement};
+use chimera_types::{Hash, Secret, SetId, Signature, Statement};
 
 use crate::facts::{self, Facts, holds};
 use crate::stand_ins;
@@ -54,8 +54,8 @@ pub fn gate(world: &World, exhibits: &[Exhibit], secret: &Secret, one_b: &Statem
 
     // It would take its own signature on an exhibit for proof that its log is old.
     let secret = &secret.with_vote_key_of(&stand_ins::secret("nobody"));
-    let endorses = |shown: &[&Exhibit], blocks: &[Message]| {
-        let mut replica = stand_ins::replica(&world.network, secret, "here");
+    let endorses = |shown: &[&Exhibit], openings: &[SetId], blocks: &[Message]| {
+        let mut replica = world.replica(secret, openings);
         let handovers = Message::Handovers(shown.iter().filter_map(|e| world.handover(&e.quorum)).collect());
         let quorums = shown.iter().map(|exhibit| Message::Quorum(exhibit.quorum.clone()));
         for message in [handovers, timeout_certificate.clone()].into_iter().chain(blocks.iter().cloned()).chain(quorums)
@@ -82,7 +82,10 @@ pub fn gate(world: &World, exhibits: &[Exhibit], secret: &Secret, one_b: &Statem
         concerned && (shown.term, shown.round) > (one_b.ballot.term, one_b.ballot.round)
     };
     let earlier: Vec<_> = exhibits.iter().filter(|exhibit| !is_later(exhibit)).cloned().collect();
-    sufficient(&earlier, |shown| deliveries.iter().any(|blocks| endorses(shown, blocks)))
+    let choices = world.choices_of_openings();
+    sufficient(&earlier, |shown| {
+        choices.iter().any(|openings| deliveries.iter().any(|blocks| endorses(shown, openings, blocks)))
+    })
 }
 
 fn ancestry(world: &World, block: Hash) -> Vec<Hash> {

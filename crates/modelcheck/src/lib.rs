@@ -14,6 +14,7 @@ mod promises;
 mod scenario;
 pub mod scenarios;
 mod search;
+mod sides;
 pub mod stand_ins;
 mod world;
 

@@ -159,7 +159,9 @@ impl<'a> Role<'a> {
     fn moves(&self, local: &Local) -> Vec<Move> {
         let mut moves = Vec::new();
         if self.wipes && !local.wiped {
-            moves.push((Step::Wipe, 0, Local { wiped: true, ..Local::default() }));
+            let ledgers = self.sets.iter().filter(|_| self.world.scenario.are_reborn);
+            let rejoined = ledgers.map(|set| (set.ledger, self.world.origin())).collect();
+            moves.push((Step::Wipe, 0, Local { wiped: true, rejoined, ..Local::default() }));
         }
         for (proposal, one_b) in self.world.proposals.iter().enumerate() {
             let mine = one_b.ballot.sets.iter().filter(|set| self.sets.contains(set));

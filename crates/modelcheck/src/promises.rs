@@ -1,11 +1,10 @@
 //! Each promise, as the sets of quorums that would break it.
 
-use chimera_types::{Hash, LedgerId, Proof, Proven, Sets};
+use chimera_types::{Hash, LedgerId, Proof, Proven};
 
 use crate::facts::{self, Facts};
 use crate::gates::sufficient;
 use crate::scenario::{Content, by_ledger};
-use crate::stand_ins::PARTITION;
 use crate::world::{Exhibit, Node, World};
 
 /// A joint block is *void* once a ledger has decided against it, or has decided to undo it after a merge. Only
@@ -24,6 +23,8 @@ pub enum Promise {
     VerdictStands,
     /// No ledger decides a block with a false import.
     ImportsAreTrue,
+    /// No ledger decides a block that begins a side with a false set, or jointly with one that all know to have retired.
+    TrueOpenings,
 }
 
 impl Promise {
@@ -37,6 +38,7 @@ impl Promise {
                 Promise::ImportsAreTrue => {
                     return decisions(world, |ledger, block| world.extends(ledger, block, &node.hash));
                 }
+                Promise::TrueOpenings => return false_openings(world, node),
                 _ if node.draft().links.len() < world.ledgers().len() => return Vec::new(),
                 Promise::FullStands => certificates(world, &exhibits, node, |proven| proven.full),
                 Promise::OverlapStands => certificates(world, &exhibits, node, |proven| proven.overlap),
@@ -86,6 +88,14 @@ fn rivals(world: &World, node: &Node) -> Vec<Facts> {
     facts::product([decisions(world, |_, block| *block == node.hash), against])
 }
 
+fn false_openings(world: &World, node: &Node) -> Vec<Facts> {
+    let (links, heard) = (&node.draft().links, &world.scenario.heard);
+    let mut begun = links.iter().filter(|link| link.parent == world.origin()).map(|link| link.set);
+    let has_retired = begun.any(|set| heard.iter().any(|later| later.ledger == set.ledger && *later > set));
+    let is_false = node.content == Content::FalseOpening || (has_retired && links.len() > 1);
+    decisions(world, |ledger, block| is_false && world.extends(ledger, block, &node.hash))
+}
+
 fn is_shared(world: &World, merge: &Hash, target: &Node) -> bool {
     world.ledgers().iter().all(|&ledger| world.extends(ledger, merge, &target.hash))
 }
@@ -109,7 +119,7 @@ fn settles(world: &World, ledger: LedgerId, block: &Hash, target: &Node) -> bool
 /// The least sets of quorums from which the real verifier accepts a claim about a block.
 fn certificates(world: &World, exhibits: &[Exhibit], node: &Node, claim: fn(&Proven) -> bool) -> Vec<Facts> {
     sufficient(exhibits, |shown| {
-        let mut sets = Sets::new(world.network.clone(), PARTITION);
+        let mut sets = world.verifiers_sets();
         for handover in shown.iter().filter_map(|exhibit| world.handover(&exhibit.quorum)) {
             // One that the verifier refuses proves nothing.
             let _ = sets.adopt(&handover);

@@ -16,6 +16,8 @@ pub(crate) enum Content {
     Marker,
     /// Has an import that no quorum has signed.
     FalseImport,
+    /// Begins its last side with a set that the ledger never had.
+    FalseOpening,
 }
 
 impl Content {
@@ -36,6 +38,12 @@ pub struct Scenario {
     pub(crate) sets: Vec<(SetId, Vec<&'static str>)>,
     pub(crate) byzantine: Vec<&'static str>,
     pub(crate) wiped: Vec<&'static str>,
+    /// They take the side for a new one, and vote at once.
+    pub(crate) are_reborn: bool,
+    /// The sets that have signed an opening. Without any, the genesis lists the partition.
+    pub(crate) openings: Vec<SetId>,
+    /// Sets that every validator knows their base chains to have reached.
+    pub(crate) heard: Vec<SetId>,
     pub(crate) witnesses: Vec<&'static str>,
     /// The proposals that are signed by hand, as recoveries.
     pub(crate) recoveries: Vec<usize>,
@@ -78,6 +86,19 @@ impl Scenario {
         Scenario { wiped: members.split_whitespace().collect(), ..self }
     }
 
+    pub fn voting_at_once(self) -> Scenario {
+        Scenario { are_reborn: true, ..self }
+    }
+
+    /// A validator may have been shown any of a partner's openings, or none.
+    pub fn opened_by(self, sets: &str) -> Scenario {
+        Scenario { openings: sets.split_whitespace().map(set_id).collect(), ..self }
+    }
+
+    pub fn having_heard_of(self, sets: &str) -> Scenario {
+        Scenario { heard: sets.split_whitespace().map(set_id).collect(), ..self }
+    }
+
     /// Plans to recover with any of these handover blocks, each of which needs a quorum that has these witnesses.
     pub fn recovering(mut self, set: &str, blocks: &'static str, witnesses: &'static str) -> Scenario {
         let first = self.proposals.len();
@@ -87,7 +108,7 @@ impl Scenario {
         Scenario { witnesses: witnesses.split_whitespace().collect(), ..self }
     }
 
-    /// A block with a parent on each of its ledgers, like `A:origin B:X`.
+    /// A block with a parent on each of its ledgers, like `A:origin B:X`. `B:origin1` begins a side under B1.
     pub fn block(mut self, name: &'static str, parents: &'static str) -> Scenario {
         self.blocks.push(Sketch { name, parents: by_ledger(parents), content: Content::Plain });
         self
@@ -111,6 +132,10 @@ impl Scenario {
 
     pub fn with_false_import(self) -> Scenario {
         self.with_content(Content::FalseImport)
+    }
+
+    pub fn with_false_opening(self) -> Scenario {
+        self.with_content(Content::FalseOpening)
     }
 
     fn with_content(mut self, content: Content) -> Scenario {

@@ -1,7 +1,7 @@
 //! The scenarios. Four validators with one Byzantine is the least that has quorums with different correct members.
 //! Where only a replica's gates are in question, one validator stands for a whole ledger.
 
-use crate::Promise::{FullStands, ImportsAreTrue, NoFork, OneLine, OverlapStands, VerdictStands};
+use crate::Promise::{FullStands, ImportsAreTrue, NoFork, OneLine, OverlapStands, TrueOpenings, VerdictStands};
 use crate::Scenario;
 
 pub type Entry = (&'static str, fn() -> Scenario);
@@ -29,6 +29,14 @@ pub const QUICK: &[Entry] = &[
     ("leap", leap),
     ("recovery-in-place-of-a-leap", recovery_in_place_of_a_leap),
     ("leap-short-of-a-handover", leap_short_of_a_handover),
+    ("opening", opening),
+    ("late-opening", late_opening),
+    ("rival-openings", rival_openings),
+    ("false-opening", false_opening),
+    ("retired-opening", retired_opening),
+    ("lost-side", lost_side),
+    ("lost-side-taken-for-new", lost_side_taken_for_new),
+    ("recovered-side", recovered_side),
 ];
 
 pub const LARGE: &[Entry] = &[
@@ -382,4 +390,87 @@ fn joint_recovery() -> Scenario {
         .recovering("A0", "R RJ", "p q")
         .keeps(&[NoFork, FullStands])
         .reaches("A:RJ B:Jb")
+}
+
+/// Either side may go solo before it has heard of the other's opening, or after it has voted for a first bundle.
+fn opening() -> Scenario {
+    overlap().opened_by("A0 B0")
+}
+
+/// A replaces its validators before B opens, in its second epoch. So B's side begins with a merge, and C carries its set.
+fn late_opening() -> Scenario {
+    disjoint()
+        .set("A1", "m")
+        .set("B1", "n")
+        .opened_by("A0 B1")
+        .block("J", "A:origin B:origin1")
+        .block("H", "A:origin")
+        .handing_over_to("A1")
+        .block("M", "A:H B:origin1")
+        .block("C", "A:M B:M")
+        .settling("M")
+        .ballot(0, 0, "A0 B1", "J")
+        .ballot(0, 1, "A0", "H")
+        .ballot(1, 0, "A1 B1", "M C")
+        .keeps(&[NoFork, FullStands])
+        .reaches("A:C B:C")
+        .reaches("A:J B:J")
+}
+
+/// B opens its side twice, in different epochs, and shows each of A's validators whichever it likes.
+fn rival_openings() -> Scenario {
+    outage(base_chain().set("B0", "y").set("B1", "z").byzantine("x y z").opened_by("A0 B0 B1"))
+        .block("L", "A:origin B:origin1")
+        .ballot(0, 0, "A0 B0", "J")
+        .ballot(0, 0, "A0 B1", "L")
+        .ballot(0, 1, "A0", "a Ja")
+        .ballot(1, 0, "A0 B1", "L")
+        .reaches("A:Ja")
+        .reaches("A:L")
+        .reaches("A:a")
+}
+
+/// F gives B's side other keys, and G gives them to A's. Their children could slip them past the voters.
+fn false_opening() -> Scenario {
+    outage(disjoint().opened_by("A0 B0"))
+        .block("F", "A:origin B:origin")
+        .with_false_opening()
+        .block("F2", "A:F B:F")
+        .block("G", "A:origin")
+        .with_false_opening()
+        .block("G2", "A:G")
+        .ballot(0, 0, "A0 B0", "J F F2")
+        .ballot(0, 1, "A0", "a G G2")
+        .keeps(&[TrueOpenings])
+        .reaches("A:J B:J")
+        .reaches("A:a")
+}
+
+/// B's retired keys sign an opening.
+fn retired_opening() -> Scenario {
+    outage(disjoint().set("B1", "n").byzantine("b").opened_by("A0 B0 B1").having_heard_of("B1"))
+        .block("L", "A:origin B:origin1")
+        .ballot(0, 0, "A0 B0", "J")
+        .ballot(0, 0, "A0 B1", "L")
+        .ballot(0, 1, "A0", "a Ja")
+        .keeps(&[TrueOpenings])
+        .reaches("A:L")
+        .reaches("A:a")
+}
+
+/// r loses its folder of a side whose partner never opens. Its nonce is in N.
+fn lost_side() -> Scenario {
+    let sides = base_chain().set("B0", "b").opened_by("A0").wiping("r");
+    let blocks = sides.block("X", "A:origin").block("Z", "A:origin").block("N", "A:X").with_marker().block("N2", "A:N");
+    blocks.ballot(0, 1, "A0", "X Z N").ballot(0, 2, "A0", "Z N2").reaches("A:N A:N2")
+}
+
+/// This is why a disk records the sides that it has voted in, and those that had opened before it.
+fn lost_side_taken_for_new() -> Scenario {
+    lost_side().voting_at_once().keeps(&[]).breaks(&[NoFork])
+}
+
+/// The recovery may be the side's first block.
+fn recovered_side() -> Scenario {
+    joint_recovery().opened_by("A0 B0").reaches("A:R")
 }

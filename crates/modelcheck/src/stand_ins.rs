@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chimera_consensus::fakes::{self, Tape};
-use chimera_consensus::{Message, Now, Replica, SideStatus, Standing, Status};
+use chimera_consensus::{Config, Message, Now, Replica, SideStatus, Standing, Status};
 use chimera_types::testing::MemoryDisk;
 use chimera_types::{
     Card, GENESIS_FORMAT, Genesis, Hash, Identity, Ledger, LedgerId, Network, PartitionId, Scheme, Secret, SetId,
@@ -46,8 +46,11 @@ pub fn network(sets: Vec<Arc<ValidatorSet>>) -> Arc<Network> {
 
 /// A validator at its very first start.
 pub fn replica(network: &Arc<Network>, secret: &Secret, region: &str) -> Replica<Tape, MemoryDisk> {
-    let (config, app) =
-        (fakes::config(network, PARTITION, secret, region), Tape { admits_all: true, ..Tape::default() });
+    replica_with(fakes::config(network, PARTITION, secret, region))
+}
+
+pub(crate) fn replica_with(config: Config) -> Replica<Tape, MemoryDisk> {
+    let app = Tape { admits_all: true, ..Tape::default() };
     Replica::open(config, app, fakes::new_disk(), Now::default()).expect("the log is new")
 }
 

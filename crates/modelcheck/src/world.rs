@@ -6,7 +6,7 @@ use std::sync::Arc;
 use chimera_consensus::fakes::{Command, Tape};
 use chimera_types::{
     Application, Ballot, Block, Committee, Draft, Entry, Handover, Hash, Header, Height, Identity, Kind, LedgerId,
-    Link, Network, Quorum, Rules, Secret, SetId, Signers, Statement, ValidatorSet,
+    Link, Network, PartitionId, Quorum, Rules, Secret, SetId, Signers, Statement, ValidatorSet,
 };
 
 use crate::facts::{self, Facts, PROPOSALS_MAX, Votes};
@@ -45,6 +45,7 @@ pub struct Exhibit {
 pub struct World {
     pub scenario: Scenario,
     pub network: Arc<Network>,
+    pub partition: PartitionId,
     pub sets: BTreeMap<SetId, Arc<ValidatorSet>>,
     pub secrets: BTreeMap<Identity, Secret>,
     pub correct: Vec<&'static str>,
@@ -65,6 +66,7 @@ impl World {
         let mut world = World {
             scenario: scenario.clone(),
             network: stand_ins::network(sets.values().filter(|set| set.id.epoch == 0).cloned().collect()),
+            partition: PartitionId::opened(&[0, 1], 0).filter(|_| !scenario.openings.is_empty()).unwrap_or(PARTITION),
             sets,
             secrets: names.iter().map(|name| stand_ins::secret(name)).map(|key| (key.identity(), key)).collect(),
             correct: names.into_iter().filter(|name| !scenario.byzantine.contains(name)).collect(),
@@ -88,8 +90,8 @@ impl World {
 
     fn build(&self, sketch: &Sketch) -> Node {
         let link = |&(ledger, parent): &(LedgerId, &str)| {
-            if parent == "origin" {
-                return Link { set: SetId { ledger, epoch: 0 }, parent: self.origin() };
+            if let Some(epoch) = parent.strip_prefix("origin") {
+                return Link { set: SetId { ledger, epoch: epoch.parse().unwrap_or(0) }, parent: self.origin() };
             }
             let parent = self.named(parent);
             let set = match parent.content.next_set() {
@@ -108,19 +110,38 @@ impl World {
             Content::Settles(ancestor) => self.named(ancestor).draft().height,
             _ => parents().map(|parent| parent.map_or(0, |parent| parent.settled)).min().unwrap_or(0),
         };
-        let entries = match sketch.content {
+        let content = match sketch.content {
             Content::HandsOver(set) => vec![Command::NextSet(self.sets[&set].clone()).entry()],
             Content::FalseImport => vec![Command::FalseImport.entry()],
             Content::Leaps(_, set) => vec![Command::Recovery(self.sets[&set].clone()).entry()],
             _ => Vec::new(),
         };
-        let body = Rules::LATEST.body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
         // The time tells otherwise equal blocks apart.
-        let draft = Draft { partition: PARTITION, height, links, time_ms: self.nodes.len() as u64, settled, body };
+        let mut draft = Draft {
+            partition: self.partition,
+            height,
+            links,
+            time_ms: self.nodes.len() as u64,
+            settled,
+            body: Hash::ZERO,
+        };
+        let entries = [self.openings_in(&draft, sketch.content), content].concat();
+        draft.body = Rules::LATEST.body_digest(&entries.iter().map(Entry::hash).collect::<Vec<_>>());
         let results = Tape::default().execute(&draft, &entries).expect("the tape refuses no block").results;
         let header = Header { draft, results };
         let (name, content) = (sketch.name, sketch.content);
         Node { name, hash: header.hash(), block: Arc::new(Block { header, entries }), content }
+    }
+
+    /// The sets that a block carries, as the first on their sides that is no merge.
+    fn openings_in(&self, draft: &Draft, content: Content) -> Vec<Entry> {
+        let is_first = |link: &&Link| self.chain(link.set.ledger, &link.parent).all(|node| node.draft().is_merge());
+        let due = draft.links.iter().filter(|_| self.partition.is_opened() && !draft.is_merge()).filter(is_first);
+        let mut sets = Vec::from_iter(due.map(|link| self.sets[&link.set].clone()));
+        if let (Some(last), Content::FalseOpening) = (sets.last_mut(), content) {
+            *last = stand_ins::validator_set(last.id, [("usurper", "here")].into_iter());
+        }
+        sets.into_iter().map(Entry::Opening).collect()
     }
 
     fn electorate(&self, id: SetId, by_hand: bool) -> Electorate {
@@ -155,7 +176,7 @@ impl World {
     }
 
     pub fn ledgers(&self) -> chimera_types::Members {
-        self.network.ledgers_of(PARTITION)
+        self.network.ledgers_of(self.partition)
     }
 
     pub fn sets_of(&self, name: &str) -> Vec<SetId> {
@@ -163,7 +184,7 @@ impl World {
     }
 
     pub fn origin(&self) -> Hash {
-        self.network.origin(PARTITION)
+        self.network.origin(self.partition)
     }
 
     pub fn named(&self, name: &str) -> &Node {
@@ -206,7 +227,7 @@ impl World {
     }
 
     fn sign(&self, statement: Statement, committee: &Committee, members: &[usize]) -> Quorum {
-        let (scheme, digest) = (self.network.scheme(), statement.digest(&self.network, PARTITION));
+        let (scheme, digest) = (self.network.scheme(), statement.digest(&self.network, self.partition));
         let secret = |&member: &usize| &self.secrets[&committee.members()[member].card.identity];
         let shares: Vec<_> = members.iter().map(|member| secret(member).share(scheme, &digest)).collect();
         let mut signers = Signers::none(committee.members().len());
@@ -220,9 +241,12 @@ impl World {
     }
 
     pub fn timeout_certificate(&self, ballot: &Ballot) -> Quorum {
-        let committee = self.committee(&ballot.sets);
-        let timeout = Statement { kind: Kind::Timeout, ballot: ballot.clone(), height: 0, block: Hash::ZERO };
-        self.sign(timeout, &committee, &(0..committee.members().len()).collect::<Vec<_>>())
+        self.signed_by_all(Statement { kind: Kind::Timeout, ballot: ballot.clone(), height: 0, block: Hash::ZERO })
+    }
+
+    pub fn signed_by_all(&self, statement: Statement) -> Quorum {
+        let committee = self.committee(&statement.ballot.sets);
+        self.sign(statement, &committee, &(0..committee.members().len()).collect::<Vec<_>>())
     }
 
     /// Every proposal's polka and decisions, signed by one group for each combination of ledgers that a group can be.

@@ -165,6 +165,10 @@ impl Voter {
         self.unvouched(chain, ledger, node).try_for_each(|step| {
             require(!step.concerns.is_recovery, VoteRefusal::Recovery)?;
             require(step.openings().all(|set| cx.sets().has(set)), VoteRefusal::WrongSets)?;
+            // A solo leader could otherwise slip in the joint block that rule 9 bars.
+            let is_joint = step.draft().links.len() > 1;
+            let sets = step.draft().links.iter().map(|link| link.set);
+            require(!(is_joint && has_retired_set(cx, chain, sets)), VoteRefusal::HandoverUndecided)?;
             self.timeliness.check(chain.tree(), step, cx.now.wall_ms)?;
             let agreed = Rules::numbered(app.agreed_rules(step.draft()));
             require(Rules::of(step.draft(), &step.entry_hashes) == agreed, VoteRefusal::WrongRules)
@@ -198,11 +202,12 @@ impl Voter {
 /// Rule 9. Retired keys could sign an opening for any partition, long after their ledger has left them behind. A real side
 /// that has fallen behind its base chain hands over in a solo round first.
 pub(crate) fn would_begin_with_retired_set(cx: &Context, chain: &Chain, ballot: &Ballot) -> bool {
-    let has_retired = |set: &SetId| *set < cx.config.history.lineages.latest(&cx.config.network, set.ledger).id;
-    cx.config.partition.is_opened()
-        && ballot.is_joint()
-        && chain.committed() == 0
-        && ballot.sets.iter().any(has_retired)
+    ballot.is_joint() && has_retired_set(cx, chain, ballot.sets.iter().copied())
+}
+
+fn has_retired_set(cx: &Context, chain: &Chain, mut sets: impl Iterator<Item = SetId>) -> bool {
+    let has_retired = |set: SetId| set < cx.config.history.lineages.latest(&cx.config.network, set.ledger).id;
+    cx.config.partition.is_opened() && chain.committed() == 0 && sets.any(has_retired)
 }
 
 /// A block and its ancestors, down to what the ledger has decided.
