@@ -45,7 +45,10 @@ impl World {
         let is_about_to_refill = !has_started || chimera_node::must_start_afresh(replica);
         // A partition that was added accepts no key until its base chains have sent them.
         let awaits_keys = || KEYS.ring(author).iter().all(|key| !replica.app().may_sign(author, &key.identity()));
-        let is_new = || self.network.addition_of(seat.partition).is_some() && (is_about_to_refill || awaits_keys());
+        let is_new = || {
+            (seat.partition.is_opened() || self.network.addition_of(seat.partition).is_some())
+                && (is_about_to_refill || awaits_keys())
+        };
         // Validators reveal an account only after its last admission has arrived. `check_keys` sees that they do.
         let awaits_reveal = || {
             let (Author::Account(name), ledgers @ [_, _, ..]) = (author, &*self.network.ledgers_of(seat.partition))
