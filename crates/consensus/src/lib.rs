@@ -48,6 +48,7 @@ mod facts;
 pub mod fakes;
 mod followers;
 mod gossip;
+mod herald;
 mod leaps;
 mod lines;
 mod lookout;
@@ -84,6 +85,7 @@ pub mod witnesses;
 
 pub use config::*;
 pub use credentials::Permit;
+pub use herald::{Herald, Tidings};
 pub use lookout::{Errands, Lookout, Pulse};
 pub use mempool::Refusal;
 pub use message::*;

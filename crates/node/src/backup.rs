@@ -11,6 +11,7 @@ use chimera_types::{Height, Sets};
 use crate::data_dir::{self, ADDITIONS, DataDir};
 use crate::label::Age;
 use crate::node::lock_validators_disk;
+use crate::sides::BIRTHS;
 use crate::{Config, files, read_key, read_network_of};
 
 /// A pass fails only if a snapshot falls into it, and those are seconds apart at the highest load.
@@ -44,6 +45,7 @@ pub fn back_up(config: &Config, to: &Path) -> Result<()> {
     }
     // The validator may yet vote in partitions that the copy knows nothing of.
     copy.remove(ADDITIONS)?;
+    copy.remove(BIRTHS)?;
     give_name(&partial, to)
 }
 

@@ -6,12 +6,17 @@
 //! like an old copy of itself, and those never vote at once. See journal/beginning-a-side.md.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_consensus::Standing;
-use chimera_types::{Application, Hash, LedgerId, PartitionId, encode};
+use chimera_consensus::{Now, Standing};
+use chimera_ops::limits::SIDES_MAX;
+use chimera_types::{Application, Hash, Identity, LedgerId, PartitionId, SetId, Sets, ValidatorSet, encode};
 
 use crate::Replica;
+
+/// How far back a validator that has left looks for the sets that it was in.
+const FORMER_SETS_MAX: usize = 16;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Record {
@@ -32,6 +37,9 @@ pub struct Births {
     is_first_disk: bool,
     /// This run of the process has caught up with their base chains.
     current: BTreeSet<LedgerId>,
+    /// Each ledger's latest set, and if that lacks the key, the recent ones that had it.
+    former: BTreeMap<LedgerId, (SetId, Vec<Arc<ValidatorSet>>)>,
+    knocks: BTreeMap<Identity, BTreeSet<PartitionId>>,
 }
 
 impl Births {
@@ -41,7 +49,7 @@ impl Births {
             |bytes| borsh::from_slice(bytes).ok().filter(|(record, check): &(Record, _)| record.check() == *check);
         let record = stored.map_or(Some(Record::default()), |bytes| parse(bytes).map(|(record, _)| record));
         let is_first_disk = is_first_disk && record.is_some();
-        Births { record: record.unwrap_or_default(), is_first_disk, current: BTreeSet::new() }
+        Births { record: record.unwrap_or_default(), is_first_disk, ..Births::default() }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -50,9 +58,11 @@ impl Births {
 
     /// For a side that the base chain has just been seen to list: how a log with no votes for it stands.
     pub fn standing(&self, ledger: LedgerId, side: PartitionId) -> Standing {
-        if self.current.contains(&ledger) {
-            Standing::Ready
-        } else if self.record.earlier.get(&ledger).map_or(self.is_first_disk, |earlier| !earlier.contains(&side)) {
+        if self.current.contains(&ledger) { Standing::Ready } else { self.standing_of_disk(ledger, side) }
+    }
+
+    fn standing_of_disk(&self, ledger: LedgerId, side: PartitionId) -> Standing {
+        if self.record.earlier.get(&ledger).map_or(self.is_first_disk, |earlier| !earlier.contains(&side)) {
             Standing::Starting
         } else {
             Standing::Lost
@@ -64,11 +74,50 @@ impl Births {
         self.record.logged.contains(&partition)
     }
 
-    /// The sides to run although `base` may not list them. Nobody mends the base chain of a validator that has left, and a
-    /// side that has yet to hand over still needs its votes.
-    pub fn left_behind(&self, ledger: LedgerId, base: &Replica) -> Vec<PartitionId> {
-        let is_own = |side: &PartitionId| side.members().is_some_and(|members| members.contains(&ledger));
-        self.record.logged.iter().copied().take_while(|_| base.has_left()).filter(is_own).collect()
+    /// Returns whether it is news that the key has left the ledger.
+    ///
+    /// Nobody brings such a validator's base chain up to date, or mends it. So that may not list a side which has yet to hand
+    /// over, and still needs its votes.
+    pub fn note_sets(&mut self, me: &Identity, ledger: LedgerId, sets: &Sets) -> bool {
+        let latest = sets.latest(ledger);
+        if self.former.get(&ledger).is_some_and(|(id, _)| *id == latest.id) {
+            return false;
+        }
+        let epochs = (0..latest.id.epoch).rev().take(if latest.weight_of(me) > 0 { 0 } else { FORMER_SETS_MAX });
+        let served = epochs.filter_map(|epoch| sets.get(SetId { ledger, epoch })).filter(|set| set.weight_of(me) > 0);
+        self.former.insert(ledger, (latest.id, served.collect()));
+        !self.former[&ledger].1.is_empty()
+    }
+
+    fn former_sets(&self, side: PartitionId) -> impl Iterator<Item = &Arc<ValidatorSet>> {
+        let sets = self.former.values().flat_map(|(_, sets)| sets);
+        sets.filter(move |set| side.members().is_some_and(|members| members.contains(&set.id.ledger)))
+    }
+
+    /// The sides of ledgers that the key has left, in which it has voted.
+    pub fn left_behind(&self) -> Vec<PartitionId> {
+        self.record.logged.iter().copied().filter(|&side| self.former_sets(side).next().is_some()).collect()
+    }
+
+    /// A peer has sent a frame for a partition that isn't running. Returns whether a correct fellow from a ledger that the
+    /// key has left is now among those who have.
+    pub fn on_knock(&mut self, peer: Identity, side: PartitionId) -> bool {
+        if self.former_sets(side).any(|set| set.weight_of(&peer) > 0) {
+            let knocks = self.knocks.entry(peer).or_default();
+            knocks.extend((knocks.len() < SIDES_MAX).then_some(side));
+        }
+        let peers = || self.knocks.iter().filter(|(_, sides)| sides.contains(&side)).map(|(peer, _)| *peer);
+        self.former_sets(side).any(|set| set.has_correct_among(peers()))
+    }
+
+    /// Begins the sides of those ledgers on the openings that the replica has verified. Returns whether it has them all.
+    pub fn begin_left_sides(&self, replica: &mut Replica, now: Now) -> bool {
+        let side = replica.sets().partition();
+        let is_unknown = |ledger: &LedgerId| {
+            let opening = replica.sets().opening(*ledger).map(|opening| opening.set.id);
+            !opening.is_some_and(|set| replica.begin_side(set, self.standing_of_disk(*ledger, side), now))
+        };
+        self.former_sets(side).map(|set| set.id.ledger).filter(is_unknown).count() == 0
     }
 
     /// A vote has been synced to the partition's log. Returns whether the record has changed.

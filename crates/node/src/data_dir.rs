@@ -7,6 +7,7 @@
 //! additions           the last addition to the network that the process has taken on, and since when the key has this disk
 //! births              which sides had opened before the key had this disk, and where it has voted on it
 //! known-charters      the charters that it has taken on
+//! partners/           the base handovers of ledgers whose base chains the process doesn't run
 //! LEDGER.joined       empty: the validator has been in that ledger, so it runs the ledger's partitions
 //! PARTITION.LEDGER.reclaimed  empty: the validator runs that side for a recovery, though the base chain has lost it
 //! PARTITION.store/    a partition's log and snapshot, and in `owner.toml` whose they are

@@ -29,6 +29,7 @@ pub(crate) struct DiskHandovers {
     path: PathBuf,
     served: BTreeSet<LedgerId>,
     foreign_bytes_max: u64,
+    has_snapshots: bool,
     shutdown: Arc<Shutdown>,
     ledgers: Mutex<BTreeMap<LedgerId, LedgerArchive>>,
 }
@@ -115,7 +116,12 @@ impl DiskHandovers {
                 }
             }
         }
-        Ok(DiskHandovers { path, served, foreign_bytes_max, shutdown, ledgers: ledgers.into() })
+        Ok(DiskHandovers { path, served, foreign_bytes_max, has_snapshots: true, shutdown, ledgers: ledgers.into() })
+    }
+
+    /// For handovers that no replica's blocks need, so that the oldest always go first.
+    pub fn without_snapshots(self) -> Self {
+        DiskHandovers { has_snapshots: false, ..self }
     }
 
     /// Each ledger's newest step, unless that is damaged.
@@ -236,6 +242,7 @@ impl HandoverStore for DiskHandovers {
         let mut ledgers = self.ledgers.lock();
         let kept = ledgers.entry(id.ledger).or_default();
         kept.set(id.epoch, true);
+        kept.anchor = if self.has_snapshots { kept.anchor } else { Some(Epoch::MAX) };
         if !self.served.contains(&id.ledger) {
             kept.bytes = (kept.bytes + room_of(&file)).saturating_sub(replaced);
             while let Some(epoch) = kept.spare().filter(|_| kept.bytes > self.foreign_bytes_max) {

@@ -1,16 +1,25 @@
 //! Runs the process's [`Lookout`] on a thread and links of its own, so that no slow worker makes a peer seem dead.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Result;
-use chimera_consensus::{Errands, Lookout};
+use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_consensus::{Errands, Lookout, Pulse, Tidings};
 use chimera_net::{Endpoint, Event, Trunk, Waker};
 use chimera_types::{PartitionId, encode};
 use parking_lot::Mutex;
 
 use crate::launcher::Launcher;
 use crate::partition::read_clocks;
+use crate::partners::Partners;
 use crate::{Hook, Replica, random};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Frame {
+    Pulse(Pulse),
+    Tidings(Tidings),
+}
 
 pub(crate) struct SharedLookout {
     lookout: Mutex<Lookout>,
@@ -33,20 +42,26 @@ impl SharedLookout {
         }
     }
 
+    pub fn wake(&self) {
+        self.waker.wake();
+    }
+
     pub fn forget(&self, partition: PartitionId) {
         self.lookout.lock().forget(partition, self.started.elapsed());
     }
 }
 
-pub(crate) fn run<H: Hook>(launcher: &Launcher<H>, mut endpoint: Endpoint) -> Result<()> {
+pub(crate) fn run<H: Hook>(launcher: &Arc<Launcher<H>>, mut endpoint: Endpoint) -> Result<()> {
     let (shared, contacts) = (&launcher.lookout, launcher.contacts.subscribe(endpoint.waker()));
     launcher.shared.shutdown.wake_at_end(Trunk::Process, Some(endpoint.waker()));
-    let mut events = Vec::new();
+    let mut partners = Partners::new(launcher.shared.identity, launcher.shared.lineages.clone());
+    let (mut events, mut tidings, mut last_occasion) = (Vec::new(), Vec::new(), None);
     while !launcher.shared.shutdown.has_ended() {
         for event in events.drain(..) {
             match event {
                 Event::Frame(from, frame) => match borsh::from_slice(&frame) {
-                    Ok(pulse) => shared.lookout.lock().receive(from, pulse, shared.started.elapsed()),
+                    Ok(Frame::Pulse(pulse)) => shared.lookout.lock().receive(from, pulse, shared.started.elapsed()),
+                    Ok(Frame::Tidings(news)) => tidings.extend(Some(from).zip(partners.receive(launcher, from, news))),
                     Err(_) => _ = launcher.shared.metrics.totals.peer_messages_malformed.inc(),
                 },
                 Event::Down(peer) => shared.lookout.lock().peer_down(peer),
@@ -57,10 +72,16 @@ pub(crate) fn run<H: Hook>(launcher: &Launcher<H>, mut endpoint: Endpoint) -> Re
             lookout.tick(read_clocks(shared.started));
             (lookout.errands(), lookout.deadline())
         };
+        // Validators that have handed over may be stopped within a pulse.
+        let occasion = (due, launcher.shared.lineages.version());
+        if last_occasion.replace(occasion) != Some(occasion) {
+            tidings.extend(partners.calls(launcher, shared.started.elapsed()));
+        }
         contacts.apply(&mut endpoint);
-        for (peer, pulse) in pulses {
+        let pulses = pulses.into_iter().map(|(peer, pulse)| (peer, Frame::Pulse(pulse)));
+        for (peer, frame) in pulses.chain(tidings.drain(..).map(|(peer, news)| (peer, Frame::Tidings(news)))) {
             if !endpoint.is_backlogged(&peer) {
-                endpoint.send(peer, encode(&pulse).into());
+                endpoint.send(peer, encode(&frame).into());
             }
         }
         turns.into_iter().filter_map(|partition| launcher.bell(partition)).for_each(|bell| bell.ring());

@@ -18,6 +18,7 @@ use crate::label::Age;
 use crate::launcher::Launcher;
 use crate::lookout::{self, SharedLookout};
 use crate::metrics::Metrics;
+use crate::partners::open_lineages;
 use crate::pool::Pools;
 use crate::sides::Sides;
 use crate::worker::{self, Porch};
@@ -162,8 +163,8 @@ impl<R: Send + 'static> Node<R> {
             grow,
             follow: Default::default(),
             consented: Default::default(),
-            lineages: Default::default(),
             begun: Default::default(),
+            lineages: open_lineages(data.path(), &shutdown)?,
             identity,
             metrics,
             connected,

@@ -26,9 +26,10 @@ impl NewestSets {
     fn exchange(&self, known: &Sets, lineages: &Lineages) -> Vec<Arc<ValidatorSet>> {
         let (mut sets, mut newer) = (self.sets.lock(), Vec::new());
         for own in known.ledgers().iter().map(|&ledger| known.latest(ledger)) {
+            // An opening, or handovers that the partition has missed, are to be had from the ledger's present validators.
+            let present = known.partition().is_opened().then(|| lineages.latest(known.network(), own.id.ledger));
+            newer.extend(present.filter(|present| own.id.is_unknown() || present.id > own.id));
             if own.id.is_unknown() {
-                // Its opening is to be had from the ledger's present validators.
-                newer.push(lineages.latest(known.network(), own.id.ledger));
                 newer.extend(sets.get(&own.id.ledger).cloned());
                 continue;
             }
@@ -47,7 +48,7 @@ impl NewestSets {
 pub(crate) struct Peers {
     seeds: Vec<Seed>,
     sets: Vec<SetId>,
-    /// The version of [`NewestSets`] that was last looked at.
+    /// The sum of the versions of [`NewestSets`] and of the lineages, when they were last looked at.
     version: u64,
     contacts: Contacts,
     lineages: Lineages,
@@ -67,7 +68,7 @@ impl Peers {
             self.arrivals_due = replica.now().monotonic + ARRIVALS_INTERVAL;
             replica.set_arriving(links.arriving());
         }
-        let (sets, version) = (replica.sets(), newest.version.load(Relaxed));
+        let (sets, version) = (replica.sets(), newest.version.load(Relaxed) + self.lineages.version());
         let changed = !sets.ledgers().iter().map(|&ledger| sets.latest(ledger).id).eq(self.sets.iter().copied());
         if !changed && version == self.version {
             return false;

@@ -23,6 +23,8 @@ pub(crate) struct Pools {
     pub fetchers: Pool,
     /// Checking and removing files.
     pub chores: Pool,
+    /// Verifying partners' handovers, of which a faulty one can make any number.
+    pub partners: Pool,
 }
 
 impl Pools {
@@ -36,11 +38,12 @@ impl Pools {
             openers: pool("opener", 16),
             fetchers: pool("handovers", 8),
             chores: pool("chores", 8),
+            partners: pool("partners", 1),
         }
     }
 
     pub fn wait(&self) {
-        for Pool(pool) in [&self.openers, &self.fetchers, &self.urgent, &self.chores] {
+        for Pool(pool) in [&self.openers, &self.fetchers, &self.urgent, &self.chores, &self.partners] {
             pool.is_done.wait_while(&mut pool.state.lock(), |state| state.unfinished > 0);
         }
     }

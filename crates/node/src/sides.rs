@@ -1,7 +1,7 @@
 //! The opened partitions that a process runs, and what an empty log means in each.
 //!
-//! A validator or an archive learns them from its own ledgers' base chains, after each start anew, and never from a peer.
-//! Only the commands of a recovery add any that a base chain has lost.
+//! A validator or an archive learns them from its own ledgers' base chains, after each start anew. A recovery adds those that a
+//! base chain has lost, and [`Births`] those of a ledger that the validator has left.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,14 +10,14 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use chimera_consensus::{Now, Standing};
-use chimera_types::{Application, LedgerId, PartitionId, SetId};
+use chimera_types::{Application, Identity, LedgerId, PartitionId, SetId};
 
 use crate::births::Births;
 use crate::files::{self, Existing, PRIVATE, Stored};
 use crate::launcher::{Birth, Launcher};
-use crate::{Hook, Replica};
+use crate::{Hook, Replica, partners_of};
 
-const BIRTHS: &str = "births";
+pub(crate) const BIRTHS: &str = "births";
 
 #[derive(Default)]
 pub(crate) struct Sides {
@@ -29,6 +29,8 @@ pub(crate) struct Sides {
     passed_over: BTreeMap<(PartitionId, SetId), (Standing, Birth)>,
     /// That of each base chain's list when it was last read.
     versions: BTreeMap<LedgerId, u64>,
+    /// The latest set of each of a validator's base chains, and whom that allows.
+    pub partners: BTreeMap<LedgerId, (SetId, BTreeSet<LedgerId>)>,
     births: Births,
     /// A task is writing the births, and whether they have changed since it took them.
     is_storing: bool,
@@ -122,15 +124,39 @@ impl<H: Hook> Launcher<H> {
                 }
             }
         }
-        let mut left_behind = self.sides.lock().births.left_behind(ledger, base);
-        left_behind.retain(|&side| !self.sides.lock().wants(side) && self.shared.duties().may_open(side));
-        for partition in left_behind {
-            self.sides.lock().wanted.entry(partition).or_default();
-            self.start(partition, Birth::Unknown)?;
-            self.open_door(partition);
+        if self.validates() {
+            let news = (base.sets().latest(ledger).id, partners_of(ledger, base));
+            if self.sides.lock().partners.insert(ledger, news.clone()) != Some(news) {
+                self.lookout.wake();
+            }
+        }
+        if self.sides.lock().births.note_sets(&self.shared.identity, ledger, base.sets()) {
+            let running = Vec::from_iter(self.sides.lock().wanted.keys().copied());
+            running.into_iter().filter_map(|side| self.bell(side)).for_each(|bell| bell.ring());
+            let left_behind = self.sides.lock().births.left_behind();
+            left_behind.into_iter().try_for_each(|side| self.start_left_side(side))?;
         }
         if self.validates() && self.sides.lock().births.note_base_chain(ledger, base) {
             self.store_births();
+        }
+        Ok(())
+    }
+
+    /// A peer has sent a frame for a partition that isn't running.
+    pub fn knock(self: &Arc<Self>, peer: Identity, partition: PartitionId) {
+        let is_needed = self.sides.lock().births.on_knock(peer, partition);
+        if is_needed && let Err(error) = self.start_left_side(partition) {
+            tracing::warn!("{error:#}");
+        }
+        self.wake(partition);
+    }
+
+    fn start_left_side(self: &Arc<Self>, partition: PartitionId) -> Result<()> {
+        let mut sides = self.sides.lock();
+        if !sides.wants(partition) && self.shared.duties().may_open(partition) {
+            sides.wanted.entry(partition).or_default();
+            self.start(partition, if sides.births.has_logged(partition) { Birth::Unknown } else { Birth::Unvoted })?;
+            self.open_door(partition);
         }
         Ok(())
     }
@@ -179,6 +205,8 @@ impl<H: Hook> Launcher<H> {
     /// Begins a replica's own sides. Returns whether all could.
     pub fn begin_sides(&self, replica: &mut Replica, now: Now) -> bool {
         let own = self.sides.lock().wanted.get(&replica.sets().partition()).cloned().unwrap_or_default();
-        own.into_iter().filter(|&(set, standing)| !replica.begin_side(set, standing, now)).count() == 0
+        let have_begun =
+            own.into_iter().filter(|&(set, standing)| !replica.begin_side(set, standing, now)).count() == 0;
+        self.sides.lock().births.begin_left_sides(replica, now) && have_begun
     }
 }

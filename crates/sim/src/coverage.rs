@@ -210,6 +210,8 @@ paths! {
     BegunAsLost,
     /// A validator lost one side's folder, and nothing else.
     FolderRemoved,
+    /// One that had left a ledger started a side because its former fellows were running it.
+    Summoned,
     /// A ledger left a partner, or allowed it again. This and the next two take a seed in which one does.
     ConsentChanged,
     /// It left one that was dark or Byzantine, and its units came home.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chimera_consensus::{Errands, Pulse};
+use chimera_consensus::{Errands, Herald, Pulse, Tidings};
 use chimera_types::Identity;
 
 use crate::Path;
@@ -11,6 +11,7 @@ use crate::world::{Event, Micros, Seat, World};
 
 pub enum Sight {
     Pulse(Identity, Pulse),
+    Tidings(Identity, Tidings),
     PeerDown(Identity),
     Timer,
 }
@@ -31,10 +32,23 @@ impl World {
                 return self.schedule_sight(self.processes[id].paused_until, id, sight);
             }
             Sight::Pulse(from, pulse) => process.lookout.receive(from, pulse, now),
+            Sight::Tidings(_, Tidings::Handovers(page)) => {
+                Herald::verify(&process.sides.lineages, &self.network, &page)
+            }
+            Sight::Tidings(from, tidings) => {
+                if let Some(answer) =
+                    process.sides.herald.as_mut().and_then(|it| it.receive(&self.network, from, &tidings))
+                {
+                    self.send_to_lookout(id, from, |me| Sight::Tidings(me, answer));
+                }
+            }
             Sight::PeerDown(peer) => process.lookout.peer_down(peer),
             Sight::Timer => {
                 process.lookout.tick(process.now(self.now));
                 let next = process.lookout.deadline().as_micros() as Micros;
+                for (card, call) in process.sides.herald.as_mut().map_or(Vec::new(), |it| it.tick(&self.network, now)) {
+                    self.send_to_lookout(id, card.identity, |me| Sight::Tidings(me, call));
+                }
                 self.schedule_sight(next, id, Sight::Timer);
             }
         }
@@ -53,7 +67,7 @@ impl World {
 
     fn run_errands(&mut self, process: ProcessId) {
         let Errands { pulses, turns } = self.processes[process].lookout.errands();
-        pulses.into_iter().for_each(|(peer, pulse)| self.send_pulse(process, peer, pulse));
+        pulses.into_iter().for_each(|(peer, pulse)| self.send_to_lookout(process, peer, |me| Sight::Pulse(me, pulse)));
         for seat in turns.into_iter().map(|partition| Seat { process, partition }) {
             if self.replica(seat).is_some() {
                 self.wake(seat, self.now);

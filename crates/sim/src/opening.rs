@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chimera_consensus::Standing;
-use chimera_node::Births;
+use chimera_consensus::{Herald, Standing};
+use chimera_node::{Births, partners_of};
 use chimera_ops::{Ask, Author};
 use chimera_store::{Directory, MemoryDirectory};
 use chimera_types::{Application, Draft, Entry, Kind, LedgerId, Lineages, Network, PartitionId, SetId, Statement};
@@ -27,6 +27,7 @@ const FIRST_DISK: &str = "first";
 pub struct Sides {
     pub births: Births,
     pub lineages: Lineages,
+    pub herald: Option<Herald>,
     /// With the standing of each that has yet to begin.
     seen: BTreeMap<(LedgerId, PartitionId), Option<Standing>>,
     /// Those that were open when the process started.
@@ -157,6 +158,7 @@ impl World {
         if opened.is_empty() {
             return Ok(());
         }
+        self.demand("partners know each other's validators", World::partners_are_known)?;
         self.openings.shy = None;
         std::mem::take(&mut self.openings.unstocked).into_iter().for_each(|(of, side)| self.order_stock_in(of, side));
         self.rage(3 * SECOND)?;
@@ -178,10 +180,26 @@ impl World {
         Ok(())
     }
 
+    /// Also those that share no partition yet, as with a shy ledger.
+    fn partners_are_known(&self) -> Verdict {
+        let sound = || self.cast.ledgers().filter(|&ledger| self.cast.is_sound(ledger));
+        let seats = sound().flat_map(|ledger| self.witnesses(self.network.base_chain(ledger), ledger));
+        for process in seats.map(|seat| &self.processes[seat.process]).filter(|process| process.validator.is_some()) {
+            for ledger in sound() {
+                let known = process.sides.lineages.latest(&self.network, ledger).id;
+                ensure!(known == self.chains.latest_set(ledger).id, "{} knows only {known:?}", process.name);
+            }
+        }
+        Ok(())
+    }
+
     pub fn recall_births(&mut self, id: ProcessId) {
         let process = &mut self.processes[id];
         let Some(disk) = process.disks.last().filter(|_| opens_sides(&self.network)) else { return };
         process.sides.births = Births::open(disk.read(BIRTHS).ok().as_deref(), disk.read(FIRST_DISK).is_ok());
+        let store = &process.partners_handovers;
+        process.sides.lineages = Lineages::with_store(store.clone(), store.newest());
+        process.sides.herald = Some(Herald::new(process.secret.identity(), process.sides.lineages.clone()));
         process.sides.older = self.openings.open.clone();
     }
 
@@ -221,17 +239,25 @@ impl World {
                 self.begin_side(seat, SetId { ledger, epoch }, standing)?;
             }
         }
-        let process = &self.processes[base.process];
-        for partition in process.sides.births.left_behind(ledger, &process.hosts[&base.partition].replica) {
-            let seat = Seat { partition, ..base };
-            if self.replica(seat).is_none() {
-                self.open(seat)?;
-                self.wake(seat, self.now);
-            }
+        let process = &mut self.processes[base.process];
+        let (births, sets) = (&mut process.sides.births, process.hosts[&base.partition].replica.sets());
+        if births.note_sets(&process.secret.identity(), ledger, sets) {
+            births.left_behind().into_iter().try_for_each(|partition| self.open_side(Seat { partition, ..base }))?;
         }
         let process = &mut self.processes[base.process];
+        if let Some(herald) = &mut process.sides.herald {
+            herald.set_partners(ledger, partners_of(ledger, &process.hosts[&base.partition].replica));
+        }
         if process.sides.births.note_base_chain(ledger, &process.hosts[&base.partition].replica) {
             self.store_births(base.process);
+        }
+        Ok(())
+    }
+
+    fn open_side(&mut self, seat: Seat) -> Verdict {
+        if self.replica(seat).is_none() {
+            self.open(seat)?;
+            self.wake(seat, self.now);
         }
         Ok(())
     }
@@ -243,10 +269,7 @@ impl World {
                 self.coverage.reach(Path::OpenedAfterHandover);
             }
         }
-        if self.replica(seat).is_none() {
-            self.open(seat)?;
-            self.wake(seat, self.now);
-        }
+        self.open_side(seat)?;
         // One that was running at the opening hasn't restarted. It only lags, as any replica may.
         if standing == Standing::Ready
             && !self.processes[seat.process].sides.older.contains(&(set.ledger, seat.partition))
@@ -287,9 +310,16 @@ impl World {
     }
 
     /// A node keeps frames for a while, in case its base chain is about to open their partition.
-    pub fn keep_early(&mut self, seat: Seat, input: Input) {
+    pub fn keep_early(&mut self, seat: Seat, input: Input) -> Verdict {
+        if matches!(input, Input::Message(peer, _) if self.processes[seat.process].sides.births.on_knock(peer, seat.partition))
+        {
+            self.schedule_input(self.now, seat, input);
+            self.coverage.reach(Path::Summoned);
+            return self.open_side(seat);
+        }
         let (early, now) = (&mut self.processes[seat.process].sides.early, self.now);
         early.retain(|(_, (since, _))| now < since + EARLY_WAIT);
         early.push((seat, (now, input)));
+        Ok(())
     }
 }

@@ -38,6 +38,7 @@ pub struct Process {
     pub disks: Vec<MemoryDirectory>,
     /// No fault touches these, since it is the node that repairs them.
     pub handovers: Vec<Arc<MemoryHandovers>>,
+    pub partners_handovers: Arc<MemoryHandovers>,
     /// The ledgers that it has joined since the genesis. This is on disk too.
     pub joined: BTreeSet<LedgerId>,
     pub sides: Sides,
@@ -100,6 +101,7 @@ impl Process {
             camp: dice.percent(50),
             disks: new_disks(&cast.network, validator.is_some()),
             handovers: slots(&cast.network).map(|_| Arc::default()).collect(),
+            partners_handovers: Arc::default(),
             joined: BTreeSet::new(),
             sides: Sides::default(),
             tampered: false,

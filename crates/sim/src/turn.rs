@@ -15,8 +15,7 @@ impl World {
     pub fn take_input(&mut self, seat: Seat, input: Input) -> Verdict {
         if self.replica(seat).is_none() {
             if seat.partition.is_opened() {
-                self.keep_early(seat, input);
-                return Ok(());
+                return self.keep_early(seat, input);
             }
             self.open(seat)?;
         }
@@ -63,7 +62,9 @@ impl World {
     pub fn turn(&mut self, seat: Seat) -> Verdict {
         self.scrub(seat);
         let now = self.processes[seat.process].now(self.now);
-        let replica = &mut self.host(seat).replica;
+        let process = &mut self.processes[seat.process];
+        let replica = &mut process.hosts.get_mut(&seat.partition).expect("the seat is running").replica;
+        process.sides.births.begin_left_sides(replica, now);
         replica.tick(now);
         for output in replica.outputs() {
             self.trace_output(seat, &output);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use chimera_consensus::{Message, Pulse};
+use chimera_consensus::Message;
 use chimera_types::{Hash, Identity, Kind, PartitionId};
 
 use crate::lookouts::Sight;
@@ -136,7 +136,7 @@ impl World {
     }
 
     /// Pulses have connections of their own, so they get through when only some traffic is harmed.
-    pub fn send_pulse(&mut self, from: ProcessId, peer: Identity, pulse: Pulse) {
+    pub fn send_to_lookout(&mut self, from: ProcessId, peer: Identity, sight: impl FnOnce(Identity) -> Sight) {
         let Some(to) = self.reached(from, &peer) else { return };
         let (mut at, mut is_refused) = (self.now + self.one_way(from, to), !self.processes[to].up);
         for trouble in self.wire.troubles.iter().filter(|trouble| trouble.traffic == Traffic::All) {
@@ -150,7 +150,7 @@ impl World {
         }
         match is_refused {
             true => self.schedule_sight(at + self.one_way(to, from), from, Sight::PeerDown(peer)),
-            false => self.schedule_sight(at, to, Sight::Pulse(self.processes[from].secret.identity(), pulse)),
+            false => self.schedule_sight(at, to, sight(self.processes[from].secret.identity())),
         }
     }
 

@@ -4,22 +4,47 @@
 //! has followed the ledger's base chain that far knows who must sign its opening.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::{Handover, LedgerId, Network, ProofError, SetId, Sets, ValidatorSet};
+use crate::{Handover, HandoverStore, LedgerId, Network, ProofError, SetId, Sets, Step, ValidatorSet};
+
+/// Of each ledger whose handovers are in a store.
+const IN_MEMORY_MAX: usize = 4;
 
 /// Clones share what they learn.
 #[derive(Debug, Clone, Default)]
-pub struct Lineages(Arc<Mutex<BTreeMap<LedgerId, Arc<Sets>>>>);
+pub struct Lineages {
+    known: Arc<Mutex<BTreeMap<LedgerId, Arc<Sets>>>>,
+    version: Arc<AtomicU64>,
+    store: Option<Arc<dyn HandoverStore>>,
+    /// Each ledger's last step in the store, when that was opened.
+    newest: Arc<[Step]>,
+}
 
 impl Lineages {
+    /// The store keeps the handovers of those ledgers whose base chains the process doesn't run.
+    pub fn with_store(store: Arc<dyn HandoverStore>, newest: Vec<Step>) -> Lineages {
+        Lineages { store: Some(store), newest: newest.into(), ..Lineages::default() }
+    }
+
+    /// It changes whenever a later set of some ledger becomes known.
+    pub fn version(&self) -> u64 {
+        self.version.load(Ordering::Acquire)
+    }
+
     fn lock(&self) -> MutexGuard<'_, BTreeMap<LedgerId, Arc<Sets>>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// The sets of a ledger's base chain, as far as they are known.
     pub fn of(&self, network: &Arc<Network>, ledger: LedgerId) -> Arc<Sets> {
-        let first = || Arc::new(Sets::new(network.clone(), network.base_chain(ledger)));
+        let first = || {
+            let sets = Sets::new(network.clone(), network.base_chain(ledger));
+            let mut sets = self.store.iter().fold(sets, |sets, store| sets.with_store(store.clone(), IN_MEMORY_MAX));
+            sets.skip_to(&self.newest);
+            Arc::new(sets)
+        };
         self.lock().entry(ledger).or_insert_with(first).clone()
     }
 
@@ -35,8 +60,10 @@ impl Lineages {
     pub fn note(&self, sets: &Sets) {
         let &[ledger] = sets.ledgers() else { return };
         let mut all = self.lock();
-        if all.get(&ledger).is_none_or(|known| known.latest(ledger).id <= sets.latest(ledger).id) {
+        let (known, latest) = (all.get(&ledger).map(|known| known.latest(ledger).id), Some(sets.latest(ledger).id));
+        if known <= latest {
             all.insert(ledger, Arc::new(sets.clone()));
+            self.version.fetch_add((known < latest).into(), Ordering::Release);
         }
     }
 

@@ -210,7 +210,7 @@ impl<H: Hook> Common<H> {
                 return links.reset(id, peer);
             }
             self.parked.push_back(Parked { partition: id, event, is_known, until });
-            return self.worker.launcher.wake(id);
+            return self.worker.launcher.knock(peer, id);
         }
         if is_frame {
             self.worker.tools.links.note_talk(id, peer);
