@@ -324,6 +324,18 @@ fn check_judges_each_option_as_a_booking_is_judged() {
         assert_eq!((&judged["reason"], &booked["reason"]), (&reason, &reason), "{option}");
         assert_eq!(judged["available"], booked["status"] == "committed", "{option}: {booked}");
     }
+    // A rival takes the last unit in a partition that this account has never used.
+    order(json!({"op": "stock", "partition": "hotel", "pool": "last", "units": "0"}));
+    order(json!({"op": "set_rules", "pools": ["last"], "rules": {"shared": true}}));
+    let (rival, mut theirs) = (net.manifest().other_gateways[0].clone(), bundle("theirs", "bus+hotel"));
+    theirs["legs"][1]["pools"] = json!(["last"]);
+    let mut last = json!({"op": "check", "options": [theirs["legs"][1]]});
+    let token = send(&net, &rival, rival.token.as_ref().unwrap(), theirs)["token"].take();
+    assert_eq!(ask(&net, 0, last.clone())["passed_over"], json!(["bus+hotel"]));
+    last["after"] = json!([token]);
+    let sure = ask(&net, 0, last);
+    assert!(sure["options"][0]["reason"] == "sold_out" && sure["passed_over"].is_null(), "{sure}");
+
     let listed = net.run("available hotel:there or hotel:mon hotel:tue bus:seats", &[]).ok().out;
     assert_eq!(
         Vec::from_iter(listed.lines().skip(1).map(|line| line.ends_with("yes"))),

@@ -44,17 +44,21 @@ pub async fn judge(span: &Span, check: &Check) -> Answered {
     let looks = Vec::from_iter(groups.map(|(site, group)| look(span, site, group)));
     let all = try_join_all(looks).await?;
     let mut options = BTreeMap::new();
+    let mut unread = BTreeSet::from_iter(all.iter().flat_map(|findings| findings.silent.iter().copied()));
     for findings in &all {
         let bar = all.iter().filter(|other| other.home == findings.home).find_map(Findings::bar);
         for ((at, bundle), rule) in findings.options.iter().zip(&findings.broken_rules) {
-            options.insert(*at, findings.judge(bundle, bar, *rule));
+            let verdict = findings.judge(bundle, bar, *rule);
+            if matches!(verdict.reason, Some(Reason::SoldOut | Reason::UnitUnavailable)) {
+                unread.extend(findings.unseen(bundle));
+            }
+            options.insert(*at, verdict);
         }
     }
     let homes = BTreeMap::from_iter(
         all.iter().filter_map(|one| Some(((one.base, one.home), one.stocks.get(&one.home)?.token.as_ref()?))),
     );
-    let silent = BTreeSet::from_iter(all.iter().flat_map(|findings| findings.silent.iter().copied()));
-    Ok(Outcome { options: Some(options.into_values().collect()), ..span.outcome(homes.into_values(), silent) })
+    Ok(Outcome { options: Some(options.into_values().collect()), ..span.outcome(homes.into_values(), unread) })
 }
 
 /// By ledger, and the partition in which they would be booked.
@@ -105,7 +109,9 @@ async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group
         return Err(errors::solo().into());
     }
     let mut others = stock.holders.clone();
-    others.extend((home != base && (is_in_use || span.cites(home))).then_some(home));
+    others.extend(is_in_use.then_some(home));
+    others.extend(span.cited().filter(|&cited| span.network.ledgers_of(cited).contains(&ledger)));
+    others.remove(&base);
     let is_needed = |partition| partition == home || span.cites(partition);
     let wait_max = |partition| if is_needed(partition) { Duration::MAX } else { PART_WAIT_MAX };
     let looks = Vec::from_iter(others.iter().map(|&other| site(other).stock(span, &pools, wait_max(other))));
@@ -126,6 +132,12 @@ impl Findings {
     fn bar(&self) -> Option<Reason> {
         let is_suspended = self.stocks[&self.base].standing.as_ref().is_some_and(|own| own.suspended);
         is_suspended.then_some(Reason::AccountSuspended).or_else(|| self.stocks.get(&self.home)?.bar)
+    }
+
+    /// The partitions that weren't read, and from which a booking could recall units.
+    fn unseen(&self, bundle: &Bundle) -> impl Iterator<Item = PartitionId> {
+        let holders = digests(bundle).filter_map(|pool| self.stocks[&self.base].unseen.get(pool));
+        holders.flatten().copied().filter(|holder| !self.stocks.contains_key(holder))
     }
 
     /// The units of a pool that a booking could take or pull.

@@ -1,6 +1,6 @@
 //! One feed of all of a party's partitions. They have no common order, so its cursor has a position in each.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chimera_admission::{FOLLOWER_WORK, Permit};
@@ -29,7 +29,7 @@ struct Page {
     changes: Vec<Change>,
     moves: Vec<Movement>,
     /// Of the partitions that those are from.
-    tokens: Vec<Token>,
+    tokens: BTreeMap<PartitionId, Token>,
     pruned_ms: Option<u64>,
     /// These have more than it has taken.
     unfinished: BTreeSet<PartitionId>,
@@ -80,7 +80,7 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
         next: Some(scope.cursor(page.cursors)),
         more: Some(!page.unfinished.is_empty()),
         pruned_ms: page.pruned_ms,
-        ..span.outcome(page.tokens.iter().rev(), records.silent.into_keys().chain(former))
+        ..span.outcome(page.tokens.values(), records.silent.into_keys().chain(former))
     })
 }
 
@@ -138,7 +138,7 @@ impl Page {
             let Some((_, position)) = next.as_deref().and_then(CursorScope::split).filter(|_| fits) else { continue };
             self.cursors.0.insert(partition, position.parse()?);
             self.pruned_ms = self.pruned_ms.max(pruned_ms);
-            self.tokens.extend(token.filter(|_| !is_empty));
+            self.tokens.extend(token.filter(|_| !is_empty).map(|token| (partition, token)));
             let name = || Some(span.name(partition));
             self.changes.extend(changes.into_iter().map(|change| Change { partition: name(), ..change }));
             self.moves.extend(moves.into_iter().map(|movement| Movement { partition: name(), ..movement }));

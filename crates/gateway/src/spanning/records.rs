@@ -47,9 +47,12 @@ impl<'a> Records<'a> {
                     || shared.runs(partition)
             }
         };
-        let cited =
-            self.span.places.iter().map(|place| place.partition).filter(|&id| network.knows(id) && self.span.cites(id));
-        network.partitions().chain(shared.sides.of_party(self.operator)).chain(cited).filter(is_own).collect()
+        network
+            .partitions()
+            .chain(shared.sides.of_party(self.operator))
+            .chain(self.span.cited())
+            .filter(is_own)
+            .collect()
     }
 
     pub fn has_heard(&self, partition: PartitionId) -> bool {

@@ -22,7 +22,7 @@ pub const PART_WAIT_MAX: Duration = Duration::from_secs(3);
 pub struct Span {
     pub request: Request,
     /// Those that the request's `after` names.
-    pub places: Places,
+    places: Places,
     pub network: Arc<Network>,
     pub router: Arc<Router>,
     pub deadline: Instant,
@@ -72,7 +72,15 @@ impl Span {
         self.request.consistency.unwrap_or_default()
     }
 
-    /// Whether the answer must include some block of the partition.
+    /// The partitions of which the answer must include some block.
+    pub fn cited(&self) -> impl Iterator<Item = PartitionId> {
+        self.places
+            .iter()
+            .filter(|place| place.height > 0)
+            .map(|place| place.partition)
+            .filter(|&id| self.network.knows(id))
+    }
+
     pub fn cites(&self, partition: PartitionId) -> bool {
         self.places.iter().any(|place| place.partition == partition && place.height > 0)
     }
@@ -116,14 +124,14 @@ impl Span {
         }
     }
 
-    /// An answer that says nothing yet but where it is from, as far as one token can, and which partitions it lacks.
+    /// An answer that says nothing yet but where it is from, and which partitions it lacks.
     pub fn outcome<'a>(
         &self,
         tokens: impl IntoIterator<Item = &'a Token>,
         passed_over: impl IntoIterator<Item = PartitionId>,
     ) -> Outcome {
         let places = tokens.into_iter().flat_map(|token| token.claimed_places(&self.network));
-        let places = Vec::from_iter(places.take(Token::PLACES_MAX));
+        let places = Vec::from_iter(places);
         let token = (!places.is_empty()).then(|| Token::new(&self.network, places));
         let passed_over = passed_over.into_iter().map(|partition| self.name(partition)).collect();
         Outcome { status: Status::Ok, token, passed_over, ..Outcome::default() }

@@ -28,6 +28,8 @@ pub struct Stock {
     pub bar: Option<Reason>,
     /// On a base chain: the other partitions whose units or bookings bear on a booking in `home`, and that the node can see.
     pub holders: BTreeSet<PartitionId>,
+    /// On a base chain: the holders of each shared pool that the node doesn't follow.
+    pub unseen: BTreeMap<PoolDigest, Vec<PartitionId>>,
     pub token: Option<Token>,
 }
 
@@ -76,17 +78,22 @@ impl Site {
         let (app, ledger) = (view.replica.app(), self.ledger);
         let known = pools.keys().filter(|digest| app.pool_number(ledger, digest).is_some());
         let pools = BTreeMap::from_iter(known.map(|digest| (*digest, app.read_pool_by_digest(at, ledger, digest))));
-        let mut holders = BTreeSet::new();
+        let (mut holders, mut unseen) = (BTreeSet::new(), BTreeMap::new());
         for (digest, PoolView { rules, .. }) in pools.iter().filter(|_| view.ledgers().len() == 1) {
             let bears = |&holder: &_| holder == self.home || rules.shared || rules.max_per_account.is_some();
-            holders.extend(app.holders(ledger, digest).into_iter().filter(bears));
+            let all = app.holders(ledger, digest);
+            holders.extend(all.iter().copied().filter(bears));
+            unseen.extend(rules.shared.then_some((*digest, all)));
         }
         holders.retain(|&holder| match holder.is_opened() {
             true => view.network.knows(holder) && view.reaches_holder(ledger, holder),
             false => !view.shared.health.is_turned_away_from(holder),
         });
+        unseen
+            .values_mut()
+            .for_each(|all| all.retain(|one| one.is_opened() && view.network.knows(*one) && !holders.contains(one)));
         let standing = view.shared.authority.account.as_ref().and_then(|name| app.read_account_in(state, ledger, name));
-        Stock { pools, holders, standing, bar: app.bar(app.lacks_overlap()), ..Stock::default() }
+        Stock { pools, holders, unseen, standing, bar: app.bar(app.lacks_overlap()), ..Stock::default() }
     }
 
     /// Goes through the account's bookings on these pools, a page at a time.
