@@ -86,7 +86,7 @@ impl Supervisor {
         for gateway in &gateways {
             self.wait_for(gateway, deadline, &bar).await?;
         }
-        self.learn_sets(base_chain_sets(&Connection::to_localnet(&self.manifest)?.client).await);
+        self.learn_sets(base_chain_sets(&Connection::to_localnet(&self.manifest)?.client, true).await);
         for validator in &validators {
             if !self.weights_of(&validator.name).is_empty() {
                 self.wait_for(validator, deadline, &bar).await?;
@@ -288,11 +288,10 @@ fn url(member: &Member) -> String {
     format!("http://{}", member.api)
 }
 
-/// The newest set of each ledger that the gateway answers for. Unlike a status, this asks no validator.
-async fn base_chain_sets(gateway: &Client) -> Vec<Arc<ValidatorSet>> {
+/// The newest set of each ledger that the gateway answers for. Unless the client `is_new`, this asks no validator.
+async fn base_chain_sets(gateway: &Client, is_new: bool) -> Vec<Arc<ValidatorSet>> {
     gateway.fetch_directory().await.ok();
     // The gateway is the supervisor's own, and verifying a long history again would hold up a start.
-    let is_new = gateway.verifier().checkpoint().partitions.values().all(Vec::is_empty);
     if is_new && let Ok(checkpoint) = gateway.get("/v1/checkpoint").await {
         gateway.verifier().trust(&checkpoint).ok();
     }
@@ -305,12 +304,12 @@ async fn base_chain_sets(gateway: &Client) -> Vec<Arc<ValidatorSet>> {
 
 /// Anyone with an operator's token can change the validators, so the supervisor asks each gateway in turn.
 async fn follow_sets(gateways: Vec<Client>, genesis: std::path::PathBuf, seen: mpsc::Sender<Vec<Arc<ValidatorSet>>>) {
-    for gateway in gateways.iter().cycle() {
+    for (turn, gateway) in gateways.iter().cycle().enumerate() {
         tokio::time::sleep(SETS_POLL_INTERVAL).await;
         for charter in chimera_node::read_charters(&chimera_node::charters_path(&genesis)).unwrap_or_default() {
             gateway.verifier().accept(Arc::unwrap_or_clone(charter)).ok();
         }
-        if seen.send(base_chain_sets(gateway).await).await.is_err() {
+        if seen.send(base_chain_sets(gateway, turn < gateways.len()).await).await.is_err() {
             return;
         }
     }

@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 
 use super::api::Api;
 use super::caller::{Caller, Failure};
-use super::status::gather;
+use super::status::gather_calling;
 use crate::errors;
 use crate::status::{LedgerStatus, Status};
 
@@ -158,7 +158,8 @@ pub async fn get_step(
 ))]
 pub async fn get_checkpoint(State(api): State<Arc<Api>>, _: Caller) -> Result<Json<Checkpoint>, Failure> {
     // The status leaves out the approvals of what is installed, so the network must be no older.
-    let (status, network) = (gather(&api.router).await, api.router.shared().network());
+    let status = gather_calling(&api.router, |partition| !partition.is_opened()).await;
+    let network = api.router.shared().network();
     let directory = horizon(&network, &status);
     let mut checkpoint = Checkpoint { network: network.id(), partitions: Default::default(), directory };
     for partition in listed(&api) {
