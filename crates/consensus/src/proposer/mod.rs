@@ -406,6 +406,9 @@ impl Proposer {
         self.leads.iter().all(|(ballot, lead)| {
             // Otherwise half of a lone booking's messages would be heartbeats.
             let busy_for = self.woke_at.map_or(BUSY_FOR, |at| lead.built_at.saturating_sub(at).min(BUSY_FOR));
+            // A process may be in hundreds of these that have a block every second or two.
+            let is_sparse = cx.config.partition.is_opened() && lead.usual_lull >= TAIL_DELAY;
+            let busy_for = busy_for * u32::from(!is_sparse);
             lead.last.is_some_and(|last| last.height <= decided(ballot)) && cx.now.monotonic >= lead.built_at + busy_for
         })
     }
