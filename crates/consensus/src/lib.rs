@@ -51,6 +51,7 @@ mod gossip;
 mod herald;
 mod leaps;
 mod lines;
+mod lobby;
 mod lookout;
 mod membership;
 mod mempool;

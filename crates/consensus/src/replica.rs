@@ -84,6 +84,7 @@ pub struct Replica<A, D> {
     gossip: Gossip,
     mempool: Mempool,
     offers: Offers,
+    lobby: crate::lobby::Lobby,
     openings: Openings,
     overlay: Overlay,
     pacemaker: Pacemaker,
@@ -119,6 +120,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         self.schedule.want_tick_if(!is_known || !message.is_light());
         self.openings.keep_if_early(&self.cx, from, &message);
+        if !is_known && self.cx.config.partition.is_opened() {
+            self.lobby.keep(from, &message, self.cx.now.monotonic);
+        }
         match message {
             Message::Handovers(handovers) => {
                 let lacked_a_side = self.cx.members.lacks_a_side();
@@ -257,6 +261,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         storing!(self).prune();
         storing!(self).review_quota();
         counting!(self).audit_due();
+        self.admit_early_followers();
         replaying!(self).replay_stranded();
         receiving!(self).execute_wanted();
         voting!(self).vote_on_offers(&*self.app);
@@ -641,6 +646,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             gossip: Gossip::default(),
             mempool: Mempool::default(),
             offers: Offers::new(&cx),
+            lobby: Default::default(),
             openings: Openings::default(),
             overlay: Overlay::new(&cx),
             pacemaker: Pacemaker::new(&cx),
