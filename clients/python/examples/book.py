@@ -51,5 +51,22 @@ with Client(genesis, gateways, localnet["token"], charters=charters) as client:
     changed = client.send({"op": "book", "key": change, "replaces": key, "on_revoke": "leg", "legs": legs})
     print("changed:", changed["holds"])
 
+    # The carrier moves its own leg to seat 9.
+    with Client(genesis, gateways, localnet["operator_tokens"][carrier]) as operator:
+        amended = operator.send(
+            {
+                "op": "amend",
+                "key": f"reseat-{key}",
+                "ledger": carrier,
+                "partition": partition,
+                "account": "marketplace",
+                "booking": change,
+                "leg": 0,
+                "to": {"pools": legs[0]["pools"], "units": [9]},
+                "reason": "broken seat",
+            }
+        )
+    print("reseated:", amended["holds"])
+
     cancelled = client.send({"op": "cancel", "key": f"undo-{key}", "partition": partition, "booking": change})
     print("cancelled:", cancelled["effect"])

@@ -126,3 +126,11 @@ def test_an_order_lives_through_a_cancelled_train(tmp_path: Path) -> None:
         moved = only.call("PUT", f"/orders/{RUN}moved", {"train": late, "guests": 2, "replaces": f"{RUN}trip"})
         assert (moved[1]["holds"][1], only.pay("moved")[0]) == (room, 200)
         only.wait_for(trip="replaced", moved="booked")
+        # The strike is over, and the railway itself moves the order back. The service learns that from its feed.
+        booking = {"partition": "hotel+rail", "account": "marketplace", "booking": f"order/{RUN}moved", "leg": 0}
+        supply({"op": "amend", "ledger": "rail", "to": {"pools": [early], "count": 2}, "reason": "it runs"} | booking)
+        deadline = time.monotonic() + 30
+        while (holds := only.call("GET", f"/orders/{RUN}moved")[1]["holds"])[0]["pool"] != early:
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
+        assert holds[1] == room

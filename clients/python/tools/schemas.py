@@ -167,6 +167,8 @@ def main() -> None:
     types["Author"] = {"type": "object", "properties": authors}
     requests = types.pop("Request")["oneOf"]
     operations = {one["properties"]["op"]["enum"][0].title().replace("_", ""): one for one in requests}
+    # Programs already import `Amend`, for a cancel or a confirm.
+    operations["AmendLeg"] = operations.pop("Amend")
     json.dump({"python": python, "typescript": typescript}[sys.argv[1]](types, operations), sys.stdout)
 
 

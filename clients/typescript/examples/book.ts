@@ -48,6 +48,20 @@ const wanted: Leg[] = [
 const changed = await client.send({ op: "book", key: change, replaces: key, on_revoke: "leg", legs: wanted });
 if (changed.status !== "committed") throw new Error(`not changed: ${JSON.stringify(changed)}`);
 
+// The carrier moves its own leg to seat 9.
+const amended = await new Client({ genesis, gateways, token: localnet.operator_tokens[carrier] }).send({
+  op: "amend",
+  key: `reseat-${key}`,
+  ledger: carrier,
+  partition,
+  account: "marketplace",
+  booking: change,
+  leg: 0,
+  to: { pools: [`Wien-Graz/${key}`], units: [9] },
+  reason: "broken seat",
+});
+if (amended.status !== "committed") throw new Error(`not reseated: ${JSON.stringify(amended)}`);
+
 const cancelled = await client.send({ op: "cancel", key: `undo-${key}`, partition, booking: change });
 if (cancelled.status !== "committed") throw new Error(`not cancelled: ${JSON.stringify(cancelled)}`);
 console.log("cancelled:", cancelled.effect);

@@ -19,10 +19,11 @@ pub const FOLLOWER_WORK: u64 = 50;
 
 /// The gates of one party, the account or a ledger, in one partition.
 pub struct Gates {
-    /// The account's new bookings, or all of an operator's writes. A [`crate::Backlog`] sets its room.
+    /// The account's new bookings, or a ledger's own business. A [`crate::Backlog`] sets its room.
     pub writes: Arc<Gate>,
-    /// Only the account uses these two.
+    /// Only the account uses this.
     pub bulky_writes: Arc<Gate>,
+    /// Its other writes, or an operator's joint ones.
     pub settlements: Arc<Gate>,
     /// Anybody's reads of this ledger's pools.
     pub reads: Arc<Gate>,

@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 use rayon::prelude::*;
 
+use crate::amending;
 use crate::expiry::{CLOCK_SLACK_MS, Glimpse};
 use crate::history::{History, Read, View};
 use crate::json::{Booking, Hold, Kind, Outcome, Status};
@@ -158,6 +159,11 @@ pub fn follow(history: &History, writes: &[Write], expiries: &[Glimpse], report:
             stories.fates.of[number] = Fate { fragile_ms, overdue_ms, original, ..stories.fates.of[number] };
         }
     }
+    for (number, write) in writes.iter().enumerate().filter(|(_, write)| write.op.op == Kind::Amend) {
+        let unknown = Fate { fragile_ms: f64::NEG_INFINITY, ..fate(write) };
+        stories.fates.of[number] =
+            write.amends.map_or(unknown, |booking| Fate { original: None, ..stories.fates.of[booking] });
+    }
     stories.fates
 }
 
@@ -217,7 +223,11 @@ impl<'a> Stories<'a> {
             let story = self.story(partition, key);
             story.confirm_doubt_ms = story.confirm_doubt_ms.min(write.sent_ms);
         }
-        let ends = if op.op == Kind::Cancel { &op.booking } else { &op.replaces };
+        let ends = if op.op == Kind::Cancel || (op.op == Kind::Amend && write.takes_units()) {
+            &op.booking
+        } else {
+            &op.replaces
+        };
         if let Some(key) = ends.as_deref().filter(|_| write.is_unresolved || write.may_be_last) {
             let story = self.story(partition, key);
             story.doubt_ms = story.doubt_ms.min(write.sent_ms);
@@ -235,7 +245,7 @@ impl<'a> Stories<'a> {
                 Some(Claim::Ended) if write.is_partial => {}
                 Some(claim) => {
                     self.outlives_no_revocation(partition, key, claim, write.sent_ms, by);
-                    self.hear_state(partition, key, state_in(outcome), by);
+                    self.hear_state(partition, key, state_in(op.op, outcome), by);
                     self.hear(partition, key, claim, by);
                 }
                 None if op.op == Kind::Book || outcome.reason() == "account_suspended" => {}
@@ -347,6 +357,16 @@ impl<'a> Stories<'a> {
         self.fates.sightings.extend(changed_by.map(|write| Sighting { write, line: by.line, done_ms: by.done_ms }));
         if let Some(write) = write.map(|number| &self.writes[number]).filter(|_| claim == Claim::Live) {
             check_holds(read, booking, *ledger, write, self.report);
+            let is_noted = |hold: &Hold| {
+                let shown = booking.legs.iter().find(|note| note.leg == hold.leg).and_then(|note| note.mark.as_deref());
+                amending::notes(self.writes, (write, hold.leg), by.place, read.done_ms).allow(shown)
+            };
+            self.report.require(
+                Promise::TrueReads,
+                write.outcome.is_none() || booking.holds.iter().all(is_noted),
+                by.line,
+                || format!("booking {key:?} is read with other marks than its legs were given"),
+            );
         }
     }
 
@@ -449,9 +469,11 @@ fn was_cancelled(story: &Story, writes: &[Write]) -> bool {
 }
 
 /// The state in which a cancel, a confirm or a swap found the booking that it names, or else nothing.
-fn state_in(outcome: &Outcome) -> &'static str {
+fn state_in(kind: Kind, outcome: &Outcome) -> &'static str {
     match (outcome.effect(), outcome.reason()) {
-        ("confirmed", _) => "held",
+        ("confirmed", _) | (_, "unconfirmed") => "held",
+        (_, "") if kind == Kind::Amend => "booked",
+        (_, "revoked") if outcome.leg.is_some() => "",
         ("already_confirmed", _) => "booked",
         (_, reason @ ("cancelled" | "expired" | "replaced" | "revoked")) => reason,
         (effect, _) => effect.strip_prefix("already_").unwrap_or_default(),
@@ -464,6 +486,8 @@ fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
         (Kind::Cancel, Status::Committed, "released") | (Kind::Confirm | Kind::Book, Status::Committed, _) => {
             Claim::Live
         }
+        (Kind::Amend, _, "cancelled") => Claim::Ended,
+        (Kind::Amend, _, reason) if outcome.leg.is_some() || matches!(reason, "" | "unconfirmed") => Claim::Live,
         (
             Kind::Cancel,
             Status::Committed,

@@ -2,6 +2,7 @@
 
 use foldhash::HashMap;
 
+use crate::amending::{self, Notes};
 use crate::bookings::Fates;
 use crate::json::{Hold, Kind, Request, Units, Wanted};
 use crate::keeping;
@@ -20,7 +21,7 @@ pub fn covers(order: &Request, unit: u16) -> bool {
 /// No booking takes a closed unit or breaks a rule, and none is refused for a rule that nobody made.
 pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
     let closures = by_pool(writes, &[Kind::Close, Kind::Reopen]);
-    for write in writes.iter().filter(|write| write.op.op == Kind::Book) {
+    for write in writes.iter().filter(|write| write.takes_units()) {
         let Some(outcome) = write.outcome else { continue };
         let is_past =
             |until_ms: Option<u64>| until_ms.zip(outcome.time_ms).map(|(until_ms, now_ms)| until_ms <= now_ms);
@@ -42,8 +43,12 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
                     && is_past(rules.sell_until_ms) != Some(true)
             };
             // A replacement may keep a unit that was closed while its original had it.
-            let is_allowed = (write.op.replaces.is_some() || hold.units.iter().all(is_open))
-                && rules.between(pool, write.span()).any(allows);
+            let had = |unit: &u16| {
+                let mut before = write.amends.iter().flat_map(|&booking| writes[booking].holds_before(write.place));
+                before.any(|old| old.pool == hold.pool && old.units.contains(unit))
+            };
+            let is_allowed = (write.op.replaces.is_some() || hold.units.iter().all(|unit| is_open(unit) || had(unit)))
+                && (write.op.op == Kind::Amend || rules.between(pool, write.span()).any(allows));
             report.require(Promise::OperatorControl, is_allowed, write.line, || {
                 format!("{:?} takes a closed unit of {}, or breaks its rules", write.op.key, hold.pool)
             });
@@ -79,17 +84,23 @@ fn check_deadlines(writes: &[Write], rules: &Rulebook, report: &mut Report) {
     let bookings = bookings_by_key(writes);
     for write in writes.iter().filter(|write| write.chain.ledger.is_none()) {
         let booking = write.op.booking.as_deref().or(write.op.replaces.as_deref());
-        let booking =
-            booking.and_then(|key| bookings.get(&(write.chain, key))).filter(|_| write.op.op != Kind::Confirm);
+        let booking = booking
+            .and_then(|key| bookings.get(&(write.chain, key)))
+            .filter(|_| matches!(write.op.op, Kind::Book | Kind::Cancel));
         let Some((booking, outcome)) = booking.map(|&number| &writes[number]).zip(write.outcome) else { continue };
         // A held replacement can be confirmed until it expires.
         let Some(now_ms) = outcome.expires_ms.map(|end_ms| end_ms.saturating_sub(1)).or(outcome.time_ms) else {
             continue;
         };
         let is_past = |until_ms: Option<u64>| until_ms.is_some_and(|until_ms| until_ms <= now_ms);
-        let mut deadlines = keeping::given_up(write.op, booking).flat_map(|leg| {
+        let mut deadlines = keeping::given_up(write, booking).flat_map(|leg| {
+            let Notes { may_be_waived, may_bind, .. } =
+                amending::notes(writes, (booking, leg), write.place, write.known_ms);
             let pools = keeping::deadlines(writes, rules, booking, leg).unwrap_or_else(|| vec![vec![None, Some(0)]]);
-            pools.into_iter().map(|possible| Vec::from_iter(possible.into_iter().map(is_past)))
+            let possible = move |sold: Vec<Option<u64>>| {
+                sold.into_iter().filter(move |_| may_bind).chain(may_be_waived.then_some(None))
+            };
+            pools.into_iter().map(move |sold| Vec::from_iter(possible(sold).map(is_past)))
         });
         let releases = outcome.effect() == "released" || (write.op.op == Kind::Book && write.committed().is_some());
         let is_right = match outcome.reason() {
@@ -118,7 +129,7 @@ pub fn check_across_partitions(
     report: &mut Report,
 ) {
     let mut holds = HashMap::<Pool, Vec<(usize, &Hold)>>::default();
-    for (number, write) in writes.iter().enumerate().filter(|(_, write)| write.op.op == Kind::Book) {
+    for (number, write) in writes.iter().enumerate().filter(|(_, write)| write.takes_units()) {
         for hold in write.committed().into_iter().flat_map(|outcome| &outcome.holds) {
             let pool = (hold.ledger, hold.pool);
             if rules.covers(pool) {
@@ -150,7 +161,11 @@ pub fn check_across_partitions(
             own.retain(|_, until_ms| write.known_ms < *until_ms);
             // A replacement may keep as many units as its original had.
             let allows = |rules: Rules| rules.max_per_account.is_none_or(|most| own.len() <= most);
+            let mut before = write.amends.iter().flat_map(|&booking| writes[booking].holds_before(write.place));
             let is_within = write.op.replaces.is_some()
+                || (write.op.op == Kind::Amend && write.amends.is_none())
+                || before
+                    .any(|old| (old.leg, old.pool) == (hold.leg, hold.pool) && old.units.len() >= hold.units.len())
                 || until_ms <= write.known_ms
                 || rules.between(pool, write.span()).any(allows);
             report.require(Promise::OperatorControl, is_within, write.line, || {

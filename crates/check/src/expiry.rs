@@ -172,7 +172,7 @@ pub fn check_replacements(writes: &[Write], rules: &Rulebook, report: &mut Repor
                 true => !is_held || expires_ms <= made.expires_ms,
                 false => {
                     (!is_confirmed && expires_ms == made.expires_ms)
-                        || (!is_held && keeping::given_up(write.op, original).any(binds))
+                        || (!is_held && keeping::given_up(write, original).any(binds))
                 }
             };
             report.require(Promise::ExactExpiry, is_right, write.line, || {

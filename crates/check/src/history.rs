@@ -163,6 +163,7 @@ fn parse(number: usize, text: &[u8]) -> Result<[Entry; 2]> {
         }
     };
     let flaw = flaw(&line);
+    line.op.complete();
     qualify_keys(&mut line);
     let entry = match line.op.op {
         Kind::Other => Entry::Unjudged(OTHER_OPERATIONS),
@@ -174,7 +175,13 @@ fn parse(number: usize, text: &[u8]) -> Result<[Entry; 2]> {
 }
 
 /// Keys are unique only within an account, so a line that names its account gets that name in front of each.
-fn qualify_keys(Line { op, outcome, account, .. }: &mut Line) {
+fn qualify_keys(Line { op, outcome, account, signer, .. }: &mut Line) {
+    if op.op == Kind::Amend {
+        // It is its operator's key, and its account's units.
+        (op.key, *account, *signer) = (format!("{}'s {}", op.ledger, op.key).into(), account.and(op.account), None);
+        op.booking.iter_mut().zip(*account).for_each(|(key, account)| *key = format!("{account}:{key}").into());
+        return;
+    }
     let Some(own) = account.filter(|_| op.chain().ledger.is_none()) else { return };
     let qualify = |account: Name, key: &mut Box<str>| *key = format!("{account}:{key}").into();
     let own = op.account.filter(|_| op.op == Kind::ReadBooking).unwrap_or(own);

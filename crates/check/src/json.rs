@@ -45,6 +45,7 @@ pub enum Kind {
     Reopen,
     SetRules,
     Revoke,
+    Amend,
     ReadPool,
     ReadBooking,
     ListBookings,
@@ -99,7 +100,15 @@ pub struct Request {
     pub create: bool,
     pub page: Option<u32>,
     pub from: Option<Name>,
+    /// Where a move goes. Like an amendment's `legs`, it is filled in from `target`.
+    #[serde(skip)]
     pub to: Option<Name>,
+    #[serde(rename = "to")]
+    target: Option<Target>,
+    pub leg: Option<usize>,
+    #[serde(default)]
+    pub waive: bool,
+    pub mark: Option<Box<str>>,
     pub consistency: Option<Name>,
     pub assurance: Option<Name>,
     #[serde(default)]
@@ -122,7 +131,26 @@ pub struct Request {
     charter: Option<Box<serde_json::Value>>,
 }
 
+#[derive(Debug, Deserialize)]
+#[serde(untagged)]
+enum Target {
+    Partition(Name),
+    Units(Box<WrittenLeg>),
+}
+
 impl Request {
+    /// An amendment that moves its leg gets that among its `legs`, after as many empty ones as its number says.
+    pub fn complete(&mut self) {
+        match self.target.take() {
+            Some(Target::Partition(name)) => self.to = Some(name),
+            Some(Target::Units(leg)) => {
+                let before = (0..self.leg.unwrap_or(0).min(63)).map(|_| Leg::default());
+                self.legs = before.chain([Leg { ledger: self.ledger, ..Leg::from(*leg) }]).collect();
+            }
+            None => {}
+        }
+    }
+
     /// What a repeated key must repeat.
     pub fn body(&self) -> impl PartialEq {
         let marketplace = (&self.traveler, &self.terms, &self.legs, self.hold_ms, &self.replaces, &self.booking);
@@ -131,7 +159,16 @@ impl Request {
         let rules = self.rules.as_ref().map(|given| (given.rules, self.merge.then_some(&given.names)));
         let standing = (self.account, &self.identities, self.max_units, self.suspended, rules);
         let flags = [self.same_units, self.all_or_none, self.create, self.revokes_by_leg()];
-        (self.op, self.partition, marketplace, operator, standing, flags, (self.partner, &self.partners, &self.charter))
+        (
+            self.op,
+            self.partition,
+            marketplace,
+            operator,
+            standing,
+            flags,
+            (self.partner, &self.partners, &self.charter),
+            (self.leg, self.waive, &self.mark),
+        )
     }
 
     /// Those that it allows or leaves.
@@ -175,7 +212,7 @@ impl Request {
         let own = |partition| Chain { partition, ledger: Some(self.ledger) };
         match self.op {
             Kind::Book => Chain::joint(Name::partition_of(self.legs.iter().map(|leg| leg.ledger))),
-            Kind::Cancel | Kind::Confirm | Kind::Feed => Chain::joint(self.partition),
+            Kind::Cancel | Kind::Confirm | Kind::Amend | Kind::Feed => Chain::joint(self.partition),
             Kind::ReadBooking | Kind::ListBookings | Kind::ReadAccount => Chain::joint(self.partition),
             Kind::Move | Kind::Withdraw | Kind::ReadPool | Kind::Search => own(self.from.unwrap_or(self.partition)),
             Kind::Revoke if self.booking.is_some() => own(self.partition),
@@ -262,8 +299,9 @@ pub struct Wanted {
     pub same_units: bool,
 }
 
-#[derive(Deserialize)]
+#[derive(Debug, Deserialize)]
 struct WrittenLeg {
+    #[serde(default)]
     ledger: Name,
     keep: Option<usize>,
     any_of: Option<Box<[Wanted]>>,
@@ -373,6 +411,17 @@ pub struct Booking {
     pub holds: Box<[Hold]>,
     pub expires_ms: Option<u64>,
     pub terms: Option<Name>,
+    #[serde(default)]
+    pub legs: Box<[LegNote]>,
+}
+
+/// What a read shows of a leg besides its units, or what a feed shows of an amendment.
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct LegNote {
+    pub leg: usize,
+    pub mark: Option<Box<str>>,
+    #[serde(default)]
+    pub waive: bool,
 }
 
 #[derive(Debug, Deserialize)]
@@ -420,6 +469,7 @@ pub struct Change {
     pub time_ms: Option<u64>,
     pub replaced_by: Option<Box<str>>,
     pub revoked_by: Option<Name>,
+    pub amended: Option<LegNote>,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]

@@ -21,6 +21,12 @@ pub fn inherit_options(attempts: &mut [Attempt]) {
     for (at, attempt) in attempts.iter().enumerate().filter(|(_, one)| !keepers.is_empty() && one.op.op == Kind::Book) {
         by_key.entry((attempt.chain, attempt.op.key.clone())).or_default().push(at);
     }
+    let mut amendments = HashMap::<_, Vec<usize>>::default();
+    for (at, attempt) in attempts.iter().enumerate().filter(|(_, one)| !keepers.is_empty() && one.op.op == Kind::Amend)
+    {
+        amendments.entry((attempt.chain, attempt.op.booking.clone().unwrap_or_default())).or_default().push(at);
+    }
+    amendments.into_iter().for_each(|(booking, all)| by_key.entry(booking).or_default().extend(all));
     // An original is nearly always sent first, so a second round seldom adds anything.
     let mut has_grown = true;
     while std::mem::take(&mut has_grown) {
@@ -60,6 +66,7 @@ pub fn mark_first_sales(writes: &mut [Write]) {
         let sale =
             |from| if old.op.keep(from).is_some() { *old.first_sales.get(from)? } else { Some((original, from)) };
         writes[number].first_sales = (0..op.legs.len()).map(|leg| sale(op.keep(leg)?.from)).collect();
+        writes[number].kept_from = Some(original);
     }
 }
 
@@ -76,13 +83,13 @@ pub fn deadlines(writes: &[Write], rules: &Rulebook, booking: &Write, leg: usize
 }
 
 /// The legs of a booking of which a cancel or a replacement gives up any part.
-pub fn given_up(op: &Request, booking: &Write) -> impl Iterator<Item = usize> + use<> {
+pub fn given_up(&Write { op, place, .. }: &Write, booking: &Write) -> impl Iterator<Item = usize> + use<> {
     let stays = |hold: &Hold| match op.op {
         Kind::Cancel => !op.legs.is_empty() && !Legs::named_by(op).has(hold),
         _ => keeps(op)
             .any(|(.., keep)| has_pool(keep, hold) && keep.units.iter().all(|Units(kept)| hold.set().is_subset(kept))),
     };
-    let mut legs = Vec::from_iter(booking.holds().iter().filter(|hold| !stays(hold)).map(|hold| hold.leg));
+    let mut legs = Vec::from_iter(booking.holds_before(place).filter(|hold| !stays(hold)).map(|hold| hold.leg));
     legs.dedup();
     legs.into_iter()
 }
@@ -104,9 +111,10 @@ fn check_leg(
     rules: &Rulebook,
     report: &mut Report,
 ) {
-    let Some(outcome) = write.outcome else { return };
-    let whole =
-        Vec::from_iter(original.holds().iter().filter(|hold| (hold.leg, hold.ledger) == (keep.from, leg.ledger)));
+    let Some(outcome) = write.outcome.filter(|_| write.known_ms < original.moved_unseen_ms(keep.from)) else { return };
+    let whole = Vec::from_iter(
+        original.holds_before(write.place).filter(|hold| (hold.leg, hold.ledger) == (keep.from, leg.ledger)),
+    );
     let chosen = || whole.iter().filter(|hold| has_pool(keep, hold));
     let units = |hold: &Hold| keep.units.as_ref().map_or_else(|| hold.set(), |Units(units)| units.clone());
     let fits = chosen().count() >= keep.pools.len() && chosen().all(|hold| units(hold).is_subset(&hold.set()));
@@ -118,7 +126,7 @@ fn check_leg(
         is_gone || losses.and_then(|losses| losses.doubt_ms).map_or(may_ms, |ms| ms.min(may_ms)) <= write.known_ms;
 
     let (pools, is_narrowed) =
-        (Vec::from_iter(chosen().map(|hold| hold.pool)), given_up(write.op, original).any(|own| own == keep.from));
+        (Vec::from_iter(chosen().map(|hold| hold.pool)), given_up(write, original).any(|own| own == keep.from));
     let is_short = |pool, rules: Rules| {
         is_narrowed && rules.unmet_minimums(pool, &pools).into_iter().any(|rule| ["", rule].contains(&outcome.reason()))
     };

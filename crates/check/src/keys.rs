@@ -5,6 +5,7 @@ use std::fmt;
 use foldhash::HashMap;
 use rayon::prelude::*;
 
+use crate::amending::Amendments;
 use crate::history::{Attempt, History, Reply};
 use crate::json::{Chain, Hold, Kind, Outcome, Request, Status};
 use crate::name::Name;
@@ -101,6 +102,11 @@ pub struct Write<'h> {
     pub signer: Option<Name>,
     /// For a booking of which some legs were cancelled, or may have been revoked.
     pub losses: Option<Box<Losses>>,
+    pub amendments: Option<Box<Amendments<'h>>>,
+    /// For an amendment: its booking, if the history has that.
+    pub amends: Option<usize>,
+    /// The same for a booking that keeps legs.
+    pub kept_from: Option<usize>,
     /// For a cancel of some legs: it did not end the booking, and its answer doesn't say that anything else has.
     pub is_partial: bool,
     /// Such a cancel has ended the booking after all, if the other legs had been revoked.
@@ -244,6 +250,9 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
         done_ms: f64::INFINITY,
         account: first.account,
         losses: None,
+        amendments: None,
+        amends: None,
+        kept_from: None,
         is_partial: false,
         may_be_last: false,
         first_sales: Vec::new(),

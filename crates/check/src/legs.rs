@@ -13,6 +13,13 @@ pub fn check_holds(writes: &[Write]) -> Report {
         let Some(outcome) = write.outcome else { continue };
         let (promise, fits) = match (write.op.op, outcome.status) {
             (Kind::Book, Status::Committed) => (Promise::WholeBundles, is_whole(write.op, outcome)),
+            (Kind::Amend, Status::Committed) if write.takes_units() => {
+                (Promise::WholeBundles, is_whole(write.op, outcome))
+            }
+            (Kind::Amend, Status::Refused) => (
+                Promise::WholeBundles,
+                outcome.holds.is_empty() && outcome.leg.is_none_or(|leg| Some(leg) == write.op.leg),
+            ),
             (Kind::Book, _) => {
                 let names_a_leg = outcome.leg.is_none_or(|leg| leg < write.op.legs.len());
                 (Promise::WholeBundles, outcome.holds.is_empty() && names_a_leg)
@@ -29,6 +36,7 @@ pub fn check_holds(writes: &[Write]) -> Report {
 fn is_whole(op: &Request, outcome: &Outcome) -> bool {
     let is_served = |(number, leg): (usize, &Leg)| match leg.keep {
         Some(_) => outcome.holds.iter().any(|hold| hold.leg == number),
+        None if op.leg.is_some_and(|amended| amended != number) => true,
         None => chosen_option(leg, number, &outcome.holds).is_some(),
     };
     op.has_terms(outcome.terms.map(Name::as_str))

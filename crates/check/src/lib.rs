@@ -6,6 +6,7 @@
 //! the claimed order respects real time, and then replays it. What the history doesn't reveal stays unknown in the
 //! replay: the report lists what could not be judged, and never calls it a violation.
 
+mod amending;
 mod bookings;
 mod command;
 mod control;
@@ -44,13 +45,16 @@ pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     let mut report = Report::new(history);
     let mut writes = keys::merge_attempts(history, &mut report);
     partial::mark(&mut writes, &mut report);
+    amending::mark(&mut writes);
     revocations::mark(&mut writes);
+    amending::end_replacements(&mut writes);
     keeping::mark_first_sales(&mut writes);
     expiry::mark_overdue(history, &mut writes);
     let origins = stock::Origins::new(&writes, inventory, scope, &mut report);
     let rules = rulebook::Rulebook::new(&writes, &origins);
     control::check(&writes, &rules, &mut report);
     keeping::check(&writes, &rules, &mut report);
+    amending::check(&writes, &mut report);
     let mut glimpses = expiry::glimpses(history, &writes);
     let expiries = feed::check(history, &writes, &origins, &glimpses, &mut report);
     glimpses.extend(&expiries);

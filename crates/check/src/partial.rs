@@ -8,14 +8,16 @@ impl Write<'_> {
     /// Whether `shown` is what the booking held at some place between these two, of the holds that `counts`.
     /// It was shown by `done_ms`.
     pub fn held(&self, shown: &[Hold], between: [Place; 2], done_ms: f64, counts: impl Fn(&Hold) -> bool) -> bool {
-        let all = || self.outcome.iter().flat_map(|outcome| &outcome.holds).filter(|hold| counts(hold));
+        let is_known = |hold: &&Hold| done_ms < self.moved_unseen_ms(hold.leg) || self.amendments.is_none();
         let [gone, going] = between.map(|place| self.losses.as_ref().map_or(Legs(0), |losses| losses.by(place)));
         let is_doubtful = self.losses.as_ref().is_some_and(|losses| losses.doubt_ms.is_some());
         let kept = Legs::of(shown.iter().map(|hold| hold.leg as u64));
-        all()
-            .filter(|hold| kept.has(hold) || !(going.has(hold) || is_doubtful || self.may_have_lost(hold, done_ms)))
-            .eq(shown)
-            && kept.0 & gone.0 == 0
+        let fits = |place| {
+            (self.holds_before(place).filter(|hold| counts(hold)).filter(is_known))
+                .filter(|hold| kept.has(hold) || !(going.has(hold) || is_doubtful || self.may_have_lost(hold, done_ms)))
+                .eq(shown.iter().filter(is_known))
+        };
+        self.versions(between).any(fits) && kept.0 & gone.0 == 0
     }
 }
 

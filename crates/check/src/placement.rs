@@ -4,8 +4,9 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 use roaring::RoaringBitmap;
 
+use crate::amending::of_leg;
 use crate::bookings::{Fate, Fates};
-use crate::json::{Hold, Kind};
+use crate::json::Hold;
 use crate::keys::Write;
 use crate::name::Name;
 use crate::pool_state::PoolState;
@@ -16,7 +17,7 @@ use crate::stock::Pool;
 /// No unit is certainly held in two partitions at one time. This needs no knowledge of stock or of moves.
 pub fn held_in_one_partition(writes: &[Write], fates: &Fates) -> Report {
     let mut holders = HashMap::<Pool, Vec<(u16, usize, f64)>>::default();
-    for (number, write) in writes.iter().enumerate().filter(|(_, write)| write.op.op == Kind::Book) {
+    for (number, write) in writes.iter().enumerate().filter(|(_, write)| write.takes_units()) {
         for hold in write.committed().iter().flat_map(|outcome| &outcome.holds) {
             let until_ms = held_until_ms(writes, write, fates.of[number], hold);
             if write.known_ms < until_ms {
@@ -44,10 +45,13 @@ pub fn held_in_one_partition(writes: &[Write], fates: &Fates) -> Report {
     })
 }
 
-/// Until when a booking certainly kept this hold.
-pub fn held_until_ms(writes: &[Write], booking: &Write, fate: Fate, hold: &Hold) -> f64 {
+/// Until when a booking certainly kept this hold, which it or an amendment of it has taken.
+pub fn held_until_ms(writes: &[Write], taker: &Write, fate: Fate, hold: &Hold) -> f64 {
+    let booking = taker.amends.map_or(taker, |booking| &writes[booking]);
+    let later = of_leg(writes, booking, hold.leg).filter(|other| other.takes_units() && other.place > taker.place);
     let ended_by = fate.ended.and_then(|(_, write)| write);
     let until_ms = ended_by.map_or(fate.fragile_ms, |write| writes[write].sent_ms);
+    let until_ms = later.map(|other| other.sent_ms).fold(until_ms, f64::min);
     let Some(losses) = &booking.losses else { return until_ms };
     let cancels = losses.known.iter().filter(|(_, legs, _)| legs.has(hold));
     cancels
@@ -65,7 +69,10 @@ pub fn end_together(writes: &[Write], replays: &[Replay], report: &mut Report) {
         evidence.ended_by = evidence.ended_by.into_iter().chain(seen.ended_by).min();
     }
     // A cancel of some legs that got no answer may have ended it on one ledger only.
-    let is_known = |booking: usize| writes[booking].losses.as_ref().is_none_or(|losses| losses.doubt_ms.is_none());
+    let is_known = |booking: usize| {
+        writes[booking].losses.as_ref().is_none_or(|losses| losses.doubt_ms.is_none())
+            && (0..writes[booking].op.legs.len()).all(|leg| writes[booking].moved_unseen_ms(leg).is_infinite())
+    };
     for (booking, evidence) in all.into_iter().filter(|(booking, _)| is_known(*booking)) {
         let (Some((live, line)), Some((ended, other))) = (evidence.live_until, evidence.ended_by) else { continue };
         report.require(Promise::WholeBundles, live < ended, line, || {

@@ -19,12 +19,17 @@ pub fn check(writes: &[Write], report: &mut Report) {
 }
 
 fn is_possible(Write { op, chain, given_up_ms, known_ms, .. }: &Write, outcome: &Outcome) -> bool {
-    let is_bundle = op.op == Kind::Book;
+    let is_amendment = op.op == Kind::Amend;
+    let is_bundle = op.op == Kind::Book || (is_amendment && !op.legs.is_empty());
     let is_partial = op.op == Kind::Cancel && !op.legs.is_empty();
     let leg = outcome.leg.and_then(|leg| op.legs.get(leg));
-    let names_a_booking = matches!(op.op, Kind::Confirm | Kind::Revoke) || op.replaces.is_some();
+    let names_a_booking = matches!(op.op, Kind::Confirm | Kind::Revoke | Kind::Amend) || op.replaces.is_some();
     match outcome.reason() {
-        // Only a deadline goes by the number of the old booking's leg.
+        "min_pools" | "min_nights" | "max_hold_ms" | "sell_until_ms" | "cancel_until_ms" if is_amendment => false,
+        "account_suspended" | "insufficient_overlap" if is_amendment => false,
+        "marked" => op.op == Kind::Cancel || op.replaces.is_some(),
+        "unconfirmed" => is_amendment,
+        // Only a deadline and a mark go by the number of the old booking's leg.
         reason if leg.is_some_and(|leg| leg.keep.is_some()) => {
             matches!(reason, "unknown_leg" | "not_in_leg" | "min_pools" | "min_nights" | "retired" | "cancel_until_ms")
         }
@@ -37,10 +42,10 @@ fn is_possible(Write { op, chain, given_up_ms, known_ms, .. }: &Write, outcome: 
         "replacement_open" => op.replaces.is_some() || is_partial,
         "preempted" => op.op == Kind::Cancel,
         "given_up" => given_up_ms <= known_ms,
-        "unknown_leg" => is_partial,
+        "unknown_leg" => is_partial || is_amendment,
         "cancelled" => is_bundle || names_a_booking,
         "insufficient_overlap" => chain.ledger.is_none() && chain.partition.ledgers().count() > 1,
-        "account_suspended" | "account_limit" => matches!(op.op, Kind::Book | Kind::Confirm),
+        "account_suspended" | "account_limit" => is_bundle || op.op == Kind::Confirm,
         "not_allowed" => matches!(op.op, Kind::Book | Kind::Stock | Kind::Move),
         "already_stocked" => op.op == Kind::Stock,
         "unknown_account" | "too_many_accounts" | "invalid_validators" => chain.ledger.is_some(),

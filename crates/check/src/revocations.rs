@@ -4,6 +4,7 @@
 
 use foldhash::HashMap;
 
+use crate::amending::of_leg;
 use crate::control::covers;
 use crate::json::{Chain, Hold, Kind};
 use crate::keys::{Legs, Place, Write, bookings_by_key};
@@ -99,11 +100,35 @@ fn covered_legs(writes: &[Write]) -> Vec<(usize, Vec<[f64; 2]>)> {
                 let orders = sweeps.get(&(hold.ledger, hold.pool)).into_iter().flatten();
                 Vec::from_iter(orders.filter(|order| hold.units.iter().any(|unit| covers(order.op, *unit))))
             };
+            // `taker` gave the leg the units that the order covers, and it kept them at least until `kept_ms`.
+            let span = |taker: &Write, order: &Write, kept_ms: f64| {
+                let is_sure = taker.known_ms < order.sent_ms && order.done_ms <= kept_ms;
+                (taker.sent_ms <= order.done_ms)
+                    .then_some([order.sent_ms, if is_sure { order.done_ms } else { f64::INFINITY }])
+            };
             let own = named.into_iter().flatten().filter(|order| order.op.ledger == leg.ledger);
-            let orders = booking.holds().iter().filter(|hold| hold.leg == number).flat_map(on).chain(own);
-            *times = earliest(orders.filter(|order| booking.sent_ms <= order.done_ms).map(|order| {
-                [order.sent_ms, if booking.known_ms < order.sent_ms { order.done_ms } else { f64::INFINITY }]
-            }));
+            let mut all = Vec::from_iter(own.filter_map(|order| span(booking, order, f64::INFINITY)));
+            let moves = Vec::from_iter(of_leg(writes, booking, number).filter(|write| write.takes_units()));
+            for (at, taker) in [booking].into_iter().chain(moves.iter().copied()).enumerate() {
+                let later = || moves[at..].iter();
+                let kept_ms = later().map(|next| next.sent_ms).fold(f64::INFINITY, f64::min);
+                let gone_ms = later().map(|next| next.done_ms).fold(f64::INFINITY, f64::min);
+                let held = taker.holds().iter().filter(|hold| hold.leg == number).flat_map(on);
+                let options = taker
+                    .op
+                    .legs
+                    .last()
+                    .filter(|_| at > 0 && taker.is_unresolved)
+                    .into_iter()
+                    .flat_map(|own| &own.options);
+                let wanted = options
+                    .flat_map(|option| &option.pools)
+                    .filter_map(|&pool| sweeps.get(&(leg.ledger, pool)))
+                    .flatten();
+                let orders = held.chain(wanted).filter(|order| order.sent_ms <= gone_ms);
+                all.extend(orders.filter_map(|order| span(taker, order, kept_ms)));
+            }
+            *times = earliest(all.into_iter());
         }
         legs
     };

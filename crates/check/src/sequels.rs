@@ -56,7 +56,7 @@ fn turns<'a>(writes: &'a [Write], fates: &Fates) -> HashMap<Name, Vec<Turn<'a>>>
             let own = turns.entry(booking.chain.partition).or_default();
             own.push(Turn { height: booking.place.height, booking, stands: true });
             // Legs that were cancelled, that a replacement keeps or that lapse don't come free with the others.
-            let is_whole = booking.losses.is_none() && booking.op.hold_ms.is_none();
+            let is_whole = booking.is_unchanged() && booking.op.hold_ms.is_none();
             let cancel = fate.ended.and_then(|(_, by)| by).map(|by| &writes[by]);
             let cancel = cancel.filter(|cancel| is_whole && cancel.op.op == Kind::Cancel);
             own.extend(cancel.map(|cancel| Turn { height: cancel.place.height, booking, stands: false }));
@@ -71,7 +71,7 @@ fn shows(read: &Read, booking: &Write) -> Option<bool> {
     match &read.view {
         View::Pool { pool, free: Listing::Units(free), booked: Listing::Units(booked), .. } => {
             let is_read = |hold: &&Hold| (Some(hold.ledger), hold.pool) == (read.chain.ledger, *pool);
-            let units = booking.committed()?.holds.iter().find(is_read)?.set();
+            let units = booking.holds().iter().filter(|_| booking.amendments.is_none()).find(is_read)?.set();
             (units.is_subset(booked) || units.is_subset(free)).then(|| units.is_subset(booked))
         }
         View::Booking { key, booking: shown, .. } if *key == booking.op.key => match shown.state.as_str() {

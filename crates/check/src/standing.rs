@@ -79,7 +79,7 @@ pub fn check(writes: &[Write], fates: &Fates, report: &mut Report) {
             report.require(Promise::AccountStanding, is_allowed, write.line, || {
                 format!("{:?} is committed while {ledger} has suspended the account, or past its cap", write.op.key)
             });
-            if fate.ended.is_none() && fate.fragile_ms == f64::INFINITY && write.losses.is_none() {
+            if fate.ended.is_none() && fate.fragile_ms == f64::INFINITY && write.is_unchanged() {
                 *kept += units;
             }
         }
@@ -108,7 +108,7 @@ pub fn check_reads(history: &History, writes: &[Write], fates: &Fates, report: &
                 && write.place < place
                 && fate.ended.is_none_or(|(end, _)| place < end)
                 && !fate.may_have_ended(place, read.done_ms)
-                && (write.losses.is_none() && fate.original.is_none())
+                && (write.op.op == Kind::Book && write.is_unchanged() && fate.original.is_none())
         };
         let bookings = writes.iter().zip(&fates.of).filter(stands).filter_map(|(write, _)| write.committed());
         let holds = bookings.flat_map(|outcome| &outcome.holds);

@@ -10,7 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commands::target::Key;
 use crate::commands::{
-    accounts, available, bookings, charters, control, directory, ending, feed, items, manifest, partners, pools,
+    accounts, amend, available, bookings, charters, control, directory, ending, feed, items, manifest, partners, pools,
     rebalance, status, stock, validators, verify,
 };
 use crate::setup::{configure, genesis, keygen, tokens};
@@ -83,6 +83,8 @@ enum Command {
     Reopen(control::CloseArgs),
     /// Changes pools' rules of sale
     Rules(control::RulesArgs),
+    /// Moves, marks or frees from its deadline a ledger's leg of one booking, or of all on some pools
+    Amend(amend::Args),
     /// Ends one booking, or all on some pools, with every leg on every ledger unless they have --on-revoke leg
     Revoke(control::RevokeArgs),
     /// Shows, admits, limits and suspends marketplaces, and rotates their keys
@@ -186,6 +188,7 @@ impl Cli {
             Command::Close(args) => block_on(control::close(args, true)),
             Command::Reopen(args) => block_on(control::close(args, false)),
             Command::Rules(args) => block_on(control::rules(args)),
+            Command::Amend(args) => block_on(amend::run(args)),
             Command::Revoke(args) => block_on(control::revoke(args)),
             Command::Account(command) => block_on(accounts::account(command)),
             Command::Operator(command) => block_on(accounts::operator(command)),

@@ -125,6 +125,47 @@ fn a_trip_lives_through_a_cancelled_train() {
 }
 
 #[test]
+fn one_command_moves_a_cancelled_trains_passengers() {
+    let net = Net::up(&[]);
+    net.write("relief.csv", "ledger,pool,units,partition,shared\nrail,early,0-1,hotel+rail,\nrail,late,0-2,rail,true");
+    net.run("stock import relief.csv", &[]).ok();
+    let trips = ["a", "b", "c"].map(|key| net.bundle(key, "rail"));
+    net.run("book --key alone", &[&format!("rail:{TRAIN}")]).ok();
+    net.run("book --key group", &[&format!("rail=4:{TRAIN}"), &format!("hotel:{ROOM}")]).ok();
+    let amend = |words: &str| net.run(&format!("amend --ledger rail --reason landslide {words}"), &[TRAIN]);
+
+    amend("--to early --to lat").exits(3);
+    assert!(amend("--to early --dry-run").ok().err.contains("Found 5 legs"));
+    net.run("book --key unpaid --hold-ms 600000", &[&format!("rail:{TRAIN}")]).ok();
+    let said = amend("--to early --to late").exits(3).out;
+    for line in
+        ["group of marketplace in hotel+rail, leg 0 is left: sold out", "is left: unconfirmed", "Amended 4 legs"]
+    {
+        assert!(said.contains(line), "{said}");
+    }
+    net.try_bundle("too-late", "rail").exits(3);
+    for (key, trip) in ["a", "b", "c"].iter().zip(&trips) {
+        let now = net.run("booking --json --partition hotel+rail", &[key]).ok().json()["booking"]["holds"].take();
+        assert!(now[0]["pool"] != TRAIN && now[1] == trip["holds"][1], "{now}");
+        assert_eq!(net.bundle(key, "rail")["holds"], trip["holds"]);
+    }
+    assert!(net.run("feed --partition hotel+rail", &[]).ok().out.contains("leg 0 amended by rail: landslide"));
+
+    net.write("relief.csv", "ledger,pool,units,partition\nrail,late,3-9,rail");
+    net.run("stock import relief.csv", &[]).ok();
+    net.run("confirm unpaid --partition rail", &[]).ok();
+    assert_eq!(amend("--to early --to late").ok().out, "Amended 2 legs.\n");
+    assert_eq!(amend("--to early --to late").ok().out, "Amended 0 legs.\n");
+
+    let one = "amend --ledger hotel --partition hotel+rail --account marketplace --booking a --leg 1 --reason arrived";
+    net.run(one, &["--mark", "used", "--to", ROOM, "--to-units", "30"]).ok();
+    assert!(net.run("booking a --partition hotel+rail", &[]).ok().out.contains("unit 30\n  leg 1: marked used"));
+    assert!(net.run("cancel a --partition hotel+rail", &[]).exits(3).out.contains("marked"));
+    let later = "amend --ledger hotel --containing 07-14 --to 07-15 --reason flood";
+    assert_eq!(net.run(later, &[]).ok().out, "Amended 4 legs.\n");
+}
+
+#[test]
 fn bookings_are_held_confirmed_replaced_and_cancelled() {
     let net = Net::up(&[]);
     let nights = ["hotel:Graz/Harborline/Double/2027-07-14", "hotel:Graz/Harborline/Double/2027-07-15"];

@@ -4,7 +4,9 @@
 
 use anyhow::{Context, ensure};
 use chimera_client::{Client, Config};
-use chimera_ops::{Amend, Book, Consistency, Leg, Operation, ReadBooking, Request, Status, Stock};
+use chimera_ops::{
+    Amend, AmendLeg, Book, Consistency, Destination, Leg, Operation, ReadBooking, Request, Status, Stock,
+};
 use chimera_types::Network;
 
 #[tokio::main(flavor = "current_thread")]
@@ -48,6 +50,24 @@ async fn main() -> anyhow::Result<()> {
     let book = Book { key: change.clone(), replaces: Some(key.clone()), legs, ..Book::default() };
     let changed = client.send(Operation::Book(book)).await?;
     ensure!(changed.status == Status::Committed, "not changed: {changed:?}");
+
+    // The railway moves its own leg to seat 9.
+    let amend = AmendLeg {
+        key: format!("reseat-{key}"),
+        ledger: "rail".into(),
+        partition: partition.clone(),
+        account: "marketplace".into(),
+        booking: change.clone(),
+        to: Some(Destination {
+            pools: vec![format!("Wien-Graz/{key}")],
+            units: Some(vec![9]),
+            ..Destination::default()
+        }),
+        reason: "broken seat".into(),
+        ..AmendLeg::default()
+    };
+    let amended = client.with_token(&localnet.operator_tokens["rail"])?.send(Operation::Amend(amend)).await?;
+    ensure!(amended.status == Status::Committed, "not reseated: {amended:?}");
 
     let cancelled = client
         .send(Operation::Cancel(Amend { key: format!("undo-{key}"), partition, booking: change, legs: None }))

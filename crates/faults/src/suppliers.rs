@@ -91,6 +91,7 @@ impl Story {
                 self.lose_a_booking().await;
                 self.lose_a_leg().await
             }
+            1 => self.be_moved().await,
             _ => self.compete().await,
         }
     }
@@ -181,6 +182,28 @@ impl Story {
         self.read_booking(&first, &Value::Null).await;
         let replaced = self.insist(&second).await;
         self.read_booking(&second, &replaced).await;
+    }
+
+    /// The operator moves a leg to scarce units, which it may have to pull, and marks it for a while.
+    async fn be_moved(&mut self) {
+        let (session, ledger, partition) = (self.session.clone(), self.ledger(), self.partition.clone());
+        let Some(account) = &session.account else { return };
+        let (op, leg) = (ample_booking(&session, &partition), ledgers_of(&partition).position(|own| own == ledger));
+        let pools = if self.rng.bool() { self.nights() } else { vec![session.pool(CAPPED)] };
+        let amendment = |field: &str, value: Value| {
+            json!({"op": "amend", "key": session.fresh_key(), "ledger": ledger, "partition": partition,
+                   "account": account, "booking": op["key"], "leg": leg, "reason": "works", field: value})
+        };
+        self.insist(&op).await;
+        let moved = self.insist(&amendment("to", json!({"pools": pools, "count": 1}))).await;
+        self.read_booking(&op, &moved).await;
+        if self.rng.bool() {
+            self.insist(&amendment("mark", "used".into())).await;
+            self.amend("cancel", &op).await;
+            self.insist(&amendment("mark", "".into())).await;
+        }
+        let cancelled = self.amend("cancel", &op).await;
+        self.read_booking(&op, &cancelled).await;
     }
 
     /// A booked unit is closed and its booking revoked. It is sold again only once it has been reopened.

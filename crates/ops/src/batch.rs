@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Var, append};
 use crate::limits::*;
-use crate::operation::Tag;
-use crate::wire::{Body, Command, Key};
+use crate::operation::{Sender, Tag};
+use crate::wire::{Command, Key};
 
 /// The first byte of an entry that is a batch in this format.
 pub const BATCH_TAG: u8 = 1;
@@ -54,7 +54,7 @@ pub struct BatchHead {
     /// copy under it. Under the rules of 0.1.0 it is that batch's digest instead.
     pub previous: Hash,
     pub author: Author,
-    /// An account's batch has no effect in another era. An operator's moves wait for the units that joint blocks up to
+    /// A joint batch has no effect in another era. An operator's moves wait for the units that joint blocks up to
     /// this height freed, until those are settled. For its changes of validators this is the number of the set to make:
     /// they are put off once a change has made that set. No change makes set 0.
     pub era: Var,
@@ -63,7 +63,7 @@ pub struct BatchHead {
 /// A batch whose head is decoded.
 pub struct Batch<'a> {
     pub head: BatchHead,
-    /// The ledger whose own business it is: an operator's, or the one that an account pulls from.
+    /// The ledger whose own business it is: an operator's, or the one that an account pulls from. A joint batch has none.
     pub owner: Option<LedgerId>,
     /// The time of the last block that its signer knew.
     pub date_ms: Option<u64>,
@@ -77,11 +77,14 @@ fn digest((network, partition): (Hash, PartitionId), signed: &[u8]) -> Hash {
     Hash::of("chimera/1/batch", &(network, partition, Hash::of_bulk(signed)))
 }
 
-/// The ledger of the first command, if that is a pull.
-fn pulled_ledger(commands: &[u8]) -> Option<LedgerId> {
+/// The ledger whose own business the first command is.
+fn owner_of(author: &Author, commands: &[u8]) -> Option<LedgerId> {
     const PULL_TAG: u8 = Tag::Pull as u8;
-    let (&first, rest) = commands.split_first()?;
-    if let [PULL_TAG, ledger, ..] = rest.get(Key::payload_length(first)..)? { Some(*ledger) } else { None }
+    match (author, commands.split_first().and_then(|(&first, rest)| rest.get(Key::payload_length(first)..))) {
+        (Author::Account(_), Some(&[PULL_TAG, ledger, ..])) => Some(ledger),
+        (_, Some(&[tag, ..])) if Sender::of_tag(tag).is_some_and(Sender::is_joint) => None,
+        _ => author.operator(),
+    }
 }
 
 impl<'a> Batch<'a> {
@@ -92,8 +95,9 @@ impl<'a> Batch<'a> {
         let is_dated = commands.first() == Some(&DATE_TAG);
         let date = is_dated.then(|| <(u8, Var)>::deserialize(&mut commands)).transpose().ok()?;
         let date_ms = date.map(|(_, date_ms)| date_ms.0);
-        let owner = head.author.operator().or_else(|| pulled_ledger(commands));
-        let local = owner.is_none_or(|ledger| network.ledgers_of(partition).contains(&ledger));
+        let owner = owner_of(&head.author, commands);
+        let local =
+            owner.or(head.author.operator()).is_none_or(|ledger| network.ledgers_of(partition).contains(&ledger));
         local.then(|| Batch {
             head,
             owner,
@@ -127,9 +131,9 @@ impl<'a> Batch<'a> {
             let body = &commands.slots[commands.len].body;
             commands.len += 1;
             let operator = self.head.author.operator();
-            let owner = if let Body::Pull(pull) = body { Some(pull.ledger) } else { operator };
-            if commands.len > BATCH_COMMANDS_MAX || owner != self.owner || !body.is_valid(network, partition, operator)
-            {
+            let owner = body.pull().map(|pull| pull.ledger).or(operator.filter(|_| !body.kind().is_joint()));
+            let is_alike = owner == self.owner && body.pull().is_some() == commands.slots[0].body.pull().is_some();
+            if commands.len > BATCH_COMMANDS_MAX || !is_alike || !body.is_valid(network, partition, operator) {
                 return None;
             }
             work += body.work();
@@ -188,8 +192,9 @@ impl BatchSigner {
         let mut signed = encode(&BatchHead { signer, previous: self.previous, author, era: Var(era) });
         self.date_ms.into_iter().for_each(|date_ms| append(&mut signed, &(DATE_TAG, Var(date_ms))));
         let (mut count, mut work) = (0, 0);
-        let work_max = if self.author.operator().is_some() { BATCH_WORK_MAX } else { ACCOUNT_BATCH_WORK_MAX };
         for command in commands.into_iter().take(BATCH_COMMANDS_MAX) {
+            let is_own = self.author.operator().is_some() && !command.body.kind().is_joint();
+            let work_max = if is_own { BATCH_WORK_MAX } else { ACCOUNT_BATCH_WORK_MAX };
             let length = signed.len();
             append(&mut signed, command);
             work += command.body.work();

@@ -54,7 +54,7 @@ pub struct Verdict {
     pub leg: Option<u8>,
     pub effect: Option<Effect>,
     pub expires_ms: Option<u64>,
-    /// Present for an operator's operation.
+    /// Present for a ledger's own business.
     pub business: Option<Box<Business>>,
 }
 

@@ -86,6 +86,7 @@ table! {
     CANDIDATES: 1..=UNITS_PER_LEG_MAX, "groups of candidates";
     CANDIDATE_RANGES: 1..=32, "separate ranges";
     REASON: 1..=128, "bytes";
+    MARK: 0..=32, "bytes";
     ACCOUNT_KEYS: 0..=IDENTITIES_MAX, "keys";
     OPERATOR_KEYS: 1..=IDENTITIES_MAX, "keys";
     VALIDATOR_CHANGES: 0..=VALIDATOR_CHANGES_MAX, "changes";

@@ -67,7 +67,7 @@ words! {
         /// The booking to replace has a held replacement already, or is one. Confirm or cancel that first.
         ReplacementOpen,
         /// Legs compete for a pool, and the limit on work ended the search among their choices. Or the booking to
-        /// replace has had 32 held replacements.
+        /// replace has had 32 held replacements, or the one to amend 64 amendments.
         TooComplex,
         /// An option lists a pool twice. A gateway answers with the error of the same name instead.
         Invalid,
@@ -77,7 +77,7 @@ words! {
         Busy,
         /// Only with `pending`: the ledgers keep no more of the account's keys.
         AccountFull,
-        /// The booking has no such leg to cancel or to keep.
+        /// The booking has no such leg to cancel, keep or amend.
         UnknownLeg,
         /// The booking to confirm, replace or revoke was revoked.
         Revoked,
@@ -107,6 +107,10 @@ words! {
         RivalCharter,
         /// A partner has a charter that the ledger has not been given.
         UnknownCharter,
+        /// The booking to amend is a hold.
+        Unconfirmed,
+        /// The leg's operator has marked it, so it can't be cancelled or replaced.
+        Marked,
     }
 
     /// Whose decision makes an outcome final.
@@ -167,6 +171,25 @@ parts! {
         pub units: Units,
     }
 
+    /// What is noted on one leg, besides its units.
+    #[serde(deny_unknown_fields)]
+    pub struct LegNote {
+        pub leg: u8,
+        /// Its operator's; see `amend`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub mark: Option<String>,
+    }
+
+    /// What an `amend` did to a leg, besides any change of its units.
+    pub struct Amendment {
+        pub ledger: String,
+        pub leg: u8,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub waive: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub mark: Option<String>,
+    }
+
     pub struct Booking {
         pub state: BookingState,
         /// What the booking holds now, so empty unless it is booked or held.
@@ -176,6 +199,9 @@ parts! {
         /// Until when all of it can be cancelled, if its pools had such a rule.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub cancel_until_ms: Option<u64>,
+        /// The legs that have a note.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub legs: Vec<LegNote>,
         /// It is left out for `bundle`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub on_revoke: Option<OnRevoke>,
@@ -248,15 +274,19 @@ parts! {
         /// That of its block, unless 0.1.0 made that.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub time_ms: Option<u64>,
-        /// After a cancel or a revocation of some legs: what those held. The state is unchanged, and `holds` has what remains.
+        /// After a cancel, a revocation or an amendment of some legs: what those gave up. The state is unchanged, and `holds`
+        /// has all that the booking has now.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub released: Vec<Hold>,
         /// The key of the booking that has replaced it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub replaced_by: Option<String>,
-        /// The ledger whose operator has revoked it or those legs, and why.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub amended: Option<Amendment>,
+        /// The ledger whose operator has revoked it or those legs.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub revoked_by: Option<String>,
+        /// That of the revocation or the amendment.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub reason: Option<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]

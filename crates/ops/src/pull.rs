@@ -77,6 +77,13 @@ pub struct Pull {
     pub ask: Ask,
 }
 
+/// A pull by the ledger's operator. It names an account only to ask for that one's part of a cap.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OperatorPull {
+    pub pull: Pull,
+    pub account: Option<String>,
+}
+
 /// Of two bookings that want a unit, the lesser gets it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Seniority {
@@ -133,6 +140,10 @@ impl Reason {
 }
 
 impl Ask {
+    pub fn is_for_quota(&self) -> bool {
+        matches!(self, Ask::Quota(_) | Ask::Tally(_))
+    }
+
     /// Keeps one half, for an ask that is too large for one pull. Nothing if it can't be divided.
     pub fn split_off_half(&mut self) -> Option<Ask> {
         match self {
@@ -205,5 +216,20 @@ impl Form for Pull {
             Ask::Tally(all) => POOL * all.len(),
             Ask::Pools(pools) | Ask::Recall(_, pools) => POOL * (1 + pools.len()),
         }
+    }
+}
+
+impl Form for OperatorPull {
+    fn is_known_to(&self, rules: Rules) -> bool {
+        rules.amends_legs()
+    }
+
+    fn is_valid(&self, site: Site) -> bool {
+        (site.operator == Some(self.pull.ledger) && self.pull.is_valid(site))
+            && self.account.as_ref().is_some_and(|name| KEY.allows(name.len())) == self.pull.ask.is_for_quota()
+    }
+
+    fn work(&self) -> usize {
+        self.pull.work()
     }
 }

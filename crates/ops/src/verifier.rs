@@ -225,19 +225,20 @@ fn leaf_in(
     require(outcome.token.as_ref().is_none_or(names_place), "the token names another block")?;
 
     let business = Business { moved: moved.clone(), pages: *pages, epoch: *epoch, sent: sent.clone() };
-    let fits_author = match author {
-        Author::Account(_) => business == Business::default(),
-        Author::Operator(_) => effect.is_none() && expires_ms.is_none(),
+    let is_business = author.operator().is_some() && certificate.op.is_none_or(|op| !op.is_joint());
+    let fits_author = match is_business {
+        false => business == Business::default(),
+        true => effect.is_none() && expires_ms.is_none(),
     };
     require(fits_author, "its author can have no such outcome")?;
     let holds: List<_> =
         holds.iter().map(|hold| held(network, hold)).collect::<Option<_>>().ok_or("a hold is malformed")?;
-    let has_agreed = |ledger: LedgerId| match certificate.scope() {
+    let has_agreed = |ledger: LedgerId| match author.operator() {
         Some(own) => ledger == own,
         None => network.ledgers_of(partition_id).contains(&ledger),
     };
     require(holds.iter().all(|held| has_agreed(held.ledger)), "it holds units of a ledger that had no say")?;
-    let business = author.operator().map(|_| Box::new(business));
+    let business = is_business.then(|| Box::new(business));
     let leaf = Leaf {
         author: author.clone(),
         key: key.as_deref().and_then(Key::new).ok_or("it has no valid key")?,
@@ -267,11 +268,13 @@ fn notes(outcome: &Outcome, certificate: &Certificate) -> Result<Option<Notes>, 
     let [time_ms, pruned_ms] = [outcome.time_ms, outcome.pruned_ms].map(|ms| Var(ms.unwrap_or(0)));
     let remarks =
         Remarks { pruned_ms, more: outcome.more.is_some(), unsettled: outcome.unsettled, terms: outcome.terms };
-    let by_account = certificate.author.operator().is_none();
+    let operator = certificate.author.operator();
     match (certificate.scope, certificate.op) {
         (None, None) if time_ms.0 == 0 && remarks == Remarks::default() => Ok(None),
-        (Some(Scope::Own), _) if by_account => Err("an account's outcome needs every ledger"),
-        (_, Some(op)) if by_account != (op.sender() == Sender::Account) => Err("its author can have no such outcome"),
+        (Some(Scope::Own), _) if operator.is_none() => Err("an account's outcome needs every ledger"),
+        (Some(scope), Some(op)) if !op.sender().may_be(operator) || (op.is_joint() && scope != Scope::All) => {
+            Err("its author can have no such outcome")
+        }
         (Some(scope), Some(op)) => Ok(Some(Notes { scope, op, time_ms, remarks, put_off: false })),
         _ => Err("it has fields that can't be proven"),
     }

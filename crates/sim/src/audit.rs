@@ -9,6 +9,7 @@ use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Author, BookingState, Effect, Leaf, Operation, Units};
 use chimera_types::{Block, Draft, Hash, Height, LedgerId, Link};
 
+use crate::amending::owner_of;
 use crate::books::{Booking, Unit, units_of};
 use crate::chains::Known;
 use crate::clients::Order;
@@ -125,6 +126,7 @@ impl World {
             (Operation::Cancel(cancel), Some(Effect::Released)) => Some(cancel.booking.clone()),
             (Operation::Confirm(confirm), Some(Effect::Confirmed)) => original_of(&confirm.booking),
             (Operation::Book(book), _) if book.hold_ms.is_none() => book.replaces.clone(),
+            (Operation::Amend(amend), _) => Some(amend.booking.clone()),
             (Operation::Revoke(revoke), _) => revoke.booking.clone(),
             _ => None,
         };
@@ -138,7 +140,12 @@ impl World {
         let runs_out = |leaf: &&Leaf| {
             leaf.verdict.expires_ms.is_some_and(|at| (time_ms(&settled)..=time_ms(&unsettled)).contains(&at))
         };
-        let bookings = done.clone().filter(|leaf| matches!(operation(leaf), Some(Operation::Book(_))));
+        let bookings =
+            done.clone().filter(|leaf| matches!(operation(leaf), Some(Operation::Book(_) | Operation::Amend(_))));
+        let booking_of = |leaf: &Leaf| match operation(leaf) {
+            Some(Operation::Amend(amend)) => amend.booking.clone(),
+            _ => leaf.key.to_string(),
+        };
         let expired = bookings.clone().filter(runs_out).map(|leaf| leaf.key.to_string());
         let swept = unsettled.iter().flat_map(|known| known.revoked());
         let merged = unsettled.iter().flat_map(|known| self.revoked_through_merge(&known.block.header.draft, ledger));
@@ -146,7 +153,7 @@ impl World {
         let ended: BTreeSet<_> = ended.chain(merged).collect();
         // A held replacement ends with its original.
         let has_ended = |leaf: &&Leaf| {
-            let key = leaf.key.to_string();
+            let key = booking_of(leaf);
             ended.contains(&key)
                 || (leaf.verdict.expires_ms.is_some() && original_of(&key).is_some_and(|old| ended.contains(&old)))
         };
@@ -154,7 +161,7 @@ impl World {
         let live = BTreeMap::from_iter(self.books.live_at(solo.partition, solo.settled));
         let still_held = |leaf: &Leaf| {
             let is_in_books = self.is_sound(solo.partition) && leaf.height.0 <= solo.settled;
-            let booking = live.get(&leaf.key.to_string());
+            let booking = live.get(&booking_of(leaf));
             let is_held = move |unit: &Unit| !is_in_books || booking.is_some_and(|live| live.units.contains(unit));
             units_of(leaf, ledger).into_iter().filter(is_held)
         };
@@ -197,7 +204,7 @@ impl World {
     pub fn check_all_came_home(&self, ledger: LedgerId, late: &BTreeSet<Unit>) -> Verdict {
         let mut booked = BTreeSet::new();
         for known in self.chains.blocks.values() {
-            let bookings = known.leaves.iter().filter(|leaf| leaf.author.operator().is_none());
+            let bookings = known.leaves.iter().filter(|leaf| owner_of(leaf).is_none());
             let partition = known.block.header.draft.partition;
             booked.extend(bookings.flat_map(|leaf| units_of(leaf, ledger)).map(|unit| (unit, partition)));
         }

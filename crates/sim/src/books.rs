@@ -7,6 +7,7 @@ use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Amend, Author, Book, Effect, Leaf, Move, OnRevoke, Operation, Reason, Retire, Units, Withdraw};
 use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
 
+use crate::amending::{as_replacement, owner_of};
 use crate::chains::Known;
 use crate::rules::Deed;
 use crate::workload::{POOLS, RULED, pool_named, stock_of};
@@ -17,7 +18,7 @@ use crate::{Path, Verdict, ensure};
 pub type Unit = (LedgerId, usize, u16);
 
 /// The path that an outcome took, unless it breaks a promise.
-type Entered = Result<Option<Path>, String>;
+pub type Entered = Result<Option<Path>, String>;
 
 #[derive(Debug)]
 pub struct Booking {
@@ -187,7 +188,7 @@ impl Books {
     }
 
     /// P3: whoever takes a unit finds it in that partition, and held by nobody but its `original`.
-    fn take(&self, key: &str, units: &[Unit], partition: PartitionId, original: Option<&String>) -> Verdict {
+    pub fn take(&self, key: &str, units: &[Unit], partition: PartitionId, original: Option<&String>) -> Verdict {
         for unit in units {
             let holds = |booking: &Booking| booking.units.contains(unit) && !booking.resold.contains(unit);
             let holder = self.bookings.iter().find(|(key, booking)| holds(booking) && Some(*key) != original);
@@ -238,7 +239,7 @@ impl World {
         let kept = kept.into_iter().map(|unit| (unit, self.books.places.insert(unit, draft.partition)));
         let moved = Vec::from_iter(kept.filter(|(unit, _)| !self.books.pulled.contains(unit)));
         for (leaf, signer) in leaves.iter().zip(signers) {
-            if leaf.author.operator().map_or(committed, |owner| owner == ledger) {
+            if owner_of(leaf).map_or(committed, |owner| owner == ledger) {
                 let would_hold = self.would_hold(leaf, draft);
                 let kept = self.kept_by(leaf, draft).unwrap_or_default();
                 let confirms = self.confirmed_by(leaf, &kept);
@@ -316,6 +317,7 @@ impl World {
             keys.extend(match self.clients.operation(&leaf.key.to_string()) {
                 Some(Operation::Book(book)) => book.replaces.clone(),
                 Some(Operation::Cancel(amend) | Operation::Confirm(amend)) => Some(amend.booking.clone()),
+                Some(Operation::Amend(amend)) => Some(amend.booking.clone()),
                 Some(Operation::Revoke(revoke)) => revoke.booking.clone(),
                 _ => None,
             });
@@ -373,6 +375,11 @@ impl World {
                 found.filter(before).is_none_or(|found| found.author != first.author)
                     || self.may_be_pruned(&amend.booking, now_ms)
             }
+            Some(Operation::Amend(amend)) => {
+                let (first, found) = (&leaves[0], self.books.outcomes(&amend.booking).first());
+                found.is_none_or(|found| (found.height, found.index) > (first.height, first.index))
+                    || self.may_be_pruned(&amend.booking, now_ms)
+            }
             _ => false,
         }
     }
@@ -397,7 +404,11 @@ impl World {
 
     /// See [`Deed::would_hold`].
     fn would_hold(&self, leaf: &Leaf, draft: &Draft) -> BTreeMap<LedgerId, (usize, usize)> {
-        let Some(Operation::Book(book)) = self.clients.operation(&leaf.key.to_string()) else { return BTreeMap::new() };
+        let (book, author) = match self.clients.operation(&leaf.key.to_string()) {
+            Some(Operation::Book(book)) => (book.clone(), leaf.author.clone()),
+            Some(Operation::Amend(amend)) => (as_replacement(amend), Author::Account(amend.account.clone())),
+            _ => return BTreeMap::new(),
+        };
         let mut bounds = BTreeMap::new();
         for (leg, link) in book.legs.iter().zip(&draft.links).filter(|(leg, _)| leg.keep.is_none()) {
             let (ledger, wanted) = (link.set.ledger, leg.count.unwrap_or(0) as usize * leg.pools.len());
@@ -405,7 +416,7 @@ impl World {
             let counts = |unit: &Unit| self.rules.retired_ms(unit.0, unit.1).is_none();
             let [mut surely, mut perhaps, mut given_back, mut surely_given_back] =
                 [(); 4].map(|()| BTreeSet::<Unit>::new());
-            let own = |(_, b): &(_, &Booking)| b.partition == draft.partition && b.author == leaf.author;
+            let own = |(_, b): &(_, &Booking)| b.partition == draft.partition && b.author == author;
             for (key, booking) in self.books.bookings.iter().filter(own) {
                 let units = booking.units.iter().filter(|unit| unit.0 == ledger);
                 let replaced = |old| old == key || Some(old) == booking.original.as_ref();
@@ -439,6 +450,7 @@ impl World {
             Operation::Book(book) => self.enter_booking(&book, leaf, units, draft)?,
             Operation::Cancel(cancel) => self.enter_cancellation(&cancel, leaf, draft)?,
             Operation::Confirm(confirm) => self.enter_confirmation(&confirm, leaf, draft)?,
+            Operation::Amend(amend) => self.enter_amendment(&amend, leaf, units, draft)?,
             _ if leaf.verdict.reason.is_some() => None,
             Operation::Move(moved) => {
                 let resold = self.books.take_out(key, &units, draft.partition)?;

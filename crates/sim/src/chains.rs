@@ -340,7 +340,7 @@ impl World {
             ensure!(!self.chains.assured.contains(hash), "block {hash:?} had overlap assurance, and is void");
             if draft.is_merge() {
                 self.coverage.reach(Path::DroppedMerge);
-            } else if leaves.iter().any(|leaf| leaf.author.operator().is_none()) {
+            } else if leaves.iter().any(|leaf| crate::amending::owner_of(leaf).is_none()) {
                 self.coverage.reach(Path::Void);
             }
         }

@@ -12,6 +12,7 @@ use chimera_ops::{
 use chimera_types::{Entry, Handover, Hash, LedgerId, Network, PartitionId, Sets};
 
 use crate::ageing::BALLAST;
+use crate::amending::owner_of;
 use crate::cast::{HOUSE, KEYS, RING, Weights};
 use crate::process::Process;
 use crate::pulling::is_pull;
@@ -31,6 +32,13 @@ pub struct Order {
     /// A booking whose later attempts give it up.
     pub is_impatient: bool,
     send_at: Micros,
+}
+
+impl Order {
+    /// The ledger whose own business it is.
+    pub fn owner(&self) -> Option<LedgerId> {
+        self.author.operator().filter(|_| !self.operation.is_joint())
+    }
 }
 
 #[derive(Default)]
@@ -157,12 +165,10 @@ impl World {
                 continue;
             }
             // Like a real gateway, it turns bundles away while the partition is solo.
-            if order.author.operator().is_some()
-                || self.processes[seat.process].hosts[&seat.partition].replica.is_joint()
-            {
+            if order.owner().is_some() || self.processes[seat.process].hosts[&seat.partition].replica.is_joint() {
                 order.send_at = (self.now + self.dice.within(500 * MS..2 * SECOND)).next_multiple_of(SECOND);
                 let mut command = order.operation.compile(&self.network, None).expect("the workload is valid");
-                if let Body::Book(bundle) = &mut command.body {
+                if let Some(bundle) = command.body.bundle_mut() {
                     let advice = self.processes[seat.process].hosts[&seat.partition].replica.app().advice_for(bundle);
                     bundle.advice = advice.map(|advice| Advice { may_pull: self.dice.percent(50), ..advice }.into());
                     self.pulls.note_advice(&command.key, bundle);
@@ -170,7 +176,9 @@ impl World {
                     bundle.gives_up = order.is_impatient && self.clients.intents.contains(&(key.clone(), false));
                     self.clients.intents.insert((key, bundle.gives_up));
                 }
-                match batches.iter_mut().find(|(at, author, _)| *at == seat && *author == order.author) {
+                let is_alike = |others: &[Command]| others[0].body.kind().is_joint() == order.operation.is_joint();
+                match batches.iter_mut().find(|(at, by, others)| *at == seat && *by == order.author && is_alike(others))
+                {
                     Some((.., commands)) => commands.push(command),
                     None => batches.push((seat, order.author.clone(), vec![command])),
                 }
@@ -195,13 +203,11 @@ impl World {
     /// Signs a batch with the key at `place` in its author's ring.
     pub fn submit(&mut self, seat: Seat, author: &Author, place: usize, commands: &[Command]) -> Verdict {
         // About half of the operators' batches wait for every unsettled unit, as a gateway's first attempts do.
-        let is_patient = author.operator().is_some() && self.clients.orders.len().is_multiple_of(2);
+        let operator = author.operator().filter(|_| commands.iter().all(|own| !own.body.kind().is_joint()));
+        let is_patient = operator.is_some() && self.clients.orders.len().is_multiple_of(2);
         let era = if is_patient { u64::MAX } else { self.host(seat).replica.app().era() };
-        let owner = if let [Command { body: Body::Pull(pull), .. }, ..] = commands {
-            Some(pull.ledger)
-        } else {
-            author.operator()
-        };
+        let owner =
+            if let [Command { body: Body::Pull(pull), .. }, ..] = commands { Some(pull.ledger) } else { operator };
         let date_ms = Some(self.host(seat).replica.app().batch_date(owner));
         let signer = self.clients.signers.entry((seat, format!("{author:?}"), place)).or_insert_with(|| {
             BatchSigner::new(self.network.clone(), seat.partition, author.clone(), KEYS.ring(author)[place].clone())
@@ -257,7 +263,7 @@ impl World {
             self.clients.orders.entry(leaf.key.to_string()).and_modify(|order| order.is_unsettled |= leaf.is_put_off());
         }
         let all = (0..receipts.entries().len()).flat_map(|entry| receipts_of(&receipts, entry));
-        for receipt in all.filter(|receipt| receipt.leaf.author.operator() == operator) {
+        for receipt in all.filter(|receipt| owner_of(&receipt.leaf) == operator) {
             let key = receipt.leaf.key.to_string();
             let order = self.clients.orders.get_mut(&key).ok_or_else(|| format!("nobody sent {key}"))?;
             let (leaf, decided) = (&receipt.leaf, self.books.outcomes(&key));

@@ -26,6 +26,8 @@ paths! {
     LegsKept,
     /// A booking lost a leg to a revocation, and stood on.
     LegRevoked,
+    /// An operator moved its leg of a booking.
+    LegAmended,
     Replaced,
     /// A replacement was held, while its original stood.
     ReplacementHeld,

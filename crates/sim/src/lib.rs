@@ -5,6 +5,7 @@
 
 mod adversary;
 mod ageing;
+mod amending;
 mod audit;
 mod books;
 mod cast;

@@ -277,12 +277,17 @@ impl World {
     pub fn check_caps(&self, book: &Book, author: &Author, draft: &Draft) -> Verdict {
         let ruled =
             draft.links.iter().zip(&book.legs).filter(|(_, leg)| leg.pools == [RULED] && book.replaces.is_none());
-        for ledger in ruled.map(|(link, _)| link.set.ledger).filter(|_| self.cast.rogue.is_none()) {
-            let Some(cap) = self.rules.loosest_cap(draft.partition, ledger, draft.height) else { continue };
+        ruled.map(|(link, _)| link.set.ledger).try_for_each(|ledger| self.check_cap(&book.key, ledger, author, draft))
+    }
+
+    pub fn check_cap(&self, key: &str, ledger: LedgerId, author: &Author, draft: &Draft) -> Verdict {
+        if let Some(cap) = self.rules.loosest_cap(draft.partition, ledger, draft.height)
+            && self.cast.rogue.is_none()
+        {
             let own = self.books.bookings.values().filter(|own| own.author == *author && !own.lapsed.contains(&ledger));
             let units = own.flat_map(|own| &own.units).filter(|unit| (unit.0, unit.1) == (ledger, pool_named(RULED)));
             let units = BTreeSet::from_iter(units);
-            ensure!(units.len() <= cap as usize, "{} took {author:?} to {units:?}, and the cap is {cap}", book.key);
+            ensure!(units.len() <= cap as usize, "{key} took {author:?} to {units:?}, and the cap is {cap}");
         }
         Ok(())
     }

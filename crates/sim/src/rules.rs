@@ -377,6 +377,11 @@ impl World {
         };
         let admits = |rules: &Version| deed.signer.is_none_or(|signer| rules.admits(author, &signer));
         ensure!(may_all(&|_, rules| admits(rules)), "its signer doesn't speak for {author:?}");
+        let amended = match self.clients.operation(&key.to_string()) {
+            Some(Operation::Amend(amend)) => Some(Author::Account(amend.account.clone())),
+            _ => None,
+        };
+        let author = amended.as_ref().unwrap_or(author);
         let capped = |ledger, rules: &Version, bound: fn(&(usize, usize)) -> usize| {
             deed.would_hold.get(&ledger).is_some_and(|units| rules.caps_below(author, bound(units)))
         };
@@ -419,7 +424,9 @@ impl World {
                 taken.retain(|unit| !deed.kept.units.contains(unit));
                 ensure!(may_all(&|l, rules| !is_retired(l, rules, &taken)), "it took units of a retired pool");
                 let is_closed = |ledger, rules: &Version| {
-                    let mut ruled = taken.iter().filter(|unit| books && (unit.0, POOLS[unit.1]) == (ledger, RULED));
+                    let mut ruled = taken
+                        .iter()
+                        .filter(|unit| (books || amended.is_some()) && (unit.0, POOLS[unit.1]) == (ledger, RULED));
                     ruled.any(|unit| rules.closed.iter().any(|closed| closed == unit.2))
                 };
                 ensure!(

@@ -263,8 +263,7 @@ impl World {
     fn bring_home(&mut self, ledger: LedgerId) -> Verdict {
         let home = self.network.base_chain(ledger);
         // A revocation in a shared partition needs every ledger.
-        let is_own =
-            |order: &Order| order.author.operator() == Some(ledger) && !matches!(order.operation, Operation::Revoke(_));
+        let is_own = |order: &Order| order.owner() == Some(ledger) && !matches!(order.operation, Operation::Revoke(_));
         let concerned = |order: &Order| (is_own(order) && !order.is_unsettled) || order.partition == home;
         self.demand("P5: the ledger's own business is done", |world| world.all_answered(concerned))?;
         // A pull, or a move that was put off, can still send units out behind the moves home. Those are then repeated.
@@ -333,7 +332,7 @@ impl World {
         let rogue = self.cast.rogue;
         let sound: Vec<_> = self.partitions().filter(|&partition| self.is_sound(partition)).collect();
         let promised = |order: &Order| {
-            let own = order.author.operator().filter(|_| !matches!(order.operation, Operation::Revoke(_)));
+            let own = order.owner().filter(|_| !matches!(order.operation, Operation::Revoke(_)));
             // A move that was rightly put off needs a verdict, which a Byzantine partner may never give.
             let own = own.filter(|_| !order.is_unsettled);
             own.map_or(sound.contains(&order.partition), |ledger| rogue != Some(ledger))

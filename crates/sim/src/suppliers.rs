@@ -35,6 +35,13 @@ impl Sweep {
         }
     }
 
+    /// A booking whose leg was moved away before the order arrived is none of its concern, even if that is moved back later.
+    pub fn let_go(&mut self, key: &str, booking: &Booking) {
+        if !self.covers(booking) {
+            self.bookings.retain(|own| own != key);
+        }
+    }
+
     fn covers(&self, booking: &Booking) -> bool {
         booking.units.iter().any(|unit| self.units.contains(unit))
     }

@@ -77,6 +77,9 @@ impl World {
         self.stock_a_side_sometimes();
         let partition = self.any_partition();
         let ledger = self.dice.pick(&self.network.ledgers_of(partition));
+        if self.dice.percent(8) {
+            self.order_an_amendment(ledger, partition);
+        }
         match self.dice.below(100) {
             56..62 => return self.order_a_pull(ledger, partition),
             0..56 => self.order_for_an_account(partition),

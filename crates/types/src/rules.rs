@@ -94,6 +94,16 @@ impl Rules {
         self >= Rules::V4
     }
 
+    /// Whether an operator can amend its legs of a booking, and pull units for that. Before, such a batch was invalid.
+    pub fn amends_legs(self) -> bool {
+        self >= Rules::V4
+    }
+
+    /// Whether an order to revoke looks only at the bookings of its pools. Before, it read two chunks of records in a block.
+    pub fn revokes_by_index(self) -> bool {
+        self >= Rules::V4
+    }
+
     /// Whether one pass over the records serves several orders to revoke. Before, each had its own.
     pub fn revokes_in_one_pass(self) -> bool {
         self >= Rules::V4

@@ -5,7 +5,7 @@ use foldhash::{HashMap, HashSet};
 use super::Sequence;
 use crate::expiry::Glimpse;
 use crate::history::Read;
-use crate::json::{Chain, Change, Kind};
+use crate::json::{Chain, Change, Hold, Kind};
 use crate::keys::{Place, Write};
 use crate::name::Name;
 use crate::report::{Promise, Report};
@@ -14,11 +14,20 @@ use crate::stock::Origins;
 /// A booking's key, and a state that it enters. None enters a state twice.
 type Step<'a> = (&'a str, &'a str);
 
+/// Whether a booking had this hold at some place in a block, or may have.
+fn is_its_own(booking: &Write, hold: &Hold, height: u64) -> bool {
+    let mut versions = booking.versions([height.saturating_sub(1), height].map(Place::end_of));
+    booking.moved_unseen_ms(hold.leg).is_finite()
+        || versions.any(|place| booking.holds_before(place).any(|own| own == hold))
+}
+
 /// What the other answers say that a partition's feeds must show.
 #[derive(Default)]
 pub struct Expected<'a> {
     bookings: HashMap<&'a str, &'a Write<'a>>,
     steps: HashMap<Step<'a>, Place>,
+    /// Those that are committed or may be, by their booking.
+    amendments: HashMap<&'a str, Vec<&'a Write<'a>>>,
     /// By height.
     times_ms: HashMap<u64, u64>,
     /// The heights by which holds are known to have expired.
@@ -68,6 +77,9 @@ impl<'a> Expected<'a> {
                 expected.doubtful.extend(named.into_iter().chain([&*op.key]));
             }
             expected.originals.extend(op.original().map(|original| (&*op.key, original)));
+            if let Some(key) = named.filter(|_| op.op == Kind::Amend && write.may_count()) {
+                expected.amendments.entry(key).or_default().push(write);
+            }
             let Some(outcome) = write.committed() else { continue };
             expected.times_ms.extend(outcome.time_ms.map(|time_ms| (write.place.height, time_ms)));
             if op.op == Kind::Book {
@@ -115,8 +127,13 @@ impl<'a> Expected<'a> {
             let booking = self.bookings.get(key);
             let is_private = || change.holds.iter().any(|hold| origins.is_private((hold.ledger, hold.pool)));
             let has_happened = match (self.steps.get(&step), booking) {
+                _ if change.amended.is_some() => {
+                    let is_in_view = |write: &Write| ledger.is_none_or(|own| own == write.op.ledger);
+                    state == "booked" && (self.amendments_as(change).any(is_in_view) || origins.allows_other_clients())
+                }
                 (_, Some(write)) if let Some((released, by)) = change.released.as_ref().zip(change.revoked_by) => {
-                    let is_covered = |hold| write.holds().contains(hold) && write.may_have_lost(hold, read.done_ms);
+                    let is_covered =
+                        |hold| is_its_own(write, hold, change.height) && write.may_have_lost(hold, read.done_ms);
                     state == "booked" && released.iter().all(|hold| hold.ledger == by && is_covered(hold))
                 }
                 (_, Some(write)) if change.released.is_some() => write.losses.as_ref().is_some_and(|losses| {
@@ -142,11 +159,23 @@ impl<'a> Expected<'a> {
                 write.held(&change.holds, block, read.done_ms, |hold| ledger.is_none_or(|own| own == hold.ledger))
                     && write.op.has_terms(change.terms.as_deref())
             }) && self.has_its_notes(change);
-            let is_new = change.released.is_some() || seen.insert(step);
+            let is_new = change.released.is_some() || change.amended.is_some() || seen.insert(step);
             report.require(Promise::TrueFeeds, has_happened && has_its_units && is_new, read.line, || {
                 format!("{key:?} did not become {state} with these units at this place, at height {}", change.height)
             });
         }
+    }
+
+    /// The amendments that the change may show.
+    fn amendments_as(&self, change: &Change) -> impl Iterator<Item = &'a Write<'a>> {
+        let all = self.amendments.get(&*change.booking).into_iter().flatten().copied();
+        all.filter(move |Write { op, place, is_unresolved, .. }| {
+            (*is_unresolved || place.height == change.height)
+                && change
+                    .amended
+                    .as_ref()
+                    .is_some_and(|own| (Some(own.leg), own.waive, &own.mark) == (op.leg, op.waive, &op.mark))
+        })
     }
 
     /// A change has its block's time, and names the booking that replaced its own.
@@ -168,9 +197,19 @@ impl<'a> Expected<'a> {
     /// Every change that happened precedes the end of each page that has got past its height.
     pub(super) fn find(&self, sequence: &Sequence<Change>, ledger: Option<Name>, report: &mut Report) {
         let shown = sequence.items.iter().map(|(change, _)| (&*change.booking, change.state.as_str()));
-        let is_step = |(_, position): &(Step, usize)| sequence.items[*position].0.released.is_none();
-        let positions: HashMap<Step, usize> = shown.zip(0..).filter(is_step).collect();
-        let steps = self.steps.iter().map(|(step, place)| (place.height, *step));
+        let is_step = |(_, at): &(Step, usize)| {
+            sequence.items[*at].0.released.is_none() && sequence.items[*at].0.amended.is_none()
+        };
+        let mut positions: HashMap<Step, usize> = shown.zip(0..).filter(is_step).collect();
+        for (position, (change, _)) in sequence.items.iter().enumerate().rev() {
+            positions.extend(self.amendments_as(change).map(|write| ((&*write.op.key, "amended"), position)));
+        }
+        let amendments =
+            self.amendments.values().flatten().filter(|write| ledger.is_none_or(|own| own == write.op.ledger));
+        let amendments = amendments
+            .filter(|write| !write.is_unresolved)
+            .map(|write| (write.place.height, (&*write.op.key, "amended")));
+        let steps = self.steps.iter().map(|(step, place)| (place.height, *step)).chain(amendments);
         let steps = steps.chain(self.expiries.iter().map(|(key, height)| (*height, (*key, "expired"))));
         // A ledger hears no more of a booking once its last leg there is released.
         let has_left = |height, key| {

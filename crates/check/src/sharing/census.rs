@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use roaring::RoaringBitmap;
 
 use super::{Uses, holds_of};
+use crate::amending::of_leg;
 use crate::expiry::CLOCK_SLACK_MS;
 use crate::history::{History, Read, View};
 use crate::json::Listing;
@@ -77,10 +78,19 @@ impl<'a> Uses<'a> {
             (held_until_ms(self.writes, write, fate, hold) <= read_ms).then_some(())?;
             let hold_ms = write.op.hold_ms.filter(|_| fate.overdue_ms.is_finite());
             let expired_ms = hold_ms.map(|hold_ms| write.done_ms + hold_ms as f64 + CLOCK_SLACK_MS);
+            let (taker, write) = (write, write.amends.map_or(write, |booking| &self.writes[booking]));
+            let moves =
+                of_leg(self.writes, write, hold.leg).filter(|next| next.takes_units() && next.place > taker.place);
             let cancels = write.losses.iter().flat_map(|losses| &losses.known).filter(|(_, legs, _)| legs.has(hold));
             let cancelled_ms = cancels.map(|&(.., cancel)| self.writes[cancel].done_ms);
             let revoked_ms = [write.revoked_ms[1], write.leg_revoked_ms(hold.leg)[1]];
-            Some(cancelled_ms.chain(revoked_ms).chain(expired_ms).fold(self.ended_ms(number), f64::min))
+            Some(
+                cancelled_ms
+                    .chain(moves.map(|next| next.done_ms))
+                    .chain(revoked_ms)
+                    .chain(expired_ms)
+                    .fold(self.ended_ms(number), f64::min),
+            )
         });
         Some(free_ms.fold(pulled_ms, f64::max) + HOMING_OVER_MS)
     }

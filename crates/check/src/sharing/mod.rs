@@ -80,7 +80,7 @@ impl<'a> Uses<'a> {
     }
 
     fn bookings_of(&self, pool: Pool) -> impl Iterator<Item = (usize, &'a Write<'a>)> {
-        self.of(pool).filter(|(_, write)| write.op.op == Kind::Book)
+        self.of(pool).filter(|(_, write)| write.takes_units())
     }
 
     /// By when a booking had certainly ended.

@@ -32,7 +32,7 @@ fn most_wanted(write: &Write, (ledger, pool): Pool) -> u64 {
 
 impl Uses<'_> {
     pub(super) fn check_refusal(&self, write: &Write, report: &mut Report) {
-        let Some(outcome) = write.outcome.filter(|_| write.op.op == Kind::Book) else { return };
+        let Some(outcome) = write.outcome.filter(|_| write.takes_units()) else { return };
         let is_for_cap = outcome.reason() == "max_per_account";
         let lacks_units = matches!(outcome.reason(), "sold_out" | "unit_unavailable" | "unknown_pool");
         if !(is_for_cap || (lacks_units && wanted_pools(write.op).any(|pool| self.rules.covers(pool)))) {
@@ -92,6 +92,7 @@ impl Uses<'_> {
     fn is_surely_served(&self, write: &Write, outcome: &Outcome) -> bool {
         // The leg that the refusal names is the likeliest to lack something. If that is units, no other will do.
         let mut order = Vec::from_iter((0..write.op.legs.len()).filter(|&at| write.op.keep(at).is_none()));
+        order.retain(|&at| write.op.leg.is_none_or(|amended| amended == at));
         order.sort_by_key(|&at| Some(at) != outcome.leg);
         if matches!(outcome.reason(), "sold_out" | "unit_unavailable") && !write.op.has_rival_legs() {
             order.truncate(1);

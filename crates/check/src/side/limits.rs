@@ -21,7 +21,7 @@ impl Side<'_> {
             if std::mem::replace(&mut next, place) != (Place { index: place.index.saturating_add(1), ..place }) {
                 later.clear();
             }
-            if write.op.op == Kind::Book {
+            if write.takes_units() {
                 self.rooms.extend(later.get(&account).map(|&room| (number, room)));
             }
             if write.op.op == Kind::Book && write.op.replaces.is_none() {
@@ -73,7 +73,7 @@ impl Side<'_> {
         }
         let may_hold_more = |other: &Write| {
             other.is_unresolved
-                && (other.op.op, other.chain) == (Kind::Book, Chain::joint(self.partition))
+                && (other.takes_units() && other.chain == Chain::joint(self.partition))
                 && may_be_own(other.account)
                 && other.sent_ms <= write.known_ms
         };

@@ -179,6 +179,18 @@ impl<'a> Side<'a> {
             } else if is_here && write.outcome.is_some() {
                 self.events.extend(self.fates[number].ended.map(|(place, _)| (place, Event::Release(number))));
                 self.events.push((write.place, Event::Write(number)));
+                let booking = write.amends.map(|booking| &self.writes[booking]);
+                if write.op.op == Kind::Amend && write.takes_units() && write.may_count() {
+                    // Its units may come free with a change that got no answer.
+                    let doubt_ms = booking.map_or(Some(write.sent_ms), |own| own.losses.as_ref()?.doubt_ms);
+                    doubt_ms.into_iter().for_each(|doubt_ms| self.blur(write, doubt_ms));
+                }
+                for leg in (0..write.op.legs.len())
+                    .filter(|_| booking.or(Some(write)).is_some_and(|own| own.amendments.is_some()))
+                {
+                    let unseen_ms = Some(booking.unwrap_or(write).moved_unseen_ms(leg)).filter(|ms| ms.is_finite());
+                    unseen_ms.into_iter().for_each(|unseen_ms| self.blur(write, unseen_ms));
+                }
                 if let Some(losses) = &write.losses {
                     self.events.extend(losses.known.iter().map(|&(at, legs, by)| (at, Event::Lose(number, legs, by))));
                     losses.doubt_ms.into_iter().for_each(|doubt_ms| self.blur(write, doubt_ms));
@@ -300,7 +312,9 @@ impl<'a> Side<'a> {
 
     fn holds(&self, booking: usize) -> impl Iterator<Item = &'a Hold> + use<'a> {
         let ledger = self.ledger;
-        self.writes[booking].outcome.iter().flat_map(|outcome| &outcome.holds).filter(move |hold| hold.ledger == ledger)
+        let write = &self.writes[booking];
+        let is_shown = write.op.op != Kind::Amend || write.takes_units();
+        write.holds_before(self.place).filter(move |hold| is_shown && hold.ledger == ledger)
     }
 
     fn release(&mut self, booking: usize) {

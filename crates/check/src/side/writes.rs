@@ -4,7 +4,7 @@ use roaring::RoaringBitmap;
 
 use super::{Side, list, pools_of};
 use crate::json::{Chain, Hold, Kind, Leg, Outcome, Request, Status, Units, Wanted};
-use crate::keys::Write;
+use crate::keys::{Legs, Write};
 use crate::legs::{chosen_option, demand};
 use crate::name::Name;
 use crate::report::Promise;
@@ -30,7 +30,8 @@ impl Side<'_> {
         self.check_retirement(number, outcome);
         match (write.op.op, outcome.status) {
             (Kind::Book, Status::Committed) => self.book(number, write.op, outcome),
-            (Kind::Book, _) => self.refuse(write.op, outcome),
+            (Kind::Amend, Status::Committed) if write.takes_units() => self.amend(number, write, outcome),
+            (Kind::Book | Kind::Amend, _) if write.takes_units() => self.refuse(write.op, outcome),
             (Kind::Move | Kind::Withdraw, _) => self.send_away(number, write, outcome),
             (Kind::Stock, Status::Committed) if write.op.partition == self.partition => self.stock(number, write.op),
             _ => {}
@@ -43,6 +44,15 @@ impl Side<'_> {
             let doubled = self.pool_state(pool).land(units);
             self.pool_state(pool).changed_by = Some(number);
             self.forbid(pool, Promise::UnitsConserved, &doubled, "were stocked while they were here already");
+        }
+    }
+
+    /// The leg gives up its units, and its booking gets the new ones.
+    fn amend(&mut self, number: usize, write: &Write, outcome: &Outcome) {
+        if let Some((booking, leg)) = write.amends.zip(write.op.leg) {
+            self.holds(booking).for_each(|hold| self.visit(hold.pool));
+            self.give_up(booking, Legs::of([leg as u64].into_iter()), Some(number));
+            self.book(number, write.op, outcome);
         }
     }
 
@@ -107,7 +117,8 @@ impl Side<'_> {
         }
     }
 
-    fn take(&mut self, booking: usize, hold: &Hold) {
+    fn take(&mut self, taker: usize, hold: &Hold) {
+        let booking = self.writes[taker].amends.unwrap_or(taker);
         let is_fragile =
             self.fates[booking].fragile_ms.is_finite() || self.writes[booking].may_have_lost(hold, f64::INFINITY);
         let units = || hold.units.iter().map(|unit| u32::from(*unit));
@@ -118,7 +129,7 @@ impl Side<'_> {
             pool_state.free.remove(unit);
             pool_state.held.insert(unit);
         }
-        pool_state.changed_by = Some(booking);
+        pool_state.changed_by = Some(taker);
         pool_state.fragile.extend(is_fragile.then_some(booking));
     }
 

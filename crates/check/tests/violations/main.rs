@@ -1,5 +1,6 @@
 //! Each test has a sound history, and changes it so that it breaks one promise.
 
+mod amending;
 mod control;
 mod keeping;
 mod lookups;

@@ -40,24 +40,29 @@ pub struct Selection {
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
-    by: Operator,
+    pub(super) by: Operator,
 }
 
 /// The pools that a selection names, on a network.
-struct Selected {
-    connection: Connection,
-    ledger: String,
-    keys: Keys,
-    pools: Vec<String>,
+pub(super) struct Selected {
+    pub connection: Connection,
+    pub ledger: String,
+    pub keys: Keys,
+    pub pools: Vec<String>,
     /// They were listed one by one, so one operation has them all if it can.
     is_listed: bool,
-    dry_run: bool,
-    json: bool,
+    pub dry_run: bool,
+    pub json: bool,
 }
 
 impl Selection {
+    /// The text that each of its pools has in its name.
+    pub(super) fn pattern(&self) -> Option<&str> {
+        self.prefix.as_deref().or(self.containing.as_deref())
+    }
+
     /// With `retired`, a pattern also matches the pools that are retired.
-    async fn resolve(self, retired: bool) -> Result<Selected> {
+    pub(super) async fn resolve(self, retired: bool) -> Result<Selected> {
         let Selection { mut pools, prefix, containing, dry_run, by } = self;
         let ((connection, ledger, key), is_listed) = (by.connect().await?, prefix.is_none() && containing.is_none());
         if !is_listed {
@@ -97,19 +102,23 @@ impl Selected {
     }
 
     /// For what the ledger doesn't judge as a whole: a dry run, or several operations.
-    async fn ensure_known(&self) -> Result<()> {
+    pub async fn ensure_known(&self) -> Result<()> {
         let listed = if self.is_listed { &self.pools[..] } else { &[] };
         catalog::ensure_known(&self.connection, &self.ledger, listed).await.context("this run changed nothing")
     }
 
-    async fn in_chunks(&self, done: &str, operation: impl Fn(String, String, Vec<String>) -> Operation) -> Result<()> {
+    pub async fn in_chunks(
+        &self,
+        done: &str,
+        operation: impl Fn(String, String, Vec<String>) -> Operation,
+    ) -> Result<()> {
         let chunk = |pools: &[String]| operation(self.keys.of(done, pools), self.ledger.clone(), pools.to_vec());
         write_all(&self.connection, &self.keys, self.keys.chunks(&self.pools).map(chunk).collect()).await
     }
 }
 
 /// The keys of a command's operations, which follow from its own.
-struct Keys {
+pub(super) struct Keys {
     key: String,
     /// The user has it, and can repeat the command with it.
     is_known: bool,
@@ -121,7 +130,7 @@ impl Keys {
     }
 
     /// `step` tells apart what one command does to the same pools.
-    fn of(&self, step: &str, pools: &[String]) -> String {
+    pub fn of(&self, step: &str, pools: &[String]) -> String {
         format!("chunk-{}", hex::encode(&Hash::of("chimera/1/chunk", &(step, &self.key, pools)).0[..16]))
     }
 

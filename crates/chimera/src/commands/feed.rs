@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{Change, Consistency, Feed, Lot, Movement, Operation};
+use chimera_ops::{Amendment, Change, Consistency, Feed, Lot, Movement, Operation};
 
 use super::catalog::following;
 use super::ending::TurnedAway;
@@ -78,12 +78,31 @@ pub async fn run(Args { partition, ledger, cursor, follow, accept, target }: Arg
 }
 
 fn describe_change(
-    Change { partition, height, account, booking, state, holds, released, replaced_by, revoked_by, reason, .. }: &Change,
+    Change {
+        partition,
+        height,
+        account,
+        booking,
+        state,
+        holds,
+        released,
+        replaced_by,
+        revoked_by,
+        amended,
+        reason,
+        ..
+    }: &Change,
 ) -> String {
     let (deed, holds) = match replaced_by {
         _ if let Some((ledger, reason)) = revoked_by.as_ref().zip(reason.as_ref()) => {
             let (deed, holds) = if released.is_empty() { ("is", holds) } else { ("has had these", released) };
             (format!("{deed} revoked by {}: {}", printable(ledger), printable(reason)), holds)
+        }
+        _ if let Some(Amendment { ledger, leg, waive, mark }) = amended => {
+            let mark = mark.iter().map(|mark| format!(", marked {mark:?}"));
+            let how: String = mark.chain(waive.then(|| ", with no deadline".into())).collect();
+            let reason = printable(reason.as_deref().unwrap_or_default());
+            (format!("has had leg {leg} amended by {}{how}: {reason}. It now has these", printable(ledger)), holds)
         }
         _ if !released.is_empty() => ("has released these".into(), released),
         Some(other) => (format!("is replaced by {}", printable(other)), holds),

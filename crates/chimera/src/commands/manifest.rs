@@ -11,7 +11,7 @@ use chimera_ops::{ListBookings, Listed, Operation, PoolCounts, Request, Search, 
 
 use super::bulk::POOLS_PER_CHUNK_MAX;
 use super::catalog::{self, following};
-use super::output::{counted, hold_line, print_json, printable, succeeded, words};
+use super::output::{counted, hold_line, note_line, print_json, printable, succeeded, words};
 use super::partitions::Partitions;
 use super::target::{Accept, Connection, QUORUM_WAIT_MS, Target};
 
@@ -40,8 +40,31 @@ pub async fn run(Args { pools, ledger, units, partition, accept, target }: Args)
     print(&connection, list, target.json).await
 }
 
-/// Prints each booking once. The list may have any number of pools. As JSON each booking is a line.
+/// As JSON each booking is a line.
 pub async fn print(connection: &Connection, list: ListBookings, json: bool) -> Result<()> {
+    let print_one = |listed: Listed| {
+        if json {
+            return print_json(&listed);
+        }
+        let Listed { account, booking, partition, details } = &listed;
+        println!("{} of {} is {} in {partition}", printable(booking), printable(account), words(details.state));
+        details.holds.iter().for_each(|hold| println!("{}", hold_line(hold)));
+        details.legs.iter().for_each(|note| println!("{}", note_line(note)));
+        Ok(())
+    };
+    let total = visit(connection, list, print_one).await?;
+    if !json {
+        println!("{}", counted(total, "booking"));
+    }
+    Ok(())
+}
+
+/// Shows each booking once, and counts them. The list may have any number of pools.
+pub async fn visit(
+    connection: &Connection,
+    list: ListBookings,
+    mut show: impl FnMut(Listed) -> Result<()>,
+) -> Result<usize> {
     let ListBookings { ledger, pools, units, partition, .. } = &list;
     let list_of = |partition: Option<&str>, pools: &[String]| {
         let (ledger, pools, units) = (ledger.clone(), pools.to_vec(), units.clone());
@@ -65,18 +88,14 @@ pub async fn print(connection: &Connection, list: ListBookings, json: bool) -> R
         let booked = Vec::from_iter(counts.into_iter().filter(|of| of.booked + of.pending > 0).map(|of| of.pool));
         let mut seen = BTreeSet::new();
         for pools in booked.chunks(POOLS_PER_CHUNK_MAX) {
-            if let Err(error) = print_pages(connection, list_of(Some(&partition), pools), &mut seen, json).await {
+            if let Err(error) = visit_pages(connection, list_of(Some(&partition), pools), &mut seen, &mut show).await {
                 partitions.miss(&partition, error);
                 break;
             }
         }
         total += seen.len();
     }
-    partitions.ensure_all_read(connection.operator(ledger)).await?;
-    if !json {
-        println!("{}", counted(total, "booking"));
-    }
-    Ok(())
+    partitions.ensure_all_read(connection.operator(ledger)).await.map(|()| total)
 }
 
 /// Only the first page waits for a quorum.
@@ -99,26 +118,17 @@ async fn count(connection: &Connection, ledger: &str, partition: &str, pools: &[
 }
 
 /// Passes over the accounts' bookings that are `seen`. Only the first page waits for the quorums.
-async fn print_pages(
+async fn visit_pages(
     connection: &Connection,
     mut list: ListBookings,
     seen: &mut BTreeSet<(String, String)>,
-    json: bool,
+    show: &mut impl FnMut(Listed) -> Result<()>,
 ) -> Result<()> {
     let mut token = None;
     loop {
         let page = succeeded(connection.send(following(token.as_ref(), Operation::ListBookings(list.clone()))).await?)?;
-        for listed @ Listed { account, booking, partition, details } in page.bookings.iter().flatten() {
-            if !seen.insert((account.clone(), booking.clone())) {
-                continue;
-            }
-            if json {
-                print_json(listed)?;
-                continue;
-            }
-            println!("{} of {} is {} in {partition}", printable(booking), printable(account), words(details.state));
-            details.holds.iter().for_each(|hold| println!("{}", hold_line(hold)));
-        }
+        let is_new = |listed: &Listed| seen.insert((listed.account.clone(), listed.booking.clone()));
+        page.bookings.into_iter().flatten().filter(is_new).try_for_each(&mut *show)?;
         (list.cursor, token) = (page.next, page.token);
         if list.cursor.is_none() {
             return Ok(());

@@ -1,6 +1,7 @@
 //! The commands that talk to a running network, or check what it answered.
 
 pub mod accounts;
+pub mod amend;
 pub mod available;
 pub mod bookings;
 pub mod bulk;

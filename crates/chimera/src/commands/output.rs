@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Error, Result, anyhow};
-use chimera_ops::{Assurance, ErrorCode, Hold, Outcome, Reason, Status, Units};
+use chimera_ops::{Assurance, ErrorCode, Hold, LegNote, Outcome, Reason, Status, Units};
 use serde::Serialize;
 
 pub use super::ending::{EXIT_PENDING, EXIT_REFUSED};
@@ -71,6 +71,7 @@ pub fn describe(outcome: &Outcome) -> String {
     let mut lines = vec![headline(outcome)];
     let holds = outcome.booking.as_ref().map_or(&outcome.holds, |booking| &booking.holds);
     lines.extend(holds.iter().map(hold_line));
+    lines.extend(outcome.booking.iter().flat_map(|booking| &booking.legs).map(note_line));
     let expiry = outcome.booking.as_ref().map_or(outcome.expires_ms, |booking| booking.expires_ms);
     lines.extend(
         expiry.and_then(|ms| jiff::Timestamp::from_millisecond(ms as i64).ok()).map(|at| format!("  held until {at}")),
@@ -150,6 +151,11 @@ pub fn pool_and_units(pool: &str, units: &Units) -> String {
 
 pub fn hold_line(Hold { ledger, pool, units, .. }: &Hold) -> String {
     format!("  {ledger}: {}", pool_and_units(pool, &units.iter().copied().collect()))
+}
+
+pub fn note_line(LegNote { leg, mark }: &LegNote) -> String {
+    let mark = mark.iter().map(|mark| format!("marked {}", printable(mark)));
+    format!("  leg {leg}: {}", Vec::from_iter(mark).join(", "))
 }
 
 /// Prints rows under headings, in aligned columns.

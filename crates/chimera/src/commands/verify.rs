@@ -155,7 +155,7 @@ impl Verified {
             BookingState::Pending => ("Whether it stands awaits a verdict.".into(), Some(EXIT_PENDING)),
             _ if !is_live => (format!("It no longer stands: it is {}.", words(state)), Some(EXIT_REFUSED)),
             _ if !promised.eq(&holds) => {
-                ("It no longer stands whole: legs were cancelled or revoked.".into(), Some(EXIT_REFUSED))
+                ("It no longer stands whole: legs were cancelled, revoked or moved.".into(), Some(EXIT_REFUSED))
             }
             _ => (format!("It still stands, and is {}.", words(state)), None),
         };

@@ -16,9 +16,11 @@
  * @typedef {{block: string, operation: string, author: {account?: string},
  *   proof: {header: {draft: {height: number}}, quorums: {signature: string}[]}}} Certificate
  * @typedef {{ledger: string, pool: string, units: number[]}} Hold
- * @typedef {{state: string, holds: Hold[], expires_ms?: number, on_revoke?: string}} BookingState
+ * @typedef {{state: string, holds: Hold[], expires_ms?: number, on_revoke?: string,
+ *   legs?: {leg: number, mark?: string}[]}} BookingState
  * @typedef {{account: string, booking: string, state: string, holds: Hold[], released?: Hold[],
- *   revoked_by?: string, reason?: string, replaced_by?: string}} Change
+ *   revoked_by?: string, reason?: string, replaced_by?: string,
+ *   amended?: {ledger: string, leg: number, mark?: string}}} Change
  * @typedef {{status: "committed" | "refused" | "pending" | "ok" | "error", key?: string, partition?: string,
  *   error?: {code: string, field?: string}, reason?: string, leg?: number, effect?: string, height?: number,
  *   index?: number, assurance?: string, holds?: Hold[], certificate?: Certificate, pools?: Pool[], time_ms?: number,

@@ -132,7 +132,7 @@ export class Bookings {
   }
 
   /** @type {(partition: string, key: string, booking: BookingState) => HTMLElement[]} */
-  #booking(partition, key, { state, holds, expires_ms, on_revoke }) {
+  #booking(partition, key, { state, holds, expires_ms, on_revoke, legs = [] }) {
     const until = expires_ms ? `, until ${new Date(expires_ms).toLocaleString()}` : "";
     const heading = element(
       "p",
@@ -146,6 +146,7 @@ export class Bookings {
     cancel.disabled = Boolean(this.#cancelOf(partition, key).isOpen);
     cancel.onclick = () => this.#cancel(partition, key);
     const notes = on_revoke === "leg" && state === "booked" ? [element("p", "muted", REVOKED_BY_LEG)] : [];
+    for (const { leg, mark } of legs) if (mark) notes.push(element("p", "muted", `Leg ${leg} is marked “${mark}”.`));
     return [heading, holdsTable(holds), ...notes, element("p", "", cancel)];
   }
 
@@ -187,7 +188,8 @@ function explainCancel(outcome) {
 const poolsOf = (holds) => `${holds.at(-1)?.pool ?? ""}${holds.length > 1 ? ` and ${holds.length - 1} more` : ""}`;
 
 /** @param {Change} change */
-function explainChange({ released, revoked_by, reason, replaced_by }) {
+function explainChange({ released, revoked_by, reason, replaced_by, amended }) {
+  if (amended) return ` (${amended.ledger} ${released ? "moved" : "amended"} leg ${amended.leg}: ${reason})`;
   if (revoked_by) return ` (${revoked_by} revoked ${released ? poolsOf(released) : "it"}: ${reason})`;
   if (released) return ` (released ${poolsOf(released)})`;
   return replaced_by ? ` (now ${visible(replaced_by)})` : "";

@@ -44,6 +44,7 @@ const REASONS = new Map([
   ["retired", "the pool is retired"],
   ["too_complex", "its legs compete for the same pools in too many ways"],
   ["cancel_until_ms", "the time for cancelling it has passed"],
+  ["marked", "its supplier has marked a leg, for instance as used"],
   ["unsettled", "those units await a verdict, so try again later"],
 ]);
 

@@ -46,6 +46,8 @@ enum Lane {
 
 pub struct Batcher {
     author: Author,
+    /// See [`Write::owner`]. An operator has a second batcher for its joint writes.
+    owner: Option<LedgerId>,
     identity: Identity,
     /// One for each [`Lane`].
     signers: [BatchSigner; 3],
@@ -103,7 +105,7 @@ impl Batcher {
     pub fn new(
         network: &Arc<Network>,
         partition: PartitionId,
-        author: Author,
+        (author, owner): (Author, Option<LedgerId>),
         secret: Secret,
         gate: Arc<Gate>,
     ) -> Batcher {
@@ -112,6 +114,7 @@ impl Batcher {
             signers: [secret.clone(), secret.clone(), secret]
                 .map(|secret| batch_signer(network, partition, author.clone(), secret)),
             author,
+            owner,
             backlog: Backlog::new(gate),
             repeats: Repeats::default(),
             queued: Vec::new(),
@@ -127,8 +130,12 @@ impl Batcher {
         }
     }
 
-    pub fn operator(&self) -> Option<LedgerId> {
+    fn operator(&self) -> Option<LedgerId> {
         self.author.operator()
+    }
+
+    pub fn takes(&self, write: &Write) -> bool {
+        (self.operator(), self.owner) == (write.operator, write.owner())
     }
 
     pub fn enqueue(&mut self, mut write: Box<Write>, context: &mut Context) {
@@ -137,7 +144,7 @@ impl Batcher {
             return fail(vec![write], &errors::lacks_overlap(), context);
         }
         // It would hold up the others in its batch, and its permit would be missed by those for other channels.
-        if let Some(peer) = self.operator().and_then(|ledger| congested_for(ledger, &write.command.body, context)) {
+        if let Some(peer) = self.owner.and_then(|ledger| congested_for(ledger, &write.command.body, context)) {
             return fail(vec![write], &errors::congested(&context.network.partition_name(peer)), context);
         }
         write.wait_ms += context.now_ms;
@@ -249,7 +256,7 @@ impl Batcher {
         if !context.replica.app().may_sign(&self.author, &self.identity) {
             return fail(rest, &self.rejection(), context);
         }
-        if self.operator().is_none() && !context.replica.is_joint() {
+        if self.owner.is_none() && !context.replica.is_joint() {
             return fail(rest, &errors::solo(), context);
         }
         if matches!(&self.author, Author::Account(account) if context.replica.app().is_account_full(account)) {
@@ -260,8 +267,8 @@ impl Batcher {
         let (app, sealed) = (context.replica.app(), Some(Instant::now()));
         app.shorten(rest.iter_mut().map(|write| &mut write.command));
         rest.iter_mut().for_each(|write| write.sealed = sealed);
-        let (is_operator, account_era) = (self.operator().is_some(), app.era());
-        let (date_ms, is_crowded) = (app.batch_date(self.operator()), !is_operator && self.backlog.is_narrowed());
+        let (is_operator, account_era) = (self.owner.is_some(), app.era());
+        let (date_ms, is_crowded) = (app.batch_date(self.owner), !is_operator && self.backlog.is_narrowed());
         let lane_of = |write: &Write| match write {
             _ if write.awaits_import() => Lane::Awaiting,
             _ if is_crowded && !write.books() => Lane::Passing,
@@ -326,7 +333,7 @@ impl Batcher {
         if self.batches.is_empty() {
             return self.placements.clear();
         }
-        match (output, self.operator()) {
+        match (output, self.owner) {
             (Output::Executed { hash, block }, _) => self.place(hash, block.header.draft.height, context),
             (Output::Decided { ledger, hash, .. }, Some(own)) if *ledger == own => self.finish(hash, context),
             (Output::Decided { ledger, hash, block }, None) => self.follow(*ledger, hash, &block.header.draft, context),
@@ -371,7 +378,7 @@ impl Batcher {
         self.batches.values_mut().for_each(|batch| batch.on_chains = context.ledgers().to_vec());
     }
 
-    /// Notes which of the account's batches `ledger` has, and fails those that it never will.
+    /// Notes which of its joint batches `ledger` has, and fails those that it never will.
     fn follow(&mut self, ledger: LedgerId, hash: &Hash, draft: &Draft, context: &mut Context) {
         if let Some(Placement { receipts, entries }) = self.placements.get(hash) {
             for (_, id) in entries.iter().filter(|(entry, _)| receipts.had_effect(*entry)) {
@@ -389,7 +396,7 @@ impl Batcher {
 
     /// Queues the awaited writes of earlier eras again. Every commit before `era` must have been observed.
     pub fn enter_era(&mut self, era: Height, context: &mut Context) {
-        if self.operator().is_some() {
+        if self.owner.is_some() {
             return;
         }
         let mut stale: Vec<_> =
@@ -435,7 +442,7 @@ impl Batcher {
                 };
                 let certified =
                     write.certify(Assurance::Full, (&receipts, entry, command), proof, context.replica.app());
-                let Some(ledger) = write.operator else {
+                let Some(ledger) = self.owner else {
                     context.answer(reply, Answer::Certified(certified));
                     continue;
                 };

@@ -1,5 +1,6 @@
 //! One write, from its admission to its outcome.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
@@ -18,7 +19,7 @@ pub struct Write {
     pub command: Command,
     pub names: PoolNames,
     pub salt: Option<Salt>,
-    /// Whose own business this is. `None` is the account's.
+    /// The ledger whose operator sends it. `None` is the account.
     pub operator: Option<LedgerId>,
     pub assurance: Assurance,
     pub wait_ms: u64,
@@ -93,6 +94,17 @@ impl Pulling {
 }
 
 impl Write {
+    /// The ledger whose own business it is. A joint write has none.
+    pub fn owner(&self) -> Option<LedgerId> {
+        self.operator.filter(|_| !self.command.body.kind().is_joint())
+    }
+
+    /// The account whose booking it makes or changes.
+    pub fn account<'a>(&self, context: &Context<'a>) -> Cow<'a, str> {
+        let own = || context.shared.authority.account.as_deref().unwrap_or_default().into();
+        self.command.body.account().map_or_else(own, |named| named.to_owned().into())
+    }
+
     /// Its answer while it has no outcome in `partition`.
     pub fn pending(&self, network: &Network, partition: PartitionId) -> Answer {
         let Some(pulling) = &self.pulling else { return Answer::pending(network, partition, &self.command.key) };
@@ -174,14 +186,14 @@ impl Write {
         app: &Inventory,
     ) -> Certified {
         let (mut names, salt, sealed) = (std::mem::take(&mut self.names), self.salt, self.sealed);
-        if matches!(&self.command.body, Body::Book(bundle) if !bundle.kept.is_empty())
+        if self.command.body.holds_unnamed_pools()
             && let Some(receipt) = receipts.receipt(entry, command)
         {
             app.name_pools(&receipt.leaf, &mut names);
         }
         let (receipts, proof) = (receipts.clone(), proof.clone());
         let passed_over = self.pulling.iter().flat_map(|pulling| &pulling.closed).copied().collect();
-        let (cuts, arrivals) = ((app.known_cuts(None), app.known_cuts(self.operator)), Vec::new());
+        let (cuts, arrivals) = ((app.known_cuts(None), app.known_cuts(self.owner())), Vec::new());
         Certified { names, salt, assurance, receipts, entry, command, proof, sealed, cuts, arrivals, passed_over }
     }
 

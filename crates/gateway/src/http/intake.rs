@@ -233,9 +233,9 @@ impl<'a> Intake<'a> {
             return Ok(&gates.writes);
         }
         // A side that has opened alone works apart until a bundle has opened the others.
-        if operator.is_none()
+        if op.is_joint()
             && self.router.route(partition).solo.load(Relaxed)
-            && !self.shared.sides.is_beginning(partition, None)
+            && !(operator.is_none() && self.shared.sides.is_beginning(partition, None))
         {
             return Err(errors::solo());
         }
@@ -243,7 +243,7 @@ impl<'a> Intake<'a> {
         Ok(match op {
             _ if is_bulky(op) => &gates.bulky_writes,
             Operation::Book(book) if !book.give_up => &gates.writes,
-            _ if operator.is_some() => &gates.writes,
+            _ if !op.is_joint() => &gates.writes,
             _ => &gates.settlements,
         })
     }

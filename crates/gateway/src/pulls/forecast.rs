@@ -19,7 +19,7 @@ impl PullTask {
         peers: Peers,
         context: &mut Context,
     ) -> Option<Plan> {
-        let (app, account) = (context.replica.app(), context.shared.authority.account.as_deref().unwrap_or_default());
+        let (app, account) = (context.replica.app(), &self.write.account(context));
         let (attempt, counted) = (self.pulling().rounds - 1, self.pulling().forecast.clone());
         let Some(mut counted) = counted else {
             return Some(planned);

@@ -23,7 +23,6 @@ use std::time::{Duration, Instant};
 
 use chimera_consensus::Output;
 use chimera_inventory::{Headrooms, may_compete, plan};
-use chimera_ops::wire::Body;
 use chimera_ops::{OpError, Reason};
 use chimera_types::{LedgerId, Network, PartitionId};
 
@@ -47,7 +46,8 @@ const CROWD: usize = 256;
 /// The tasks that are in one partition. While one is here, its write's `wait_ms` counts from the service's time 0.
 #[derive(Default)]
 pub struct Pulls {
-    senders: BTreeMap<LedgerId, Sender>,
+    /// The account's, and the operators' for their amendments.
+    senders: [BTreeMap<LedgerId, Sender>; 2],
     gains: Gains,
     introducer: introducing::Introducer,
     #[expect(clippy::vec_box, reason = "tasks travel in boxes")]
@@ -75,11 +75,13 @@ fn fail(write: Write, error: OpError, context: &mut Context) {
 
 impl Pulls {
     pub fn new(shared: &Shared, network: &Arc<Network>, partition: PartitionId) -> Pulls {
-        let sender = |&ledger: &LedgerId| {
-            let (author, secret) = shared.authority.signers.get(&None)?.clone();
+        let sender = |ledger: LedgerId, is_operator: bool| {
+            let (author, secret) = shared.authority.signers.get(&is_operator.then_some(ledger))?.clone();
             Some((ledger, Sender::new(ledger, batch_signer(network, partition, author, secret))))
         };
-        Pulls { senders: network.ledgers_of(partition).iter().filter_map(sender).collect(), ..Pulls::default() }
+        let all =
+            |is_operator| network.ledgers_of(partition).iter().filter_map(|&own| sender(own, is_operator)).collect();
+        Pulls { senders: [false, true].map(all), ..Pulls::default() }
     }
 
     /// Gives a new write back at once, unless it may be able to pull the units that it lacks, or must open its partition.
@@ -88,10 +90,10 @@ impl Pulls {
             self.begin(write, Reason::SoldOut, context);
             return None;
         }
-        let (Body::Book(bundle), app) = (&mut write.command.body, context.replica.app()) else { return Some(write) };
+        let account = &write.account(context);
+        let (Some(bundle), app) = (write.command.body.bundle_mut(), context.replica.app()) else { return Some(write) };
         let Some(advice) = app.advice_for(bundle) else { return Some(write) };
         bundle.advice = Some(advice.into());
-        let account = context.shared.authority.account.as_deref().unwrap_or_default();
         let fits = || plan(bundle, (&app.own_supply(account, bundle), &Headrooms::default()), &[], 0).is_ok();
         // A task finds that out too, when its turn comes.
         let is_known_to_fit =
@@ -117,7 +119,8 @@ impl Pulls {
     }
 
     fn advance(&mut self, mut task: Box<PullTask>, peers: Peers, context: &mut Context) {
-        let progress = task.advance(&mut self.senders, &mut self.gains, peers, context);
+        let senders = &mut self.senders[usize::from(task.write.operator.is_some())];
+        let progress = task.advance(senders, &mut self.gains, peers, context);
         if !matches!(progress, Progress::Wait) {
             task.write.wait_ms = task.write.wait_ms.saturating_sub(context.now_ms);
         }
@@ -135,7 +138,7 @@ impl Pulls {
     }
 
     pub fn observe(&mut self, output: &Output, context: &Context) {
-        self.senders.values_mut().for_each(|sender| sender.observe(output, context));
+        self.senders.iter_mut().flat_map(BTreeMap::values_mut).for_each(|sender| sender.observe(output, context));
         self.gains.observe(output, context);
         if matches!(output, Output::Executed { .. } | Output::Decided { .. } | Output::ReadsFresh | Output::Restored) {
             self.next_review_ms = 0;
@@ -154,8 +157,8 @@ impl Pulls {
             timed(&mut spent, || self.advance(task, peers, context));
         }
         self.screened = Duration::ZERO;
-        self.introducer.turn(&mut self.senders, context);
-        self.senders.values_mut().for_each(|sender| sender.turn(context));
+        self.introducer.turn(&mut self.senders[0], context);
+        self.senders.iter_mut().flat_map(BTreeMap::values_mut).for_each(|sender| sender.turn(context));
     }
 
     /// Makes every task due, and answers those whose time is over.
@@ -193,7 +196,7 @@ impl Pulls {
     pub fn deadline_ms(&self) -> Option<u64> {
         let review =
             if self.due.len() > 0 { Some(0) } else { (!self.waiting.is_empty()).then_some(self.next_review_ms) };
-        self.senders.values().filter_map(Sender::deadline_ms).chain(review).min()
+        self.senders.iter().flat_map(BTreeMap::values).filter_map(Sender::deadline_ms).chain(review).min()
     }
 
     /// The writes that are still here once the partition has stopped, each with its own partition.

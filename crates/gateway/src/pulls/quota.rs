@@ -23,7 +23,7 @@ use crate::view::Context;
 impl PullTask {
     /// No gateway is shown quotas, so every holder is asked.
     pub(super) fn seek_quota(&mut self, peers: Peers, context: &Context) {
-        let account = context.shared.authority.account.as_deref().unwrap_or_default();
+        let account = &self.write.account(context);
         // A block has put off a booking that the counts had left no hope, so they are out of date.
         if self.bundle().advice.as_ref().is_some_and(|advice| !advice.may_pull) {
             self.pulling().holdings.clear();

@@ -1,11 +1,11 @@
-//! The account's pulls from one ledger in one partition, from their queue to the block that serves them.
+//! One party's pulls from one ledger in one partition, from their queue to the block that serves them.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use chimera_consensus::Output;
-use chimera_ops::wire::{Body, Command, PoolDigest};
-use chimera_ops::{Ask, BatchSigner, Reason};
+use chimera_ops::wire::{Command, PoolDigest};
+use chimera_ops::{BatchSigner, Reason};
 use chimera_types::{Entry, Hash, Height, LedgerId, PartitionId, Transit};
 
 use crate::view::Context;
@@ -57,7 +57,7 @@ impl Sender {
 
     pub fn enqueue(&mut self, pull: Command, first_stop: PartitionId) -> Ticket {
         let ticket = Ticket::default();
-        let is_for_quota = matches!(&pull.body, Body::Pull(pull) if matches!(pull.ask, Ask::Quota(_) | Ask::Tally(_)));
+        let is_for_quota = pull.body.pull().is_some_and(|pull| pull.ask.is_for_quota());
         self.queued.push((pull, Awaited { ticket: ticket.clone(), to: first_stop, is_for_quota }));
         ticket
     }

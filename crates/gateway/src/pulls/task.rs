@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use chimera_inventory::{Headrooms, Holdings, Listing, PULL_LIFE_MS, Supply, has_rival_legs};
 use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
-use chimera_ops::{Ask, CountQuery, OpError, Pull, Reason, Seniority};
+use chimera_ops::{Ask, CountQuery, OpError, OperatorPull, Pull, Reason, Seniority};
 use chimera_types::{Hash, Height, LedgerId, PartitionId, Transit};
 
 use super::gains::{Gains, Watch};
@@ -134,7 +134,7 @@ impl PullTask {
             Seniority { since_ms: context.wall_ms, lot: u64::from_le_bytes(std::array::from_fn(|at| lot.0[at])) };
         write.pulling.get_or_insert_with(|| Pulling::new(seniority).into());
         write.names.lengthen(&mut write.command.body);
-        let has_rival_legs = matches!(&write.command.body, Body::Book(bundle) if has_rival_legs(bundle));
+        let has_rival_legs = write.command.body.bundle().is_some_and(has_rival_legs);
         let (steps, round) = Default::default();
         let mut task = Box::new(PullTask {
             write,
@@ -145,17 +145,16 @@ impl PullTask {
             end: None,
             has_rival_legs,
         });
-        task.next_round(match &task.write.command.body {
-            Body::Book(_) if reason == Reason::MaxPerAccount => Step::SeekQuota,
-            Body::Book(bundle) if !bundle.gives_up => Step::SeekUnits,
+        task.next_round(match task.write.command.body.bundle() {
+            Some(_) if reason == Reason::MaxPerAccount => Step::SeekQuota,
+            Some(bundle) if !bundle.gives_up => Step::SeekUnits,
             _ => Step::Open,
         });
         task
     }
 
     pub(super) fn bundle(&mut self) -> &mut Bundle {
-        let Body::Book(bundle) = &mut self.write.command.body else { unreachable!("only bookings pull") };
-        bundle
+        self.write.command.body.bundle_mut().expect("only a write with a bundle pulls")
     }
 
     pub fn pulling(&mut self) -> &mut Pulling {
@@ -193,8 +192,9 @@ impl PullTask {
     ) -> Vec<(PartitionId, LedgerId)> {
         (self.round, self.until) = (Round::default(), Instant::now() + Duration::from_millis(DARK_AFTER_MS));
         let is_foreign = |ledger: &LedgerId| !context.ledgers().contains(ledger) && peers(*ledger).is_empty();
+        let is_operator = self.write.operator.is_some();
         let seems_closed = |source: PartitionId| {
-            context.network.partitions().contains(&source)
+            (!is_operator && context.network.partitions().contains(&source))
                 && (context.network.ledgers_of(source).iter().any(is_foreign)
                     || context.shared.health.is_turned_away_from(source))
         };
@@ -219,7 +219,7 @@ impl PullTask {
         for ledger in ledgers {
             let is_served = |&source: &PartitionId| {
                 source.is_opened()
-                    && knows_account(source, context)
+                    && (is_operator || knows_account(source, context))
                     && !context.shared.health.is_turned_away_from(source)
             };
             let opened = Vec::from_iter(peers(ledger).iter().copied().filter(is_served).map(|source| (source, ledger)));
@@ -251,7 +251,8 @@ impl PullTask {
         context: &mut Context,
     ) -> Progress {
         // No units would ever be seen to arrive, and the booking is turned away like any other.
-        if context.partition == self.home && context.view().refuses_account() && !is_opening(context) {
+        let is_account = self.write.operator.is_none();
+        if context.partition == self.home && is_account && context.view().refuses_account() && !is_opening(context) {
             if matches!(self.write.command.body, Body::Book(_)) {
                 self.advise(true);
             }
@@ -347,8 +348,8 @@ impl PullTask {
 
     /// The caps that are known to limit the booking's choice. It must be at home.
     pub(super) fn headrooms(&self, context: &Context) -> Headrooms<PoolDigest> {
-        let account = context.shared.authority.account.as_deref().unwrap_or_default();
-        let (Body::Book(bundle), Some(pulling)) = (&self.write.command.body, &self.write.pulling) else {
+        let account = &self.write.account(context);
+        let (Some(bundle), Some(pulling)) = (self.write.command.body.bundle(), &self.write.pulling) else {
             unreachable!("a task's write is a booking that pulls")
         };
         context.replica.app().headrooms(account, bundle, &pulling.holdings)
@@ -394,6 +395,10 @@ impl PullTask {
             return self.steps.extend(halves.map(|half| (context.partition, Step::Ask(ledger, half))));
         }
         let Some(sender) = senders.get_mut(&ledger) else { return };
+        let Some(body) = self.sent_by_author(body, context) else {
+            self.round.heard.insert((context.partition, ledger));
+            return;
+        };
         let ticket = sender.enqueue(Command { key, body }, first_stop);
         let step = match ask {
             Ask::Units(_) | Ask::Pools(_) => Step::Hear(ledger, ticket),
@@ -407,6 +412,14 @@ impl PullTask {
         self.steps.insert(self.steps.len() - asks, (context.partition, step));
     }
 
+    /// The pull as its author sends it. An operator names an account only where that is known, and so may hold units.
+    fn sent_by_author(&self, body: Body, context: &Context) -> Option<Body> {
+        let (Body::Pull(pull), Some(ledger)) = (&body, self.write.operator) else { return Some(body) };
+        let account = pull.ask.is_for_quota().then(|| self.write.account(context).into_owned());
+        let is_known = account.as_ref().is_none_or(|name| context.replica.app().read_account(ledger, name).is_some());
+        is_known.then(|| Body::OperatorPull(OperatorPull { pull: (**pull).clone(), account }.into()))
+    }
+
     pub(super) fn hear(&mut self, ledger: LedgerId, heard: &Heard, context: &Context) {
         self.round.has_hope |= !matches!(heard.result, Err(Reason::SoldOut | Reason::MaxPerAccount));
         match heard.result {
@@ -415,7 +428,10 @@ impl PullTask {
             }
             Err(Reason::Expired) => self.pulling().seniority.since_ms = context.replica.app().latest_time_ms(ledger),
             Err(reason @ Reason::TooManyPartitions) => self.fail_to_open(ledger, reason, context),
-            Err(reason @ (Reason::AccountSuspended | Reason::NotAllowed)) if !knows_account(self.home, context) => {
+            Err(Reason::AccountSuspended) if self.write.operator.is_some() => {}
+            Err(reason @ (Reason::AccountSuspended | Reason::NotAllowed))
+                if self.write.operator.is_none() && !knows_account(self.home, context) =>
+            {
                 self.fail_to_open(ledger, reason, context)
             }
             // Its own partition refuses the booking for that, once it knows.

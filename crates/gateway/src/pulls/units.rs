@@ -100,7 +100,7 @@ impl PullTask {
         }
         let app = context.replica.app();
         // The round may have begun before the gateway noted that a ledger here has removed the account.
-        let signer = context.shared.authority.signers.get(&None);
+        let signer = context.shared.authority.signers.get(&self.write.operator);
         let can_pull = can_pull && signer.is_some_and(|(author, secret)| app.may_sign(author, &secret.identity()));
         let Sight { pullable, possible, transits } = app.sight(self.bundle(), ledger, context.wall_ms);
         let round = &mut self.round;
@@ -130,11 +130,13 @@ impl PullTask {
 
     /// At home, once it has looked at every source: lays out the next steps, or has the booking sent.
     pub(super) fn decide(&mut self, peers: Peers, context: &mut Context) {
-        let account = context.shared.authority.account.as_deref().unwrap_or_default();
-        if is_opening(context) {
+        let account = &self.write.account(context);
+        if self.write.operator.is_none() && is_opening(context) {
             return self.open_and_pull(peers, context);
         }
-        if !context.replica.is_joint() || context.replica.app().is_foregone(account, &self.write.command.key) {
+        let is_foregone =
+            self.write.operator.is_none() && context.replica.app().is_foregone(account, &self.write.command.key);
+        if !context.replica.is_joint() || is_foregone {
             return self.advise(true);
         }
         let own = context.replica.app().own_supply(account, self.bundle());
@@ -194,7 +196,7 @@ impl PullTask {
             self.pulling().closed = self.round.closed.iter().map(|&(source, _)| source).chain(surveyed).collect();
             let is_capped = !(is_left_to_block || headrooms.is_empty())
                 && plan(self.bundle(), (&own, &Headrooms::default()), &possible, 0) != verdict;
-            let account = context.shared.authority.account.as_deref().unwrap_or_default();
+            let account = &self.write.account(context);
             let short_leg =
                 if is_left_to_block || is_capped { None } else { short_leg(self.bundle(), &own, &possible) };
             let grounds =

@@ -66,11 +66,14 @@ impl Service {
     pub fn new(router: &Arc<Router>, partition: PartitionId, replica: &Replica) -> Service {
         let network = router.shared().network();
         let batchers = router.shared().authority.signers.iter().filter_map(|(operator, (author, secret))| {
-            let gate = router.route(partition).parties.get(operator)?.gates.writes.clone();
-            Some(Batcher::new(&network, partition, author.clone(), secret.clone(), gate))
+            let gates = &router.route(partition).parties.get(operator)?.gates;
+            let new = |owner, gate| Batcher::new(&network, partition, (author.clone(), owner), secret.clone(), gate);
+            let joint = operator.map(|_| new(None, gates.settlements.clone()));
+            Some([new(*operator, gates.writes.clone())].into_iter().chain(joint))
         });
         let pulls = Pulls::new(router.shared(), &network, partition);
-        let parts = Parts { batchers: batchers.collect(), pulls, era: replica.app().era(), ..Parts::default() };
+        let parts =
+            Parts { batchers: batchers.flatten().collect(), pulls, era: replica.app().era(), ..Parts::default() };
         let (flags, outbox, overlooked) = Default::default();
         Service { router: router.clone(), partition, network, parts, flags, outbox, overlooked }
     }
@@ -113,7 +116,7 @@ fn batch(batchers: &mut [Batcher], queries: &mut Queries<Workflow>, write: Box<W
             .into_iter()
             .for_each(|query| queries.enqueue(query, context));
     }
-    let batcher = batchers.iter_mut().find(|batcher| batcher.operator() == write.operator);
+    let batcher = batchers.iter_mut().find(|batcher| batcher.takes(&write));
     batcher.expect("only writes that this process can sign are admitted").enqueue(write, context);
 }
 

@@ -11,6 +11,7 @@ use chimera_types::{Height, LedgerId};
 
 use crate::extracts::legs;
 use crate::policy::restoring::{End, Fate, Kind, Made, UNKNOWN_OPERATION};
+use crate::records::amended::Amended;
 use crate::records::format::{Answer, Head, Link, Revocation, Role, Trailer};
 use crate::records::live::legs_of;
 use crate::records::receipts::abridged;
@@ -70,11 +71,27 @@ pub struct AtTip {
     pub released: u8,
 }
 
+/// An amendment by the recovering ledger.
+pub struct Move {
+    pub change: Amended<PoolDigest>,
+    /// If not, it is in the kept blocks for sure.
+    pub is_lost: bool,
+}
+
+impl Move {
+    pub fn moment(&self) -> Moment {
+        let (time_ms, height, index) = self.change.moment;
+        (time_ms.0, height.0, index.0)
+    }
+}
+
 #[derive(Default)]
 pub struct History {
     pub answered: Option<Answered>,
     /// Each with a time by which it had been made.
     pub changes: Vec<(u64, Change)>,
+    /// In no order, and some perhaps twice.
+    pub moves: Vec<Move>,
     pub is_preempted: bool,
     /// The booking that it replaces or amends.
     pub refers_to: Option<String>,
@@ -160,9 +177,12 @@ impl Facts {
         self.keys.entry(named).or_default()
     }
 
-    /// The units of lost bookings, by pool.
+    /// The units of lost bookings and amendments, by pool.
     pub fn add_units_to(&self, all: &mut BTreeMap<PoolDigest, Units>) {
-        for held in self.keys.values().flat_map(|history| &history.answered).flat_map(|answered| &answered.made.holds) {
+        let booked = self.keys.values().flat_map(|history| &history.answered).flat_map(|answered| &answered.made.holds);
+        for held in
+            booked.chain(self.keys.values().flat_map(|history| &history.moves).flat_map(|own| &own.change.holds))
+        {
             let units = all.entry(held.pool).or_default();
             held.units.runs().iter().for_each(|&run| units.insert(run));
         }
@@ -179,6 +199,9 @@ impl Facts {
         };
         let twin = other.as_ref().filter(|other| other.moment.0 == best.moment.0);
         best.made.legs.are_revoked_singly |= twin.is_some_and(|twin| twin.made.legs.are_revoked_singly);
+        if let Some(twin) = twin.filter(|_| best.made.labels.is_empty()) {
+            best.made.labels = twin.made.labels.clone();
+        }
         best.legs |= twin.map_or(0, |twin| twin.legs);
         let earlier = other.filter(|other| other.moment.0 != best.moment.0 && !other.made.holds.is_empty());
         self.displaced.extend(earlier.map(|earlier| (named, earlier.made.holds)));
@@ -199,6 +222,15 @@ impl Facts {
                 let change = Change::Ordered(Revocation { ledger, reason: order.reason.clone() });
                 return self.of((order.account.clone(), order.booking.to_string())).changes.push((time_ms, change));
             }
+            (Author::Operator(ledger), Some(Body::Amend(amend)))
+                if verdict.reason.is_none() && ledger == self.ledger =>
+            {
+                let Some(key) = &amend.bundle.replaces else { return };
+                let (named, leg, waives) = ((amend.account.clone(), key.to_string()), amend.leg(), amend.waives);
+                let (mark, reason, moment) = (amend.mark.clone(), amend.reason.clone(), (Var(time_ms), height, index));
+                let change = Amended { ledger, leg, moment, holds: holds.to_vec(), waives, mark, reason };
+                return self.of(named).moves.push(Move { change, is_lost: true });
+            }
             _ => return,
         };
         let is_booking = match notes.map(|notes| notes.op) {
@@ -210,7 +242,9 @@ impl Facts {
         let (moment, legs) = ((time_ms, height.0, index.0), legs_of(holds.iter()));
         let holds = holds.iter().filter(|held| held.ledger == self.ledger).cloned().collect();
         let trailer = Trailer { remarks, ..Trailer::default() };
-        let made = Made { operation, verdict, holds, legs: trailer.legs, trailer, is_whole: false, refers_to: None };
+        let (legs_notes, labels) = (trailer.legs, Vec::new());
+        let made =
+            Made { operation, verdict, holds, legs: legs_notes, labels, trailer, is_whole: false, refers_to: None };
         let kind = if is_booking { kind_of_booking(&made) } else { Kind::Amendment };
         self.add_answer((account, key.to_string()), Answered { moment, kind, made, legs });
     }
@@ -250,6 +284,7 @@ impl Facts {
                     verdict,
                     holds,
                     legs: trailer.legs,
+                    labels: trailer.labels.iter().filter(|label| label.ledger == self.ledger).cloned().collect(),
                     trailer,
                     is_whole: sight == Sight::Account,
                     refers_to: None,
@@ -267,6 +302,12 @@ impl Facts {
             Role::Legs(_, legs) => {
                 let time_ms = Var::deserialize(&mut rest).ok()?.0;
                 self.of(named).changes.push((time_ms, Change::Released(legs, borsh::from_slice(rest).ok())))
+            }
+            Role::Amended(_) => {
+                if let Some(change) = Amended::read(&record).filter(|change| change.ledger == self.ledger) {
+                    let change = change.with_pools(|number| pool(number.0))?;
+                    self.of(named).moves.extend((!change.holds.is_empty()).then_some(Move { change, is_lost: true }));
+                }
             }
             Role::Link(link) => match context.linked.take() {
                 Some((first, original)) if first == link => self.of(named).refers_to = Some(original),

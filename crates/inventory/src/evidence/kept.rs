@@ -8,10 +8,11 @@ use chimera_ops::{BookingState, CancelLegsBody, Effect, Held, Reason, Units, Ver
 use chimera_types::Height;
 
 use crate::evidence::examining::Edge;
-use crate::evidence::facts::{AtTip, Change, Facts, Kept, Named};
+use crate::evidence::facts::{AtTip, Change, Facts, Kept, Move, Named};
 use crate::inventory::Inventory;
 use crate::policy::restoring::{Kind, UNKNOWN_OPERATION};
-use crate::records::format::{LegNotes, Name, Ordinal};
+use crate::records::amended::Amended;
+use crate::records::format::{Head, LegNotes, Name, Ordinal, Role};
 use crate::records::live::{Live, legs_of};
 use crate::records::receipts::abridged;
 use crate::state::book::Book;
@@ -87,7 +88,7 @@ impl Inventory {
         let is_there = side.seek(edge.block) && self.book.seek(side.state.summary.book);
         if is_there {
             let touched = facts.search(&side.state, &self.book.state, contested);
-            facts.compare(&side.state, &self.book.state, touched, sure_up_to);
+            facts.compare((&side.state, &self.book.state), touched, contested, sure_up_to);
         }
         self.end_block(true);
         is_there.then_some(())
@@ -156,10 +157,54 @@ impl Facts {
         touched
     }
 
-    fn compare(&mut self, side: &Side, book: &Book, mut touched: BTreeSet<Ordinal>, sure_up_to: Height) {
+    /// Notes an amendment of the kept blocks, which counts as lost if a merge may void it.
+    fn add_move(&mut self, named: Named, side: &Side, change: &Amended<Var>, is_lost: bool) {
+        let digest = |pool: &Var| {
+            let digest = side.pools.digest(pool.0 as u32);
+            self.pools.entry(digest).or_insert_with(|| side.pools.name_text(pool.0 as u32));
+            Some(digest)
+        };
+        let is_own = change.ledger == side.ledger && !change.holds.is_empty();
+        let change = is_own.then(|| change.with_pools(digest)).flatten();
+        self.of(named).moves.extend(change.map(|change| Move { change, is_lost }));
+    }
+
+    /// Adds the amendments from the record `sure` on, of the bookings that lost blocks bear on.
+    fn add_unsure_moves(
+        &mut self,
+        (side, book): (&Side, &Book),
+        sure: Ordinal,
+        contested: &BTreeMap<PoolDigest, Units>,
+    ) {
+        let (records, accounts) = (&book.records, account_names(book));
+        let is_contested = |held: &Held<Var>| {
+            let units = (held.ledger == side.ledger).then(|| contested.get(&side.pools.digest(held.pool.0 as u32)));
+            units.flatten().is_some_and(|units| !units.intersection(&held.units).is_empty())
+        };
+        for ordinal in sure..records.len() {
+            let Some(Head { name, role: Role::Amended(booking), .. }) = records.head(ordinal) else { continue };
+            let (named, before) =
+                ((accounts[&name.account].into(), name.key.to_string()), Live::at(records, booking.0, ordinal));
+            if let Some(change) = records.amended(ordinal)
+                && (self.keys.contains_key(&named)
+                    || before.iter().flat_map(Live::holds).chain(&change.holds).any(is_contested))
+            {
+                self.add_move(named, side, &change, true);
+            }
+        }
+    }
+
+    fn compare(
+        &mut self,
+        (side, book): (&Side, &Book),
+        mut touched: BTreeSet<Ordinal>,
+        contested: &BTreeMap<PoolDigest, Units>,
+        sure_up_to: Height,
+    ) {
         let records = &book.records;
         let is_sure = |&ordinal: &Ordinal| records.head(ordinal).is_some_and(|head| head.height.0 <= sure_up_to);
         let sure = (0..records.len()).rfind(is_sure).map_or(0, |last| last + 1);
+        self.add_unsure_moves((side, book), sure, contested);
         let at_tip = |ordinal| match Live::at(records, ordinal, Ordinal::MAX) {
             Some(last) => AtTip { has_ended: false, is_confirmed: last.hold_until.0 == 0, released: last.released },
             None => AtTip { has_ended: true, ..AtTip::default() },
@@ -215,7 +260,12 @@ impl Facts {
             let height = records.head(booking.ordinal).map_or(0, |head| head.height.0);
             let moment = (booking.answer.time_ms.0, height, booking.answer.index.0);
             let original = partner(&booking).filter(|partner| booking.replaces(partner));
-            let history = self.of((accounts[&booking.name.account].into(), booking.name.key.to_string()));
+            let named: Named = (accounts[&booking.name.account].into(), booking.name.key.to_string());
+            booking
+                .amendments(records, sure)
+                .iter()
+                .for_each(|change| self.add_move(named.clone(), side, change, false));
+            let history = self.of(named);
             history.at_tip = at_tip(booking.ordinal);
             if history.may_be_kept {
                 history.refers_to = history.refers_to.take().or(original.map(|original| original.name.key.to_string()));

@@ -15,5 +15,6 @@ pub mod examining;
 pub mod facts;
 pub mod gateway;
 pub mod kept;
+pub mod moves;
 pub mod pages;
 pub mod weighing;

@@ -12,6 +12,7 @@ use chimera_ops::{BookingState, Held, Lot, Units};
 use chimera_types::{LedgerId, PartitionId};
 
 use crate::evidence::facts::{Answered, AtTip, Change, Facts, History, Kept, Moment, Named};
+use crate::evidence::moves::{Moves, Taking};
 use crate::evidence::pages::{Claims, Lists};
 use crate::policy::restoring::{End, Fate, Kind, Made, Page, Story, Title};
 use crate::reads::audit::Audit;
@@ -45,8 +46,11 @@ struct Booking {
     title: Title,
     moment: Moment,
     hold_until: u64,
+    /// As it was made, or as the kept blocks have it, and after its `moves`.
+    first_holds: Vec<Held<PoolDigest>>,
     holds: Vec<Held<PoolDigest>>,
-    /// If it was lost. Its holds are those above.
+    moves: Moves,
+    /// If it was lost. Its holds are the first above.
     made: Option<Made<PoolDigest>>,
     fate: Fate,
     ended_ms: Option<u64>,
@@ -75,6 +79,15 @@ impl Booking {
 
     fn standing(&self) -> impl Iterator<Item = &Held<PoolDigest>> {
         self.unreleased().filter(|_| self.fate.end.is_none())
+    }
+
+    fn takings(&self) -> impl Iterator<Item = Taking> + use<> {
+        self.moves.takings(self.moment, &self.first_holds, self.title.is_lost).into_iter()
+    }
+
+    /// When these legs got their units, and whether that was in a lost block.
+    fn origin(&self, legs: u8) -> (Moment, bool) {
+        self.moves.last(legs).map_or((self.moment, self.title.is_lost), |last| (last.moment(), last.is_lost))
     }
 
     /// It had given up a unit by this time.
@@ -162,24 +175,27 @@ fn follow_replacements(bookings: &mut [Booking], ledger: LedgerId) {
 /// Leaves each unit with one booking, or with one and its held replacement. The bookings are in order of time.
 fn settle_units(bookings: &mut [Booking], ledger: LedgerId, on_sale: &BTreeMap<PoolDigest, &Units>) {
     let mut holders = BTreeMap::<(PoolDigest, u16), Vec<usize>>::new();
-    for at in 0..bookings.len() {
-        let (earlier, [booking, ..]) = bookings.split_at_mut(at) else { break };
-        for unit in units_of(booking.holds.iter()) {
+    let mut takings =
+        Vec::from_iter(bookings.iter().enumerate().flat_map(|(at, own)| own.takings().map(move |one| (one, at))));
+    takings.sort_by_key(|(taking, _)| taking.moment);
+    for (Taking { moment, holds, is_lost, is_first, lasting }, at) in takings {
+        for unit in units_of(holds.iter()) {
             let Some(holders) = holders.get_mut(&unit) else { continue };
             holders.retain(|&holder| {
-                let holder = &mut earlier[holder];
+                let Ok([holder, booking]) = bookings.get_disjoint_mut([holder, at]) else { return true };
+                let (since, was_lost) = holder.origin(holder.leg_with(unit));
                 // Within one block the order isn't always known. The comparison of partitions reports two kept bookings.
-                let is_no_rival = booking.ended_ms.is_some_and(|ended_ms| ended_ms <= holder.moment.0)
-                    || !(booking.title.is_lost || holder.title.is_lost);
+                let is_no_rival =
+                    booking.ended_ms.is_some_and(|ended_ms| ended_ms <= since.0) || !(is_lost || was_lost);
                 let is_released = holder.leg_with(unit) & holder.at_tip.released != 0;
                 match holder.leg_with(unit) == 0 || is_no_rival {
                     true => {}
-                    false if booking.title.is_lost && !is_released && booking.may_stand_beside(holder) => {
+                    false if is_lost && is_first && !is_released && booking.may_stand_beside(holder) => {
                         // Unless that is proven, the earlier may as well have been cancelled, and doing so again ends both.
                         holder.is_overtaken |= booking.replaces.is_none() && booking.fate.end.is_none();
                         booking.replaces = Some(holder.title.key.clone())
                     }
-                    false => holder.overtake_legs(holder.leg_with(unit), ledger, booking.moment.0),
+                    false => holder.overtake_legs(holder.leg_with(unit), ledger, moment.0),
                 }
                 holder.leg_with(unit) != 0
             });
@@ -188,10 +204,14 @@ fn settle_units(bookings: &mut [Booking], ledger: LedgerId, on_sale: &BTreeMap<P
         let is_on_sale = |held: &Held<PoolDigest>| {
             on_sale.get(&held.pool).is_some_and(|free| !free.intersection(&held.units).is_empty())
         };
-        if booking.title.is_lost {
-            booking.overtake_legs(legs_of(booking.standing().filter(|held| is_on_sale(held))), ledger, u64::MAX);
+        let (booking, lasts) = (&mut bookings[at], |held: &&Held<PoolDigest>| lasting >> held.leg & 1 == 1);
+        if is_lost {
+            let returned = legs_of(booking.standing().filter(lasts).filter(|held| is_on_sale(held)));
+            booking.overtake_legs(returned, ledger, u64::MAX);
         }
-        units_of(booking.standing()).into_iter().for_each(|unit| holders.entry(unit).or_default().push(at));
+        units_of(booking.standing().filter(lasts))
+            .into_iter()
+            .for_each(|unit| holders.entry(unit).or_default().push(at));
     }
 }
 
@@ -214,10 +234,17 @@ fn sort_out(
         }
         (None, Some(Answered { moment, kind, made, .. })) => {
             let made = Some(made.with(Vec::new(), history.refers_to));
-            return Err(Some(Story { title: title(true, moment.0, kind), made, fate: Fate::default() }.into()));
+            return Err(Some(
+                Story { title: title(true, moment.0, kind), made, fate: Fate::default(), amended: Vec::new() }.into(),
+            ));
         }
         (None, None) => {
-            let story = Story { title: title(true, 0, Kind::Preemption), made: None, fate: Fate::default() };
+            let story = Story {
+                title: title(true, 0, Kind::Preemption),
+                made: None,
+                fate: Fate::default(),
+                amended: Vec::new(),
+            };
             return Err(history.is_preempted.then(|| story.into()));
         }
     };
@@ -225,6 +252,9 @@ fn sort_out(
     if was_cut && history.refers_to.is_some() {
         history.changes.push((moment.0, Change::Confirmed));
     }
+    // Only a permanent booking can be amended.
+    let moves = Moves::of(std::mem::take(&mut history.moves), moment.0, &holds);
+    history.changes.extend(moves.lost().map(|own| (own.moment().0, Change::Confirmed)));
     let is_revoked_by_leg =
         by_leg && (hold_until == 0 || history.at_tip.is_confirmed || history.fate(moment.0, None).0.is_confirmed);
     let ((mut fate, ended_ms), replaces) =
@@ -236,7 +266,9 @@ fn sort_out(
         title,
         moment,
         hold_until,
-        holds,
+        holds: moves.holds(&holds),
+        first_holds: holds,
+        moves,
         made,
         fate,
         ended_ms,
@@ -252,8 +284,8 @@ fn sort_out(
 
 impl Made<PoolDigest> {
     fn with(self, holds: Vec<Held<String>>, refers_to: Option<String>) -> Made<String> {
-        let Made { operation, verdict, trailer, legs, is_whole, .. } = self;
-        Made { operation, verdict, holds, trailer, legs, is_whole, refers_to }
+        let Made { operation, verdict, trailer, legs, labels, is_whole, .. } = self;
+        Made { operation, verdict, holds, trailer, legs, labels, is_whole, refers_to }
     }
 }
 
@@ -297,18 +329,25 @@ pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut A
         } else if is_lost || unwitnessed.contains(&partition) {
             claims.doubt(partition, booking.standing());
         }
-        match is_lost {
-            true => claims.take(partition, booking.standing()),
-            false => claims.retain(partition, booking.standing(), &booking.holds),
+        let was_lost = |held: &&Held<PoolDigest>| is_lost || booking.origin(1 << held.leg).1;
+        claims.take(partition, booking.standing().filter(was_lost));
+        if !is_lost {
+            claims.retain(partition, booking.standing().filter(|held| !was_lost(held)), &booking.first_holds);
         }
-        let Booking { title, holds, made, fate, replaces, is_overtaken, may_be_kept, .. } = booking;
-        let has_changed = fate.is_confirmed || fate.released != 0 || fate.end.is_some();
+        let Booking { title, first_holds, moves, made, fate, replaces, is_overtaken, may_be_kept, .. } = booking;
+        let amended = moves.merged().into_iter().filter(|change| fate.keeps(change.leg));
+        let amended = Vec::from_iter(amended.filter_map(|change| change.with_pools(|pool| Some(claims.name(pool)))));
+        let has_changed = fate.is_confirmed || fate.released != 0 || fate.end.is_some() || !amended.is_empty();
         if !(is_lost || has_changed) {
             continue;
         } else if may_be_kept && has_changed {
             // Only one of its two stories takes effect.
             let title = Title { is_lost: false, kind: Kind::Booking, ..title.clone() };
-            lists.add(partition, Story { title, made: None, fate: fate.clone() });
+            lists.add(partition, Story { title, made: None, fate: fate.clone(), amended: amended.clone() });
+        }
+        if !amended.is_empty() && (may_be_kept || !is_lost) {
+            let title = Title { is_lost: true, kind: Kind::Moved, ..title.clone() };
+            lists.add(partition, Story { title, made: None, fate: Fate::default(), amended: amended.clone() });
         }
         let counts = restored.entry(partition).or_default();
         *match (is_lost && !may_be_kept, &fate.end) {
@@ -318,8 +357,8 @@ pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut A
         } += u64::from(has_changed || !may_be_kept);
         counts.overtaken.extend(is_overtaken.then(|| (title.account.clone(), title.key.clone())));
         let name = |Held { leg, ledger, pool, units }| Held { leg, ledger, pool: claims.name(&pool), units };
-        let made = made.map(|made| made.with(holds.into_iter().map(name).collect(), replaces));
-        lists.add(partition, Story { title, made, fate });
+        let made = made.map(|made| made.with(first_holds.into_iter().map(name).collect(), replaces));
+        lists.add(partition, Story { title, made, fate, amended });
     }
     let doubtful = claims.settle(base, audit, &mut lists);
     let pages = lists.into_pages(ledger);

@@ -74,6 +74,7 @@ impl Inventory {
         let is_new = |command: &&Command| {
             let name = Name { account: Var(0), key: command.key.clone() };
             side.state.keys.find(&name, side.decided().keys.end).first.is_none()
+                && command.body.pull().is_none()
                 && !may_have_been_pruned(&side.state, &command.body)
         };
         // One that is put off leaves its key new.
@@ -129,18 +130,17 @@ impl Inventory {
         if !self.is_authorized(batch) {
             return Err(Rejection::Invalid);
         }
-        match head.author {
-            _ if batch.owner.is_some() => {}
-            Author::Account(_) if head.era.0 < self.era() => return Err(Rejection::Stale),
-            Author::Account(_) if self.book.decided().summary.predates_era(batch.date_ms) => {
+        if batch.owner.is_none() {
+            if head.era.0 < self.era() || self.book.decided().summary.predates_era(batch.date_ms) {
                 return Err(Rejection::Stale);
+            } else if head.era.0 != self.book.state.summary.era {
+                return Err(Rejection::Early);
             }
-            Author::Account(_) if head.era.0 != self.book.state.summary.era => return Err(Rejection::Early),
-            _ => {}
         }
         let work = batch.decode(&self.network, self.partition, &mut self.commands);
         let work = work.filter(|_| self.signatures.check(self.network.scheme(), batch)).ok_or(Rejection::Invalid)?;
-        if let Author::Operator(ledger) = head.author {
+        let own_business = head.author.operator().and(batch.owner);
+        if let Some(ledger) = own_business {
             if self.names_weak_key() {
                 return Err(Rejection::Invalid);
             }
@@ -148,8 +148,7 @@ impl Inventory {
                 return Err(Rejection::Early);
             }
         }
-        if head.author.operator().is_none() && self.commands.len() > 1 && work > SIGNATURE_WORK + ACCOUNT_BATCH_WORK_MAX
-        {
+        if own_business.is_none() && self.commands.len() > 1 && work > SIGNATURE_WORK + ACCOUNT_BATCH_WORK_MAX {
             return Err(Rejection::Invalid);
         }
         if self.commands.iter().all(|command| self.is_outdated_pull(&command.body)) && !self.commands.is_empty() {
@@ -158,7 +157,7 @@ impl Inventory {
         if !self.has_numbered_pools() {
             return Err(if self.numbers_pruned_pool() { Rejection::Stale } else { Rejection::Early });
         }
-        Ok(BLOCK_WORK_MAX.min(work + self.extra_work(&head.author)))
+        Ok(BLOCK_WORK_MAX.min(work + self.extra_work(&head.author, own_business)))
     }
 
     /// The partition whose channel an operator's operation must wait for, because it has too much unacknowledged or isn't open.
@@ -230,7 +229,7 @@ fn may_have_been_pruned(side: &Side, body: &Body) -> bool {
 impl Inventory {
     /// Whether it is a pull that no later block can serve.
     pub(crate) fn is_outdated_pull(&self, body: &Body) -> bool {
-        let Body::Pull(pull) = body else { return false };
+        let Some(pull) = body.pull() else { return false };
         let until_ms = pull.seniority.since_ms.saturating_add(PULL_LIFE_MS);
         self.side(pull.ledger).is_some_and(|side| until_ms <= side.decided().time_ms)
     }

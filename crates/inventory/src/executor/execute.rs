@@ -20,6 +20,7 @@ use crate::local::{Local, validators};
 use crate::policy::expiry::LAPSE_BYTES;
 use crate::policy::replays::REMEMBERED_BYTES;
 use crate::policy::retention::{Pace, STEP_GAP_MS};
+use crate::records::format::operator_number;
 use crate::records::receipts::{Leaves, Placed, Receipts};
 use crate::state::book::Book;
 use crate::state::pruning::QUIET_MS;
@@ -268,7 +269,7 @@ impl Inventory {
         let Some(owner) = entry.owner() else {
             return match entry {
                 Opened::Batch(batch) if run.place.trades => self.run_batch(run, &batch, 0),
-                Opened::Batch(_) => Err("a solo block has an account's batch".into()),
+                Opened::Batch(_) => Err("a solo block has a joint batch".into()),
                 _ => Ok(()),
             };
         };
@@ -362,10 +363,10 @@ impl Inventory {
         }
         self.scratch.meter.begin_batch(&batch.head.author, run.is_new, work);
         let height = run.draft.height;
-        if let (Author::Account(name), None) = (&batch.head.author, batch.owner) {
+        if batch.owner.is_none() {
             let book = &self.book.state.summary;
             if batch.head.era.0 == book.era && !book.predates_era(batch.date_ms) && self.has_numbered_pools() {
-                let permissions = self.permissions(&batch.head.author, name, run.lacks_overlap);
+                let permissions = self.permissions(&batch.head.author, run.lacks_overlap);
                 let ledgers = self.network.ledgers_of(self.partition);
                 let mut market = Market { book: &mut self.book.state, sides: &mut self.sides, ledgers, height };
                 market.run(&permissions, &mut self.commands, &mut self.scratch, &mut run.leaves);
@@ -388,7 +389,7 @@ impl Inventory {
         let last_joint = self.book.mark(&side.summary.book).map(|mark| &mark.summary);
         let era = batch.head.era.0;
         let mut local = Local { network, partition, height, is_joint, side, book, awaited, era, next_set };
-        if batch.head.author.operator().is_some() {
+        if self.commands[0].body.pull().is_none() {
             local.run(&batch.head.author, &self.commands, &mut self.scratch, &mut run.leaves);
         } else {
             let book = book.map(|book| &book.summary).or(last_joint).ok_or("the last joint block is unknown")?;
@@ -397,19 +398,15 @@ impl Inventory {
         Ok(())
     }
 
-    fn permissions<'a>(&mut self, author: &'a Author, name: &str, lacks_overlap: bool) -> Permissions<'a> {
-        let account = self.book.state.account_number(name, self.sides.len());
-        let barred = self.bar(lacks_overlap);
+    fn permissions<'a>(&mut self, author: &'a Author, lacks_overlap: bool) -> Permissions<'a> {
         let basic_room = self.config.side_bytes_max;
-        let mut permissions = Permissions { author, account, barred, max_units: Default::default(), basic_room };
-        for (slot, side) in self.sides.iter().enumerate() {
-            let Some(account) = side.state.summary.authority.accounts.get(name) else { continue };
-            permissions.max_units[slot] = account.max_units;
-            if account.suspended {
-                permissions.barred = Some(Reason::AccountSuspended);
-            }
-        }
-        permissions
+        let name = match *author {
+            Author::Account(ref name) => name,
+            Author::Operator(ledger) => return Permissions::of(author, ("", operator_number(ledger)), &[], basic_room),
+        };
+        let account = self.book.state.account_number(name, self.sides.len());
+        let permissions = Permissions::of(author, (name, account), &self.sides, basic_room);
+        Permissions { barred: permissions.barred.or(self.bar(lacks_overlap)), ..permissions }
     }
 
     fn finish(
@@ -483,6 +480,9 @@ impl Inventory {
         };
         let is_whole = self.book.state.summary.next_lapsed.is_none();
         let freezes = due && is_whole && next_sets.is_empty() && rules.takes_snapshots();
+        if freezes && rules.revokes_by_index() {
+            self.book.state.summary.indexed = self.book.state.records.len();
+        }
         if let Some(making) = making.as_mut().filter(|_| freezes) {
             making.mark_snapshot();
             commitment = self.commitment(slots(), heads, Some(making.root()));

@@ -7,12 +7,14 @@
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Command};
 use chimera_ops::{Author, StockBody};
+use chimera_types::LedgerId;
 
 use crate::inventory::Inventory;
 use crate::joint::rivalry;
 use crate::pools::change::UNKNOWN_POOL;
 use crate::pools::numbers::number_of;
 use crate::pools::work::lookup_work;
+use crate::records::format::operator_number;
 use crate::state::side::Side;
 
 /// A record takes this many bytes for each unit of its booking's work, if it has many units of each pool.
@@ -30,36 +32,37 @@ impl Inventory {
     }
 
     /// The extra work that the batch just decoded would take on the latest state. Old records start loading.
-    pub(crate) fn extra_work(&mut self, author: &Author) -> u64 {
-        let (records, account) = match author {
-            Author::Account(name) => {
-                let book = &self.book.state;
-                (&book.records, book.summary.accounts.get(name).map(|&number| Var(number.into())))
-            }
-            Author::Operator(ledger) => match self.slot(*ledger) {
-                Some(slot) => (&self.sides[slot].state.keys, Some(Var(0))),
-                None => return 0,
-            },
+    /// `own_business` is the ledger whose operator sent it, unless it is joint.
+    pub(crate) fn extra_work(&mut self, author: &Author, own_business: Option<LedgerId>) -> u64 {
+        let book = &self.book.state;
+        let side = own_business.and_then(|ledger| self.sides.iter().find(|side| side.state.ledger == ledger));
+        let (records, account) = match (side, author) {
+            (Some(side), _) => (&side.state.keys, Some(Var(0))),
+            (None, Author::Account(name)) => (&book.records, book.summary.number_of(name)),
+            (None, &Author::Operator(ledger)) => (&book.records, Some(operator_number(ledger))),
+        };
+        let named = |Command { body, .. }: &Command| {
+            let key = body.booking()?;
+            Some(records.probe(body.account().map_or(account, |name| book.summary.number_of(name))?, key))
         };
         let probes = &mut self.scratch.probes;
-        let keys = self.commands.iter().flat_map(|command| [&command.key].into_iter().chain(command.body.booking()));
         probes.clear();
-        probes.extend(account.into_iter().flat_map(|account| keys.clone().map(move |key| records.probe(account, key))));
+        probes.extend(self.commands.iter().filter_map(|command| Some(records.probe(account?, &command.key))));
+        probes.extend(self.commands.iter().filter_map(named));
         records.prefetch(probes);
 
-        let side = author.operator().and_then(|ledger| self.side(ledger));
         let pools = |command: &Command| match side {
             Some(side) => side.state.business_work(&command.body),
             None => self.booking_work(&command.body),
         };
         let pools: u64 = self.commands.iter().map(pools).sum();
-        let amended = self.commands.iter().filter_map(|command| Some(records.probe(account?, command.body.booking()?)));
+        let amended = self.commands.iter().filter_map(named);
         let units: usize = amended.map(|probe| records.excess_bytes(probe) / HELD_BYTES_PER_WORK).sum();
         pools + units as u64 + self.scratch.probes.iter().map(|&probe| records.read_ahead(probe)).sum::<u64>()
     }
 
     fn booking_work(&self, body: &Body) -> u64 {
-        let Body::Book(bundle) = body else { return 0 };
+        let Some(bundle) = body.bundle() else { return 0 };
         let may_search = rivalry::may_compete(bundle);
         let is_plain = |side: &Side| !side.pools.has_bitmaps() && side.summary.v2.policies.bytes() == 0;
         if !may_search && self.sides.iter().all(|side| is_plain(&side.state)) {

@@ -3,7 +3,7 @@
 //! Every validator cuts these for every block and every snapshot, so they are spliced from a record's bytes, undecoded.
 //! A booking is told as its head, its time, a byte of flags, its terms and then the ledger's holds. A refused one has [`REFUSED`] in place
 //! of the last three, since its reason may be another ledger's business. So is the reason for which it has revoked its own
-//! legs. Other records are told as they are.
+//! legs. A leg's label and its amendments are told only to its own ledger. Other records are told as they are.
 
 use std::borrow::Cow;
 
@@ -14,7 +14,7 @@ use chimera_ops::{Held, Reason, Verdict};
 use chimera_types::{Hash, LedgerId};
 
 use crate::extracts::sparse::{self, Sparse};
-use crate::records::format::{Answer, Head, Ordinal, Role, after_time};
+use crate::records::format::{Answer, Head, Label, Ordinal, Role, after_time};
 
 /// Those of [`Answer::operation`].
 const OPERATION_BYTES: usize = 16;
@@ -24,6 +24,7 @@ const PLAIN_VERDICT: [u8; 5] = [0; 5];
 const HAS_TERMS: u8 = 1;
 const REFUSED: u8 = 2;
 const REVOKED_BY_LEG: u8 = 4;
+const HAS_LABELS: u8 = 8;
 
 /// A booking, in the parts of its record that a ledger is told.
 #[derive(Default)]
@@ -33,6 +34,7 @@ struct Booking<'a> {
     terms: Option<Hash>,
     is_refused: bool,
     flags: u8,
+    labels: Vec<Label>,
     /// Holds of one ledger that follow each other in the record.
     spans: Vec<(LedgerId, &'a [u8])>,
 }
@@ -41,7 +43,7 @@ struct Booking<'a> {
 enum Told {
     Nothing,
     All,
-    /// Other ledgers than this one are told only so many bytes.
+    /// Other ledgers than this one are told only so many bytes, if any.
     AllTo(LedgerId, usize),
     Legs,
 }
@@ -55,7 +57,9 @@ pub fn cut(own: &[u8], ledgers: &[LedgerId], lists: &mut [Sparse]) {
             Told::All => lists.iter_mut().for_each(|list| sparse::push(list, ordinal, record)),
             Told::AllTo(one, length) => {
                 for (&ledger, list) in ledgers.iter().zip(&mut *lists) {
-                    sparse::push(list, ordinal, if ledger == one { record } else { &record[..length] });
+                    if ledger == one || length > 0 {
+                        sparse::push(list, ordinal, if ledger == one { record } else { &record[..length] });
+                    }
                 }
             }
             Told::Legs => {
@@ -96,6 +100,7 @@ impl<'a> Booking<'a> {
                     Told::AllTo(*ledger, until(record, why).len())
                 }
                 Role::Status(..) | Role::Legs(..) => Told::All,
+                Role::Amended(_) => Told::AllTo(*role.first()?, 0),
                 Role::Link(_) if !role.is_empty() => Told::All,
                 _ => Told::Nothing,
             });
@@ -118,11 +123,12 @@ impl<'a> Booking<'a> {
         for _other in 0..Var::take(&mut rest)? {
             rest = Var::skip::<1>(rest.get(1..)?)?;
         }
+        self.labels.clear();
         let (time, terms, flags, is_told_refusal) = match rest {
             // A record of 0.1.0 has no time, and any other nearly always ends with it.
             [] => (&[0][..], None, 0, false),
             [one, two, three, four, five, _] if one & two & three & four & five >= 0x80 => (rest, None, 0, false),
-            _ => ending(rest)?,
+            _ => ending(rest, &mut self.labels)?,
         };
         (self.time, self.terms, self.flags) =
             if self.is_refused { (time, None, REFUSED) } else { (time, terms, flags) };
@@ -131,28 +137,40 @@ impl<'a> Booking<'a> {
 
     #[inline(always)]
     fn push(&self, list: &mut Sparse, ordinal: Ordinal, ledger: LedgerId) {
-        let Booking { head, time, terms, flags, spans, .. } = self;
+        let Booking { head, time, terms, flags, spans, labels, .. } = self;
+        let labels = if labels.is_empty() { Vec::new() } else { labels_of(labels, ledger) };
         let own = || spans.iter().filter(|(of, _)| *of == ledger).map(|(_, holds)| holds);
-        let fixed = head.len() + time.len() + terms.map_or(1, |_| 1 + size_of::<Hash>());
+        let fixed = head.len() + time.len() + labels.len() + terms.map_or(1, |_| 1 + size_of::<Hash>());
         push_pair(list, ordinal, own().fold(fixed, |length, holds| length + holds.len()) as u64);
         list.extend_from_slice(head);
         match <&[u8; 6]>::try_from(*time) {
             Ok(usual) => list.extend_from_slice(usual),
             Err(_) => list.extend_from_slice(time),
         }
-        list.push(*flags);
+        list.push(if labels.is_empty() { *flags } else { flags | HAS_LABELS });
         terms.iter().for_each(|terms| list.extend_from_slice(&terms.0));
+        if !labels.is_empty() {
+            list.extend_from_slice(&labels);
+        }
         own().for_each(|holds| list.extend_from_slice(holds));
     }
 }
 
+/// The encoding of a ledger's own, or nothing if it has none.
+#[cold]
+fn labels_of(all: &[Label], ledger: LedgerId) -> Vec<u8> {
+    let own = Vec::from_iter(all.iter().filter(|label| label.ledger == ledger));
+    if own.is_empty() { Vec::new() } else { chimera_types::encode(&own) }
+}
+
 /// A record's time, its terms, its flags, and [`Answer::is_told_refusal`].
 #[inline(never)]
-fn ending(rest: &[u8]) -> Option<(&[u8], Option<Hash>, u8, bool)> {
+fn ending<'a>(rest: &'a [u8], labels: &mut Vec<Label>) -> Option<(&'a [u8], Option<Hash>, u8, bool)> {
     let later = Var::skip_many(rest, 1)?;
     let (trailer, is_told_refusal) = after_time(later).ok()?;
     let (terms, by_leg) = (trailer.remarks.terms, trailer.legs.are_revoked_singly);
     let flags = terms.map_or(0, |_| HAS_TERMS) | if by_leg { REVOKED_BY_LEG } else { 0 };
+    *labels = trailer.labels;
     Some((until(rest, later), terms, flags, is_told_refusal))
 }
 
@@ -174,11 +192,15 @@ pub fn join<'a>(first: &'a [u8], others: impl Iterator<Item = &'a [u8]>) -> Opti
         answer.trailer.legs.are_revoked_singly = flags & REVOKED_BY_LEG != 0;
         answer.trailer.remarks.terms =
             (flags & HAS_TERMS != 0).then(|| Hash::deserialize(&mut told)).transpose().ok()?;
+        if flags & HAS_LABELS != 0 {
+            answer.trailer.labels.extend(Vec::<Label>::deserialize(&mut told).ok()?);
+        }
         while !told.is_empty() {
             answer.holds.push(Held::deserialize(&mut told).ok()?);
         }
     }
     answer.holds.sort_by_key(|held| held.leg);
+    answer.trailer.labels.sort_by_key(|label| label.leg);
     let mut record = Vec::with_capacity(2 * first.len());
     head.write(&mut record);
     answer.write(&mut record);

@@ -26,7 +26,8 @@ impl Market<'_> {
         let tried = suspects | !with_rivals(shared.fold(0, |legs, offer| legs | 1 << offer.choice.leg));
         let tried = Vec::from_iter(members(tried).map(|leg| leg as u8));
 
-        let (mut part, mut pools) = (Bundle { hold_ms: bundle.hold_ms, ..Bundle::default() }, Vec::new());
+        let (mut part, mut pools) =
+            (Bundle { hold_ms: bundle.hold_ms, amended_leg: bundle.amended_leg, ..Bundle::default() }, Vec::new());
         for offer in offers(bundle, numbers) {
             if let Ok(leg) = tried.binary_search(&offer.choice.leg) {
                 part.choices.push(Choice { leg: leg as u8, ..offer.choice.clone() });

@@ -1,8 +1,8 @@
-//! Running an account's batch, and making its bookings.
+//! Running a joint batch, and making its bookings.
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Bundle, Command, PoolRef};
-use chimera_ops::{BookingState, CancelLegsBody, Held, Reason, Verdict};
+use chimera_ops::{Author, BookingState, CancelLegsBody, Held, Reason, Verdict};
 
 use crate::joint::attempts::Replaced;
 use crate::joint::headroom::Headrooms;
@@ -34,7 +34,7 @@ impl Market<'_> {
         let (mut work, is_restoring) = (self.work(), self.is_restoring());
         for ((command, &probe), &operation) in commands.iter().zip(&*probes).zip(&*operations) {
             let Command { key, body } = command;
-            let pools = if let Body::Book(bundle) = body { bundle.pools.len() } else { 0 };
+            let pools = body.bundle().map_or(0, |bundle| bundle.pools.len());
             let own = numbers.split_off(..pools).unwrap_or_default();
             let subject = Subject { author: permissions.author, key, operation, kind: body.kind() };
             let answered = match rules.meters_work() && meter.puts_off() {
@@ -57,7 +57,10 @@ impl Market<'_> {
         if rules.meters_work() {
             let Book { summary, records, .. } = &mut *self.book;
             let held = summary.units_held.chunks(self.ledgers.len()).nth(permissions.account.0 as usize);
-            let held = held.into_iter().flatten().sum();
+            let held = match permissions.author {
+                Author::Account(_) => held.into_iter().flatten().sum(),
+                Author::Operator(_) => summary.units_held.iter().sum(),
+            };
             summary.usage_mut(permissions.account).note_units(held);
             records.close_large_chunk(summary.time_ms);
         }
@@ -77,7 +80,9 @@ impl Market<'_> {
         if matches!(body, Body::Book(_)) || summary.v2.pruned.end == 0 {
             return false;
         }
-        let Some((key, date_ms)) = body.booking().zip(date_ms) else { return false };
+        let Some(((key, date_ms), account)) = body.booking().zip(date_ms).zip(self.holder(account, body)) else {
+            return false;
+        };
         let found = records.find(&Name { account, key: key.clone() }, Ordinal::MAX);
         found.booking(records).is_some_and(|(_, _, booking, _)| booking.time_ms.0 > date_ms)
     }
@@ -114,6 +119,9 @@ impl Market<'_> {
         answer.others.clear();
         let (role, original) = match body {
             Body::Book(bundle) => (Role::Booking, self.book(permissions, bundle, numbers, preempted, answer)),
+            Body::Amend(amend) if let Some(ledger) = permissions.author.operator() => {
+                (self.amend_leg(ledger, (amend, numbers), answer)?, None)
+            }
             other => (self.amend(permissions, other, &mut answer.verdict), None),
         };
         if let Some(reason) =
@@ -142,17 +150,23 @@ impl Market<'_> {
 
     /// Whether a command that can't be carried out is to be sent again, in place of being refused.
     fn is_put_off(&self, permissions: &Permissions, body: &Body, numbers: &[u32], verdict: &Verdict) -> bool {
-        let (Body::Book(bundle), Some(reason)) = (body, verdict.reason.filter(|reason| reason.can_be_pulled_for()))
-        else {
-            return verdict.reason == Some(Reason::Busy);
-        };
+        match body {
+            Body::Book(bundle) if verdict.reason.is_some_and(Reason::can_be_pulled_for) => {
+                self.awaits_pull(permissions, bundle, numbers, verdict)
+            }
+            _ => verdict.reason == Some(Reason::Busy),
+        }
+    }
+
+    /// For a refusal that a pull could avert: whether its gateway has yet to show that none can.
+    pub fn awaits_pull(&self, permissions: &Permissions, bundle: &Bundle, numbers: &[u32], verdict: &Verdict) -> bool {
         let may_pull = self.may_pull(permissions, bundle, numbers);
         if !self.book.summary.rules.proves_refusals() {
             return may_pull == Some(true);
         }
-        match reason {
-            Reason::MaxPerAccount => verdict.leg.is_none(),
-            Reason::SoldOut if verdict.leg.is_none() => true,
+        match verdict.reason {
+            Some(Reason::MaxPerAccount) => verdict.leg.is_none(),
+            Some(Reason::SoldOut) if verdict.leg.is_none() => true,
             // No pull helps with a pool that is withheld, and that refusal names no leg. A gateway that gives no advice may
             // not have heard yet that the pool is shared.
             _ => verdict.leg.is_some() && may_pull.unwrap_or_else(|| self.may_name_shared_pool(bundle, numbers)),
@@ -191,7 +205,7 @@ impl Market<'_> {
     }
 
     #[inline]
-    fn names_withheld_pool(&self, bundle: &Bundle, numbers: &[u32]) -> bool {
+    pub fn names_withheld_pool(&self, bundle: &Bundle, numbers: &[u32]) -> bool {
         self.sides.iter().map(|side| &side.state).filter(|side| !side.summary.v2.withheld.is_empty()).any(|side| {
             let own = offers(bundle, numbers).filter(|offer| offer.choice.ledger == side.ledger);
             own.flat_map(|offer| offer.numbers).any(|pool| side.summary.v2.withheld.contains(pool))
@@ -234,7 +248,7 @@ impl Market<'_> {
     }
 
     /// Holds that fall due together take several blocks to expire. Until then, units may only seem to be lacking.
-    fn may_be_for_overdue_holds(&self, reason: Reason) -> bool {
+    pub fn may_be_for_overdue_holds(&self, reason: Reason) -> bool {
         matches!(reason, Reason::SoldOut | Reason::UnitUnavailable | Reason::AccountLimit | Reason::MaxPerAccount)
             && self.book.summary.rules.refusals_await_expiries()
             && (self.book.has_overdue_holds() || self.has_lapsed_holds())
@@ -252,7 +266,7 @@ impl Market<'_> {
         };
         let mut old = self.live(permissions.account, key).map_err(|(state, _)| (why_not_live(state), None))?;
         let kept = self.split_off_kept(&mut old, bundle)?;
-        self.check_cancel_deadline(&old, u8::MAX)?;
+        self.check_release(&old, u8::MAX)?;
         let stands = bundle.hold_ms.0 > 0 && self.book.summary.rules.holds_replacements();
         let partner = self.partner(&old).map(|partner| kept.hide_from(partner));
         for booking in partner.iter().chain([&old]) {
@@ -285,7 +299,7 @@ impl Market<'_> {
     }
 
     /// Gives back the `released` units and takes the bundle's, or does neither. Some of them `counted` against a cap.
-    fn take_instead(
+    pub fn take_instead(
         &mut self,
         (released, counted): (&[Held<Var>], &[Held<Var>]),
         permissions: &Permissions,

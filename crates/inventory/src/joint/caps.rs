@@ -1,6 +1,6 @@
 //! Counts the units that each account holds, against the ledgers' caps. Units of retired pools don't count.
 //!
-//! Bookings have no index by pool. So after a retirement a pass goes over the records, a few in a block, and stops
+//! After a retirement a pass goes over the records, a few in a block, and stops
 //! counting the units that it finds. Where the pass stands says of any booking whether that has happened.
 
 use std::borrow::Cow;

@@ -20,7 +20,8 @@ impl Market<'_> {
             // The request's size says nothing of these.
             self.pools_mut(ledger).work +=
                 holds.iter().map(|held| option_work(1, held.units.len()) as u64).sum::<u64>();
-            self.await_orders_on(ledger, holds).map_err(|reason| (reason, None))?;
+            self.await_orders_on(ledger, holds.iter().map(|held| held.pool.0 as u32))
+                .map_err(|reason| (reason, None))?;
             if kept.narrowed >> leg & 1 == 1
                 && let Some(reason) = self.sides[self.slot(ledger)].state.unmet_minimum(holds)
             {
@@ -53,6 +54,7 @@ impl Market<'_> {
         trailer.cancel_until.iter_mut().for_each(|(leg, _)| *leg = bundle.leg_number(*leg));
         trailer.cancel_until.extend(kept.cancel_until);
         trailer.cancel_until.sort_unstable();
+        trailer.labels.extend(kept.labels);
     }
 
     /// A refused booking's key lasts as long as the pools that it names, and so as those that it would have kept.

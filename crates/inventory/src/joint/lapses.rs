@@ -129,13 +129,11 @@ impl Market<'_> {
             let lapses = &self.sides[self.slot(offer.choice.ledger)].state.summary.lapses;
             offer.numbers.iter().any(|&pool| lapses.has_freed(pool))
         };
-        let key = match body {
-            Body::Book(bundle) if offers(bundle, numbers).any(has_freed) => return true,
-            Body::Book(bundle) => bundle.replaces.as_deref(),
-            other => other.booking(),
-        };
-        let named =
-            key.and_then(|key| Live::find(&self.book.records, Name { account, key: key.clone() }, Ordinal::MAX).ok());
+        if body.bundle().is_some_and(|bundle| offers(bundle, numbers).any(has_freed)) {
+            return true;
+        }
+        let name = self.holder(account, body).zip(body.booking().cloned()).map(|(account, key)| Name { account, key });
+        let named = name.and_then(|name| Live::find(&self.book.records, name, Ordinal::MAX).ok());
         named.is_some_and(|named| self.partner(&named).iter().chain([&named]).any(|hold| self.has_lapsed(hold)))
     }
 

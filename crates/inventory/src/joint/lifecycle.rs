@@ -92,7 +92,7 @@ impl Market<'_> {
     }
 
     /// Its units come free, or every follower is told of their deadlines.
-    fn count_amendment(&mut self, holds: &[Held<Var>]) {
+    pub fn count_amendment(&mut self, holds: &[Held<Var>]) {
         if self.book.summary.rules.counts_large_amendments() {
             let work: usize = holds.iter().map(|held| option_work(1, held.units.len())).sum();
             self.sides[0].state.pools.work += work.saturating_sub(ORDINARY_BOOKING_WORK) as u64;
@@ -115,7 +115,7 @@ impl Market<'_> {
             _ => 0,
         };
         let result = match (body, booking) {
-            (_, Ok(live)) if let Err((reason, leg)) = self.check_cancel_deadline(&live, legs) => {
+            (_, Ok(live)) if let Err((reason, leg)) = self.check_release(&live, legs) => {
                 verdict.leg = leg;
                 Err(reason)
             }
@@ -149,7 +149,7 @@ impl Market<'_> {
             let summary = &self.book.summary;
             let might_be_held = original.answer.verdict.expires_ms.is_some_and(|end_ms| summary.time_ms < end_ms);
             if !(might_be_held && summary.rules.shortens_held_replacements()) {
-                self.check_cancel_deadline(&original, !spared).map_err(|(reason, _)| reason)?;
+                self.check_release(&original, !spared).map_err(|(reason, _)| reason)?;
             }
             self.await_orders(permissions.author, &original)?;
             self.supersede(&original, hold);
@@ -170,7 +170,7 @@ impl Market<'_> {
         let held = booking.legs();
         (legs & held != 0 && legs & !(held | booking.released) == 0)
             && (held & !legs == 0 || self.partner(booking).is_none())
-            && self.check_cancel_deadline(booking, legs).is_ok()
+            && self.check_release(booking, legs).is_ok()
     }
 
     /// Releases those of `legs` that the booking still has. If that is all of them, the booking is cancelled.

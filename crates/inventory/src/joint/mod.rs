@@ -1,5 +1,6 @@
 //! What only joint blocks do, and a merge may void: booking, confirming, ending and pruning bookings.
 
+pub mod amending;
 pub mod attempts;
 pub mod blame;
 pub mod booking;
@@ -12,6 +13,7 @@ pub mod matching;
 pub mod options;
 pub mod policies;
 pub mod quotas;
+pub mod reamending;
 pub mod restoring;
 pub mod revoking;
 pub mod rivalry;
@@ -23,6 +25,7 @@ pub mod taking;
 pub mod trial;
 
 use chimera_ops::codec::Var;
+use chimera_ops::wire::Body;
 use chimera_ops::{Author, Reason};
 use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, LedgerId};
 
@@ -43,7 +46,7 @@ pub struct Market<'a> {
     pub height: Height,
 }
 
-/// What the partition's ledgers allow one account.
+/// What the partition's ledgers allow one account, or an operator in its joint business.
 pub struct Permissions<'a> {
     pub author: &'a Author,
     pub account: Var,
@@ -54,7 +57,32 @@ pub struct Permissions<'a> {
     pub basic_room: u64,
 }
 
+impl<'a> Permissions<'a> {
+    /// Those of the account with this name and number.
+    pub fn of(
+        author: &'a Author,
+        (name, account): (&str, Var),
+        sides: &[Track<Side>],
+        basic_room: u64,
+    ) -> Permissions<'a> {
+        let mut permissions = Permissions { author, account, barred: None, max_units: Default::default(), basic_room };
+        for (slot, side) in sides.iter().enumerate() {
+            let Some(account) = side.state.summary.authority.accounts.get(name) else { continue };
+            permissions.max_units[slot] = account.max_units;
+            if account.suspended {
+                permissions.barred = Some(Reason::AccountSuspended);
+            }
+        }
+        permissions
+    }
+}
+
 impl Market<'_> {
+    /// The number of the account whose booking a command of this author names.
+    pub fn holder(&self, author: Var, body: &Body) -> Option<Var> {
+        body.account().map_or(Some(author), |name| self.book.summary.number_of(name))
+    }
+
     #[inline]
     pub fn slot(&self, ledger: LedgerId) -> usize {
         // The usual case has no branch to mispredict.

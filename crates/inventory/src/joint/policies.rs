@@ -118,9 +118,9 @@ impl Market<'_> {
         Ok(())
     }
 
-    pub fn check_cancel_deadline(&self, booking: &Live, legs: u8) -> Result<(), (Reason, Option<u8>)> {
-        let late = booking.late_leg(legs, self.book.summary.time_ms);
-        late.map_or(Ok(()), |leg| Err((Reason::CancelUntilMs, Some(leg))))
+    /// Fails if a deadline or a mark bars the release of some of these legs.
+    pub fn check_release(&self, booking: &Live, legs: u8) -> Result<(), (Reason, Option<u8>)> {
+        booking.fixed_leg(legs, self.book.summary.time_ms).map_or(Ok(()), |(reason, leg)| Err((reason, Some(leg))))
     }
 }
 

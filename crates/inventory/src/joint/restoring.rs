@@ -14,10 +14,11 @@ use crate::joint::Market;
 use crate::joint::options::{Offer, offers};
 use crate::policy::expiry::EXPIRY_POOLS_MAX;
 use crate::policy::restoring::{End, Fate, Kind, Made, Story, Title, UNKNOWN_OPERATION};
-use crate::pools::change::{Change, UNKNOWN_POOL};
+use crate::pools::change::UNKNOWN_POOL;
 use crate::records::Found;
-use crate::records::format::{Answer, Link, Name, Ordinal, Revocation, Role};
-use crate::records::live::{Live, legs_of, only_in};
+use crate::records::amended::Amended;
+use crate::records::format::{Answer, Label, Link, Name, Ordinal, Revocation, Role};
+use crate::records::live::{Live, legs_of};
 use crate::state::events::Event;
 
 /// What a story counts toward a block's step, besides its pools. It makes several records.
@@ -68,12 +69,6 @@ fn agreed_fate(versions: &Versions, kept: Option<&Live>, ledgers: &[LedgerId]) -
     }
 }
 
-impl Fate {
-    fn keeps(&self, leg: u8) -> bool {
-        self.end.is_none() && self.released >> leg & 1 == 0
-    }
-}
-
 impl Market<'_> {
     #[inline]
     pub fn is_restoring(&self) -> bool {
@@ -110,6 +105,7 @@ impl Market<'_> {
                 let story = next.take_if(|(story, _)| story.title == title).map(|(story, after)| {
                     (places[slot], *next) = (after, read(slot, after));
                     spent += story.made.as_ref().map_or(0, |made| made.holds.len());
+                    spent += story.amended.iter().map(|change| STORY_POOLS + change.holds.len()).sum::<usize>();
                     story
                 });
                 versions.push(story.filter(|story| story.is_valid(self.ledgers[slot], &self.ledgers)));
@@ -130,7 +126,8 @@ impl Market<'_> {
             Some(Name { account: Var((*market.book.summary.accounts.get(&title.account)?).into()), key: key.clone() })
         };
         let answer = || self.book.records.answer(self.book.records.find(&name(self)?, Ordinal::MAX).first?.0);
-        if title.is_lost && answer().is_some_and(|answer| answer.time_ms.0 == title.time_ms) {
+        let is_second = title.kind == Kind::Moved;
+        if title.is_lost && !is_second && answer().is_some_and(|answer| answer.time_ms.0 == title.time_ms) {
             // Every ledger has kept its block after all.
             return;
         }
@@ -138,6 +135,14 @@ impl Market<'_> {
             let booking = Live::find(&market.book.records, name(market)?, Ordinal::MAX).ok();
             booking.filter(|booking| booking.answer.time_ms.0 == title.time_ms)
         };
+        let amend = |market: &mut Self| {
+            for change in market.amendments_in(versions) {
+                find(market).into_iter().for_each(|booking| market.amend_again(booking, change.clone(), !is_second));
+            }
+        };
+        if is_second {
+            return amend(self);
+        }
         let mut booking = if title.is_lost { None } else { find(self) };
         let fate = agreed_fate(versions, booking.as_ref(), &self.ledgers);
         if title.is_lost && self.restore_answer((title, key.clone()), versions, &fate, index).is_some() {
@@ -154,7 +159,12 @@ impl Market<'_> {
             let kept = booking.iter().flat_map(Live::holds).filter(|held| made.is_none() && held.ledger == side.ledger);
             let kept = Vec::from_iter(kept.map(|held| (held.leg, side.lot(held))));
             let lost = made.iter().flat_map(|made| &made.holds).map(|held| (held.leg, &held.pool, &held.units));
-            for (leg, pool, units) in lost.chain(kept.iter().map(|(leg, lot)| (*leg, &lot.pool, &lot.units))) {
+            let amended = story.iter().filter(|_| made.is_some() || booking.is_some()).flat_map(|story| &story.amended);
+            let first = lost.chain(kept.iter().map(|(leg, lot)| (*leg, &lot.pool, &lot.units)));
+            let unmoved = first.filter(|(leg, ..)| amended.clone().all(|change| change.leg != *leg));
+            let moved =
+                amended.clone().flat_map(|change| &change.holds).map(|held| (held.leg, &held.pool, &held.units));
+            for (leg, pool, units) in unmoved.chain(moved) {
                 if own.keeps(leg) && (booking.is_none() || !fate.keeps(leg)) {
                     side.keep_off_sale(pool, units);
                 }
@@ -162,6 +172,7 @@ impl Market<'_> {
         }
         if let Some(booking) = booking.filter(|_| !title.is_lost) {
             self.restore_fate(booking, &fate);
+            amend(self);
         }
     }
 
@@ -186,7 +197,7 @@ impl Market<'_> {
         let all: Vec<&Made<String>> = stories.iter().map(|story| story.made.as_ref()).collect::<Option<_>>()?;
         let mut answer = Answer { index, time_ms: Var(title.time_ms), ..self.join(&all)? };
         let other = all.iter().find_map(|made| Key::new(made.refers_to.as_ref()?)).map(|key| Name { account, key });
-        let (mut role, mut original) = (Role::Booking, None);
+        let (mut role, mut original, mut amended) = (Role::Booking, None, Vec::new());
         if title.kind == Kind::Amendment {
             let found = other.as_ref().map(|other| self.book.records.find(other, Ordinal::MAX));
             let booking = found.and_then(|found| found.first).map(|(ordinal, _)| Var(ordinal));
@@ -200,7 +211,12 @@ impl Market<'_> {
             original =
                 other.filter(|_| is_open).and_then(|name| Live::find(&self.book.records, name, Ordinal::MAX).ok());
             original = original.filter(|original| self.partner(original).is_none());
-            self.take_back(account, &answer, fate, original.as_ref())?;
+            amended = self.amendments_in(versions);
+            amended.retain(|change| {
+                (fate.keeps(change.leg) && (title.kind == Kind::Booking || fate.is_confirmed))
+                    && answer.holds.iter().any(|held| (held.ledger, held.leg) == (change.ledger, change.leg))
+            });
+            self.take_back((account, &answer), (fate, &amended), original.as_ref()).then_some(())?;
             self.sides.iter_mut().for_each(|side| side.state.note_kept(&answer.holds));
         }
         let probe = self.book.records.probe(account, &name.key);
@@ -210,8 +226,11 @@ impl Market<'_> {
         usage.add(size, false);
         usage.note_units(held);
         match original {
-            Some(original) => self.link(original, name),
-            None => self.record_fate(name, fate),
+            Some(original) => self.link(original, name.clone()),
+            None => self.record_fate(name.clone(), fate),
+        }
+        if let Some(Ok(booking)) = amended.first().map(|_| Live::find(&self.book.records, name, Ordinal::MAX)) {
+            amended.iter().for_each(|change| self.record_amendment(&booking, change));
         }
         Some(())
     }
@@ -232,6 +251,9 @@ impl Market<'_> {
             let told =
                 made.trailer.cancel_until.iter().filter(|(leg, _)| made.holds.iter().any(|held| held.leg == *leg));
             answer.trailer.cancel_until.extend(told);
+            for label in made.labels.iter().filter(|label| made.holds.iter().any(|held| held.leg == label.leg)) {
+                Label::edit(&mut answer.trailer.labels, (label.ledger, label.leg), |own| *own = label.clone());
+            }
             for &Held { leg, ledger, ref pool, ref units } in &made.holds {
                 let pool = side.pool_for(pool)?;
                 answer.holds.push(Held { leg, ledger, pool: Var(pool.into()), units: units.clone() });
@@ -248,24 +270,17 @@ impl Market<'_> {
         Some(answer)
     }
 
-    /// Takes the units that a booking still had, unless another has one. No rule of sale applies, since it was made already.
-    fn take_back(&mut self, account: Var, answer: &Answer, fate: &Fate, original: Option<&Live>) -> Option<()> {
-        let standing = Vec::from_iter(answer.holds.iter().filter(|held| fate.keeps(held.leg)).cloned());
-        let count = |holds: &[Held<Var>]| holds.iter().map(|held| held.units.len()).sum::<usize>();
-        let own = only_in([&standing[..]], original.map(Live::holds));
-        let is_taken = |held: &Held<Var>| {
-            let (pools, pool) = (self.pools(held.ledger), held.pool.0 as u32);
-            pools.present(pool).intersection(&held.units) != pools.free(pool).intersection(&held.units)
-        };
-        if own.iter().any(is_taken) || count(&only_in([&standing[..]], [])) != count(&standing) {
-            return None;
-        }
-        for Held { ledger, pool, units, .. } in &own {
-            self.pools_mut(*ledger).supply(pool.0 as u32, units);
-            self.pools_mut(*ledger).change(pool.0 as u32, Change::Take, units);
-        }
-        self.count(account, &self.counted(self.book.records.len(), &own), u64::saturating_add);
-        Some(())
+    /// Takes the units that a booking still had after these amendments, unless another has one.
+    fn take_back(
+        &mut self,
+        (account, answer): (Var, &Answer),
+        (fate, amended): (&Fate, &[Amended<Var>]),
+        original: Option<&Live>,
+    ) -> bool {
+        let mut now = Answer { holds: answer.holds.clone(), ..Answer::default() };
+        amended.iter().for_each(|change| change.apply_to(&mut now));
+        now.holds.retain(|held| fate.keeps(held.leg));
+        self.take_again((account, self.book.records.len()), &now.holds, original.map_or(&[], Live::holds))
     }
 
     /// Appends the changes of a booking that was just restored. It has taken only the units that it keeps.

@@ -1,6 +1,6 @@
 //! Carries out operators' orders to revoke bookings, a step in each block.
 //!
-//! An order on pools takes a pass over all records, unless none of its units is booked. A pass also serves the orders that
+//! An order on pools takes a pass over their [index](crate::records::by_pool), unless none of its units is booked. A pass also serves the orders that
 //! follow in the queue, so that most of those find nothing left to do.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,8 +13,10 @@ use crate::joint::Market;
 use crate::local::revoking::CHUNK_POOLS;
 use crate::policy::expiry::EXPIRY_POOLS_MAX;
 use crate::policy::orders::{Covered, Order, Progress};
-use crate::records::format::{Ordinal, Revocation};
+use crate::records::by_pool::Search;
+use crate::records::format::{Answer, Ordinal, Revocation};
 use crate::records::live::{Live, legs_of};
+use crate::state::book::Book;
 
 /// A pass takes no further order along once it has this many pools.
 const PASS_POOLS_MAX: usize = 4_096;
@@ -92,13 +94,13 @@ impl Market<'_> {
         }
     }
 
-    /// Puts off the keeping of a leg while an order waits that names one of its pools.
-    pub fn await_orders_on(&mut self, ledger: LedgerId, holds: &[Held<Var>]) -> Result<(), Reason> {
+    /// Puts off the keeping or amending of a leg while an order waits that names one of its `own` pools.
+    pub fn await_orders_on(&mut self, ledger: LedgerId, own: impl Iterator<Item = u32> + Clone) -> Result<(), Reason> {
         let slot = self.slot(ledger);
         let (side, done) = (&mut self.sides[slot].state, self.book.summary.v2.revoking[slot].done);
         for pools in side.summary.v2.orders.pools_from(done) {
-            side.pools.work += holds.len().div_ceil(4) as u64;
-            if holds.iter().any(|held| pools.contains(&(held.pool.0 as u32))) {
+            side.pools.work += own.clone().count().div_ceil(4) as u64;
+            if own.clone().any(|pool| pools.contains(&pool)) {
                 return Err(Reason::Busy);
             }
         }
@@ -144,18 +146,8 @@ impl Market<'_> {
         if is_done && !pass.turn_by_pool.iter().any(|(&pool, &turn)| turn > 0 && is_booked(pool, pass.orders[turn].0)) {
             return None;
         }
-        let (mut found, mut planned) = (Vec::new(), *spent);
         let end = self.book.records.len();
-        let next = self.book.records.visit_bookings(start..end, |ordinal, _, answer| {
-            for turn in BTreeSet::from_iter(answer.holds.iter().filter_map(|held| pass.covering(held))) {
-                found.push((ordinal, turn));
-            }
-            if found.last().is_some_and(|&(last, _)| last == ordinal) {
-                planned += answer.holds.len();
-            }
-            planned < EXPIRY_POOLS_MAX
-        });
-        *spent += CHUNK_POOLS * (next - start) as usize / crate::storage::CHUNK_ITEMS as usize;
+        let (found, next) = self.find_covered(&pass, start, spent);
         for (ordinal, turn) in found {
             let covers = |held: &Held<Var>| pass.covering(held) == Some(turn);
             let revocation = Revocation { ledger, reason: pass.orders[turn].1.clone() };
@@ -164,6 +156,34 @@ impl Market<'_> {
             *spent += 1 + booking.map_or(0, |booking| self.revoke(booking, covers, &revocation));
         }
         (next < end).then_some(next)
+    }
+
+    /// The next bookings that may be covered, each with its order's turn, and where to go on.
+    fn find_covered(&self, pass: &Pass, start: Ordinal, spent: &mut usize) -> (Vec<(Ordinal, usize)>, Ordinal) {
+        let (Book { summary, records, .. }, mut found, mut planned) = (&*self.book, Vec::new(), 0);
+        let mut note = |booking: Ordinal, holds: &[Held<Var>]| {
+            let turns = BTreeSet::from_iter(holds.iter().filter_map(|held| pass.covering(held)));
+            found.extend(turns.iter().map(|&turn| (booking, turn)));
+            let pools = if turns.is_empty() { 0 } else { holds.len() };
+            planned += pools;
+            (pools, planned)
+        };
+        let next = if summary.rules.revokes_by_index() {
+            let (pools, budget) =
+                (pass.turn_by_pool.keys().copied().collect(), EXPIRY_POOLS_MAX.saturating_sub(*spent).max(1));
+            let mut search = Search { ledger: pass.ledger, pools: &pools, budget, indexed: Some(summary.indexed) };
+            let next = records
+                .visit_pools(start..Ordinal::MAX, &mut search, |(_, booking), _, holds| Some(note(booking, holds).0));
+            // Revoking them is counted later.
+            *spent += (budget - search.budget).saturating_sub(planned);
+            next
+        } else {
+            let has_room = |booking, _: &_, answer: &Answer| *spent + note(booking, &answer.holds).1 < EXPIRY_POOLS_MAX;
+            let next = records.visit_bookings(start..records.len(), has_room);
+            *spent += CHUNK_POOLS * (next - start) as usize / crate::storage::CHUNK_ITEMS as usize;
+            next
+        };
+        (found, next)
     }
 
     /// Returns how many pools the booking had.

@@ -16,8 +16,11 @@ use crate::state::side::Side;
 type Short<T> = SmallVec<[T; 8]>;
 
 impl Side {
-    /// The first rule that an option with these pools breaks.
+    /// The first rule that an option with these pools breaks. None binds an amendment.
     pub fn broken_rule(&self, bundle: &Bundle, numbers: &[u32], now_ms: u64) -> Option<Reason> {
+        if bundle.amended_leg.is_some() {
+            return None;
+        }
         // Such a pool may have no name here, and is itself what the option fails for.
         let is_off_sale = |&pool: &u32| pool == UNKNOWN_POOL || self.pools.get(pool).is_retired();
         let by_name = || (!numbers.iter().any(is_off_sale)).then(|| stays(&self.pools, numbers));

@@ -57,7 +57,7 @@ impl Side {
             let Some(answer) = self.keys.answer(ordinal) else { return false };
             // Anybody can send an old batch again, so a change of accounts, keys or validators must never be forgotten.
             let goes = !answer.others.is_empty() && is_past(&answer, |_| pools, now);
-            (!goes).then(|| summary.v2.pass.keep(&answer, |_| pools, now));
+            (!goes).then(|| summary.v2.pass.keep(&answer.holds, |_| pools, now));
             goes
         };
         let gone: Vec<_> = old.ordinals.clone().filter(goes).collect();
@@ -75,7 +75,10 @@ impl Market<'_> {
             let Some(head) = self.book.records.head(ordinal) else { continue };
             let answer = self.book.records.answer(ordinal);
             if self.stays(&old, (ordinal, &head), answer.as_deref(), &gone) {
-                answer.iter().for_each(|answer| pass.keep(answer, |ledger| self.pools(ledger), turn.now));
+                let amended =
+                    matches!(head.role, Role::Amended(_)).then(|| self.book.records.amended(ordinal)).flatten();
+                let holds = answer.iter().map(|own| &own.holds[..]).chain(amended.iter().map(|own| &own.holds[..]));
+                holds.for_each(|holds| pass.keep(holds, |ledger| self.pools(ledger), turn.now));
                 continue;
             }
             if answer.is_some_and(|answer| answer.time_ms.0 > 0) {
@@ -106,6 +109,7 @@ impl Market<'_> {
         match head.role {
             Role::Booking => !answer.is_some_and(|answer| self.write_off(ordinal, head, answer)),
             Role::Amendment(Some(booking)) | Role::Status(_, booking) | Role::Legs(booking, _) => remains(booking),
+            Role::Amended(booking) => remains(booking),
             Role::Link(link) => remains(link.original) && remains(link.replacement),
             // It stays for as long as the booking that it came before. One of 0.1.0 doesn't say which that was.
             Role::Amendment(None) if self.book.summary.rules.records_pruning() => {
@@ -133,11 +137,15 @@ impl Market<'_> {
             return true;
         }
         // A feed can show a booking's later states only for as long as it has the booking.
-        let newest =
-            records.find(&head.name, Ordinal::MAX).newest.filter(|_| self.book.summary.rules.records_pruning());
-        if newest.is_some_and(|newest| !records.filled_ms(newest).is_some_and(|time_ms| is_old(time_ms, now))) {
+        let found = records.find(&head.name, Ordinal::MAX);
+        let newest = found.newest.filter(|_| self.book.summary.rules.records_pruning());
+        let mut amended = found.amendments(records, ordinal).flat_map(|(_, amended)| amended.holds);
+        if newest.is_some_and(|newest| !records.filled_ms(newest).is_some_and(|time_ms| is_old(time_ms, now)))
+            || !amended.all(|held| is_long_retired(self.pools(held.ledger), held.pool, now))
+        {
             return false;
         }
+        drop(amended);
         match Live::find(records, head.name.clone(), Ordinal::MAX) {
             Ok(live) if live.hold_until.0 > 0 || self.partner(&live).is_some() => return false,
             Ok(live) => self.uncount(&live, None),

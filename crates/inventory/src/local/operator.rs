@@ -166,10 +166,11 @@ impl Local<'_> {
             Body::RevokePools(RevokePoolsBody { pools, units, reason }) => {
                 self.revoke_pools(pools, units, reason, report)
             }
-            // No valid batch of an operator has these.
+            // No valid batch has these together with the others.
             Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) | Body::Pull(_) => {
                 Err(Reason::UnknownAccount)
             }
+            Body::Amend(_) | Body::OperatorPull(_) => Err(Reason::UnknownAccount),
         }
     }
 

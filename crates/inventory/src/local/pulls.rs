@@ -23,7 +23,7 @@ use crate::state::side::Side;
 type Offers = BTreeMap<u32, (UnitSet, usize)>;
 
 impl Local<'_> {
-    /// Runs an account's batch of pulls. One that brings nothing is put off, and its gateway decides what to do next.
+    /// Runs a batch of pulls. One that brings nothing is put off, and its gateway decides what to do next.
     /// `book` is that of the side's last joint block.
     pub fn serve(
         &mut self,
@@ -33,7 +33,11 @@ impl Local<'_> {
         leaves: &mut Leaves,
     ) {
         for Command { key, body } in commands {
-            let (Body::Pull(pull), Author::Account(account)) = (body, author) else { continue };
+            let (pull, account) = match (body, author) {
+                (Body::Pull(pull), Author::Account(account)) => (&**pull, account.as_str()),
+                (Body::OperatorPull(own), _) => (&own.pull, own.account.as_deref().unwrap_or_default()),
+                _ => continue,
+            };
             let subject = Subject { author, key, operation: body.digest(&mut scratch.bytes), kind: body.kind() };
             let (before, mut report) = (self.side.pools.work, Report::default());
             let lookups = self.side.pools.lookups.doubtful();
@@ -77,13 +81,18 @@ impl Local<'_> {
         let base = self.network.base_chain(pull.ledger);
         let first_hop = if wants_units || self.partition == base { self.side.first_stop(pull.to) } else { base };
         let summary = &self.side.summary;
-        let is_suspended = summary.authority.accounts.get(account).is_none_or(|account| account.suspended);
+        let is_suspended = match (subject.author, summary.authority.accounts.get(account)) {
+            (Author::Account(_), standing) => standing.is_none_or(|account| account.suspended),
+            (Author::Operator(_), standing) => standing.is_none() && pull.ask.is_for_quota(),
+        };
         let refusals = [
             (pull.seniority.since_ms.abs_diff(now_ms) >= PULL_LIFE_MS, Reason::Expired),
             (summary.v2.pulls.has_served(&key), Reason::KeyReused),
         ];
         first_refusal(refusals)?;
-        self.side.open_for(account, pull.to)?;
+        if subject.author.operator().is_none() {
+            self.side.open_for(account, pull.to)?;
+        }
         let summary = &self.side.summary;
         let refusals = [
             (is_suspended, Reason::AccountSuspended),

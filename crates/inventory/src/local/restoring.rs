@@ -23,7 +23,10 @@ impl Side {
     pub fn awaits_bookings_for(&mut self, kind: OpKind) -> bool {
         use OpKind::*;
         let Some(list) = &mut self.summary.restoring else { return false };
-        if !(matches!(kind, Move | Withdraw | Pull) && list.awaited.is_none() && self.partition != self.base) {
+        if !(matches!(kind, Move | Withdraw | Pull | OperatorPull)
+            && list.awaited.is_none()
+            && self.partition != self.base)
+        {
             return !matches!(kind, AdmitAccount | LimitAccount | SuspendAccount | RotateOperator | SetValidators);
         }
         // Only a verdict lets more units leave. Those that are put away come back with their bookings.

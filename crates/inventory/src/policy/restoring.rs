@@ -7,12 +7,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use chimera_ops::limits::{KEY, LEGS_MAX, POOL_NAME, POOLS_PER_OPTION_MAX, REASON};
+use chimera_ops::limits::{KEY, LEGS_MAX, MARK, OPTION_POOLS, POOL_NAME, POOLS_PER_OPTION_MAX, REASON};
 use chimera_ops::wire::Key;
 use chimera_ops::{BookingState, Held, Units, Verdict};
 use chimera_types::{Entry, Hash, Height, LedgerId, encode};
 
-use crate::records::format::{LegNotes, Revocation, Trailer};
+use crate::records::amended::Amended;
+use crate::records::format::{Label, LegNotes, Revocation, Trailer};
 use crate::storage::Tree;
 
 pub const PAGE_TAG: u8 = 7;
@@ -29,6 +30,8 @@ pub enum Kind {
     Hold,
     Preemption,
     Amendment,
+    /// A second story of a kept booking, for the legs that had to wait until all kept bookings had given up their units.
+    Moved,
 }
 
 /// Which key a story is of. Every ledger's list is in this order, so that lists can be compared as they are read.
@@ -52,6 +55,8 @@ pub struct Made<P> {
     pub trailer: Trailer,
     /// The trailer's, whose own encoding leaves them out.
     pub legs: LegNotes,
+    /// Likewise, and only this ledger's.
+    pub labels: Vec<Label>,
     /// If not, the trailer has only what a certificate shows, and the pools' rules give the deadlines for cancelling.
     pub is_whole: bool,
     /// The booking that it amends, or would replace.
@@ -85,6 +90,10 @@ pub struct Fate {
 }
 
 impl Fate {
+    pub fn keeps(&self, leg: u8) -> bool {
+        self.end.is_none() && self.released >> leg & 1 == 0
+    }
+
     /// Adds those of these legs that it hasn't released yet.
     pub fn release(&mut self, legs: u8, why: Option<&Revocation>) {
         let new = legs & !self.released;
@@ -110,6 +119,8 @@ pub struct Story {
     pub title: Title,
     pub made: Option<Made<String>>,
     pub fate: Fate,
+    /// What this ledger's operator has made of its legs, with one for each. That takes no other ledger's word.
+    pub amended: Vec<Amended<String>>,
 }
 
 impl Story {
@@ -120,13 +131,20 @@ impl Story {
             (held.ledger == ledger && usize::from(held.leg) < LEGS_MAX && POOL_NAME.allows(held.pool.len()))
                 && (1..=u8::MAX.into()).contains(&held.units.len())
         };
-        let is_answer = |Made { verdict, holds, trailer, refers_to, .. }: &Made<String>| {
+        let is_label = |label: &Label| label.ledger == ledger && MARK.allows(label.mark.len());
+        let is_amendment = |Amended { ledger: own, leg, holds, mark, reason, .. }: &Amended<String>| {
+            (*own == ledger && OPTION_POOLS.allows(holds.len()) && REASON.allows(reason.len()))
+                && holds.iter().all(|held| held.leg == *leg && is_hold(held))
+                && mark.iter().all(|mark| MARK.allows(mark.len()))
+        };
+        let is_answer = |Made { verdict, holds, trailer, refers_to, labels, .. }: &Made<String>| {
             let is_taken = verdict.reason.is_none() && matches!(self.title.kind, Kind::Booking | Kind::Hold);
             (holds.len() <= LEGS_MAX * POOLS_PER_OPTION_MAX && holds.iter().all(is_hold))
                 && holds.is_empty() != is_taken
                 && verdict.expires_ms.is_some() == (is_taken && self.title.kind == Kind::Hold)
                 && (verdict.expires_ms != Some(0) && verdict.business.is_none())
                 && (trailer.cancel_until.len() <= LEGS_MAX && refers_to.iter().all(is_key))
+                && (labels.len() <= LEGS_MAX && labels.iter().all(is_label))
         };
         let is_revocation = |by: &Revocation| ledgers.contains(&by.ledger) && REASON.allows(by.reason.len());
         let is_end = |End { state, revocation, replaced_by }: &End| {
@@ -135,7 +153,8 @@ impl Story {
                 && revocation.iter().all(is_revocation)
         };
         (KEY.allows(self.title.account.len()) && is_key(&self.title.key))
-            && self.made.is_some() == (self.title.is_lost && self.title.kind != Kind::Preemption)
+            && self.made.is_some() == (self.title.is_lost && !matches!(self.title.kind, Kind::Preemption | Kind::Moved))
+            && (self.amended.len() <= LEGS_MAX && self.amended.iter().all(is_amendment))
             && (self.made.iter().all(is_answer) && self.fate.end.iter().all(is_end))
             && self.fate.revoked.iter().all(|(legs, by)| legs & !self.fate.released == 0 && is_revocation(by))
     }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_ops::Held;
 use chimera_ops::codec::Var;
 use chimera_types::{Height, LedgerId, Rules};
 
@@ -12,7 +13,7 @@ use crate::pools::Pools;
 use crate::pools::change::UNKNOWN_POOL;
 use crate::pools::pruned::PAGE_POOLS;
 use crate::records::Records;
-use crate::records::format::{Answer, Ordinal, Pruned};
+use crate::records::format::{Ordinal, Pruned};
 use crate::storage::CHUNK_ITEMS;
 
 /// The blocks that follow the last pruning: how long after the one before each comes, and whether it has a snapshot.
@@ -177,9 +178,9 @@ impl Pass {
     }
 
     /// Notes the long retired pools that a record which stays has units of.
-    pub fn keep<'a>(&mut self, answer: &Answer, pools: impl Fn(u8) -> &'a Pools, now: u64) {
+    pub fn keep<'a>(&mut self, holds: &[Held<Var>], pools: impl Fn(u8) -> &'a Pools, now: u64) {
         let Some(found) = &mut self.current else { return };
-        for held in answer.holds.iter().filter(|held| is_long_retired(pools(held.ledger), held.pool, now)) {
+        for held in holds.iter().filter(|held| is_long_retired(pools(held.ledger), held.pool, now)) {
             let page = (held.ledger, held.pool.0 as u32 / PAGE_POOLS);
             if !found.pages.contains(&page) {
                 Arc::make_mut(&mut found.pages).insert(page);

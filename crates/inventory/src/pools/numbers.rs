@@ -1,6 +1,6 @@
 //! The numbers by which commands name pools.
 
-use chimera_ops::wire::{Body, Command, PoolRef};
+use chimera_ops::wire::{Command, PoolRef};
 use chimera_types::LedgerId;
 
 use crate::pools::Pools;
@@ -26,7 +26,7 @@ pub fn numbers_exist(commands: &mut [Command], has: impl Fn(LedgerId, u32) -> bo
 #[inline]
 pub fn for_each_option(commands: &mut [Command], mut visit: impl FnMut(LedgerId, &mut [PoolRef])) {
     for command in commands {
-        if let Body::Book(bundle) = &mut command.body {
+        if let Some(bundle) = command.body.bundle_mut() {
             bundle.options_mut().for_each(|(ledger, pools)| visit(ledger, pools));
         }
     }

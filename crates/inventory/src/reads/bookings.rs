@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use borsh::BorshDeserialize;
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Key, PoolDigest};
 use chimera_ops::{AccountStanding, Booking, BookingState, Held, Hold, Leaf, Listed, OnRevoke, PoolNames, Units};
@@ -10,9 +9,13 @@ use chimera_types::{Hash, LedgerId};
 
 use crate::inventory::Inventory;
 use crate::reads::{Moment, View};
-use crate::records::format::{Answer, Head, Name, Ordinal, Role, head_of};
+use crate::records::by_pool::{Search, read_holds};
+use crate::records::format::{Answer, Head, Name, Ordinal, head_of};
 use crate::records::live::Live;
 use crate::state::mirrored::AccountState;
+
+/// See [`Search`].
+const PAGE_BUDGET: usize = 20_000;
 
 /// One page of a list of bookings.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -36,6 +39,7 @@ impl Inventory {
             holds: Vec::new(),
             expires_ms: None,
             cancel_until_ms: None,
+            legs: Vec::new(),
             on_revoke: None,
             terms: None,
         };
@@ -68,6 +72,7 @@ impl Inventory {
                     .filter(|(leg, _)| answer.holds.iter().any(|held| held.leg == *leg))
                     .map(|(_, until_ms)| until_ms.0)
                     .min(),
+                legs: answer.notes().collect(),
                 on_revoke: answer.trailer.legs.are_revoked_singly.then_some(OnRevoke::Leg),
                 terms: answer.trailer.remarks.terms,
             },
@@ -107,7 +112,7 @@ impl Inventory {
     }
 
     /// The live bookings that have any of these `units` of these pools, with only this ledger's legs, oldest first.
-    /// A page looks at one chunk of records at most, and so may be short. Those whose own blocks await a verdict have no
+    /// A page takes a few milliseconds at most, and so may be short. Those whose own blocks await a verdict have no
     /// lasting position, so they all come with the last page.
     pub fn list_bookings(
         &self,
@@ -126,21 +131,23 @@ impl Inventory {
         let number =
             |name: &String| side.state.pools.find_before(self.mark(at.view, side).pools, &PoolDigest::of(name));
         let pools = pools.iter().filter(is_in_use).filter_map(number);
-        let pools: BTreeSet<u64> = pools.map(u64::from).collect();
+        let pools: BTreeSet<u32> = pools.collect();
         if pools.is_empty() {
             return page;
         }
         let is_wanted = |held: &Held<Var>| {
-            (held.ledger == ledger && pools.contains(&held.pool.0))
+            (held.ledger == ledger && pools.contains(&(held.pool.0 as u32)))
                 && units.is_none_or(|units| !units.intersection(&held.units).is_empty())
         };
         let accounts: BTreeMap<u64, &String> =
             committed.summary.accounts.iter().map(|(name, &number)| (number.into(), name)).collect();
-        let listed = |account: &str, head: &Head, answer: &Answer| {
-            let wanted = || answer.holds.iter().filter(|held| is_wanted(held));
-            let key = wanted().next().map(|_| head.name.key.to_string())?;
+        let listed = |account: &str, head: &Head, holds: &[Held<Var>]| {
+            let key = holds.iter().any(is_wanted).then(|| head.name.key.to_string())?;
             let details = self.read_legs(ledger, account, &key, at);
-            let stands = details.holds.iter().any(|hold| wanted().any(|held| held.leg == hold.leg));
+            let stands = details.holds.iter().any(|hold| {
+                number(&hold.pool).is_some_and(|pool| pools.contains(&pool))
+                    && units.is_none_or(|units| !units.intersection(&hold.units.iter().copied().collect()).is_empty())
+            });
             let partition = self.network.partition_name(self.partition).into();
             (stands || details.state == BookingState::Pending).then(|| Listed {
                 account: account.into(),
@@ -149,17 +156,27 @@ impl Inventory {
                 details,
             })
         };
-        let next = self.book.state.records.visit_bookings(start..committed.records.end, |_, head, answer| {
-            page.bookings.extend(accounts.get(&head.name.account.0).and_then(|account| listed(account, head, answer)));
-            page.bookings.len() < limit
+        let records = &self.book.state.records;
+        // A booking that was amended is listed at the first record that gave it such units.
+        let is_first = |(ordinal, booking): (Ordinal, Ordinal), head: &Head| {
+            ordinal == booking
+                || !(records.answer(booking).is_none_or(|first| first.holds.iter().any(is_wanted))
+                    || (records.find(&head.name, ordinal).amendments(records, booking))
+                        .any(|(_, earlier)| earlier.holds.iter().any(is_wanted)))
+        };
+        let mut search = Search { ledger, pools: &pools, budget: PAGE_BUDGET, indexed: None };
+        let next = records.visit_pools(start..committed.records.end, &mut search, |ordinals, head, holds| {
+            let account = accounts.get(&head.name.account.0).filter(|_| is_first(ordinals, head));
+            page.bookings.extend(account.and_then(|account| listed(account, head, holds)));
+            (page.bookings.len() < limit).then_some(holds.len())
         });
         page.next = Some(next).filter(|&next| next < committed.records.end);
         if page.next.is_none() {
-            let mut seen = BTreeSet::new();
-            self.visit_unjudged(at.view, |account, head, mut record| {
-                let answer = (head.role == Role::Booking)
-                    .then(|| Head::deserialize(&mut record).and_then(|_| Answer::read(record)));
-                let booking = answer.and_then(|answer| listed(account, head, &*answer.ok()?));
+            let mut seen =
+                BTreeSet::from_iter(page.bookings.iter().map(|old| (old.account.clone(), old.booking.clone())));
+            let mut answer = Answer::default();
+            self.visit_unjudged(at.view, |account, head, record| {
+                let booking = read_holds(record, &mut answer).and_then(|_| listed(account, head, &answer.holds));
                 page.bookings.extend(booking.filter(|new| seen.insert((new.account.clone(), new.booking.clone()))));
             });
         }
@@ -170,6 +187,7 @@ impl Inventory {
     pub fn read_legs(&self, ledger: LedgerId, account: &str, key: &str, at: impl Into<Moment>) -> Booking {
         let (mut booking, name) = (self.read_booking_at(account, key, at), &self.network.ledger(ledger).name);
         booking.holds.retain(|hold| hold.ledger == *name);
+        booking.legs.retain(|note| booking.holds.iter().any(|hold| hold.leg == note.leg));
         Booking { cancel_until_ms: None, ..booking }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
-use chimera_ops::{BookingState, Bookmark, Change, FeedCursor, Movement};
+use chimera_ops::{Amendment, BookingState, Bookmark, Change, FeedCursor, Movement};
 use chimera_types::LedgerId;
 
 use crate::inventory::Inventory;
@@ -11,6 +11,7 @@ use crate::policy::rewinds::Cut;
 use crate::reads::{PAGE_SCAN_MAX, View};
 use crate::records::Records;
 use crate::records::format::{Head, Ordinal, Pruned, Role, first_state};
+use crate::records::live::only_in;
 use crate::state::side::Side;
 
 /// A page ends once its records have taken this much extra work, which is a few milliseconds.
@@ -22,6 +23,12 @@ pub enum Audience<'a> {
     Account(&'a str),
     /// Every account's, with only this ledger's holds, and its operator's moves.
     Ledger(LedgerId),
+}
+
+impl Audience<'_> {
+    fn sees(self, ledger: LedgerId) -> bool {
+        !matches!(self, Audience::Ledger(own) if own != ledger)
+    }
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -152,7 +159,8 @@ impl Inventory {
         let mut found = false;
         self.visit_unjudged(view, |account, head, _| {
             let is_own = !matches!(audience, Audience::Account(own) if own != account);
-            found |= is_own && matches!(head.role, Role::Booking | Role::Status(..) | Role::Legs(..));
+            found |=
+                is_own && matches!(head.role, Role::Booking | Role::Status(..) | Role::Legs(..) | Role::Amended(_));
         });
         found
     }
@@ -174,6 +182,31 @@ impl Inventory {
         })
     }
 
+    fn amendment(&self, ordinal: Ordinal, head: &Head, account: &str, audience: Audience) -> Option<Change> {
+        let records = &self.book.state.records;
+        let change = records.amended(ordinal).filter(|change| audience.sees(change.ledger))?;
+        let found = records.find(&head.name, ordinal);
+        let (.., mut answer, state) =
+            found.booking(records).filter(|found| head.role == Role::Amended(Var(found.0)))?;
+        let before = Vec::from_iter(answer.holds.iter().filter(|held| held.leg == change.leg).cloned());
+        change.apply_to(&mut answer);
+        let (ledger, leg) = (self.network.ledger(change.ledger).name.clone(), change.leg);
+        Some(Change {
+            height: head.height.0,
+            account: account.into(),
+            booking: head.name.key.to_string(),
+            state,
+            holds: answer.holds.iter().filter(|held| audience.sees(held.ledger)).map(|held| self.hold(held)).collect(),
+            time_ms: Some(change.moment.0.0),
+            released: only_in([&before[..]], [&change.holds[..]]).iter().map(|held| self.hold(held)).collect(),
+            amended: Some(Amendment { ledger, leg, waive: change.waives, mark: change.mark }),
+            revoked_by: None,
+            reason: Some(change.reason),
+            replaced_by: None,
+            terms: answer.trailer.remarks.terms,
+        })
+    }
+
     fn change(&self, ordinal: Ordinal, head: &Head, account: &str, audience: Audience) -> Option<Change> {
         let records = &self.book.state.records;
         let (answer, state, releasing) = match head.role {
@@ -182,6 +215,7 @@ impl Inventory {
                 let state = first_state(&answer);
                 (answer, state, 0)
             }
+            Role::Amended(_) => return self.amendment(ordinal, head, account, audience),
             // The booking as it was just before this record, with the legs that it still had.
             Role::Status(_, booking) | Role::Legs(booking, _) => {
                 let found = records.find(&head.name, ordinal);
@@ -195,8 +229,7 @@ impl Inventory {
             _ => return None,
         };
         let shown = |is_released: bool| -> Vec<_> {
-            let own =
-                answer.holds.iter().filter(|held| !matches!(audience, Audience::Ledger(own) if own != held.ledger));
+            let own = answer.holds.iter().filter(|held| audience.sees(held.ledger));
             own.filter(|held| (releasing >> held.leg & 1 == 1) == is_released).map(|held| self.hold(held)).collect()
         };
         let (holds, released) = (shown(false), shown(true));
@@ -217,6 +250,7 @@ impl Inventory {
             holds,
             time_ms: Some(time_ms).filter(|&time_ms| time_ms > 0),
             released,
+            amended: None,
             revoked_by,
             reason,
             replaced_by: (state == BookingState::Replaced).then(|| replacer(records, ordinal, head)).flatten(),

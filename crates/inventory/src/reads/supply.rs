@@ -124,7 +124,10 @@ impl Inventory {
         let records = &self.book.state.records;
         let mut old = Live::find(records, self.name_now(account, bundle.replaces.as_ref()?)?, Ordinal::MAX).ok()?;
         let digest = |held: &Held<Var>| Some(self.side(held.ledger)?.state.pools.digest(held.pool.0 as u32));
-        let kept = old.split_off(&bundle.kept, |held| digest(held).unwrap_or(PoolDigest([0; _]))).ok()?;
+        let kept = match bundle.amended_leg {
+            Some(leg) => Some(old.split_off_others(leg)).filter(|_| old.hold_until.0 == 0 && old.legs() != 0)?,
+            None => old.split_off(&bundle.kept, |held| digest(held).unwrap_or(PoolDigest([0; _]))).ok()?,
+        };
         let partner = old.partner(records, Ordinal::MAX).map(|partner| kept.hide_from(partner));
         Some((old, partner))
     }
@@ -175,13 +178,15 @@ impl Inventory {
 
     /// Whether a block would refuse the booking whatever it pulled, as far as this replica and `holdings` tell.
     pub fn is_hopeless(&self, account: &str, bundle: &Bundle, holdings: &Holdings) -> bool {
+        let is_sale = bundle.amended_leg.is_none();
         let is_fixed = |(old, partner): (Live, Option<Live>)| {
-            old.late_leg(u8::MAX, self.book.state.summary.time_ms).is_some()
-                || old.why_not_replaceable(partner.as_ref(), is_held_replacement(bundle)).is_some()
+            is_sale
+                && (old.fixed_leg(u8::MAX, self.book.state.summary.time_ms).is_some()
+                    || old.why_not_replaceable(partner.as_ref(), is_held_replacement(bundle)).is_some())
         };
         let suspends = |ledger| self.read_account(ledger, account).is_some_and(|own| own.suspended);
         let is_barred = (bundle.replaces.is_some() && self.replaced(account, bundle).is_none_or(is_fixed))
-            || self.sides.iter().any(|side| suspends(side.state.ledger))
+            || (is_sale && self.sides.iter().any(|side| suspends(side.state.ledger)))
             || ledger_beyond(bundle, rooms_without(self.rooms(account), self.counted_units(account, bundle))).is_some();
         let digest = |pool: &PoolRef| if let PoolRef::Digest(digest) = pool { Some(*digest) } else { None };
         let pools = Vec::from_iter(bundle.pools.iter().map_while(digest));

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::{List, Var, Word, append, push_pair};
 use chimera_ops::wire::Key;
-use chimera_ops::{BookingState, Effect, Held, Remarks, Verdict};
+use chimera_ops::{BookingState, Effect, Held, LegNote, Remarks, Verdict};
 use chimera_types::{LedgerId, PartitionId};
 
 /// Taking such a record for a pruned one would tell a client that its booking never was.
@@ -12,20 +12,30 @@ pub const UNDECODABLE: &str = "a stored record can't be decoded; was it written 
 /// A record's position among all that the partition's book, or one side, ever had.
 pub type Ordinal = u64;
 
-/// An account's number, which is 0 for an operator, and a key.
+/// An account's number and a key. On a side that number is 0, and in the book an operator has its [`operator_number`].
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Name {
     pub account: Var,
     pub key: Key,
 }
 
+/// No account has it, so no gateway is shown the keys of an operator's joint business.
+pub fn operator_number(ledger: LedgerId) -> Var {
+    Var((u32::MAX - u32::from(ledger)).into())
+}
+
+#[inline]
+pub fn numbered_operator(number: Var) -> Option<LedgerId> {
+    u64::from(u32::MAX).checked_sub(number.0)?.try_into().ok()
+}
+
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Role {
     /// A booking, taken or refused. An [`Answer`] follows, as for the next two.
     Booking,
-    /// A cancellation or a confirmation, and the booking that it found.
+    /// Any other operation on a booking, and the booking that it found.
     Amendment(Option<Var>),
-    /// An operator's operation that is no [`Role::Release`].
+    /// An operator's operation that is no [`Role::Release`], and has found no booking.
     Business,
     /// The booking at this ordinal has a new state.
     Status(BookingState, Var),
@@ -38,6 +48,8 @@ pub enum Role {
     Link(Link),
     /// The booking at this ordinal has released some legs. Each that it has released so far has a bit.
     Legs(Var, u8),
+    /// An operator has changed a leg of the booking at this ordinal. An [`Amended`](super::amended::Amended) follows.
+    Amended(Var),
 }
 
 impl Role {
@@ -107,6 +119,30 @@ pub struct Trailer {
     /// It follows the others, after [`LEGS_TAG`], unless it has its default value.
     #[borsh(skip)]
     pub legs: LegNotes,
+    /// In order of leg. They come last, after [`LABELS_TAG`], if there are any.
+    #[borsh(skip)]
+    pub labels: Vec<Label>,
+}
+
+/// What a leg's ledger has put on it. No other ledger is shown that.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Label {
+    pub leg: u8,
+    pub ledger: LedgerId,
+    /// It bars cancelling or replacing the leg, unless it is empty.
+    pub mark: String,
+}
+
+impl Label {
+    /// Changes a leg's label among `all`, which have none that is blank.
+    pub fn edit(all: &mut Vec<Label>, (ledger, leg): (LedgerId, u8), change: impl FnOnce(&mut Label)) {
+        let (at, blank) = (all.partition_point(|label| label.leg < leg), Label { leg, ledger, ..Label::default() });
+        let mut label = if all.get(at).is_some_and(|label| label.leg == leg) { all.remove(at) } else { blank.clone() };
+        change(&mut label);
+        if label != blank {
+            all.insert(at, label);
+        }
+    }
 }
 
 /// What a booking's legs need beyond their units, under rules 4.
@@ -121,6 +157,7 @@ pub struct LegNotes {
 
 /// It stands where a refusal has the byte of [`Answer::is_told_refusal`].
 const LEGS_TAG: u8 = 2;
+const LABELS_TAG: u8 = 3;
 
 /// Follows the time in the record of a revoked booking's state, or of its revoked legs.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -130,6 +167,12 @@ pub struct Revocation {
 }
 
 impl Answer {
+    /// The labels of the legs that it holds.
+    pub fn notes(&self) -> impl Iterator<Item = LegNote> {
+        let own = self.trailer.labels.iter().filter(|label| self.holds.iter().any(|held| held.leg == label.leg));
+        own.map(|label| LegNote { leg: label.leg, mark: Some(label.mark.clone()).filter(|mark| !mark.is_empty()) })
+    }
+
     /// Gives it the time of its block, and says what was pruned if it may rest on a record that is gone.
     #[inline]
     pub fn date(&mut self, time_ms: u64, pruned: Pruned) {
@@ -161,6 +204,9 @@ impl Answer {
                 if self.trailer.legs != LegNotes::default() {
                     append(bytes, &(LEGS_TAG, self.trailer.legs));
                 }
+                if !self.trailer.labels.is_empty() {
+                    append(bytes, &(LABELS_TAG, &self.trailer.labels));
+                }
             }
             bytes.extend(self.is_told_refusal.then_some(1));
         }
@@ -188,8 +234,11 @@ impl Answer {
 #[inline]
 pub fn after_time(mut bytes: &[u8]) -> borsh::io::Result<(Trailer, bool)> {
     let mut trailer = if bytes.len() > 1 { Trailer::deserialize(&mut bytes)? } else { Trailer::default() };
-    if let [LEGS_TAG, legs @ ..] = bytes {
-        (trailer.legs, bytes) = (borsh::from_slice(legs)?, &[]);
+    if bytes.first() == Some(&LEGS_TAG) {
+        (_, trailer.legs) = <(u8, _)>::deserialize(&mut bytes)?;
+    }
+    if bytes.first() == Some(&LABELS_TAG) {
+        (_, trailer.labels) = <(u8, _)>::deserialize(&mut bytes)?;
     }
     Ok((trailer, !bytes.is_empty() && borsh::from_slice(bytes)?))
 }

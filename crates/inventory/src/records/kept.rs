@@ -7,6 +7,7 @@ use chimera_ops::codec::Var;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Held, Keep, Reason};
 
+use crate::records::format::Label;
 use crate::records::live::{Live, only_in};
 
 /// What a replacement carries over, by the numbers of its own legs.
@@ -14,6 +15,7 @@ use crate::records::live::{Live, only_in};
 pub struct Kept {
     pub holds: Vec<Held<Var>>,
     pub cancel_until: Vec<(u8, Var)>,
+    pub labels: Vec<Label>,
     /// The legs that keep less than they had, as bits.
     pub narrowed: u8,
 }
@@ -29,6 +31,13 @@ impl Kept {
 }
 
 impl Live {
+    /// Takes out all legs but one, as an amendment of that one keeps them.
+    pub fn split_off_others(&mut self, leg: u8) -> Kept {
+        let holds = self.holds().iter().filter(|held| held.leg != leg).cloned().collect();
+        self.answer.holds.retain(|held| held.leg == leg);
+        Kept { holds, ..Kept::default() }
+    }
+
     /// Takes out what is to be kept. A leg that is kept whole then counts as released. A refusal names the new leg.
     pub fn split_off(
         &mut self,
@@ -60,6 +69,8 @@ impl Live {
             }
             let deadlines = self.answer.trailer.cancel_until.iter().filter(|(own, _)| *own == from);
             kept.cancel_until.extend(deadlines.map(|&(_, until_ms)| (leg, until_ms)));
+            let labels = self.answer.trailer.labels.iter().filter(|label| label.leg == from);
+            kept.labels.extend(labels.map(|label| Label { leg, ..label.clone() }));
         }
         Ok(kept)
     }

@@ -7,7 +7,8 @@ use chimera_ops::{BookingState, Held, Reason, Units};
 use chimera_types::LedgerId;
 
 use crate::records::Records;
-use crate::records::format::{Answer, Link, Name, Ordinal};
+use crate::records::amended::Amended;
+use crate::records::format::{Answer, Label, Link, Name, Ordinal};
 
 pub fn why_not_live(state: BookingState) -> Reason {
     match state {
@@ -42,9 +43,17 @@ const HELD_REPLACEMENTS_MAX: usize = 32;
 
 impl Live {
     /// The first of these `legs` that can't be released any more, by the deadline that it was made under. A hold has none.
-    pub fn late_leg(&self, legs: u8, time_ms: u64) -> Option<u8> {
+    fn late_leg(&self, legs: u8, time_ms: u64) -> Option<u8> {
         let is_late = |(leg, until_ms): &&(u8, Var)| (legs & !self.released) >> leg & 1 == 1 && until_ms.0 <= time_ms;
         self.answer.trailer.cancel_until.iter().find(is_late).filter(|_| self.hold_until.0 == 0).map(|&(leg, _)| leg)
+    }
+
+    /// Why some of these `legs` can't be released, and the first of those.
+    pub fn fixed_leg(&self, legs: u8, time_ms: u64) -> Option<(Reason, u8)> {
+        let is_marked = |label: &&Label| (legs & !self.released) >> label.leg & 1 == 1 && !label.mark.is_empty();
+        let marked = self.answer.trailer.labels.iter().find(is_marked).filter(|_| self.hold_until.0 == 0);
+        let late = || self.late_leg(legs, time_ms).map(|leg| (Reason::CancelUntilMs, leg));
+        marked.map(|label| (Reason::Marked, label.leg)).or_else(late)
     }
 
     /// When it expires, or else when the first of its legs can no longer be released.
@@ -113,6 +122,11 @@ impl Live {
     /// The legs that it has lost to revocations, by any ledger or by this one.
     pub fn revoked_legs(&self, records: &Records, ledger: Option<LedgerId>) -> u8 {
         records.find(&self.name, Ordinal::MAX).revoked_legs(records, self.ordinal, ledger)
+    }
+
+    /// Oldest first.
+    pub fn amendments(&self, records: &Records, end: Ordinal) -> Vec<Amended<Var>> {
+        records.find(&self.name, end).amendments(records, self.ordinal).map(|(_, amended)| amended).collect()
     }
 
     pub fn holds(&self) -> &[Held<Var>] {

@@ -3,7 +3,10 @@
 //! Records are only appended. A booking changes state through a later record under the same key, so an older state
 //! is read by ignoring later records, and a block is undone by dropping them.
 
+pub mod amended;
+pub mod by_pool;
 pub mod format;
+mod found;
 pub mod kept;
 pub mod live;
 pub mod receipts;
@@ -16,14 +19,15 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use borsh::BorshDeserialize;
-use chimera_ops::BookingState;
 use chimera_ops::codec::{Var, append};
 use chimera_ops::wire::Key;
-use chimera_types::{Hash, LedgerId, Piece};
+use chimera_types::{Hash, Piece};
 use smallvec::SmallVec;
 
 use crate::config::{Config, HOT_CHUNKS_DEFAULT};
-use crate::records::format::{Answer, Head, Link, Name, Ordinal, Revocation, Role, UNDECODABLE, first_state, head_of};
+use crate::records::amended::Amended;
+use crate::records::format::{Answer, Head, Name, Ordinal, Revocation, Role, UNDECODABLE, head_of};
+pub use crate::records::found::Found;
 use crate::storage::{
     BlobReader, CHUNK_ITEMS, Chunk, Chunks, Digester, Entries, Full, GROUP_ITEMS, Index, POSITION_BITS, Probe,
 };
@@ -37,49 +41,6 @@ const DECODED_BYTES_PER_WORK: usize = 8;
 const READ_BYTES_PER_WORK: usize = 32;
 /// So many keys' cache misses in the index can overlap.
 pub const KEYS_PREFETCHED: usize = 32;
-
-/// What the records say about one name.
-#[derive(Default)]
-pub struct Found {
-    /// The record that has its answer.
-    pub first: Option<(Ordinal, Head)>,
-    status: Option<(Ordinal, BookingState, Ordinal)>,
-    /// Each with its own ordinal, in no order.
-    pub links: Vec<(Ordinal, Link)>,
-    /// For each release of some legs: its own ordinal, the booking, and the legs that it had released by then.
-    released: Vec<(Ordinal, Ordinal, u8)>,
-    pub preempted: bool,
-    pub newest: Option<Ordinal>,
-}
-
-impl Found {
-    /// The legs that a booking has released, as bits.
-    pub fn released_legs(&self, booking: Ordinal) -> u8 {
-        self.released.iter().filter(|(_, of, _)| *of == booking).fold(0, |all, (.., legs)| all | legs)
-    }
-
-    /// Those of them that were revoked, by any ledger or by this one.
-    pub fn revoked_legs(&self, records: &Records, booking: Ordinal, ledger: Option<LedgerId>) -> u8 {
-        let own = || self.released.iter().filter(|(_, of, _)| *of == booking);
-        let counts = |at: Ordinal| records.note(at).1.is_some_and(|by| ledger.is_none_or(|ledger| ledger == by.ledger));
-        let before = |at: Ordinal| own().filter(|(earlier, ..)| *earlier < at).fold(0, |all, (.., legs)| all | legs);
-        own().filter(|(at, ..)| counts(*at)).fold(0, |all, &(at, _, legs)| all | (legs & !before(at)))
-    }
-
-    /// The booking that the name belongs to, less the legs that it has released, and its state.
-    pub fn booking(&self, records: &Records) -> Option<(Ordinal, &Head, Box<Answer>, BookingState)> {
-        let (ordinal, head) = self.first.as_ref().filter(|(_, head)| head.role == Role::Booking)?;
-        let (mut answer, released) = (records.answer(*ordinal)?, self.released_legs(*ordinal));
-        if released != 0 {
-            answer.holds.retain(|held| released >> held.leg & 1 == 0);
-        }
-        let state = match self.status {
-            Some((_, state, booking)) if booking == *ordinal => state,
-            _ => first_state(&answer),
-        };
-        Some((*ordinal, head, answer, state))
-    }
-}
 
 #[derive(Clone, Copy)]
 pub struct RecordsMark {
@@ -116,12 +77,21 @@ pub struct Records {
     swaps: Vec<Swap>,
     swaps_forgotten: u64,
     work: AtomicU64,
+    /// The bookings that may have been amended. It only spares the passes a lookup of all others.
+    amended: BTreeSet<Ordinal>,
 }
 
 impl Records {
     pub fn new(config: &Config) -> Records {
-        let (chunks, index) = (Chunks::new(config.cold.clone()), Index::new(&config.seed));
-        Records { chunks, index, swaps: Vec::new(), swaps_forgotten: 0, work: AtomicU64::new(0) }
+        let (chunks, index) = (Chunks::new(config.cold.clone(), by_pool::postings_of), Index::new(&config.seed));
+        Records {
+            chunks,
+            index,
+            swaps: Vec::new(),
+            swaps_forgotten: 0,
+            work: AtomicU64::new(0),
+            amended: BTreeSet::new(),
+        }
     }
 
     pub fn mark(&self) -> RecordsMark {
@@ -186,6 +156,12 @@ impl Records {
         has_answer.then(|| Answer::read(rest).expect(UNDECODABLE))
     }
 
+    pub fn amended(&self, ordinal: Ordinal) -> Option<Amended<Var>> {
+        let record = self.chunks.get(ordinal);
+        self.work.store(self.work() + 1 + self.read_work(ordinal, || record.len()), Relaxed);
+        Amended::read(&record)
+    }
+
     /// Grows by the work of reading answers that are large or old. It is no part of the state, but it grows by the same
     /// amount on every replica.
     #[inline]
@@ -216,8 +192,8 @@ impl Records {
         (time_ms, borsh::from_slice(rest).ok())
     }
 
-    /// Shows `visit` the bookings that were taken, from the start of `range` to the end of that chunk at most, for as
-    /// long as it asks for more. Returns where it stopped.
+    /// Shows `visit` the bookings that were taken, as they are amended, from the start of `range` to the end of that chunk at
+    /// most, for as long as it asks for more. Returns where it stopped.
     pub fn visit_bookings(
         &self,
         range: Range<Ordinal>,
@@ -233,7 +209,11 @@ impl Records {
             let record = full.as_ref().map_or_else(|| self.chunks.get(ordinal), |chunk| chunk.get(slot).into());
             let Some(mut rest) = Some(&*record).filter(|record| !record.is_empty()) else { continue };
             let head = Head::deserialize(&mut rest).expect(UNDECODABLE);
-            let answer = (head.role == Role::Booking).then(|| Answer::read(rest).expect(UNDECODABLE));
+            let mut answer = (head.role == Role::Booking).then(|| Answer::read(rest).expect(UNDECODABLE));
+            if let Some(answer) = answer.as_mut().filter(|_| self.amended.contains(&ordinal)) {
+                let found = self.find(&head.name, Ordinal::MAX);
+                found.amendments(self, ordinal).for_each(|(_, amended)| amended.apply_to(answer));
+            }
             if answer.is_some_and(|answer| !answer.holds.is_empty() && !visit(ordinal, &head, &answer)) {
                 return ordinal + 1;
             }
@@ -286,23 +266,6 @@ impl Records {
         self.candidates(probe, Ordinal::MAX).nth(1).is_some()
     }
 
-    pub fn find_at(&self, probe: Probe, name: &Name, end: Ordinal) -> Found {
-        let mut found = Found::default();
-        for ordinal in self.candidates(probe, end) {
-            let Some(head) = self.head(ordinal).filter(|head| head.name == *name) else { continue };
-            found.newest = found.newest.max(Some(ordinal));
-            match head.role {
-                Role::Status(_, _) if found.status.is_some_and(|(newer, ..)| newer > ordinal) => {}
-                Role::Status(state, booking) => found.status = Some((ordinal, state, booking.0)),
-                Role::Link(link) => found.links.push((ordinal, link)),
-                Role::Legs(booking, legs) => found.released.push((ordinal, booking.0, legs)),
-                Role::Preempted => found.preempted = true,
-                _ => found.first = Some((ordinal, head)),
-            }
-        }
-        found
-    }
-
     /// Returns the size of the record.
     pub fn append(&mut self, probe: Probe, head: &Head, answer: Option<&Answer>, time_ms: u64) -> usize {
         self.index.insert(probe, self.len());
@@ -325,6 +288,22 @@ impl Records {
             head.write(bytes);
             Var(time_ms).push(bytes);
             revocation.into_iter().for_each(|revocation| append(bytes, revocation));
+        })
+    }
+
+    /// Appends the record of an amendment to the booking at this ordinal.
+    pub fn append_amended(
+        &mut self,
+        probe: Probe,
+        (head, booking): (&Head, Ordinal),
+        change: &Amended<Var>,
+        time_ms: u64,
+    ) -> usize {
+        self.amended.insert(booking);
+        self.index.insert(probe, self.len());
+        self.chunks.push(time_ms, |bytes| {
+            head.write(bytes);
+            append(bytes, change);
         })
     }
 
@@ -354,6 +333,9 @@ impl Records {
                 }
                 (self.len()..*ordinal).for_each(|_| _ = self.chunks.push(time_ms, |_| {}));
                 visit(*ordinal, &head);
+                if let Role::Amended(booking) = head.role {
+                    self.amended.insert(booking.0);
+                }
                 let probe = self.probe_of(&head);
                 self.index.prefetch(probe);
                 probes.push((probe, *ordinal));
@@ -495,7 +477,7 @@ impl Records {
                 let Some(mut record) = Some(chunk.get(slot)).filter(|record| !record.is_empty()) else { continue };
                 let head = Head::deserialize(&mut record).map_err(|_| format!("{UNDECODABLE} (number {ordinal})"))?;
                 probes.push((probe(&self.index, head.name.account, &head.name.key), ordinal));
-                if head.hold_until.0 != 0 || matches!(head.role, Role::Link(_)) {
+                if head.hold_until.0 != 0 || matches!(head.role, Role::Link(_) | Role::Amended(_)) {
                     holds.push((ordinal, head));
                 }
             }
@@ -504,7 +486,12 @@ impl Records {
         let mut entries = Entries::default();
         self.chunks.restore(reader, digests, study, |(probes, holds)| {
             probes.into_iter().for_each(|(probe, ordinal)| entries.push(probe, ordinal));
-            holds.iter().for_each(|(ordinal, head)| visit(*ordinal, head));
+            for (ordinal, head) in &holds {
+                match head.role {
+                    Role::Amended(booking) => _ = self.amended.insert(booking.0),
+                    _ => visit(*ordinal, head),
+                }
+            }
         })?;
         self.index.load(entries, reader.workers);
         Ok(())

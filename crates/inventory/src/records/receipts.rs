@@ -296,7 +296,7 @@ impl Leaves {
         digest: impl Fn(LedgerId, u32) -> PoolDigest,
         put_off: bool,
     ) {
-        let scope = if author.operator().is_some() || op == OpKind::Pull { Scope::Own } else { Scope::All };
+        let scope = if op.is_joint() { Scope::All } else { Scope::Own };
         let notes = Notes { scope, op, time_ms: answer.time_ms, remarks: answer.trailer.remarks, put_off };
         let holds = answer.holds.iter().map(|held| (held, digest(held.ledger, held.pool.0 as u32)));
         let (command, notes) = ((author, key, operation), self.has_notes.then_some(&notes));

@@ -19,7 +19,7 @@ use crate::policy::replays::Replays;
 use crate::policy::restoring::Bookmark;
 use crate::policy::retention::{BATCH_LIFE_MS, OwedSnapshots, Pass, Sweep};
 use crate::policy::usage::Usage;
-use crate::records::format::{Head, Ordinal, Pruned, Role, head_of};
+use crate::records::format::{Head, Ordinal, Pruned, Role, head_of, numbered_operator};
 use crate::records::{Records, RecordsMark, RecordsStash};
 use crate::state::deadlines::Deadlines;
 use crate::state::holds::Holds;
@@ -69,6 +69,12 @@ pub struct BookSummary {
     /// The root of the block's [tree of heads](crate::channels::heads), with which a mirror checks its snapshot.
     #[borsh(skip)]
     pub heads: chimera_types::Hash,
+    /// What each ledger's operator has stored by its joint business.
+    #[borsh(skip)]
+    pub operators_usage: BTreeMap<LedgerId, Usage>,
+    /// How many records the last snapshot had. Their chunks have an [index by pool](crate::records::by_pool).
+    #[borsh(skip)]
+    pub indexed: Ordinal,
     #[borsh(skip)]
     pub mirrored: MirroredBook,
     /// A snapshot has them in its public state.
@@ -220,8 +226,15 @@ impl Rewind for Book {
 }
 
 impl BookSummary {
+    pub fn number_of(&self, account: &str) -> Option<Var> {
+        self.accounts.get(account).map(|&number| Var(number.into()))
+    }
+
     #[inline]
     pub fn usage_mut(&mut self, account: Var) -> &mut Usage {
+        if let Some(ledger) = numbered_operator(account) {
+            return self.operators_usage.entry(ledger).or_default();
+        }
         let (usage, at) = (&mut self.v2.usage, account.0 as usize);
         if usage.len() <= at {
             usage.resize(at + 1, Usage::default());

@@ -6,6 +6,7 @@ use chimera_ops::BookingState;
 use chimera_ops::codec::Var;
 use chimera_types::Height;
 
+use crate::records::amended::Amended;
 use crate::records::format::{Answer, Head, Link, Name, Revocation, Role};
 use crate::records::live::Live;
 use crate::state::book::Book;
@@ -19,6 +20,8 @@ pub enum Event<'a> {
     Entered(&'a Live, BookingState, Option<&'a Revocation>),
     /// A booking has released these legs, as bits, and stands with the others.
     Released(&'a Live, u8, Option<&'a Revocation>),
+    /// An operator has changed one of its legs.
+    Amended(&'a Live, &'a Amended<Var>),
     /// It is one of the two in a held replacement.
     Linked(Link),
     /// The key was cancelled before it arrived.
@@ -34,6 +37,7 @@ impl Book {
             Event::Answered(_, role, answer) => (role, Var(answer.verdict.expires_ms.unwrap_or(0))),
             Event::Entered(booking, state, _) => (Role::Status(state, Var(booking.ordinal)), booking.hold_until),
             Event::Released(booking, legs, _) => (Role::Legs(Var(booking.ordinal), legs | booking.released), Var(0)),
+            Event::Amended(booking, _) => (Role::Amended(Var(booking.ordinal)), Var(0)),
             Event::Linked(link) => (Role::Link(link), Var(0)),
             Event::Preempted => (Role::Preempted, Var(0)),
         };
@@ -42,6 +46,10 @@ impl Book {
         let (is_dated, revocation) = match event {
             Event::Answered(probe, _, answer) => return self.records.append(probe, &head, Some(answer), time_ms),
             Event::Entered(.., revocation) | Event::Released(.., revocation) => (rules.dates_outcomes(), revocation),
+            Event::Amended(booking, change) => {
+                let probe = self.records.probe(head.name.account, &head.name.key);
+                return self.records.append_amended(probe, (&head, booking.ordinal), change, time_ms);
+            }
             Event::Linked(_) => (rules.lapses_replacements(), None),
             Event::Preempted => (false, None),
         };

@@ -13,6 +13,8 @@ use crate::state::side::SideSummary;
 pub const BOOK: Layout<BookSummary> = sections! {
     "cessions" => v3.cessions,
     "era_since_ms" => v3.era_since_ms,
+    "indexed" => indexed,
+    "operators_usage" => operators_usage,
     "pruned_at_ms" => v3.pruned_at_ms,
     "replays" => v3.replays,
     "restored" => restored,

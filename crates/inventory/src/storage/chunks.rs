@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use chimera_types::{Hash, Piece, Rules};
 use prefetch_index::prefetch_index;
 
-use super::{Address, Blob, BlobReader, CHUNK_ITEMS, Chunk, ColdReader, ColdStorage, GROUP_ITEMS, OpenChunk};
+use super::{Address, Blob, BlobReader, CHUNK_ITEMS, Chunk, ColdReader, ColdStorage, GROUP_ITEMS, OpenChunk, Postings};
 
 const NO_READER: &str = "a chunk becomes cold only if there is a reader";
 
@@ -20,6 +20,9 @@ pub type Digests = Vec<(u64, Vec<Hash>)>;
 /// Works them out for a chunk, given its first ordinal.
 pub type Digester = Arc<dyn Fn(&Chunk, u64) -> Digests + Send + Sync>;
 
+/// Works out which of a chunk's items have which keys.
+pub type Poster = fn(&Chunk) -> Postings;
+
 /// A chunk that is no longer appended to.
 #[derive(Clone)]
 pub struct Full {
@@ -29,6 +32,8 @@ pub struct Full {
     place: Place,
     /// Filled in before the address, and so while the chunk is still in memory.
     digests: Arc<OnceLock<Digests>>,
+    /// Filled in likewise, unless they are needed sooner.
+    postings: Arc<OnceLock<Postings>>,
 }
 
 #[derive(Clone)]
@@ -45,6 +50,7 @@ impl From<Chunk> for Full {
             count: chunk.count(),
             place: Place::Hot(chunk, Arc::default()),
             digests: Arc::default(),
+            postings: Arc::default(),
         }
     }
 }
@@ -61,6 +67,16 @@ impl Full {
     fn digest(&self, number: u64, digester: Option<&Digester>) {
         if let (Place::Hot(chunk, _), Some(digester)) = (&self.place, digester) {
             self.digests.get_or_init(|| digester(chunk, number * CHUNK_ITEMS));
+        }
+    }
+
+    pub fn has_postings(&self) -> bool {
+        self.count == 0 || self.postings.get().is_some()
+    }
+
+    fn post(&self, poster: Option<Poster>) {
+        if let (Place::Hot(chunk, _), Some(poster)) = (&self.place, poster) {
+            self.postings.get_or_init(|| poster(chunk));
         }
     }
 
@@ -117,11 +133,12 @@ pub struct Chunks {
     open: OpenChunk,
     /// Without one, every chunk stays in memory.
     cold: Option<ColdReader>,
+    poster: Option<Poster>,
 }
 
 impl Chunks {
-    pub fn new(cold: Option<ColdStorage>) -> Chunks {
-        Chunks { cold: cold.map(ColdReader::new), ..Chunks::default() }
+    pub fn new(cold: Option<ColdStorage>, poster: Poster) -> Chunks {
+        Chunks { cold: cold.map(ColdReader::new), poster: Some(poster), ..Chunks::default() }
     }
 
     pub fn len(&self) -> u64 {
@@ -216,6 +233,12 @@ impl Chunks {
         self.full[number].load(self.cold.as_ref())
     }
 
+    /// Those of a full chunk.
+    pub fn postings(&self, number: usize) -> &Postings {
+        let make = || self.poster.map(|poster| poster(&self.load(number))).unwrap_or_default();
+        self.full[number].postings.get_or_init(make)
+    }
+
     /// Returns the size of the item.
     pub fn push(&mut self, time_ms: u64, write: impl FnOnce(&mut Vec<u8>)) -> usize {
         let size = self.open.push(write);
@@ -276,9 +299,11 @@ impl Chunks {
         let mut runs: Vec<Range<u64>> = (0..).zip(&self.full).filter(has_items).map(|(at, _)| at..at + 1).collect();
         runs.dedup_by(|next, run| (run.end == next.start).then(|| run.end = next.end).is_some());
         let written = (0..).zip(chunks.clone()).filter(move |(number, full)| full.count > 0 || *number == count);
+        let (open, poster) = (count, self.poster);
         let count = Blob::of(&(count, runs)).pieces().map(Piece::from);
         let pieces = written.flat_map(move |(number, full)| {
             full.digest(number, digester.as_ref());
+            full.post(poster.filter(|_| number < open));
             full.pieces()
         });
         (count.chain(pieces), chunks)
@@ -305,6 +330,7 @@ impl Chunks {
             let open = |position: u64, blob| {
                 let (number, chunk) = (run.start + position, Chunk(blob));
                 let (findings, mut full) = (study(&chunk, number * CHUNK_ITEMS)?, Full::from(chunk));
+                full.post(self.poster);
                 if let Some(cold) = self.cold.as_ref().filter(|cold| count - number > cold.storage.hot_chunks as u64) {
                     full.digest(number, digester);
                     full.chill_if_shelved(cold);

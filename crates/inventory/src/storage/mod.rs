@@ -8,6 +8,7 @@ mod index;
 mod names;
 mod open;
 mod paged;
+mod postings;
 mod tombstones;
 mod tree;
 
@@ -19,5 +20,6 @@ pub use index::*;
 pub use names::*;
 use open::OpenChunk;
 pub use paged::*;
+pub use postings::*;
 pub use tombstones::*;
 pub use tree::*;

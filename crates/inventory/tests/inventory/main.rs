@@ -2,9 +2,12 @@
 
 mod agreeing;
 mod amending;
+mod amending_legs;
+mod amendments_lost;
 mod authority;
 mod back_office;
 mod booking;
+mod by_pool;
 mod capping;
 mod certificates;
 mod cold;

@@ -537,3 +537,30 @@ fn only_the_account_and_the_ledger_itself_are_told_why_a_leg_was_revoked() {
         }
     }
 }
+
+#[test]
+fn only_the_account_and_the_ledger_itself_are_told_of_an_amendment_and_its_mark() {
+    use crate::amending_legs::reseat;
+    let mut world = World::new(1);
+    world.stock("hotel", "room", "0-9", "hotel+rail");
+    world.stock("rail", "seat", "0-9", "hotel+rail");
+    let keeps_both = json!({"op": "book", "key": "b", "replaces": "a", "legs": [
+        {"ledger": "hotel", "keep": 0}, {"ledger": "rail", "keep": 1}]});
+    let open = with(rebook("open", "a", json!({}), 9), "hold_ms", 9_000);
+    for op in [trip("a", 1), open, with(reseat("own-key", "a", "seat", 5), "mark", "boarded"), keeps_both] {
+        assert_eq!(world.send(op).reason, None);
+    }
+    let (chain, [hotel, rail]) = (world.main(), [HOTEL, RAIL].map(operator));
+    chain.commit(vec![]);
+    for roles in [vec![acme()], vec![rail.clone()], vec![hotel.clone(), rail.clone()], vec![hotel.clone()]] {
+        let (mut following, mut restored) = (Gateway::new(&roles), Gateway::new(&roles));
+        following.follow(chain, tip(chain));
+        restored.restore(chain, 0);
+        for gateway in [following, restored] {
+            gateway.assert_agrees_with(chain);
+            let is_told = ["landslide", "boarded"].map(|text| mentions(&gateway.received, text));
+            assert_eq!(is_told, [roles != [hotel.clone()]; 2], "{roles:?}");
+            assert!(roles.contains(&rail) || !mentions(&gateway.received, "own-key"), "{roles:?}");
+        }
+    }
+}

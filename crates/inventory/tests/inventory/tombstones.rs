@@ -210,15 +210,21 @@ fn with_orders_that_outlive_their_pool(rules: Rules) -> (World, Hash) {
     while world.main().state("a") == BookingState::Booked {
         step(world.main());
     }
+    // An index spares an order all but the open chunk, so that gets many records.
+    if rules.revokes_by_index() {
+        let (chain, refused) = (world.main(), Vec::from_iter((0..8_000).map(|n| trip(&format!("no{n}"), 1))));
+        chain.commit(refused.chunks(1_000).map(|some| chain.batch(some)).collect());
+    }
+    let orders = if rules.revokes_by_index() { 120 } else { 40 };
     // Its unit still counts as booked, so each order looks through the records.
     let revoke =
         |n| json!({"op": "revoke", "key": format!("r{n}"), "ledger": "hotel", "pools": ["h1/day-0"], "reason": "why"});
     let base = world.chain("hotel");
-    base.commit(vec![base.batch(&Vec::from_iter((0..40).map(revoke)))]);
+    base.commit(vec![base.batch(&Vec::from_iter((0..orders).map(revoke)))]);
     world.carry();
     while has(&mut world, "hotel+rail", "h1/day-0") {
         step(world.main());
-        assert!(world.main().app.revocations(HOTEL).1 < 40 || !has(&mut world, "hotel+rail", "h1/day-0"));
+        assert!(world.main().app.revocations(HOTEL).1 < orders || !has(&mut world, "hotel+rail", "h1/day-0"));
     }
     (world, root)
 }

@@ -2,6 +2,7 @@
 
 mod admit_account;
 mod allow_partners;
+mod amend;
 mod approve;
 mod book;
 mod cancel;
@@ -34,10 +35,10 @@ pub(crate) use self::table::Sender;
 pub(crate) use self::traits::{Form, Site};
 pub use self::traits::{Pools, Reach, Role};
 pub use self::{
-    admit_account::*, allow_partners::*, approve::*, book::*, cancel::*, check::*, close::*, feed::*, leave_partner::*,
-    limit_account::*, list_bookings::*, move_units::*, read_account::*, read_booking::*, read_pool::*, retire::*,
-    revoke::*, rotate_operator::*, search::*, set_rules::*, set_validators::*, stock::*, suspend_account::*,
-    upgrade::*, withdraw::*,
+    admit_account::*, allow_partners::*, amend::*, approve::*, book::*, cancel::*, check::*, close::*, feed::*,
+    leave_partner::*, limit_account::*, list_bookings::*, move_units::*, read_account::*, read_booking::*,
+    read_pool::*, retire::*, revoke::*, rotate_operator::*, search::*, set_rules::*, set_validators::*, stock::*,
+    suspend_account::*, upgrade::*, withdraw::*,
 };
 
 // A write's row has its number in leaves, its `op`, its JSON, who sends it, and its wire forms with their tags. Stored
@@ -67,11 +68,14 @@ table::operations! {
         16 "revoke" Revoke(Revoke) by Operator => [17 RevokeBooking(RevokeBookingBody), 18 RevokePools(RevokePoolsBody)];
         19 "allow_partners" AllowPartners(AllowPartners) by Operator => [23 AllowPartners(Box<AllowPartnersBody>)];
         20 "leave_partner" LeavePartner(LeavePartner) by Operator => [24 LeavePartner(Box<LeavePartnerBody>)];
+        30 "amend" Amend(AmendLeg) by OperatorJointly => [40 Amend(Box<AmendBody>)];
     }
     // What has a wire form, but no JSON.
     internal {
         /// A gateway's own, on behalf of a booking. It has no certificate.
         17 Pull by Gateway => [19 Pull(Box<crate::Pull>)];
+        /// The same on behalf of an `amend`.
+        31 OperatorPull by Operator => [41 OperatorPull(Box<crate::OperatorPull>)];
     }
     reads {
         "read_pool" ReadPool;
@@ -109,9 +113,67 @@ impl Operation {
         if let Role::Operator(ledger) = self.role() { Some(ledger) } else { None }
     }
 
+    /// Whether it is a write that needs every ledger of its partition, and that a merge can void.
+    pub fn is_joint(&self) -> bool {
+        self.sender().is_some_and(Sender::is_joint)
+    }
+
     /// The pools that an outcome's `holds` can name.
     pub(crate) fn holdable_pools(&self) -> impl Iterator<Item = &String> {
         let (legs, pools) = self.holdable();
         legs.iter().flat_map(Leg::options).flat_map(|option| option.pools).chain(pools)
+    }
+}
+
+impl OpKind {
+    /// See [`Operation::is_joint`].
+    #[inline]
+    pub fn is_joint(self) -> bool {
+        self.sender().is_joint()
+    }
+}
+
+impl Body {
+    /// The legs for which it chooses units, and may pull them.
+    #[inline]
+    pub fn bundle(&self) -> Option<&Bundle> {
+        match self {
+            Body::Book(bundle) => Some(bundle),
+            Body::Amend(amend) if amend.moves() => Some(&amend.bundle),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    pub fn bundle_mut(&mut self) -> Option<&mut Bundle> {
+        match self {
+            Body::Book(bundle) => Some(bundle),
+            Body::Amend(amend) => amend.moves().then_some(&mut amend.bundle),
+            _ => None,
+        }
+    }
+
+    /// The account whose booking an operator's joint operation concerns.
+    pub fn account(&self) -> Option<&str> {
+        match self {
+            Body::Amend(amend) => Some(&amend.account),
+            _ => None,
+        }
+    }
+
+    /// Whether its outcome's `holds` can have pools that [`crate::PoolNames::of`] lacks.
+    pub fn holds_unnamed_pools(&self) -> bool {
+        match self {
+            Body::Book(bundle) => !bundle.kept.is_empty(),
+            other => other.account().is_some(),
+        }
+    }
+
+    pub fn pull(&self) -> Option<&crate::Pull> {
+        match self {
+            Body::Pull(pull) => Some(pull),
+            Body::OperatorPull(own) => Some(&own.pull),
+            _ => None,
+        }
     }
 }

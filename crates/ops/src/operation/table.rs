@@ -35,6 +35,13 @@ macro_rules! operations {
                 }
             }
 
+            pub(crate) fn sender(&self) -> Option<Sender> {
+                match self {
+                    $(Self::$write(_) => Some(Sender::$sender),)*
+                    _ => None,
+                }
+            }
+
             /// A partition that a write names, and that may be newer than the one which orders it.
             pub fn destination(&self) -> Option<&str> {
                 match self {
@@ -80,6 +87,7 @@ macro_rules! operations {
 
     (@role Account $op:ident) => { Role::Account };
     (@role Operator $op:ident) => { Role::Operator(&$op.ledger) };
+    (@role OperatorJointly $op:ident) => { Role::Operator(&$op.ledger) };
 
     (@json $($name:literal $variant:ident($json:ident $(as $alias:ty)?))*) => {
         #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,6 +172,16 @@ macro_rules! operations {
             $($($variant = $tag,)*)*
         }
 
+        impl Sender {
+            /// That of the body which begins with this byte.
+            pub(crate) fn of_tag(tag: u8) -> Option<Sender> {
+                match tag {
+                    $($($tag => Some(Sender::$sender),)*)*
+                    _ => None,
+                }
+            }
+        }
+
         impl Body {
             #[inline]
             pub fn kind(&self) -> OpKind {
@@ -187,7 +205,7 @@ macro_rules! operations {
             /// Whether it is within the limits, and something that an account (`None`) or an operator may ask here.
             pub fn is_valid(&self, network: &Network, partition: PartitionId, operator: Option<chimera_types::LedgerId>) -> bool {
                 let site = Site { network, partition, operator };
-                (self.kind().sender() == Sender::Operator) == operator.is_some()
+                self.kind().sender().may_be(operator)
                     && match self { $(Self::$variant(form) => form.is_valid(site),)* }
             }
 
@@ -196,7 +214,7 @@ macro_rules! operations {
                 match self { $(Self::$variant(form) => form.is_known_to(rules),)* }
             }
 
-            /// The key of the booking that this cancels, confirms or replaces.
+            /// The key of the booking that this changes.
             pub fn booking(&self) -> Option<&Key> {
                 match self { $(Self::$variant(form) => form.booking(),)* }
             }
@@ -223,7 +241,23 @@ pub(super) use operations;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Sender {
     Account,
+    /// As its ledger's own business.
     Operator,
+    /// An operator, in a block that every ledger must decide.
+    OperatorJointly,
     /// An account's gateway, on its own.
     Gateway,
+}
+
+impl Sender {
+    #[inline]
+    pub fn is_joint(self) -> bool {
+        matches!(self, Sender::Account | Sender::OperatorJointly)
+    }
+
+    /// Whether it may be this ledger's operator, or for `None` an account.
+    #[inline]
+    pub fn may_be(self, operator: Option<chimera_types::LedgerId>) -> bool {
+        matches!(self, Sender::Operator | Sender::OperatorJointly) == operator.is_some()
+    }
 }

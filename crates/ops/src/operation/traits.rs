@@ -74,7 +74,7 @@ pub(crate) trait Form {
         true
     }
 
-    /// The key of the author's booking that it changes.
+    /// The key of the booking that it changes, which is its author's or else [`Body::account`]'s.
     fn booking(&self) -> Option<&Key> {
         None
     }

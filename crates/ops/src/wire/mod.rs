@@ -101,6 +101,11 @@ impl Body {
             Body::Book(bundle) if bundle.advice.is_some() || bundle.gives_up => {
                 append(bytes, &Body::Book(Bundle { advice: None, gives_up: false, ..bundle.clone() }))
             }
+            Body::Amend(amend) if amend.bundle.advice.is_some() => {
+                let mut bare = amend.clone();
+                bare.bundle.advice = None;
+                append(bytes, &Body::Amend(bare))
+            }
             _ => append(bytes, self),
         }
     }

@@ -120,9 +120,9 @@ impl Read {
                 answer.free = search.same_units.then_some(Tally::Count(0));
             }
             Operation::ReadBooking(_) => {
-                let (holds, expires_ms, cancel_until_ms, on_revoke, terms) = Default::default();
+                let (holds, expires_ms, cancel_until_ms, legs, on_revoke, terms) = Default::default();
                 let state = BookingState::Unknown;
-                answer.booking = Some(Booking { state, holds, expires_ms, cancel_until_ms, on_revoke, terms });
+                answer.booking = Some(Booking { state, holds, expires_ms, cancel_until_ms, legs, on_revoke, terms });
             }
             Operation::ListBookings(list) => {
                 let opened = self.only_ledger(network).and_then(|ledger| view.shared.sides.after(ledger, home));

@@ -67,6 +67,8 @@ pub struct Bundle {
     pub kept: Vec<Keep>,
     /// See [`crate::OnRevoke::Leg`].
     pub revokes_by_leg: bool,
+    /// In an [`crate::AmendBody`]: the only leg that it replaces. No rule of sale then applies.
+    pub amended_leg: Option<u8>,
     pub advice: Option<Box<Advice>>,
     /// See [`crate::Book::give_up`]. Like the advice, it is no part of the digest.
     pub gives_up: bool,
@@ -86,13 +88,16 @@ const HAS_MORE: u8 = 128;
 /// The bits of that byte.
 const HAS_KEPT: u8 = 1;
 const REVOKES_BY_LEG: u8 = 2;
+const AMENDS: u8 = 4;
 
 impl BorshSerialize for Bundle {
     #[inline]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Bundle { traveler, terms, hold_ms, replaces, choices, pools, kept, revokes_by_leg, advice, gives_up } =
-            self;
+        let Bundle {
+            traveler, terms, hold_ms, replaces, choices, pools, kept, revokes_by_leg, advice, gives_up, ..
+        } = self;
         let more = if kept.is_empty() { 0 } else { HAS_KEPT } | if *revokes_by_leg { REVOKES_BY_LEG } else { 0 };
+        let more = more | self.amended_leg.map_or(0, |_| AMENDS);
         let parts = traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS);
         let parts = if more == 0 { parts } else { parts | HAS_MORE };
         let held = self.held_elsewhere();
@@ -106,6 +111,7 @@ impl BorshSerialize for Bundle {
         (hold_ms, replaces, choices, pools).serialize(writer)?;
         (more != 0).then(|| more.serialize(writer)).transpose()?;
         (more & HAS_KEPT != 0).then(|| kept.serialize(writer)).transpose()?;
+        self.amended_leg.iter().try_for_each(|leg| leg.serialize(writer))?;
         advice.iter().try_for_each(|advice| advice.serialize(writer))?;
         held.iter().try_for_each(|held| held.serialize(writer))?;
         grounds.iter().try_for_each(|grounds| grounds.serialize(writer))?;
@@ -139,7 +145,7 @@ impl Bundle {
         self.choices.read_over(reader)?;
         self.pools.read_over(reader)?;
         self.kept.clear();
-        self.revokes_by_leg = false;
+        (self.revokes_by_leg, self.amended_leg) = (false, None);
         if parts & HAS_MORE != 0 {
             self.read_more(reader)?;
         }
@@ -163,15 +169,16 @@ impl Bundle {
     #[cold]
     fn read_more(&mut self, reader: &mut impl Read) -> io::Result<()> {
         let more = u8::deserialize_reader(reader)?;
-        if more & !(HAS_KEPT | REVOKES_BY_LEG) != 0 {
+        if more & !(HAS_KEPT | REVOKES_BY_LEG | AMENDS) != 0 {
             return Err(malformed("a booking has unknown parts"));
         }
         if more & HAS_KEPT != 0 {
             self.kept = Vec::deserialize_reader(reader)?;
         }
         self.revokes_by_leg = more & REVOKES_BY_LEG != 0;
+        self.amended_leg = (more & AMENDS != 0).then(|| u8::deserialize_reader(reader)).transpose()?;
         // Older rules tell by these fields that they can't decode it.
-        if self.kept.is_empty() && !self.revokes_by_leg {
+        if more == 0 || (more & HAS_KEPT != 0 && self.kept.is_empty()) {
             Err(malformed("a booking has an empty part"))
         } else {
             Ok(())
@@ -211,6 +218,38 @@ impl Bundle {
         self.choices.chunk_by(|a, b| a.leg == b.leg)
     }
 
+    /// A bit for each of these ledgers that has a leg, unless another has one or it is beyond the limits.
+    #[inline]
+    pub(crate) fn named_ledgers(&self, ledgers: &[LedgerId]) -> Option<u32> {
+        // The legs so far, the ledger and the options of the last, and a bit for each ledger that has been named.
+        let (mut legs, mut ledger, mut options, mut named, mut pools) = (0, 0, 0, 0u32, 0);
+        for choice in self.choices.iter() {
+            if usize::from(choice.leg) == legs {
+                (legs, ledger, options) = (legs + 1, choice.ledger, 0);
+            }
+            (options, pools) = (options + 1, pools + usize::from(choice.pools));
+            named |= 1 << ledgers.iter().position(|&known| known == choice.ledger)?;
+            if (usize::from(choice.leg) + 1, choice.ledger) != (legs, ledger)
+                || !(LEGS.allows(legs) && OPTIONS.allows(options))
+                || !(OPTION_POOLS.allows(choice.pools.into()) && OPTION_UNITS.allows(choice.want.count()))
+            {
+                return None;
+            }
+        }
+        for keep in &self.kept {
+            named |= 1 << ledgers.iter().position(|&known| known == keep.ledger)?;
+        }
+        let is_valid = (self.kept.is_empty()
+            || (self.replaces.is_some() && Keep::are_valid(&self.kept, legs + self.kept.len())))
+            && (self.hold_ms.0 == 0 || HOLD.allows(self.hold_ms.0 as usize))
+            && self.advice.as_ref().is_none_or(|advice| advice.neighbours.len() <= self.choices.len())
+            && self.assumed_rooms().is_none_or(|rooms| rooms.len() <= self.pools.len())
+            && self.held_elsewhere().is_none_or(|held| held.len() <= self.pools.len())
+            && self.short_leg().is_none_or(|leg| usize::from(leg) < legs)
+            && pools == self.pools.len();
+        is_valid.then_some(named)
+    }
+
     /// Whether some leg has several options.
     pub fn has_alternatives(&self) -> bool {
         self.legs().any(|options| options.len() > 1)
@@ -226,33 +265,7 @@ impl Form for Bundle {
 
     fn is_valid(&self, site: Site) -> bool {
         let ledgers = site.ledgers();
-        // The legs so far, the ledger and the options of the last, and a bit for each ledger that has been named.
-        let (mut legs, mut ledger, mut options, mut named, mut pools) = (0, 0, 0, 0u32, 0);
-        for choice in self.choices.iter() {
-            if usize::from(choice.leg) == legs {
-                (legs, ledger, options) = (legs + 1, choice.ledger, 0);
-            }
-            (options, pools) = (options + 1, pools + usize::from(choice.pools));
-            let Some(slot) = ledgers.iter().position(|&known| known == choice.ledger) else { return false };
-            named |= 1 << slot;
-            if (usize::from(choice.leg) + 1, choice.ledger) != (legs, ledger)
-                || !(LEGS.allows(legs) && OPTIONS.allows(options))
-                || !(OPTION_POOLS.allows(choice.pools.into()) && OPTION_UNITS.allows(choice.want.count()))
-            {
-                return false;
-            }
-        }
-        for keep in &self.kept {
-            let Some(slot) = ledgers.iter().position(|&known| known == keep.ledger) else { return false };
-            named |= 1 << slot;
-        }
-        (self.kept.is_empty() || (self.replaces.is_some() && Keep::are_valid(&self.kept, legs + self.kept.len())))
-            && (self.hold_ms.0 == 0 || HOLD.allows(self.hold_ms.0 as usize))
-            && self.advice.as_ref().is_none_or(|advice| advice.neighbours.len() <= self.choices.len())
-            && self.assumed_rooms().is_none_or(|rooms| rooms.len() <= self.pools.len())
-            && self.held_elsewhere().is_none_or(|held| held.len() <= self.pools.len())
-            && self.short_leg().is_none_or(|leg| usize::from(leg) < legs)
-            && (pools, named + 1) == (self.pools.len(), 1 << ledgers.len())
+        self.amended_leg.is_none() && self.named_ledgers(&ledgers) == Some((1 << ledgers.len()) - 1)
     }
 
     fn is_known_to(&self, rules: Rules) -> bool {

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 pub use self::bundle::*;
 pub use self::keep::Keep;
 use super::prelude::*;
-use crate::codec::{List, Var};
+use crate::codec::Var;
 use crate::wire::{PoolRef, short_digest};
 
 bodies! {
@@ -115,6 +115,37 @@ impl Leg {
         });
         (any_of.is_empty() && self.keep.is_none()).then_some(own).into_iter().chain(listed)
     }
+
+    /// For one that isn't kept.
+    pub(super) fn check_options(&self) -> Checked {
+        if self.any_of.is_empty() {
+            return self.options().try_for_each(check_option);
+        }
+        if !self.pools.is_empty() || self.count.is_some() || self.units.is_some() {
+            return Err(OpError::invalid("any_of", "can't go with pools, count or units"));
+        }
+        within("any_of", self.any_of.len(), OPTIONS)?;
+        let check =
+            |(index, option)| check_option(option).map_err(|error| error.within(format_args!("any_of[{index}]")));
+        self.options().enumerate().try_for_each(check)
+    }
+}
+
+impl Bundle {
+    /// Adds a leg's options, with every pool as a digest.
+    #[inline]
+    pub(super) fn push_leg(&mut self, number: u8, ledger: LedgerId, leg: &Leg) {
+        for option in leg.options() {
+            let count = option.count.unwrap_or(0) as u8;
+            let want = match option.units {
+                Some(units) => Want::Units(units.iter().copied().collect()),
+                None if option.same_units => Want::Same(count),
+                None => Want::Lowest(count),
+            };
+            self.choices.push(Choice { leg: number, ledger, pools: option.pools.len() as u8, want });
+            self.pools.extend(option.pools.iter().map(|name| PoolRef::Digest(PoolDigest::of(&nfc(name)))));
+        }
+    }
 }
 
 impl Json for Book {
@@ -163,36 +194,24 @@ impl Write for Book {
             (None, None) => None,
             _ => return Err(OpError::invalid("traveler", "a traveler and a salt go together")),
         };
-        let (mut choices, mut pools, mut kept) = (List::default(), List::default(), Vec::new());
-        for ((leg, ledger), index) in self.legs.iter().zip(leg_ledgers(self, network)?).zip(0..) {
-            if let Some(from) = leg.keep {
-                let units = leg.units.as_ref().map(|units| units.iter().copied().collect());
-                kept.push(Keep { leg: index, ledger, from, pools: digests(&leg.pools), units });
-            }
-            for option in leg.options() {
-                let count = option.count.unwrap_or(0) as u8;
-                let want = match option.units {
-                    Some(units) => Want::Units(units.iter().copied().collect()),
-                    None if option.same_units => Want::Same(count),
-                    None => Want::Lowest(count),
-                };
-                choices.push(Choice { leg: index - kept.len() as u8, ledger, pools: option.pools.len() as u8, want });
-                pools.extend(option.pools.iter().map(|name| PoolRef::Digest(PoolDigest::of(&nfc(name)))));
-            }
-        }
-        let replaces = self.replaces.as_deref().map(wire_key).transpose()?.map(Box::new);
-        Ok(Body::Book(Bundle {
+        let mut bundle = Bundle {
             traveler,
             terms: self.terms.map(Box::new),
             gives_up: self.give_up,
             hold_ms: Var(self.hold_ms.unwrap_or(0)),
-            replaces,
-            choices,
-            pools,
-            kept,
+            replaces: self.replaces.as_deref().map(wire_key).transpose()?.map(Box::new),
             revokes_by_leg: self.on_revoke == Some(OnRevoke::Leg),
-            advice: None,
-        }))
+            ..Bundle::default()
+        };
+        for ((leg, ledger), index) in self.legs.iter().zip(leg_ledgers(self, network)?).zip(0..) {
+            if let Some(from) = leg.keep {
+                let units = leg.units.as_ref().map(|units| units.iter().copied().collect());
+                bundle.kept.push(Keep { leg: index, ledger, from, pools: digests(&leg.pools), units });
+            } else {
+                bundle.push_leg(index - bundle.kept.len() as u8, ledger, leg);
+            }
+        }
+        Ok(Body::Book(bundle))
     }
 
     fn holdable(&self) -> (&[Leg], &[String]) {
@@ -202,18 +221,7 @@ impl Write for Book {
 
 fn check_leg(book: &Book, index: usize) -> Checked {
     let leg = &book.legs[index];
-    if let Some(from) = leg.keep {
-        return Keep::check(book, index, from);
-    }
-    if leg.any_of.is_empty() {
-        return leg.options().try_for_each(check_option);
-    }
-    if !leg.pools.is_empty() || leg.count.is_some() || leg.units.is_some() {
-        return Err(OpError::invalid("any_of", "can't go with pools, count or units"));
-    }
-    within("any_of", leg.any_of.len(), OPTIONS)?;
-    let check = |(index, option)| check_option(option).map_err(|error| error.within(format_args!("any_of[{index}]")));
-    leg.options().enumerate().try_for_each(check)
+    leg.keep.map_or_else(|| leg.check_options(), |from| Keep::check(book, index, from))
 }
 
 pub(super) fn option_constraints() -> Constraints {

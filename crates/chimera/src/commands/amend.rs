@@ -1,0 +1,274 @@
+//! `chimera amend`: an operator changes its leg of one booking, or of all that stand on some pools.
+//!
+//! It lists the bookings, and sends an `amend` for each leg. A leg that has moved is in no later list, so running the
+//! command again does just what is left.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use chimera_ops::{
+    AmendLeg, BookingState, Close, Destination, Hold, LegOption, ListBookings, Listed, Operation, Outcome, Status,
+    UnitList, Units, nfc,
+};
+use serde_json::json;
+
+use super::control::{Selected, Selection};
+use super::ending::Undone;
+use super::output::{EXIT_PENDING, EXIT_REFUSED, counted, hold_line, print_json, printable, show, words};
+use super::{bulk, catalog, manifest};
+use crate::progress;
+
+#[derive(clap::Args)]
+#[command(mut_group("which", |which| which.arg("booking")))]
+pub struct Args {
+    #[command(flatten)]
+    change: Change,
+    /// Only the legs that have any of these units, such as 101-102,110 [default: all]
+    #[arg(long)]
+    units: Option<String>,
+    /// Leaves the old units on sale [default: with --to, closes them first]
+    #[arg(long, requires = "to")]
+    keep_open: bool,
+    /// One booking, in place of pools. Every --to is then a pool of its new leg
+    #[arg(long, requires_all = ["account", "partition", "leg"])]
+    #[arg(conflicts_with_all = ["pools", "prefix", "containing", "units", "keep_open", "dry_run"])]
+    booking: Option<String>,
+    #[arg(long, requires = "booking", conflicts_with_all = ["pools", "prefix", "containing"])]
+    account: Option<String>,
+    #[arg(long, requires = "booking", conflicts_with_all = ["pools", "prefix", "containing"])]
+    partition: Option<String>,
+    /// Its number in that booking, from 0
+    #[arg(long, requires = "booking", conflicts_with_all = ["pools", "prefix", "containing"])]
+    leg: Option<u8>,
+    /// How many units of each pool that leg gets
+    #[arg(long, requires_all = ["booking", "to"], conflicts_with_all = ["pools", "prefix", "containing"])]
+    count: Option<u32>,
+    /// Or which
+    #[arg(long, requires_all = ["booking", "to"], conflicts_with_all = ["pools", "prefix", "containing", "count"])]
+    to_units: Option<String>,
+    #[command(flatten)]
+    selection: Selection,
+}
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("changes").required(true).multiple(true)))]
+struct Change {
+    /// The new pool, or the text that takes the place of the pattern in a pool's name. Of several, each leg gets the first
+    /// that has room for it
+    #[arg(long, group = "changes", value_name = "POOL")]
+    to: Vec<String>,
+    /// Gives a leg the same unit numbers in each of its pools
+    #[arg(long, requires = "to")]
+    same_units: bool,
+    /// Lifts the deadline for cancelling
+    #[arg(long, group = "changes")]
+    waive: bool,
+    /// A word such as `used`, which bars cancelling or replacing the leg. An empty one lifts that
+    #[arg(long, group = "changes")]
+    mark: Option<String>,
+    /// Why, for the feeds
+    #[arg(long)]
+    reason: String,
+}
+
+/// One of the ledger's legs in a list of bookings.
+struct Found {
+    amend: AmendLeg,
+    holds: Vec<Hold>,
+}
+
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let Args { change, units, keep_open, booking, account, partition, leg, count, to_units, selection } = args;
+    let Change { to, same_units, waive, mark, reason } = change;
+    let blank = AmendLeg { waive, mark, reason, ..AmendLeg::default() };
+    let (Some(booking), Some(account), Some(partition), Some(leg)) = (booking, account, partition, leg) else {
+        let ways = Ways { pattern: selection.pattern().map(|text| nfc(text).into()), to, same_units };
+        return amend_all(selection.resolve(true).await?, (blank, ways), units.map(UnitList::Ranges), keep_open).await;
+    };
+    ensure!(to.is_empty() || count.is_some() || to_units.is_some(), "with --booking, --to needs --count or --to-units");
+    let units = to_units.map(|text| UnitList::Ranges(text).parse()).transpose()?.map(|units| units.iter().collect());
+    let to = (!to.is_empty()).then_some(Destination { pools: to, count, units, any_of: Vec::new(), same_units });
+    let (connection, ledger, key) = selection.by.connect().await?;
+    selection.by.key.announce(&key);
+    let amend =
+        AmendLeg { key, ledger, partition: connection.partition(&partition)?, account, booking, leg, to, ..blank };
+    show(&connection.send(Operation::Amend(amend)).await?, selection.by.target.json)
+}
+
+/// Where the legs may go.
+struct Ways {
+    pattern: Option<String>,
+    to: Vec<String>,
+    same_units: bool,
+}
+
+impl Ways {
+    fn rename(&self, pool: &str, to: &str) -> String {
+        self.pattern.as_ref().map_or(to.into(), |pattern| pool.replacen(pattern, to, 1))
+    }
+
+    /// A leg keeps its number of units, and those of its pools that aren't selected.
+    fn of(&self, holds: &[Hold], is_selected: impl Fn(&Hold) -> bool) -> Option<Destination> {
+        let option = |to: &String| {
+            let mut pools = Vec::new();
+            for hold in holds {
+                let pool = if is_selected(hold) { self.rename(&hold.pool, to) } else { hold.pool.clone() };
+                pools.extend((!pools.contains(&pool)).then_some(pool));
+            }
+            LegOption { pools, count: Some(holds[0].units.len() as u32), ..LegOption::default() }
+        };
+        let any_of = Vec::from_iter(self.to.iter().map(option));
+        (!any_of.is_empty()).then(|| Destination { any_of, same_units: self.same_units, ..Destination::default() })
+    }
+}
+
+async fn amend_all(
+    selected: Selected,
+    (blank, ways): (AmendLeg, Ways),
+    units: Option<UnitList>,
+    keep_open: bool,
+) -> Result<ExitCode> {
+    let Selected { connection, ledger, keys, pools, dry_run, json, .. } = &selected;
+    let blank = AmendLeg { ledger: ledger.clone(), ..blank };
+    let wanted = units.as_ref().map_or(Ok(Units::every()), UnitList::parse)?;
+    check(&selected, &blank, &ways).await?;
+    if !(ways.to.is_empty() || keep_open || *dry_run) {
+        let close = |key, ledger, pools| Operation::Close(Close { key, ledger, pools, units: units.clone() });
+        selected.in_chunks("Closed", close).await?;
+    }
+
+    let names = std::collections::BTreeSet::from_iter(pools.iter().map(|pool| nfc(pool)));
+    let is_selected = |hold: &Hold| names.contains(&*hold.pool);
+    let is_covered =
+        |hold: &Hold| is_selected(hold) && !wanted.intersection(&hold.units.iter().copied().collect()).is_empty();
+    let (mut legs, mut report) = (Vec::new(), Report { json: *json, ..Report::default() });
+    let list = ListBookings { ledger: ledger.clone(), pools: pools.clone(), units, ..ListBookings::default() };
+    // The partitions that answer are served, even if another is dark.
+    let listing = manifest::visit(connection, list, |Listed { account, booking, partition, details }| {
+        let of_booking = AmendLeg { partition, account, booking, ..blank.clone() };
+        if details.state == BookingState::Pending {
+            return report.leave(&of_booking, None, "pending", "a change of the booking awaits its verdict");
+        }
+        for holds in details.holds.chunk_by(|a, b| a.leg == b.leg).filter(|holds| holds.iter().any(is_covered)) {
+            let mut amend = AmendLeg { leg: holds[0].leg, to: ways.of(holds, is_selected), ..of_booking.clone() };
+            amend.key = keys.of("Amended", &[serde_json::to_string(&amend)?]);
+            legs.push(Found { amend, holds: holds.into() });
+        }
+        Ok(())
+    });
+    let listing = listing.await;
+    match dry_run {
+        true => legs.iter().try_for_each(|found| print_plan(found, *json))?,
+        false => send(&selected, &legs, &mut report).await?,
+    }
+    match (dry_run, json) {
+        (true, _) => eprintln!("Found {}. Nothing was changed.", counted(legs.len(), "leg")),
+        (false, true) => {}
+        (false, false) => println!("{report}"),
+    }
+    listing.context("some bookings may be left; run the command again").map(|_| report.exit_code())
+}
+
+/// Nothing is closed for amendments that would be turned away, or for a mistyped `--to`.
+async fn check(selected: &Selected, blank: &AmendLeg, ways: &Ways) -> Result<()> {
+    let Selected { connection, ledger, pools, .. } = selected;
+    ensure!(!pools.is_empty(), Undone::Refused(format!("no pool of {ledger} matches")));
+    let (any, hold) =
+        (|| "any".into(), Hold { leg: 0, ledger: ledger.clone(), pool: pools[0].clone(), units: vec![0] });
+    let sample =
+        AmendLeg { key: any(), account: any(), booking: any(), to: ways.of(&[hold], |_| true), ..blank.clone() };
+    Operation::Amend(sample).validate()?;
+    let new = ways.to.iter().flat_map(|to| pools.iter().map(|pool| ways.rename(pool, to)));
+    let new = Vec::from_iter(std::collections::BTreeSet::from_iter(new));
+    let are_known = async { catalog::ensure_known(connection, ledger, &new).await.context("this run changed nothing") };
+    tokio::try_join!(selected.ensure_known(), are_known).map(drop)
+}
+
+fn print_plan(Found { amend, holds }: &Found, json: bool) -> Result<()> {
+    if json {
+        return print_json(&Operation::Amend(amend.clone()));
+    }
+    println!("{}", title(amend, Some(amend.leg)));
+    holds.iter().for_each(|hold| println!("{}", hold_line(hold)));
+    for option in amend.to.iter().flat_map(|to| &to.any_of) {
+        println!("  may go to {}", printable(&option.pools.join(", ")));
+    }
+    Ok(())
+}
+
+fn title(AmendLeg { booking, account, partition, .. }: &AmendLeg, leg: Option<u8>) -> String {
+    let leg = leg.map(|leg| format!(", leg {leg}")).unwrap_or_default();
+    format!("{} of {} in {partition}{leg}", printable(booking), printable(account))
+}
+
+async fn send(Selected { connection, ledger, .. }: &Selected, legs: &[Found], report: &mut Report) -> Result<()> {
+    let (bar, mut answers) = (progress::bar("Amending", legs.len()), Vec::new());
+    let operations = legs.iter().map(|found| Operation::Amend(found.amend.clone()));
+    let sent = bulk::send(connection.operator(ledger), operations, |position, answer| {
+        bar.inc(1);
+        answers.push((position, bulk::written(answer)));
+    });
+    sent.await;
+    drop(bar);
+    answers.sort_by_key(|(position, _)| *position);
+    answers.into_iter().try_for_each(|(position, answer)| report.add(&legs[position].amend, answer))
+}
+
+/// It lists what is left. As JSON it has a line for every leg.
+#[derive(Default)]
+struct Report {
+    json: bool,
+    amended: usize,
+    refused: usize,
+    pending: usize,
+}
+
+impl Report {
+    fn add(&mut self, amend: &AmendLeg, answer: Result<Outcome>) -> Result<()> {
+        let AmendLeg { partition, account, booking, leg, .. } = amend;
+        match answer {
+            Ok(Outcome { status: Status::Committed, holds, .. }) => {
+                self.amended += 1;
+                let line = json!({
+                    "partition": partition, "account": account, "booking": booking, "leg": leg,
+                    "status": "committed", "holds": holds,
+                });
+                if self.json { print_json(&line) } else { Ok(()) }
+            }
+            Ok(refusal) if self.json => self.leave(amend, Some(*leg), "refused", refusal.reason),
+            Ok(refusal) => self.leave(amend, Some(*leg), "refused", words(refusal.reason)),
+            Err(error) => self.leave(amend, Some(*leg), "pending", format!("{error:#}")),
+        }
+    }
+
+    fn leave(&mut self, amend: &AmendLeg, leg: Option<u8>, status: &str, reason: impl serde::Serialize) -> Result<()> {
+        *(if status == "refused" { &mut self.refused } else { &mut self.pending }) += 1;
+        let AmendLeg { partition, account, booking, .. } = amend;
+        let line = json!({
+            "partition": partition, "account": account, "booking": booking, "leg": leg, "status": status, "reason": reason,
+        });
+        if self.json {
+            return print_json(&line);
+        }
+        println!("{} is left: {}", title(amend, leg), line["reason"].as_str().unwrap_or_default());
+        Ok(())
+    }
+
+    fn exit_code(&self) -> ExitCode {
+        match self {
+            Report { pending: 1.., .. } => EXIT_PENDING.into(),
+            Report { refused: 1.., .. } => EXIT_REFUSED.into(),
+            _ => ExitCode::SUCCESS,
+        }
+    }
+}
+
+impl std::fmt::Display for Report {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "Amended {}.", counted(self.amended, "leg"))?;
+        match self.refused + self.pending {
+            0 => Ok(()),
+            left => write!(f, " To try the other {left} again, repeat the command with no --key or a new one."),
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! `amend` is an operator's change to its own leg of a booking. It is joint business, since it changes the book.
+//!
+//! On the wire its new units are a bundle of one leg, which replaces only that leg. So it chooses and pulls them as a booking does.
+
+use chimera_types::{LedgerId, Rules};
+use serde_json::json;
+
+use super::book::option_constraints;
+use super::prelude::*;
+use crate::wire::{Bundle, PoolRef};
+use crate::{Leg, LegOption};
+
+bodies! {
+    /// Changes one of this ledger's legs of a permanent booking. The other legs stand, and any held replacement ends.
+    pub struct AmendLeg {
+        pub key: String,
+        pub ledger: String,
+        pub partition: String,
+        pub account: String,
+        /// The booking's key.
+        pub booking: String,
+        /// Counts from 0, over all of the booking's legs.
+        pub leg: u8,
+        /// The units that the leg gets in place of its own, which it may get again.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub to: Option<Destination>,
+        /// Lifts the leg's deadline for cancelling.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub waive: bool,
+        /// A word such as `used`, which bars cancelling or replacing the leg. An empty one lifts that.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub mark: Option<String>,
+        /// Shown in the feeds.
+        pub reason: String,
+    }
+
+    /// Either `pools` with `count` or `units`, or `any_of`, as in a leg.
+    pub struct Destination {
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub pools: Vec<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub count: Option<u32>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub units: Option<Vec<u16>>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub any_of: Vec<LegOption>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub same_units: bool,
+    }
+}
+
+forms! {
+    pub struct AmendBody {
+        pub account: String,
+        /// It names the booking and the leg, and has no choices unless the leg moves.
+        pub bundle: Bundle,
+        pub waives: bool,
+        pub mark: Option<String>,
+        pub reason: String,
+    }
+}
+
+impl Destination {
+    fn as_leg(&self) -> Leg {
+        let Destination { pools, count, units, any_of, same_units } = self.clone();
+        Leg { pools, count, units, any_of, same_units, ..Leg::default() }
+    }
+}
+
+impl Json for AmendLeg {
+    fn check(&self) -> Checked {
+        short_text("account", &self.account).and(short_text("booking", &self.booking))?;
+        within("reason", self.reason.len(), REASON)?;
+        within("mark", self.mark.as_ref().map_or(0, String::len), MARK)?;
+        if usize::from(self.leg) >= LEGS.most {
+            return Err(OpError::invalid("leg", "is no leg's number"));
+        }
+        match &self.to {
+            Some(to) => to.as_leg().check_options().map_err(|error| error.within("to")),
+            None if self.waive || self.mark.is_some() => Ok(()),
+            None => Err(OpError::invalid("to", "give at least one of to, waive and mark")),
+        }
+    }
+
+    fn constraints() -> Constraints {
+        let to = option_constraints().field("any_of", json!({"maxItems": OPTIONS.most})).any_of([
+            given(&["any_of"], &["pools", "count", "units"]),
+            given(&["pools", "count"], &["units", "any_of"]),
+            given(&["pools", "units"], &["count", "any_of"]),
+        ]);
+        let own = Constraints::default().field("leg", json!({"minimum": 0, "maximum": LEGS.most - 1}));
+        let changes = [given(&["to"], &[]), given(&["waive"], &[]), given(&["mark"], &[])];
+        own.field("mark", text(MARK)).any_of(changes).part("Destination", to)
+    }
+
+    fn partition(&self, network: &Network) -> Result<PartitionId, OpError> {
+        partition_named(network, "partition", &self.partition, Some(&self.ledger))
+    }
+
+    fn pool_names(&mut self) -> impl Iterator<Item = &mut String> {
+        self.to.iter_mut().flat_map(|to| to.pools.iter_mut().chain(to.any_of.iter_mut().flat_map(|one| &mut one.pools)))
+    }
+}
+
+impl Write for AmendLeg {
+    fn compile(&self, network: &Network, _: Option<Salt>) -> Result<Body, OpError> {
+        let replaces = Some(Box::new(wire_key(&self.booking)?));
+        let mut bundle = Bundle { replaces, amended_leg: Some(self.leg), ..Bundle::default() };
+        if let Some(to) = &self.to {
+            bundle.push_leg(0, ledger_named(network, "ledger", &self.ledger)?, &to.as_leg());
+        }
+        let (account, mark, reason) = (self.account.clone(), self.mark.clone(), self.reason.clone());
+        Ok(Body::Amend(Box::new(AmendBody { account, bundle, waives: self.waive, mark, reason })))
+    }
+
+    fn destination(&self) -> Option<&str> {
+        Some(&self.partition)
+    }
+}
+
+impl AmendBody {
+    pub fn leg(&self) -> u8 {
+        self.bundle.amended_leg.unwrap_or_default()
+    }
+
+    pub fn moves(&self) -> bool {
+        !self.bundle.choices.is_empty()
+    }
+
+    fn is_one_leg_of(&self, ledger: LedgerId) -> bool {
+        let Bundle { replaces, amended_leg, choices, pools, advice, .. } = self.bundle.clone();
+        let is_by_digest = pools.iter().all(|pool| matches!(pool, PoolRef::Digest(_)));
+        (replaces.is_some() && amended_leg.is_some_and(|leg| usize::from(leg) < LEGS.most) && is_by_digest)
+            && self.bundle == Bundle { replaces, amended_leg, choices, pools, advice, ..Bundle::default() }
+            && self.bundle.legs().count() <= 1
+            && self.bundle.named_ledgers(&[ledger]).is_some()
+    }
+}
+
+impl Form for AmendBody {
+    fn work(&self) -> usize {
+        RELEASE_WORK + self.bundle.work()
+    }
+
+    fn is_valid(&self, site: Site) -> bool {
+        site.operator.is_some_and(|ledger| self.is_one_leg_of(ledger))
+            && (KEY.allows(self.account.len()) && REASON.allows(self.reason.len()))
+            && self.mark.as_ref().is_none_or(|mark| MARK.allows(mark.len()))
+    }
+
+    fn is_known_to(&self, rules: Rules) -> bool {
+        rules.amends_legs()
+    }
+
+    fn booking(&self) -> Option<&Key> {
+        self.bundle.replaces.as_deref()
+    }
+}

@@ -1,0 +1,82 @@
+//! Operators move their legs of bookings. A booking has one leg for each ledger, in order.
+
+use std::collections::BTreeSet;
+
+use chimera_ops::{AmendLeg, Author, Book, Destination, Leaf, Leg, Operation, Reason};
+use chimera_types::{Draft, LedgerId, PartitionId};
+
+use crate::books::{Booking, Entered, Unit};
+use crate::workload::{POOLS, RULED, pool_named};
+use crate::world::World;
+use crate::{Path, ensure};
+
+/// The ledger whose own business it is. A joint operation has none.
+pub fn owner_of(leaf: &Leaf) -> Option<LedgerId> {
+    leaf.author.operator().filter(|_| leaf.notes.is_none_or(|notes| !notes.op.is_joint()))
+}
+
+/// To an account's limit, it is a replacement that keeps the other legs.
+pub fn as_replacement(AmendLeg { booking, leg, to, .. }: &AmendLeg) -> Book {
+    let kept = (0..*leg).map(|number| Leg { keep: Some(number), ..Leg::default() });
+    let new = to.iter().map(|to| Leg { pools: to.pools.clone(), count: to.count, ..Leg::default() });
+    Book { replaces: Some(booking.clone()), legs: kept.chain(new).collect(), ..Book::default() }
+}
+
+impl World {
+    pub fn order_an_amendment(&mut self, ledger: LedgerId, partition: PartitionId) {
+        let here = self.books.bookings.iter().filter(|(_, booking)| booking.partition == partition);
+        let chosen = self.dice.any(here.map(|(key, booking)| (key.clone(), booking.author.clone())));
+        let Some((booking, Author::Account(account))) = chosen else { return };
+        let (pools, count) = (vec![POOLS[self.dice.pick(&[0, 0, 1, 1, 2])].into()], Some(self.dice.pick(&[1, 1, 2])));
+        self.order(Operation::Amend(AmendLeg {
+            key: self.clients.next_key(),
+            ledger: self.network.ledger(ledger).name.clone(),
+            partition: self.network.partition_name(partition).into(),
+            account,
+            booking,
+            leg: self.network.ledgers_of(partition).iter().take_while(|&&other| other != ledger).count() as u8,
+            to: Some(Destination { pools, count, ..Destination::default() }),
+            reason: "moved".into(),
+            ..AmendLeg::default()
+        }));
+    }
+
+    /// It changes just its own leg of a permanent booking, to units that nobody else holds, and ends any held replacement.
+    pub fn enter_amendment(&mut self, amend: &AmendLeg, leaf: &Leaf, units: Vec<Unit>, draft: &Draft) -> Entered {
+        let AmendLeg { key, booking, account, to: Some(to), .. } = amend else {
+            unreachable!("the workload moves legs")
+        };
+        let (ledger, author) = (draft.links[usize::from(amend.leg)].set.ledger, Author::Account(account.clone()));
+        let has_leg = |live: &&Booking| live.units.iter().any(|unit| unit.0 == ledger);
+        let live = self.books.live(booking, &author).filter(has_leg);
+        if let Some(reason) = leaf.verdict.reason {
+            use Reason::*;
+            let is_fair = match reason {
+                Cancelled | Expired | Replaced | Revoked | UnknownLeg => live.is_none(),
+                UnknownBooking => live.is_none() || self.may_be_pruned(booking, draft.time_ms),
+                Unconfirmed => live.is_some_and(|live| live.expires_ms.is_some()),
+                SoldOut | UnitUnavailable | UnknownPool | AccountLimit | MaxPerAccount => live.is_some(),
+                _ => false,
+            };
+            ensure!(is_fair, "{key} was refused as {reason:?}, and {booking} is {live:?}");
+            return Ok(None);
+        }
+        ensure!(live.is_some_and(|live| live.expires_ms.is_none()), "{key} amended {booking}, which is {live:?}");
+        let is_wanted = |unit: &Unit| (unit.0, unit.1) == (ledger, pool_named(&to.pools[0]));
+        ensure!(Some(units.len() as u32) == to.count && units.iter().all(is_wanted), "P2: {key} got {units:?}");
+        let old = live.iter().flat_map(|live| &live.units);
+        let replacement = self.books.bookings.values().filter(|other| other.original.as_ref() == Some(booking));
+        let old = BTreeSet::from_iter(old.chain(replacement.flat_map(|other| &other.units)));
+        let ruled_before = old.iter().filter(|unit| (unit.0, POOLS[unit.1]) == (ledger, RULED)).count();
+        self.books.bookings.retain(|_, other| other.original.as_ref() != Some(booking));
+        self.books.bookings.entry(booking.clone()).and_modify(|live| live.units.retain(|unit| unit.0 != ledger));
+        self.books.take(key, &units, draft.partition, None)?;
+        let grows = to.pools == [RULED] && units.len() > ruled_before;
+        self.books.bookings.entry(booking.clone()).and_modify(|live| live.units.extend(units));
+        self.sweeps.iter_mut().for_each(|sweep| sweep.let_go(booking, &self.books.bookings[booking]));
+        if grows {
+            self.check_cap(key, ledger, &author, draft)?;
+        }
+        Ok(Some(Path::LegAmended))
+    }
+}
