@@ -5,13 +5,16 @@ python book.py DIR [LEDGER]
 The seat is that ledger's, by default rail's. It may have joined since the genesis.
 """
 
+import hashlib
 import json
+import secrets
 import sys
+import time
 import uuid
 from pathlib import Path
 
-from chimera_client import Client
-from chimera_client.shapes import CheckOption, Leg
+from chimera_client import Client, OfferSigner
+from chimera_client.shapes import CheckOption, Leg, PoolRules
 
 localnet = json.loads(Path(sys.argv[1], "localnet.json").read_bytes())
 genesis = json.loads(Path(localnet["genesis"]).read_bytes())
@@ -30,6 +33,23 @@ for ledger, pool in [(carrier, f"Wien-Graz/{key}"), ("hotel", f"Graz/Double/{key
         )
     legs.append({"ledger": ledger, "pools": [pool], "count": 1})
     options.append({"ledger": ledger, "pools": [pool], "count": 1})
+
+# The hotel sells this room only on its own terms. Its pricing service signs an offer, and the marketplace attaches that.
+with Client(genesis, gateways, localnet["operator_tokens"]["hotel"], charters=charters) as hotel:
+    signer = OfferSigner(hotel.verifier, secrets.token_hex(32))
+    rules: PoolRules = {"offer_keys": [signer.identity]}
+    hotel.send({"op": "set_rules", "key": f"rules-{key}", "ledger": "hotel", "pools": legs[1]["pools"], "rules": rules})
+    legs[1]["offer"] = signer.sign(
+        {
+            "partition": partition,
+            "account": "marketplace",
+            "key": key,
+            "leg": 1,
+            "option": legs[1],
+            "terms": hashlib.sha256(b"EUR 120, with breakfast").hexdigest(),
+            "expires_ms": int(time.time() + 600) * 1000,
+        }
+    )
 
 with Client(genesis, gateways, localnet["token"], charters=charters) as client:
     checked = client.send({"op": "check", "partition": partition, "options": options})
@@ -52,7 +72,7 @@ with Client(genesis, gateways, localnet["token"], charters=charters) as client:
     print("changed:", changed["holds"])
 
     # The carrier moves its own leg to seat 9.
-    with Client(genesis, gateways, localnet["operator_tokens"][carrier]) as operator:
+    with Client(genesis, gateways, localnet["operator_tokens"][carrier], charters=charters) as operator:
         amended = operator.send(
             {
                 "op": "amend",

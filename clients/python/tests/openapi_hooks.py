@@ -18,7 +18,8 @@ BEYOND_THE_SCHEMA = [
     r"approval\.partners\[\d+\]",
     r"units: must be inclusive ranges within",
     r"cursor: must be (`now`|an earlier page)",
-    r"identities\[\d+\]: is a key of small order",
+    r"legs: an offer isn't signed",
+    r"(identities|rules\.offer_keys)\[\d+\]: is a key of small order",
 ]
 WAIT_MS_MAX = 600_000
 TOO_MANY_BYTES = re.compile(r"takes \d to \d+ bytes")

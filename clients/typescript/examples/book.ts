@@ -4,10 +4,10 @@
 //
 // The seat is that ledger's, by default rail's. It may have joined since the genesis.
 
-import { randomUUID } from "node:crypto";
+import { createHash, randomBytes, randomUUID } from "node:crypto";
 import { existsSync, readFileSync } from "node:fs";
 import { dirname, join } from "node:path";
-import { Client, type Leg } from "chimera-client";
+import { Client, type Leg, OfferSigner } from "chimera-client";
 
 const localnet = JSON.parse(readFileSync(`${process.argv[2]}/localnet.json`, "utf8"));
 const genesis = JSON.parse(readFileSync(localnet.genesis, "utf8"));
@@ -23,6 +23,16 @@ for (const [ledger, pool] of Object.entries({ [carrier]: `Wien-Graz/${key}`, hot
   await operator.send({ op: "stock", key, ledger, pool, units: "0-9", partition });
   legs.push({ ledger, pools: [pool], count: 1 });
 }
+
+// The hotel sells this room only on its own terms. Its pricing service signs an offer, and the marketplace attaches that.
+const hotel = new Client({ genesis, charters, gateways, token: localnet.operator_tokens.hotel });
+const signer = new OfferSigner(hotel.verifier, randomBytes(32).toString("hex"));
+const option = { ledger: "hotel", pools: [`Graz/Double/${key}`], count: 1 };
+const rules = { offer_keys: [signer.identity] };
+await hotel.send({ op: "set_rules", key: `rules-${key}`, ledger: "hotel", pools: option.pools, rules });
+const terms = createHash("sha256").update("EUR 120, with breakfast").digest("hex");
+const quote = { partition, account: "marketplace", key, leg: 1, option, terms, expires_ms: Date.now() + 600_000 };
+legs[1] = { ...option, offer: signer.sign(quote) };
 
 const client = new Client({ genesis, charters, gateways, token: localnet.token });
 const options = legs.map(({ ledger, pools = [] }) => ({ ledger, pools, count: 1 }));
@@ -49,7 +59,7 @@ const changed = await client.send({ op: "book", key: change, replaces: key, on_r
 if (changed.status !== "committed") throw new Error(`not changed: ${JSON.stringify(changed)}`);
 
 // The carrier moves its own leg to seat 9.
-const amended = await new Client({ genesis, gateways, token: localnet.operator_tokens[carrier] }).send({
+const amended = await new Client({ genesis, charters, gateways, token: localnet.operator_tokens[carrier] }).send({
   op: "amend",
   key: `reseat-${key}`,
   ledger: carrier,

@@ -18,9 +18,15 @@ export interface Session {
   close(): void;
 }
 
+export interface Signer {
+  identity(): string;
+  sign(quote: string): string;
+}
+
 export const native: {
   Knowledge: new (genesis: string) => Knowledge;
   Session: new (knowledge: Knowledge, settings: string) => Session;
+  Signer: new (knowledge: Knowledge, secret: string) => Signer;
 } = createRequire(import.meta.url)("./chimera.node");
 
 const BY_KIND = new Map<string, new (message: string) => Error>([

@@ -9,8 +9,8 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
 use std::time::Duration;
 
 use chimera_client::{Client, Config, Error, ReadTokens, Verifier};
-use chimera_ops::{Expected, Outcome, Request, Token, VerifyError};
-use chimera_types::{Network, ProofError};
+use chimera_ops::{Expected, Outcome, Quote, Request, Token, VerifyError};
+use chimera_types::{Hash, Network, ProofError, Secret};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
@@ -129,6 +129,30 @@ impl Knowledge {
     pub fn latest(&self, partition: &str) -> Option<String> {
         let _working = working();
         Some(self.read_tokens.latest(self.verifier.network().combination_named(partition)?)?.0)
+    }
+}
+
+/// A supplier's key for offers.
+pub struct Signer {
+    verifier: Arc<Verifier>,
+    secret: Secret,
+}
+
+impl Signer {
+    pub fn new(knowledge: &Knowledge, secret: &str) -> Result<Signer, Failure> {
+        // The parser's own message might quote the secret.
+        let seed: Hash = secret.trim().parse().map_err(|_| failure("config")("a secret is 64 hexadecimal digits"))?;
+        Ok(Signer { verifier: knowledge.verifier.clone(), secret: Secret::from_seed(seed.0) })
+    }
+
+    pub fn identity(&self) -> String {
+        self.secret.identity().to_string()
+    }
+
+    pub fn sign(&self, quote: &str) -> Reply {
+        let _working = working();
+        let quote: Quote = serde_json::from_str(quote).map_err(failure("config"))?;
+        json(&quote.sign(self.verifier.network(), &self.secret).map_err(failure("config"))?)
     }
 }
 

@@ -4,7 +4,7 @@ use foldhash::HashMap;
 
 use crate::amending::{self, Notes};
 use crate::bookings::Fates;
-use crate::json::{Hold, Kind, Request, Units, Wanted};
+use crate::json::{Hold, Kind, Offer, Request, Units, Wanted};
 use crate::keeping;
 use crate::keys::{Write, bookings_by_key};
 use crate::name::Name;
@@ -16,6 +16,12 @@ use crate::stock::{Origins, Pool};
 
 pub fn covers(order: &Request, unit: u16) -> bool {
     order.units.as_ref().is_none_or(|Units(units)| units.contains(unit.into()))
+}
+
+/// The offer, or the lack of one, of each option that may have given a booking this hold.
+pub fn offers_taken<'a>(write: &'a Write, hold: &'a Hold) -> impl Iterator<Item = Option<&'a Offer>> {
+    let options = write.op.legs.get(hold.leg).into_iter().flat_map(|leg| &leg.options);
+    options.filter(|option| option.pools.contains(&hold.pool)).map(|option| option.offer.as_deref())
 }
 
 /// No booking takes a closed unit or breaks a rule, and none is refused for a rule that nobody made.
@@ -41,6 +47,8 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
                 rules.unmet_minimums(hold.pool, &pools()).is_empty()
                     && rules.max_hold_ms.is_none_or(|most| write.op.hold_ms.unwrap_or(0) <= most)
                     && is_past(rules.sell_until_ms) != Some(true)
+                    && !rules.stop_sell
+                    && offers_taken(write, hold).any(|offer| rules.unmet_consent(offer, outcome.time_ms).is_none())
             };
             // A replacement may keep a unit that was closed while its original had it.
             let had = |unit: &u16| {
@@ -55,12 +63,20 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         }
         let bars: &dyn Fn((&Wanted, Name), Rules) -> bool = match outcome.reason() {
             // See `keeping`.
-            "min_pools" | "min_nights" if outcome.leg.is_some_and(|leg| write.op.keep(leg).is_some()) => continue,
+            "min_pools" | "min_nights" | "offer_keys" | "offer_expired"
+                if outcome.leg.is_some_and(|leg| write.op.keep(leg).is_some()) =>
+            {
+                continue;
+            }
             "min_pools" | "min_nights" => {
                 &|(option, pool), rules| rules.unmet_minimums(pool, &option.pools).contains(&outcome.reason())
             }
             "max_hold_ms" => &|_, rules| rules.max_hold_ms.is_some_and(|most| write.op.hold_ms > Some(most)),
             "sell_until_ms" => &|_, rules| rules.sell_until_ms.is_some() && is_past(rules.sell_until_ms) != Some(false),
+            "offer_keys" | "offer_expired" => &|(option, _), rules| {
+                rules.unmet_consent(option.offer.as_deref(), outcome.time_ms) == Some(outcome.reason())
+            },
+            "stop_sell" => &|_, rules| rules.stop_sell,
             "max_per_account" => &|_, rules| rules.max_per_account.is_some(),
             _ => continue,
         };

@@ -260,6 +260,7 @@ impl PartialEq for Leg {
 /// A leg of the replaced booking, or only some of its pools or units.
 #[derive(Debug, PartialEq)]
 pub struct Keep {
+    pub offer: Option<Box<Offer>>,
     pub from: usize,
     pub pools: Box<[Name]>,
     pub units: Option<Units>,
@@ -297,10 +298,21 @@ pub struct Wanted {
     pub units: Option<Units>,
     #[serde(default)]
     pub same_units: bool,
+    pub offer: Option<Box<Offer>>,
+}
+
+/// Its signature is taken on trust, as a certificate's is.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Offer {
+    pub signer: Name,
+    pub terms: Box<str>,
+    pub expires_ms: u64,
+    pub cancel_until_ms: Option<u64>,
 }
 
 #[derive(Debug, Deserialize)]
 struct WrittenLeg {
+    offer: Option<Box<Offer>>,
     #[serde(default)]
     ledger: Name,
     keep: Option<usize>,
@@ -314,11 +326,11 @@ struct WrittenLeg {
 }
 
 impl From<WrittenLeg> for Leg {
-    fn from(WrittenLeg { ledger, keep, any_of, pools, count, units, same_units }: WrittenLeg) -> Self {
+    fn from(WrittenLeg { ledger, keep, any_of, pools, count, units, same_units, offer }: WrittenLeg) -> Self {
         if let Some(from) = keep {
-            return Self { ledger, keep: Some(Box::new(Keep { from, pools, units })), ..Self::default() };
+            return Self { ledger, keep: Some(Box::new(Keep { from, pools, units, offer })), ..Self::default() };
         }
-        let mut options = any_of.unwrap_or_else(|| Box::new([Wanted { pools, count, units, same_units }]));
+        let mut options = any_of.unwrap_or_else(|| Box::new([Wanted { pools, count, units, same_units, offer }]));
         options.iter_mut().for_each(|option| option.same_units |= same_units);
         Self { ledger, options, ..Self::default() }
     }

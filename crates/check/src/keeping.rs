@@ -2,6 +2,7 @@
 
 use foldhash::HashMap;
 
+use crate::control::offers_taken;
 use crate::history::Attempt;
 use crate::json::{Hold, Keep, Kind, Leg, Request, Units, Wanted};
 use crate::keys::{Legs, Write, bookings_by_key};
@@ -73,12 +74,20 @@ pub fn mark_first_sales(writes: &mut [Write]) {
 /// For each pool that a leg was sold with, every deadline for cancelling that it may then have had. Nothing if the history
 /// lacks that sale.
 pub fn deadlines(writes: &[Write], rules: &Rulebook, booking: &Write, leg: usize) -> Option<Vec<Vec<Option<u64>>>> {
+    let earlier = |(write, leg): &(&Write, usize)| Some((&writes[write.kept_from?], write.op.keep(*leg)?.from));
+    let mut keepers = std::iter::successors(Some((booking, leg)), earlier).take(writes.len());
+    if let Some(until_ms) = keepers.find_map(|(write, leg)| write.op.keep(leg)?.offer.as_ref()?.cancel_until_ms) {
+        return Some(vec![vec![Some(until_ms)]]);
+    }
     let (sale, leg) = match booking.op.keep(leg) {
         Some(_) => booking.first_sales.get(leg)?.map(|(sale, leg)| (&writes[sale], leg))?,
         None => (booking, leg),
     };
-    let of =
-        |hold: &Hold| rules.between((hold.ledger, hold.pool), sale.span()).map(|rules| rules.cancel_until_ms).collect();
+    let of = |hold: &Hold| {
+        let offered = offers_taken(sale, hold).map(|offer| offer.and_then(|offer| offer.cancel_until_ms));
+        let possible = || rules.between((hold.ledger, hold.pool), sale.span());
+        offered.flat_map(|offered| possible().map(move |rules| offered.or(rules.cancel_until_ms))).collect()
+    };
     Some(sale.holds().iter().filter(|hold| hold.leg == leg).map(of).collect())
 }
 
@@ -128,7 +137,10 @@ fn check_leg(
     let (pools, is_narrowed) =
         (Vec::from_iter(chosen().map(|hold| hold.pool)), given_up(write, original).any(|own| own == keep.from));
     let is_short = |pool, rules: Rules| {
-        is_narrowed && rules.unmet_minimums(pool, &pools).into_iter().any(|rule| ["", rule].contains(&outcome.reason()))
+        let minimums = rules.unmet_minimums(pool, &pools).into_iter().filter(|_| is_narrowed);
+        let consent = rules.unmet_consent(keep.offer.as_deref(), outcome.time_ms);
+        let mut unmet = minimums.chain(consent.filter(|_| is_narrowed || keep.offer.is_some()));
+        unmet.any(|rule| ["", rule].contains(&outcome.reason()))
     };
     let mut shortages = pools
         .iter()
@@ -145,7 +157,7 @@ fn check_leg(
         _ if outcome.leg != Some(number) => return,
         "unknown_leg" => (Promise::JustifiedRefusals, may_be_gone),
         "not_in_leg" => (Promise::JustifiedRefusals, !fits),
-        "min_pools" | "min_nights" => {
+        "min_pools" | "min_nights" | "offer_keys" | "offer_expired" => {
             (Promise::OperatorControl, shortages.any(|mut possible| possible.any(|is_short| is_short)))
         }
         "retired" => (Promise::JustifiedRefusals, original.op.hold_ms.is_some() && write.op.hold_ms.is_none()),

@@ -26,7 +26,8 @@ fn is_possible(Write { op, chain, given_up_ms, known_ms, .. }: &Write, outcome: 
     let names_a_booking = matches!(op.op, Kind::Confirm | Kind::Revoke | Kind::Amend) || op.replaces.is_some();
     match outcome.reason() {
         "min_pools" | "min_nights" | "max_hold_ms" | "sell_until_ms" | "cancel_until_ms" if is_amendment => false,
-        "account_suspended" | "insufficient_overlap" if is_amendment => false,
+        "account_suspended" | "insufficient_overlap" | "stop_sell" if is_amendment => false,
+        "offer_keys" | "offer_expired" => op.op == Kind::Book && leg.is_some(),
         "marked" => op.op == Kind::Cancel || op.replaces.is_some(),
         "unconfirmed" => is_amendment,
         // Only a deadline and a mark go by the number of the old booking's leg.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
+use crate::json::Offer;
 use crate::name::Name;
 use crate::stays;
 
@@ -18,9 +19,33 @@ pub struct Rules {
     pub max_hold_ms: Option<u64>,
     pub sell_until_ms: Option<u64>,
     pub cancel_until_ms: Option<u64>,
+    pub offer_keys: Option<Keys>,
+    #[serde(default)]
+    pub stop_sell: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(from = "Vec<Name>")]
+pub struct Keys([Option<Name>; 4]);
+
+impl From<Vec<Name>> for Keys {
+    fn from(keys: Vec<Name>) -> Keys {
+        Keys(std::array::from_fn(|at| keys.get(at).copied()))
+    }
 }
 
 impl Rules {
+    /// The reason for which an option with this offer, or with none, is refused.
+    pub fn unmet_consent(self, offer: Option<&Offer>, now_ms: Option<u64>) -> Option<&'static str> {
+        match (self.offer_keys, offer) {
+            (None, None) => None,
+            (Some(Keys(keys)), Some(offer)) if keys.contains(&Some(offer.signer)) => {
+                (Some(offer.expires_ms) <= now_ms).then_some("offer_expired")
+            }
+            _ => Some("offer_keys"),
+        }
+    }
+
     /// The names of the minimums of `pool` that an option with these `pools` falls short of.
     pub fn unmet_minimums(self, pool: Name, pools: &[Name]) -> Vec<&'static str> {
         let few_pools = self.min_pools > Some(pools.len());
@@ -56,6 +81,8 @@ impl GivenRules {
             max_hold_ms: source("max_hold_ms").max_hold_ms,
             sell_until_ms: source("sell_until_ms").sell_until_ms,
             cancel_until_ms: source("cancel_until_ms").cancel_until_ms,
+            offer_keys: source("offer_keys").offer_keys,
+            stop_sell: source("stop_sell").stop_sell,
         }
     }
 }

@@ -10,8 +10,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commands::target::Key;
 use crate::commands::{
-    accounts, amend, available, bookings, charters, control, directory, ending, feed, items, manifest, partners, pools,
-    rebalance, status, stock, validators, verify,
+    accounts, amend, available, bookings, charters, control, directory, ending, feed, items, manifest, offer, partners,
+    pools, rebalance, status, stock, validators, verify,
 };
 use crate::setup::{configure, genesis, keygen, tokens};
 use crate::{archive, demo, localnet, logging, recover, serve, tables};
@@ -83,6 +83,8 @@ enum Command {
     Reopen(control::CloseArgs),
     /// Changes pools' rules of sale
     Rules(control::RulesArgs),
+    /// Signs a supplier's consent to one leg of a booking
+    Offer(offer::Args),
     /// Moves, marks or frees from its deadline a ledger's leg of one booking, or of all on some pools
     Amend(amend::Args),
     /// Ends one booking, or all on some pools, with every leg on every ledger unless they have --on-revoke leg
@@ -188,6 +190,7 @@ impl Cli {
             Command::Close(args) => block_on(control::close(args, true)),
             Command::Reopen(args) => block_on(control::close(args, false)),
             Command::Rules(args) => block_on(control::rules(args)),
+            Command::Offer(args) => block_on(offer::run(args)),
             Command::Amend(args) => block_on(amend::run(args)),
             Command::Revoke(args) => block_on(control::revoke(args)),
             Command::Account(command) => block_on(accounts::account(command)),

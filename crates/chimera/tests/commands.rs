@@ -166,6 +166,31 @@ fn one_command_moves_a_cancelled_trains_passengers() {
 }
 
 #[test]
+fn a_shared_pool_is_pulled_and_sold_only_on_its_suppliers_offer() {
+    let (net, terms) = (Net::up(&[]), "07".repeat(32));
+    let signer = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1.0/a.key");
+    std::fs::copy(signer, net.path("fares.key")).unwrap();
+    std::fs::set_permissions(net.path("fares.key"), std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
+    net.write("suites.csv", "ledger,pool,units,partition,shared\nhotel,suite,0-3,hotel,true");
+    net.run("stock import suites.csv", &[]).ok();
+    net.run(
+        "rules --ledger hotel suite --offer-keys",
+        &[&read_key(&net.path("fares.key")).unwrap().identity().to_string()],
+    )
+    .ok();
+    let offer = "offer hotel:suite --signer fares.key --partition hotel+rail --account marketplace --booking a --leg 1";
+    net.write("offer.json", net.run(offer, &["--terms", &terms, "--expires", "2099-01-01T00:00Z"]).ok().out);
+    let book = |words| net.run(words, &[&format!("rail:{TRAIN}"), "hotel:suite"]);
+    assert!(book("book").exits(3).out.contains("offer keys in leg 1"));
+    book("book --key b --offer 1=offer.json").fails_with("an offer isn't signed for");
+    book("book --key a --offer 1=offer.json").ok();
+    assert!(net.run("bookings --ledger hotel suite", &[]).ok().out.contains(&terms));
+    assert!(!net.run("bookings --ledger rail", &[TRAIN]).ok().out.contains(&terms));
+    net.run("rules --ledger hotel suite --stop-sell --lift offer_keys", &[]).ok();
+    assert!(book("book").exits(3).out.contains("stop sell in leg 1"));
+}
+
+#[test]
 fn bookings_are_held_confirmed_replaced_and_cancelled() {
     let net = Net::up(&[]);
     let nights = ["hotel:Graz/Harborline/Double/2027-07-14", "hotel:Graz/Harborline/Double/2027-07-15"];

@@ -55,6 +55,7 @@ mod process;
 
 pub use archive::Archive;
 pub use config::*;
+pub use http::limited::Limited;
 pub use http::lines;
 pub use http::routes::openapi_document;
 pub use http::tokens::Tokens;

@@ -87,6 +87,7 @@ table! {
     CANDIDATE_RANGES: 1..=32, "separate ranges";
     REASON: 1..=128, "bytes";
     MARK: 0..=32, "bytes";
+    OFFER_KEYS: 1..=4, "keys";
     ACCOUNT_KEYS: 0..=IDENTITIES_MAX, "keys";
     OPERATOR_KEYS: 1..=IDENTITIES_MAX, "keys";
     VALIDATOR_CHANGES: 0..=VALIDATOR_CHANGES_MAX, "changes";

@@ -111,6 +111,11 @@ words! {
         Unconfirmed,
         /// The leg's operator has marked it, so it can't be cancelled or replaced.
         Marked,
+        /// The option has no offer that one of its pools' `offer_keys` has signed, or has one that they don't ask for.
+        OfferKeys,
+        OfferExpired,
+        /// Another rule of a pool.
+        StopSell,
     }
 
     /// Whose decision makes an outcome final.
@@ -178,6 +183,10 @@ parts! {
         /// Its operator's; see `amend`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub mark: Option<String>,
+        /// Those of the offer that it was sold on.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+        pub terms: Option<Hash>,
     }
 
     /// What an `amend` did to a leg, besides any change of its units.
@@ -278,6 +287,9 @@ parts! {
         /// has all that the booking has now.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub released: Vec<Hold>,
+        /// Those of the legs in this change that have a note.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub legs: Vec<LegNote>,
         /// The key of the booking that has replaced it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub replaced_by: Option<String>,
@@ -311,7 +323,7 @@ parts! {
 impl PoolCounts {
     pub fn show_rules(&mut self, rules: PoolRules) {
         self.shared = rules.shared;
-        self.rules = Some(rules).filter(|&rules| PoolRules { shared: false, ..rules } != PoolRules::default());
+        self.rules = Some(rules).filter(|rules| PoolRules { shared: false, ..rules.clone() } != PoolRules::default());
     }
 
     /// Counts the free units as closed if the rules refuse every booking at this time. Returns whether they do.

@@ -5,18 +5,22 @@
 
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
+use chimera_types::{Identity, Rules};
 use serde::de::{Error, MapAccess, Visitor};
 use serde::ser::SerializeMap;
 
+use crate::limits::OFFER_KEYS;
 use crate::sections::{Flagged, Layout};
 
 /// The tagged rules, each under its name in JSON.
 const TAGGED: Layout<PoolRules> = crate::sections! {
     "min_nights" => min_nights,
+    "offer_keys" => offer_keys,
+    "stop_sell" => stop_sell,
 };
 
 /// A booking that breaks one is refused with that rule's name as the reason.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct PoolRules {
@@ -41,11 +45,29 @@ pub struct PoolRules {
     /// A minimum stay: the fewest adjoining nights in an option that has this one, by the dates that end their names.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_nights: Option<u8>,
+    /// An option that has this pool needs an offer that one of these keys has signed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<Vec<String>>))]
+    pub offer_keys: Option<Box<[Identity]>>,
+    /// Bars all sales, whichever units are closed or reopened meanwhile.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stop_sell: bool,
 }
 
 impl PoolRules {
     pub fn bar_all_sales(&self, now_ms: u64) -> bool {
-        self.sell_until_ms.is_some_and(|until_ms| until_ms <= now_ms) || self.max_per_account == Some(0)
+        self.sell_until_ms.is_some_and(|until_ms| until_ms <= now_ms)
+            || self.max_per_account == Some(0)
+            || self.stop_sell
+    }
+
+    pub(crate) fn is_valid(&self) -> bool {
+        self.offer_keys.as_ref().is_none_or(|keys| OFFER_KEYS.allows(keys.len()))
+    }
+
+    pub(crate) fn is_known_to(&self, rules: Rules) -> bool {
+        (self.min_nights.is_none() || rules.counts_adjoining_nights())
+            && ((self.offer_keys.is_none() && !self.stop_sell) || rules.takes_offers())
     }
 }
 
@@ -83,8 +105,8 @@ macro_rules! pool_rules {
                 match self { $(PoolRule::$rule => stringify!($field)),* }
             }
 
-            fn copy(self, PoolRules { $($field),* }: PoolRules, to: &mut PoolRules) {
-                match self { $(PoolRule::$rule => to.$field = $field),* }
+            fn copy(self, from: &PoolRules, to: &mut PoolRules) {
+                match self { $(PoolRule::$rule => to.$field.clone_from(&from.$field)),* }
             }
 
             fn read<'de, A: MapAccess<'de>>(self, from: &mut A, to: &mut PoolRules) -> Result<(), A::Error> {
@@ -105,7 +127,9 @@ pool_rules! {
     SellUntilMs sell_until_ms,
     CancelUntilMs cancel_until_ms,
     MaxPerAccount max_per_account,
-    MinNights min_nights
+    MinNights min_nights,
+    OfferKeys offer_keys,
+    StopSell stop_sell
 }
 
 impl PoolRule {
@@ -119,7 +143,7 @@ impl PoolRule {
 }
 
 /// Some of a pool's rules. One that is named but has no value is to be lifted.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NamedRules {
     names: u32,
     pub values: PoolRules,
@@ -135,13 +159,15 @@ impl NamedRules {
     }
 
     pub fn merged_into(&self, mut rules: PoolRules) -> PoolRules {
-        self.iter().for_each(|rule| rule.copy(self.values, &mut rules));
+        self.iter().for_each(|rule| rule.copy(&self.values, &mut rules));
         rules
     }
 
     /// Whether it names only rules that exist, and has a value for no other.
     pub(crate) fn is_valid(&self) -> bool {
-        self.names >> PoolRule::ALL.len() == 0 && self.merged_into(PoolRules::default()) == self.values
+        self.names >> PoolRule::ALL.len() == 0
+            && self.merged_into(PoolRules::default()) == self.values
+            && self.values.is_valid()
     }
 
     fn iter(&self) -> impl Iterator<Item = PoolRule> {
@@ -152,9 +178,12 @@ impl NamedRules {
 /// Names those that have a value.
 impl From<PoolRules> for NamedRules {
     fn from(values: PoolRules) -> NamedRules {
-        let (unnamed, none) = (NamedRules { names: 0, values }, PoolRules::default());
-        let set = PoolRule::ALL.iter().copied().filter(|&rule| unnamed.naming(rule).merged_into(none) != none);
-        set.fold(unnamed, NamedRules::naming)
+        let is_set = |rule: &&PoolRule| {
+            let mut alone = PoolRules::default();
+            rule.copy(&values, &mut alone);
+            alone != PoolRules::default()
+        };
+        NamedRules { names: PoolRule::ALL.iter().filter(is_set).map(|rule| rule.bit()).sum(), values }
     }
 }
 

@@ -43,9 +43,13 @@ pub(crate) fn other_key(field: &str, key: &str, own: &str) -> Checked {
 pub(crate) const WEAK_KEY: &str = "is a key of small order, for which anybody can sign";
 
 pub(crate) fn strong_keys(identities: &[Identity], limit: Limit) -> Checked {
-    within("identities", identities.len(), limit)?;
+    strong_keys_in("identities", identities, limit)
+}
+
+pub(crate) fn strong_keys_in(field: &str, identities: &[Identity], limit: Limit) -> Checked {
+    within(field, identities.len(), limit)?;
     let weak = identities.iter().position(Identity::is_weak);
-    weak.map_or(Ok(()), |index| Err(OpError::invalid(format_args!("identities[{index}]"), WEAK_KEY)))
+    weak.map_or(Ok(()), |index| Err(OpError::invalid(format_args!("{field}[{index}]"), WEAK_KEY)))
 }
 
 pub(crate) fn page_size(limit: Option<u32>) -> Checked {

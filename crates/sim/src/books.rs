@@ -30,6 +30,8 @@ pub struct Booking {
     pub original: Option<String>,
     /// Those of its units that it has carried over.
     pub kept: Vec<Unit>,
+    /// The ledgers whose legs were sold in the pool that has rules. A leg keeps its deadline wherever it is moved.
+    bound: BTreeSet<LedgerId>,
     /// If its legs are revoked singly: the ledgers that have revoked theirs.
     revoked: Option<BTreeSet<LedgerId>>,
     /// The ledgers that have decided a solo block long after its deadline, and so may have freed their units.
@@ -38,6 +40,13 @@ pub struct Booking {
     resold: Vec<Unit>,
     /// The lowest solo block in which it must have lapsed. A later joint block ends it, even if its time is earlier.
     ends_above: Option<Height>,
+}
+
+impl Booking {
+    /// Whether this unit's leg can have a deadline.
+    pub fn binds(&self, unit: &Unit) -> bool {
+        self.bound.contains(&unit.0)
+    }
 }
 
 /// What a read shows of a booking that holds units.
@@ -115,7 +124,7 @@ impl Books {
 
     /// Whether a booking is one that can have a cancellation deadline.
     fn may_be_bound(&self, key: &str) -> bool {
-        let is_ruled = |booking: &Booking| booking.units.iter().any(|unit| POOLS[unit.1] == RULED);
+        let is_ruled = |booking: &Booking| booking.units.iter().any(|unit| booking.binds(unit));
         self.bookings.get(key).is_some_and(|booking| booking.expires_ms.is_none() && is_ruled(booking))
     }
 
@@ -539,6 +548,11 @@ impl World {
         let expires_ms = book.hold_ms.map(|hold| inherited_ms.min(draft.time_ms + hold));
         ensure!(leaf.verdict.expires_ms == expires_ms, "{key} expires at {:?}", leaf.verdict.expires_ms);
         ensure!(!meets_open_change, "{key} replaced a booking that is part of an open replacement");
+        let old = book.replaces.as_ref().and_then(|old| self.books.bookings.get(old));
+        let is_bound = |unit: &&Unit| {
+            if kept.contains(unit) { old.is_some_and(|old| old.binds(unit)) } else { POOLS[unit.1] == RULED }
+        };
+        let bound = units.iter().filter(is_bound).map(|unit| unit.0).collect();
         let original = book.replaces.clone().filter(|_| expires_ms.is_some());
         if let Some(old) = &book.replaces {
             ensure!(self.books.live(old, &leaf.author).is_some(), "{key} replaced {old}, which held nothing of its");
@@ -562,12 +576,16 @@ impl World {
                 expires_ms,
                 original,
                 kept,
+                bound,
                 revoked: (book.on_revoke == Some(OnRevoke::Leg)).then(BTreeSet::new),
                 lapsed: BTreeSet::new(),
                 resold: Vec::new(),
                 ends_above: None,
             },
         );
+        if book.legs.iter().any(|leg| leg.offer.is_some()) {
+            self.coverage.reach(Path::SoldOnOffer);
+        }
         self.check_caps(book, &leaf.author, draft)?;
         Ok(Some(path))
     }

@@ -4,7 +4,6 @@ use chimera_ops::{Book, Leaf, Leg, OnRevoke, Operation, Reason};
 use chimera_types::{Draft, PartitionId};
 
 use crate::books::Unit;
-use crate::workload::{POOLS, RULED};
 use crate::world::World;
 use crate::{Path, Verdict, ensure};
 
@@ -39,7 +38,7 @@ impl World {
             return Ok(kept);
         };
         // A refusal for a kept leg says nothing of those after it.
-        let is_for_kept = matches!(leaf.verdict.reason, Some(Reason::MinPools | Reason::Retired));
+        let is_for_kept = matches!(leaf.verdict.reason, Some(Reason::MinPools | Reason::OfferKeys | Reason::Retired));
         let last = leaf.verdict.leg.map(usize::from).filter(|&leg| is_for_kept && book.legs[leg].keep.is_some());
         let legs = book.legs.iter().zip(&draft.links).take(last.map_or(usize::MAX, |last| last + 1));
         for (leg, link) in legs.filter(|(leg, _)| leg.keep.is_some()) {
@@ -93,7 +92,7 @@ impl World {
             Reason::UnknownLeg | Reason::NotInLeg => expected == Err(reason),
             Reason::CancelUntilMs => old
                 .zip(expected.as_ref().ok())
-                .is_some_and(|(old, kept)| old.units.iter().any(|unit| POOLS[unit.1] == RULED && !kept.contains(unit))),
+                .is_some_and(|(old, kept)| old.units.iter().any(|unit| old.binds(unit) && !kept.contains(unit))),
             _ => true,
         };
         ensure!(is_fair, "{} was refused as {reason:?}, and would have kept {expected:?} of {old:?}", book.key);

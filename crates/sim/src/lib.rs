@@ -24,6 +24,7 @@ mod keeping;
 mod leaving;
 mod lookouts;
 mod meddling;
+mod offering;
 mod opening;
 mod overlap;
 mod privacy;

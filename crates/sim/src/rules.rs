@@ -141,6 +141,10 @@ impl Rules {
         self.latest(ledger).admits(author, signer)
     }
 
+    pub fn demands_offers(&self, ledger: LedgerId) -> bool {
+        self.latest(ledger).sale.offer_keys.is_some()
+    }
+
     pub fn retired_ms(&self, ledger: LedgerId, pool: usize) -> Option<u64> {
         self.latest(ledger).retired_ms.get(&pool).copied()
     }
@@ -205,7 +209,7 @@ impl Rules {
                 Path::PoolRulesSet
             }
             Operation::SetRules(set) => {
-                next.sale = set.rules.values;
+                next.sale = set.rules.values.clone();
                 Path::PoolRulesSet
             }
             Operation::SetValidators(change) => {
@@ -395,12 +399,18 @@ impl World {
             let is_ruled =
                 book.legs.iter().any(|leg| leg.ledger == self.network.ledger(ledger).name && leg.pools == [RULED]);
             let is_narrowed = deed.kept.narrowed.iter().any(|unit| (unit.0, POOLS[unit.1]) == (ledger, RULED));
+            let is_offered =
+                book.legs.iter().any(|leg| leg.ledger == self.network.ledger(ledger).name && leg.offer.is_some());
+            let lacks_consent = is_offered != rules.sale.offer_keys.is_some();
             let bars_sale = rules.sale.sell_until_ms.is_some()
+                || rules.sale.stop_sell
                 || rules.sale.max_hold_ms.is_some_and(|most| book.hold_ms > Some(most));
-            (is_ruled && bars_sale) || ((is_ruled || is_narrowed) && rules.sale.min_pools.is_some())
+            (is_ruled && bars_sale) || ((is_ruled || is_narrowed) && (rules.sale.min_pools.is_some() || lacks_consent))
         };
         let (justified, path) = match verdict.reason {
-            Some(Reason::MinPools | Reason::MaxHoldMs | Reason::SellUntilMs) if !deed.repeat => {
+            Some(Reason::MinPools | Reason::MaxHoldMs | Reason::SellUntilMs | Reason::OfferKeys | Reason::StopSell)
+                if !deed.repeat =>
+            {
                 (may_rule(&breaks), Path::RefusedByRule)
             }
             _ if deed.repeat => return Ok(None),

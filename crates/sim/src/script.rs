@@ -306,8 +306,11 @@ impl World {
         self.await_witnesses(home, ledger)?;
         let free = |name: &&str| {
             let pool = self.gateway(home).read_pool(View::Decided, ledger, name);
-            let PoolRules { min_pools, max_per_account, sell_until_ms, .. } = pool.rules;
-            !pool.free.is_empty() && (min_pools, max_per_account, sell_until_ms) == (None, None, None)
+            let PoolRules { min_pools, max_per_account, sell_until_ms, ref offer_keys, stop_sell, .. } = pool.rules;
+            !pool.free.is_empty()
+                && (min_pools, max_per_account, sell_until_ms) == (None, None, None)
+                && offer_keys.is_none()
+                && !stop_sell
         };
         let Some(pool) = POOLS.into_iter().find(free) else { return Ok(()) };
         let units = self.gateway(home).read_pool(View::Decided, ledger, pool).free;

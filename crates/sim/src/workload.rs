@@ -127,6 +127,9 @@ impl World {
             self.vary_legs(book, partition);
         }
         let author = if self.dice.percent(95) { owner } else { anyone };
+        if let Operation::Book(book) = &mut operation {
+            self.attach_offers(book, partition, &author);
+        }
         let order = self.order(operation);
         (order.author, order.is_impatient) = (author, draw.is_multiple_of(8));
     }
@@ -196,6 +199,8 @@ impl World {
                     shared: self.dice.percent(70),
                     max_per_account: self.dice.pick(&[None, Some(1), Some(3), Some(6)]),
                     sell_until_ms: self.dice.percent(10).then_some(1),
+                    offer_keys: self.dice.percent(30).then(|| [crate::offering::signer().identity()].into()),
+                    stop_sell: self.dice.percent(5),
                     min_nights: None,
                 };
                 Operation::SetRules(SetRules { key, ledger, pools, rules: rules.into(), merge: false, create: false })

@@ -99,6 +99,11 @@ impl Rules {
         self >= Rules::V4
     }
 
+    /// Whether bookings can have offers, and pools the rules `offer_keys` and `stop_sell`. Before, such a batch was invalid.
+    pub fn takes_offers(self) -> bool {
+        self >= Rules::V4
+    }
+
     /// Whether an order to revoke looks only at the bookings of its pools. Before, it read two chunks of records in a block.
     pub fn revokes_by_index(self) -> bool {
         self >= Rules::V4

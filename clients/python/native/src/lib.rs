@@ -71,6 +71,25 @@ impl Knowledge {
     }
 }
 
+#[pyclass(frozen)]
+struct Signer(chimera_binding::Signer);
+
+#[pymethods]
+impl Signer {
+    #[new]
+    fn new(knowledge: &Knowledge, secret: &str) -> PyResult<Signer> {
+        chimera_binding::Signer::new(&knowledge.0, secret).map(Signer).map_err(raise)
+    }
+
+    fn identity(&self) -> String {
+        self.0.identity()
+    }
+
+    fn sign(&self, py: Python, quote: &str) -> PyResult<String> {
+        py.detach(|| self.0.sign(quote)).map_err(raise)
+    }
+}
+
 /// Replies, each with the number of its call.
 #[pyclass(frozen)]
 struct Inbox {
@@ -151,5 +170,5 @@ impl Session {
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Inbox, Knowledge, NativeError, Session, pause, resume};
+    use super::{Inbox, Knowledge, NativeError, Session, Signer, pause, resume};
 }

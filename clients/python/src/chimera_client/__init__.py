@@ -2,6 +2,7 @@
 
 from .client import AsyncClient, Client
 from .errors import ChimeraError, UnknownSetError, UnreachableError, VerifyError
+from .offers import OfferSigner, Quote
 from .shapes import Operation, Outcome
 from .verifier import ReadTokens, Verifier
 
@@ -9,8 +10,10 @@ __all__ = [
     "AsyncClient",
     "ChimeraError",
     "Client",
+    "OfferSigner",
     "Operation",
     "Outcome",
+    "Quote",
     "ReadTokens",
     "UnknownSetError",
     "UnreachableError",

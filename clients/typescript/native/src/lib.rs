@@ -58,6 +58,29 @@ impl Knowledge {
 }
 
 #[napi]
+pub struct Signer {
+    inner: chimera_binding::Signer,
+}
+
+#[napi]
+impl Signer {
+    #[napi(constructor, catch_unwind)]
+    pub fn new(knowledge: &Knowledge, secret: String) -> Result<Signer> {
+        Ok(Signer { inner: chimera_binding::Signer::new(&knowledge.inner, &secret).map_err(throw)? })
+    }
+
+    #[napi]
+    pub fn identity(&self) -> String {
+        self.inner.identity()
+    }
+
+    #[napi(catch_unwind)]
+    pub fn sign(&self, quote: String) -> Result<String> {
+        self.inner.sign(&quote).map_err(throw)
+    }
+}
+
+#[napi]
 pub struct Session {
     inner: Option<chimera_binding::Session>,
 }

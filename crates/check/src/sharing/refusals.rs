@@ -125,6 +125,8 @@ impl Uses<'_> {
     ) -> Option<Offer<'w>> {
         let allows = |name, rules: Rules| {
             rules.unmet_minimums(name, &wanted.pools).is_empty()
+                && !rules.stop_sell
+                && rules.unmet_consent(wanted.offer.as_deref(), outcome.time_ms).is_none()
                 && rules.max_hold_ms.is_none_or(|most| write.op.hold_ms.unwrap_or(0) <= most)
                 && rules.sell_until_ms.is_none_or(|until_ms| outcome.time_ms.is_some_and(|now_ms| now_ms < until_ms))
         };

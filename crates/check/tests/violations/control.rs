@@ -152,3 +152,21 @@ fn a_move_keeps_its_conditions() {
     passes(&[strict(2, &[0, 1])]);
     breaks(Promise::Moves, &[strict(5, &[0, 1, 2, 3])]);
 }
+
+#[test]
+fn a_pool_with_offer_keys_is_sold_only_on_a_current_offer_of_one() {
+    let rule = |rules| order("set_rules", 2, json!({ "rules": rules }));
+    let offered = |signer, expires_ms| {
+        let mut line = with(book("a", 3, &[0], &[0]), json!({"outcome": {"time_ms": 300}}));
+        line["op"]["legs"][0]["offer"] = json!({"signer": signer, "terms": "t", "expires_ms": expires_ms});
+        line
+    };
+    let (keys, bare) = (rule(json!({"offer_keys": ["k"]})), book("a", 3, &[0], &[0]));
+    let barred = |line, reason| with(refused(line, reason), json!({"outcome": {"leg": 0}}));
+    passes(&[keys.clone(), offered("k", 301)]);
+    passes(&[keys.clone(), barred(bare.clone(), "offer_keys")]);
+    for wrong in [bare.clone(), offered("other", 301), offered("k", 300), barred(offered("k", 301), "offer_expired")] {
+        breaks(Promise::OperatorControl, &[keys.clone(), wrong]);
+    }
+    breaks(Promise::OperatorControl, &[rule(json!({"stop_sell": true})), bare]);
+}

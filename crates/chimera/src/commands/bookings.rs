@@ -35,6 +35,9 @@ pub struct BookArgs {
     /// 32 bytes in hexadecimal to bind into the certificate, such as the hash of a quoted price
     #[arg(long, value_name = "HEX")]
     terms: Option<Hash>,
+    /// A leg's number, from 0, and the file with its supplier's offer
+    #[arg(long = "offer", value_name = "NUMBER=FILE")]
+    offers: Vec<String>,
     /// Whether a supplier's revocation ends the whole booking, or only the legs that it covers [default: bundle]
     #[arg(long, value_name = "bundle|leg", value_parser = |word: &str| serde_json::from_value::<OnRevoke>(word.into()))]
     on_revoke: Option<OnRevoke>,
@@ -92,9 +95,27 @@ pub fn merge(legs: impl IntoIterator<Item = Leg>, same_units: bool) -> Vec<Leg> 
 }
 
 pub async fn book(args: BookArgs) -> Result<ExitCode> {
-    let BookArgs { legs, traveler, hold_ms, replaces, terms, on_revoke, same_units, give_up, key, accept, target } =
-        args;
-    let merged = merge(legs, same_units);
+    let BookArgs {
+        legs,
+        traveler,
+        hold_ms,
+        replaces,
+        terms,
+        offers,
+        on_revoke,
+        same_units,
+        give_up,
+        key,
+        accept,
+        target,
+    } = args;
+    let mut merged = merge(legs, same_units);
+    for given in &offers {
+        let (number, file) = given.split_once('=').context("write --offer NUMBER=FILE")?;
+        let leg = number.parse().ok().and_then(|number: usize| merged.get_mut(number));
+        leg.with_context(|| format!("there is no leg {number}; they count from 0"))?.offer =
+            Some(files::read_json(file.as_ref())?);
+    }
     let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms, on_revoke, give_up };
     let connection = key.connect(&target).await?.accepting(accept);
     key.announce(&book.key);

@@ -14,7 +14,7 @@ use chimera_ops::{
     Close, ListBookings, NamedRules, Operation, Outcome, PoolRule, PoolRules, Retire, Revoke, Run, Search, SetRules,
     Status, UnitList, Units, nfc,
 };
-use chimera_types::Hash;
+use chimera_types::{Hash, Identity};
 use clap::builder::NonEmptyStringValueParser;
 use serde_json::json;
 
@@ -259,6 +259,12 @@ pub struct RulesArgs {
     /// Until when the bookings made from now on can be cancelled or replaced
     #[arg(long, group = "rules", value_name = "TIME", value_parser = parse_time_ms)]
     cancel_until: Option<u64>,
+    /// Sells only on offers that one of these public keys has signed
+    #[arg(long, group = "rules", value_name = "IDENTITIES", value_delimiter = ',')]
+    offer_keys: Option<Vec<Identity>>,
+    /// Bars all sales, until --lift stop_sell. It leaves closed units as they are
+    #[arg(long, group = "rules")]
+    stop_sell: bool,
     /// Lifts these rules, such as shared,max_per_account
     #[arg(long, group = "rules", value_name = "RULES", value_delimiter = ',', value_parser = parse_rule)]
     lift: Vec<PoolRule>,
@@ -266,13 +272,13 @@ pub struct RulesArgs {
     #[arg(long)]
     replace: bool,
     /// Lifts every rule
-    #[arg(long, group = "rules", conflicts_with_all = ["shared", "max_per_account", "min_nights", "min_pools", "max_hold_ms", "sell_until", "cancel_until"])]
+    #[arg(long, group = "rules", conflicts_with_all = ["shared", "max_per_account", "min_nights", "min_pools", "max_hold_ms", "sell_until", "cancel_until", "offer_keys", "stop_sell"])]
     none: bool,
     #[command(flatten)]
     selection: Selection,
 }
 
-fn parse_time_ms(text: &str) -> Result<u64> {
+pub(super) fn parse_time_ms(text: &str) -> Result<u64> {
     text.parse::<jiff::Timestamp>()?.as_millisecond().try_into().context("the time is before 1970")
 }
 
@@ -290,6 +296,8 @@ pub async fn rules(args: RulesArgs) -> Result<ExitCode> {
         max_hold_ms,
         sell_until: sell_until_ms,
         cancel_until: cancel_until_ms,
+        offer_keys,
+        stop_sell,
         lift,
         replace,
         none,
@@ -303,13 +311,16 @@ pub async fn rules(args: RulesArgs) -> Result<ExitCode> {
         cancel_until_ms,
         max_per_account,
         min_nights,
+        offer_keys: offer_keys.map(Into::into),
+        stop_sell,
     });
     if let Some(rule) = lift.iter().find(|&&rule| given.has(rule)) {
         bail!("{} is both set and lifted", rule.name());
     }
     let (rules, merge) = (lift.into_iter().fold(given, NamedRules::naming), !(replace || none));
-    let operation =
-        |key, ledger, pools| Operation::SetRules(SetRules { key, ledger, pools, rules, merge, create: false });
+    let operation = |key, ledger, pools| {
+        Operation::SetRules(SetRules { key, ledger, pools, rules: rules.clone(), merge, create: false })
+    };
     selection.resolve(false).await?.apply("Set the rules of", operation).await
 }
 

@@ -15,6 +15,7 @@ pub mod feed;
 pub mod items;
 mod known_sets;
 pub mod manifest;
+pub mod offer;
 pub mod output;
 mod partitions;
 pub mod partners;

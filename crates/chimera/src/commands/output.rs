@@ -153,9 +153,10 @@ pub fn hold_line(Hold { ledger, pool, units, .. }: &Hold) -> String {
     format!("  {ledger}: {}", pool_and_units(pool, &units.iter().copied().collect()))
 }
 
-pub fn note_line(LegNote { leg, mark }: &LegNote) -> String {
+pub fn note_line(LegNote { leg, mark, terms }: &LegNote) -> String {
     let mark = mark.iter().map(|mark| format!("marked {}", printable(mark)));
-    format!("  leg {leg}: {}", Vec::from_iter(mark).join(", "))
+    let terms = terms.iter().map(|terms| format!("offered on the terms {terms}"));
+    format!("  leg {leg}: {}", Vec::from_iter(mark.chain(terms)).join(", "))
 }
 
 /// Prints rows under headings, in aligned columns.

@@ -53,7 +53,7 @@ pub async fn pool(PoolArgs { pool, ledger, partition, accept, target }: PoolArgs
         false if reads.is_empty() => {}
         false => print_table(["PARTITION", "FREE", "BOOKED", "PENDING", "CLOSED"], reads.iter().map(row)),
     }
-    if let Some(rules) = reads.iter().find_map(|read| read.rules).filter(|_| !target.json) {
+    if let Some(rules) = reads.iter().find_map(|read| read.rules.clone()).filter(|_| !target.json) {
         println!("Rules: {}", serde_json::to_string(&rules)?);
     }
     let mut tallies = reads.iter().flat_map(|read| [&read.free, &read.booked, &read.pending, &read.closed]);

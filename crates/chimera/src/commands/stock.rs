@@ -285,7 +285,7 @@ impl Import<'_> {
         let (ledger, mut operations) = (&self.connection.network.ledger(ledger).name, Vec::new());
         for (rules, pools) in alike.into_values() {
             for pools in pools.chunks(POOLS_PER_CHUNK_MAX).map(<[_]>::to_vec) {
-                let (key, ledger) = (random_key()?, ledger.clone());
+                let (key, ledger, rules) = (random_key()?, ledger.clone(), rules.clone());
                 operations.push(Operation::SetRules(SetRules { key, ledger, pools, rules, merge: true, create: true }));
             }
         }

@@ -89,8 +89,16 @@ impl RuleCells {
         let [shared, min_pools, min_nights, max_per_account, max_hold_ms, sell_until_ms, cancel_until_ms] = self.values;
         let [min_pools, min_nights] = [min_pools, min_nights].map(|least| least.map(|least| least as u8));
         let (shared, max_per_account) = (shared == Some(1), max_per_account.map(|most| most as u32));
-        let rules =
-            PoolRules { shared, min_pools, max_hold_ms, sell_until_ms, cancel_until_ms, max_per_account, min_nights };
+        let rules = PoolRules {
+            shared,
+            min_pools,
+            max_hold_ms,
+            sell_until_ms,
+            cancel_until_ms,
+            max_per_account,
+            min_nights,
+            ..PoolRules::default()
+        };
         let columns = COLUMNS.into_iter().zip(self.has_column).filter(|&(_, is_there)| is_there);
         columns.map(|(name, _)| PoolRule::named(name).expect("it is a rule's")).fold(rules.into(), NamedRules::naming)
     }

@@ -17,7 +17,7 @@
  *   proof: {header: {draft: {height: number}}, quorums: {signature: string}[]}}} Certificate
  * @typedef {{ledger: string, pool: string, units: number[]}} Hold
  * @typedef {{state: string, holds: Hold[], expires_ms?: number, on_revoke?: string,
- *   legs?: {leg: number, mark?: string}[]}} BookingState
+ *   legs?: {leg: number, mark?: string, terms?: string}[]}} BookingState
  * @typedef {{account: string, booking: string, state: string, holds: Hold[], released?: Hold[],
  *   revoked_by?: string, reason?: string, replaced_by?: string,
  *   amended?: {ledger: string, leg: number, mark?: string}}} Change

@@ -146,7 +146,10 @@ export class Bookings {
     cancel.disabled = Boolean(this.#cancelOf(partition, key).isOpen);
     cancel.onclick = () => this.#cancel(partition, key);
     const notes = on_revoke === "leg" && state === "booked" ? [element("p", "muted", REVOKED_BY_LEG)] : [];
-    for (const { leg, mark } of legs) if (mark) notes.push(element("p", "muted", `Leg ${leg} is marked “${mark}”.`));
+    for (const { leg, mark, terms } of legs) {
+      if (mark) notes.push(element("p", "muted", `Leg ${leg} is marked “${mark}”.`));
+      if (terms) notes.push(element("p", "muted", `Leg ${leg} was offered on the terms ${terms.slice(0, 16)}…`));
+    }
     return [heading, holdsTable(holds), ...notes, element("p", "", cancel)];
   }
 

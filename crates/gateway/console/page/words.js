@@ -35,6 +35,8 @@ const REASONS = new Map([
   ["min_pools", "that pool is sold only as part of a longer stay or journey"],
   ["min_nights", "that night is sold only as part of a longer stay"],
   ["sell_until_ms", "its sales have ended"],
+  ["stop_sell", "its supplier has stopped sales"],
+  ["offer_keys", "it is sold only on an offer that its supplier has signed"],
   ["max_per_account", "that is more of it than one account may hold"],
   ["account_suspended", "a ledger has suspended this account"],
   ["account_limit", "this account has reached a ledger's cap"],

@@ -186,6 +186,14 @@ impl<'a> Intake<'a> {
         if !command.body.is_valid(network, partition, operator) {
             return Err(OpError::invalid("op", "is beyond what a ledger accepts in one operation"));
         }
+        // One false offer would make its whole batch invalid.
+        let account = authority.account.as_deref().unwrap_or_default();
+        if !network.scheme().all_signed(&Vec::from_iter(command.offer_claims((network, partition), account))) {
+            return Err(OpError::invalid(
+                "legs",
+                "an offer isn't signed for this account, key, leg, option and hold_ms",
+            ));
+        }
 
         let mut permit = gate?.enter(self.client, command.body.work(), json.len() as u64);
         permit.key = op.key().map(|key| self.api.pending_keys.insert(operator, key));

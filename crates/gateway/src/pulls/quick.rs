@@ -32,7 +32,8 @@ impl PullTask {
     pub(super) fn glance(&mut self, ledger: LedgerId, context: &Context) {
         let (app, home) = (context.replica.app(), self.home);
         let listings = app.listings(self.bundle(), home);
-        if !context.view().refuses_account() && listings.values().all(|pool| !pool.may_bar) {
+        let may_pull = self.write.operator.is_some() || !context.view().refuses_account();
+        if may_pull && listings.values().all(|pool| !pool.may_bar) {
             let pullable = app.sight(self.bundle(), ledger, context.wall_ms).pullable;
             self.round.pullable.insert(context.partition, pullable);
         }
@@ -40,15 +41,15 @@ impl PullTask {
 
     /// At home: pulls if the base chains have all that the booking lacks, and otherwise looks everywhere.
     pub(super) fn pull_from_bases(&mut self, peers: Peers, context: &Context) {
-        let (app, account) = (context.replica.app(), context.shared.authority.account.as_deref().unwrap_or_default());
+        let (app, account) = (context.replica.app(), &self.write.account(context));
         let (own, pullable) = (app.own_supply(account, self.bundle()), std::mem::take(&mut self.round.pullable));
         let planned = plan(self.bundle(), (&own, &Headrooms::default()), &Vec::from_iter(pullable), 0);
         let is_plain = !app.names_capped_pool(self.bundle())
-            && !app.is_foregone(account, &self.write.command.key)
+            && !self.is_foregone(context)
             && !app.is_hopeless(account, self.bundle(), &Holdings::new())
             && app.limiting_caps(account, self.bundle(), &Holdings::new()).is_empty();
         match planned.ok().filter(|plan| is_plain && !plan.is_empty()) {
-            Some(plan) if is_opening(context) => self.open_with(plan, peers, context),
+            Some(plan) if self.write.operator.is_none() && is_opening(context) => self.open_with(plan, peers, context),
             Some(plan) if context.replica.is_joint() => {
                 self.doubt(Reason::Busy, plan.keys().map(|&(source, _)| source));
                 self.pull(plan)

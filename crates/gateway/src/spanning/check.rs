@@ -173,7 +173,8 @@ impl Findings {
         let reasons = [
             bar,
             (!digests(bundle).all(is_on_sale)).then_some(Reason::UnknownPool),
-            broken_rule,
+            // An offer is asked for only once the option is known to be available.
+            broken_rule.filter(|&rule| rule != Reason::OfferKeys),
             (free < want.count()).then_some(lack),
             passes_limit.then_some(Reason::AccountLimit),
             digests(bundle).any(passes_cap).then_some(Reason::MaxPerAccount),

@@ -8,6 +8,7 @@ use chimera_types::{Admission, BLOCK_WORK_MAX, Entry, LedgerId, Network, Partiti
 
 use crate::channels::peer_sets::{PeerHandover, after};
 use crate::inventory::Inventory;
+use crate::inventory::signatures::offer_claims;
 use crate::local::opened::Opened;
 use crate::policy::claims::PULL_LIFE_MS;
 use crate::pools::change::UNKNOWN_POOL;
@@ -118,7 +119,7 @@ impl Inventory {
         Ok(opened.work())
     }
 
-    /// Spares checking the signature of a batch that this very process has just signed.
+    /// Spares checking the signature of a batch that this very process has just signed, and whose offers it has checked.
     pub fn note_own_batch(&mut self, bytes: &[u8]) {
         if let Some(batch) = Batch::open(&self.network, self.partition, bytes) {
             self.signatures.remember(batch.claim());
@@ -138,7 +139,9 @@ impl Inventory {
             }
         }
         let work = batch.decode(&self.network, self.partition, &mut self.commands);
-        let work = work.filter(|_| self.signatures.check(self.network.scheme(), batch)).ok_or(Rejection::Invalid)?;
+        let offers = offer_claims((&self.network, self.partition), batch, &self.commands);
+        let work =
+            work.filter(|_| self.signatures.check(self.network.scheme(), batch, offers)).ok_or(Rejection::Invalid)?;
         let own_business = head.author.operator().and(batch.owner);
         if let Some(ledger) = own_business {
             if self.names_weak_key() {

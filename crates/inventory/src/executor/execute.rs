@@ -11,6 +11,7 @@ use chimera_types::{
 
 use crate::extracts::history::Making;
 use crate::inventory::place::{Part, Place};
+use crate::inventory::signatures::{Claim, are_signed, offer_claims};
 use crate::inventory::{Executed, Inventory};
 use crate::joint::{Market, Permissions};
 use crate::local::import::{Checks, Unchecked};
@@ -53,6 +54,8 @@ struct Run<'a> {
     is_new: bool,
     served: Vec<Served>,
     unchecked: Vec<Unchecked>,
+    /// The offers that are yet to be checked, unless the block is trusted.
+    offers: Option<Vec<Claim>>,
 }
 
 fn spend(spent: &mut u64, work: u64) -> Result<(), String> {
@@ -103,6 +106,7 @@ impl Inventory {
         let signed = self.signatures.check_block(self.network.scheme(), rules, checked, hashes);
         let result = signed.map_err(Failure::from).and_then(|()| {
             let mut run = self.begin(draft, rules, entries)?;
+            run.offers = (checks == Checks::All).then(Vec::new);
             self.read_ahead(&opened);
             let mut batches = Vec::with_capacity(entries.len());
             for (entry, &hash) in opened.into_iter().zip(hashes) {
@@ -113,6 +117,9 @@ impl Inventory {
                 run.served.extend(author.iter().map(|author| Served { author: author.party(), work, may_be_replay }));
                 let placed = run.leaves.end_entry(hash, work);
                 batches.extend(author.map(|author| (author, placed)));
+            }
+            if run.offers.as_ref().is_some_and(|offers| !are_signed(self.network.scheme(), offers)) {
+                return Err("an offer has a bad signature".into());
             }
             if run.place.trades && !self.market(draft).has_lapsed_holds() {
                 self.market(draft).carry_out_orders();
@@ -219,6 +226,7 @@ impl Inventory {
             is_new: false,
             served: Vec::new(),
             unchecked: Vec::new(),
+            offers: None,
         })
     }
 
@@ -355,6 +363,12 @@ impl Inventory {
         spend(&mut run.work, work)?;
         if self.commands.is_empty() || !self.is_authorized(batch) {
             return Ok(());
+        }
+        if let Some(all) = &mut run.offers {
+            let mut own = offer_claims((&self.network, self.partition), batch, &self.commands).peekable();
+            if own.peek().is_some() && !self.signatures.has_checked(batch) {
+                all.extend(own);
+            }
         }
         if run.rules.dates_batches() && self.note_batch(batch, &run.entry, run.draft.time_ms) {
             run.is_new = true;

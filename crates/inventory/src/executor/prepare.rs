@@ -11,11 +11,14 @@ use crate::local::opened::Opened;
 const READS_WORTH_OVERLAPPING: usize = 2;
 
 impl Inventory {
-    /// Replaces the digests of bookings' pools with their numbers, where their ledgers have decided those.
+    /// Replaces the digests of bookings' pools with their numbers, where their ledgers have decided those. Offers sign digests.
     pub fn shorten<'a>(&self, commands: impl IntoIterator<Item = &'a mut Command>) {
         let mut sought = Vec::new();
         for command in commands {
             let Body::Book(bundle) = &mut command.body else { continue };
+            if !bundle.offers.is_empty() {
+                continue;
+            }
             for (ledger, references) in bundle.options_mut() {
                 let Some(side) = self.side(ledger) else { continue };
                 let (pools, decided) = (&side.state.pools, side.decided().pools.count);

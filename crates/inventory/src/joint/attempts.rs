@@ -63,6 +63,7 @@ impl Market<'_> {
         answer.holds.clear();
         answer.others.clear();
         answer.trailer.cancel_until.clear();
+        answer.trailer.labels.clear();
         let refusal = match attempt(self, &headrooms, answer) {
             Err((Reason::SoldOut | Reason::UnitUnavailable, _)) => first,
             Err(second @ (Reason::MaxPerAccount, Some(_))) => {
@@ -84,9 +85,11 @@ impl Market<'_> {
 
     /// Whether a leg for which no option is on sale has one that may be, once the base chain has told of its pools.
     fn may_be_untold(&self, (reason, leg): Refusal, bundle: &Bundle, numbers: &[u32]) -> bool {
-        use Reason::{MaxHoldMs, MinNights, MinPools, SellUntilMs, UnknownPool};
-        matches!(reason, UnknownPool | SellUntilMs | MinPools | MinNights | MaxHoldMs)
-            && offers(bundle, numbers).any(|offer| Some(offer.choice.leg) == leg && self.lacks_pool(offer))
+        use Reason::{MaxHoldMs, MinNights, MinPools, OfferExpired, OfferKeys, SellUntilMs, StopSell, UnknownPool};
+        matches!(
+            reason,
+            UnknownPool | SellUntilMs | MinPools | MinNights | MaxHoldMs | OfferKeys | OfferExpired | StopSell
+        ) && offers(bundle, numbers).any(|offer| Some(offer.choice.leg) == leg && self.lacks_pool(offer))
     }
 
     /// Only its base chain knows whether such a pool is shared.

@@ -28,8 +28,9 @@ impl Market<'_> {
 
         let (mut part, mut pools) =
             (Bundle { hold_ms: bundle.hold_ms, amended_leg: bundle.amended_leg, ..Bundle::default() }, Vec::new());
-        for offer in offers(bundle, numbers) {
+        for (position, offer) in offers(bundle, numbers).enumerate() {
             if let Ok(leg) = tried.binary_search(&offer.choice.leg) {
+                part.offers.extend(bundle.offer_at(position).map(|signed| (part.choices.len() as u8, signed.clone())));
                 part.choices.push(Choice { leg: leg as u8, ..offer.choice.clone() });
                 pools.extend(offer.numbers);
             }

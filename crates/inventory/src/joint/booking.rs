@@ -232,6 +232,7 @@ impl Market<'_> {
             let reason = if self.may_be_for_overdue_holds(reason) { Reason::Busy } else { reason };
             answer.verdict = Verdict { leg, ..Verdict::refused(reason) };
             answer.trailer.cancel_until.clear();
+            answer.trailer.labels.clear();
             answer.holds.clear();
             answer.others.clear();
             answer.others.extend(offers(bundle, numbers).flat_map(|offer| named(offer.choice.ledger, offer.numbers)));

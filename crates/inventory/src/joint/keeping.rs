@@ -22,8 +22,13 @@ impl Market<'_> {
                 holds.iter().map(|held| option_work(1, held.units.len()) as u64).sum::<u64>();
             self.await_orders_on(ledger, holds.iter().map(|held| held.pool.0 as u32))
                 .map_err(|reason| (reason, None))?;
-            if kept.narrowed >> leg & 1 == 1
-                && let Some(reason) = self.sides[self.slot(ledger)].state.unmet_minimum(holds)
+            let (side, is_narrowed) = (&self.sides[self.slot(ledger)].state, kept.narrowed >> leg & 1 == 1);
+            if is_narrowed && let Some(reason) = side.unmet_minimum(holds) {
+                return Err((reason, Some(leg)));
+            }
+            let (pools, offer) = (holds.iter().map(|held| held.pool.0 as u32), bundle.offer_for_kept(leg));
+            if (is_narrowed || offer.is_some())
+                && let Some(reason) = side.unmet_consent(pools, offer, self.book.summary.time_ms)
             {
                 return Err((reason, Some(leg)));
             }
@@ -54,7 +59,12 @@ impl Market<'_> {
         trailer.cancel_until.iter_mut().for_each(|(leg, _)| *leg = bundle.leg_number(*leg));
         trailer.cancel_until.extend(kept.cancel_until);
         trailer.cancel_until.sort_unstable();
+        trailer.labels.iter_mut().for_each(|label| label.leg = bundle.leg_number(label.leg));
         trailer.labels.extend(kept.labels);
+        trailer.labels.sort_by_key(|label| label.leg);
+        for keep in &bundle.kept {
+            bundle.offer_for_kept(keep.leg).into_iter().for_each(|offer| trailer.bind((keep.ledger, keep.leg), offer));
+        }
     }
 
     /// A refused booking's key lasts as long as the pools that it names, and so as those that it would have kept.

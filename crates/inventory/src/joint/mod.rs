@@ -18,6 +18,7 @@ pub mod restoring;
 pub mod revoking;
 pub mod rivalry;
 pub mod search;
+pub mod signed_terms;
 pub mod snug;
 pub mod stays;
 pub mod sweep;

@@ -9,6 +9,7 @@ use chimera_types::LedgerId;
 
 use crate::joint::headroom::{Headrooms, limits};
 use crate::joint::options::{Offer, Refused, Shelves, named, offers};
+use crate::joint::signed_terms::bind_chosen;
 use crate::joint::{Market, Permissions, search};
 use crate::policy::policies::{Policy, rules_digest};
 use crate::pools::change::{Change, UNKNOWN_POOL};
@@ -23,7 +24,8 @@ impl Market<'_> {
     }
 
     fn broken_rule(&self, bundle: &Bundle, Offer { choice, numbers }: Offer) -> Option<Reason> {
-        self.sides[self.slot(choice.ledger)].state.broken_rule(bundle, numbers, self.book.summary.time_ms)
+        let position = bundle.choices.element_offset(choice).expect("it is one of the bundle's options");
+        self.sides[self.slot(choice.ledger)].state.broken_rule(bundle, (position, numbers), self.book.summary.time_ms)
     }
 
     /// What the booking's gateway says, if anything. Its word that no pull can help holds only under the rules and limits that it saw.
@@ -64,7 +66,7 @@ impl Market<'_> {
             |offer: Offer| offer.numbers.iter().any(|&pool| self.policy(offer.choice.ledger, pool).is_some());
         let is_plain = self.sides.iter().all(|side| side.state.summary.v2.policies.bytes == 0)
             || !offers(bundle, numbers).any(has_policy);
-        if is_plain && headrooms.is_empty() {
+        if is_plain && headrooms.is_empty() && bundle.offers.is_empty() {
             return self.take_legs(bundle, numbers, answer);
         }
         self.take_under_policies(bundle, numbers, headrooms, answer)
@@ -114,6 +116,9 @@ impl Market<'_> {
                 (Some(until_ms), None) => answer.trailer.cancel_until.push((*leg, Var(until_ms))),
                 (None, _) => {}
             }
+        }
+        if !bundle.offers.is_empty() {
+            bind_chosen(bundle, &allowed, answer);
         }
         Ok(())
     }

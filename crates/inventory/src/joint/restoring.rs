@@ -257,7 +257,9 @@ impl Market<'_> {
             for &Held { leg, ledger, ref pool, ref units } in &made.holds {
                 let pool = side.pool_for(pool)?;
                 answer.holds.push(Held { leg, ledger, pool: Var(pool.into()), units: units.clone() });
-                let rule = side.summary.v2.policies.get(pool).and_then(|policy| policy.rules.cancel_until_ms);
+                let offered = made.labels.iter().find(|label| label.leg == leg).and_then(|label| label.offer?.1);
+                let rule =
+                    offered.or(side.summary.v2.policies.get(pool).and_then(|policy| policy.rules.cancel_until_ms));
                 answer
                     .trailer
                     .cancel_until

@@ -5,7 +5,7 @@
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::Bundle;
-use chimera_ops::{Held, Reason};
+use chimera_ops::{Held, Offer, Reason};
 use jiff::civil::Date;
 use smallvec::{SmallVec, smallvec};
 
@@ -16,8 +16,8 @@ use crate::state::side::Side;
 type Short<T> = SmallVec<[T; 8]>;
 
 impl Side {
-    /// The first rule that an option with these pools breaks. None binds an amendment.
-    pub fn broken_rule(&self, bundle: &Bundle, numbers: &[u32], now_ms: u64) -> Option<Reason> {
+    /// The first rule that the option at this position breaks, which has these pools. None binds an amendment.
+    pub fn broken_rule(&self, bundle: &Bundle, (position, numbers): (usize, &[u32]), now_ms: u64) -> Option<Reason> {
         if bundle.amended_leg.is_some() {
             return None;
         }
@@ -25,10 +25,35 @@ impl Side {
         let is_off_sale = |&pool: &u32| pool == UNKNOWN_POOL || self.pools.get(pool).is_retired();
         let by_name = || (!numbers.iter().any(is_off_sale)).then(|| stays(&self.pools, numbers));
         let mut lengths = None;
-        numbers.iter().enumerate().find_map(|(at, &pool)| {
+        let broken = numbers.iter().enumerate().find_map(|(at, &pool)| {
             let stay = || lengths.get_or_insert_with(by_name).as_ref().map_or(numbers.len(), |lengths| lengths[at]);
             self.summary.v2.policies.get(pool)?.broken_rule(bundle, numbers.len(), stay, now_ms)
+        });
+        let offer = bundle.offer_at(position);
+        broken.or_else(|| {
+            self.unmet_consent(
+                numbers.iter().copied().filter(|pool| offer.is_none() || !is_off_sale(pool)),
+                offer,
+                now_ms,
+            )
         })
+    }
+
+    /// An offer counts only if each of the pools lists its signer, or an account could sign its own deadline.
+    pub fn unmet_consent(
+        &self,
+        mut pools: impl Iterator<Item = u32>,
+        offer: Option<&Offer>,
+        now_ms: u64,
+    ) -> Option<Reason> {
+        let agrees = |pool| match self.summary.v2.policies.get(pool).and_then(|own| own.rules.offer_keys.as_ref()) {
+            Some(keys) => offer.is_some_and(|offer| keys.contains(&offer.signer)),
+            None => offer.is_none(),
+        };
+        if !pools.all(agrees) {
+            return Some(Reason::OfferKeys);
+        }
+        offer.filter(|offer| offer.expires_ms <= now_ms).map(|_| Reason::OfferExpired)
     }
 
     /// The first minimum that what is left of a leg falls short of. Some of its pools may be retired.

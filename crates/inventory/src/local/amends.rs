@@ -122,14 +122,14 @@ impl Side {
         }
         for (policy, names) in &amends.policies {
             for name in names {
-                self.set_rules(name, policy.rules);
+                self.set_rules(name, policy.rules.clone());
                 self.edit_policy(name, |own| own.closed = policy.closed.clone());
                 if let Some(pool) = self.pools.find(&PoolDigest::of(name)) {
                     self.edit_doubts(pool, |units| units.intersection(&policy.closed));
                 }
                 // A base chain goes on to tell of every policy, but that leaves out the pools that have none.
                 for peer in self.peers().into_iter().filter(|_| is_base && *policy == Policy::default()) {
-                    self.send(peer, &Item::PoolRules(name.clone(), policy.rules));
+                    self.send(peer, &Item::PoolRules(name.clone(), policy.rules.clone()));
                 }
             }
         }

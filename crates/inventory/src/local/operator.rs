@@ -155,10 +155,10 @@ impl Local<'_> {
                 Ok(())
             }
             Body::Close(CloseBody { pools, units, closes }) => self.close(pools, units, *closes, report),
-            Body::SetRules(SetRulesBody { pools, rules }) => self.set_rules(pools, |_| *rules, report),
+            Body::SetRules(SetRulesBody { pools, rules }) => self.set_rules(pools, |_| rules.clone(), report),
             Body::MergeRules(merge) => self.merge_rules(merge, report),
             Body::CreateWithRules(CreateWithRulesBody { pools, rules }) => {
-                self.create_with_rules(pools, *rules, report)
+                self.create_with_rules(pools, rules.clone(), report)
             }
             Body::RevokeBooking(RevokeBookingBody { account, booking, reason }) => {
                 self.revoke_booking(account, booking, reason, report)

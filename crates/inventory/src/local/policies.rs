@@ -55,7 +55,7 @@ impl Local<'_> {
 
     pub fn create_with_rules(&mut self, names: &[String], rules: PoolRules, report: &mut Report) -> Result<(), Reason> {
         let digests = self.create_pools(names);
-        self.set_rules(&digests, |_| rules, report)
+        self.set_rules(&digests, |_| rules.clone(), report)
     }
 
     pub fn merge_rules(&mut self, merge: &MergeRulesBody, report: &mut Report) -> Result<(), Reason> {

@@ -43,7 +43,8 @@ pub struct Policies {
 
 impl Policy {
     fn bytes(&self) -> u64 {
-        POLICY_BYTES + size_of_val(self.closed.runs()) as u64
+        POLICY_BYTES
+            + (size_of_val(self.closed.runs()) + self.rules.offer_keys.as_deref().map_or(0, size_of_val)) as u64
     }
 
     /// The first of its rules that an option breaks, at this time.
@@ -56,7 +57,12 @@ impl Policy {
     ) -> Option<Reason> {
         let ended = self.rules.sell_until_ms.is_some_and(|until_ms| until_ms <= now_ms).then_some(Reason::SellUntilMs);
         let overlong = self.rules.max_hold_ms.is_some_and(|most| bundle.hold_ms.0 > most).then_some(Reason::MaxHoldMs);
-        ended.or_else(|| self.unmet_minimum(pools, nights)).or(overlong)
+        self.rules
+            .stop_sell
+            .then_some(Reason::StopSell)
+            .or(ended)
+            .or_else(|| self.unmet_minimum(pools, nights))
+            .or(overlong)
     }
 
     /// For an option of so many `pools`, which has this one in a stay of so many `nights`.
@@ -92,7 +98,7 @@ pub fn rules_digest<'a>(
     policies: impl Iterator<Item = Option<&'a Policy>>,
     limits: &BTreeMap<LedgerId, usize>,
 ) -> Hash {
-    let rules = Vec::from_iter(policies.map(|policy| policy.map(|own| own.rules).unwrap_or_default()));
+    let rules = Vec::from_iter(policies.map(|policy| policy.map(|own| own.rules.clone()).unwrap_or_default()));
     Hash::of("chimera/3/rules", &(rules, limits))
 }
 

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
-use chimera_ops::{Amendment, BookingState, Bookmark, Change, FeedCursor, Movement};
+use chimera_ops::{Amendment, BookingState, Bookmark, Change, FeedCursor, LegNote, Movement};
 use chimera_types::LedgerId;
 
 use crate::inventory::Inventory;
 use crate::policy::rewinds::Cut;
 use crate::reads::{PAGE_SCAN_MAX, View};
 use crate::records::Records;
-use crate::records::format::{Head, Ordinal, Pruned, Role, first_state};
+use crate::records::format::{Answer, Head, Ordinal, Pruned, Role, first_state};
 use crate::records::live::only_in;
 use crate::state::side::Side;
 
@@ -199,6 +199,8 @@ impl Inventory {
             holds: answer.holds.iter().filter(|held| audience.sees(held.ledger)).map(|held| self.hold(held)).collect(),
             time_ms: Some(change.moment.0.0),
             released: only_in([&before[..]], [&change.holds[..]]).iter().map(|held| self.hold(held)).collect(),
+            legs: audience.notes_of(&answer),
+            partition: None,
             amended: Some(Amendment { ledger, leg, waive: change.waives, mark: change.mark }),
             revoked_by: None,
             reason: Some(change.reason),
@@ -250,12 +252,20 @@ impl Inventory {
             holds,
             time_ms: Some(time_ms).filter(|&time_ms| time_ms > 0),
             released,
+            legs: audience.notes_of(&answer),
             amended: None,
             revoked_by,
             reason,
             replaced_by: (state == BookingState::Replaced).then(|| replacer(records, ordinal, head)).flatten(),
             terms: answer.trailer.remarks.terms,
         })
+    }
+}
+
+impl Audience<'_> {
+    fn notes_of(&self, answer: &Answer) -> Vec<LegNote> {
+        let is_own = |note: &LegNote| answer.holds.iter().any(|held| held.leg == note.leg && self.sees(held.ledger));
+        answer.notes().filter(is_own).collect()
     }
 }
 

@@ -205,7 +205,8 @@ impl Inventory {
             (view.free, view.booked) = (view.free.without(&unknown), view.booked.without(&unknown));
         }
         if let Some(Policy { closed, rules }) = mark.summary.v2.policies.get(pool) {
-            (view.closed, view.free, view.rules) = (view.free.intersection(closed), view.free.without(closed), *rules);
+            (view.closed, view.free, view.rules) =
+                (view.free.intersection(closed), view.free.without(closed), rules.clone());
         }
         view
     }

@@ -80,7 +80,7 @@ impl<'a> PolicyAudit<'a> {
                 closed = closed.union(&other.closed.without(&remembered.closed));
             }
         }
-        Policy { closed: policy.closed_after(&closed, true).unwrap_or_else(Units::every), rules: policy.rules }
+        Policy { closed: policy.closed_after(&closed, true).unwrap_or_else(Units::every), rules: policy.rules.clone() }
     }
 
     /// Each side's amends, in about `room` bytes, and how many pools and orders didn't fit. `dropped` are the partitions to

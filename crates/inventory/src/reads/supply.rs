@@ -100,7 +100,7 @@ impl Inventory {
     pub fn own_supply(&self, account: &str, bundle: &Bundle) -> Vec<Option<Units>> {
         let replaced = self.replaced_units(account, bundle);
         let (mut pools, mut supply) = (self.find_pools(bundle), Vec::with_capacity(bundle.pools.len()));
-        for choice in bundle.choices.iter() {
+        for (position, choice) in bundle.choices.iter().enumerate() {
             let (start, mut numbers) = (supply.len(), SmallVec::<[u32; 16]>::new());
             for (side, pool) in pools.by_ref().take(choice.pools.into()).flatten() {
                 let (mut units, policy) = (side.units_for_sale(pool), side.summary.v2.policies.get(pool));
@@ -112,7 +112,7 @@ impl Inventory {
                 supply.push(Some(units));
             }
             let side = self.side(choice.ledger).map(|side| &side.state);
-            if side.is_some_and(|side| side.broken_rule(bundle, &numbers, side.pools.time_ms).is_some()) {
+            if side.is_some_and(|side| side.broken_rule(bundle, (position, &numbers), side.pools.time_ms).is_some()) {
                 supply[start..].fill(None);
             }
         }
@@ -299,9 +299,11 @@ impl Inventory {
     /// At a base chain: how a booking in partition `home` stands to each of its shared pools.
     pub fn listings(&self, bundle: &Bundle, home: PartitionId) -> BTreeMap<PoolDigest, Listing> {
         let (side, mut listings) = (&self.sides[0].state, BTreeMap::<_, Listing>::new());
-        for (_, references) in bundle.options().filter(|(choice, _)| choice.ledger == side.ledger) {
+        for (position, (_, references)) in
+            bundle.options().enumerate().filter(|(_, (choice, _))| choice.ledger == side.ledger)
+        {
             let numbers = SmallVec::<[u32; 16]>::from_iter(references.iter().map(|one| number_of(&side.pools, one)));
-            let breaks_rule = side.broken_rule(bundle, &numbers, side.pools.time_ms).is_some();
+            let breaks_rule = side.broken_rule(bundle, (position, &numbers), side.pools.time_ms).is_some();
             for pool in numbers.into_iter().filter(|&pool| side.is_shared(pool)) {
                 let listing = listings.entry(side.pools.digest(pool)).or_default();
                 listing.is_told = side.is_holder(home, pool);
@@ -334,7 +336,7 @@ impl Inventory {
     /// The first rule of its pools that a booking of one option breaks at this time.
     pub fn broken_rule(&self, bundle: &Bundle, now_ms: u64) -> Option<chimera_ops::Reason> {
         let (sides, numbers): (Vec<_>, Vec<_>) = self.find_pools(bundle).flatten().unzip();
-        sides.first().and_then(|side| side.broken_rule(bundle, &numbers, now_ms.max(side.pools.time_ms)))
+        sides.first().and_then(|side| side.broken_rule(bundle, (0, &numbers), now_ms.max(side.pools.time_ms)))
     }
 
     pub fn names_capped_pool(&self, bundle: &Bundle) -> bool {

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::{List, Var, Word, append, push_pair};
 use chimera_ops::wire::Key;
 use chimera_ops::{BookingState, Effect, Held, LegNote, Remarks, Verdict};
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{Hash, LedgerId, PartitionId};
 
 /// Taking such a record for a pruned one would tell a client that its booking never was.
 pub const UNDECODABLE: &str = "a stored record can't be decoded; was it written by a newer release?";
@@ -131,6 +131,8 @@ pub struct Label {
     pub ledger: LedgerId,
     /// It bars cancelling or replacing the leg, unless it is empty.
     pub mark: String,
+    /// The terms of its offer, and that one's deadline, by which a ledger restores a booking from its own gateway.
+    pub offer: Option<(Hash, Option<u64>)>,
 }
 
 impl Label {
@@ -170,7 +172,11 @@ impl Answer {
     /// The labels of the legs that it holds.
     pub fn notes(&self) -> impl Iterator<Item = LegNote> {
         let own = self.trailer.labels.iter().filter(|label| self.holds.iter().any(|held| held.leg == label.leg));
-        own.map(|label| LegNote { leg: label.leg, mark: Some(label.mark.clone()).filter(|mark| !mark.is_empty()) })
+        own.map(|label| LegNote {
+            leg: label.leg,
+            mark: Some(label.mark.clone()).filter(|mark| !mark.is_empty()),
+            terms: label.offer.map(|(terms, _)| terms),
+        })
     }
 
     /// Gives it the time of its block, and says what was pruned if it may rest on a record that is gone.

@@ -31,6 +31,7 @@ mod leaving;
 mod mending;
 mod merging;
 mod moving;
+mod offering;
 mod on_demand;
 mod opening;
 mod partial_evidence;

@@ -76,6 +76,9 @@ impl Json for AmendLeg {
             return Err(OpError::invalid("leg", "is no leg's number"));
         }
         match &self.to {
+            Some(to) if to.any_of.iter().any(|option| option.offer.is_some()) => {
+                Err(OpError::invalid("to.any_of", "takes no offers"))
+            }
             Some(to) => to.as_leg().check_options().map_err(|error| error.within("to")),
             None if self.waive || self.mark.is_some() => Ok(()),
             None => Err(OpError::invalid("to", "give at least one of to, waive and mark")),
@@ -83,7 +86,8 @@ impl Json for AmendLeg {
     }
 
     fn constraints() -> Constraints {
-        let to = option_constraints().field("any_of", json!({"maxItems": OPTIONS.most})).any_of([
+        let options = json!({"maxItems": OPTIONS.most, "not": {"contains": given(&["offer"], &[])}});
+        let to = option_constraints().field("any_of", options).any_of([
             given(&["any_of"], &["pools", "count", "units"]),
             given(&["pools", "count"], &["units", "any_of"]),
             given(&["pools", "units"], &["count", "any_of"]),

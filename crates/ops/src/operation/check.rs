@@ -54,7 +54,8 @@ impl Json for Check {
         within("options", self.options.len(), CHECKED)?;
         self.hold_ms.map_or(Ok(()), |ms| within("hold_ms", ms as usize, HOLD))?;
         self.options.iter().enumerate().try_for_each(|(at, CheckOption { pools, count, units, same_units, .. })| {
-            let option = OptionView { pools, count: *count, units: units.as_deref(), same_units: *same_units };
+            let option =
+                OptionView { pools, count: *count, units: units.as_deref(), same_units: *same_units, offer: None };
             check_option(option).map_err(|error| error.within(format_args!("options[{at}]")))
         })
     }

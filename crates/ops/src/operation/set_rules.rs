@@ -42,6 +42,9 @@ impl Json for SetRules {
     fn check(&self) -> Checked {
         distinct_pools(&self.pools, POOLS)?;
         let PoolRules { min_pools, min_nights, .. } = self.rules.values;
+        if let Some(keys) = &self.rules.values.offer_keys {
+            strong_keys_in("rules.offer_keys", keys, OFFER_KEYS)?;
+        }
         min_pools.map_or(Ok(()), |least| within("rules.min_pools", least.into(), OPTION_POOLS))?;
         min_nights.map_or(Ok(()), |least| within("rules.min_nights", least.into(), OPTION_POOLS))
     }
@@ -49,7 +52,9 @@ impl Json for SetRules {
     fn constraints() -> Constraints {
         let rules =
             Constraints::default().field("min_pools", between(OPTION_POOLS)).field("min_nights", between(OPTION_POOLS));
-        Constraints::default().any_of([given(&["pools"], &[])]).part("PoolRules", rules)
+        Constraints::default()
+            .any_of([given(&["pools"], &[])])
+            .part("PoolRules", rules.field("offer_keys", keys(OFFER_KEYS)))
     }
 
     fn partition(&self, network: &Network) -> Result<PartitionId, OpError> {
@@ -63,7 +68,7 @@ impl Json for SetRules {
 
 impl Write for SetRules {
     fn compile(&self, _: &Network, _: Option<Salt>) -> Result<Body, OpError> {
-        let &SetRules { rules, merge, create, .. } = self;
+        let (rules, &SetRules { merge, create, .. }) = (self.rules.clone(), self);
         let names = || self.pools.iter().map(|name| nfc(name).into_owned()).collect();
         Ok(if merge {
             Body::MergeRules(Box::new(MergeRulesBody { pools: names(), rules, create }))
@@ -81,11 +86,11 @@ impl Form for SetRulesBody {
     }
 
     fn is_valid(&self, site: Site) -> bool {
-        site.is_base_chain() && POOLS.allows(self.pools.len())
+        site.is_base_chain() && POOLS.allows(self.pools.len()) && self.rules.is_valid()
     }
 
     fn is_known_to(&self, rules: chimera_types::Rules) -> bool {
-        self.rules.min_nights.is_none() || rules.counts_adjoining_nights()
+        self.rules.is_known_to(rules)
     }
 
     fn pools(&self) -> Pools<'_> {
@@ -103,11 +108,11 @@ impl Form for CreateWithRulesBody {
     }
 
     fn is_valid(&self, site: Site) -> bool {
-        site.is_base_chain() && are_pool_names(&self.pools)
+        site.is_base_chain() && are_pool_names(&self.pools) && self.rules.is_valid()
     }
 
     fn is_known_to(&self, rules: chimera_types::Rules) -> bool {
-        self.rules.min_nights.is_none() || rules.counts_adjoining_nights()
+        self.rules.is_known_to(rules)
     }
 
     fn pools(&self) -> Pools<'_> {

@@ -8,7 +8,7 @@ use crate::codec::{List, Var, malformed};
 use crate::limits::*;
 use crate::operation::traits::{Form, RELEASE_WORK, Site};
 use crate::wire::{Key, PoolRef};
-use crate::{Advice, HeldElsewhere, Keep, Units};
+use crate::{Advice, HeldElsewhere, Keep, OFFER_WORK, Offer, Units};
 
 /// What an option takes from each of its pools.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -69,6 +69,8 @@ pub struct Bundle {
     pub revokes_by_leg: bool,
     /// In an [`crate::AmendBody`]: the only leg that it replaces. No rule of sale then applies.
     pub amended_leg: Option<u8>,
+    /// In order of their [positions](Bundle::offer_at).
+    pub offers: Vec<(u8, Offer)>,
     pub advice: Option<Box<Advice>>,
     /// See [`crate::Book::give_up`]. Like the advice, it is no part of the digest.
     pub gives_up: bool,
@@ -89,6 +91,7 @@ const HAS_MORE: u8 = 128;
 const HAS_KEPT: u8 = 1;
 const REVOKES_BY_LEG: u8 = 2;
 const AMENDS: u8 = 4;
+const HAS_OFFERS: u8 = 8;
 
 impl BorshSerialize for Bundle {
     #[inline]
@@ -97,7 +100,7 @@ impl BorshSerialize for Bundle {
             traveler, terms, hold_ms, replaces, choices, pools, kept, revokes_by_leg, advice, gives_up, ..
         } = self;
         let more = if kept.is_empty() { 0 } else { HAS_KEPT } | if *revokes_by_leg { REVOKES_BY_LEG } else { 0 };
-        let more = more | self.amended_leg.map_or(0, |_| AMENDS);
+        let more = more | self.amended_leg.map_or(0, |_| AMENDS) | if self.offers.is_empty() { 0 } else { HAS_OFFERS };
         let parts = traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS);
         let parts = if more == 0 { parts } else { parts | HAS_MORE };
         let held = self.held_elsewhere();
@@ -112,6 +115,7 @@ impl BorshSerialize for Bundle {
         (more != 0).then(|| more.serialize(writer)).transpose()?;
         (more & HAS_KEPT != 0).then(|| kept.serialize(writer)).transpose()?;
         self.amended_leg.iter().try_for_each(|leg| leg.serialize(writer))?;
+        (more & HAS_OFFERS != 0).then(|| self.offers.serialize(writer)).transpose()?;
         advice.iter().try_for_each(|advice| advice.serialize(writer))?;
         held.iter().try_for_each(|held| held.serialize(writer))?;
         grounds.iter().try_for_each(|grounds| grounds.serialize(writer))?;
@@ -145,6 +149,7 @@ impl Bundle {
         self.choices.read_over(reader)?;
         self.pools.read_over(reader)?;
         self.kept.clear();
+        self.offers.clear();
         (self.revokes_by_leg, self.amended_leg) = (false, None);
         if parts & HAS_MORE != 0 {
             self.read_more(reader)?;
@@ -169,7 +174,7 @@ impl Bundle {
     #[cold]
     fn read_more(&mut self, reader: &mut impl Read) -> io::Result<()> {
         let more = u8::deserialize_reader(reader)?;
-        if more & !(HAS_KEPT | REVOKES_BY_LEG | AMENDS) != 0 {
+        if more & !(HAS_KEPT | REVOKES_BY_LEG | AMENDS | HAS_OFFERS) != 0 {
             return Err(malformed("a booking has unknown parts"));
         }
         if more & HAS_KEPT != 0 {
@@ -177,8 +182,14 @@ impl Bundle {
         }
         self.revokes_by_leg = more & REVOKES_BY_LEG != 0;
         self.amended_leg = (more & AMENDS != 0).then(|| u8::deserialize_reader(reader)).transpose()?;
+        if more & HAS_OFFERS != 0 {
+            self.offers = Vec::deserialize_reader(reader)?;
+        }
         // Older rules tell by these fields that they can't decode it.
-        if more == 0 || (more & HAS_KEPT != 0 && self.kept.is_empty()) {
+        if more == 0
+            || (more & HAS_KEPT != 0 && self.kept.is_empty())
+            || (more & HAS_OFFERS != 0 && self.offers.is_empty())
+        {
             Err(malformed("a booking has an empty part"))
         } else {
             Ok(())
@@ -261,17 +272,21 @@ impl Form for Bundle {
         let kept = || self.kept.iter().map(|keep| 1 + keep.pools.len()).sum::<usize>();
         self.choices.iter().map(Choice::work).sum::<u64>() as usize
             + self.replaces.as_ref().map_or(0, |_| RELEASE_WORK + kept())
+            + self.offers.len() * OFFER_WORK
     }
 
     fn is_valid(&self, site: Site) -> bool {
         let ledgers = site.ledgers();
-        self.amended_leg.is_none() && self.named_ledgers(&ledgers) == Some((1 << ledgers.len()) - 1)
+        self.amended_leg.is_none()
+            && self.has_valid_offers()
+            && self.named_ledgers(&ledgers) == Some((1 << ledgers.len()) - 1)
     }
 
     fn is_known_to(&self, rules: Rules) -> bool {
         (rules.proves_refusals() || self.held_elsewhere().is_none())
             && (rules.blames_short_legs() || self.short_leg().is_none())
             && (rules.gives_up_bookings() || !self.gives_up)
+            && (rules.takes_offers() || self.offers.is_empty())
             && (rules.keeps_legs() || (self.kept.is_empty() && !self.revokes_by_leg))
     }
 

@@ -2,6 +2,7 @@
 
 mod bundle;
 mod keep;
+mod offer;
 
 use chimera_types::LEDGERS_PER_PARTITION_MAX;
 use chimera_types::{Hash, LedgerId};
@@ -10,6 +11,7 @@ use smallvec::SmallVec;
 
 pub use self::bundle::*;
 pub use self::keep::Keep;
+pub use self::offer::*;
 use super::prelude::*;
 use crate::codec::Var;
 use crate::wire::{PoolRef, short_digest};
@@ -59,6 +61,9 @@ bodies! {
         /// Takes the same unit numbers from each pool of an option.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub same_units: bool,
+        /// With `any_of`, each option has its own instead.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub offer: Option<Box<Offer>>,
     }
 
     /// The lowest `count` free units, or the listed `units`, of every one of `pools`.
@@ -70,6 +75,8 @@ bodies! {
         pub units: Option<Vec<u16>>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub same_units: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub offer: Option<Box<Offer>>,
     }
 }
 
@@ -91,6 +98,7 @@ pub struct OptionView<'a> {
     pub count: Option<u32>,
     pub units: Option<&'a [u16]>,
     pub same_units: bool,
+    pub offer: Option<&'a Offer>,
 }
 
 impl Book {
@@ -106,12 +114,19 @@ impl Leg {
     /// A leg that is kept has none.
     pub fn options(&self) -> impl Iterator<Item = OptionView<'_>> {
         let Leg { pools, count, units, any_of, same_units, .. } = self;
-        let own = OptionView { pools, count: *count, units: units.as_deref(), same_units: *same_units };
+        let own = OptionView {
+            pools,
+            count: *count,
+            units: units.as_deref(),
+            same_units: *same_units,
+            offer: self.offer.as_deref(),
+        };
         let listed = any_of.iter().map(move |option| OptionView {
             pools: &option.pools,
             count: option.count,
             units: option.units.as_deref(),
             same_units: *same_units || option.same_units,
+            offer: option.offer.as_deref(),
         });
         (any_of.is_empty() && self.keep.is_none()).then_some(own).into_iter().chain(listed)
     }
@@ -121,8 +136,8 @@ impl Leg {
         if self.any_of.is_empty() {
             return self.options().try_for_each(check_option);
         }
-        if !self.pools.is_empty() || self.count.is_some() || self.units.is_some() {
-            return Err(OpError::invalid("any_of", "can't go with pools, count or units"));
+        if !self.pools.is_empty() || self.count.is_some() || self.units.is_some() || self.offer.is_some() {
+            return Err(OpError::invalid("any_of", "can't go with pools, count, units or offer"));
         }
         within("any_of", self.any_of.len(), OPTIONS)?;
         let check =
@@ -161,14 +176,14 @@ impl Json for Book {
     fn constraints() -> Constraints {
         let leg = option_constraints().field("any_of", json!({"maxItems": OPTIONS.most}));
         let leg = leg.field("keep", json!({"minimum": 0, "maximum": LEGS.most - 1})).any_of([
-            given(&["any_of"], &["pools", "count", "units", "keep"]),
+            given(&["any_of"], &["pools", "count", "units", "keep", "offer"]),
             given(&["pools", "count"], &["units", "any_of", "keep"]),
             given(&["pools", "units"], &["count", "any_of", "keep"]),
             given(&["keep"], &["count", "any_of", "same_units"]),
         ]);
         let keeps_none = json!({"properties": {"legs": {"items": given(&[], &["keep"])}}});
         let book = Constraints::default().field("legs", items(LEGS)).any_of([keeps_none, given(&["replaces"], &[])]);
-        book.part("Leg", leg).part("LegOption", option_constraints())
+        book.part("Leg", leg).part("LegOption", option_constraints()).part("Offer", Offer::constraints())
     }
 
     fn partition(&self, network: &Network) -> Result<PartitionId, OpError> {
@@ -211,6 +226,7 @@ impl Write for Book {
                 bundle.push_leg(index - bundle.kept.len() as u8, ledger, leg);
             }
         }
+        bundle.take_offers_of(&self.legs);
         Ok(Body::Book(bundle))
     }
 
