@@ -88,5 +88,8 @@ with Client(genesis, gateways, localnet["token"], charters=charters) as client:
         )
     print("reseated:", amended["holds"])
 
+    proof = client.send({"op": "attest", "key": f"proof-{key}", "partition": partition, "booking": change})
+    print("attested:", proof["holds"])
+
     cancelled = client.send({"op": "cancel", "key": f"undo-{key}", "partition": partition, "booking": change})
     print("cancelled:", cancelled["effect"])

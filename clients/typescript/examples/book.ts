@@ -72,6 +72,9 @@ const amended = await new Client({ genesis, charters, gateways, token: localnet.
 });
 if (amended.status !== "committed") throw new Error(`not reseated: ${JSON.stringify(amended)}`);
 
+const proof = await client.send({ op: "attest", key: `proof-${key}`, partition, booking: change });
+if (proof.status !== "committed") throw new Error(`not attested: ${JSON.stringify(proof)}`);
+
 const cancelled = await client.send({ op: "cancel", key: `undo-${key}`, partition, booking: change });
 if (cancelled.status !== "committed") throw new Error(`not cancelled: ${JSON.stringify(cancelled)}`);
 console.log("cancelled:", cancelled.effect);

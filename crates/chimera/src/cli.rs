@@ -51,6 +51,8 @@ enum Command {
     Confirm(bookings::AmendArgs),
     /// Shows a booking
     Booking(bookings::ReadArgs),
+    /// Gets a certificate of what a booking holds now
+    Attest(bookings::AttestArgs),
     /// Lists the bookings on a ledger's pools, for its operator
     Bookings(manifest::Args),
     /// Shows a pool's units
@@ -175,6 +177,7 @@ impl Cli {
             Command::Cancel(args) => block_on(bookings::cancel(args)),
             Command::Confirm(args) => block_on(bookings::amend(args, Operation::Confirm)),
             Command::Booking(args) => block_on(bookings::read(args)),
+            Command::Attest(args) => block_on(bookings::attest(args)),
             Command::Bookings(args) => block_on(manifest::run(args)),
             Command::Pool(args) => block_on(pools::pool(args)),
             Command::Search(args) => block_on(pools::search(args)),

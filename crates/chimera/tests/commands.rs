@@ -161,6 +161,11 @@ fn one_command_moves_a_cancelled_trains_passengers() {
     net.run(one, &["--mark", "used", "--to", ROOM, "--to-units", "30"]).ok();
     assert!(net.run("booking a --partition hotel+rail", &[]).ok().out.contains("unit 30\n  leg 1: marked used"));
     assert!(net.run("cancel a --partition hotel+rail", &[]).exits(3).out.contains("marked"));
+    for (words, legs) in [("", 2), (" --ledger hotel --account marketplace", 1)] {
+        net.write("proof.json", net.run(&format!("attest a --json --partition hotel+rail{words}"), &[]).ok().out);
+        let proven = net.run("verify proof.json", &[]).ok().out;
+        assert!(proven.contains("`attest`") && proven.contains("unit 30") && proven.matches(", unit").count() == legs);
+    }
     let later = "amend --ledger hotel --containing 07-14 --to 07-15 --reason flood";
     assert_eq!(net.run(later, &[]).ok().out, "Amended 4 legs.\n");
 }

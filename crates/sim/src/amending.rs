@@ -1,8 +1,8 @@
-//! Operators move their legs of bookings. A booking has one leg for each ledger, in order.
+//! Operators move their legs of bookings, and either party has one attested. A booking has one leg for each ledger, in order.
 
 use std::collections::BTreeSet;
 
-use chimera_ops::{AmendLeg, Author, Book, Destination, Leaf, Leg, Operation, Reason};
+use chimera_ops::{AmendLeg, Attest, Author, Book, Destination, Leaf, Leg, Operation, Reason};
 use chimera_types::{Draft, LedgerId, PartitionId};
 
 use crate::books::{Booking, Entered, Unit};
@@ -27,6 +27,14 @@ impl World {
         let here = self.books.bookings.iter().filter(|(_, booking)| booking.partition == partition);
         let chosen = self.dice.any(here.map(|(key, booking)| (key.clone(), booking.author.clone())));
         let Some((booking, Author::Account(account))) = chosen else { return };
+        if self.dice.percent(25) {
+            let by = self.dice.percent(50).then(|| (self.network.ledger(ledger).name.clone(), account.clone()));
+            let (key, partition, (ledger, named)) =
+                (self.clients.next_key(), self.network.partition_name(partition).into(), by.unzip());
+            let order = self.order(Operation::Attest(Attest { key, partition, booking, ledger, account: named }));
+            order.author = order.author.operator().map_or(Author::Account(account), Author::Operator);
+            return;
+        }
         let (pools, count) = (vec![POOLS[self.dice.pick(&[0, 0, 1, 1, 2])].into()], Some(self.dice.pick(&[1, 1, 2])));
         self.order(Operation::Amend(AmendLeg {
             key: self.clients.next_key(),
@@ -39,6 +47,23 @@ impl World {
             reason: "moved".into(),
             ..AmendLeg::default()
         }));
+    }
+
+    /// It has just what the books have.
+    pub fn check_attestation(&self, attest: &Attest, leaf: &Leaf, units: Vec<Unit>, draft: &Draft) -> Entered {
+        let author = attest.account.clone().map_or(leaf.author.clone(), Author::Account);
+        let live = self.books.live(&attest.booking, &author);
+        let is_shown = |unit: &Unit| leaf.author.operator().is_none_or(|ledger| ledger == unit.0);
+        let right = BTreeSet::from_iter(live.iter().flat_map(|live| &live.units).copied().filter(is_shown));
+        let is_right = match leaf.verdict.reason {
+            Some(_) => right.is_empty() || self.may_be_pruned(&attest.booking, draft.time_ms),
+            None => {
+                right == BTreeSet::from_iter(units)
+                    && live.is_some_and(|live| live.expires_ms == leaf.verdict.expires_ms)
+            }
+        };
+        ensure!(is_right, "P4: {leaf:?} attests {live:?}");
+        Ok(Some(Path::Attested))
     }
 
     /// It changes just its own leg of a permanent booking, to units that nobody else holds, and ends any held replacement.

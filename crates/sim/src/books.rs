@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_inventory::{LAPSE_WAIT_MS, RETENTION_MS};
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Amend, Author, Book, Effect, Leaf, Move, OnRevoke, Operation, Reason, Retire, Units, Withdraw};
+use chimera_ops::{
+    Amend, AmendLeg, Attest, Author, Book, Effect, Leaf, Move, OnRevoke, Operation, Reason, Retire, Units, Withdraw,
+};
 use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
 
 use crate::amending::{as_replacement, owner_of};
@@ -384,10 +386,10 @@ impl World {
                 found.filter(before).is_none_or(|found| found.author != first.author)
                     || self.may_be_pruned(&amend.booking, now_ms)
             }
-            Some(Operation::Amend(amend)) => {
-                let (first, found) = (&leaves[0], self.books.outcomes(&amend.booking).first());
+            Some(Operation::Amend(AmendLeg { booking, .. }) | Operation::Attest(Attest { booking, .. })) => {
+                let (first, found) = (&leaves[0], self.books.outcomes(booking).first());
                 found.is_none_or(|found| (found.height, found.index) > (first.height, first.index))
-                    || self.may_be_pruned(&amend.booking, now_ms)
+                    || self.may_be_pruned(booking, now_ms)
             }
             _ => false,
         }
@@ -460,6 +462,7 @@ impl World {
             Operation::Cancel(cancel) => self.enter_cancellation(&cancel, leaf, draft)?,
             Operation::Confirm(confirm) => self.enter_confirmation(&confirm, leaf, draft)?,
             Operation::Amend(amend) => self.enter_amendment(&amend, leaf, units, draft)?,
+            Operation::Attest(attest) => self.check_attestation(&attest, leaf, units, draft)?,
             _ if leaf.verdict.reason.is_some() => None,
             Operation::Move(moved) => {
                 let resold = self.books.take_out(key, &units, draft.partition)?;

@@ -28,6 +28,7 @@ paths! {
     LegRevoked,
     /// An operator moved its leg of a booking.
     LegAmended,
+    Attested,
     SoldOnOffer,
     Replaced,
     /// A replacement was held, while its original stood.

@@ -429,6 +429,7 @@ impl World {
             Some(Reason::InsufficientOverlap) => (self.lacks_overlap(&deed.sets), Path::RefusedForOverlap),
             Some(Reason::Retired) if books || !deed.confirms.is_empty() => (may_any(&confirms_retired), Path::Refused),
             Some(_) => return Ok(None),
+            None if matches!(self.clients.operation(&key.to_string()), Some(Operation::Attest(_))) => return Ok(None),
             None => {
                 let mut taken = units_of(&deed.leaf, sides[0].0);
                 taken.retain(|unit| !deed.kept.units.contains(unit));

@@ -94,7 +94,7 @@ impl Rules {
         self >= Rules::V4
     }
 
-    /// Whether an operator can amend its legs of a booking, and pull units for that. Before, such a batch was invalid.
+    /// Whether an operator can amend its legs of a booking, and pull units for that, and whether there is `attest`. Before, such a batch was invalid.
     pub fn amends_legs(self) -> bool {
         self >= Rules::V4
     }

@@ -5,12 +5,12 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use chimera_ops::{Amend, Book, Effect, Leg, OnRevoke, Operation, ReadBooking, Reason, Request, Status, Units};
+use chimera_ops::{Amend, Attest, Book, Effect, Leg, OnRevoke, Operation, ReadBooking, Reason, Request, Status, Units};
 use chimera_types::Hash;
 
 use super::ending::of_repeat;
 use super::output::{EXIT_PENDING, EXIT_REFUSED, printable, show};
-use super::target::{Accept, Key, Target};
+use super::target::{Accept, Connection, Key, Target};
 use super::whereabouts::{home_of, stands_elsewhere};
 use crate::files;
 
@@ -147,6 +147,15 @@ pub struct BookingArgs {
     target: Target,
 }
 
+impl BookingArgs {
+    async fn partition(&self, connection: &Connection) -> Result<String> {
+        match &self.partition {
+            Some(name) => connection.partition(name),
+            None => home_of(connection, &self.booking).await,
+        }
+    }
+}
+
 #[derive(clap::Args)]
 pub struct AmendArgs {
     #[command(flatten)]
@@ -171,11 +180,7 @@ pub async fn cancel(CancelArgs { legs, amend: args }: CancelArgs) -> Result<Exit
 /// `operation` makes a cancel or a confirm.
 pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amend) -> Operation) -> Result<ExitCode> {
     let connection = key.connect(&of.target).await?.accepting(of.accept);
-    let booking = of.booking;
-    let partition = match of.partition {
-        Some(name) => connection.partition(&name)?,
-        None => home_of(&connection, &booking).await?,
-    };
+    let (partition, booking) = (of.partition(&connection).await?, of.booking);
     let amend = Amend { key: key.or_random()?, partition: partition.clone(), booking: booking.clone(), legs: None };
     let operation = operation(amend);
     let names_legs = matches!(operation, Operation::Cancel(Amend { legs: Some(_), .. }));
@@ -231,6 +236,23 @@ pub async fn read(ReadArgs { ledger, account, of }: ReadArgs) -> Result<ExitCode
     let partition = of.partition.map(|name| connection.partition(&name)).transpose()?.unwrap_or_default();
     let read = ReadBooking { partition, booking: of.booking, ledger, account };
     show(&connection.send(Operation::ReadBooking(read)).await?, of.target.json)
+}
+
+#[derive(clap::Args)]
+pub struct AttestArgs {
+    #[command(flatten)]
+    key: Key,
+    #[command(flatten)]
+    read: ReadArgs,
+}
+
+pub async fn attest(AttestArgs { key, read: ReadArgs { ledger, account, of } }: AttestArgs) -> Result<ExitCode> {
+    let connection = key.connect(&of.target).await?.accepting(of.accept);
+    let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
+    ensure!(of.partition.is_some() || ledger.is_none(), "give --partition with --ledger");
+    let partition = of.partition(&connection).await?;
+    let attest = Attest { key: key.or_random()?, partition, booking: of.booking, ledger, account };
+    show(&connection.send(Operation::Attest(attest)).await?, of.target.json)
 }
 
 #[derive(clap::Args)]

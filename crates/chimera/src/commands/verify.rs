@@ -233,7 +233,7 @@ fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> 
     let json = json!({
         "valid": true, "author": { role: author }, "op": kind, "time_ms": time_ms, "assurance": assurance, "retired": retired,
     });
-    let booking = (role == "account" && !outcome.holds.is_empty()).then(|| outcome.clone());
+    let booking = (role == "account" && !outcome.holds.is_empty() && kind != Some("attest")).then(|| outcome.clone());
     Ok(Verified { text: lines.join("\n"), json, booking })
 }
 

@@ -270,6 +270,10 @@ impl Facts {
         match head.role {
             Role::Booking | Role::Amendment(_) => {
                 let Answer { operation, index, verdict, holds, time_ms, trailer, .. } = *Answer::read(rest).ok()?;
+                // An attestation has changed nothing, and a story has no place for its holds.
+                if head.role != Role::Booking && !holds.is_empty() {
+                    return Some(());
+                }
                 // A ledger isn't told the reason for a refusal, nor another ledger's legs.
                 if sight != Sight::Account && (verdict.reason.is_some() || sight != Sight::Ledger(self.ledger)) {
                     return Some(());

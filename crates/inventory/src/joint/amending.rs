@@ -4,6 +4,7 @@
 //! But the booking keeps its key, and only gets [one more record](crate::records::amended).
 
 use chimera_ops::codec::Var;
+use chimera_ops::wire::Key;
 use chimera_ops::{AmendBody, Author, BookingState, Reason, Verdict};
 use chimera_types::LedgerId;
 
@@ -29,13 +30,9 @@ impl Market<'_> {
         answer: &mut Answer,
     ) -> Result<Role, Reason> {
         let account = self.book.summary.number_of(&amend.account);
-        let found = account.zip(amend.bundle.replaces.as_deref()).map(|(account, key)| self.live(account, key));
-        let booking = match found.unwrap_or(Err((BookingState::Unknown, None))) {
+        let booking = match self.standing(account.zip(amend.bundle.replaces.as_deref()), answer) {
             Ok(booking) => booking,
-            Err((state, ordinal)) => {
-                answer.verdict = Verdict::refused(why_not_live(state));
-                return Ok(ordinal.map_or(Role::Business, |ordinal| Role::Amendment(Some(Var(ordinal)))));
-            }
+            Err(role) => return Ok(role),
         };
         let (author, role) = (Author::Account(amend.account.clone()), Role::Amendment(Some(Var(booking.ordinal))));
         let permissions = Permissions::of(&author, (&amend.account, booking.name.account), self.sides, 0);
@@ -50,6 +47,15 @@ impl Market<'_> {
         answer.others.clear();
         answer.trailer.cancel_until.clear();
         Ok(role)
+    }
+
+    /// An account's booking. If it doesn't stand, this refuses the command, and gives the role of that one's record.
+    pub(super) fn standing(&mut self, name: Option<(Var, &Key)>, answer: &mut Answer) -> Result<Live, Role> {
+        let found = name.map_or(Err((BookingState::Unknown, None)), |(account, key)| self.live(account, key));
+        found.map_err(|(state, ordinal)| {
+            answer.verdict = Verdict::refused(why_not_live(state));
+            ordinal.map_or(Role::Business, |ordinal| Role::Amendment(Some(Var(ordinal))))
+        })
     }
 
     /// `permissions` are those of the booking's account.

@@ -2,6 +2,7 @@
 
 pub mod amending;
 pub mod attempts;
+pub mod attesting;
 pub mod blame;
 pub mod booking;
 pub mod caps;

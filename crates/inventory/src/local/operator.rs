@@ -170,7 +170,7 @@ impl Local<'_> {
             Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) | Body::Pull(_) => {
                 Err(Reason::UnknownAccount)
             }
-            Body::Amend(_) | Body::OperatorPull(_) => Err(Reason::UnknownAccount),
+            Body::Amend(_) | Body::Attest(_) | Body::OperatorPull(_) => Err(Reason::UnknownAccount),
         }
     }
 

@@ -34,7 +34,8 @@ impl Book {
     pub fn record(&mut self, name: Name, height: Height, event: Event) -> usize {
         let (rules, time_ms) = (self.summary.rules, self.summary.time_ms);
         let (role, hold_until) = match event {
-            Event::Answered(_, role, answer) => (role, Var(answer.verdict.expires_ms.unwrap_or(0))),
+            Event::Answered(_, Role::Booking, answer) => (Role::Booking, Var(answer.verdict.expires_ms.unwrap_or(0))),
+            Event::Answered(_, role, _) => (role, Var(0)),
             Event::Entered(booking, state, _) => (Role::Status(state, Var(booking.ordinal)), booking.hold_until),
             Event::Released(booking, legs, _) => (Role::Legs(Var(booking.ordinal), legs | booking.released), Var(0)),
             Event::Amended(booking, _) => (Role::Amended(Var(booking.ordinal)), Var(0)),

@@ -4,6 +4,7 @@ mod agreeing;
 mod amending;
 mod amending_legs;
 mod amendments_lost;
+mod attesting;
 mod authority;
 mod back_office;
 mod booking;

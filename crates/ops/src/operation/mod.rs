@@ -4,6 +4,7 @@ mod admit_account;
 mod allow_partners;
 mod amend;
 mod approve;
+mod attest;
 mod book;
 mod cancel;
 mod check;
@@ -35,8 +36,8 @@ pub(crate) use self::table::Sender;
 pub(crate) use self::traits::{Form, Site};
 pub use self::traits::{Pools, Reach, Role};
 pub use self::{
-    admit_account::*, allow_partners::*, amend::*, approve::*, book::*, cancel::*, check::*, close::*, feed::*,
-    leave_partner::*, limit_account::*, list_bookings::*, move_units::*, read_account::*, read_booking::*,
+    admit_account::*, allow_partners::*, amend::*, approve::*, attest::*, book::*, cancel::*, check::*, close::*,
+    feed::*, leave_partner::*, limit_account::*, list_bookings::*, move_units::*, read_account::*, read_booking::*,
     read_pool::*, retire::*, revoke::*, rotate_operator::*, search::*, set_rules::*, set_validators::*, stock::*,
     suspend_account::*, upgrade::*, withdraw::*,
 };
@@ -69,6 +70,7 @@ table::operations! {
         19 "allow_partners" AllowPartners(AllowPartners) by Operator => [23 AllowPartners(Box<AllowPartnersBody>)];
         20 "leave_partner" LeavePartner(LeavePartner) by Operator => [24 LeavePartner(Box<LeavePartnerBody>)];
         30 "amend" Amend(AmendLeg) by OperatorJointly => [40 Amend(Box<AmendBody>)];
+        32 "attest" Attest(Attest) by Either => [42 Attest(AttestBody)];
     }
     // What has a wire form, but no JSON.
     internal {
@@ -115,7 +117,7 @@ impl Operation {
 
     /// Whether it is a write that needs every ledger of its partition, and that a merge can void.
     pub fn is_joint(&self) -> bool {
-        self.sender().is_some_and(Sender::is_joint)
+        self.kind().is_some_and(OpKind::is_joint)
     }
 
     /// The pools that an outcome's `holds` can name.
@@ -157,6 +159,7 @@ impl Body {
     pub fn account(&self) -> Option<&str> {
         match self {
             Body::Amend(amend) => Some(&amend.account),
+            Body::Attest(attest) => attest.account.as_deref(),
             _ => None,
         }
     }
@@ -165,7 +168,7 @@ impl Body {
     pub fn holds_unnamed_pools(&self) -> bool {
         match self {
             Body::Book(bundle) => !bundle.kept.is_empty(),
-            other => other.account().is_some(),
+            other => matches!(other, Body::Amend(_) | Body::Attest(_)),
         }
     }
 

@@ -35,9 +35,10 @@ macro_rules! operations {
                 }
             }
 
-            pub(crate) fn sender(&self) -> Option<Sender> {
+            /// A read has none.
+            pub fn kind(&self) -> Option<OpKind> {
                 match self {
-                    $(Self::$write(_) => Some(Sender::$sender),)*
+                    $(Self::$write(_) => Some(OpKind::$write),)*
                     _ => None,
                 }
             }
@@ -87,6 +88,7 @@ macro_rules! operations {
 
     (@role Account $op:ident) => { Role::Account };
     (@role Operator $op:ident) => { Role::Operator(&$op.ledger) };
+    (@role Either $op:ident) => { $op.ledger.as_deref().map_or(Role::Account, Role::Operator) };
     (@role OperatorJointly $op:ident) => { Role::Operator(&$op.ledger) };
 
     (@json $($name:literal $variant:ident($json:ident $(as $alias:ty)?))*) => {
@@ -245,6 +247,8 @@ pub(crate) enum Sender {
     Operator,
     /// An operator, in a block that every ledger must decide.
     OperatorJointly,
+    /// An account, or an operator jointly.
+    Either,
     /// An account's gateway, on its own.
     Gateway,
 }
@@ -252,12 +256,12 @@ pub(crate) enum Sender {
 impl Sender {
     #[inline]
     pub fn is_joint(self) -> bool {
-        matches!(self, Sender::Account | Sender::OperatorJointly)
+        matches!(self, Sender::Account | Sender::OperatorJointly | Sender::Either)
     }
 
     /// Whether it may be this ledger's operator, or for `None` an account.
     #[inline]
     pub fn may_be(self, operator: Option<chimera_types::LedgerId>) -> bool {
-        matches!(self, Sender::Operator | Sender::OperatorJointly) == operator.is_some()
+        self == Sender::Either || matches!(self, Sender::Operator | Sender::OperatorJointly) == operator.is_some()
     }
 }
