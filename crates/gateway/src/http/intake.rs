@@ -88,7 +88,8 @@ impl<'a> Intake<'a> {
             Err(error) => return self.refuse(line, Class::Unparsed, key_of(json).as_deref(), error),
         };
         let class = Class::of(&request.op);
-        if let Err(error) = self.shared.drain.admit() {
+        let is_allowed = || self.roles.limits.as_ref().map_or(Ok(()), |limits| limits.check(&request.op));
+        if let Err(error) = self.shared.drain.admit().and_then(|()| is_allowed()) {
             return self.refuse(line, class, request.op.key(), error);
         }
         let (reply, bytes) = (self.reply(line, class), json.len() as u64);

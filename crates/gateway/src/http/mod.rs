@@ -5,6 +5,7 @@ mod caller;
 mod console;
 mod ending;
 mod intake;
+pub mod limited;
 pub mod lines;
 pub mod listen;
 pub mod metrics;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use toml::de::{DeTable, DeValue};
 
+use super::limited::{Limited, Limits};
 use crate::shared::Shared;
 
 pub const TOKEN_BYTES_MIN: usize = 16;
@@ -29,23 +30,28 @@ pub struct Tokens {
     pub account: Vec<String>,
     /// By ledger name. These run that ledger's own business, and read.
     pub operators: BTreeMap<String, Vec<String>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub limited: Vec<Limited>,
 }
 
 impl Tokens {
     pub fn parse(text: &str) -> anyhow::Result<Tokens> {
         // The parser's own message quotes the file, and so the tokens.
         toml::from_str(text)
-            .map_err(|_| anyhow!("it must be TOML with a list `account` and a table `operators` of lists"))
+            .map_err(|_| anyhow!("it must be TOML with a list `account`, a table `operators` of lists, and any `limited` tokens as documented"))
     }
 
     /// Whether a process would take these.
     pub fn check(&self) -> anyhow::Result<()> {
         let sound =
             |token: &String| token.len() >= TOKEN_BYTES_MIN && token.bytes().all(|byte| byte.is_ascii_graphic());
+        let limited = || self.limited.iter().map(|limited| &limited.token);
+        let all = || self.operators.values().flatten().chain(&self.account).chain(limited());
         ensure!(
-            self.operators.values().flatten().chain(&self.account).all(sound),
-            "a token is at least {TOKEN_BYTES_MIN} printable ASCII characters, with no spaces"
+            limited().all(|own| all().filter(|&token| token == own).count() == 1),
+            "a limited token is listed twice"
         );
+        ensure!(all().all(sound), "a token is at least {TOKEN_BYTES_MIN} printable ASCII characters, with no spaces");
         Ok(())
     }
 }
@@ -55,11 +61,14 @@ impl Tokens {
 pub struct Roles {
     pub account: bool,
     pub operator_of: Vec<LedgerId>,
+    pub limits: Option<Arc<Limits>>,
 }
 
 impl Roles {
     pub fn include(&self, others: &Roles) -> bool {
-        self.account >= others.account && others.operator_of.iter().all(|ledger| self.operator_of.contains(ledger))
+        (self.limits.is_none() || self.limits == others.limits)
+            && self.account >= others.account
+            && others.operator_of.iter().all(|ledger| self.operator_of.contains(ledger))
     }
 }
 
@@ -93,7 +102,7 @@ struct Loaded {
 }
 
 /// A token, with the ledger that it operates, or `None` for the account.
-type Grant = (Credential, Option<LedgerId>);
+type Grant = (Credential, Option<LedgerId>, Option<Arc<Limits>>);
 
 /// Tells cheaply whether reading the file again may give other grants. It may name a ledger that has yet to be added.
 #[derive(PartialEq, Eq)]
@@ -145,9 +154,10 @@ impl Keyring {
 impl Loaded {
     fn roles(&self, credential: &Credential) -> Option<Roles> {
         let mut roles = Roles::default();
-        for (_, ledger) in self.grants.iter().filter(|(known, _)| known == credential) {
+        for (_, ledger, limits) in self.grants.iter().filter(|(known, ..)| known == credential) {
             roles.account |= ledger.is_none();
             roles.operator_of.extend(ledger);
+            roles.limits.clone_from(limits);
         }
         (roles != Roles::default()).then_some(roles)
     }
@@ -159,7 +169,7 @@ impl Loaded {
         let listing = Listing::read(path).inspect_err(|_| self.grants.retain(|_| !has_changed))?;
         let tokens = listing.tokens().inspect_err(|_| {
             let (listed, words) = (grants(&listing.legible_tokens(), network), listing.words_if_broken());
-            let holders = Vec::from_iter(self.grants.iter().map(|(token, _)| *token));
+            let holders = Vec::from_iter(self.grants.iter().map(|(token, ..)| *token));
             // A token that appears as often as before has lost none of its roles.
             let count = |among: &[Credential], token: &Credential| among.iter().filter(|&word| word == token).count();
             self.grants.retain(|grant| listed.contains(grant) || count(&words, &grant.0) >= count(&holders, &grant.0));
@@ -206,7 +216,12 @@ impl Listing {
             Vec::from_iter(items.filter_map(|item| item.get_ref().as_str().map(String::from)))
         };
         let operators = table.get("operators").and_then(|value| value.get_ref().as_table()).into_iter().flatten();
+        #[derive(Default, Deserialize)]
+        struct Part {
+            limited: Vec<Limited>,
+        }
         Tokens {
+            limited: toml::from_str::<Part>(&self.text).unwrap_or_default().limited,
             account: table.get("account").map(|value| list(value.get_ref())).unwrap_or_default(),
             operators: operators.map(|(name, value)| (name.get_ref().to_string(), list(value.get_ref()))).collect(),
         }
@@ -217,11 +232,19 @@ impl Listing {
 fn grants(tokens: &Tokens, network: &Network) -> Vec<Grant> {
     let operators = tokens.operators.iter().filter_map(|(name, list)| Some((Some(network.ledger_named(name)?), list)));
     let lists = operators.chain([(None, &tokens.account)]);
-    lists.flat_map(|(ledger, list)| list.iter().map(move |token| (Credential::of(token), ledger))).collect()
+    let limited = tokens.limited.iter().filter_map(|own| {
+        let ledger = own.operator.as_ref().map_or(Some(None), |name| network.ledger_named(name).map(Some))?;
+        Some((Credential::of(&own.token), ledger, Some(own.limits().into())))
+    });
+    lists
+        .flat_map(|(ledger, list)| list.iter().map(move |token| (Credential::of(token), ledger, None)))
+        .chain(limited)
+        .collect()
 }
 
 fn warn_of_unknown_ledgers(tokens: &Tokens, network: &Network) {
-    for name in tokens.operators.keys().filter(|name| network.ledger_named(name).is_none()) {
+    let limited = tokens.limited.iter().flat_map(|own| &own.operator);
+    for name in tokens.operators.keys().chain(limited).filter(|name| network.ledger_named(name).is_none()) {
         tracing::warn!(
             "the tokens file names {name:?}, which is no ledger of this network, so those tokens allow nothing"
         );

@@ -174,3 +174,40 @@ fn a_client_books_over_https() {
     let booking = async { chimera_client::Client::new(config).unwrap().send(request).await.unwrap() };
     assert_eq!(at(&tokio::runtime::Runtime::new().unwrap().block_on(booking), "/status"), "committed");
 }
+
+#[test]
+fn a_limited_token_has_only_its_writes_and_its_pools() {
+    let cluster = Cluster::start();
+    let (path, reader, property) =
+        (cluster.dir.path().join("tokens.toml"), "a-token-that-reads", "a-token-for-the-annex");
+    let text = std::fs::read_to_string(&path).unwrap()
+        + &format!("[[limited]]\ntoken = {reader:?}\nwrites = []\n[[limited]]\ntoken = {property:?}\n")
+        + "operator = 'hotel'\nwrites = ['stock', 'move', 'revoke']\nprefix = 'annex/'\n";
+    std::fs::write(&path, &text).unwrap();
+    let stock = |pools: &[&str]| json!({"op": "stock", "key": "s", "ledger": "hotel", "pools": pools, "units": "0-1", "partition": "hotel"});
+    let search = |prefix| json!({"op": "search", "partition": "hotel", "ledger": "hotel", "prefix": prefix});
+    let denied = [
+        (reader, bundle("b")),
+        (property, stock(&["annex/1", "room"])),
+        (property, search("annex")),
+        (property, read_rooms(SHARED)),
+        (property, json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": ["annex/1"]})),
+        (property, json!({"op": "move", "key": "m", "ledger": "hotel", "all": true, "from": SHARED, "to": "hotel"})),
+        (
+            property,
+            json!({"op": "revoke", "key": "v", "ledger": "hotel", "partition": SHARED, "account": "a", "booking": "b", "reason": "r"}),
+        ),
+        (property, json!({"op": "feed", "partition": SHARED, "ledger": "hotel"})),
+    ];
+    for (token, op) in denied {
+        assert_eq!(at(&cluster.post("gateway", token, &op), "/error/code"), "unauthorized", "{op}");
+    }
+    assert_eq!(at(&cluster.post("gateway", property, &stock(&["annex/1"])), "/status"), "committed");
+    assert_eq!(at(&cluster.post("gateway", property, &search("annex/")), "/pools/0/pool"), "annex/1");
+
+    // A mistyped limit makes the file invalid, and doesn't lift the limit. An unknown token has the file read at once.
+    std::fs::write(&path, text.replace("prefix", "prefx")).unwrap();
+    for token in ["none", property] {
+        assert_eq!(at(&cluster.post("gateway", token, &read_rooms(SHARED)), "/error/code"), "unauthorized");
+    }
+}

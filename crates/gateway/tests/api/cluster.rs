@@ -112,8 +112,11 @@ impl Cluster {
 
     pub fn set_account_tokens(&self, tokens: &[&str]) {
         let operators = [("hotel", HOTEL), ("rail", RAIL)].map(|(name, token)| (name.into(), vec![token.into()]));
-        let tokens =
-            Tokens { account: tokens.iter().map(|&token| token.into()).collect(), operators: operators.into() };
+        let tokens = Tokens {
+            account: tokens.iter().map(|&token| token.into()).collect(),
+            operators: operators.into(),
+            limited: Vec::new(),
+        };
         let path = self.dir.path().join("tokens.toml");
         write_file(&path, toml::to_string(&tokens).unwrap().as_bytes(), PRIVATE, Existing::Replace).unwrap();
     }
