@@ -3,6 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use chimera_ops::Quote;
+use chimera_types::{Hash, Secret};
 use fastrand::Rng;
 use futures_util::future::try_join_all;
 use serde_json::{Value, json};
@@ -92,6 +94,7 @@ impl Story {
                 self.lose_a_leg().await
             }
             1 => self.be_moved().await,
+            2 if self.rng.bool() => self.buy_on_offer().await,
             _ => self.compete().await,
         }
     }
@@ -182,6 +185,29 @@ impl Story {
         self.read_booking(&first, &Value::Null).await;
         let replaced = self.insist(&second).await;
         self.read_booking(&second, &replaced).await;
+    }
+
+    /// A pool that demands offers has its units on the base chain. The offer forbids cancelling.
+    async fn buy_on_offer(&mut self) {
+        let (session, ledger, partition) = (self.session.clone(), self.ledger(), self.partition.clone());
+        let Some(account) = session.account.clone() else { return };
+        let (pool, signer) =
+            (session.pool(format_args!("offered/{}", session.fresh_key())), Secret::from_seed([9; 32]));
+        let rules = json!({"rules": {"shared": true, "offer_keys": [signer.identity()]}});
+        self.insist(&session.order("stock", &ledger, &pool, json!({"units": "0-1", "partition": ledger}))).await;
+        self.insist(&session.order("set_rules", &ledger, &pool, rules)).await;
+        let [bare, mut op] = [(); 2].map(|()| booking_of(&session, &partition, &ledger, &pool));
+        let leg = ledgers_of(&partition).take_while(|own| *own != ledger).count();
+        let quote = json!({"partition": partition, "account": account, "key": op["key"], "leg": leg,
+                           "option": op["legs"][leg], "terms": Hash::ZERO, "expires_ms": 1u64 << 50, "cancel_until_ms": 1});
+        let quote: Quote = serde_json::from_value(quote).expect("it is a quote");
+        // The session's network lacks a ledger that has joined since.
+        let Ok(offer) = quote.sign(&session.network, &signer) else { return };
+        op["legs"][leg]["offer"] = json!(offer);
+        for op in if self.rng.bool() { [&bare, &op] } else { [&op, &bare] } {
+            self.insist(op).await;
+        }
+        self.amend("cancel", &op).await;
     }
 
     /// The operator moves a leg to scarce units, which it may have to pull, and marks it for a while.
