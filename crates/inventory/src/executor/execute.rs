@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chimera_ops::{Author, Batch, Reason, SIGNATURE_WORK};
+use chimera_ops::{Author, Batch, SIGNATURE_WORK};
 use chimera_types::merkle::Tree;
 use chimera_types::{
     BLOCK_WORK_MAX, Concerns, Draft, EXTRACT_BYTES_MAX, Entry, Execution, Footprint, Hash, Header, RESULTS_DIFFER,
