@@ -50,7 +50,10 @@ export type OpKind =
   | "revoke"
   | "allow_partners"
   | "leave_partner"
-  | "pull";
+  | "amend"
+  | "attest"
+  | "pull"
+  | "operator_pull";
 /**
  * Whose decision makes an outcome final.
  *
@@ -59,10 +62,174 @@ export type OpKind =
  */
 export type Scope = "all" | "own";
 /**
+ * Changes one of this ledger's legs of a permanent booking. The other legs stand, and any held replacement ends.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "AmendLeg".
+ */
+export type AmendLeg =
+  | {
+      account: string;
+      /**
+       * The booking's key.
+       */
+      booking: string;
+      ledger: string;
+      /**
+       * Counts from 0, over all of the booking's legs.
+       */
+      leg: number;
+      /**
+       * A word such as `used`, which bars cancelling or replacing the leg. An empty one lifts that.
+       */
+      mark?: string;
+      op: "amend";
+      partition: string;
+      /**
+       * Shown in the feeds.
+       */
+      reason: string;
+      to: Destination;
+      /**
+       * Lifts the leg's deadline for cancelling.
+       */
+      waive?: boolean;
+    }
+  | {
+      account: string;
+      /**
+       * The booking's key.
+       */
+      booking: string;
+      ledger: string;
+      /**
+       * Counts from 0, over all of the booking's legs.
+       */
+      leg: number;
+      /**
+       * A word such as `used`, which bars cancelling or replacing the leg. An empty one lifts that.
+       */
+      mark?: string;
+      op: "amend";
+      partition: string;
+      /**
+       * Shown in the feeds.
+       */
+      reason: string;
+      to?: Destination;
+      waive: true;
+    }
+  | {
+      account: string;
+      /**
+       * The booking's key.
+       */
+      booking: string;
+      ledger: string;
+      /**
+       * Counts from 0, over all of the booking's legs.
+       */
+      leg: number;
+      /**
+       * A word such as `used`, which bars cancelling or replacing the leg. An empty one lifts that.
+       */
+      mark: string;
+      op: "amend";
+      partition: string;
+      /**
+       * Shown in the feeds.
+       */
+      reason: string;
+      to?: Destination;
+      /**
+       * Lifts the leg's deadline for cancelling.
+       */
+      waive?: boolean;
+    };
+/**
+ * Either `pools` with `count` or `units`, or `any_of`, as in a leg.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Destination".
+ */
+export type Destination =
+  | {
+      any_of: LegOption[];
+      count?: never;
+      pools?: never;
+      same_units?: boolean;
+      units?: never;
+    }
+  | {
+      any_of?: never;
+      count: number;
+      pools: string[];
+      same_units?: boolean;
+      units?: never;
+    }
+  | {
+      any_of?: never;
+      count?: never;
+      pools: string[];
+      same_units?: boolean;
+      units: number[];
+    };
+/**
+ * The lowest `count` free units, or the listed `units`, of every one of `pools`.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "LegOption".
+ */
+export type LegOption =
+  | {
+      count: number;
+      offer?: Offer;
+      pools: string[];
+      same_units?: boolean;
+      units?: never;
+    }
+  | {
+      count?: never;
+      offer?: Offer;
+      pools: string[];
+      same_units?: boolean;
+      units: number[];
+    };
+/**
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "Assurance".
  */
 export type Assurance = "full" | "overlap";
+/**
+ * Certifies what a booking holds at this block. One that doesn't stand is refused with its state.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Attest".
+ */
+export type Attest =
+  | {
+      account: string;
+      /**
+       * The booking's key.
+       */
+      booking: string;
+      /**
+       * For an operator, which gets only this ledger's legs of the booking of `account`.
+       */
+      ledger: string;
+      op: "attest";
+      partition: string;
+    }
+  | {
+      account?: never;
+      /**
+       * The booking's key.
+       */
+      booking: string;
+      ledger?: never;
+      op: "attest";
+      partition: string;
+    };
 /**
  * Why an operation was refused.
  *
@@ -108,7 +275,12 @@ export type Reason =
   | "not_allowed"
   | "too_many_partitions"
   | "rival_charter"
-  | "unknown_charter";
+  | "unknown_charter"
+  | "unconfirmed"
+  | "marked"
+  | "offer_keys"
+  | "offer_expired"
+  | "stop_sell";
 /**
  * Either `pools` with `count` or `units`, or `any_of`, or `keep`.
  *
@@ -124,6 +296,7 @@ export type Leg =
       count?: never;
       keep?: never;
       ledger: string;
+      offer?: never;
       pools?: never;
       /**
        * Takes the same unit numbers from each pool of an option.
@@ -136,6 +309,7 @@ export type Leg =
       count: number;
       keep?: never;
       ledger: string;
+      offer?: Offer;
       pools: string[];
       /**
        * Takes the same unit numbers from each pool of an option.
@@ -148,6 +322,7 @@ export type Leg =
       count?: never;
       keep?: never;
       ledger: string;
+      offer?: Offer;
       pools: string[];
       /**
        * Takes the same unit numbers from each pool of an option.
@@ -164,28 +339,10 @@ export type Leg =
        */
       keep: number;
       ledger: string;
+      offer?: Offer;
       pools?: string[];
       same_units?: false;
       units?: number[];
-    };
-/**
- * The lowest `count` free units, or the listed `units`, of every one of `pools`.
- *
- * This interface was referenced by `Amount`'s JSON-Schema
- * via the `definition` "LegOption".
- */
-export type LegOption =
-  | {
-      count: number;
-      pools: string[];
-      same_units?: boolean;
-      units?: never;
-    }
-  | {
-      count?: never;
-      pools: string[];
-      same_units?: boolean;
-      units: number[];
     };
 /**
  * What an operator's revocation does to a booking that isn't a hold.
@@ -271,7 +428,7 @@ export type Listed = Booking & {
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "MarketplaceWrite".
  */
-export type MarketplaceWrite = Book | Cancel | Confirm;
+export type MarketplaceWrite = Book | Cancel | Confirm | Attest;
 /**
  * Moves free units: `units` or up to `count` from each of `pools`, or one page of `all`.
  *
@@ -372,7 +529,8 @@ export type OperatorWrite =
   | SetRules
   | Revoke
   | AllowPartners
-  | LeavePartner;
+  | LeavePartner
+  | AmendLeg;
 /**
  * Adds `units` to `pool`, or to each of `pools`. If the ledger already has any of them, all are refused.
  *
@@ -815,6 +973,43 @@ export interface AllowPartners {
   partners?: string[];
 }
 /**
+ * A supplier's signed consent to one option of one booking.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Offer".
+ */
+export interface Offer {
+  /**
+   * The leg's deadline for cancelling, in place of that of its pools.
+   */
+  cancel_until_ms?: number;
+  /**
+   * It must be booked before this time, in milliseconds since 1970.
+   */
+  expires_ms: number;
+  signature: string;
+  /**
+   * One of the `offer_keys` of each of the option's pools.
+   */
+  signer: string;
+  /**
+   * 32 bytes, such as the hash of a fare. Only the account and this ledger are shown them.
+   */
+  terms: string;
+}
+/**
+ * What an `amend` did to a leg, besides any change of its units.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Amendment".
+ */
+export interface Amendment {
+  ledger: string;
+  leg: number;
+  mark?: string;
+  waive?: boolean;
+}
+/**
  * What a base chain is told of an addition; see [`crate::Proposal`].
  *
  * This interface was referenced by `Amount`'s JSON-Schema
@@ -919,6 +1114,10 @@ export interface Booking {
    * What the booking holds now, so empty unless it is booked or held.
    */
   holds: Hold[];
+  /**
+   * The legs that have a note.
+   */
+  legs?: LegNote[];
   on_revoke?: OnRevoke;
   state: BookingState;
   terms?: string;
@@ -935,6 +1134,23 @@ export interface Hold {
   leg: number;
   pool: string;
   units: number[];
+}
+/**
+ * What is noted on one leg, besides its units.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "LegNote".
+ */
+export interface LegNote {
+  leg: number;
+  /**
+   * Its operator's; see `amend`.
+   */
+  mark?: string;
+  /**
+   * Those of the offer that it was sold on.
+   */
+  terms?: string;
 }
 /**
  * Cancels a booking, or confirms a hold.
@@ -962,16 +1178,25 @@ export interface Cancel {
  */
 export interface Change {
   account: string;
+  amended?: Amendment;
   booking: string;
   height: number;
   holds: Hold[];
   /**
+   * Those of the legs in this change that have a note.
+   */
+  legs?: LegNote[];
+  /**
    * Only in a feed of all partitions.
    */
   partition?: string;
+  /**
+   * That of the revocation or the amendment.
+   */
   reason?: string;
   /**
-   * After a cancel or a revocation of some legs: what those held. The state is unchanged, and `holds` has what remains.
+   * After a cancel, a revocation or an amendment of some legs: what those gave up. The state is unchanged, and `holds`
+   * has all that the booking has now.
    */
   released?: Hold[];
   /**
@@ -979,7 +1204,7 @@ export interface Change {
    */
   replaced_by?: string;
   /**
-   * The ledger whose operator has revoked it or those legs, and why.
+   * The ledger whose operator has revoked it or those legs.
    */
   revoked_by?: string;
   state: BookingState;
@@ -1335,6 +1560,10 @@ export interface PoolRules {
    */
   min_pools?: number;
   /**
+   * An option that has this pool needs an offer that one of these keys has signed.
+   */
+  offer_keys?: string[];
+  /**
    * When sales end, in milliseconds since 1970.
    */
   sell_until_ms?: number;
@@ -1342,6 +1571,10 @@ export interface PoolRules {
    * A booking may take the pool's free units from any of the ledger's partitions.
    */
   shared?: boolean;
+  /**
+   * Bars all sales, whichever units are closed or reopened meanwhile.
+   */
+  stop_sell?: boolean;
 }
 /**
  * This interface was referenced by `Amount`'s JSON-Schema

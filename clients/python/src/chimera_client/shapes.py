@@ -18,6 +18,17 @@ class AccountStanding(TypedDict):
     """The ledger's units that count against `max_units` in this partition."""
 
 
+class Amendment(TypedDict):
+    """
+    What an `amend` did to a leg, besides any change of its units.
+    """
+
+    ledger: str
+    leg: int
+    mark: NotRequired[str]
+    waive: NotRequired[bool]
+
+
 class Approval(TypedDict):
     """
     What a base chain is told of an addition; see [`crate::Proposal`].
@@ -46,6 +57,26 @@ class Approval(TypedDict):
 
 
 Assurance: TypeAlias = Literal["full", "overlap"]
+
+
+class Attest(TypedDict):
+    """
+    Certifies what a booking holds at this block. One that doesn't stand is refused with its state.
+    """
+
+    account: NotRequired[str]
+    assurance: NotRequired[Assurance]
+    booking: str
+    """The booking's key."""
+
+    key: str
+    ledger: NotRequired[str]
+    """For an operator, which gets only this ledger's legs of the booking of `account`."""
+
+    op: Literal["attest"]
+    partition: str
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
 
 
 class Author(TypedDict):
@@ -135,15 +166,17 @@ class LeavePartner(TypedDict):
     """How long to wait for the answer, before it is `pending` or `behind`."""
 
 
-class LegOption(TypedDict):
+class LegNote(TypedDict):
     """
-    The lowest `count` free units, or the listed `units`, of every one of `pools`.
+    What is noted on one leg, besides its units.
     """
 
-    count: NotRequired[int]
-    pools: list[str]
-    same_units: NotRequired[bool]
-    units: NotRequired[list[int]]
+    leg: int
+    mark: NotRequired[str]
+    """Its operator's; see `amend`."""
+
+    terms: NotRequired[str]
+    """Those of the offer that it was sold on."""
 
 
 class LimitAccount(TypedDict):
@@ -187,6 +220,25 @@ class Movement(TypedDict):
     """The partition that they go to. A withdrawal has none."""
 
 
+class Offer(TypedDict):
+    """
+    A supplier's signed consent to one option of one booking.
+    """
+
+    cancel_until_ms: NotRequired[int]
+    """The leg's deadline for cancelling, in place of that of its pools."""
+
+    expires_ms: int
+    """It must be booked before this time, in milliseconds since 1970."""
+
+    signature: str
+    signer: str
+    """One of the `offer_keys` of each of the option's pools."""
+
+    terms: str
+    """32 bytes, such as the hash of a fare. Only the account and this ledger are shown them."""
+
+
 OnRevoke: TypeAlias = Literal["bundle", "leg"]
 
 
@@ -223,7 +275,10 @@ OpKind: TypeAlias = Literal[
     "revoke",
     "allow_partners",
     "leave_partner",
+    "amend",
+    "attest",
     "pull",
+    "operator_pull",
 ]
 
 
@@ -247,11 +302,17 @@ class PoolRules(TypedDict):
     min_pools: NotRequired[int]
     """The fewest pools in an option that has this one."""
 
+    offer_keys: NotRequired[list[str]]
+    """An option that has this pool needs an offer that one of these keys has signed."""
+
     sell_until_ms: NotRequired[int]
     """When sales end, in milliseconds since 1970."""
 
     shared: NotRequired[bool]
     """A booking may take the pool's free units from any of the ledger's partitions."""
+
+    stop_sell: NotRequired[bool]
+    """Bars all sales, whichever units are closed or reopened meanwhile."""
 
 
 Reason: TypeAlias = Literal[
@@ -294,6 +355,11 @@ Reason: TypeAlias = Literal[
     "too_many_partitions",
     "rival_charter",
     "unknown_charter",
+    "unconfirmed",
+    "marked",
+    "offer_keys",
+    "offer_expired",
+    "stop_sell",
 ]
 
 
@@ -542,6 +608,9 @@ class Booking(TypedDict):
     holds: list[Hold]
     """What the booking holds now, so empty unless it is booked or held."""
 
+    legs: NotRequired[list[LegNote]]
+    """The legs that have a note."""
+
     on_revoke: NotRequired[OnRevoke]
     state: BookingState
     terms: NotRequired[str]
@@ -581,21 +650,30 @@ class Change(TypedDict):
     """
 
     account: str
+    amended: NotRequired[Amendment]
     booking: str
     height: int
     holds: list[Hold]
+    legs: NotRequired[list[LegNote]]
+    """Those of the legs in this change that have a note."""
+
     partition: NotRequired[str]
     """Only in a feed of all partitions."""
 
     reason: NotRequired[str]
+    """That of the revocation or the amendment."""
+
     released: NotRequired[list[Hold]]
-    """After a cancel or a revocation of some legs: what those held. The state is unchanged, and `holds` has what remains."""
+    """
+    After a cancel, a revocation or an amendment of some legs: what those gave up. The state is unchanged, and `holds`
+    has all that the booking has now.
+    """
 
     replaced_by: NotRequired[str]
     """The key of the booking that has replaced it."""
 
     revoked_by: NotRequired[str]
-    """The ledger whose operator has revoked it or those legs, and why."""
+    """The ledger whose operator has revoked it or those legs."""
 
     state: BookingState
     terms: NotRequired[str]
@@ -617,26 +695,15 @@ class Close(TypedDict):
 Error: TypeAlias = OpError
 
 
-class Leg(TypedDict):
+class LegOption(TypedDict):
     """
-    Either `pools` with `count` or `units`, or `any_of`, or `keep`.
+    The lowest `count` free units, or the listed `units`, of every one of `pools`.
     """
-
-    any_of: NotRequired[list[LegOption]]
-    """Options, of which the first that is wholly available is taken."""
 
     count: NotRequired[int]
-    keep: NotRequired[int]
-    """
-    Carries over the leg with this number from the booking that `replaces` names. With `pools` or `units`, it
-    keeps only those.
-    """
-
-    ledger: str
-    pools: NotRequired[list[str]]
+    offer: NotRequired[Offer]
+    pools: list[str]
     same_units: NotRequired[bool]
-    """Takes the same unit numbers from each pool of an option."""
-
     units: NotRequired[list[int]]
 
 
@@ -740,35 +807,6 @@ class SetValidators(TypedDict):
 After: TypeAlias = Token | Certificate
 
 
-class Book(TypedDict):
-    """
-    Takes every leg or none, in the partition of exactly the legs' ledgers.
-    """
-
-    assurance: NotRequired[Assurance]
-    give_up: NotRequired[bool]
-    """Books nothing: a key that has no outcome yet is refused as `given_up`. It is no part of the body that is compared."""
-
-    hold_ms: NotRequired[int]
-    """Releases the units after this long, unless the booking is confirmed."""
-
-    key: str
-    legs: list[Leg]
-    on_revoke: NotRequired[OnRevoke]
-    op: Literal["book"]
-    replaces: NotRequired[str]
-    """The key of a booking in the same partition, which ends if and only if this one succeeds."""
-
-    terms: NotRequired[str]
-    """32 bytes, such as the hash of a quoted price. They are in the certificate, and in each ledger's feed."""
-
-    traveler: NotRequired[str]
-    """Reaches the ledgers only as a keyed digest."""
-
-    wait_ms: NotRequired[int]
-    """How long to wait for the answer, before it is `pending` or `behind`."""
-
-
 class Check(TypedDict):
     """
     Judges each option by itself, as `book` would, and takes nothing.
@@ -792,6 +830,18 @@ class Check(TypedDict):
 
     wait_ms: NotRequired[int]
     """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class Destination(TypedDict):
+    """
+    Either `pools` with `count` or `units`, or `any_of`, as in a leg.
+    """
+
+    any_of: NotRequired[list[LegOption]]
+    count: NotRequired[int]
+    pools: NotRequired[list[str]]
+    same_units: NotRequired[bool]
+    units: NotRequired[list[int]]
 
 
 class Feed(TypedDict):
@@ -820,6 +870,30 @@ class Feed(TypedDict):
 
     wait_ms: NotRequired[int]
     """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
+class Leg(TypedDict):
+    """
+    Either `pools` with `count` or `units`, or `any_of`, or `keep`.
+    """
+
+    any_of: NotRequired[list[LegOption]]
+    """Options, of which the first that is wholly available is taken."""
+
+    count: NotRequired[int]
+    keep: NotRequired[int]
+    """
+    Carries over the leg with this number from the booking that `replaces` names. With `pools` or `units`, it
+    keeps only those.
+    """
+
+    ledger: str
+    offer: NotRequired[Offer]
+    pools: NotRequired[list[str]]
+    same_units: NotRequired[bool]
+    """Takes the same unit numbers from each pool of an option."""
+
+    units: NotRequired[list[int]]
 
 
 class ListBookings(TypedDict):
@@ -1009,6 +1083,66 @@ class Search(TypedDict):
     """How long to wait for the answer, before it is `pending` or `behind`."""
 
 
+class AmendLeg(TypedDict):
+    """
+    Changes one of this ledger's legs of a permanent booking. The other legs stand, and any held replacement ends.
+    """
+
+    account: str
+    assurance: NotRequired[Assurance]
+    booking: str
+    """The booking's key."""
+
+    key: str
+    ledger: str
+    leg: int
+    """Counts from 0, over all of the booking's legs."""
+
+    mark: NotRequired[str]
+    """A word such as `used`, which bars cancelling or replacing the leg. An empty one lifts that."""
+
+    op: Literal["amend"]
+    partition: str
+    reason: str
+    """Shown in the feeds."""
+
+    to: NotRequired[Destination]
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+    waive: NotRequired[bool]
+    """Lifts the leg's deadline for cancelling."""
+
+
+class Book(TypedDict):
+    """
+    Takes every leg or none, in the partition of exactly the legs' ledgers.
+    """
+
+    assurance: NotRequired[Assurance]
+    give_up: NotRequired[bool]
+    """Books nothing: a key that has no outcome yet is refused as `given_up`. It is no part of the body that is compared."""
+
+    hold_ms: NotRequired[int]
+    """Releases the units after this long, unless the booking is confirmed."""
+
+    key: str
+    legs: list[Leg]
+    on_revoke: NotRequired[OnRevoke]
+    op: Literal["book"]
+    replaces: NotRequired[str]
+    """The key of a booking in the same partition, which ends if and only if this one succeeds."""
+
+    terms: NotRequired[str]
+    """32 bytes, such as the hash of a quoted price. They are in the certificate, and in each ledger's feed."""
+
+    traveler: NotRequired[str]
+    """Reaches the ledgers only as a keyed digest."""
+
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
 Operation: TypeAlias = (
     Book
     | Stock
@@ -1026,6 +1160,7 @@ Operation: TypeAlias = (
     | Revoke
     | AllowPartners
     | LeavePartner
+    | Attest
     | ReadPool
     | ReadBooking
     | ListBookings
@@ -1033,6 +1168,7 @@ Operation: TypeAlias = (
     | Search
     | Feed
     | Check
+    | AmendLeg
     | Amend
     | Close
 )
