@@ -220,8 +220,13 @@ impl<R> Handle<R> {
     pub fn sides_of(&self, base: &Replica, caller: Identity, question: &SidesQuestion) -> Option<SidesAnswer> {
         let SidesQuestion { known: [theirs, own], validator, signature } = *question;
         let (network, ledger, sides) = (self.network(), theirs.ledger, base.app().sides());
-        network.partition_of(&[ledger])?;
-        let page = |sets: &Sets, known| Vec::from_iter(sets.following(&[known]).take(HANDOVERS_PER_ANSWER));
+        let page = |sets: &Sets, known| {
+            Vec::from_iter(sets.following(&[known]).take(HANDOVERS_PER_ANSWER).map(|step| step.handover))
+        };
+        let mut handovers = page(base.sets(), own);
+        if network.find_ledger(ledger).is_none() {
+            return Some(SidesAnswer { handovers, openings: Some(Vec::new()) });
+        }
         let (lineage, mut openings) = (self.lineages().of(&network, ledger), Vec::new());
         let mut is_member = lineage.latest(ledger).weight_of(&validator) > 0;
         {
@@ -238,8 +243,9 @@ impl<R> Handle<R> {
         }
         // Only a ledger's own validators may learn whom it deals with.
         let may_know = is_member && network.scheme().signed(&validator, &warrant(ledger, caller), &signature);
-        let steps = [page(base.sets(), own), if may_know { page(&lineage, theirs) } else { Vec::new() }].concat();
-        let handovers = steps.into_iter().map(|step| step.handover).collect();
+        if may_know {
+            handovers.extend(page(&lineage, theirs));
+        }
         Some(SidesAnswer { handovers, openings: (may_know || openings.is_empty()).then_some(openings) })
     }
 }

@@ -168,3 +168,25 @@ fn a_ledger_leaves_a_partner_returns_and_leaves_it_again_once_that_is_dead() {
     site.run("account", "book hotel=2:cabin").ok();
     site.run("hotel", "revoke --ledger hotel spa --reason flood").ok();
 }
+
+#[test]
+fn a_recovery_keeps_the_bundles_with_a_partner_whose_consent_is_lost() {
+    let mut site = site_with_a_ferry();
+    site.back_up("a");
+    allow_each_other(&site);
+    let first = cruise(&site, "cruise").ok().json();
+    site.kill(MARKETS);
+    site.install_at(".", "ferry.json").ok();
+    site.lose(&["a", GATEWAY]);
+    eventually("its API", || site.get("a", "/healthz"));
+    let plan = "recover plan --config a.validator.toml --ledger hotel --out hotel.plan --without rail";
+    assert!(site.without("a", plan).ok().out.contains("It takes in ferry+hotel"));
+    site.carry_through("hotel", &["a"]);
+    site.stop("a");
+    site.start("a");
+    site.replace_disk(MARKETS, None);
+    site.run("hotel", "partners allow ferry.json --ledger hotel").ok();
+    site.load_lists("hotel");
+    assert_eq!(cruise(&site, "cruise").ok().json()["holds"], first["holds"]);
+    assert_ne!(cruise(&site, "later").ok().json()["holds"][1], first["holds"][1]);
+}

@@ -40,7 +40,7 @@ impl Site {
     }
 
     /// Runs a command that needs a validator to be stopped.
-    fn without(&mut self, name: &str, words: &str) -> Ran {
+    pub fn without(&mut self, name: &str, words: &str) -> Ran {
         self.stop(name);
         let ran = self.local(words);
         self.start(name);
@@ -48,13 +48,13 @@ impl Site {
         ran
     }
 
-    fn back_up(&mut self, name: &str) {
+    pub fn back_up(&mut self, name: &str) {
         self.without(name, &format!("validator backup --config {name}.validator.toml --to {name}.backup")).ok();
         self.await_ready(name);
     }
 
     /// The process must be stopped. It is started on a copy of `backup`, or on nothing.
-    fn replace_disk(&mut self, name: &str, backup: Option<&str>) {
+    pub fn replace_disk(&mut self, name: &str, backup: Option<&str>) {
         std::fs::rename(self.path(&format!("data/{name}")), self.path(&format!("{name}.lost"))).unwrap();
         for backup in backup.iter() {
             finish(Command::new("cp").current_dir(self.path("")).args(["-a", backup, &format!("data/{name}")])).ok();

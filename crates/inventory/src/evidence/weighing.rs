@@ -144,8 +144,10 @@ fn follow_replacements(bookings: &mut [Booking], ledger: LedgerId) {
     }
     let place = |booking: &Booking, key: &String| (booking.partition, booking.title.account.clone(), key.clone());
     let places = BTreeMap::from_iter(bookings.iter().enumerate().map(|(at, own)| (place(own, &own.title.key), at)));
-    let mut open = BTreeMap::new();
-    for at in 0..bookings.len() {
+    let (mut open, mut order) = (BTreeMap::new(), Vec::from_iter(0..bookings.len()));
+    // A later outright replacement ends an open one too.
+    order.sort_by_key(|&at| bookings[at].is_unconfirmed());
+    for at in order {
         let found = bookings[at].replaces.as_ref().and_then(|key| places.get(&place(&bookings[at], key)));
         let Some((&old_at, Ok([old, new]))) = found.map(|old| (old, bookings.get_disjoint_mut([*old, at]))) else {
             continue;

@@ -294,6 +294,15 @@ fn a_hold_on_a_unit_whose_cancellation_is_unproven_keeps_it_off_sale_when_that_i
 }
 
 #[test]
+fn an_open_replacement_ends_as_replaced_with_its_original() {
+    let mut disaster = Disaster::after(|_| ());
+    let [open, outright] = [held(home("open", &[0])), home("new", &[0])].map(|op| with(op, "replaces", "old"));
+    let history = [home("old", &[0]), open, outright].map(|op| (op.clone(), disaster.lose(op)));
+    disaster.recover(&certificates_with_operations(&history));
+    assert_eq!(["old", "open", "new"].map(|key| disaster.kept.chain("hotel").state(key)), [Replaced, Replaced, Booked]);
+}
+
+#[test]
 fn false_papers_restore_nothing_and_spoil_no_true_ones() {
     let mut disaster = Disaster::after(|world| _ = world.send(home("old", &[0])));
     let [repeat, sound, mut altered, mut forged] =
