@@ -237,7 +237,15 @@ fn survey(
         None => runner.decided_sides(ledger)?,
     };
     runner.run_sides(&opened, shown)?;
-    findings.extend(find_all(&Vec::from_iter(opened.keys().copied()))?);
+    for (side, mut finding) in find_all(&Vec::from_iter(opened.keys().copied()))? {
+        // One that has lost the base chain may be unable to fetch the blocks that would start its sides.
+        if let Some(Finding { part, unheard, .. }) = findings.get(&base) {
+            let is_lost =
+                |one| part.set.weight_of(&one) > 0 && !(unheard.contains(&one) || part.witnesses.contains(&one));
+            finding.unheard.retain(|&one| !is_lost(one));
+        }
+        findings.insert(side, finding);
+    }
     partitions.extend(opened.keys());
     // A partition has the last handovers of the others, also those whose blocks are lost.
     let proven = Vec::from_iter(findings.values().flat_map(|finding| finding.census.peer_handovers()));

@@ -153,3 +153,24 @@ fn a_plan_needs_every_partners_word_and_a_signer_refuses_one_that_omits_a_side()
     site.approve("blind.plan", "hotel").ok();
     site.sign("a", "blind.plan").fails_with("the plan omits the opening of air+hotel");
 }
+
+#[test]
+fn a_validator_signs_for_sides_that_a_lost_handover_has_kept_it_from_starting() {
+    let mut site = open_site(&["a", "b"]);
+    let kept = site.book_in("old", "hotel+rail");
+    site.back_up("a");
+    site.run("hotel", "validators set --ledger hotel a=2").ok();
+    ["a", "b"].iter().for_each(|name| site.kill(name));
+    site.lose(&[GATEWAY]);
+    site.replace_disk("a", Some("a.backup"));
+    site.kill("a");
+    // So it hears of the handover before it has fetched any block.
+    site.replace_disk("b", None);
+
+    site.local("recover plan --config a.validator.toml --ledger hotel --out hotel.plan").ok();
+    site.start("a");
+    eventually("its API", || site.get("a", "/healthz"));
+    site.carry_through("hotel", &["a", "b"]);
+    site.load_lists("hotel");
+    site.check_sells_the_rest(&[kept]);
+}
