@@ -18,6 +18,9 @@ have been worse: one that has lost an opening has that side's units free again, 
 
 A side with no block has no set in its state, so its recovery's block begins with the opening. A partner that has lost the side too doesn't run it, and its answer that it has none stands in for the canvass. The first version waited for it, and so neither ledger could go first.
 
+Two more mistakes showed only on real processes. An emptied validator that hears of a lost handover first can fetch no block of its base chain, and so starts no side, which the plan took for a missing quorum.
+And a side that is restored from certificates knows no account, so reads that name no partition passed it over and called its bundles unknown. The base chain's recovery now lists those accounts.
+
 The commands work on 64 partitions at once, since each would wait three seconds for the same dead validator at every step. The first partition's pledges still come alone, so that two plans can't each win some.
 
 ## What is left

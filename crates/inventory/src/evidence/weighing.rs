@@ -4,7 +4,7 @@
 //! show how. It then ends whole, and its other units stay off sale. So do those of a hold whose end isn't proven, since
 //! it may have been paid for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::wire::PoolDigest;
@@ -298,6 +298,10 @@ pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut A
     let (mut bookings, mut lists, mut claims) = (Vec::new(), Lists::default(), Claims::default());
     let (mut restored, mut unwitnessed) = (BTreeMap::<_, Restored>::new(), Vec::new());
     for (partition, mut facts) in all {
+        let accounts =
+            BTreeSet::from_iter(facts.keys.keys().map(|(account, _)| account).filter(|_| partition.is_opened()));
+        let known = &mut audit.repairs.entry(base).or_default().amends.known;
+        known.extend(accounts.into_iter().map(|account| (partition, account.clone())));
         for (named, history) in std::mem::take(&mut facts.keys) {
             let count = u64::from(!history.may_be_kept);
             match sort_out(partition, named, history) {

@@ -65,6 +65,8 @@ pub struct Amends {
     pub sides: Vec<(PartitionId, Epoch)>,
     /// Those of their members that it has lost too. The operator must allow them again.
     pub charters: Vec<Arc<Charter>>,
+    /// On a base chain, the sides that restore records of an account. Its reads look only where it is known.
+    pub known: Vec<(PartitionId, String)>,
 }
 
 /// The highest counts that any partition remembers of the [moves](crate::state::relay) to a sibling, and from it.
@@ -94,6 +96,7 @@ impl Amends {
         self.older.is_sorted_by(|a, b| a < b)
             && self.reorders.is_sorted_by(|a, b| a.0 < b.0)
             && self.tail.as_ref().is_none_or(|tail| tail.blocks.len() <= Tail::BLOCKS_MAX)
+            && self.known.iter().all(|(_, name)| Item::Knows(name.clone()).is_valid())
             && self.policies.iter().all(is_valid)
             && self.items().all(|item| item.is_valid())
     }
@@ -145,6 +148,7 @@ impl Side {
             item.drop_weak_keys();
             self.receive(item);
         }
+        amends.known.iter().for_each(|(side, account)| self.introduce_account(*side, account));
         Ok(())
     }
 
@@ -199,14 +203,15 @@ impl BorshSerialize for Amends {
             moves,
             sides,
             charters,
+            known,
         } = self;
         tail.iter().try_for_each(|tail| (TAIL_TAG, tail).serialize(writer))?;
         first_page.iter().try_for_each(|page| (RESTORING_TAG, page).serialize(writer))?;
         if !moves.is_empty() {
             (MOVES_TAG, moves).serialize(writer)?;
         }
-        if !sides.is_empty() {
-            (SIDES_TAG, sides, charters).serialize(writer)?;
+        if !(sides.is_empty() && known.is_empty()) {
+            (SIDES_TAG, sides, charters, known).serialize(writer)?;
         }
         match self.is_short() {
             true => approved.serialize(writer),
@@ -243,9 +248,9 @@ impl BorshDeserialize for Amends {
         if tag == [MOVES_TAG] {
             (moves, tag) = BorshDeserialize::deserialize_reader(reader)?;
         }
-        let (mut sides, mut charters) = (Vec::new(), Vec::new());
+        let (mut sides, mut charters, mut known) = Default::default();
         if tag == [SIDES_TAG] {
-            (sides, charters, tag) = BorshDeserialize::deserialize_reader(reader)?;
+            (sides, charters, known, tag) = BorshDeserialize::deserialize_reader(reader)?;
         }
         if tag != [FULL_FORM_TAG] {
             return Ok(Amends { approved: Option::deserialize_reader(&mut tag.chain(reader))?, ..Amends::default() });
@@ -282,6 +287,7 @@ impl BorshDeserialize for Amends {
             moves,
             sides,
             charters,
+            known,
         })
     }
 }

@@ -51,6 +51,8 @@ impl Site {
         let mut partitions = vec!["air+bus+hotel+rail"];
         for outcome in kept {
             let [key, partition] = ["key", "partition"].map(|field| outcome[field].as_str().unwrap());
+            let anywhere = self.settle(&json!({"op": "read_booking", "booking": key}));
+            assert_eq!(anywhere["booking"]["state"], "booked", "{anywhere}");
             let read = self.settle(&json!({"op": "read_booking", "partition": partition, "booking": key}));
             assert_eq!((&read["booking"]["state"], &read["booking"]["holds"]), (&json!("booked"), &outcome["holds"]));
             assert_eq!(self.settle(&bundle(key, partition))["holds"], outcome["holds"]);
