@@ -143,6 +143,26 @@ fn an_account_reads_what_others_have_in_a_partition_that_it_has_never_used() {
     let net = up("2");
     let rival = net.manifest().other_gateways[0].clone();
     let booked = send(&net, &rival, rival.token.as_ref().unwrap(), bundle("theirs", "air+rail"));
+    operate(
+        &net,
+        "air",
+        json!({"op": "limit_account", "key": "l", "ledger": "air", "account": "marketplace", "max_units": 7}),
+    );
+    operate(
+        &net,
+        "air",
+        json!({"op": "stock", "key": "x", "ledger": "air", "partition": "air+bus", "pool": "x", "units": "0"}),
+    );
+    book(&net, "own", "air");
+    for partition in ["air+rail", "air+bus", "air+hotel"] {
+        let read = operate(
+            &net,
+            "air",
+            json!({"op": "read_account", "partition": partition, "ledger": "air", "account": "marketplace"}),
+        );
+        assert_eq!((&read["account"]["units"], &read["account"]["max_units"]), (&json!(0), &json!(7)), "{read}");
+    }
+    net.run("account show marketplace --ledger air", &[]).ok();
     let validator = GatewayEntry { url: net.manifest().validators[0].url.clone(), ..rival };
     let own = json!({"op": "read_booking", "partition": "air+rail", "booking": "theirs"});
     let read = send(&net, &validator, &net.manifest().token, own);

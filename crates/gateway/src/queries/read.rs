@@ -2,6 +2,7 @@
 
 mod access;
 mod answers;
+mod stranger;
 mod unopened;
 
 use std::time::SystemTime;
@@ -16,7 +17,7 @@ use chimera_types::{Height, LedgerId, Network, PartitionId};
 use super::delivery::Delivery;
 use super::losses::Cited;
 use crate::errors;
-use crate::reply::Answer;
+use crate::reply::{Answer, Source};
 use crate::shared::Claim;
 use crate::troubles::is_out_of_touch;
 use crate::view::ReadView;
@@ -43,6 +44,9 @@ pub struct Read {
     /// Those of the certificates in `after`, until their places are known.
     deliveries: Vec<Delivery>,
     cited: Cited,
+    /// For an account in an opened partition: the read that takes over if it is a [stranger], and in that, where this one ended.
+    on_base_chain: Option<Box<Read>>,
+    origin: Option<Box<Outcome>>,
     /// By the clock. Holds that were overdue then don't read as live.
     pub begun_ms: u64,
     undecided: Option<Undecided>,
@@ -117,12 +121,29 @@ impl Read {
         side: Option<LedgerId>,
         places: &[Place],
     ) -> Read {
+        let on_base_chain = match &op {
+            Operation::ReadAccount(read) if partition.is_opened() => network.ledger_named(&read.ledger).map(|ledger| {
+                Read::of(
+                    Subject::Other(op.clone().into()),
+                    network,
+                    (network.base_chain(ledger), side),
+                    (&after, places),
+                )
+                .into()
+            }),
+            _ => None,
+        };
         let subject = match op {
             Operation::ReadPool(read) => Subject::Pool { digest: PoolDigest::of(&read.pool), counts: read.counts },
             op => Subject::Other(Box::new(op)),
         };
         let (consistency, assurance) = (consistency.unwrap_or_default(), assurance.unwrap_or_default());
-        Read { consistency, assurance, ..Read::of(subject, network, (partition, side), (&after, places)) }
+        Read {
+            consistency,
+            assurance,
+            on_base_chain,
+            ..Read::of(subject, network, (partition, side), (&after, places))
+        }
     }
 
     /// `places` are all that `cited` names.
@@ -155,6 +176,8 @@ impl Read {
             after,
             deliveries,
             cited,
+            on_base_chain: None,
+            origin: None,
             begun_ms,
             undecided,
             barrier,
@@ -251,6 +274,11 @@ impl Read {
         let (state, (mut answer, awaits_verdict)) =
             committed.filter(|(_, (_, awaits_verdict))| !awaits_verdict).unwrap_or_else(|| look(widest));
         let has_failed = matches!(&answer, Answer::Ready(outcome) if outcome.error.is_some());
+        let place = || app.place_at(None, app.height(None));
+        let origin = || Source { shown: place(), committed: place() }.outcome(view.network);
+        if has_failed && let Some(next) = self.ask_base_chain(origin) {
+            return next;
+        }
         let is_incomplete = !has_failed && (self.is_incomplete(state, view) || self.has_old_standing(state, view));
         if patient && self.consistency == Consistency::Latest && (awaits_verdict || is_incomplete) {
             let horizon =
@@ -285,6 +313,7 @@ impl Read {
         if self.is_quiet_feed(&answer) && (self.lacks_contact || is_out_of_touch(view.shared, view.partition)) {
             return Progress::Answer(Answer::error(None, errors::behind()));
         }
+        self.return_to_origin(&mut answer, view.network);
         match (answer, self.side) {
             (Answer::Ready(page), Some(ledger)) if page.pools.is_some() => Progress::Page(self, ledger, state, page),
             (Answer::Ready(answer), _) if let Some(pool) = self.lacking_pool(view) => Progress::Untold(pool, answer),

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use chimera_admission::{Client, Permit};
-use chimera_ops::{OpError, Operation};
+use chimera_ops::OpError;
 use chimera_types::{Network, PartitionId};
 
 use super::Router;
@@ -25,8 +25,7 @@ impl Router {
         }
         let (route, side) = (self.route(partition), read.side);
         let reader = read.op().and_then(|op| network.ledger_named(op.operator_role()?));
-        let reads_alone = route.solo.load(Relaxed) && !matches!(read.op(), Some(Operation::ReadAccount(_)));
-        read.lister = reader.filter(|_| reads_alone && !read.takes_any_ledger());
+        read.lister = reader.filter(|_| route.solo.load(Relaxed) && !read.takes_any_ledger());
         let gates = self.gates(partition, read.ledger()).or_else(|error| {
             let mut ledgers = network.ledgers_of(partition).iter().filter(|_| read.takes_any_ledger());
             let to_appeal =

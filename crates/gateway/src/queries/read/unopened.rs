@@ -81,7 +81,9 @@ impl Read {
                 Progress::Untold((ledger, digest), answer.into())
             }
             (Ok(page), Subject::Other(_), Some(ledger)) => Progress::Page(self, ledger, View::Decided, page.into()),
-            (Ok(answer), ..) => Progress::Answer(answer.into()),
+            (Ok(answer), ..) => {
+                self.ask_base_chain(|| answer.clone()).unwrap_or_else(|| Progress::Answer(answer.into()))
+            }
         }
     }
 
@@ -137,12 +139,7 @@ impl Read {
                 (answer.changes, answer.moves) = (Some(Vec::new()), feed.ledger.as_ref().map(|_| Vec::new()));
                 (answer.next, answer.more) = (Some(scope.cursor(next)), Some(false));
             }
-            _ => {
-                return Err(OpError::invalid(
-                    "account",
-                    "this partition knows an account from its first booking there",
-                ));
-            }
+            _ => {}
         }
         Ok(answer)
     }
