@@ -79,3 +79,16 @@ The command is that of the first figures, with the data in memory, on a 32-core 
 
 So both targets of 3 s are met while the machine has some CPU to spare, and a single restart misses its target when there is none. Its 65 blocks then come slowly too. Snapshots are written at a low priority,
 and took 9 s in place of 2 on the saturated machine, which lengthens the replay by as many seconds of bookings. A real power cut, and separate machines, weren't measured.
+
+## With a large state
+
+These are single runs of `benchmarks/restart --validators 1`, with the data in memory, on a busy machine. Bookings resumed after 2.3 s with 4 million bookings, and that was mostly replay.
+With 10 million pools the gateway was ready and booked after 9.7 s, so **the target of 3 s is missed**. The shared partition had opened after 5.5 s. A profile of the base chain showed:
+
+| Step | s | What would shorten it |
+|---|--:|---|
+| Restoring the pools | 3.3 | Pages that are stored as they lie in memory, with their digests |
+| Sorting the catalog | 1.5 | Keeping its order in the snapshot |
+| Replaying the stock since the snapshot | 5.3 | More snapshots |
+
+Snapshots are further apart the more pools there are, since each encodes them all. Five times as many would cost five times that, so they must first encode only the pages that have changed. None of this is built.

@@ -51,6 +51,6 @@ These are from the scenarios' virtual clock, with 11 validators, a gateway and 2
   each partition's audience. It needs a row for each ledger with `read_index::answer` and the digest of the handovers, written before a 2a leaves and withdrawn while the replica rejoins. A question then names the last number taken, and
   its answer counts only once it has brought every later row. A missing row is no answer. Today's digests come late and must never serve for this.
 - A replica stays awake if its partner's processes are alive but take no part, if it has left every set, or if it holds an undecided lock that nobody reads.
-- A validator's restart makes each gateway introduce itself again in every partition, and the next status call every roll. A planned stop hands off every partition that it leads.
+- A validator's restart makes each gateway introduce itself again in every partition, and the next status call every roll.
 - A worker that hangs with only dormant partitions isn't reported as stalled.
 - `wansim` has no lookout, so its replicas are never dormant. Its partitions are always loaded.

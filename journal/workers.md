@@ -40,11 +40,36 @@ If no table follows the damage, as when the newest file is gone, that worker's q
 The first version redid a journal before it checked whose folder it wrote to. A start on somebody else's folder was refused as before, but had by then written to that folder and removed the journal, so
 the right folder lacked its last votes. An existing test of foreign folders found that.
 
+## When a partition moves
+
+It first moved at 5% of a core. `holiday`'s replicas hover around that, so some moved and others didn't, and frames between those crossed a thread. Those that stayed wrote each block twice.
+Now it moves only from a worker that is half busy, and a log that is alone skips the journal.
+
+I expected that to explain why `benchmarks/measure --seconds 15` had become slower than in 0.3.0, but the runs don't show it. They took turns on 32 cores, of which each used 26 to 30, and the host took up to 10%.
+
+| | p50/p99, ms | Joint blocks | Base blocks |
+|---|---|---|---|
+| Before workers | 2,230/11,862, 2,273/10,338, 556/952 | 117, 122, 294 | 491, 389, 401 |
+| **Moving only from a crowded worker** | 873/1,925, 2,120/none, 1,453/none | 173, 134, 127 | 414, 400, 444 |
+| A worker for every listed partition | 2,505/none, 1,885/none, 1,606/2,634 | 131, 150, 103 | 374, 424, 470 |
+
+There is no p99 where over 1% were turned away. On a full machine the shared partitions slow down and the base chains don't, though they have far fewer bookings.
+
+## Readiness
+
+A lag in one partition made a whole gateway unready. When all gateways shared it, a load balancer stopped the other partitions too. Exceptions for outages grew from that, and then a protocol by which
+gateways asked who could relieve them. With a thousand partitions one nearly always lags. So now only that partition answers `behind`, and the exceptions and the protocol are gone.
+The price is that a load balancer no longer steers around one lagging partition, so clients need several URLs.
+
+## Memory at rest
+
+In `benchmarks/idle --partitions 300 --ledgers 10`, a validator's heap had 398 kB for each partition. Empty indexes were 76 kB of that, the marks of recent blocks 34, and the rest was spread thinly.
+Keeping a small index in one shard took the process from 182 to 152 MB. Much less would need a dormant replica to be unloaded.
+Not handing off dormant opened partitions took a stop from 1.2 to 0.2 s, and the blocks of a restart from 918 to 603. These are single runs of a development build.
+
 ## What is left
 
-- Readiness for each partition, and deleting the protocol between fellow gateways. Neither is begun.
-- Metrics, the status, alerts and the dashboard still have series and rows for every partition, and a scrape wakes them all. Only those of links, syncs, snapshots and the scrub are totals.
-- A benchmark of 1,275 idle partitions.
-- No test covers a busy partition's return to its common worker, the expiry of parked frames, `dial_ahead`, `Birth::Unvoted`, or evidence from a killed validator's journal.
+- `/v1/status` has 1 kB for each partition, and it and a scrape visit them all.
+- No test covers a move from a crowded worker, a busy partition's return to its common worker, the expiry of parked frames, `dial_ahead`, `Birth::Unvoted`, or evidence from a killed validator's journal.
 - A common worker still waits in place for handover files and cold reads, and journals are redone one store after another.
 - Any peer that names a running partition is answered, and so learns that it runs.
