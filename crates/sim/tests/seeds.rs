@@ -1,4 +1,4 @@
-use chimera_sim::{JOINING_SEEDS, OPENING_SEEDS, Path, SMALL_LIMIT_SEEDS, run, survey};
+use chimera_sim::{JOINING_SEEDS, LEAVING_BIT, OPENING_SEEDS, Path, SMALL_LIMIT_SEEDS, run, survey};
 
 /// Twelve of each theme. The rarest path comes about eight times in them, whatever a change does to each single run.
 const SEEDS: u64 = 192;
@@ -47,4 +47,14 @@ fn every_promise_holds_beyond_limits_that_are_made_small() {
     let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(survey.coverage.count(Path::SentHome) > 0);
+}
+
+#[test]
+fn a_ledger_leaves_listed_and_opened_partitions_whatever_its_partner_does() {
+    for first in [LEAVING_BIT, LEAVING_BIT + OPENING_SEEDS.start] {
+        let survey = survey(first..first + 16, cores(), |_| {});
+        let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
+        assert!(failures.is_empty(), "{}", failures.join("\n"));
+        assert!([Path::LeftAlone, Path::RefusedForLeaving].iter().all(|&path| survey.coverage.count(path) > 0));
+    }
 }
