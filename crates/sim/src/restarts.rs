@@ -72,7 +72,7 @@ impl World {
                 let unready_at = |process| self.restarts.unready_at.get(&(Seat { process, ..seat }, ledger));
                 let absent =
                     |id| !self.cast.is_correct(id) || unready_at(id).is_some_and(|at| at + DELAY_MAX >= wait.since);
-                let mut all = (sets.first(ledger).id.epoch..).map_while(|epoch| sets.get(SetId { ledger, epoch }));
+                let mut all = (0..=sets.latest(ledger).id.epoch).filter_map(|epoch| sets.get(SetId { ledger, epoch }));
                 let needed = all.any(|set| !within_bound(&self.cast.weights_of(&set), absent));
                 let stalled = wait.stalled || self.now >= wait.decided_at + STALL;
                 ensure!(
