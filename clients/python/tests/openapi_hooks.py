@@ -16,6 +16,7 @@ BEYOND_THE_SCHEMA = [
     r"after.*(token|certificate)",
     r"validators\[\d+\]\.card",
     r"approval\.partners\[\d+\]",
+    r"charter[.:]",
     r"units: must be inclusive ranges within",
     r"cursor: must be (`now`|an earlier page)",
     r"legs: an offer isn't signed",

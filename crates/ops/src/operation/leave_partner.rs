@@ -22,7 +22,7 @@ forms! {
 
 impl Json for LeavePartner {
     fn check(&self) -> Checked {
-        short_text("partner", &self.partner)
+        Ok(())
     }
 
     fn partition(&self, network: &Network) -> Result<PartitionId, OpError> {
