@@ -63,7 +63,7 @@ pub fn validator(args: ValidatorArgs) -> Result<()> {
     let config = ValidatorConfig::read(&file)?;
     files::sync_all(&file, config.files())?;
     first_start::ensure_done(&config.node.key)?;
-    Server::validator(&config)?.following_directory(file)?.run()
+    Server::validator_from(file)?.run()
 }
 
 fn init(ConfigFile { config }: ConfigFile, pass: Option<PathBuf>) -> Result<()> {
@@ -87,7 +87,7 @@ pub fn gateway(ConfigFile { config: file }: ConfigFile) -> Result<()> {
     let config = GatewayConfig::read(&file)?;
     files::sync_all(&file, config.files())?;
     genesis::read_checked(&config.node.genesis)?;
-    Server::gateway(&config)?.following_directory(file)?.run()
+    Server::gateway_from(file)?.run()
 }
 
 /// A dump would hold the keys. A limit on its size is not enough: the kernel ignores that when it pipes the dump.

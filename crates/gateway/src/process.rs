@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use chimera_node::{Node, Role, read_network_of};
+use chimera_types::Network;
 use prometheus_client::registry::Registry;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -46,7 +47,17 @@ pub struct Server {
 
 impl Server {
     pub fn gateway(config: &GatewayConfig) -> Result<Server> {
-        let network = read_network_of(&config.node)?;
+        Server::gateway_in(read_network_of(&config.node)?, config)
+    }
+
+    /// The same from a file. It then takes on the ledgers that are installed or allowed.
+    pub fn gateway_from(file: PathBuf) -> Result<Server> {
+        // A config is edited before its new ledger is installed, so it must be read after the network.
+        let network = read_network_of(&GatewayConfig::read(&file)?.node)?;
+        Server::gateway_in(network, &GatewayConfig::read(&file)?)?.following_directory(file)
+    }
+
+    fn gateway_in(network: Arc<Network>, config: &GatewayConfig) -> Result<Server> {
         let authority = Authority::of_gateway(config, &network)?;
         ensure!(authority.is_gateway(), "a gateway needs account_key or operator_keys");
         let role = Role::Follower { accounts: authority.keys_to_follow(&network) };
@@ -55,7 +66,16 @@ impl Server {
     }
 
     pub fn validator(config: &ValidatorConfig) -> Result<Server> {
-        let network = read_network_of(&config.node)?;
+        Server::validator_in(read_network_of(&config.node)?, config)
+    }
+
+    /// Like [`Server::gateway_from`].
+    pub fn validator_from(file: PathBuf) -> Result<Server> {
+        let network = read_network_of(&ValidatorConfig::read(&file)?.node)?;
+        Server::validator_in(network, &ValidatorConfig::read(&file)?)?.following_directory(file)
+    }
+
+    fn validator_in(network: Arc<Network>, config: &ValidatorConfig) -> Result<Server> {
         let authority = Authority::of_validator(config, &network);
         Server::start(&config.node, Role::Validator, &config.api, VALIDATOR_WORKERS, Shared::new(network, authority)?)
     }
@@ -111,7 +131,7 @@ impl Server {
     }
 
     /// From now on, takes on what is added to the directory. `config` is the file that the process was started from.
-    pub fn following_directory(self, config: PathBuf) -> Result<Server> {
+    fn following_directory(self, config: PathBuf) -> Result<Server> {
         let (router, node) = (self.router.clone(), self.node.handle());
         growth::follow_directory(node.clone(), config.clone(), move |network| {
             growth::grow(&router, &node, &config, network)

@@ -1,8 +1,10 @@
 //! A ledger joins with a charter. Each company has its own keys and files, and they pass only the charter between them.
 
+use std::io::Write;
+
 use serde_json::{Value, json};
 
-use crate::common::{Ran, eventually};
+use crate::common::{Ran, eventually, finish};
 use crate::site::*;
 
 const FERRYS: &str = "ferry-gateway";
@@ -189,4 +191,22 @@ fn a_recovery_keeps_the_bundles_with_a_partner_whose_consent_is_lost() {
     site.load_lists("hotel");
     assert_eq!(cruise(&site, "cruise").ok().json()["holds"], first["holds"]);
     assert_ne!(cruise(&site, "later").ok().json()["holds"][1], first["holds"][1]);
+}
+
+#[test]
+fn a_validator_serves_a_ledger_that_is_configured_and_installed_while_it_starts() {
+    let mut site = Site::up(&["a"]);
+    site.write_charter("ferry", "../keys/a", "--number 77", "ferry").ok();
+    ["a", GATEWAY].iter().for_each(|name| site.kill(name));
+    // A pipe holds the validator up after it has read its config.
+    finish(std::process::Command::new("mkfifo").arg(site.path("charters.json"))).ok();
+    site.start("a");
+    let mut pipe = std::fs::File::options().write(true).open(site.path("charters.json")).unwrap();
+    std::fs::remove_file(site.path("charters.json")).unwrap();
+    site.write("a.validator.toml", site.read("a.validator.toml").replace("ledgers = [", "ledgers = [\"ferry\", "));
+    site.install_at(".", "ferry.json").ok();
+    pipe.write_all(site.read("charters.json").as_bytes()).unwrap();
+    drop(pipe);
+    site.await_log("a", "serving the API");
+    assert!(site.path("data/a/ferry.store").exists());
 }
