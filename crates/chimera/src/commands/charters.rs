@@ -26,6 +26,7 @@ use crate::setup::keygen::PublicCard;
 use crate::tables::plain_name;
 
 const START_WAIT_MAX: Duration = Duration::from_secs(60);
+const LISTEN_WAIT_MAX: Duration = Duration::from_secs(10);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
@@ -206,6 +207,7 @@ pub fn describe_keys(Ledger { operator, accounts, set, .. }: &Ledger) {
 
 /// One party runs every ledger of a localnet. It passes over those that have no quorum.
 async fn start(dir: &Path, charter: &Charter, target: &Target) -> Result<ExitCode> {
+    await_configs_read(charter).await;
     files::replace(&Layout(dir.into()).charter(), &files::json_text(charter)?, PUBLIC)?;
     Localnet::open(dir)?.ask(Request::InstallCharter)?;
     let (connection, name) = (target.connect().await?, &charter.ledger.name);
@@ -228,6 +230,16 @@ async fn start(dir: &Path, charter: &Charter, target: &Target) -> Result<ExitCod
         eprintln!("{other} has no quorum. Once it has, `chimera partition add {name}+{other}` makes it a partner.");
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Installing names the ledger in the validators' configs first, and one that started just then would refuse its own.
+async fn await_configs_read(charter: &Charter) {
+    let deadline = Instant::now() + LISTEN_WAIT_MAX;
+    for Validator { card, .. } in &charter.ledger.set.validators {
+        while tokio::net::TcpStream::connect(&card.address).await.is_err() && Instant::now() < deadline {
+            tokio::time::sleep(START_POLL_INTERVAL).await;
+        }
+    }
 }
 
 /// Whether each gateway that answers was ready for the base chain in time.

@@ -198,6 +198,7 @@ fn a_validator_serves_a_ledger_that_is_configured_and_installed_while_it_starts(
     let mut site = Site::up(&["a"]);
     site.write_charter("ferry", "../keys/a", "--number 77", "ferry").ok();
     ["a", GATEWAY].iter().for_each(|name| site.kill(name));
+    site.write("a.validator.toml", site.read("a.validator.toml").replace("[node]", "[node]\nledgers = [\"hotel\"]"));
     // A pipe holds the validator up after it has read its config.
     finish(std::process::Command::new("mkfifo").arg(site.path("charters.json"))).ok();
     site.start("a");
@@ -207,6 +208,5 @@ fn a_validator_serves_a_ledger_that_is_configured_and_installed_while_it_starts(
     site.install_at(".", "ferry.json").ok();
     pipe.write_all(site.read("charters.json").as_bytes()).unwrap();
     drop(pipe);
-    site.await_log("a", "serving the API");
-    assert!(site.path("data/a/ferry.store").exists());
+    eventually("the ferry's folder", || site.path("data/a/ferry.store").exists().then_some(()));
 }
