@@ -83,6 +83,11 @@ fn a_ledger_joins_with_one_partners_consent_while_another_ledger_is_dead() {
     let mut site = site_with_a_ferry();
     site.run_as("market", "book ferry:deck").ok();
     assert_eq!(cruise(&site, "early").json()["error"]["code"], "unauthorized");
+    site.run_as("ferry", "partners allow hotel --ledger ferry").ok();
+    let legs =
+        json!([{"ledger": "ferry", "pools": ["deck"], "count": 1}, {"ledger": "hotel", "pools": ["home"], "count": 1}]);
+    site.write("half.json", json!({"op": "book", "key": "half", "legs": legs, "wait_ms": 2_000}).to_string());
+    site.run_as("market", "send half.json").fails_with("hotel doesn't serve");
     allow_each_other(&site);
     site.write("cruise.json", cruise(&site, "cruise").ok().out);
 

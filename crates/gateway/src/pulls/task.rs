@@ -423,7 +423,12 @@ impl PullTask {
     pub(super) fn hear(&mut self, ledger: LedgerId, heard: &Heard, context: &Context) {
         self.round.has_hope |= !matches!(heard.result, Err(Reason::SoldOut | Reason::MaxPerAccount));
         match heard.result {
-            Ok(transit) if transit.to == self.home || self.round.followed.contains(&(transit.to, ledger)) => {
+            // Another source may turn the booking away, and then nothing is ever seen to arrive.
+            Ok(transit) if transit.to == self.home => {
+                let last_heard = self.steps.iter().position(|(_, step)| matches!(step, Step::Hear(..)));
+                self.steps.insert(last_heard.unwrap_or(self.steps.len()), (self.home, Step::Await(transit)))
+            }
+            Ok(transit) if self.round.followed.contains(&(transit.to, ledger)) => {
                 self.steps.push((transit.to, Step::Await(transit)))
             }
             Err(Reason::Expired) => self.pulling().seniority.since_ms = context.replica.app().latest_time_ms(ledger),
