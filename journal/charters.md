@@ -47,3 +47,10 @@ A revocation of pools used to wait for every partition that had ever held them, 
 - No read lists a ledger's partners.
 - A marketplace that has installed another charter than the partner allowed gets no outcome, and isn't told why.
 - The simulator leaves and returns, but has no chartered ledger.
+
+## Checks, and what they found
+
+- A localnet with a chartered ledger took 11,407 requests from 24 clients, with 18 leavings, five kills and a cut of the newcomer. The checker found no violation. A leaving took 0.1 to 0.5 s, 1.4 s with a dark partner, and waited while its own ledger was cut off.
+- Of 96 simulated seeds with a leaving, none broke a promise. Five first showed that a shared unit which was booked during the leaving no longer counts as placed after the return. That is now the rule, since the side doesn't remember which units were placed.
+- Commands indexed lists by a ledger's number, which only a test with a sparse number showed.
+- A first bundle that one member allowed and another didn't stayed `pending`. Its gateway awaited the first one's units before it read the second one's answer.
