@@ -263,11 +263,10 @@ fn the_throttle_holds_no_complaint_back_for_a_timeout() {
     assert_eq!(bench.drain().len(), 4);
 }
 
-#[test]
-fn a_second_account_does_not_hold_the_first_back_while_validators_keep_up() {
-    let mut bench = Bench::new(true);
+/// One account sends two million units a second, and another a trickle from one of those batches on.
+fn nothing_waits(mut bench: Bench, company_from: u64) {
     for number in 0..300 {
-        if number >= 100 && number % 50 == 0 {
+        if number >= company_from && number % 50 == 0 {
             bench.submit(GATEWAY + 1, Stub::batch(2, 0, 100, number));
         }
         bench.submit(GATEWAY, Stub::batch(1, 0, 20_000, number));
@@ -281,6 +280,18 @@ fn a_second_account_does_not_hold_the_first_back_while_validators_keep_up() {
         );
         assert!(bench.mempool.is_empty(), "batch {number} waits");
     }
+}
+
+#[test]
+fn a_second_account_does_not_hold_the_first_back_while_validators_keep_up() {
+    nothing_waits(Bench::new(true), 100);
+}
+
+#[test]
+fn nor_does_it_at_a_new_leader() {
+    let mut bench = Bench::new(true);
+    bench.mempool.inherit_account_rate(&bench.cx, Some(2_000_000));
+    nothing_waits(bench, 0);
 }
 
 #[test]
