@@ -28,6 +28,14 @@ Records are fetched in groups of 16, so it now pays for each group, and takes 4 
 It lists the bookings and sends an `amend` for each leg. One order that validators carry out by themselves, like a revocation, would have had to pull units from inside a block.
 A leg that has moved is in no later list, so the command needs no record of its progress.
 
+These are single runs of the whole command on a `small` localnet with `--wan`, with a development build on a crowded machine.
+
+| 600 passengers | Time |
+|---|---|
+| To a train whose seats are in the partition | 0.8 s |
+| 300 likewise, 280 to seats that must be pulled, and 20 refused | 1.3 s |
+| Only listing them | 0.3 s |
+
 ## Wrong guesses
 
 - The simulator took a leg's present pool to tell whether it can have a deadline. It now remembers the pool that the leg was sold in.

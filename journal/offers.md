@@ -20,3 +20,5 @@ The partition's thread still waits for those threads. Checking while the block e
 - An offer's deadline replaces the pool's, so that a flexible fare can be more generous than the default.
 - `check` passes over `offer_keys`, since a marketplace asks for a price only once it knows that there is room.
 - Keys are kept out of line, so a pool's rules grew by 16 bytes, and not by 128.
+
+The rate of a network with an offer on every leg has not been measured.
