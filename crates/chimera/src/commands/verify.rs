@@ -193,7 +193,7 @@ fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> 
     let network = verifier.network();
     let name = outcome.partition.as_deref().context("the outcome names no partition")?;
     network.combination_named(name).with_context(|| {
-        format!("this network has no partition {name:?}; one that was added needs --sets or --fetch")
+        format!("this network has no partition {name:?}; install its charters, or give --sets or --fetch")
     })?;
     match verifier.check(outcome, expected) {
         Err(error @ VerifyError::Proof(ProofError::UnknownSet(_) | ProofError::ForgottenSet(_))) => {

@@ -39,5 +39,6 @@ export async function certificateView(api, { partition = "", height, index, assu
     element("details", "", element("summary", "", "JSON"), json),
     element("p", "muted", "This page does not check the signature. To do so offline, save both files and run:"),
     element("code", "command", command),
+    element("p", "muted", "For a ledger that joined later, keep your charters.json beside the genesis."),
   ];
 }

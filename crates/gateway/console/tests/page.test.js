@@ -658,5 +658,9 @@ pageTest("its verify command works in a partition that was added", async (page) 
   await page.locator(".leg").first().getByLabel("Pool").fill("deck");
   await submit(page);
   await shows(page.locator("#outcome"), /^committed.*ferry\+hotel/s);
+  // A verifier takes a charter only from its user.
+  await assert.rejects(verifyAsThePageSays(page), /has no partition/);
+  await shows(page.locator("#outcome"), "keep your charters.json beside the genesis");
+  await copyFile(join(net.dir, "charters.json"), join(net.scratch, "charters.json"));
   await verifyAsThePageSays(page);
 });
