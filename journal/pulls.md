@@ -167,6 +167,18 @@ A shared pool's policy, its cap's rounds and its retirement went to every partit
 
 The price is that `unknown_pool` needs a round of reads on the base chain, and a capped pool's first booking in a partition two more commits.
 
+## The booking goes with its pull
+
+A booking waited until its gateway saw the import, and only then travelled to the leader. Now it leaves as soon as its pulls are executed, with the counts of transfers that it awaits, and the leader orders it right after their import.
+
+| Where the wait is stated | Verdict |
+|---|---|
+| In the batch's advice | Every validator would have to agree on it, and it would be stored for ever. |
+| In the message that submits it | Chosen. No block or vote knows of it, and a batch that goes too early is only put off. |
+
+A leader keeps such a batch for a second at most, and its gateway seals it apart from its other batches. A booking's first round also looks at the base chains alone, with no read, since only a refusal needs those.
+The first version of that round pulled for bookings that a limit or a missing original had already doomed, which three old tests found.
+
 ## What is left
 
 1. **Opened partitions.** A write that opens its partition with its pull, surveys of the holders that a gateway doesn't follow, and recalls of their units are written, and have never run. They need tests, and the simulator must send and judge recalls.
@@ -174,17 +186,4 @@ The price is that `unknown_pool` needs a round of reads on the base chain, and a
 2. **Privacy.** Holders, `Item::Onward` and the channels' statuses show gateways and partners whom else a ledger deals with.
 3. **Costs on the base chain.** `sight`, `look` and a search's `note_channels` still walk all of its channels, and need only the holders'.
 4. **Welcoming in steps** now serves only older rules and recoveries.
-5. **The booking sent with its pull**, below. Then `URGENT_EXPORT_GAP`, the pairing for each urgent block, the seven blocks of a lone pull, and the rush and the stays from many partitions. None was begun.
-
-## Next: sending the booking with its pull
-
-This isn't built. A booking now waits in `Step::Await` until its gateway sees the import, and only then travels to the leader. The steps, in today's code:
-
-1. **The batch says what it awaits.** `PullTask::hear` has the `Transit` as soon as the source has executed the pull, which is two rounds of votes before anybody can carry it. From a sibling, `Step::FollowOn` has the base chain's. Put the ledger and that count in `Advice`, which is no part of the digest.
-   Execution ignores them, and `may_pull` stays set, so a block that takes the booking too early only puts it off.
-2. **The leader keeps it back.** `Admission` gains the awaited count. `Mempool::pick` passes such a batch over until the parent has imported that many transfers, or an import that it has just picked does, and puts it after that import. `has_work_for` must agree. It can't be `Rejection::Early`, since `on_submit` keeps none of those.
-   The account's share of the queue bounds the bytes. After a second, which is a claim's life, the batch is ordinary.
-3. **Nobody is blamed.** `is_ignored` and `Tracked::owed_since` start a second later for such a batch.
-4. **The gateway seals it apart** from its chain of batches, as `Sender` does with pulls, or all later bookings would wait behind it. If it is put off, the task's next round begins. A copy may still commit, so from then on a timeout is `pending` and never an `error`.
-
-A pull that brings nothing has no `Transit`, so a rush adds no waiting batches. `URGENT_EXPORT_GAP`, of up to 25 ms on each hop, is the next thing to look at.
+5. **Speed.** `URGENT_EXPORT_GAP`, the pairing for each urgent block, and the rush and the stays from many partitions. None was begun.
