@@ -74,7 +74,9 @@ pub(super) fn last_shared_epoch(
         handover.map(|handover| handover.header.draft.height <= report.status.committed)
     };
     let (mut shared, mut unshared) = (sets.first(ledger).id.epoch, sets.latest(ledger).id.epoch);
-    if sets.ledgers().len() == 1 || shared == unshared || is_shared(unshared) == Some(true) {
+    // A member that hasn't opened its side may never do so. It is brought the base chain's handovers, like any partner.
+    let has_partners = sets.ledgers().len() > 1 && sets.ledgers().iter().all(|&member| sets.has_begun(member));
+    if !has_partners || shared >= unshared || is_shared(unshared) == Some(true) {
         return None;
     }
     while shared + 1 < unshared {
