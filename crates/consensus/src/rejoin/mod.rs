@@ -83,6 +83,9 @@ impl Rejoin {
     /// Returns whether the standing was awaited.
     pub fn on_birth(&mut self, ledger: LedgerId, standing: Standing) -> bool {
         let was_awaited = self.unborn.remove(&ledger);
+        // One that has started over may be an old image of a run that went on to vote.
+        let standing =
+            if standing == Standing::Ready && !self.reached.is_empty() { Standing::Starting } else { standing };
         self.standings.extend(was_awaited.then_some((ledger, standing)));
         was_awaited
     }
@@ -111,7 +114,7 @@ impl Rejoin {
         let lowered =
             |(&ledger, &standing)| (ledger, if standing == Standing::Ready { Standing::Starting } else { standing });
         let old = std::mem::replace(self, Rejoin::new(nonce, self.standings.iter().map(lowered).collect()));
-        self.stays_out = old.stays_out;
+        (self.stays_out, self.unborn) = (old.stays_out, old.unborn.clone());
         let highest = |(ledger, height): (_, Height)| (ledger, height.max(old.reached(ledger)));
         self.reached = chain.decided_heights().map(highest).collect();
         outbox.emit(Output::Changed);
@@ -123,9 +126,9 @@ impl Rejoin {
         let ledgers = rollback::unlogged(cx, voter, vote);
         // One log serves all ledgers, so a vote that it lacks for an unborn one casts doubt on the others.
         let is_unborn = ledgers.iter().any(|ledger| self.unborn.contains(ledger));
-        self.unborn.retain(|_| !is_unborn);
         let mut doubted = self.standings.iter().filter(|(ledger, _)| is_unborn || ledgers.contains(ledger));
         let is_news = doubted.any(|(_, &standing)| standing != Standing::Lost);
+        self.unborn.retain(|_| !(is_unborn || is_news));
         // Then nobody can show this vote again as proof of another rollback.
         ledgers.iter().for_each(|&ledger| voter.recall(ledger, vote));
         if is_news {
@@ -292,6 +295,14 @@ mod tests {
         assert!(rejoin.may_trust_log(&set, members[0], zero, WITNESS_WAIT));
         rejoin.on_witness(set.id, members[3], Standing::Lost);
         assert!(rejoin.may_trust_log(&set, members[0], zero, zero));
+    }
+
+    #[test]
+    fn a_side_that_begins_after_a_start_over_is_neither_lost_nor_ready() {
+        let mut rejoin = Rejoin { unborn: [0].into(), ..Rejoin::new(Hash::ZERO, [(0, Standing::Lost)].into()) };
+        rejoin.start_over(&context(0), &mut Outbox::default(), &Chain::new(Forest::new().tree));
+        assert!(rejoin.lost_ledgers().is_empty() && rejoin.on_birth(0, Standing::Ready));
+        assert_eq!(rejoin.standing(0), Standing::Starting);
     }
 
     #[test]
