@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use chimera_consensus::{Message, Note, Standing};
+use chimera_consensus::{Herald, Message, Note, Standing, Tidings};
 use chimera_types::testing::signed_by;
 use chimera_types::*;
 
@@ -102,6 +102,47 @@ fn an_opening_is_checked_after_any_number_of_handovers_that_the_partner_never_sa
 }
 
 #[test]
+fn ledgers_that_both_replace_their_validators_learn_each_others_and_then_fall_silent() {
+    let cluster = Cluster::unopened(0..1, 1..2);
+    let (network, identity) = (&cluster.network, |index: usize| secret(index).identity());
+    let mut heralds = [0, 1, 2, 3].map(|index| Herald::new(identity(index), cluster.lineages[index].clone()));
+    let mut clock = (0..).map(std::time::Duration::from_secs);
+    // Even validators are A's. Returns how many calls were made.
+    let mut run = |up: Range<usize>| {
+        let mut calls = 0;
+        for (now, caller) in clock.by_ref().take(60).flat_map(|now| up.clone().map(move |caller| (now, caller))) {
+            heralds[caller].set_partners([A, B][caller % 2], [[B, A][caller % 2]].into());
+            for (card, call) in heralds[caller].tick(network, now) {
+                calls += 1;
+                let Some(callee) = up.clone().find(|&index| identity(index) == card.identity) else { continue };
+                let known = heralds[callee].receive(network, identity(caller), &call).unwrap();
+                if let Some(Tidings::Handovers(page)) = heralds[caller].receive(network, card.identity, &known) {
+                    Herald::verify(&cluster.lineages[callee], network, &page);
+                }
+                assert_eq!(heralds[caller].receive(network, card.identity, &known), None, "one page for each call");
+            }
+        }
+        calls
+    };
+    assert_eq!(run(0..2), 0);
+    for _ in 0..20 {
+        [0..1, 2..3].into_iter().for_each(|informed| drop(hand_over(&cluster, A, 2..3, informed)));
+    }
+    run(1..3);
+    [1..2, 3..4].into_iter().for_each(|informed| drop(hand_over(&cluster, B, 3..4, informed)));
+    run(1..4);
+    let known = |index: usize, ledger| cluster.lineages[index].latest(network, ledger).id.epoch;
+    assert_eq!((known(2, B), known(3, A)), (1, 20));
+    assert_eq!(run(2..4), 0);
+}
+
+#[test]
+fn nobody_vouches_for_a_side_that_has_not_opened() {
+    let mut cluster = Cluster::unopened(0..4, 4..8);
+    assert!(!cluster.replica(0).sets().latest(B).has_correct_among((0..8).map(|index| secret(index).identity())));
+}
+
+#[test]
 fn retired_keys_win_no_joint_vote_with_an_opening() {
     let mut cluster = Cluster::unopened(0..4, 4..8);
     hand_over(&cluster, B, 8..12, 0..4);
@@ -162,6 +203,21 @@ fn a_lost_disk_rejoins_and_a_restart_of_all_trusts_the_logs() {
     assert!(!is_ready(&mut cluster, 0), "a log with votes is no new one, whatever the driver says");
     cluster.run(8_000);
     assert!(cluster.load(200, |_, _| {}) <= 160);
+}
+
+#[test]
+fn an_opening_is_still_taken_where_only_a_later_handover_has_survived() {
+    let mut cluster = opened();
+    cluster.start(GATEWAY);
+    cluster.load(100, |_, _| {});
+    let next = hand_over(&cluster, B, 5..9, 0..GATEWAY + 1);
+    cluster.replica(5).submit(Command::NextSet(next.clone()).entry()).unwrap();
+    cluster.run(1_000);
+    let whole = cluster.replica(0).sets().clone();
+    let mut rest = Sets::new(cluster.network.clone(), whole.partition());
+    rest.skip_to(&[whole.step(next.id).unwrap()]);
+    assert_eq!(rest.adopt(whole.opening(B).unwrap()), Ok(true));
+    assert_eq!((rest.first(B), rest.latest(B)), (whole.first(B), &next));
 }
 
 #[test]
