@@ -31,13 +31,35 @@ follows from decided state alone, so signing it is safe on any disk.
 On the scenarios' virtual clock, where a message takes 20 ms, a first bundle took 431 ms. The gateway asked for the openings before they were signed, and asked again
 only 250 ms later. Validators now keep such a question, and the bundle is within the scenario's 240 ms. Nothing was measured on real processes.
 
+## What an empty folder means
+
+A side's folder is made on demand, so its absence can't mean a lost disk, as it does for a listed partition. The scenario `lost-side-taken-for-new` forks if it means a new side.
+
+| Option | Why not |
+|---|---|
+| Every side counts as lost on a disk that isn't the key's first | A restart of all between an opening and its first vote would stop that side for good. |
+| Sync a mark before a side's first vote | It adds a sync to every first booking. |
+| **Record which sides were open when the disk first caught up, and lazily those with votes** | Chosen: `Births`. A record that lags makes the disk look like an old copy, which never votes at once. A backup leaves the record out. |
+
+## Finding a partner's validators
+
+With one validator for each ledger, both replaced and then stopped, a first bundle stayed pending for all of 60 s.
+
+| Option | Why not |
+|---|---|
+| Poll each partner | It costs connections at rest, and a poll can come after the old validators have gone. |
+| Have `status --retired` wait for the partners | A dead partner, or one that never opens its side, would keep a key for ever. |
+| **After a handover, call the partners' validators until each has it** | Chosen: `Herald`. It costs nothing in a ledger's first epoch, and later one call for each pair of validators at each handover or start. |
+
+Calling at the next pulse was too late for old validators that were stopped at once, so a handover wakes the caller. The same bundle now commits.
+Partners' handovers are verified on one thread of their own. Four of each ledger stay in memory, and 256 MiB on disk.
+
 ## What is left
 
-- The node doesn't start such replicas, and stores no record that its disk had caught up before an opening.
-- Nothing follows a partner's base handovers in the background. Two ledgers that have both replaced all their validators can't find each other, and the rule on retired sets helps only as far as a process has heard.
-- `Lineages` keeps a partner's handovers in memory, without a bound, and loses them at a restart. Each partition's log still has its own copy of each set.
-- `modelcheck` has no openings. The new conditions on votes have scenarios but no model of the code, and were not each removed to see a test fail. Do that before openings are switched on.
-- A recovery's block on a side without blocks needs an `Entry::Opening`. That recoveries give an epoch the same set in every partition is unchecked.
+- Each partition's log still has its own copy of each set. An opening that is older than those 256 MiB can't be checked by a process that lacks it.
+- A validator that loses its disk isn't called again until the caller restarts or hands over. It still fetches the handovers behind any opening that it is shown.
+- A recovery doesn't ask mere partners which handovers they have.
+- A validator that has left looks only 16 sets back for those that it was in.
 - No budget spans a ledger's partitions, no bound spans a process's caches and replay, and a dead partner still uses up a ledger's quota for handovers.
-- A replica asks a member that hasn't opened every 8 s, for ever. No scenario has three ledgers.
-- `docs/protocol.md` doesn't describe openings yet.
+- A replica asks a member that hasn't opened every 8 s, for ever.
+- [The simulator](bugs/openings-in-the-simulator.md) has no recoveries, and its Byzantine ledgers sign no rival openings. `modelcheck` and the scenarios have both.

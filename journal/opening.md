@@ -25,12 +25,10 @@ A ledger has at most 4,096 sides, of which accounts may open 3,584, and one acco
 
 ## What is left
 
-1. **Turn it on.** Consensus must begin a side on its opening, imports must need no partner's set, and nodes must start the partition.
-2. **The simulator** must open partitions on demand first. It has not run a single such seed.
-3. **Gateways still see a base chain's other sides**, in the channels' statuses, the holders and a partition's siblings. Those belong in `SidesNews`, which only the parties concerned are shown. A refusal then needs the validators' word on the holders that its gateway can't see.
+- **Gateways still see a base chain's other sides**, in the channels' statuses, the holders and a partition's siblings. Those belong in `SidesNews`, which only the parties concerned are shown. A refusal then needs the validators' word on the holders that its gateway can't see.
    A move or pull between siblings also names each to the other's partners.
-4. **Serials.** Only serial 0 opens, and no side closes. [charters.md](charters.md) has leaving.
-5. **Recovery.** A base chain that has lost an opening would use its id again. A recovered partition names its accounts to the base chain, but a change that is made before that arrives doesn't wait for it.
-6. **An addition can race an opening.** If one member approves it and another has opened, the first opens nothing with those ledgers until it replaces that approval.
-7. **Cost.** A change of the operator's keys, a consent to rules and a recovery still go to every side. Nothing was timed with thousands of sides.
-8. **The manual** needs the protocol and what each party learns.
+- **Serials.** Only serial 0 opens, and no side closes. [charters.md](charters.md) has leaving.
+- **Recovery.** A base chain that has lost an opening would use its id again. A recovered partition names its accounts to the base chain, but a change that is made before that arrives doesn't wait for it.
+- **An addition can race an opening.** If one member approves it and another has opened, the first opens nothing with those ledgers until it replaces that approval.
+- **Cost.** A change of the operator's keys, a consent to rules and a recovery still go to every side. Nothing was timed with thousands of sides.
+- **The manual** needs the protocol and what each party learns.
