@@ -23,6 +23,13 @@ And a side that is restored from certificates knows no account, so reads that na
 
 The commands work on 64 partitions at once, since each would wait three seconds for the same dead validator at every step. The first partition's pledges still come alone, so that two plans can't each win some.
 
+## Figures
+
+A hotel with four validators and ten partners lost every disk under load, and went back to a backup from before 86 of its 174 sides had opened. With one validator dead, `plan` took 22 s, each `sign` 23 to 24 s and `finish` 43 s.
+With all four running and 147 sides they took 12 s, 13 to 15 s and 42 s. Each is one run of a development build, on shared cores at a load average of about 55. Those runs also found that [clients rejected writes to many partitions](bugs/write-to-many-partitions-not-believed.md).
+
+Once that was mended, a run with 92 sides, 46 of them lost, read back all 602 certified bundles, booked in every combination again, and sold each of the 1,500 rooms exactly once.
+
 ## What is left
 
 - A side that is given up with `--without` keeps its id. If the partner returns, the two openings are rivals, and that combination takes no more bundles.

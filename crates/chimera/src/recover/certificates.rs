@@ -74,9 +74,13 @@ impl Collector<'_> {
                 self.take(value).unwrap_or_else(|problem| self.note(problem));
             }
             Value::Object(mut fields) if value["op"].is_string() => {
-                // An order's record may have the outcome beside the fields of its operation.
-                let beside =
-                    Vec::from_iter(fields.iter().filter(|(_, field)| field.is_object()).map(|(name, _)| name.clone()));
+                // An order's record may have the outcome beside the fields of its operation. Only `to` is one of those.
+                let beside = Vec::from_iter(
+                    fields
+                        .iter()
+                        .filter(|(name, field)| field.is_object() && *name != "to")
+                        .map(|(name, _)| name.clone()),
+                );
                 beside.iter().filter_map(|name| fields.remove(name)).for_each(|field| self.walk(field));
                 let tells_more =
                     ["replaces", "booking", "on_revoke", "hold_ms"].iter().any(|name| fields.contains_key(*name));

@@ -298,7 +298,10 @@ impl Plan {
                 }
                 for (keys, fate) in [
                     (overtaken, "seem to have given up a unit, though no evidence shows how, and so may end whole"),
-                    (displaced, "can't be restored, since their keys have had another answer"),
+                    (
+                        displaced,
+                        "can't be restored, since their keys have had another answer, or they are amendments whose operations are missing",
+                    ),
                 ] {
                     let keys = keys
                         .iter()

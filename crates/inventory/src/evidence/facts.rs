@@ -137,6 +137,9 @@ impl History {
     }
 }
 
+/// The key and holds of an amendment whose certificate came without its operation, and so names no booking.
+type Unplaced = (String, Vec<Held<PoolDigest>>);
+
 /// All that is proven in one partition.
 #[derive(Default)]
 pub struct Facts {
@@ -147,6 +150,8 @@ pub struct Facts {
     pub(super) operations: BTreeMap<[u8; 16], Body>,
     /// Bookings that can't come back, since their keys have had another answer since an earlier recovery.
     pub(super) displaced: Vec<(Named, Vec<Held<PoolDigest>>)>,
+    /// By height and index.
+    pub(super) unplaced: BTreeMap<(Height, u64), Unplaced>,
     /// Of the pools that lost bookings name: the units that a recovery can't withdraw here, and the closed ones.
     pub(super) bound: BTreeMap<PoolDigest, Units>,
     pub(super) closed: BTreeMap<PoolDigest, Units>,
@@ -180,12 +185,20 @@ impl Facts {
     /// The units of lost bookings and amendments, by pool.
     pub fn add_units_to(&self, all: &mut BTreeMap<PoolDigest, Units>) {
         let booked = self.keys.values().flat_map(|history| &history.answered).flat_map(|answered| &answered.made.holds);
-        for held in
-            booked.chain(self.keys.values().flat_map(|history| &history.moves).flat_map(|own| &own.change.holds))
-        {
+        let moved = self.keys.values().flat_map(|history| &history.moves).flat_map(|own| &own.change.holds);
+        for held in booked.chain(moved).chain(self.unplaced.values().flat_map(|(_, holds)| holds)) {
             let units = all.entry(held.pool).or_default();
             held.units.runs().iter().for_each(|&run| units.insert(run));
         }
+    }
+
+    /// Has the units of those amendments stay off sale that no other evidence has placed.
+    pub(super) fn give_up_unplaced(&mut self) {
+        for Move { change, .. } in self.keys.values().flat_map(|history| &history.moves) {
+            self.unplaced.remove(&(change.moment.1.0, change.moment.2.0));
+        }
+        let rest = std::mem::take(&mut self.unplaced).into_values();
+        self.displaced.extend(rest.map(|(key, holds)| (("the operator".into(), key), holds)));
     }
 
     /// Of two answers the later counts, and of two proofs of one answer the fuller.
@@ -230,6 +243,12 @@ impl Facts {
                 let (mark, reason, moment) = (amend.mark.clone(), amend.reason.clone(), (Var(time_ms), height, index));
                 let change = Amended { ledger, leg, moment, holds: holds.to_vec(), waives, mark, reason };
                 return self.of(named).moves.push(Move { change, is_lost: true });
+            }
+            (Author::Operator(ledger), None) if notes.is_some_and(|notes| notes.op == OpKind::Amend) => {
+                let has_units = ledger == self.ledger && !holds.is_empty();
+                return self
+                    .unplaced
+                    .extend(has_units.then(|| ((height.0, index.0), (key.to_string(), holds.to_vec()))));
             }
             _ => return,
         };

@@ -298,6 +298,7 @@ pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut A
     let (mut bookings, mut lists, mut claims) = (Vec::new(), Lists::default(), Claims::default());
     let (mut restored, mut unwitnessed) = (BTreeMap::<_, Restored>::new(), Vec::new());
     for (partition, mut facts) in all {
+        facts.give_up_unplaced();
         let accounts =
             BTreeSet::from_iter(facts.keys.keys().map(|(account, _)| account).filter(|_| partition.is_opened()));
         let known = &mut audit.repairs.entry(base).or_default().amends.known;

@@ -190,6 +190,31 @@ fn a_gateway_proves_the_bookings_that_only_its_snapshots_have() {
     assert_eq!((site.state("early", "hotel"), site.free("suite", "hotel")), (json!("booked"), json!([1])));
 }
 
+#[test]
+fn an_amendment_comes_back_with_its_operation_and_its_units_stay_off_sale_without() {
+    let mut site = mishaps::started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.back_up("a");
+    let [told, bare] = [("told", 2), ("bare", 3)].map(|(key, unit)| {
+        let booked = site.settle(&booking(key, "hotel"));
+        let op = json!({"op": "amend", "key": format!("move-{key}"), "ledger": "hotel", "partition": "hotel", "leg": 0,
+            "account": "marketplace", "booking": key, "to": {"pools": ["home"], "units": [unit]}, "reason": "leak"});
+        let outcome: Value = serde_json::from_str(&site.send("hotel", "/v1/ops", &op.to_string()).unwrap()).unwrap();
+        assert_eq!(outcome["status"], "committed", "{outcome}");
+        [booked, outcome, op]
+    });
+    site.write("orders.json", json!([told, bare[..2]]).to_string());
+    site.lose(&["a", GATEWAY]);
+    eventually("its API", || site.get("a", "/healthz"));
+    let plan = site.without("a", &format!("{PLAN} --out hotel.plan --evidence orders.json")).ok().out;
+    assert!(plan.contains("move-bare of the operator") && !plan.contains("move-told"), "{plan}");
+    site.carry_through("hotel", &["a"]);
+    site.load_lists("hotel");
+    let read = site.settle(&json!({"op": "read_booking", "partition": "hotel", "booking": "told"}));
+    assert_eq!(read["booking"]["holds"][0]["units"], json!([2]));
+    let next = ["one", "two"].map(|key| site.settle(&booking(key, "hotel"))["holds"][0]["units"][0].take());
+    assert_eq!(next, [1, 4]);
+}
+
 /// Books, holds, confirms and cancels until the network is gone, and keeps every operation with its outcome if that came.
 fn trade(site: &Site, client: usize, history: &Mutex<Vec<(Value, Option<Value>)>>, has_struck: &AtomicBool) {
     for number in 0.. {
