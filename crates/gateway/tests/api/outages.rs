@@ -128,6 +128,9 @@ fn a_repeated_revocation_does_not_wait_for_a_later_one() {
     let revoke = |key| json!({"op": "revoke", "key": key, "ledger": "hotel", "pools": ["room"], "reason": "flood"});
     cluster.commit(ACCOUNT, &bundle("trip"));
     cluster.commit(HOTEL, &revoke("first"));
+    // A revocation awaits a partner only where it has a booking to end.
+    cluster.commit(HOTEL, &json!({"op": "reopen", "key": "dry", "ledger": "hotel", "pools": ["room"]}));
+    cluster.commit(ACCOUNT, &bundle("next trip"));
     cluster.stop("r");
     let close = json!({"op": "close", "key": "close", "ledger": "hotel", "pools": ["room"]});
     cluster.commit(HOTEL, &close);
