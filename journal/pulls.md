@@ -179,6 +179,13 @@ A booking waited until its gateway saw the import, and only then travelled to th
 A leader keeps such a batch for a second at most, and its gateway seals it apart from its other batches. A booking's first round also looks at the base chains alone, with no read, since only a refusal needs those.
 The first version of that round pulled for bookings that a limit or a missing original had already doomed, which three old tests found.
 
+These are p50 / p99 in ms, of three runs in turn on 32 quiet cores with WAN delay. The two builds differ in much else too, but ordinary bookings took the same in both.
+
+| A booking that pulls | cfd10999 | ba071d51 | Target for p99 |
+|---|--:|--:|--:|
+| From the base chain | 421 / 572, 419 / 566, 421 / 566 | 342 / 440, 343 / 442, 340 / 440 | 480 |
+| From a sibling | 532 / 683, 533 / 680, 535 / 683 | 451 / 562, 453 / 562, 458 / 564 | 720 |
+
 ## What is left
 
 1. **Opened partitions.** A write that opens its partition with its pull, surveys of the holders that a gateway doesn't follow, and recalls of their units are written, and have never run. They need tests, and the simulator must send and judge recalls.

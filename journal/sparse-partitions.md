@@ -24,6 +24,19 @@ Base chains take no part in the shared delay, so a partner's slow answers can't 
 - The roll calls were taken for gateways' appeals, and those were slowed first. Counting them by kind on a small network showed the supervisor.
 - Slowing every chore by the number of awake partitions was dropped on paper. The same factor lengthens a new leader's grace, so it would slow every change of leader on a healthy machine.
 
+## What three ledgers pay
+
+Workers, admission control, openings and the new operations together cost about a tenth more CPU, in validators and gateways alike. The cause is not traced, and giving each partition its own worker didn't remove it.
+These are three runs of `holiday` in turn on 32 cores, with p50 / p99 in ms.
+
+| | cfd10999 | ba071d51 |
+|---|--:|--:|
+| `small` at 25,000/s | 206 / 289, 206 / 287, 205 / 292 | 207 / 288, 206 / 287, 206 / 289 |
+| Its validators' cores | 7.2, 7.4, 7.4 | 8.3, 7.9, 8.1 |
+| `tessera` at 12,000/s, with checked histories | 343 / 594, 277 / 382, 277 / 380 | 324 / 517, 339 / 498, 311 / 466 |
+
+`tessera` at 25,000/s fills that machine. Of six runs, cfd10999 had a p99 near 1 s in three and over 10 s in the others. Builds shortly before ba071d51 had 1.9 s in two, and turned 1 to 27% away in four.
+
 ## What is left
 
 [The manual](../docs/performance.md#many-ledgers) has the figures, which are far from the target.
