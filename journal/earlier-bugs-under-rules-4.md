@@ -27,3 +27,5 @@ Four more failed at least once on a machine that was busy with other work:
 | `one-core-stops-bookings` | A partition committed nothing for 31 to 42 s, in three runs beside other scripts. | In two pairs of runs during that stall, both releases failed. In five other pairs, this release held five times and 0.3.0 four times. They answered 505 and 460 bookings. |
 
 Neither release has much room in the last: in those five pairs the longest wait ranged from 8 to 44 s, against a limit of 30 s.
+
+Since a revocation awaits no partner where it has no booking, the set-up of `repeated-revoke-ends-later-bookings` needs a bundle in the dark partition. With one, both of its forms hold.

@@ -81,6 +81,10 @@ impl World {
                 UnknownBooking => live.is_none() || self.may_be_pruned(booking, draft.time_ms),
                 Unconfirmed => live.is_some_and(|live| live.expires_ms.is_some()),
                 SoldOut | UnitUnavailable | UnknownPool | AccountLimit | MaxPerAccount => live.is_some(),
+                NotAllowed => {
+                    let has_left = |ledger| self.rules.may_have_left(draft, ledger, &self.network);
+                    live.is_some() && draft.links.iter().any(|link| has_left(link.set.ledger))
+                }
                 _ => false,
             };
             ensure!(is_fair, "{key} was refused as {reason:?}, and {booking} is {live:?}");

@@ -41,7 +41,11 @@ impl Market<'_> {
             answer.verdict = Verdict { leg: leg.map(|_| amend.leg()), ..Verdict::refused(reason) };
             answer.holds.clear();
             if reason.can_be_pulled_for() && self.awaits_pull(&permissions, &amend.bundle, numbers, &answer.verdict) {
-                return Err(reason);
+                // Nothing is pulled to a partition that a ledger has left, so it would wait for ever.
+                if !self.sides.iter().any(|side| side.state.summary.has_left) {
+                    return Err(reason);
+                }
+                answer.verdict = Verdict::refused(Reason::NotAllowed);
             }
         }
         answer.others.clear();
