@@ -423,7 +423,12 @@ impl World {
                     Some(Operation::Move(sent)) => self.network.combination_named(&sent.to).unwrap_or(deed.partition),
                     _ => deed.partition,
                 };
-                (may_any(&|_, rules| rules.has_left(to, &self.network)), Path::RefusedForLeaving)
+                let has_left = |rules: &Version| rules.has_left(to, &self.network);
+                // An amendment is joint business, so a partner's leaving counts as it does for a booking.
+                let members = self.network.ledgers_of(deed.partition);
+                let mut of_all = members.iter().flat_map(|&l| self.rules.candidates(deed.partition, l, deed.height));
+                let is_left = may_any(&|_, rules| has_left(rules)) || (amended.is_some() && of_all.any(has_left));
+                (is_left, Path::RefusedForLeaving)
             }
             Some(Reason::AccountLimit) => (may_any(&|l, rules| capped(l, rules, |held| held.1)), Path::RefusedByLimit),
             Some(Reason::InsufficientOverlap) => (self.lacks_overlap(&deed.sets), Path::RefusedForOverlap),
