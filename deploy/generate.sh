@@ -2,7 +2,7 @@
 # Makes keys, a genesis and config files for a network on separate machines, with one folder for each host.
 #
 # All keys are made here, so this suits a network that one party runs, such as a test network.
-# docs/operations.md has the same steps for companies that share no private key.
+# docs/setup.md has the same steps for companies that share no private key.
 set -euo pipefail
 
 usage() {

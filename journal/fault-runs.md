@@ -215,7 +215,7 @@ validator's contradicting its votes would show only if a peer caught it.
 
 ## What judges each promise
 
-[Testing](../docs/testing.md#what-checks-each-promise) names the checker's verdict and the tests for each promise of the design, the README and the other pages.
+[Testing](../crates/check/README.md#what-checks-each-promise) names the checker's verdict and the tests for each promise of the design, the README and the other pages.
 Only the simulator and `modelcheck` judge Byzantine validators, a breached margin and skewed clocks. The bounds on a partner's holdings are tested with
 allowances of 1 to 4 MiB.
 

@@ -110,7 +110,7 @@ fn validators_join_and_leave() {
     net.bundle("apart", "rail");
 }
 
-/// The steps of docs/operations.md, for a validator that three ledgers share.
+/// The steps of docs/validators.md, for a validator that three ledgers share.
 #[test]
 fn a_validator_rotates_its_key() {
     let net = Net::up(&["--no-restart"]);

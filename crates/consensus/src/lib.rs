@@ -1,7 +1,7 @@
 //! Chained Heterogeneous Paxos for one partition, as a state machine with no clock, thread or socket.
 //!
-//! `docs/protocol.md` describes the protocol. The rules that safety rests on are in `safety`; all the rest decides
-//! who proposes what, and moves blocks and votes around.
+//! `docs/protocol.md` and this crate's `README.md` describe the protocol. The rules that safety rests on are in `safety`;
+//! all the rest decides who proposes what, and moves blocks and votes around.
 //!
 //! A driver repeats one turn:
 //!

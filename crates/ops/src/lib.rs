@@ -2,7 +2,7 @@
 //!
 //! A client's JSON is parsed into a [`Request`]. A gateway compiles a write into a [`wire::Command`] and signs it in a
 //! batch. Executing the command gives a [`Leaf`] of the block's Merkle tree, which the gateway turns into an
-//! [`Outcome`] with a [`Certificate`], and [`verify`] checks that offline. `docs/formats.md` has the bytes.
+//! [`Outcome`] with a [`Certificate`], and [`verify`] checks that offline. `FORMAT.md` has the bytes.
 
 mod batch;
 mod certificate;

@@ -1,4 +1,4 @@
-//! Pins the example in `docs/formats.md`, whose bytes were computed from that page's rules by another program.
+//! Pins the example in `FORMAT.md`, whose bytes were computed from that page's rules by another program.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! Runs the production consensus, inventory and store on a simulated network, clock and disks, from one seed.
 //!
 //! A run has three acts (`script`): a storm of faults, often an outage of some ledgers, and a calm in which everything
-//! must finish. `chains`, `books`, `audit` and `rules` judge it. `docs/simulation.md` lists the faults and the checks.
+//! must finish. `chains`, `books`, `audit` and `rules` judge it. `README.md` lists the faults and the checks.
 
 mod adversary;
 mod ageing;

@@ -2,7 +2,7 @@
 //! measures how long bookings wait when machines fail.
 //!
 //! `chimera-sim` looks for wrong answers in small networks. This one looks for slow ones in a large network, so bookings
-//! are only sizes and costs. `docs/simulation.md` describes the model.
+//! are only sizes and costs. `README.md` describes the model.
 
 mod fakes;
 mod faults;

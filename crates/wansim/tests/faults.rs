@@ -1,4 +1,4 @@
-//! Bounds on the longest wait and on the views, in ms of the simulated clock. `docs/simulation.md` has the figures.
+//! Bounds on the longest wait and on the views, in ms of the simulated clock. `README.md` has the figures.
 
 use chimera_wansim::{Fault, Hardware, Report, Scenario, Transport, Validators, run};
 

@@ -3,7 +3,7 @@
 //! Each ledger has a view: a term, and a round that is 0 while the term is joint. A *timeout vote* names one ledger and
 //! counts only for it. It is for a later term or for a later round, and a validator may cast both. One ledger's quorum is
 //! a round's *timeout certificate*, and one of every ledger is a term's. The numbers cite "Changing the leader" in
-//! `docs/protocol.md`.
+//! this crate's `README.md`.
 
 mod certificates;
 mod judging;

@@ -45,7 +45,7 @@ struct Signers {
     operator: Key,
 }
 
-/// Follows the steps of docs/operations.md, but leaves one gateway behind until the old keys are out.
+/// Follows the steps of docs/accounts.md, but leaves one gateway behind until the old keys are out.
 pub async fn rotate(scene: &mut Scene<'_, '_>, ledger: &str) -> Result<()> {
     let (session, cluster) = (scene.striker.session, scene.striker.cluster);
     let (gateways, account) = (cluster.localnet.manifest()?.gateways, account_of(session)?);
