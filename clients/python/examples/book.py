@@ -65,10 +65,17 @@ with Client(genesis, gateways, localnet["token"], charters=charters) as client:
     seen = client.send({"op": "read_booking", "booking": key, "consistency": "local"})
     print("state:", seen["booking"]["state"])
 
-    # The traveler takes seat 7, and keeps the room, which is leg 1.
+    # The traveler takes seat 7, and keeps the room, which is leg 1. Paying takes longer than the hold's first minute.
     change = f"change-{key}"
     legs = [{"ledger": carrier, "pools": legs[0]["pools"], "units": [7]}, {"ledger": "hotel", "keep": 1}]
-    changed = client.send({"op": "book", "key": change, "replaces": key, "on_revoke": "leg", "legs": legs})
+    changed = client.send(
+        {"op": "book", "key": change, "replaces": key, "hold_ms": 60_000, "on_revoke": "leg", "legs": legs}
+    )
+    longer = client.send(
+        {"op": "extend", "key": f"wait-{key}", "partition": partition, "booking": change, "hold_ms": 600_000}
+    )
+    print("held until:", longer["expires_ms"])
+    client.send({"op": "confirm", "key": f"pay-{key}", "partition": partition, "booking": change})
     print("changed:", changed["holds"])
 
     # The carrier moves its own leg to seat 9.

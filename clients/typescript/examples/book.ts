@@ -49,14 +49,18 @@ const seen = await client.send({ op: "read_booking", booking: key, consistency: 
 if (seen.status !== "ok") throw new Error(`not read: ${JSON.stringify(seen)}`);
 console.log("state:", seen.booking?.state);
 
-// The traveler takes seat 7, and keeps the room, which is leg 1.
+// The traveler takes seat 7, and keeps the room, which is leg 1. Paying takes longer than the hold's first minute.
 const change = `change-${key}`;
 const wanted: Leg[] = [
   { ledger: carrier, pools: [`Wien-Graz/${key}`], units: [7] },
   { ledger: "hotel", keep: 1 },
 ];
-const changed = await client.send({ op: "book", key: change, replaces: key, on_revoke: "leg", legs: wanted });
+const conditions = { hold_ms: 60_000, on_revoke: "leg" } as const;
+const changed = await client.send({ op: "book", key: change, replaces: key, ...conditions, legs: wanted });
 if (changed.status !== "committed") throw new Error(`not changed: ${JSON.stringify(changed)}`);
+const longer = await client.send({ op: "extend", key: `wait-${key}`, partition, booking: change, hold_ms: 600_000 });
+if (longer.status !== "committed") throw new Error(`not extended: ${JSON.stringify(longer)}`);
+await client.send({ op: "confirm", key: `pay-${key}`, partition, booking: change });
 
 // The carrier moves its own leg to seat 9.
 const amended = await new Client({ genesis, charters, gateways, token: localnet.operator_tokens[carrier] }).send({

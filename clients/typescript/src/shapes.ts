@@ -52,6 +52,7 @@ export type OpKind =
   | "leave_partner"
   | "amend"
   | "attest"
+  | "extend"
   | "pull"
   | "operator_pull";
 /**
@@ -384,7 +385,7 @@ export type CheckOption =
  */
 export type Consistency = "latest" | "local";
 /**
- * What a cancellation or a confirmation did.
+ * What a cancellation, a confirmation or an extension did.
  *
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "Effect".
@@ -398,7 +399,9 @@ export type Effect =
   | "already_replaced"
   | "confirmed"
   | "already_confirmed"
-  | "already_revoked";
+  | "already_revoked"
+  | "extended"
+  | "unchanged";
 /**
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "ErrorCode".
@@ -428,7 +431,7 @@ export type Listed = Booking & {
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "MarketplaceWrite".
  */
-export type MarketplaceWrite = Book | Cancel | Confirm | Attest;
+export type MarketplaceWrite = Book | Cancel | Confirm | Attest | Extend;
 /**
  * Moves free units: `units` or up to `count` from each of `pools`, or one page of `all`.
  *
@@ -1180,6 +1183,10 @@ export interface Change {
   account: string;
   amended?: Amendment;
   booking: string;
+  /**
+   * After an extension: the hold's new `expires_ms`. Nothing else has changed.
+   */
+  extended_to_ms?: number;
   height: number;
   holds: Hold[];
   /**
@@ -1258,6 +1265,24 @@ export interface Confirm {
   booking: string;
   legs?: never;
   op: "confirm";
+  partition: string;
+}
+/**
+ * Gives a hold more time. It never shortens one.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Extend".
+ */
+export interface Extend {
+  /**
+   * The hold's key.
+   */
+  booking: string;
+  /**
+   * How long it is to last in all, counted from its booking.
+   */
+  hold_ms: number | bigint;
+  op: "extend";
   partition: string;
 }
 /**

@@ -186,10 +186,9 @@ impl<'a> Stories<'a> {
                 return f64::NEG_INFINITY;
             };
             let hold_ms = write.hold_ms().filter(|_| !story.is_confirmed);
-            story
-                .doubt_ms
-                .min(write.revoked_ms[0])
-                .min(hold_ms.map_or(f64::INFINITY, |hold_ms| write.sent_ms + hold_ms as f64 - CLOCK_SLACK_MS))
+            story.doubt_ms.min(write.revoked_ms[0]).min(hold_ms.map_or(f64::INFINITY, |hold_ms| {
+                write.sent_ms + hold_ms as f64 + write.gained_ms()[0] - CLOCK_SLACK_MS
+            }))
         };
         self.with_original(partition, key).map(own).fold(f64::INFINITY, f64::min)
     }
@@ -471,7 +470,7 @@ fn was_cancelled(story: &Story, writes: &[Write]) -> bool {
 /// The state in which a cancel, a confirm or a swap found the booking that it names, or else nothing.
 fn state_in(kind: Kind, outcome: &Outcome) -> &'static str {
     match (outcome.effect(), outcome.reason()) {
-        ("confirmed", _) | (_, "unconfirmed") => "held",
+        ("confirmed" | "extended" | "unchanged", _) | (_, "unconfirmed") => "held",
         (_, "") if kind == Kind::Amend => "booked",
         (_, "revoked") if outcome.leg.is_some() => "",
         ("already_confirmed", _) => "booked",
@@ -483,9 +482,9 @@ fn state_in(kind: Kind, outcome: &Outcome) -> &'static str {
 /// What a cancel, a confirm or a swap says of the booking that it names.
 fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
     Some(match (kind, outcome.status, outcome.effect.map_or(outcome.reason(), Name::as_str)) {
-        (Kind::Cancel, Status::Committed, "released") | (Kind::Confirm | Kind::Book, Status::Committed, _) => {
-            Claim::Live
-        }
+        (Kind::Cancel, Status::Committed, "released")
+        | (Kind::Confirm | Kind::Extend | Kind::Book, Status::Committed, _) => Claim::Live,
+        (Kind::Extend, _, "max_hold_ms" | "offer_keys" | "too_complex") => Claim::Live,
         (Kind::Amend, _, "cancelled") => Claim::Ended,
         (Kind::Amend, _, reason) if outcome.leg.is_some() || matches!(reason, "" | "unconfirmed") => Claim::Live,
         (
@@ -497,7 +496,9 @@ fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
         // It was an effect before it became a reason, and a key keeps its outcome.
         (Kind::Cancel, _, "preempted") => Claim::Absent,
         (_, Status::Refused, "expired" | "replaced" | "revoked") => Claim::Ended,
-        (Kind::Confirm, Status::Refused, "cancelled") | (_, Status::Refused, "unknown_booking") => Claim::NotLive,
+        (Kind::Confirm | Kind::Extend, Status::Refused, "cancelled") | (_, Status::Refused, "unknown_booking") => {
+            Claim::NotLive
+        }
         _ => return None,
     })
 }
@@ -515,7 +516,8 @@ fn check_holds(read: &Read, booking: &Booking, ledger: Option<Name>, write: &Wri
             format!("booking {:?} is read with a leg whose revocation was answered before", write.op.key)
         });
     }
-    let keeps_its_deadline = booking.expires_ms.is_none_or(|expires_ms| Some(expires_ms) == outcome.expires_ms);
+    let keeps_its_deadline =
+        booking.expires_ms.is_none() || write.may_have_deadline(booking.expires_ms, Place::end_of(read.height));
     report.require(Promise::ExactExpiry, keeps_its_deadline, read.line, || {
         format!("booking {:?} is read with another expires_ms than line {} gave it", write.op.key, write.line)
     });

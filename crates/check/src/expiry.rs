@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use crate::history::{History, View};
 use crate::json::Kind;
 use crate::keeping;
-use crate::keys::Write;
+use crate::keys::{Extension, Place, Write};
 use crate::name::Name;
 use crate::report::{Promise, Report};
 use crate::rulebook::Rulebook;
@@ -39,14 +39,14 @@ pub fn mark_overdue(history: &History, writes: &mut [Write]) {
     for write in writes {
         let Some(hold_ms) = write.hold_ms() else { continue };
         let made_ms = block_time_ms(write).map_or(write.sent_ms, |time_ms| time_ms as f64 - most_ahead_ms);
-        let overdue_ms = made_ms + hold_ms as f64 + SOLO_RELEASE_MS - CLOCK_SLACK_MS;
+        let overdue_ms = made_ms + hold_ms as f64 + write.gained_ms()[0] + SOLO_RELEASE_MS - CLOCK_SLACK_MS;
         let held_at_ms = held_at_ms.get(&(write.chain.partition, &*write.op.key));
         write.overdue_ms = held_at_ms.map_or(overdue_ms, |at_ms| overdue_ms.max(*at_ms));
     }
 }
 
 /// The time of the block that made a hold.
-fn block_time_ms(write: &Write) -> Option<u64> {
+pub fn block_time_ms(write: &Write) -> Option<u64> {
     Some(write.committed()?.expires_ms?.saturating_sub(write.hold_ms()?))
 }
 
@@ -68,7 +68,7 @@ pub fn glimpses<'a>(history: &'a History, writes: &[Write<'a>]) -> Vec<Glimpse<'
         let has_expired = outcome.reason() == "expired" || outcome.effect() == "already_expired";
         let (partition, height, line, done_ms) =
             (write.chain.partition, write.place.height, write.line, write.known_ms);
-        (has_expired || outcome.effect() == "confirmed").then_some(Glimpse {
+        (has_expired || matches!(outcome.effect(), "confirmed" | "extended" | "unchanged")).then_some(Glimpse {
             partition,
             key,
             height,
@@ -101,7 +101,7 @@ pub fn glimpses<'a>(history: &'a History, writes: &[Write<'a>]) -> Vec<Glimpse<'
 }
 
 pub fn check(writes: &[Write], glimpses: &[Glimpse], report: &mut Report) {
-    let mut deadlines = HashMap::<(Name, &str), u64>::default();
+    let mut holds = HashMap::<(Name, &str), &Write>::default();
     let mut originals = HashMap::<(Name, &str), &str>::default();
     let mut clocks = HashMap::<Name, BTreeMap<u64, u64>>::default();
     // The bounds on how far the partitions' clocks are ahead of the client's.
@@ -109,7 +109,7 @@ pub fn check(writes: &[Write], glimpses: &[Glimpse], report: &mut Report) {
     for write in writes.iter().filter(|write| write.op.op == Kind::Book) {
         let Some((time_ms, hold_ms)) = block_time_ms(write).zip(write.hold_ms()) else { continue };
         let expires_ms = time_ms + hold_ms;
-        deadlines.insert((write.chain.partition, &write.op.key), expires_ms);
+        holds.insert((write.chain.partition, &write.op.key), write);
         originals.extend(write.op.original().map(|original| ((write.chain.partition, &*write.op.key), original)));
         clocks.entry(write.chain.partition).or_default().insert(write.place.height, time_ms);
         let (least, most) = (time_ms as f64 - write.known_ms, time_ms as f64 - write.sent_ms);
@@ -122,11 +122,16 @@ pub fn check(writes: &[Write], glimpses: &[Glimpse], report: &mut Report) {
         }
     }
     for &Glimpse { partition, key, height, has_expired, line, .. } in glimpses {
-        let Some((&expires_ms, clock)) = deadlines.get(&(partition, key)).zip(clocks.get(&partition)) else { continue };
+        // A block ends the holds that are due before it extends any.
+        let deadline = |key| {
+            let [least_ms, most_ms] = holds.get(&(partition, key))?.deadline_before(Place { height, index: 0 })?;
+            Some(if has_expired { least_ms } else { most_ms })
+        };
+        let Some((expires_ms, clock)) = deadline(key).zip(clocks.get(&partition)) else { continue };
         // A replacement also expires with its original.
         let original = originals.get(&(partition, key)).filter(|_| has_expired);
-        let inherited = original.and_then(|original| deadlines.get(&(partition, *original)));
-        let expires_ms = inherited.map_or(expires_ms, |&inherited| inherited.min(expires_ms));
+        let inherited = original.and_then(|original| deadline(original));
+        let expires_ms = inherited.map_or(expires_ms, |inherited| inherited.min(expires_ms));
         let nearest = if has_expired { clock.range(height..).next() } else { clock.range(..=height).next_back() };
         let Some((at, &time_ms)) = nearest else { continue };
         report.require(Promise::ExactExpiry, has_expired == (time_ms >= expires_ms), line, || {
@@ -169,15 +174,22 @@ pub fn check_replacements(writes: &[Write], rules: &Rulebook, report: &mut Repor
                 keeping::deadlines(writes, rules, original, leg).is_none_or(|all| all.concat().contains(&expires_ms))
             };
             let is_right = match write.hold_ms() == write.op.hold_ms {
-                true => !is_held || expires_ms <= made.expires_ms,
+                true => !is_held || expires_ms <= original.deadline_before(write.place).map(|[_, most_ms]| most_ms),
                 false => {
-                    (!is_confirmed && expires_ms == made.expires_ms)
+                    (!is_confirmed && original.may_have_deadline(expires_ms, write.place))
                         || (!is_held && keeping::given_up(write, original).any(binds))
                 }
             };
-            report.require(Promise::ExactExpiry, is_right, write.line, || {
-                format!("the expires_ms of {:?} doesn't fit the deadlines of {:?}", write.op.key, original.op.key)
-            });
+            let outlasts = |later: &Extension| {
+                (later.place != Place::NEVER && !confirms.contains_key(&key))
+                    && original.deadline_before(later.place).is_some_and(|[_, most_ms]| most_ms < later.until_ms)
+            };
+            report.require(
+                Promise::ExactExpiry,
+                is_right && !write.extensions.iter().any(outlasts),
+                write.line,
+                || format!("the expires_ms of {:?} doesn't fit the deadlines of {:?}", write.op.key, original.op.key),
+            );
         }
     }
 }

@@ -31,6 +31,7 @@ pub enum Kind {
     Book,
     Cancel,
     Confirm,
+    Extend,
     Move,
     Stock,
     Withdraw,
@@ -212,7 +213,7 @@ impl Request {
         let own = |partition| Chain { partition, ledger: Some(self.ledger) };
         match self.op {
             Kind::Book => Chain::joint(Name::partition_of(self.legs.iter().map(|leg| leg.ledger))),
-            Kind::Cancel | Kind::Confirm | Kind::Amend | Kind::Feed => Chain::joint(self.partition),
+            Kind::Cancel | Kind::Confirm | Kind::Extend | Kind::Amend | Kind::Feed => Chain::joint(self.partition),
             Kind::ReadBooking | Kind::ListBookings | Kind::ReadAccount => Chain::joint(self.partition),
             Kind::Move | Kind::Withdraw | Kind::ReadPool | Kind::Search => own(self.from.unwrap_or(self.partition)),
             Kind::Revoke if self.booking.is_some() => own(self.partition),
@@ -482,6 +483,14 @@ pub struct Change {
     pub replaced_by: Option<Box<str>>,
     pub revoked_by: Option<Name>,
     pub amended: Option<LegNote>,
+    pub extended_to_ms: Option<u64>,
+}
+
+impl Change {
+    /// Whether its booking enters the state, and wasn't in it already.
+    pub fn is_step(&self) -> bool {
+        self.released.is_none() && self.amended.is_none() && self.extended_to_ms.is_none()
+    }
 }
 
 #[derive(Debug, PartialEq, Deserialize)]

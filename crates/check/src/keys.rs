@@ -72,6 +72,12 @@ impl Losses {
     }
 }
 
+/// A later deadline for a hold. One that got no answer has no place, and the most that it may have given.
+pub struct Extension {
+    pub place: Place,
+    pub until_ms: u64,
+}
+
 /// All that the history knows of one key with one body.
 pub struct Write<'h> {
     pub line: usize,
@@ -103,6 +109,7 @@ pub struct Write<'h> {
     /// For a booking of which some legs were cancelled, or may have been revoked.
     pub losses: Option<Box<Losses>>,
     pub amendments: Option<Box<Amendments<'h>>>,
+    pub extensions: Vec<Extension>,
     /// For an amendment: its booking, if the history has that.
     pub amends: Option<usize>,
     /// The same for a booking that keeps legs.
@@ -251,6 +258,7 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
         account: first.account,
         losses: None,
         amendments: None,
+        extensions: Vec::new(),
         amends: None,
         kept_from: None,
         is_partial: false,

@@ -23,10 +23,12 @@ fn is_possible(Write { op, chain, given_up_ms, known_ms, .. }: &Write, outcome: 
     let is_bundle = op.op == Kind::Book || (is_amendment && !op.legs.is_empty());
     let is_partial = op.op == Kind::Cancel && !op.legs.is_empty();
     let leg = outcome.leg.and_then(|leg| op.legs.get(leg));
-    let names_a_booking = matches!(op.op, Kind::Confirm | Kind::Revoke | Kind::Amend) || op.replaces.is_some();
+    let names_a_booking =
+        matches!(op.op, Kind::Confirm | Kind::Extend | Kind::Revoke | Kind::Amend) || op.replaces.is_some();
     match outcome.reason() {
         "min_pools" | "min_nights" | "max_hold_ms" | "sell_until_ms" | "cancel_until_ms" if is_amendment => false,
         "account_suspended" | "insufficient_overlap" | "stop_sell" if is_amendment => false,
+        "offer_keys" if op.op == Kind::Extend => outcome.leg.is_some(),
         "offer_keys" | "offer_expired" => op.op == Kind::Book && leg.is_some(),
         "marked" => op.op == Kind::Cancel || op.replaces.is_some(),
         "unconfirmed" => is_amendment,
@@ -46,7 +48,7 @@ fn is_possible(Write { op, chain, given_up_ms, known_ms, .. }: &Write, outcome: 
         "unknown_leg" => is_partial || is_amendment,
         "cancelled" => is_bundle || names_a_booking,
         "insufficient_overlap" => chain.ledger.is_none() && chain.partition.ledgers().count() > 1,
-        "account_suspended" | "account_limit" => is_bundle || op.op == Kind::Confirm,
+        "account_suspended" | "account_limit" => is_bundle || matches!(op.op, Kind::Confirm | Kind::Extend),
         "not_allowed" => matches!(op.op, Kind::Book | Kind::Stock | Kind::Move),
         "already_stocked" => op.op == Kind::Stock,
         "unknown_account" | "too_many_accounts" | "invalid_validators" => chain.ledger.is_some(),

@@ -49,6 +49,8 @@ enum Command {
     Cancel(bookings::CancelArgs),
     /// Turns a hold into a booking
     Confirm(bookings::AmendArgs),
+    /// Gives a hold more time
+    Extend(bookings::ExtendArgs),
     /// Shows a booking
     Booking(bookings::ReadArgs),
     /// Gets a certificate of what a booking holds now
@@ -176,6 +178,7 @@ impl Cli {
             Command::Book(args) => block_on(bookings::book(args)),
             Command::Cancel(args) => block_on(bookings::cancel(args)),
             Command::Confirm(args) => block_on(bookings::amend(args, Operation::Confirm)),
+            Command::Extend(args) => block_on(bookings::extend(args)),
             Command::Booking(args) => block_on(bookings::read(args)),
             Command::Attest(args) => block_on(bookings::attest(args)),
             Command::Bookings(args) => block_on(manifest::run(args)),

@@ -153,6 +153,13 @@ fn one_command_moves_a_cancelled_trains_passengers() {
 
     net.write("relief.csv", "ledger,pool,units,partition\nrail,late,3-9,rail");
     net.run("stock import relief.csv", &[]).ok();
+    assert!(net.run("extend unpaid --hold-ms 900000", &[]).ok().out.contains("Committed, extended"));
+    assert!(
+        net.run("feed --partition rail --ledger rail", &[])
+            .ok()
+            .out
+            .contains("unpaid of marketplace is now held until")
+    );
     net.run("confirm unpaid --partition rail", &[]).ok();
     assert_eq!(amend("--to early --to late").ok().out, "Amended 2 legs.\n");
     assert_eq!(amend("--to early --to late").ok().out, "Amended 0 legs.\n");

@@ -5,7 +5,7 @@
 use anyhow::{Context, ensure};
 use chimera_client::{Client, Config};
 use chimera_ops::{
-    Amend, AmendLeg, Book, Consistency, Destination, Leg, Operation, ReadBooking, Request, Status, Stock,
+    Amend, AmendLeg, Book, Consistency, Destination, ExtendHold, Leg, Operation, ReadBooking, Request, Status, Stock,
 };
 use chimera_types::Network;
 
@@ -42,14 +42,26 @@ async fn main() -> anyhow::Result<()> {
     let seen = client.send(Request { consistency: Some(Consistency::Local), ..read.into() }).await?;
     println!("state: {:?}", seen.booking.context("the read failed")?.state);
 
-    // The traveler takes seat 7, and keeps the room, which is leg 1.
+    // The traveler takes seat 7, and keeps the room, which is leg 1. Paying takes longer than the hold's first minute.
     let seat =
         Leg { ledger: "rail".into(), pools: vec![format!("Wien-Graz/{key}")], units: Some(vec![7]), ..Leg::default() };
     let legs = vec![seat, Leg { ledger: "hotel".into(), keep: Some(1), ..Leg::default() }];
     let change = format!("change-{key}");
-    let book = Book { key: change.clone(), replaces: Some(key.clone()), legs, ..Book::default() };
+    let book =
+        Book { key: change.clone(), replaces: Some(key.clone()), hold_ms: Some(60_000), legs, ..Book::default() };
     let changed = client.send(Operation::Book(book)).await?;
     ensure!(changed.status == Status::Committed, "not changed: {changed:?}");
+    let extend = ExtendHold {
+        key: format!("wait-{key}"),
+        partition: partition.clone(),
+        booking: change.clone(),
+        hold_ms: 600_000,
+    };
+    let longer = client.send(Operation::Extend(extend)).await?;
+    ensure!(longer.expires_ms > changed.expires_ms, "not extended: {longer:?}");
+    let confirm =
+        Amend { key: format!("pay-{key}"), partition: partition.clone(), booking: change.clone(), legs: None };
+    client.send(Operation::Confirm(confirm)).await?;
 
     // The railway moves its own leg to seat 9.
     let amend = AmendLeg {

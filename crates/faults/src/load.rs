@@ -176,6 +176,13 @@ impl Story {
         let mut op = self.scarce_booking();
         op["hold_ms"] = self.rng.u64(200..2_000).into();
         let outcome = self.insist(&op).await;
+        if self.rng.u8(..3) == 0 {
+            self.linger(1_000).await;
+            let extend = json!({"op": "extend", "key": self.session.fresh_key(), "partition": self.partition,
+                                "booking": op["key"], "hold_ms": self.rng.u64(200..4_000)});
+            let extended = self.insist(&extend).await;
+            self.read_booking(&op, &extended).await;
+        }
         self.linger(2_000).await;
         if self.rng.bool() {
             self.amend("confirm", &op).await;

@@ -67,7 +67,7 @@ words! {
         /// The booking to replace has a held replacement already, or is one. Confirm or cancel that first.
         ReplacementOpen,
         /// Legs compete for a pool, and the limit on work ended the search among their choices. Or the booking to
-        /// replace has had 32 held replacements, or the one to amend 64 amendments.
+        /// replace has had 32 held replacements, the one to amend 64 amendments, or the hold 32 extensions.
         TooComplex,
         /// An option lists a pool twice. A gateway answers with the error of the same name instead.
         Invalid,
@@ -112,6 +112,7 @@ words! {
         /// The leg's operator has marked it, so it can't be cancelled or replaced.
         Marked,
         /// The option has no offer that one of its pools' `offer_keys` has signed, or has one that they don't ask for.
+        /// Or the hold to extend was made on an offer, which fixes its time.
         OfferKeys,
         OfferExpired,
         /// Another rule of a pool.
@@ -126,7 +127,7 @@ words! {
         Own,
     }
 
-    /// What a cancellation or a confirmation did.
+    /// What a cancellation, a confirmation or an extension did.
     pub enum Effect {
         Released,
         AlreadyCancelled,
@@ -138,6 +139,9 @@ words! {
         Confirmed,
         AlreadyConfirmed,
         AlreadyRevoked,
+        Extended,
+        /// The hold had that much time already, or all that the booking which it would replace allows.
+        Unchanged,
     }
 
     pub enum BookingState {
@@ -283,6 +287,9 @@ parts! {
         /// That of its block, unless 0.1.0 made that.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub time_ms: Option<u64>,
+        /// After an extension: the hold's new `expires_ms`. Nothing else has changed.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub extended_to_ms: Option<u64>,
         /// After a cancel, a revocation or an amendment of some legs: what those gave up. The state is unchanged, and `holds`
         /// has all that the booking has now.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]

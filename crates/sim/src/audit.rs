@@ -137,8 +137,15 @@ impl World {
             Some(Operation::Revoke(_)) => !unsettled.is_empty(),
             _ => leaf.height.0 > solo.settled,
         };
+        // The books have no bookings of a partition with a Byzantine ledger.
+        let live = BTreeMap::from_iter(self.books.live_at(solo.partition, solo.settled));
+        let is_in_books = |leaf: &Leaf| self.is_sound(solo.partition) && leaf.height.0 <= solo.settled;
         let runs_out = |leaf: &&Leaf| {
-            leaf.verdict.expires_ms.is_some_and(|at| (time_ms(&settled)..=time_ms(&unsettled)).contains(&at))
+            let Some((hold, first_ms)) = self.deadline_from(leaf) else { return false };
+            let later = done.clone().filter(|leaf| !is_in_books(leaf)).filter_map(|leaf| self.deadline_from(leaf));
+            let later = later.filter_map(|(key, at_ms)| (key == hold).then_some(at_ms));
+            let at_ms = later.chain(live.get(hold).and_then(|live| live.expires_ms)).fold(first_ms, u64::max);
+            (time_ms(&settled)..=time_ms(&unsettled)).contains(&at_ms)
         };
         let bookings =
             done.clone().filter(|leaf| matches!(operation(leaf), Some(Operation::Book(_) | Operation::Amend(_))));
@@ -149,7 +156,7 @@ impl World {
         let expired = bookings.clone().filter(runs_out).map(|leaf| leaf.key.to_string());
         let swept = unsettled.iter().flat_map(|known| known.revoked());
         let merged = unsettled.iter().flat_map(|known| self.revoked_through_merge(&known.block.header.draft, ledger));
-        let ended = done.filter(is_recent).filter_map(ends).chain(expired).chain(swept);
+        let ended = done.clone().filter(is_recent).filter_map(ends).chain(expired).chain(swept);
         let ended: BTreeSet<_> = ended.chain(merged).collect();
         // A held replacement ends with its original.
         let has_ended = |leaf: &&Leaf| {
@@ -157,10 +164,8 @@ impl World {
             ended.contains(&key)
                 || (leaf.verdict.expires_ms.is_some() && original_of(&key).is_some_and(|old| ended.contains(&old)))
         };
-        // The books have no bookings of a partition with a Byzantine ledger.
-        let live = BTreeMap::from_iter(self.books.live_at(solo.partition, solo.settled));
         let still_held = |leaf: &Leaf| {
-            let is_in_books = self.is_sound(solo.partition) && leaf.height.0 <= solo.settled;
+            let is_in_books = is_in_books(leaf);
             let booking = live.get(&booking_of(leaf));
             let is_held = move |unit: &Unit| !is_in_books || booking.is_some_and(|live| live.units.contains(unit));
             units_of(leaf, ledger).into_iter().filter(is_held)
@@ -232,7 +237,10 @@ impl World {
             };
             // A held replacement ends with its original.
             let linked = self.clients.orders.iter().filter(replaces_it).map(|(key, _)| key).chain(&hold.original);
-            let changes = linked.clone().flat_map(|key| self.books.outcomes(key));
+            let outcomes = self.clients.orders.keys().flat_map(|key| self.books.outcomes(key));
+            let changes = outcomes
+                .filter(|leaf| self.deadline_from(leaf).is_some_and(|(of, _)| linked.clone().any(|key| key == of)));
+            let changes = Vec::from_iter(changes);
             let is_linked = |other: &String| other == key || linked.clone().any(|linked| linked == other);
             let awaits_verdict = self.chains.blocks.values().any(|known| {
                 let draft = &known.block.header.draft;
@@ -246,7 +254,7 @@ impl World {
                     .chain(&self.revoked_through_merge(draft, ledger))
                     .any(is_linked)
                     || hold.expires_ms <= Some(draft.time_ms)
-                    || changes.clone().any(ends_here);
+                    || changes.iter().copied().any(ends_here);
                 (draft.partition == hold.partition && draft.links.len() > 1 && draft.height > settled)
                     && (acts && known.deciders.contains(&ledger))
             });

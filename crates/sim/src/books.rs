@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use chimera_inventory::{LAPSE_WAIT_MS, RETENTION_MS};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{
-    Amend, AmendLeg, Attest, Author, Book, Effect, Leaf, Move, OnRevoke, Operation, Reason, Retire, Units, Withdraw,
+    Amend, AmendLeg, Attest, Author, Book, Effect, ExtendHold, Leaf, Move, OnRevoke, Operation, Reason, Retire, Units,
+    Withdraw,
 };
 use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
 
@@ -39,7 +40,7 @@ pub struct Booking {
     /// The ledgers that have decided a solo block long after its deadline, and so may have freed their units.
     pub lapsed: BTreeSet<LedgerId>,
     /// Those of its units that such a ledger has moved or withdrawn.
-    resold: Vec<Unit>,
+    pub resold: Vec<Unit>,
     /// The lowest solo block in which it must have lapsed. A later joint block ends it, even if its time is earlier.
     ends_above: Option<Height>,
 }
@@ -125,7 +126,7 @@ impl Books {
     }
 
     /// Whether a booking is one that can have a cancellation deadline.
-    fn may_be_bound(&self, key: &str) -> bool {
+    pub fn may_be_bound(&self, key: &str) -> bool {
         let is_ruled = |booking: &Booking| booking.units.iter().any(|unit| booking.binds(unit));
         self.bookings.get(key).is_some_and(|booking| booking.expires_ms.is_none() && is_ruled(booking))
     }
@@ -254,6 +255,7 @@ impl World {
                 let would_hold = self.would_hold(leaf, draft);
                 let kept = self.kept_by(leaf, draft).unwrap_or_default();
                 let confirms = self.confirmed_by(leaf, &kept);
+                let extends = self.extended_by(leaf);
                 let repeat = self.is_repeat(leaf, draft)?;
                 let (partition, height, sets) = (draft.partition, draft.height, draft.sets());
                 self.rules.note(Deed {
@@ -265,6 +267,7 @@ impl World {
                     repeat,
                     would_hold,
                     confirms,
+                    extends,
                     kept,
                 });
                 if !repeat {
@@ -329,6 +332,7 @@ impl World {
                 Some(Operation::Book(book)) => book.replaces.clone(),
                 Some(Operation::Cancel(amend) | Operation::Confirm(amend)) => Some(amend.booking.clone()),
                 Some(Operation::Amend(amend)) => Some(amend.booking.clone()),
+                Some(Operation::Extend(extend)) => Some(extend.booking.clone()),
                 Some(Operation::Revoke(revoke)) => revoke.booking.clone(),
                 _ => None,
             });
@@ -380,11 +384,15 @@ impl World {
                 | Operation::Withdraw(Withdraw { ledger, pools, .. })
                 | Operation::Retire(Retire { ledger, pools, .. }),
             ) => past(ledger, pools),
-            Some(Operation::Cancel(amend) | Operation::Confirm(amend)) => {
-                let (first, found) = (&leaves[0], self.books.outcomes(&amend.booking).first());
+            Some(
+                Operation::Cancel(Amend { booking, .. })
+                | Operation::Confirm(Amend { booking, .. })
+                | Operation::Extend(ExtendHold { booking, .. }),
+            ) => {
+                let (first, found) = (&leaves[0], self.books.outcomes(booking).first());
                 let before = |found: &&Leaf| (found.height, found.index) < (first.height, first.index);
                 found.filter(before).is_none_or(|found| found.author != first.author)
-                    || self.may_be_pruned(&amend.booking, now_ms)
+                    || self.may_be_pruned(booking, now_ms)
             }
             Some(Operation::Amend(AmendLeg { booking, .. }) | Operation::Attest(Attest { booking, .. })) => {
                 let (first, found) = (&leaves[0], self.books.outcomes(booking).first());
@@ -461,6 +469,7 @@ impl World {
             Operation::Book(book) => self.enter_booking(&book, leaf, units, draft)?,
             Operation::Cancel(cancel) => self.enter_cancellation(&cancel, leaf, draft)?,
             Operation::Confirm(confirm) => self.enter_confirmation(&confirm, leaf, draft)?,
+            Operation::Extend(extend) => self.enter_extension(&extend, leaf, draft)?,
             Operation::Amend(amend) => self.enter_amendment(&amend, leaf, units, draft)?,
             Operation::Attest(attest) => self.check_attestation(&attest, leaf, units, draft)?,
             _ if leaf.verdict.reason.is_some() => None,
@@ -647,13 +656,18 @@ impl World {
         Ok(Some(Path::Cancelled))
     }
 
+    /// Whether the leaf's reason can be why a hold isn't confirmed.
+    pub fn may_bar_confirmation(&self, hold: &str, leaf: &Leaf, draft: &Draft) -> bool {
+        let original = self.books.bookings.get(hold).and_then(|hold| hold.original.as_ref());
+        matches!(leaf.verdict.reason, Some(Reason::AccountSuspended | Reason::Retired))
+            || (leaf.verdict.reason == Some(Reason::CancelUntilMs)
+                && original.is_some_and(|original| self.books.may_be_bound(original)))
+            || !self.is_surely_live(hold, leaf, draft)
+    }
+
     fn enter_confirmation(&mut self, Amend { key, booking, .. }: &Amend, leaf: &Leaf, draft: &Draft) -> Entered {
         if let Some(reason) = leaf.verdict.reason {
-            let original = self.books.bookings.get(booking).and_then(|hold| hold.original.as_ref());
-            let fair = matches!(reason, Reason::AccountSuspended | Reason::Retired)
-                || (reason == Reason::CancelUntilMs
-                    && original.is_some_and(|original| self.books.may_be_bound(original)))
-                || !self.is_surely_live(booking, leaf, draft);
+            let fair = self.may_bar_confirmation(booking, leaf, draft);
             ensure!(fair, "{key} was refused as {reason:?}, and {booking} is live");
             return Ok((reason == Reason::Expired).then_some(Path::ConfirmedTooLate));
         }

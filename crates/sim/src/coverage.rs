@@ -29,6 +29,7 @@ paths! {
     /// An operator moved its leg of a booking.
     LegAmended,
     Attested,
+    HoldExtended,
     SoldOnOffer,
     Replaced,
     /// A replacement was held, while its original stood.

@@ -1,6 +1,6 @@
 //! Replacements that keep legs, and bookings that are revoked leg by leg. A booking has one leg for each ledger, in order.
 
-use chimera_ops::{Book, Leaf, Leg, OnRevoke, Operation, Reason};
+use chimera_ops::{Amend, Book, ExtendHold, Leaf, Leg, OnRevoke, Operation, Reason};
 use chimera_types::{Draft, PartitionId};
 
 use crate::books::Unit;
@@ -63,7 +63,9 @@ impl World {
             {
                 kept.units.clone()
             }
-            Some(Operation::Confirm(confirm)) if let Some(hold) = live(&confirm.booking) => {
+            Some(Operation::Confirm(Amend { booking, .. }) | Operation::Extend(ExtendHold { booking, .. }))
+                if let Some(hold) = live(booking) =>
+            {
                 let was_sold = hold.original.as_ref().and_then(live).is_some_and(|old| old.expires_ms.is_none());
                 hold.units.iter().copied().filter(|unit| !(was_sold && hold.kept.contains(unit))).collect()
             }

@@ -16,6 +16,7 @@ mod decay;
 mod dice;
 mod dripping;
 mod exhaustion;
+mod extending;
 mod faults;
 mod flood;
 mod forgery;

@@ -88,6 +88,8 @@ pub struct Deed {
     pub would_hold: BTreeMap<LedgerId, (usize, usize)>,
     /// The units of the live booking that it would confirm.
     pub confirms: Vec<Unit>,
+    /// See [`World::extended_by`].
+    pub extends: Vec<Unit>,
     pub kept: Kept,
 }
 
@@ -395,7 +397,14 @@ impl World {
         };
         let confirms_retired = |ledger, rules: &Version| is_retired(ledger, rules, &deed.confirms);
         let breaks = |ledger: LedgerId, rules: &Version| {
-            let Some(Operation::Book(book)) = self.clients.operation(&key.to_string()) else { return false };
+            let book = match self.clients.operation(&key.to_string()) {
+                Some(Operation::Book(book)) => book,
+                Some(Operation::Extend(extend)) if verdict.effect != Some(Effect::AlreadyConfirmed) => {
+                    return deed.extends.iter().any(|unit| (unit.0, POOLS[unit.1]) == (ledger, RULED))
+                        && rules.sale.max_hold_ms.is_some_and(|most| extend.hold_ms > most);
+                }
+                _ => return false,
+            };
             let is_ruled =
                 book.legs.iter().any(|leg| leg.ledger == self.network.ledger(ledger).name && leg.pools == [RULED]);
             let is_narrowed = deed.kept.narrowed.iter().any(|unit| (unit.0, POOLS[unit.1]) == (ledger, RULED));
@@ -408,6 +417,8 @@ impl World {
             (is_ruled && bars_sale) || ((is_ruled || is_narrowed) && (rules.sale.min_pools.is_some() || lacks_consent))
         };
         let (justified, path) = match verdict.reason {
+            // That goes by the hold's own offer, which the books have judged, and by no rule.
+            Some(Reason::OfferKeys) if !deed.extends.is_empty() => return Ok(None),
             Some(Reason::MinPools | Reason::MaxHoldMs | Reason::SellUntilMs | Reason::OfferKeys | Reason::StopSell)
                 if !deed.repeat =>
             {
@@ -449,7 +460,7 @@ impl World {
                     may_all(&|l, rules| !is_closed(l, rules) && !breaks(l, rules)),
                     "it took a closed unit, or broke a rule"
                 );
-                let confirms = verdict.effect == Some(Effect::Confirmed);
+                let confirms = matches!(verdict.effect, Some(Effect::Confirmed | Effect::Extended));
                 ensure!(!confirms || may_all(&|l, rules| !confirms_retired(l, rules)), "its hold is on a retired pool");
                 let stays = |_, rules: &Version| !rules.has_left(deed.partition, &self.network);
                 ensure!(!books || may_all(&stays), "one of its ledgers has left");

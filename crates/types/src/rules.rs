@@ -99,6 +99,11 @@ impl Rules {
         self >= Rules::V4
     }
 
+    /// Whether a hold can be given more time. Before, such a batch was invalid.
+    pub fn extends_holds(self) -> bool {
+        self >= Rules::V4
+    }
+
     /// Whether bookings can have offers, and pools the rules `offer_keys` and `stop_sell`. Before, such a batch was invalid.
     pub fn takes_offers(self) -> bool {
         self >= Rules::V4

@@ -123,6 +123,8 @@ Effect: TypeAlias = Literal[
     "confirmed",
     "already_confirmed",
     "already_revoked",
+    "extended",
+    "unchanged",
 ]
 
 
@@ -137,6 +139,25 @@ ErrorCode: TypeAlias = Literal[
     "cursor_pruned",
     "account_full",
 ]
+
+
+class Extend(TypedDict):
+    """
+    Gives a hold more time. It never shortens one.
+    """
+
+    assurance: NotRequired[Assurance]
+    booking: str
+    """The hold's key."""
+
+    hold_ms: int
+    """How long it is to last in all, counted from its booking."""
+
+    key: str
+    op: Literal["extend"]
+    partition: str
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
 
 
 class Hold(TypedDict):
@@ -277,6 +298,7 @@ OpKind: TypeAlias = Literal[
     "leave_partner",
     "amend",
     "attest",
+    "extend",
     "pull",
     "operator_pull",
 ]
@@ -652,6 +674,9 @@ class Change(TypedDict):
     account: str
     amended: NotRequired[Amendment]
     booking: str
+    extended_to_ms: NotRequired[int]
+    """After an extension: the hold's new `expires_ms`. Nothing else has changed."""
+
     height: int
     holds: list[Hold]
     legs: NotRequired[list[LegNote]]
@@ -1161,6 +1186,7 @@ Operation: TypeAlias = (
     | AllowPartners
     | LeavePartner
     | Attest
+    | Extend
     | ReadPool
     | ReadBooking
     | ListBookings

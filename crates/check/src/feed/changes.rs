@@ -6,7 +6,7 @@ use super::Sequence;
 use crate::expiry::Glimpse;
 use crate::history::Read;
 use crate::json::{Chain, Change, Hold, Kind};
-use crate::keys::{Place, Write};
+use crate::keys::{Extension, Place, Write};
 use crate::name::Name;
 use crate::report::{Promise, Report};
 use crate::stock::Origins;
@@ -127,6 +127,13 @@ impl<'a> Expected<'a> {
             let booking = self.bookings.get(key);
             let is_private = || change.holds.iter().any(|hold| origins.is_private((hold.ledger, hold.pool)));
             let has_happened = match (self.steps.get(&step), booking) {
+                (_, Some(hold)) if let Some(until_ms) = change.extended_to_ms => {
+                    let gave_it = |own: &Extension| match own.place {
+                        Place::NEVER => until_ms <= own.until_ms,
+                        place => (place.height, own.until_ms) == (change.height, until_ms),
+                    };
+                    state == "held" && hold.extensions.iter().any(gave_it)
+                }
                 _ if change.amended.is_some() => {
                     let is_in_view = |write: &Write| ledger.is_none_or(|own| own == write.op.ledger);
                     state == "booked" && (self.amendments_as(change).any(is_in_view) || origins.allows_other_clients())
@@ -159,7 +166,8 @@ impl<'a> Expected<'a> {
                 write.held(&change.holds, block, read.done_ms, |hold| ledger.is_none_or(|own| own == hold.ledger))
                     && write.op.has_terms(change.terms.as_deref())
             }) && self.has_its_notes(change);
-            let is_new = change.released.is_some() || change.amended.is_some() || seen.insert(step);
+            let is_new =
+                change.released.is_some() || change.amended.is_some() || seen.insert((step, change.extended_to_ms));
             report.require(Promise::TrueFeeds, has_happened && has_its_units && is_new, read.line, || {
                 format!("{key:?} did not become {state} with these units at this place, at height {}", change.height)
             });
@@ -197,9 +205,7 @@ impl<'a> Expected<'a> {
     /// Every change that happened precedes the end of each page that has got past its height.
     pub(super) fn find(&self, sequence: &Sequence<Change>, ledger: Option<Name>, report: &mut Report) {
         let shown = sequence.items.iter().map(|(change, _)| (&*change.booking, change.state.as_str()));
-        let is_step = |(_, at): &(Step, usize)| {
-            sequence.items[*at].0.released.is_none() && sequence.items[*at].0.amended.is_none()
-        };
+        let is_step = |(_, at): &(Step, usize)| sequence.items[*at].0.is_step();
         let mut positions: HashMap<Step, usize> = shown.zip(0..).filter(is_step).collect();
         for (position, (change, _)) in sequence.items.iter().enumerate().rev() {
             positions.extend(self.amendments_as(change).map(|write| ((&*write.op.key, "amended"), position)));
@@ -221,6 +227,19 @@ impl<'a> Expected<'a> {
         let steps = steps.filter(|(height, (key, _))| ledger.is_none() || !has_left(*height, *key));
         let mut due: Vec<_> =
             steps.map(|(height, step)| (height, positions.get(&step).copied().unwrap_or(usize::MAX), step)).collect();
+        let extended = sequence.items.iter().zip(0..);
+        let extended = extended.filter_map(|((change, _), at)| Some(((&*change.booking, change.extended_to_ms?), at)));
+        let extended = HashMap::from_iter(extended);
+        for (&key, hold) in &self.bookings {
+            for &Extension { place: Place { height, .. }, until_ms } in &hold.extensions {
+                let position = extended.get(&(key, until_ms)).copied().unwrap_or(usize::MAX);
+                due.extend((ledger.is_none() || !has_left(height, key)).then_some((
+                    height,
+                    position,
+                    (key, "extended"),
+                )));
+            }
+        }
         due.sort_unstable();
         due.dedup_by(|later, furthest| later.1 <= furthest.1);
         for (read, page, end) in &sequence.pages {

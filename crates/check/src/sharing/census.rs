@@ -77,7 +77,8 @@ impl<'a> Uses<'a> {
             let fate = self.fates.of[number];
             (held_until_ms(self.writes, write, fate, hold) <= read_ms).then_some(())?;
             let hold_ms = write.op.hold_ms.filter(|_| fate.overdue_ms.is_finite());
-            let expired_ms = hold_ms.map(|hold_ms| write.done_ms + hold_ms as f64 + CLOCK_SLACK_MS);
+            let expired_ms =
+                hold_ms.map(|hold_ms| write.done_ms + hold_ms as f64 + write.gained_ms()[1] + CLOCK_SLACK_MS);
             let (taker, write) = (write, write.amends.map_or(write, |booking| &self.writes[booking]));
             let moves =
                 of_leg(self.writes, write, hold.leg).filter(|next| next.takes_units() && next.place > taker.place);

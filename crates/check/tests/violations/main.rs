@@ -2,6 +2,7 @@
 
 mod amending;
 mod control;
+mod extending;
 mod keeping;
 mod lookups;
 mod policies;

@@ -1,11 +1,13 @@
-//! A marketplace's commands: `book`, `cancel`, `confirm`, `booking` and `send`. Also an operator's `bookings`.
+//! A marketplace's commands: `book`, `cancel`, `confirm`, `extend`, `booking` and `send`. Also an operator's `bookings`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use chimera_ops::{Amend, Attest, Book, Effect, Leg, OnRevoke, Operation, ReadBooking, Reason, Request, Status, Units};
+use chimera_ops::{
+    Amend, Attest, Book, Effect, ExtendHold, Leg, OnRevoke, Operation, ReadBooking, Reason, Request, Status, Units,
+};
 use chimera_types::Hash;
 
 use super::ending::of_repeat;
@@ -217,6 +219,22 @@ pub async fn amend(AmendArgs { key, of }: AmendArgs, operation: impl FnOnce(Amen
         Ok(Ok(None)) => {}
     }
     Ok(code)
+}
+
+#[derive(clap::Args)]
+pub struct ExtendArgs {
+    /// How long the hold is to last in all, counted from its booking
+    #[arg(long, value_name = "MS")]
+    hold_ms: u64,
+    #[command(flatten)]
+    amend: AmendArgs,
+}
+
+pub async fn extend(ExtendArgs { hold_ms, amend: AmendArgs { key, of } }: ExtendArgs) -> Result<ExitCode> {
+    let connection = key.connect(&of.target).await?.accepting(of.accept);
+    let partition = of.partition(&connection).await?;
+    let extend = ExtendHold { key: key.or_random()?, partition, booking: of.booking, hold_ms };
+    show(&connection.send(Operation::Extend(extend)).await?, of.target.json)
 }
 
 #[derive(clap::Args)]

@@ -6,7 +6,7 @@ use chimera_ops::{Amendment, Change, Consistency, Feed, Lot, Movement, Operation
 
 use super::catalog::following;
 use super::ending::TurnedAway;
-use super::output::{hold_line, pool_and_units, print_json, printable, pruned, succeeded, words};
+use super::output::{hold_line, pool_and_units, print_json, printable, pruned, succeeded, time, words};
 use super::target::{Accept, Target};
 use super::whereabouts::cannot_read;
 
@@ -89,6 +89,7 @@ fn describe_change(
         replaced_by,
         revoked_by,
         amended,
+        extended_to_ms,
         reason,
         ..
     }: &Change,
@@ -104,6 +105,7 @@ fn describe_change(
             let reason = printable(reason.as_deref().unwrap_or_default());
             (format!("has had leg {leg} amended by {}{how}: {reason}. It now has these", printable(ledger)), holds)
         }
+        _ if let Some(until_ms) = extended_to_ms => (format!("is now held until {}", time(*until_ms)), holds),
         _ if !released.is_empty() => ("has released these".into(), released),
         Some(other) => (format!("is replaced by {}", printable(other)), holds),
         None => (format!("is {}", words(state)), holds),

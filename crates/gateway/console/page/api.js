@@ -20,7 +20,7 @@
  *   legs?: {leg: number, mark?: string, terms?: string}[]}} BookingState
  * @typedef {{account: string, booking: string, state: string, holds: Hold[], released?: Hold[],
  *   revoked_by?: string, reason?: string, replaced_by?: string,
- *   amended?: {ledger: string, leg: number, mark?: string}}} Change
+ *   extended_to_ms?: number, amended?: {ledger: string, leg: number, mark?: string}}} Change
  * @typedef {{status: "committed" | "refused" | "pending" | "ok" | "error", key?: string, partition?: string,
  *   error?: {code: string, field?: string}, reason?: string, leg?: number, effect?: string, height?: number,
  *   index?: number, assurance?: string, holds?: Hold[], certificate?: Certificate, pools?: Pool[], time_ms?: number,

@@ -24,6 +24,8 @@ pub type Moment = (u64, Height, u64);
 
 pub enum Change {
     Confirmed,
+    /// It was held until this time at least.
+    Extended(u64),
     /// A cancel or a revocation took those of these legs that no earlier change had.
     Released(u8, Option<Revocation>),
     /// A cancel found these legs cancelled, or the whole booking.
@@ -120,6 +122,7 @@ impl History {
         for (time_ms, change) in changes {
             match change {
                 Change::Confirmed => fate.is_confirmed = true,
+                Change::Extended(until_ms) => fate.extended_to_ms = fate.extended_to_ms.max(*until_ms),
                 Change::Released(legs, why) => fate.release(*legs, why.as_ref()),
                 Change::FoundCancelled(legs) => fate.release(*legs, None),
                 Change::Ordered(why) if let Some(holds) = singly => {
@@ -254,7 +257,7 @@ impl Facts {
         };
         let is_booking = match notes.map(|notes| notes.op) {
             Some(OpKind::Book) => true,
-            Some(OpKind::Cancel | OpKind::Confirm) => false,
+            Some(OpKind::Cancel | OpKind::Confirm | OpKind::Extend) => false,
             None if !holds.is_empty() || verdict.effect.is_some() => verdict.effect.is_none(),
             _ => return,
         };
@@ -325,6 +328,10 @@ impl Facts {
             Role::Legs(_, legs) => {
                 let time_ms = Var::deserialize(&mut rest).ok()?.0;
                 self.of(named).changes.push((time_ms, Change::Released(legs, borsh::from_slice(rest).ok())))
+            }
+            Role::Extended(..) => {
+                let time_ms = Var::deserialize(&mut rest).ok()?.0;
+                self.of(named).changes.push((time_ms, Change::Extended(head.hold_until.0)))
             }
             Role::Amended(_) => {
                 if let Some(change) = Amended::read(&record).filter(|change| change.ledger == self.ledger) {

@@ -18,10 +18,11 @@ use crate::records::receipts::abridged;
 use crate::state::book::Book;
 use crate::state::side::Side;
 
-/// What the answer to a cancellation or a confirmation shows of its booking.
+/// What the answer to a cancellation, a confirmation or an extension shows of its booking.
 fn shown_by(body: &Body, verdict: &Verdict) -> Option<Change> {
     Some(match (verdict.effect, verdict.reason) {
         (Some(Effect::Confirmed | Effect::AlreadyConfirmed), _) => Change::Confirmed,
+        (Some(Effect::Extended | Effect::Unchanged), _) => Change::Extended(verdict.expires_ms?),
         (Some(Effect::Released), _) if let Body::CancelLegs(cancel) = body => Change::Released(cancel.legs, None),
         (Some(Effect::AlreadyCancelled), _) if let Body::CancelLegs(cancel) = body => {
             Change::FoundCancelled(cancel.legs)

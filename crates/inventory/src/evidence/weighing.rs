@@ -262,12 +262,15 @@ fn sort_out(
     let ((mut fate, ended_ms), replaces) =
         (history.fate(moment.0, is_revoked_by_leg.then_some(&holds)), history.refers_to);
     fate.is_confirmed &= hold_until > 0;
+    if hold_until == 0 || fate.extended_to_ms <= hold_until {
+        fate.extended_to_ms = 0;
+    }
     fate.forget_releases(released);
     Ok(Booking {
         partition,
         title,
         moment,
-        hold_until,
+        hold_until: hold_until.max(fate.extended_to_ms),
         holds: moves.holds(&holds),
         first_holds: holds,
         moves,
@@ -344,7 +347,7 @@ pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut A
         let Booking { title, first_holds, moves, made, fate, replaces, is_overtaken, may_be_kept, .. } = booking;
         let amended = moves.merged().into_iter().filter(|change| fate.keeps(change.leg));
         let amended = Vec::from_iter(amended.filter_map(|change| change.with_pools(|pool| Some(claims.name(pool)))));
-        let has_changed = fate.is_confirmed || fate.released != 0 || fate.end.is_some() || !amended.is_empty();
+        let has_changed = !fate.is_blank() || !amended.is_empty();
         if !(is_lost || has_changed) {
             continue;
         } else if may_be_kept && has_changed {

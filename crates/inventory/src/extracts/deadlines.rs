@@ -134,6 +134,11 @@ impl Changes {
             let Some(head) = head_of(record) else { return };
             let hold = match head.role {
                 Role::Link(Link { original, replacement }) => return touched.extend([original.0, replacement.0]),
+                // Its units stay, and so do those of a partner whose deadline may depend on it.
+                Role::Extended(hold, _) => {
+                    let links = records.find(&head.name, ordinal).links;
+                    return touched.extend(links.iter().filter_map(|(_, link)| link.other(hold.0)).chain([hold.0]));
+                }
                 Role::Legs(hold, _) => {
                     touched.push(hold.0);
                     hold.0

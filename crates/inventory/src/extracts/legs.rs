@@ -99,7 +99,7 @@ impl<'a> Booking<'a> {
                 Role::Legs(..) if let Some(why @ [ledger, ..]) = Var::skip_many(role, 1) => {
                     Told::AllTo(*ledger, until(record, why).len())
                 }
-                Role::Status(..) | Role::Legs(..) => Told::All,
+                Role::Status(..) | Role::Legs(..) | Role::Extended(..) => Told::All,
                 Role::Amended(_) => Told::AllTo(*role.first()?, 0),
                 Role::Link(_) if !role.is_empty() => Told::All,
                 _ => Told::Nothing,

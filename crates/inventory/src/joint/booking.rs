@@ -122,6 +122,7 @@ impl Market<'_> {
             Body::Amend(amend) if let Some(ledger) = permissions.author.operator() => {
                 (self.amend_leg(ledger, (amend, numbers), answer)?, None)
             }
+            Body::Extend(extend) => (self.extend(permissions, extend, &mut answer.verdict), None),
             Body::Attest(_) => (self.attest(permissions, body, answer), None),
             other => (self.amend(permissions, other, &mut answer.verdict), None),
         };

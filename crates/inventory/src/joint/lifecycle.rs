@@ -134,6 +134,15 @@ impl Market<'_> {
         if hold.hold_until.0 == 0 {
             return Ok(Effect::AlreadyConfirmed);
         }
+        if let Some(original) = self.check_confirmation(permissions, hold)? {
+            self.supersede(&original, hold);
+        }
+        self.set_state(hold, BookingState::Booked, None);
+        Ok(Effect::Confirmed)
+    }
+
+    /// Fails if a hold can't be confirmed now. Returns the booking that it would replace.
+    pub fn check_confirmation(&mut self, permissions: &Permissions, hold: &Live) -> Result<Option<Live>, Reason> {
         if permissions.barred == Some(Reason::AccountSuspended) {
             return Err(Reason::AccountSuspended);
         }
@@ -144,18 +153,17 @@ impl Market<'_> {
         if self.book.summary.rules.retiring_bars_confirmation() && retired != 0 && !was_sold() {
             return Err(Reason::Retired);
         }
-        if let Some(original) = self.partner(hold).filter(|partner| hold.replaces(partner)) {
+        let original = self.partner(hold).filter(|partner| hold.replaces(partner));
+        if let Some(original) = &original {
             // The replacement of a hold was certified with no regard to that deadline, so confirming the hold can't bring it in.
             let summary = &self.book.summary;
             let might_be_held = original.answer.verdict.expires_ms.is_some_and(|end_ms| summary.time_ms < end_ms);
             if !(might_be_held && summary.rules.shortens_held_replacements()) {
-                self.check_release(&original, !spared).map_err(|(reason, _)| reason)?;
+                self.check_release(original, !spared).map_err(|(reason, _)| reason)?;
             }
-            self.await_orders(permissions.author, &original)?;
-            self.supersede(&original, hold);
+            self.await_orders(permissions.author, original)?;
         }
-        self.set_state(hold, BookingState::Booked, None);
-        Ok(Effect::Confirmed)
+        Ok(original)
     }
 
     /// Ends a booking in favour of its held replacement.

@@ -19,7 +19,7 @@ use crate::records::live::Live;
 
 impl Market<'_> {
     #[inline]
-    fn policy(&self, ledger: LedgerId, pool: u32) -> Option<&Policy> {
+    pub(super) fn policy(&self, ledger: LedgerId, pool: u32) -> Option<&Policy> {
         self.sides[self.slot(ledger)].state.summary.v2.policies.get(pool)
     }
 

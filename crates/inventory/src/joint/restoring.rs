@@ -1,7 +1,7 @@
 //! Carries out the sides' [lists](crate::policy::restoring) after a recovery, a step in each block.
 //!
-//! Each ledger's quorum has signed its own list, which has only its own legs. A booking, a confirmation or a release
-//! of legs comes back only if every ledger lists it. So no bundle comes back in part, and no ledger can put one on another.
+//! Each ledger's quorum has signed its own list, which has only its own legs. A booking, a confirmation, an extension or a
+//! release of legs comes back only if every ledger lists it. So no bundle comes back in part, and no ledger can put one on another.
 //! One ledger's word ends a booking, or its own legs of one, as its revocation could.
 //! Where a ledger is overruled, its units stay off sale.
 
@@ -63,6 +63,11 @@ fn agreed_fate(versions: &Versions, kept: Option<&Live>, ledgers: &[LedgerId]) -
     let end = fates().filter_map(|fate| fate.end.clone()).min_by_key(|end| end.state == BookingState::Revoked);
     Fate {
         is_confirmed,
+        extended_to_ms: versions
+            .iter()
+            .map(|story| story.as_ref().map_or(0, |story| story.fate.extended_to_ms))
+            .min()
+            .unwrap_or(0),
         released,
         revoked: fates().flat_map(|fate| &fate.revoked).map(|(legs, why)| (legs & released, why.clone())).collect(),
         end: end.or(disputed),
@@ -225,10 +230,8 @@ impl Market<'_> {
         let usage = self.book.summary.usage_mut(account);
         usage.add(size, false);
         usage.note_units(held);
-        match original {
-            Some(original) => self.link(original, name.clone()),
-            None => self.record_fate(name.clone(), fate),
-        }
+        original.into_iter().for_each(|original| self.link(original, name.clone()));
+        self.record_fate(name.clone(), fate);
         if let Some(Ok(booking)) = amended.first().map(|_| Live::find(&self.book.records, name, Ordinal::MAX)) {
             amended.iter().for_each(|change| self.record_amendment(&booking, change));
         }
@@ -287,10 +290,11 @@ impl Market<'_> {
 
     /// Appends the changes of a booking that was just restored. It has taken only the units that it keeps.
     fn record_fate(&mut self, name: Name, fate: &Fate) {
-        if !fate.is_confirmed && fate.released == 0 && fate.end.is_none() {
+        if fate.is_blank() {
             return;
         }
         let Ok(mut booking) = Live::find(&self.book.records, name, Ordinal::MAX) else { return };
+        self.prolong(&mut booking, fate.extended_to_ms);
         if fate.is_confirmed && booking.hold_until.0 > 0 {
             self.set_state(&booking, BookingState::Booked, None);
             booking.hold_until = Var(0);
@@ -327,6 +331,7 @@ impl Market<'_> {
 
     /// Changes a booking that the kept blocks have.
     fn restore_fate(&mut self, mut booking: Live, fate: &Fate) {
+        self.prolong(&mut booking, fate.extended_to_ms);
         if fate.is_confirmed && booking.hold_until.0 > 0 {
             if let Some(original) = self.partner(&booking).filter(|partner| booking.replaces(partner)) {
                 self.supersede(&original, &booking);

@@ -167,9 +167,12 @@ impl Local<'_> {
                 self.revoke_pools(pools, units, reason, report)
             }
             // No valid batch has these together with the others.
-            Body::Book(_) | Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_) | Body::Pull(_) => {
-                Err(Reason::UnknownAccount)
-            }
+            Body::Book(_)
+            | Body::Cancel(_)
+            | Body::CancelLegs(..)
+            | Body::Confirm(_)
+            | Body::Extend(_)
+            | Body::Pull(_) => Err(Reason::UnknownAccount),
             Body::Amend(_) | Body::Attest(_) | Body::OperatorPull(_) => Err(Reason::UnknownAccount),
         }
     }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::limits::{KEY, LEGS_MAX, MARK, OPTION_POOLS, POOL_NAME, POOLS_PER_OPTION_MAX, REASON};
 use chimera_ops::wire::Key;
-use chimera_ops::{BookingState, Held, Units, Verdict};
+use chimera_ops::{BookingState, Effect, Held, Units, Verdict};
 use chimera_types::{Entry, Hash, Height, LedgerId, encode};
 
 use crate::records::amended::Amended;
@@ -82,6 +82,8 @@ impl End {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Fate {
     pub is_confirmed: bool,
+    /// The latest deadline that an extension has given it, or 0.
+    pub extended_to_ms: u64,
     /// The legs that it has released, as bits.
     pub released: u8,
     /// Those of them that are known to have been revoked, and why.
@@ -90,6 +92,10 @@ pub struct Fate {
 }
 
 impl Fate {
+    pub fn is_blank(&self) -> bool {
+        !self.is_confirmed && self.extended_to_ms == 0 && self.released == 0 && self.end.is_none()
+    }
+
     pub fn keeps(&self, leg: u8) -> bool {
         self.end.is_none() && self.released >> leg & 1 == 0
     }
@@ -139,9 +145,11 @@ impl Story {
         };
         let is_answer = |Made { verdict, holds, trailer, refers_to, labels, .. }: &Made<String>| {
             let is_taken = verdict.reason.is_none() && matches!(self.title.kind, Kind::Booking | Kind::Hold);
+            let is_extension = self.title.kind == Kind::Amendment
+                && matches!(verdict.effect, Some(Effect::Extended | Effect::Unchanged));
             (holds.len() <= LEGS_MAX * POOLS_PER_OPTION_MAX && holds.iter().all(is_hold))
                 && holds.is_empty() != is_taken
-                && verdict.expires_ms.is_some() == (is_taken && self.title.kind == Kind::Hold)
+                && verdict.expires_ms.is_some() == (is_extension || (is_taken && self.title.kind == Kind::Hold))
                 && (verdict.expires_ms != Some(0) && verdict.business.is_none())
                 && (trailer.cancel_until.len() <= LEGS_MAX && refers_to.iter().all(is_key))
                 && (labels.len() <= LEGS_MAX && labels.iter().all(is_label))

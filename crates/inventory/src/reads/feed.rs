@@ -159,8 +159,11 @@ impl Inventory {
         let mut found = false;
         self.visit_unjudged(view, |account, head, _| {
             let is_own = !matches!(audience, Audience::Account(own) if own != account);
-            found |=
-                is_own && matches!(head.role, Role::Booking | Role::Status(..) | Role::Legs(..) | Role::Amended(_));
+            found |= is_own
+                && matches!(
+                    head.role,
+                    Role::Booking | Role::Status(..) | Role::Legs(..) | Role::Amended(_) | Role::Extended(..)
+                );
         });
         found
     }
@@ -198,6 +201,7 @@ impl Inventory {
             state,
             holds: answer.holds.iter().filter(|held| audience.sees(held.ledger)).map(|held| self.hold(held)).collect(),
             time_ms: Some(change.moment.0.0),
+            extended_to_ms: None,
             released: only_in([&before[..]], [&change.holds[..]]).iter().map(|held| self.hold(held)).collect(),
             legs: audience.notes_of(&answer),
             partition: None,
@@ -219,13 +223,13 @@ impl Inventory {
             }
             Role::Amended(_) => return self.amendment(ordinal, head, account, audience),
             // The booking as it was just before this record, with the legs that it still had.
-            Role::Status(_, booking) | Role::Legs(booking, _) => {
+            Role::Status(_, booking) | Role::Legs(booking, _) | Role::Extended(booking, _) => {
                 let found = records.find(&head.name, ordinal);
                 let (_, _, answer, before) = found.booking(records).filter(|found| found.0 == booking.0)?;
                 match head.role {
                     Role::Status(state, _) => (answer, state, 0),
                     Role::Legs(_, legs) => (answer, before, legs),
-                    _ => return None,
+                    _ => (answer, before, 0),
                 }
             }
             _ => return None,
@@ -251,6 +255,7 @@ impl Inventory {
             state,
             holds,
             time_ms: Some(time_ms).filter(|&time_ms| time_ms > 0),
+            extended_to_ms: matches!(head.role, Role::Extended(..)).then_some(head.hold_until.0),
             released,
             legs: audience.notes_of(&answer),
             amended: None,

@@ -50,6 +50,8 @@ pub enum Role {
     Legs(Var, u8),
     /// An operator has changed a leg of the booking at this ordinal. An [`Amended`](super::amended::Amended) follows.
     Amended(Var),
+    /// The hold at this ordinal has a later deadline than this one, which it had before.
+    Extended(Var, Var),
 }
 
 impl Role {
@@ -76,7 +78,7 @@ impl Link {
 pub struct Head {
     pub name: Name,
     pub height: Var,
-    /// The deadline of the hold that a booking starts or a status ends, or 0.
+    /// The deadline of the hold that a booking starts, an extension prolongs or a status ends, or 0.
     pub hold_until: Var,
     pub role: Role,
 }

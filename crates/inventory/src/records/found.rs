@@ -21,6 +21,8 @@ pub struct Found {
     released: Vec<(Ordinal, Ordinal, u8)>,
     /// For each amendment, its own ordinal and the booking, in order.
     amended: Vec<(Ordinal, Ordinal)>,
+    /// For each extension, the hold and its new deadline.
+    extended: Vec<(Ordinal, u64)>,
     pub preempted: bool,
     pub newest: Option<Ordinal>,
 }
@@ -45,11 +47,17 @@ impl Found {
         own.filter_map(|&(at, _)| Some((at, records.amended(at)?)))
     }
 
-    /// The booking that the name belongs to as it is amended, less the legs that it has released, and its state.
+    /// The deadlines that extensions have given a hold, in no order.
+    pub fn extensions(&self, hold: Ordinal) -> impl Iterator<Item = u64> {
+        self.extended.iter().filter(move |(of, _)| *of == hold).map(|&(_, until_ms)| until_ms)
+    }
+
+    /// The booking that the name belongs to as it is amended or extended, less the legs that it has released, and its state.
     pub fn booking(&self, records: &Records) -> Option<(Ordinal, &Head, Box<Answer>, BookingState)> {
         let (ordinal, head) = self.first.as_ref().filter(|(_, head)| head.role == Role::Booking)?;
         let (mut answer, released) = (records.answer(*ordinal)?, self.released_legs(*ordinal));
         self.amendments(records, *ordinal).for_each(|(_, amended)| amended.apply_to(&mut answer));
+        answer.verdict.expires_ms = self.extensions(*ordinal).max().or(answer.verdict.expires_ms);
         if released != 0 {
             answer.holds.retain(|held| released >> held.leg & 1 == 0);
         }
@@ -75,6 +83,7 @@ impl Records {
                 Role::Amended(booking) => {
                     found.amended.insert(found.amended.partition_point(|&(at, _)| at < ordinal), (ordinal, booking.0))
                 }
+                Role::Extended(hold, _) => found.extended.push((hold.0, head.hold_until.0)),
                 Role::Preempted => found.preempted = true,
                 _ => found.first = Some((ordinal, head)),
             }

@@ -73,12 +73,12 @@ impl Live {
     /// Looks a booking up in the records before `end`.
     pub fn find(records: &Records, name: Name, end: Ordinal) -> Result<Live, NotLive> {
         let found = records.find(&name, end);
-        let Some((ordinal, head, answer, state)) = found.booking(records) else {
+        let Some((ordinal, _, answer, state)) = found.booking(records) else {
             return Err((BookingState::Unknown, found.first.map(|(ordinal, _)| ordinal)));
         };
         let hold_until = match state {
             BookingState::Booked => Var(0),
-            BookingState::Held => head.hold_until,
+            BookingState::Held => Var(answer.verdict.expires_ms.unwrap_or(0)),
             ended => return Err((ended, Some(ordinal))),
         };
         // A key that was pruned and used again may still have its earlier booking's link.

@@ -22,6 +22,8 @@ pub enum Event<'a> {
     Released(&'a Live, u8, Option<&'a Revocation>),
     /// An operator has changed one of its legs.
     Amended(&'a Live, &'a Amended<Var>),
+    /// A hold lasts until this later time.
+    Extended(&'a Live, u64),
     /// It is one of the two in a held replacement.
     Linked(Link),
     /// The key was cancelled before it arrived.
@@ -39,6 +41,7 @@ impl Book {
             Event::Entered(booking, state, _) => (Role::Status(state, Var(booking.ordinal)), booking.hold_until),
             Event::Released(booking, legs, _) => (Role::Legs(Var(booking.ordinal), legs | booking.released), Var(0)),
             Event::Amended(booking, _) => (Role::Amended(Var(booking.ordinal)), Var(0)),
+            Event::Extended(hold, until_ms) => (Role::Extended(Var(hold.ordinal), hold.hold_until), Var(until_ms)),
             Event::Linked(link) => (Role::Link(link), Var(0)),
             Event::Preempted => (Role::Preempted, Var(0)),
         };
@@ -51,6 +54,7 @@ impl Book {
                 let probe = self.records.probe(head.name.account, &head.name.key);
                 return self.records.append_amended(probe, (&head, booking.ordinal), change, time_ms);
             }
+            Event::Extended(..) => (true, None),
             Event::Linked(_) => (rules.lapses_replacements(), None),
             Event::Preempted => (false, None),
         };

@@ -20,12 +20,19 @@ pub struct Holds {
 impl Holds {
     /// Keeps them in step with a record that is `added`, or else removed.
     pub fn follow(&mut self, ordinal: Ordinal, head: &Head, added: bool) {
-        let (booking, open) = match head.role {
-            _ if head.hold_until.0 == 0 => return,
-            Role::Status(_, booking) => (booking.0, !added),
-            _ => (ordinal, added),
-        };
-        let (account, hold) = (head.name.account, (head.hold_until.0, booking));
+        let (account, until_ms) = (head.name.account, head.hold_until.0);
+        match head.role {
+            _ if until_ms == 0 => {}
+            Role::Status(_, hold) => self.set(account, (until_ms, hold.0), !added),
+            Role::Extended(hold, before) => {
+                self.set(account, (before.0, hold.0), !added);
+                self.set(account, (until_ms, hold.0), added);
+            }
+            _ => self.set(account, (until_ms, ordinal), added),
+        }
+    }
+
+    fn set(&mut self, account: Var, hold: Deadline, open: bool) {
         let own = self.by_account.entry(account).or_default();
         let first = own.first().copied();
         _ = if open { own.insert(hold) } else { own.remove(&hold) };

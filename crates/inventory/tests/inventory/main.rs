@@ -19,6 +19,7 @@ mod counting;
 mod disaster;
 mod disclosing;
 mod evidence;
+mod extending;
 mod false_lists;
 mod first_use;
 mod harness;

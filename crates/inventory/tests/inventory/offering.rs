@@ -15,7 +15,7 @@ use crate::pulling::set_rules;
 const SIGNER: u8 = 90;
 const LATER: u64 = 9_000_000_000;
 
-fn demand_offers(world: &mut World, rules: Value) {
+pub fn demand_offers(world: &mut World, rules: Value) {
     set_rules(world, &["room"], with(rules, "offer_keys", json!([secret(SIGNER).identity()])));
 }
 
@@ -37,7 +37,7 @@ fn sign(quote: Quote, seed: u8) -> Value {
     json!(quote.sign(&NETWORK, secret(seed)).unwrap())
 }
 
-fn offered(mut op: Value, terms: u8, change: impl FnOnce(&mut Quote)) -> Value {
+pub fn offered(mut op: Value, terms: u8, change: impl FnOnce(&mut Quote)) -> Value {
     let mut quote = quote(&op, &op["legs"][0], terms);
     change(&mut quote);
     op["legs"][0]["offer"] = sign(quote, SIGNER);

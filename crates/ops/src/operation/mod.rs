@@ -10,6 +10,7 @@ mod cancel;
 mod check;
 mod close;
 mod confirm;
+mod extend;
 mod feed;
 mod leave_partner;
 mod limit_account;
@@ -37,9 +38,9 @@ pub(crate) use self::traits::{Form, Site};
 pub use self::traits::{Pools, Reach, Role};
 pub use self::{
     admit_account::*, allow_partners::*, amend::*, approve::*, attest::*, book::*, cancel::*, check::*, close::*,
-    feed::*, leave_partner::*, limit_account::*, list_bookings::*, move_units::*, read_account::*, read_booking::*,
-    read_pool::*, retire::*, revoke::*, rotate_operator::*, search::*, set_rules::*, set_validators::*, stock::*,
-    suspend_account::*, upgrade::*, withdraw::*,
+    extend::*, feed::*, leave_partner::*, limit_account::*, list_bookings::*, move_units::*, read_account::*,
+    read_booking::*, read_pool::*, retire::*, revoke::*, rotate_operator::*, search::*, set_rules::*,
+    set_validators::*, stock::*, suspend_account::*, upgrade::*, withdraw::*,
 };
 
 // A write's row has its number in leaves, its `op`, its JSON, who sends it, and its wire forms with their tags. Stored
@@ -71,6 +72,7 @@ table::operations! {
         20 "leave_partner" LeavePartner(LeavePartner) by Operator => [24 LeavePartner(Box<LeavePartnerBody>)];
         30 "amend" Amend(AmendLeg) by OperatorJointly => [40 Amend(Box<AmendBody>)];
         32 "attest" Attest(Attest) by Either => [42 Attest(AttestBody)];
+        33 "extend" Extend(ExtendHold) by Account => [43 Extend(ExtendBody)];
     }
     // What has a wire form, but no JSON.
     internal {

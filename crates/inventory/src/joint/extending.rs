@@ -1,0 +1,73 @@
+//! A hold gets more time, as much as it could have asked for when it was made.
+//!
+//! That is one more record under the hold's own key. So the hold doesn't [lapse](super::lapses) while that block is
+//! unsettled, and a merge that voids the block brings the earlier deadline back.
+
+use chimera_ops::codec::Var;
+use chimera_ops::{Effect, ExtendBody, Held, Reason, Verdict};
+
+use crate::joint::{Market, Permissions, Refusal};
+use crate::records::format::{Ordinal, Role};
+use crate::records::live::{Live, why_not_live};
+use crate::state::events::Event;
+
+/// Each leaves a record under the hold's key, and looking a key up reads all of its records.
+const EXTENSIONS_MAX: usize = 32;
+
+impl Market<'_> {
+    /// Fills `verdict`, and returns the role of its key's record.
+    pub fn extend(&mut self, permissions: &Permissions, extend: &ExtendBody, verdict: &mut Verdict) -> Role {
+        let hold = self.live(permissions.account, &extend.booking);
+        let ordinal = hold.as_ref().map_or_else(|(_, ordinal)| *ordinal, |live| Some(live.ordinal));
+        let hold = hold.map_err(|(state, _)| (why_not_live(state), None));
+        *verdict = match hold.and_then(|hold| self.give_time(permissions, hold, extend.hold_ms.0)) {
+            Ok((effect, expires_ms)) => Verdict { effect: Some(effect), expires_ms, ..Verdict::default() },
+            Err((reason, leg)) => Verdict { leg, ..Verdict::refused(reason) },
+        };
+        Role::Amendment(ordinal.map(Var))
+    }
+
+    fn give_time(
+        &mut self,
+        permissions: &Permissions,
+        mut hold: Live,
+        hold_ms: u64,
+    ) -> Result<(Effect, Option<u64>), Refusal> {
+        if hold.hold_until.0 == 0 {
+            return Ok((Effect::AlreadyConfirmed, None));
+        }
+        let original = self.check_confirmation(permissions, &hold).map_err(|reason| (reason, None))?;
+        let notes = hold.answer.trailer.legs;
+        let mut sold = hold.holds().iter().filter(|held| notes.kept >> held.leg & 1 == 0);
+        if let Some(refusal) = sold.find_map(|held| Some((self.limit_on(&hold, held, hold_ms)?, Some(held.leg)))) {
+            return Err(refusal);
+        }
+        let limit_ms =
+            original.and_then(|old| Live { released: old.released | notes.spared, ..old }.replaceable_until_ms());
+        let until_ms = hold.answer.time_ms.0.saturating_add(hold_ms).min(limit_ms.unwrap_or(u64::MAX));
+        let extensions = self.book.records.find(&hold.name, Ordinal::MAX).extensions(hold.ordinal).count();
+        if until_ms > hold.hold_until.0 && extensions >= EXTENSIONS_MAX {
+            return Err((Reason::TooComplex, None));
+        }
+        let effect = if self.prolong(&mut hold, until_ms) { Effect::Extended } else { Effect::Unchanged };
+        Ok((effect, Some(hold.hold_until.0)))
+    }
+
+    /// Why its supplier doesn't allow these units to be held for so long. An offer is signed for one `hold_ms`.
+    fn limit_on(&self, hold: &Live, held: &Held<Var>, hold_ms: u64) -> Option<Reason> {
+        let is_offered = hold.answer.trailer.labels.iter().any(|label| label.leg == held.leg && label.offer.is_some());
+        let most_ms = self.policy(held.ledger, held.pool.0 as u32).and_then(|policy| policy.rules.max_hold_ms);
+        is_offered.then_some(Reason::OfferKeys).or(most_ms.filter(|&most| hold_ms > most).map(|_| Reason::MaxHoldMs))
+    }
+
+    /// Returns whether it is a hold, and had less time.
+    pub fn prolong(&mut self, hold: &mut Live, until_ms: u64) -> bool {
+        let gains = (1..until_ms).contains(&hold.hold_until.0);
+        if gains {
+            self.count_amendment(hold.holds());
+            self.book.record(hold.name.clone(), self.height, Event::Extended(hold, until_ms));
+            hold.hold_until = Var(until_ms);
+        }
+        gains
+    }
+}
