@@ -1,12 +1,13 @@
 //! Ed25519 keys name processes and accounts. BLS12-381 keys (signatures in G1) sign votes, which aggregate.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as bls};
 use chacha20::ChaCha20Rng;
 use chacha20::rand_core::SeedableRng;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 
+use crate::memo::Memo;
 #[cfg(feature = "testing")]
 use crate::testing::signatures as simulated;
 use crate::{Hash, byte_string};
@@ -121,7 +122,7 @@ impl Secret {
 /// A vote key ready for arithmetic.
 #[derive(Debug, Clone)]
 pub(crate) enum DecodedKey {
-    Bls(Box<bls::PublicKey>),
+    Bls(Arc<bls::PublicKey>),
     #[cfg(feature = "testing")]
     Simulated(VoteKey),
 }
@@ -177,8 +178,11 @@ impl Scheme {
     }
 
     pub(crate) fn decode(self, key: &VoteKey) -> Option<DecodedKey> {
+        // The same keys vote in hundreds of partitions.
+        static POINTS: Memo<VoteKey, Arc<bls::PublicKey>> = Memo::new();
+        let uncompress = || bls::PublicKey::uncompress(&key.0).ok().map(Arc::new);
         match self {
-            Scheme::Bls => bls::PublicKey::uncompress(&key.0).ok().map(|point| DecodedKey::Bls(Box::new(point))),
+            Scheme::Bls => POINTS.get_or(*key, uncompress).map(DecodedKey::Bls),
             #[cfg(feature = "testing")]
             Scheme::Simulated => Some(DecodedKey::Simulated(*key)),
         }
@@ -189,13 +193,19 @@ impl Scheme {
             Scheme::Bls => {
                 let points: Vec<_> = keys.iter().filter_map(|key| key.point()).collect();
                 let key = bls::AggregatePublicKey::aggregate(&points, false).map(|sum| sum.to_public_key());
-                let signature = bls::Signature::sig_validate(&signature.0, true);
-                key.ok().zip(signature.ok()).is_some_and(|(key, signature)| pairs_up(&key, digest, &signature))
+                key.is_ok_and(|key| is_signature_of(&key, digest, signature))
             }
             #[cfg(feature = "testing")]
             Scheme::Simulated => simulated::verify(keys, digest, signature),
         }
     }
+}
+
+/// A decision that one partition has verified comes to another of the same process again, as the proof of an import.
+fn is_signature_of(key: &bls::PublicKey, digest: &Hash, signature: &Aggregate) -> bool {
+    static GOOD: Memo<Hash, ()> = Memo::new();
+    let check = || pairs_up(key, digest, &bls::Signature::sig_validate(&signature.0, true).ok()?).then_some(());
+    GOOD.get_or(Hash::of("chimera/4/verified", &(key.compress(), digest, signature)), check).is_some()
 }
 
 /// Whether e(H(digest), key) · e(signature, -generator) is one. The library's own check runs a Miller loop for each

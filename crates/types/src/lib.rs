@@ -17,6 +17,7 @@ mod lineages;
 mod listed_table;
 mod mac;
 mod manifest;
+mod memo;
 pub mod merkle;
 mod network;
 mod partition;
