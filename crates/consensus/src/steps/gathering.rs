@@ -66,8 +66,7 @@ impl Gathering<'_> {
             return Sum::Short;
         }
         // A validator holds a bad sum against its sender.
-        let may_skip_audit =
-            |node: &Node| if statement.kind == Kind::OneB { node.followed } else { node.decision_can_wait() };
+        let may_skip_audit = |node: &Node| statement.kind == Kind::OneB || node.decision_can_wait();
         if authenticators::suffice(cx, chain, pacemaker, statement)
             && chain.tree().get(&statement.block).is_some_and(may_skip_audit)
             && let Some(sum) = self.aggregator.pass_on(statement, cx.sets())
