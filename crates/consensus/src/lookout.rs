@@ -23,6 +23,8 @@ const DIGESTS_PER_PULSE_MAX: usize = 512;
 const REJOINING_MAX: usize = 16;
 /// A doubt stays until the digests agree, since a status can be lost. It may be a lie, so the wait doubles at each try.
 const DOUBLINGS_MAX: u32 = 5;
+/// Replicas that wake for a lone block probe nobody, except for so many.
+const SOUNDINGS_PER_PULSE: u32 = 3;
 /// The digest that tells a follower that its credentials and its subscription may be gone.
 const FORGOTTEN: u64 = 0;
 
@@ -132,6 +134,7 @@ pub struct Lookout {
     /// The lower median of the opened partitions' delays. Most are awake too briefly to measure their own, and would take
     /// a shortage of CPU for dead leaders.
     common_delay: Duration,
+    sounded_at: Duration,
     errands: Errands,
 }
 
@@ -149,6 +152,10 @@ impl Lookout {
         self.take_report(id, report, now);
         if id.is_opened() {
             replica.set_common_delay(self.common_delay);
+            if has_woken && now >= self.sounded_at + PULSE / SOUNDINGS_PER_PULSE {
+                self.sounded_at = now;
+                replica.sound_peers();
+            }
         }
         let watched = self.partitions.entry(id).or_default();
         if watched.told_of.replace(self.peer_changes) != Some(self.peer_changes) || has_woken {

@@ -282,12 +282,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.followers.subscribers(false),
             self.detector.slowdown(),
         );
-        if self.dormancy.is_dormant || self.schedule.is_step_due(now.monotonic) {
+        if self.dormancy.is_dormant || self.schedule.is_step_due(now.monotonic) || self.has_ended_lone_block() {
             self.step();
             self.schedule.on_step(now.monotonic);
         }
         let look_at = |&ledger| self.pacemaker.next_look_at(&self.cx, &self.detector, ledger);
-        let busy_step = self.is_busy().then(|| self.slowed(BUSY_STEP));
+        let busy_step = (self.is_busy() && !self.only_awaits_lone_block()).then(|| self.slowed(BUSY_STEP));
         self.schedule.on_tick(now.monotonic, busy_step, self.cx.served().iter().filter_map(look_at).min());
     }
 
@@ -315,12 +315,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         storing!(self).on_timer();
         let (is_dormant, expects_block) = (self.review_dormancy(), self.is_block_due());
         contacts!(self).keep_in_touch(is_dormant, expects_block);
+        self.sound_peers_if_asked();
         self.overlay.on_timer(&self.cx, &mut self.outbox, |ballot| self.chain.decided_in(ballot));
         gathering!(self).sweep();
     }
 
     fn has_work(&self) -> bool {
-        !self.mempool.is_empty()
+        self.mempool.has_work(self.cx.now.monotonic)
             || self.fetcher.is_fetching()
             || (!self.storage.wanted_pieces().is_empty() && !self.has_left())
             || !self.proposer.is_quiet()
@@ -334,8 +335,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// When the next tick is due, on the monotonic clock, if no input comes first. It is [`Duration::MAX`] if none is.
     pub fn deadline(&self) -> Duration {
         let now = self.cx.now.monotonic;
-        let must_rejoin = self.dormancy.is_queued && self.reader.is_recent(&self.cx);
-        if must_rejoin || (self.is_dormant() && (self.wants_tick() || !self.mempool.is_empty())) {
+        let must_rejoin = self.dormancy.is_queued && (self.reader.is_recent(&self.cx) || !self.mempool.is_empty());
+        if must_rejoin || (self.is_dormant() && (self.wants_tick() || self.mempool.has_work(now))) {
             return now;
         } else if self.dormancy.is_queued {
             return Duration::MAX;
@@ -395,6 +396,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// until the application calls it stale.
     pub fn carry(&mut self, entry: Entry) -> Result<Hash, Refusal> {
         submitting!(self).carry(entry)
+    }
+
+    /// Another validator's wording of a carried entry has been decided.
+    pub fn stop_carrying(&mut self, entry: &Hash) {
+        self.mempool.remove(entry);
     }
 
     /// The application has learned keys, for which votes may have waited.
@@ -508,6 +514,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub fn is_leader(&self) -> bool {
         self.proposer.leads_any()
+    }
+
+    /// Whether it leads, and will make a block for the entries that it has.
+    pub fn has_entries_to_order(&self) -> bool {
+        self.proposer.ballots().any(|ballot| self.mempool.has_work_for(&self.cx, ballot, false))
     }
 
     /// Whether others' votes or blocks pass through this replica, so that it must not stand still for its own disk.

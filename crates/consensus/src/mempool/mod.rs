@@ -24,7 +24,7 @@ use chimera_types::{
 pub(crate) use self::queue::{Aim, Picked};
 use self::queue::{BLOCK_WORK_AIM, Queue, Queued};
 use self::throttle::price_of;
-use self::tracked::{Freshness, Role, Tracked};
+use self::tracked::{Freshness, Role, Tracked, leaders_turn};
 use crate::Message;
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -243,7 +243,10 @@ impl Mempool {
                 verdict => Some(verdict.map_err(Refusal::Rejected)?),
             };
             let mut item = Tracked { awaited, ..Tracked::new(entry, hash, role, admission, now) };
-            item.offer_at += if waits { item.turn_delay(around.cx, around.patience) } else { Duration::ZERO };
+            if waits {
+                item.offer_at += item.turn_delay(around.cx, around.patience);
+                item.left_until = now + leaders_turn(around.cx, around.patience);
+            }
             self.track(item);
         }
         if role == Role::Own || around.carries_first() {
@@ -469,6 +472,22 @@ impl Mempool {
 impl Mempool {
     pub fn is_empty(&self) -> bool {
         self.tracked.is_empty() && self.queue.is_empty()
+    }
+
+    /// From when on its entries keep this replica awake, if it has any.
+    pub fn work_at(&self, now: Duration) -> Option<Duration> {
+        let sooner = |at: Duration, item: &Tracked| (item.left_until > now).then(|| at.min(item.left_until));
+        let later = self.tracked.values().try_fold(Duration::MAX, sooner).filter(|_| self.queue.is_empty());
+        (!self.is_empty()).then(|| later.unwrap_or(now))
+    }
+
+    pub fn has_work(&self, now: Duration) -> bool {
+        self.work_at(now) == Some(now)
+    }
+
+    /// Whether each entry is in a block, or left to the leader.
+    pub fn only_waits(&self, now: Duration) -> bool {
+        self.queue.is_empty() && self.tracked.values().all(|item| item.included_in.is_some() || now < item.left_until)
     }
 
     /// Whether this replica still offers or watches an entry.

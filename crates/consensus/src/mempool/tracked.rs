@@ -40,6 +40,8 @@ pub(super) struct Tracked {
     /// Since when the current leader owes it.
     pub offered_at: Option<Duration>,
     pub offer_at: Duration,
+    /// Until then it is left to the leader, and no reason to be awake.
+    pub left_until: Duration,
     /// The leader has said that it had no room for the last offer.
     pub was_dropped: bool,
     pub screened_at: Duration,
@@ -63,6 +65,7 @@ impl Tracked {
             awaited: Vec::new(),
             born_at: now,
             offered_at: None,
+            left_until: Duration::ZERO,
             offer_at: now,
             was_dropped: false,
             screened_at: now,
@@ -138,13 +141,18 @@ impl Tracked {
     /// Validators take turns, so that a slow leader isn't buried under copies that each cost it a pairing.
     pub fn turn_delay(&self, cx: &Context, patience: Duration) -> Duration {
         let turn = Hash::of("chimera/1/carrier", &(&cx.me, &self.hash)).0[0];
-        CARRY_DELAY + patience.saturating_sub(cx.config.timing.timeout) + self.spread(cx) * u32::from(turn) / 256
+        leaders_turn(cx, patience) + self.spread(cx) * u32::from(turn) / 256
     }
 
     /// How much longer than usual a validator waits before it sends a large entry again.
     pub fn repeat_delay(&self, cx: &Context) -> Duration {
         if cx.mine().is_empty() { Duration::ZERO } else { (self.spread(cx) - CARRY_SPREAD) / 4 }
     }
+}
+
+/// How long a leader has to carry an entry before anybody else does.
+pub(super) fn leaders_turn(cx: &Context, patience: Duration) -> Duration {
+    CARRY_DELAY + patience.saturating_sub(cx.config.timing.timeout)
 }
 
 /// How current a replica's copy of one ledger's chain is.

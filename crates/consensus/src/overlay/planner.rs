@@ -149,14 +149,37 @@ impl Planner {
 
     /// Whether a block above `decided` has been undecided for longer than any quorum takes. Everyone votes from then on.
     pub fn check_for_stall(&mut self, cx: &Context, decided: Height, margin: Duration) -> bool {
-        let trips = self.placement.regions.iter().map(|region| cx.round_trip_to_region(&region.name));
-        let (allowed, now) = (2 * trips.max().unwrap_or_default() + margin, cx.now.monotonic);
-        let stalled =
-            self.sent.iter().find(|&&(height, _)| height > decided).is_some_and(|&(_, at)| now >= at + allowed);
+        let stalled = self.stalls_at(cx, decided, margin).is_some_and(|at| cx.now.monotonic >= at);
         if stalled {
-            self.all_vote_until = now + ALL_VOTE_FOR;
+            self.all_vote_until = cx.now.monotonic + ALL_VOTE_FOR;
         }
         stalled
+    }
+
+    fn stalls_at(&self, cx: &Context, decided: Height, margin: Duration) -> Option<Duration> {
+        let trips = self.placement.regions.iter().map(|region| cx.round_trip_to_region(&region.name));
+        Some(self.sent_above(decided)? + 2 * trips.max().unwrap_or_default() + margin)
+    }
+
+    /// When the first proposal above a height went out.
+    fn sent_above(&self, height: Height) -> Option<Duration> {
+        self.sent.iter().rev().take_while(|&&(sent, _)| sent > height).last().map(|&(_, at)| at)
+    }
+
+    /// When a decision, or the vote of a member who is present, will be overdue. `None` if all have come.
+    pub fn overdue_at(&self, cx: &Context, decided: Height, margin: Duration) -> Option<Duration> {
+        let late_at = |region: &Region| {
+            let members = region.seats.iter().map(|&seat| &self.members[seat]);
+            let voted = members.filter(|member| member.present_since.is_some()).map(|member| member.voted).min()?;
+            Some(self.sent_above(voted)? + cx.round_trip_to_region(&region.name) + margin)
+        };
+        self.placement.regions.iter().filter_map(late_at).chain(self.stalls_at(cx, decided, margin)).min()
+    }
+
+    /// Whether an absent member is connected. It comes back by answering heartbeats.
+    pub fn misses_anybody(&self, detector: &FailureDetector) -> bool {
+        let mut members = self.members.iter().zip(self.placement.members());
+        members.any(|(member, identity)| member.present_since.is_none() && detector.heard_at(&identity).is_some())
     }
 
     /// The lowest proposal that a member may lack.

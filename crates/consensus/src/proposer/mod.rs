@@ -4,6 +4,7 @@
 mod building;
 mod dating;
 mod heartbeats;
+mod lone;
 mod opening;
 mod tempo;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, Ledger
 pub(crate) use self::building::{Content, Start, verdict};
 use self::dating::Held;
 pub(crate) use self::dating::Release;
+use self::lone::Announced;
 use self::opening::{Opening, Tip};
 pub use self::tempo::Busiest;
 use self::tempo::Tempo;
@@ -28,6 +30,7 @@ use crate::durations::{
     BUSY_FOR, CROWDED_BY, DORMANT_AFTER, HEARTBEAT, IDLE_HEARTBEAT, MARGIN_MAX, SETTLE_INTERVAL, STANDBY_HEARTBEAT,
     TAIL_DELAY, TENURE_MIN, WAKING,
 };
+use crate::facts::Facts;
 use crate::outbox::Outbox;
 use crate::overlay::{Outlook, Overlay, Planner, has_tree};
 use crate::pacemaker::{Fitness, Pacemaker};
@@ -62,6 +65,7 @@ pub(crate) struct Lead {
     reports: BTreeSet<Identity>,
     locks: BTreeMap<(Identity, LedgerId), Mark>,
     last: Option<Proposed>,
+    announced: Option<Announced>,
     held: Option<Held>,
     /// A slow block's height, and until when the next waits for its polka. It would grow too old in the voters' queues.
     awaited: Option<(Height, Duration)>,
@@ -74,6 +78,8 @@ pub(crate) struct Lead {
     /// When it last built one with entries, and a moving average of how long it has waited for work beyond its pace.
     worked_at: Duration,
     usual_lull: Duration,
+    /// Since when it has built blocks with no pause that voters would take for the end of its tenure.
+    spell_began_at: Duration,
     /// When a block last recorded a verdict, and when one last did so early.
     settled_at: Duration,
     settled_early_at: Duration,
@@ -172,11 +178,14 @@ impl Lead {
     fn gap(&self, cx: &Context, detector: &FailureDetector) -> Duration {
         let bytes = self.last.map_or(0, |last| last.bytes);
         self.tempo.gap_after(bytes, &cx.config.timing, cx.busiest, detector.ambient_delay())
+            + tempo::crowding(bytes, detector.common_delay())
     }
 
     /// A long rest counts only so much, so that a rush is noticed within a few blocks.
     fn note_lull(&mut self, cx: &Context, detector: &FailureDetector) {
-        let lull = cx.now.monotonic.saturating_sub(self.worked_at + self.gap(cx, detector));
+        // Where a shortage of CPU spaces hundreds of partitions' blocks out, they must not beat through the pauses.
+        let pace_max = if cx.config.partition.is_opened() { TAIL_DELAY / 2 } else { Duration::MAX };
+        let lull = cx.now.monotonic.saturating_sub(self.worked_at + self.gap(cx, detector).min(pace_max));
         (self.worked_at, self.usual_lull) = (cx.now.monotonic, ((3 * self.usual_lull + lull) / 4).min(2 * TAIL_DELAY));
     }
 
@@ -188,18 +197,25 @@ impl Lead {
 
     pub fn on_built(&mut self, cx: &Context, work: u64, settles_early: bool) {
         self.busy_for = BUSY_TIME_PER_WORK * work.min(BLOCK_WORK_MAX) as u32;
+        if cx.now.monotonic >= self.built_at + TENURE_MIN {
+            self.spell_began_at = cx.now.monotonic;
+        }
         (self.built_at, self.owes_block) = (cx.now.monotonic, false);
         self.settled_early_at = if settles_early { cx.now.monotonic } else { self.settled_early_at };
     }
 
-    pub fn on_proposed(&mut self, cx: &Context, proposal: &Proposal, block: Hash, settles: bool) {
-        let (height, bytes, now) = (proposal.block.header.draft.height, proposal.block.size(), cx.now.monotonic);
+    pub fn on_proposed(&mut self, facts: Facts, proposal: &Proposal, block: Hash, settles: bool) {
+        let (height, bytes, now) = (proposal.block.header.draft.height, proposal.block.size(), facts.cx.now.monotonic);
+        let is_lone = self.is_lone(facts, proposal);
         self.first = if self.is_new { height } else { self.first };
         self.window.on_proposal(height, bytes, now);
         (self.last, self.is_new) = (Some(Proposed { height, block, more: proposal.more, bytes }), false);
         self.settled_at = if settles { now } else { self.settled_at };
         self.planner.on_proposal(height, now);
         self.tempo.on_proposal(height, bytes, now);
+        if !is_lone {
+            self.announce();
+        }
     }
 
     /// How late a vote may be.
@@ -278,6 +294,8 @@ pub(crate) struct Proposer {
     inquirers: BTreeSet<Identity>,
     /// A moving average of how late they went out, beyond what the work of a block explains.
     lateness: Duration,
+    /// When members will have had the time to answer the heartbeats that announced a lone block.
+    answers_due_at: Duration,
     /// The process is about to stop.
     leaving: bool,
 }
@@ -332,6 +350,7 @@ impl Proposer {
                     reports: BTreeSet::from([cx.me]),
                     locks: BTreeMap::new(),
                     last: None,
+                    announced: None,
                     held: None,
                     awaited: None,
                     is_new: true,
@@ -339,7 +358,8 @@ impl Proposer {
                     built_at: Duration::ZERO,
                     busy_for: Duration::ZERO,
                     worked_at: now,
-                    usual_lull: Duration::ZERO,
+                    usual_lull: 2 * TAIL_DELAY * u32::from(cx.config.partition.is_opened()),
+                    spell_began_at: now,
                     settled_at: now,
                     settled_early_at: Duration::ZERO,
                     handoff: None,
@@ -406,10 +426,9 @@ impl Proposer {
         self.leads.iter().all(|(ballot, lead)| {
             // Otherwise half of a lone booking's messages would be heartbeats.
             let busy_for = self.woke_at.map_or(BUSY_FOR, |at| lead.built_at.saturating_sub(at).min(BUSY_FOR));
-            // A process may be in hundreds of these that have a block every second or two.
-            let is_sparse = cx.config.partition.is_opened() && lead.usual_lull >= TAIL_DELAY;
-            let busy_for = busy_for * u32::from(!is_sparse);
-            lead.last.is_some_and(|last| last.height <= decided(ballot)) && cx.now.monotonic >= lead.built_at + busy_for
+            let busy_for = busy_for * u32::from(!lead.is_sparse(cx));
+            lead.announced.is_some_and(|last| last.height <= decided(ballot) && cx.now.monotonic >= last.at + busy_for)
+                && lead.held.is_none()
         })
     }
 
@@ -427,6 +446,7 @@ impl Proposer {
     pub fn beat_at_once(&mut self) {
         (self.beat_at, self.respite) = Default::default();
         self.dormant_beats = self.dormant_beats.min(1);
+        self.leads.values_mut().for_each(Lead::announce);
     }
 
     /// Notes that heartbeats go out now, and returns whether they say that this leader is idle.
@@ -439,7 +459,7 @@ impl Proposer {
         (self.beat_at, self.idle) = (cx.now.monotonic, self.is_idle(cx, decided));
         let (now, was_dormant) = (self.beat_at, self.is_dormant());
         let is_done = |lead: &Lead| {
-            let last_act = lead.built_at.max(lead.handoff.map_or(Duration::ZERO, |(_, at)| at));
+            let last_act = lead.announced.map(|last| last.at).max(lead.handoff.map(|(_, at)| at)).unwrap_or_default();
             now >= last_act + DORMANT_AFTER && lead.sounded_at.is_none()
         };
         let is_dormant = cx.has_lookout && self.idle && !self.leaving && self.leads.values().all(is_done);
@@ -474,14 +494,17 @@ impl Proposer {
     ) -> Option<u32> {
         let (is_dormant, lead, now) = (self.is_dormant(), self.leads.get_mut(ballot)?, cx.now.monotonic);
         // A lone booking must not wait for a change of leader, nor bring one about.
-        let is_waking = is_dormant || (!self.idle && self.woke_at.is_some_and(|at| now < at + WAKING));
+        let has_served = lead.has_served_sparsely(cx);
+        let is_waking = is_dormant || (!self.idle && !has_served && self.woke_at.is_some_and(|at| now < at + WAKING));
         // On a single host no other leader has cores of its own.
         let lateness = self.lateness * u32::from(!cx.members.placement(ballot).on_one_host);
         // After a stall of its own, or while everyone is slow, the votes are probably in a queue.
-        let deaf = lead.planner.is_deaf(lead.margin(cx, detector), now) && now < self.beat_at + HEARTBEAT * 3 / 2;
+        let deaf = lead.planner.is_deaf(lead.margin(cx, detector), now)
+            && now < self.beat_at + HEARTBEAT * 3 / 2
+            && now >= self.answers_due_at;
         let fitness = match () {
             _ if self.leaving || (deaf && !detector.is_slowed()) => Fitness::Unable,
-            _ if self.idle => Fitness::Idle,
+            _ if self.idle && !has_served => Fitness::Idle,
             _ if lateness >= CROWDED_BY[0] => Fitness::Crowded,
             _ => Fitness::Busy,
         };

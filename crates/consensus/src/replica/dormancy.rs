@@ -25,6 +25,7 @@ pub(super) struct Dormancy {
     /// The ledgers of which the process hears no quorum.
     pub dark: Vec<LedgerId>,
     lost: BTreeSet<Identity>,
+    is_to_sound: bool,
     stirred_at: Duration,
     silent: Vec<Identity>,
     /// What the lookout was last told.
@@ -67,8 +68,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let awaits_verdict =
             |ledger| facts.unrecorded_verdict(ledger).is_some() && facts.affords_empty_blocks(ledger, Asker::Voter);
         let is_calm = |ledger| {
-            let (leader, votes) = (self.pacemaker.leader(cx, ledger), cx.mine().contains(&ledger));
-            (if leader == cx.me { self.proposer.is_dormant() } else { self.detector.has_dormant_leader(cx, &leader) })
+            let votes = cx.mine().contains(&ledger);
+            self.has_dormant_leader(ledger)
                 && self.has_started(ledger)
                 && !(votes && facts.awaits_progress(&*self.app, &self.mempool, ledger))
                 && !(votes && awaits_verdict(ledger))
@@ -84,6 +85,46 @@ impl<A: Application, D: Disk> Replica<A, D> {
             && !(self.reader.needs_news(cx) || self.is_block_due() || cx.members.has_rivals())
     }
 
+    /// Whether the leader makes its blocks without heartbeats, and this replica has nothing against it.
+    fn has_lone_blocks(&self) -> bool {
+        let (cx, first) = (&self.cx, self.cx.ledgers()[0]);
+        cx.config.partition.is_opened()
+            && self.is_joint()
+            && self.has_dormant_leader(first)
+            && !cx.mine().iter().any(|&ledger| self.pacemaker.wants_another_view(ledger))
+    }
+
+    fn has_dormant_leader(&self, ledger: LedgerId) -> bool {
+        let (cx, leader) = (&self.cx, self.pacemaker.leader(&self.cx, ledger));
+        if leader == cx.me { self.proposer.is_dormant() } else { self.detector.has_dormant_leader(cx, &leader) }
+    }
+
+    /// Only the deadline for progress runs then, and that needs few steps.
+    pub(super) fn only_awaits_lone_block(&self) -> bool {
+        self.has_lone_blocks()
+            && self.mempool.only_waits(self.cx.now.monotonic)
+            && !self.fetcher.is_fetching()
+            && self.storage.wanted_pieces().is_empty()
+    }
+
+    /// It then rests in the turn that has brought the decision.
+    pub(super) fn has_ended_lone_block(&self) -> bool {
+        self.has_lone_blocks() && self.may_be_dormant()
+    }
+
+    /// Measures how late a few peers answer, for all of the process's opened partitions.
+    pub(crate) fn sound_peers(&mut self) {
+        self.dormancy.is_to_sound = true;
+        self.look_again();
+    }
+
+    pub(super) fn sound_peers_if_asked(&mut self) {
+        if std::mem::take(&mut self.dormancy.is_to_sound) {
+            let peers = crate::gossip::peers_to_probe(facts!(self), |ledger| ledger == self.cx.ledgers()[0]);
+            self.detector.probe(&self.cx, &mut self.outbox, peers);
+        }
+    }
+
     /// Returns whether it is dormant from now on.
     pub(super) fn review_dormancy(&mut self) -> bool {
         let (cx, is_dormant) = (&self.cx, self.may_be_dormant());
@@ -91,6 +132,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             let leader = self.pacemaker.leader(cx, ledger);
             leader == cx.me
                 || self.pacemaker.promised_at(ledger).is_some()
+                || self.offers.tip(ledger) > self.decided(ledger).0
                 || !self.detector.has_dormant_leader(cx, &leader)
         };
         if self.dormancy.is_dormant && !is_dormant && self.is_joint() && cx.served().iter().all(is_at_work) {
@@ -105,8 +147,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// When it needs its next step, unless it is awake or its disk needs the usual ones.
     pub(super) fn dormant_until(&self) -> Option<Duration> {
         let repeats_vote = || self.quota.needs_snapshot() && self.storage.snapshots().uncertified().is_some();
+        let due = || [self.block_due_at(), self.mempool.work_at(self.cx.now.monotonic)].into_iter().flatten().min();
         (self.dormancy.is_dormant && !self.storage.has_chores(self.has_left()) && !repeats_vote())
-            .then(|| self.block_due_at().unwrap_or(Duration::MAX))
+            .then(|| due().unwrap_or(Duration::MAX))
     }
 
     /// When the state calls for a block, as at a hold's end. A validator must then see to it that its leader makes one.

@@ -112,11 +112,15 @@ impl<D: Disk> Leading<'_, D> {
         traffic!(self).relay(&proposal);
         receiving!(self).accept(&proposal, offer);
         self.chain.set_followed(&hash, more);
-        self.proposer.get_mut(ballot).into_iter().for_each(|lead| lead.on_proposed(self.cx, &proposal, hash, settles));
+        self.proposer
+            .get_mut(ballot)
+            .into_iter()
+            .for_each(|lead| lead.on_proposed(facts!(self), &proposal, hash, settles));
         voting!(self).vote_on_offers(self.app);
     }
 
     fn send_heartbeats(&mut self) {
+        self.proposer.announce_if_due(facts!(self));
         if heartbeat_due(facts!(self), self.proposer).is_none_or(|at| self.cx.now.monotonic < at) {
             return;
         }
@@ -151,7 +155,7 @@ pub(crate) fn deadline(
 ) -> Option<Duration> {
     let proposals =
         proposer.ballots().filter_map(|ballot| proposer.get(ballot)?.proposal_due(facts, app, mempool, ballot));
-    proposals.chain(heartbeat_due(facts, proposer)).min()
+    proposals.chain(heartbeat_due(facts, proposer)).chain(proposer.announcement_due(facts)).min()
 }
 
 fn heartbeat_due(facts: Facts, proposer: &Proposer) -> Option<Duration> {

@@ -10,7 +10,7 @@ use crate::pacemaker::{term, time};
 use crate::{disjoint, overlapping};
 
 /// Stops the spares, which nobody serves and which so keep asking.
-fn without_outsiders(mut cluster: Cluster) -> Cluster {
+pub fn without_outsiders(mut cluster: Cluster) -> Cluster {
     let sets = cluster.replica(GATEWAY).sets().clone();
     let is_outsider =
         |index: &usize| sets.ledgers().iter().all(|&l| sets.latest(l).weight_of(&secret(*index).identity()) == 0);

@@ -8,6 +8,7 @@ mod fakes;
 mod faulty_leaders;
 mod floods;
 mod forgeries;
+mod lone_blocks;
 mod long_extracts;
 mod long_lists;
 mod long_solo;

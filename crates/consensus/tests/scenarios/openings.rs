@@ -18,7 +18,7 @@ fn begin(cluster: &mut Cluster, (ledger, epoch): (LedgerId, Epoch), validators: 
     }
 }
 
-fn opened() -> Cluster {
+pub fn opened() -> Cluster {
     let mut cluster = Cluster::unopened(0..4, 4..8);
     begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
     begin(&mut cluster, (B, 0), 4..8, Standing::Ready);
