@@ -354,6 +354,7 @@ impl<H: Hook> Partition<H> {
     fn turn(&mut self, replica: &mut Replica, tools: &mut Tools) -> Result<bool> {
         let now = self.now();
         self.hook.collect(replica, now);
+        self.relayer.iter_mut().for_each(|relayer| relayer.before_tick(replica, now.monotonic));
         replica.tick(now);
         self.launcher.lookout.attend(replica);
         self.handle_outputs(replica, tools)?;

@@ -1,8 +1,8 @@
 //! Carries transfers, handovers and evidence between one validator's partitions. It is pure, like the replicas.
 //!
-//! Each partition has a relayer. The driver shows it every output, calls [`Relayer::turn`] after every tick, and gives
-//! each parcel that this returns to [`Relayer::accept`] of the partition named with it. Nothing is stored: after a
-//! restart the relayers derive the same parcels from the replicas' state.
+//! Each partition has a relayer. The driver shows it every output, calls [`Relayer::before_tick`] and [`Relayer::turn`]
+//! around every tick, and gives each parcel that this returns to [`Relayer::accept`] of the partition named with it. Nothing
+//! is stored: after a restart the relayers derive the same parcels from the replicas' state.
 
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use chimera_consensus::{Output, Refusal, Replica};
 use chimera_inventory::{Export, ExportVersion, Inventory};
-use chimera_types::{Application, Disk, Entry, Evidence, Identity, LedgerId, PartitionId, SetId, Sets, VoteKey};
+use chimera_types::{Application, Disk, Entry, Evidence, Hash, Identity, LedgerId, PartitionId, SetId, Sets, VoteKey};
 
 /// Each export costs every validator of its destination a pairing, so those that follow another are spaced out.
 const EXPORT_GAP: Duration = Duration::from_millis(300);
@@ -19,6 +19,9 @@ const EXPORT_GAP: Duration = Duration::from_millis(300);
 const EXPORT_BURST: u32 = 3;
 /// A booking waits for what it has pulled, so that is spaced out only by about a block.
 const URGENT_EXPORT_GAP: Duration = Duration::from_millis(25);
+/// The acknowledgment of a pull waits for those of later ones. After the first time it goes with any block that is made
+/// anyway, and after the second it gets one of its own.
+const ACKNOWLEDGMENT_DELAY: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(6)];
 /// How much of one channel waits in the destination's replica. A partition that is stuck is given no more.
 const EXPORTS_CARRIED_MAX: usize = 8;
 const EXPORT_BYTES_CARRIED_MAX: usize = 4 << 20;
@@ -74,6 +77,21 @@ struct Exported {
     due_at: Option<Duration>,
 }
 
+/// An export that the replica took, with its entries and their size.
+struct Carried {
+    export: Export,
+    entries: Vec<Hash>,
+    bytes: usize,
+}
+
+/// A channel's latest export, which only acknowledges pulls.
+struct Deferred {
+    export: Box<Export>,
+    /// How many transfers were acknowledged when the wait began, and when that was.
+    acknowledged: u64,
+    since: Duration,
+}
+
 pub struct Relayer {
     validator: Identity,
     exported: BTreeMap<LedgerId, Exported>,
@@ -85,8 +103,11 @@ pub struct Relayer {
     retry: bool,
     /// An entry was dropped, perhaps because the destination has since learned of another set than its proof's.
     dropped: bool,
-    /// Exports that the replica took and may not have ordered yet, with the size of their entries.
-    carried: BTreeMap<Slot, Vec<(Export, usize)>>,
+    /// Exports that the replica took and may not have ordered yet.
+    carried: BTreeMap<Slot, Vec<Carried>>,
+    deferred: BTreeMap<Slot, Deferred>,
+    /// The slots whose parcels have come since the last turn.
+    fresh: BTreeSet<Slot>,
     /// The latest export of each base chain that has sealed accounts, and the version of the accounts here for which its
     /// reveals were carried. A partner's admission can make more of them due at any time.
     sealing: BTreeMap<LedgerId, (Export, Option<u64>)>,
@@ -103,6 +124,8 @@ impl Relayer {
             retry: false,
             dropped: false,
             carried: BTreeMap::new(),
+            deferred: BTreeMap::new(),
+            fresh: BTreeSet::new(),
             sealing: BTreeMap::new(),
         }
     }
@@ -120,6 +143,7 @@ impl Relayer {
             let handovers = Parcel(Content::Handovers(ledger, export.sets().clone()));
             self.waiting.entry(handovers.slot()).or_insert(handovers);
         }
+        self.fresh.insert(parcel.slot());
         self.waiting.insert(parcel.slot(), parcel);
         self.retry = true;
     }
@@ -136,7 +160,65 @@ impl Relayer {
 
     /// When the next turn is due even if nothing happens.
     pub fn deadline(&self) -> Option<Duration> {
-        self.exported.values().filter_map(|exported| exported.due_at).min()
+        let deferred = self.deferred.values().map(|deferred| deferred.since + ACKNOWLEDGMENT_DELAY[1]);
+        self.exported.values().filter_map(|exported| exported.due_at).chain(deferred).min()
+    }
+
+    /// Gives a leader that is about to make a block the acknowledgments that have waited for one.
+    pub fn before_tick<A, D>(&mut self, replica: &mut Replica<A, D>, now: Duration)
+    where
+        A: Application + Borrow<Inventory>,
+        D: Disk,
+    {
+        if replica.has_entries_to_order() && self.end_deferrals(ACKNOWLEDGMENT_DELAY[0], now) {
+            self.deliver_waiting(replica);
+        }
+    }
+
+    fn defer_acknowledgments(&mut self, inventory: &Inventory, now: Duration) {
+        for slot in std::mem::take(&mut self.fresh) {
+            let earlier = self.deferred.remove(&slot);
+            if let Some(Parcel(Content::Export(export))) = self.waiting.get(&slot)
+                && let Some(acknowledged) = inventory.acknowledges_only_pulls(export)
+                && let Some(Parcel(Content::Export(export))) = self.waiting.remove(&slot)
+            {
+                let since = earlier.filter(|it| it.acknowledged == acknowledged).map_or(now, |it| it.since);
+                self.deferred.insert(slot, Deferred { export, acknowledged, since });
+            }
+        }
+    }
+
+    /// Returns whether any had lasted that long.
+    fn end_deferrals(&mut self, delay: Duration, now: Duration) -> bool {
+        let count = self.deferred.len();
+        let due = self.deferred.extract_if(.., |_, deferred| now >= deferred.since + delay);
+        self.waiting.extend(due.map(|(slot, deferred)| (slot, Parcel(Content::Export(deferred.export)))));
+        self.deferred.len() < count
+    }
+
+    /// Each validator words an import in its own way, so its replica can't tell that the leader's has done the job.
+    fn forget_imported<A, D>(&mut self, replica: &mut Replica<A, D>)
+    where
+        A: Application + Borrow<Inventory>,
+        D: Disk,
+    {
+        let (inventory, mut done): (&Inventory, _) = (replica.app().borrow(), Vec::new());
+        self.deferred.retain(|_, deferred| !inventory.has_imported(&deferred.export));
+        self.carried.retain(|_, carried| {
+            done.extend(carried.extract_if(.., |it| inventory.has_imported(&it.export)).flat_map(|it| it.entries));
+            !carried.is_empty()
+        });
+        done.iter().for_each(|entry| replica.stop_carrying(entry));
+    }
+
+    fn deliver_waiting<A, D>(&mut self, replica: &mut Replica<A, D>)
+    where
+        A: Application + Borrow<Inventory>,
+        D: Disk,
+    {
+        let mut waiting = std::mem::take(&mut self.waiting);
+        waiting.retain(|_, parcel| !self.deliver(replica, parcel));
+        self.waiting = waiting;
     }
 
     /// Hands the replica what has come for it, and returns what it has for other partitions.
@@ -148,10 +230,11 @@ impl Relayer {
         if std::mem::take(&mut self.dropped) {
             self.recall_outdated(replica.app().borrow());
         }
+        self.defer_acknowledgments(replica.app().borrow(), now);
+        self.retry |= self.end_deferrals(ACKNOWLEDGMENT_DELAY[1], now);
         if std::mem::take(&mut self.retry) {
-            let mut waiting = std::mem::take(&mut self.waiting);
-            waiting.retain(|_, parcel| !self.deliver(replica, parcel));
-            self.waiting = waiting;
+            self.forget_imported(replica);
+            self.deliver_waiting(replica);
             self.reveal(replica);
         }
         let mut parcels = self.announcements(replica.app().borrow(), replica.sets());
@@ -183,7 +266,9 @@ impl Relayer {
     /// Takes back the exports whose entries would now be written differently.
     fn recall_outdated(&mut self, inventory: &Inventory) {
         for (slot, carried) in &mut self.carried {
-            if let Some((newest, _)) = carried.last().filter(|(newest, _)| inventory.disputes(newest)) {
+            if let Some(newest) =
+                carried.last().map(|newest| &newest.export).filter(|newest| inventory.disputes(newest))
+            {
                 self.waiting.entry(*slot).or_insert_with(|| Parcel(Content::Export(newest.clone().into())));
                 carried.clear();
             }
@@ -271,31 +356,34 @@ impl Relayer {
 }
 
 /// Returns whether the replica has all that the export holds for it.
-fn import<A, D>(replica: &mut Replica<A, D>, export: &Export, carried: &mut Vec<(Export, usize)>) -> bool
+fn import<A, D>(replica: &mut Replica<A, D>, export: &Export, carried: &mut Vec<Carried>) -> bool
 where
     A: Application + Borrow<Inventory>,
     D: Disk,
 {
     let inventory: &Inventory = replica.app().borrow();
-    while carried.first().is_some_and(|(oldest, _)| inventory.imports(oldest).is_empty()) {
+    while carried.first().is_some_and(|oldest| inventory.imports(&oldest.export).is_empty()) {
         carried.remove(0);
     }
-    let bytes: usize = carried.iter().map(|(_, bytes)| bytes).sum();
-    let counts = Vec::from_iter(carried.iter().map(|(export, _)| export.sent()));
+    let bytes: usize = carried.iter().map(|it| it.bytes).sum();
+    let counts = Vec::from_iter(carried.iter().map(|it| it.export.sent()));
     let ordered = inventory.received_so_far(export.ledger, export.from);
     if !has_room(&counts, ordered, export.sent()) || bytes >= EXPORT_BYTES_CARRIED_MAX {
         return false;
     }
-    let (mut bytes, lags) = (0, inventory.lags_behind(export));
+    let (mut entries, mut bytes, lags) = (Vec::new(), 0, inventory.lags_behind(export));
     for entry in inventory.imports(export) {
         let size = entry.size();
         match replica.carry(entry) {
-            Ok(_) => bytes += size,
+            Ok(hash) => {
+                entries.push(hash);
+                bytes += size;
+            }
             Err(Refusal::Overloaded) => return false,
             Err(Refusal::Rejected(_)) => {}
         }
     }
-    carried.extend((bytes > 0 && !lags).then(|| (export.clone(), bytes)));
+    carried.extend((bytes > 0 && !lags).then(|| Carried { export: export.clone(), entries, bytes }));
     !lags
 }
 

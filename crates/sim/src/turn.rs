@@ -63,8 +63,10 @@ impl World {
         self.scrub(seat);
         let now = self.processes[seat.process].now(self.now);
         let process = &mut self.processes[seat.process];
-        let replica = &mut process.hosts.get_mut(&seat.partition).expect("the seat is running").replica;
+        let host = process.hosts.get_mut(&seat.partition).expect("the seat is running");
+        let replica = &mut host.replica;
         process.sides.births.begin_left_sides(replica, now);
+        host.relayer.before_tick(replica, Duration::from_micros(self.now));
         replica.tick(now);
         for output in replica.outputs() {
             self.trace_output(seat, &output);

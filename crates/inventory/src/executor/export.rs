@@ -8,7 +8,7 @@ use chimera_types::{Entry, Hash, Height, Identity, Kind, LedgerId, PartitionId, 
 
 use crate::channels::heads::{ChannelHead, Commitment, Heads, ShownHead, join_all};
 use crate::channels::peer_sets::{Page, is_outdated};
-use crate::channels::{Channel, Transfer};
+use crate::channels::{Channel, Item, Transfer};
 use crate::inventory::Inventory;
 use crate::inventory::sources::with_partners;
 use crate::local::import::{
@@ -16,6 +16,10 @@ use crate::local::import::{
 };
 use crate::state::seals::{REVEAL_TAG, Reveal, SealKeys, tag};
 use crate::state::side::{Side, SideSummary};
+
+/// An outbox within these is far from holding up a pull.
+const UNHURRIED_TRANSFERS_MAX: usize = 32;
+const UNHURRIED_BYTES_MAX: usize = 64 << 10;
 
 impl Inventory {
     /// Changes whenever [`Inventory::reveals`] may have more for the same export.
@@ -195,6 +199,25 @@ impl Inventory {
             Some(known) => Page::new(export.ledger, &export.sets, known).is_partial(),
         };
         !self.has_drained(export) && self.channel_for(export).is_none_or(lags)
+    }
+
+    /// Whether decided blocks have brought all of an export's transfers and acknowledgments.
+    pub fn has_imported(&self, export: &Export) -> bool {
+        let ChannelHead { sent, received, .. } = export.head;
+        self.channel_for(export).is_some_and(|end| end.head.received >= sent && end.acknowledged() >= received)
+            && self.imports(export).is_empty()
+    }
+
+    /// If all that an export brings is the acknowledgment of a few pulls, for which nothing waits: how many transfers are
+    /// acknowledged without it.
+    pub fn acknowledges_only_pulls(&self, export: &Export) -> Option<u64> {
+        let end = self.channel_for(export).filter(|end| end.is_open && end.peer_sets.is_none())?;
+        let is_bare = end.head.received >= export.head.sent
+            && (end.acknowledged() + 1..=end.head.sent).contains(&export.head.received);
+        let is_short = end.outbox.len() <= UNHURRIED_TRANSFERS_MAX && end.outbox_bytes() <= UNHURRIED_BYTES_MAX;
+        let claims = || end.undelivered(0).filter(|(_, item)| matches!(item, Item::Claim(..)));
+        let are_pulls = || BTreeSet::from_iter(claims().map(|(transfer, _)| transfer)).len() == end.outbox.len();
+        (is_bare && is_short && are_pulls()).then(|| end.acknowledged())
     }
 
     /// The next entries, in order, that bring this partition up to date with an export. Often there are none.
