@@ -303,12 +303,13 @@ impl World {
 
     /// A replica has executed a block. Its maker is the first to do so, before the block is recorded.
     pub fn note_ordered(&mut self, seat: Seat, hash: Hash, block: &Block) {
-        let era = self.host(seat).replica.app().era();
         let Some(queue) = self.meddling.queues.get_mut(&seat) else { return };
         block.entries.iter().for_each(|entry| queue.on_ordered(&entry.hash()));
         if !self.chains.blocks.contains_key(&hash) {
             let has_victim = block.entries.iter().any(|entry| self.meddling.victims.contains(entry));
-            queue.on_own_block(hash, has_victim, era, self.now);
+            let merges = self.ancestors(block).map(|below| &below.header.draft).filter(|draft| draft.is_merge());
+            let era = merges.map(|merge| merge.height).max().unwrap_or(0);
+            self.meddling.queues.entry(seat).or_default().on_own_block(hash, has_victim, era, self.now);
         }
     }
 

@@ -20,7 +20,7 @@ pub enum Absence {
     TurnedAway,
     /// Its time in the queue ran out, and it hasn't been offered since.
     Expired,
-    /// The leader has decided a later era than that of any copy that it was offered, so none of them could book.
+    /// The block follows a merge that is later than the era of every copy offered, so none of them could book in it.
     Stale,
 }
 
@@ -66,13 +66,13 @@ impl Queue {
         self.backlog.remove(batch);
     }
 
-    pub fn on_own_block(&mut self, block: Hash, has_victim: bool, decided_era: Height, now: Micros) {
+    pub fn on_own_block(&mut self, block: Hash, has_victim: bool, era: Height, now: Micros) {
         let Some(wait) = &self.victim else { return };
         if has_victim {
             // So it has had the batch ever since the last offer.
             self.unconfirmed.clear();
             self.victim = None;
-        } else if wait.era < decided_era {
+        } else if wait.era < era {
             self.unconfirmed.insert(block, Absence::Stale);
         } else if now >= wait.since + LIFETIME {
             self.unconfirmed.insert(block, Absence::Expired);
