@@ -13,7 +13,7 @@ use chimera_inventory::Page;
 use chimera_net::{Endpoint, Event, Settings, Transport};
 use chimera_ops::wire::PoolDigest;
 use chimera_types::{
-    Card, Handover, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, Signature, encode,
+    Alias, Card, Handover, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, Signature, encode,
 };
 
 use crate::particulars::Particulars;
@@ -84,6 +84,8 @@ pub struct SidesAnswer {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Survey {
     pub number: u64,
+    /// It travels as its [`Alias`].
+    #[borsh(deserialize_with = "Alias::or_id")]
     pub partition: PartitionId,
     pub ledger: LedgerId,
     /// The positions in the inquiry of the pools of which no unit there was free or in doubt.

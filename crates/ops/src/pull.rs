@@ -1,7 +1,7 @@
 //! What a gateway asks of validators on a booking's behalf, when the booking's own partition lacks something.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{LedgerId, PartitionId, Rules};
+use chimera_types::{Alias, LedgerId, PartitionId, Rules};
 
 use crate::limits::*;
 use crate::wire::PoolDigest;
@@ -72,6 +72,8 @@ pub struct Neighbours {
 pub struct Pull {
     /// It comes first, so that a batch's owner can be read without decoding the batch.
     pub ledger: LedgerId,
+    /// A sibling is given its [`Alias`], since a partner's validators read this.
+    #[borsh(deserialize_with = "Alias::or_id")]
     pub to: PartitionId,
     pub seniority: Seniority,
     pub ask: Ask,
@@ -103,7 +105,9 @@ pub enum Ask {
     /// Of a base chain: the policies of those of these pools that it shares, now and whenever they change.
     Pools(Vec<PoolDigest>),
     /// Of a base chain: that an opened partition, where the account can't pull, send these shared pools' free units home.
-    Recall(PartitionId, Vec<PoolDigest>),
+    Recall(#[borsh(deserialize_with = "Alias::or_id")] PartitionId, Vec<PoolDigest>),
+    /// Of a base chain: the aliases of its sides whose members are all among these ledgers, now and whenever one opens.
+    Aliases(Vec<LedgerId>),
 }
 
 /// Asks for what a partition has counted in a pool, once it had received more than `after` transfers from its base chain.
@@ -154,6 +158,7 @@ impl Ask {
                 (pools.len() > 1).then(|| Ask::Recall(*holder, pools.split_off(pools.len() / 2)))
             }
             Ask::Pools(pools) => (pools.len() > 1).then(|| Ask::Pools(pools.split_off(pools.len() / 2))),
+            Ask::Aliases(_) => None,
         }
     }
 }
@@ -180,9 +185,10 @@ impl Need {
 impl Form for Pull {
     fn is_known_to(&self, rules: Rules) -> bool {
         match self.ask {
+            _ if self.to.is_alias() => rules.forms_a_star(),
             Ask::Units(_) | Ask::Quota(_) => true,
             Ask::Tally(_) => rules.proves_refusals(),
-            Ask::Pools(_) | Ask::Recall(..) => rules.forms_a_star(),
+            Ask::Pools(_) | Ask::Recall(..) | Ask::Aliases(_) => rules.forms_a_star(),
         }
     }
 
@@ -193,6 +199,7 @@ impl Form for Pull {
             Ask::Recall(holder, pools) => {
                 holder.is_opened() && NEEDS.allows(pools.len()) && network.ledgers_of(partition).len() == 1
             }
+            Ask::Aliases(ledgers) => ledgers.is_sorted_by(|a, b| a < b) && network.ledgers_of(partition).len() == 1,
             Ask::Tally(all) => NEEDS.allows(all.len()) && network.ledgers_of(partition).len() == 1,
             Ask::Pools(pools) => {
                 self.to != partition && pools.len() <= NEEDS.most && network.ledgers_of(partition).len() == 1
@@ -200,6 +207,7 @@ impl Form for Pull {
         };
         network.ledgers_of(partition).contains(&self.ledger)
             && network.may_have(self.to, self.ledger)
+            && !(self.to.is_alias() && network.ledgers_of(partition).len() == 1)
             && is_in_bounds
             && self.work() <= BATCH_WORK_MAX as usize / 2
     }
@@ -215,6 +223,8 @@ impl Form for Pull {
             Ask::Quota(pools) => 2 * POOL * pools.len(),
             Ask::Tally(all) => POOL * all.len(),
             Ask::Pools(pools) | Ask::Recall(_, pools) => POOL * (1 + pools.len()),
+            // It may look at every side.
+            Ask::Aliases(_) => crate::limits::SIDES_MAX / 16,
         }
     }
 }

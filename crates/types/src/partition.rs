@@ -9,6 +9,7 @@
 //! |---|---|---|
 //! | Listed | the number as `u16` | `2` |
 //! | Opened | `0xFFFF`, the count of ledgers as `u8`, the ledgers, the serial as `u64` | `"3+7@0"` |
+//! | An [`Alias`] | like an opened one of a single ledger, with its number as the serial | none |
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
@@ -45,6 +46,13 @@ pub struct PartitionId {
     /// The number or the serial, in big-endian order.
     ordinal: [u8; 7],
 }
+
+/// What a ledger calls one of its partitions before those who may not know the other members. A listed one's is its id.
+///
+/// An opened one's is the ledger and a number. No network [knows](crate::Network::knows) such an id, and none can be decoded
+/// but as an alias.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
+pub struct Alias(pub PartitionId);
 
 /// Consecutive listed partitions, and then chartered ledgers' base chains.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -139,6 +147,11 @@ impl PartitionId {
         self.members.count > 0
     }
 
+    /// Whether it is an opened partition's [`Alias`].
+    pub const fn is_alias(self) -> bool {
+        self.members.count == 1
+    }
+
     /// A listed partition's number.
     pub const fn number(self) -> Option<u16> {
         if self.is_opened() { None } else { Some(self.ordinal() as u16) }
@@ -194,17 +207,42 @@ impl BorshSerialize for PartitionId {
     }
 }
 
+fn invalid() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "no partition has this id")
+}
+
 impl BorshDeserialize for PartitionId {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<PartitionId> {
+        Some(Alias::or_id(reader)?).filter(|id| !id.is_alias()).ok_or_else(invalid)
+    }
+}
+
+impl BorshDeserialize for Alias {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Alias> {
+        Alias::or_id(reader).map(Alias)
+    }
+}
+
+impl Alias {
+    /// A base chain numbers its sides from 1, in the order of their openings.
+    pub fn numbered(ledger: LedgerId, number: u64) -> Alias {
+        let mut members = Members { count: 1, ..Members::NONE };
+        members.ledgers[0] = ledger;
+        Alias(PartitionId::new(members, number))
+    }
+
+    /// Decodes a field that may hold either.
+    pub fn or_id<R: Read>(reader: &mut R) -> io::Result<PartitionId> {
         let number = u16::deserialize_reader(reader)?;
         if number != LISTED_MAX {
             return Ok(PartitionId::listed(number));
         }
-        let invalid = || io::Error::new(io::ErrorKind::InvalidData, "no partition has this id");
         let mut ledgers = [0; LEDGERS_PER_PARTITION_MAX];
         let ledgers = ledgers.get_mut(..u8::deserialize_reader(reader)?.into()).ok_or_else(invalid)?;
         reader.read_exact(ledgers)?;
-        PartitionId::opened(ledgers, u64::deserialize_reader(reader)?).ok_or_else(invalid)
+        let serial = u64::deserialize_reader(reader)?;
+        let members = Members::new(ledgers).filter(|members| serial <= SERIAL_MAX && (serial > 0 || members.len() > 1));
+        Ok(PartitionId::new(members.ok_or_else(invalid)?, serial))
     }
 }
 
@@ -316,6 +354,14 @@ mod tests {
             assert_eq!((borsh::from_slice(bytes).ok(), text.parse().ok()), (Some(id), Some(id)));
         }
         assert!([PartitionId::MIN, forms[0].0, opened.with_serial(255), opened, PartitionId::MAX].is_sorted());
+    }
+
+    #[test]
+    fn an_alias_does_not_pass_for_an_id() {
+        let bytes = borsh::to_vec(&Alias::numbered(3, 2)).unwrap();
+        assert_eq!(bytes, [255, 255, 1, 3, 2, 0, 0, 0, 0, 0, 0, 0]);
+        assert_eq!(borsh::from_slice(&bytes).ok(), Some(Alias::numbered(3, 2)));
+        assert!(borsh::from_slice::<PartitionId>(&bytes).is_err());
     }
 
     #[test]

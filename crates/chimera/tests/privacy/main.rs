@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod partners;
 mod rival;
 
 use std::path::Path;
@@ -17,11 +18,11 @@ use serde_json::{Value, json};
 /// Every key of the first marketplace has this in it.
 const MARK: &str = "confidential";
 
-fn contains(bytes: &[u8], text: &str) -> bool {
-    bytes.windows(text.len()).any(|at| at == text.as_bytes())
+fn contains(bytes: &[u8], text: &(impl AsRef<[u8]> + ?Sized)) -> bool {
+    bytes.windows(text.as_ref().len()).any(|at| at == text.as_ref())
 }
 
-fn mentions(path: &Path, text: &str) -> bool {
+fn mentions(path: &Path, text: &(impl AsRef<[u8]> + ?Sized)) -> bool {
     match std::fs::read_dir(path) {
         Ok(entries) => entries.flatten().any(|entry| mentions(&entry.path(), text)),
         Err(_) => std::fs::read(path).is_ok_and(|bytes| contains(&bytes, text)),
@@ -100,9 +101,9 @@ fn as_operator(net: &Net, ledger: &str, operations: impl Iterator<Item = Value>)
         for mut operation in operations {
             (operation["key"], operation["ledger"]) = (fastrand::u64(..).to_string().into(), ledger.into());
             let (client, request) = (client.clone(), chimera_ops::Request::from_value(operation).unwrap());
-            sent.spawn(async move { client.send(request).await.unwrap().status });
+            sent.spawn(async move { client.send(request).await.unwrap() });
         }
-        assert!(sent.join_all().await.iter().all(|status| *status == Status::Committed));
+        sent.join_all().await.iter().for_each(|outcome| assert_eq!(outcome.status, Status::Committed, "{outcome:?}"));
     });
 }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use chimera_consensus::Message;
 use chimera_net::{Endpoint, Event, Settings, Transport};
+use chimera_node::roll::RollCall;
 use chimera_types::{Block, Entry, Hash, Height, Identity, Network, PartitionId, Secret, encode};
 
 const ROUND: Duration = Duration::from_millis(200);
@@ -27,6 +28,7 @@ pub struct Rival {
     pub record: Vec<u8>,
     /// Whether it was sent a block's entries or a piece as validators have them.
     pub saw_whole: bool,
+    pub surveyed: BTreeSet<PartitionId>,
 }
 
 impl Rival {
@@ -47,9 +49,25 @@ impl Rival {
         let sets = network.ledgers_of(partition).iter().map(|&ledger| &network.ledger(ledger).set);
         let cards: BTreeMap<_, _> = sets.flat_map(|set| &set.validators).map(|v| (v.card.identity, &v.card)).collect();
         cards.values().for_each(|card| endpoint.know(card.identity, vec![card.address.clone()]));
-        let (validators, (rounds, settled_to, tip, pieces, asked, record)) =
+        let (validators, (rounds, settled_to, tip, pieces, asked, record, saw_whole, surveyed)) =
             (cards.into_keys().collect(), Default::default());
-        Rival { endpoint, validators, introductions, rounds, settled_to, tip, pieces, asked, record, saw_whole: false }
+        Rival {
+            endpoint,
+            validators,
+            introductions,
+            rounds,
+            settled_to,
+            tip,
+            pieces,
+            asked,
+            record,
+            saw_whole,
+            surveyed,
+        }
+    }
+
+    pub fn keep_asking(&mut self, question: RollCall) {
+        self.introductions.push(Message::RollCall(question.encode()));
     }
 
     pub fn has_a_snapshot(&self) -> bool {
@@ -106,6 +124,9 @@ impl Rival {
                 self.pieces.extend(&manifest.pieces);
                 // Its own shares are among these.
                 self.pieces.extend(guide.array_windows().rev().take(GUESSES_MAX).map(|&bytes| Hash(bytes)));
+            }
+            Message::RollCall(bytes) if let Some(RollCall::Survey(survey)) = RollCall::decode(&bytes) => {
+                self.surveyed.insert(survey.partition);
             }
             Message::Snapshot { .. } | Message::Piece(_) | Message::Submit(_) | Message::Complain(_) => {
                 self.saw_whole = true

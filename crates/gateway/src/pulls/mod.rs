@@ -6,6 +6,7 @@
 
 mod agenda;
 mod closed;
+mod declaring;
 mod first_use;
 mod forecast;
 mod gains;
@@ -49,6 +50,7 @@ pub struct Pulls {
     /// The account's, and the operators' for their amendments.
     senders: [BTreeMap<LedgerId, Sender>; 2],
     gains: Gains,
+    declarer: declaring::Declarer,
     introducer: introducing::Introducer,
     #[expect(clippy::vec_box, reason = "tasks travel in boxes")]
     waiting: Vec<Box<PullTask>>,
@@ -157,6 +159,7 @@ impl Pulls {
             timed(&mut spent, || self.advance(task, peers, context));
         }
         self.screened = Duration::ZERO;
+        self.declarer.turn(&mut self.senders[0], context);
         self.introducer.turn(&mut self.senders[0], context);
         self.senders.iter_mut().flat_map(BTreeMap::values_mut).for_each(|sender| sender.turn(context));
     }

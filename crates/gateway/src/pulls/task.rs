@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use chimera_inventory::{Headrooms, Holdings, Listing, PULL_LIFE_MS, Supply, has_rival_legs};
 use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
 use chimera_ops::{Ask, CountQuery, OpError, OperatorPull, Pull, Reason, Seniority};
-use chimera_types::{Hash, Height, LedgerId, PartitionId, Transit};
+use chimera_types::{Alias, Hash, Height, LedgerId, PartitionId, Transit};
 
 use super::gains::{Gains, Watch};
 use super::sender::{DARK_AFTER_MS, Heard, Sender, Ticket};
@@ -34,6 +34,8 @@ pub struct PullTask {
     /// It goes no further.
     pub(super) end: Option<Progress>,
     has_rival_legs: bool,
+    /// What the base chains that it has visited call its partition.
+    aliases: BTreeMap<LedgerId, Alias>,
 }
 
 /// What one round has found.
@@ -144,6 +146,7 @@ impl PullTask {
             until: Instant::now(),
             end: None,
             has_rival_legs,
+            aliases: BTreeMap::new(),
         });
         task.next_round(match task.write.command.body.bundle() {
             Some(_) if reason == Reason::MaxPerAccount => Step::SeekQuota,
@@ -257,6 +260,9 @@ impl PullTask {
                 self.advise(true);
             }
             return Progress::Book;
+        }
+        if let ([ledger], true) = (&*context.ledgers(), self.home.is_opened()) {
+            self.aliases.extend(context.replica.app().alias(self.home).map(|alias| (*ledger, alias)));
         }
         while let Some((_, step)) = self.steps.pop_if(|(place, _)| *place == context.partition) {
             if let (Step::Await(transit), Some((_, awaited))) = (&step, &mut self.round.along)
@@ -375,11 +381,21 @@ impl PullTask {
         advice.held.get_or_insert_default();
     }
 
+    /// What a pull here names. A sibling's partners must not learn an opened partition's id, so until that has an alias the
+    /// units go only as far as the base chain, where their claims keep them for the next round.
+    fn destination(&self, ledger: LedgerId, context: &Context) -> PartitionId {
+        let base = context.network.base_chain(ledger);
+        match self.home.is_opened() && ![base, self.home].contains(&context.partition) {
+            true => self.aliases.get(&ledger).map_or(base, |alias| alias.0),
+            false => self.home,
+        }
+    }
+
     fn ask(&mut self, ledger: LedgerId, mut ask: Ask, senders: &mut Senders, context: &Context) {
         let base = context.network.base_chain(ledger);
         let first_stop =
             if matches!(ask, Ask::Units(_) | Ask::Pools(_)) && context.partition == base { self.home } else { base };
-        let (to, Pulling { seniority, pulls, .. }) = (self.home, self.pulling());
+        let (to, Pulling { seniority, pulls, .. }) = (self.destination(ledger, context), self.pulling());
         // A pull counts only near the time of its block, however long the booking has waited and whatever the clock says.
         let time_ms = context.replica.app().latest_time_ms(ledger);
         if seniority.since_ms + PULL_LIFE_MS / 2 < time_ms {
@@ -405,7 +421,7 @@ impl PullTask {
             Ask::Quota(pools) => Step::Count(ledger, pools.into_iter().map(|(pool, _)| pool).collect(), ticket),
             Ask::Tally(_) => Step::HearTally(ledger, ticket),
             // A later round finds the units on the base chain.
-            Ask::Recall(..) => return,
+            Ask::Recall(..) | Ask::Aliases(_) => return,
         };
         // All sources are asked before any is waited for.
         let asks = self.steps.iter().rev().take_while(|(_, step)| matches!(step, Step::Ask(..))).count();

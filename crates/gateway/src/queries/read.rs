@@ -253,7 +253,7 @@ impl Read {
             return Progress::Wait(self);
         }
         self.deliveries.retain_mut(|delivery| delivery.place(view).map(|place| self.after.push(place)).is_none());
-        if !self.deliveries.is_empty() {
+        if !self.deliveries.is_empty() || (patient && self.awaits_declaration(view)) {
             return Progress::Wait(self);
         }
         let assured = (self.assurance == Assurance::Overlap).then(|| view.replica.assured());
@@ -319,6 +319,12 @@ impl Read {
             (Answer::Ready(answer), _) if let Some(pool) = self.lacking_pool(view) => Progress::Untold(pool, answer),
             (answer, _) => self.conclude(answer, has_failed.then(|| self.account_claim(view)).flatten()),
         }
+    }
+
+    /// Whether it counts the units of a base chain's holders, and is about to be told of more.
+    fn awaits_declaration(&self, view: ReadView) -> bool {
+        (matches!(self.subject, Subject::Probe(_)) || matches!(self.op(), Some(Operation::Search(_))))
+            && self.side.is_some_and(|ledger| view.shared.due_declaration(ledger, view.replica.app()).is_some())
     }
 
     /// Whether one ledger has confirmed its barrier, or for `None` every ledger.

@@ -105,7 +105,7 @@ fn report(
     let app = context.replica.app();
     let planned =
         context.ledgers().iter().flat_map(|&ledger| app.planned_peers(ledger).map(move |peer| (ledger, peer)));
-    let planned = planned.filter(|(_, peer)| !context.network.knows(*peer));
+    let planned = planned.filter(|(_, peer)| !(context.network.knows(*peer) || peer.is_alias()));
     let counted = |(ledger, peer)| ((ledger, peer), app.channel(ledger, peer));
     let last_of = |&ledger: &_| {
         (ledger, app.peers(ledger).chain([context.partition]).filter(|id| !id.is_opened()).max().unwrap_or_default())

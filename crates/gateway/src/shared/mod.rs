@@ -8,12 +8,14 @@ mod exclusions;
 mod health;
 mod hearings;
 mod introductions;
+mod own_ledgers;
 mod sides;
 mod signing;
 mod surveys;
 
 use std::sync::{Arc, OnceLock};
 
+use chimera_inventory::Inventory;
 use chimera_node::Handle;
 use chimera_types::{Identity, LedgerId, Network, PartitionId};
 use parking_lot::RwLock;
@@ -31,6 +33,7 @@ use self::hearings::Hearings;
 pub use self::hearings::Origin;
 pub use self::introductions::INTRODUCTION_MAX;
 use self::introductions::Introductions;
+use self::own_ledgers::OwnLedgers;
 pub use self::sides::Known;
 use self::sides::Sides;
 pub(crate) use self::signing::batch_signer;
@@ -44,6 +47,7 @@ const ADVANCES_KEPT: usize = 4_096;
 pub struct Shared {
     pub authority: Authority,
     pub destinations: Destinations,
+    pub own_ledgers: OwnLedgers,
     pub drain: Drain,
     pub exclusions: Exclusions,
     pub sides: Sides,
@@ -64,6 +68,7 @@ impl Shared {
         Ok(Shared {
             authority,
             destinations: Destinations::default(),
+            own_ledgers: OwnLedgers::default(),
             drain,
             sides: Sides::default(),
             introductions: Introductions::default(),
@@ -111,11 +116,18 @@ impl Shared {
     pub fn seek_introduction(&self, partition: PartitionId, network: &Network) -> bool {
         let bases = self.sides.strangers(partition).into_iter().map(|ledger| (ledger, network.base_chain(ledger)));
         let admits = |(_, base)| self.runs(base) && !self.health.is_turned_away_from(base);
-        let is_possible = self.authority.signers.get(&None).is_some() && bases.clone().all(admits);
+        let is_possible =
+            !partition.is_alias() && self.authority.signers.get(&None).is_some() && bases.clone().all(admits);
         for (_, base) in bases.filter(|&(ledger, _)| is_possible && self.introductions.ask(ledger, partition)) {
             self.node().inspect(|node| _ = node.send(base, ()));
         }
         is_possible
+    }
+
+    /// The ledgers that the account has yet to declare on this `base` chain of `ledger`. Until then a read may miss a partition.
+    pub fn due_declaration(&self, ledger: LedgerId, base: &Inventory) -> Option<Vec<LedgerId>> {
+        let account = self.authority.account.as_deref().filter(|_| base.has_hidden_sides())?;
+        Some(self.own_ledgers.all()).filter(|all| all.contains(&ledger) && base.may_hide(account, all))
     }
 
     pub fn identity(&self) -> Option<Identity> {

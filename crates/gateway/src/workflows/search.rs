@@ -69,6 +69,9 @@ impl Search {
 
     pub(super) fn step(mut self: Box<Self>, patient: bool, view: ReadView) -> Step<Stage> {
         let (app, ledger) = (view.replica.app(), self.ledger);
+        if patient && view.shared.due_declaration(ledger, app).is_some() {
+            return Step::Wait(Stage::Counting(self));
+        }
         if let (None, Some(Operation::Search(search))) = (self.lag, self.read.op())
             && view.partition == view.network.base_chain(ledger)
         {

@@ -19,7 +19,7 @@ use chimera_ops::limits::{
 };
 use chimera_ops::wire::{Body, PoolDigest};
 use chimera_ops::{Lot, PoolRules, Reach, Units};
-use chimera_types::{Epoch, Hash, Identity, LedgerId, PartitionId, Sets};
+use chimera_types::{Alias, Epoch, Hash, Identity, LedgerId, PartitionId, Sets};
 
 use crate::channels::heads::ChannelHead;
 use crate::channels::introduction::Introduction;
@@ -87,7 +87,7 @@ pub enum Item {
     /// Follows a unit that goes home unbooked. It keeps the unit for nobody, and only says who has pulled it in vain.
     SpentClaim(PoolDigest, u16, Claim),
     /// Units for the base chain to [pass on](crate::state::relay) to that partition. If they were pulled, each has a claim.
-    Onward(PartitionId, Lot, Vec<Claim>),
+    Onward(#[borsh(deserialize_with = "Alias::or_id")] PartitionId, Lot, Vec<Claim>),
     /// Follows the units of a move between siblings, with the other end and the move's count.
     EndOfMove(PartitionId, u64),
     /// An account that has asked to be known in an opened partition, with the key to its seals.

@@ -54,7 +54,7 @@ impl HeadsSoFar {
             let below = self.by_height.range((ledger, 0)..(ledger, draft.height)).next_back();
             let mut earlier = [link.parent].into_iter().chain(below.map(|(_, block)| *block));
             let mut own = earlier.find_map(|block| self.by_block.get(&(block, ledger))).cloned().unwrap_or_default();
-            own.extend(news.channels.into_iter().map(|(peer, status)| (peer, status.head)));
+            own.extend(news.channels.into_iter().map(|(peer, status)| (peer.0, status.head)));
             heads.extend(own.into_iter().map(|(peer, head)| (ledger, peer, head)));
         }
         Some(Heads(heads))

@@ -166,11 +166,10 @@ impl Inventory {
     /// The partition whose channel an operator's operation must wait for, because it has too much unacknowledged or isn't open.
     pub fn congested_for(&self, ledger: LedgerId, body: &Body) -> Option<PartitionId> {
         let side = &self.side(ledger)?.state;
-        let congested =
-            side.summary.channels.unacknowledged().find(|&(&peer, channel)| {
-                channel.holds_up(body, peer, peer == side.base) && side.may_concern(body, peer)
-            });
-        congested.map(|(&peer, _)| peer).or_else(|| side.unreached_by(body))
+        let mut busy = side.summary.channels.unacknowledged().map(|(&peer, channel)| (side.resolve(peer), channel));
+        let congested = busy
+            .find(|&(peer, channel)| channel.holds_up(body, peer, peer == side.base) && side.may_concern(body, peer));
+        congested.map(|(peer, _)| peer).or_else(|| side.unreached_by(body))
     }
 
     /// Whether the batch just decoded has something that the programs of these rules can't read.

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_ops::sections::Flagged;
-use chimera_types::{Hash, Height, PartitionId, Piece, Rules, ValidatorSet, encode};
+use chimera_types::{Alias, Hash, Height, Piece, Rules, ValidatorSet, encode};
 
 use crate::channels::ChannelStatus;
 use crate::extracts::extract::{Holder, Keys};
@@ -101,7 +101,7 @@ pub struct PublicSide {
     pub unsettled: Vec<Height>,
     pub keys: Option<Keys>,
     pub set: Arc<ValidatorSet>,
-    pub channels: Vec<(PartitionId, ChannelStatus)>,
+    pub channels: Vec<(Alias, ChannelStatus)>,
     pub policies: Policies,
     /// How many orders to revoke it has had, and how many are carried out.
     pub revocations: (u64, u64),

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_ops::codec::{Var, append};
 use chimera_types::merkle::{self, Tree};
-use chimera_types::{Hash, Identity, PartitionId, Rules, ValidatorSet};
+use chimera_types::{Alias, Hash, Identity, PartitionId, Rules, ValidatorSet};
 
 use crate::channels::ChannelStatus;
 use crate::extracts::sparse::Sparse;
@@ -124,7 +124,7 @@ pub struct SideNews {
     pub next_set: Option<Arc<ValidatorSet>>,
     pub keys: Option<Keys>,
     /// By peer, those that are new or have changed.
-    pub channels: Vec<(PartitionId, ChannelStatus)>,
+    pub channels: Vec<(Alias, ChannelStatus)>,
     /// The ordinals of the holds that have lapsed.
     pub lapsed: Vec<Var>,
     pub policies: Vec<(u32, Policy)>,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_ops::codec::Var;
 use chimera_types::merkle::{Crown, Tree};
-use chimera_types::{Hash, Height, LedgerId, ValidatorSet};
+use chimera_types::{Alias, Hash, Height, LedgerId, PartitionId, ValidatorSet};
 
 use crate::extracts::effects::Packer;
 use crate::extracts::extract;
@@ -173,6 +173,13 @@ impl History {
 }
 
 impl Side {
+    /// They are sorted anew, since the order of the ids would tell of their members.
+    pub fn by_alias<T>(&self, by_peer: impl Iterator<Item = (PartitionId, T)>) -> Vec<(Alias, T)> {
+        let mut all = Vec::from_iter(by_peer.map(|(peer, value)| (self.alias(peer), value)));
+        all.sort_unstable_by_key(|&(alias, _)| alias);
+        all
+    }
+
     pub fn news(&self, before: &SideMark, effects: Vec<u8>, next_set: Option<Arc<ValidatorSet>>) -> SideNews {
         let (old, new, pools) = (&before.summary, &self.summary, self.pools.mark());
         let has_new_authority = !Arc::ptr_eq(&old.authority, &new.authority);
@@ -184,7 +191,7 @@ impl Side {
             effects,
             next_set,
             keys: has_new_authority.then(|| Keys::between(Some(&old.authority), &new.authority)).flatten(),
-            channels: channels.collect(),
+            channels: self.by_alias(channels),
             lapsed: new.lapses.beyond(&old.lapses).map(Var).collect(),
             policies: new.v2.policies.changes(),
             orders: Var(new.v2.orders.count()),

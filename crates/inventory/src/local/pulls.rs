@@ -73,6 +73,11 @@ impl Local<'_> {
             Ask::Quota(pools) => pools.len(),
             Ask::Tally(all) => all.len(),
             Ask::Pools(_) => 0,
+            // Reads need it, so neither a suspension nor a wrong clock bars it. A repeat changes nothing.
+            Ask::Aliases(ledgers) => {
+                subject.author.operator().is_none().then(|| summary.openings.aliases.declare(account, ledgers));
+                return Ok(());
+            }
             Ask::Recall(_, pools) => pools.len(),
         } as u64;
         summary.v2.pulls.age(now_ms);
@@ -108,7 +113,8 @@ impl Local<'_> {
                 }
                 self.send_units(pull, needs, puller, report)?
             }
-            Ask::Recall(holder, pools) => self.side.recall_units(*holder, pools)?,
+            Ask::Aliases(_) => {}
+            Ask::Recall(holder, pools) => self.side.recall_units(self.side.resolve(*holder), pools)?,
             // A repeat changes nothing, so there is no key to keep.
             Ask::Pools(pools) => {
                 self.side.tell_of_shared(pull.to, pools);

@@ -128,7 +128,7 @@ impl Side {
             // Lost blocks may have made any partition a holder.
             self.summary.v2.private_pools = Default::default();
             self.presume_all_holders();
-            self.peers().into_iter().for_each(|peer| self.summary.holders.note_stocked(peer));
+            self.peers().into_iter().for_each(|peer| self.note_stocked(peer));
         }
         let retold = self.summary.channels.get(&base).filter(|_| repair.amends.retelling.is_some());
         let untold = retold.map(|channel| (base, channel.head.received));

@@ -1,18 +1,18 @@
 //! Which of a ledger's partitions may have units of each pool. Only its base chain keeps this, since all units pass there.
 //!
 //! A partition stays a *holder* until the pool is pruned. That it has no unit left proves nothing, since the next may be on
-//! its way. See journal/star.md.
+//! its way. Every gateway is sent this, so it has only aliases. See journal/star.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::PartitionId;
+use chimera_types::{Alias, PartitionId};
 
 use crate::storage::Tree;
 
 /// 128 neighbouring pools, and a partition.
-type Word = (u32, PartitionId);
+type Word = (u32, Alias);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Holders {
@@ -20,9 +20,9 @@ pub struct Holders {
     words: Tree<Word, u128>,
     /// These count as holders of all pools below a number, since nobody knows which they have had: before rules 4, or
     /// before a recovery.
-    presumed: Arc<BTreeMap<PartitionId, u32>>,
+    presumed: Arc<BTreeMap<Alias, u32>>,
     /// The opened partitions to which the operator has sent units. In the others, no unit stays free for long.
-    stocked: Arc<BTreeSet<PartitionId>>,
+    stocked: Arc<BTreeSet<Alias>>,
     /// Those that this block has set.
     #[borsh(skip)]
     changed: Arc<BTreeSet<Word>>,
@@ -32,8 +32,8 @@ pub struct Holders {
 #[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct HolderNews {
     words: Vec<(Word, u128)>,
-    presumed: Option<Arc<BTreeMap<PartitionId, u32>>>,
-    stocked: Vec<PartitionId>,
+    presumed: Option<Arc<BTreeMap<Alias, u32>>>,
+    stocked: Vec<Alias>,
 }
 
 fn bit(pool: u32) -> u128 {
@@ -42,35 +42,37 @@ fn bit(pool: u32) -> u128 {
 
 impl Holders {
     /// Those that have been made holders of this very pool.
-    pub fn listed(&self, pool: u32) -> impl Iterator<Item = PartitionId> {
-        let words = self.words.range((pool / u128::BITS, PartitionId::MIN)..=(pool / u128::BITS, PartitionId::MAX));
+    pub fn listed(&self, pool: u32) -> impl Iterator<Item = Alias> {
+        let words = self
+            .words
+            .range((pool / u128::BITS, Alias(PartitionId::MIN))..=(pool / u128::BITS, Alias(PartitionId::MAX)));
         words.filter(move |(_, bits)| **bits & bit(pool) != 0).map(|(&(_, partition), _)| partition)
     }
 
-    pub fn lists(&self, pool: u32, partition: PartitionId) -> bool {
+    pub fn lists(&self, pool: u32, partition: Alias) -> bool {
         self.words.get(&(pool / u128::BITS, partition)).is_some_and(|bits| bits & bit(pool) != 0)
     }
 
-    pub fn presumed(&self, pool: u32) -> impl Iterator<Item = PartitionId> {
+    pub fn presumed(&self, pool: u32) -> impl Iterator<Item = Alias> {
         self.presumed.iter().filter(move |(_, end)| pool < **end).map(|(&partition, _)| partition)
     }
 
-    pub fn add(&mut self, pool: u32, partition: PartitionId) {
+    pub fn add(&mut self, pool: u32, partition: Alias) {
         self.edit((pool / u128::BITS, partition), |bits| bits | bit(pool));
     }
 
-    pub fn is_stocked(&self, partition: PartitionId) -> bool {
+    pub fn is_stocked(&self, partition: Alias) -> bool {
         self.stocked.contains(&partition)
     }
 
-    pub fn note_stocked(&mut self, partition: PartitionId) {
-        if partition.is_opened() && !self.is_stocked(partition) {
+    pub fn note_stocked(&mut self, partition: Alias) {
+        if partition.0.is_opened() && !self.is_stocked(partition) {
             Arc::make_mut(&mut self.stocked).insert(partition);
         }
     }
 
     /// Presumes that these partitions hold all of the first `count` pools.
-    pub fn presume(&mut self, partitions: impl Iterator<Item = PartitionId>, count: u32) {
+    pub fn presume(&mut self, partitions: impl Iterator<Item = Alias>, count: u32) {
         self.presumed = Arc::new(partitions.filter(|_| count > 0).map(|partition| (partition, count)).collect());
     }
 

@@ -2,6 +2,7 @@
 //!
 //! These are values that every block copies. What changes them is in `state`, `local` and `joint`.
 
+pub mod aliases;
 pub mod approvals;
 pub mod authority;
 pub mod cessions;

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::Author;
 use chimera_types::{Charter, Epoch, LedgerId, PartitionId};
 
+use crate::policy::aliases::{AliasNews, Aliases};
 use crate::storage::Tree;
 
 pub type Partners = Arc<BTreeSet<LedgerId>>;
@@ -29,6 +30,7 @@ pub struct Openings {
     pub unchartered: Partners,
     /// The ledgers of each partition that the ledger has approved as an addition.
     pub added: Arc<BTreeMap<PartitionId, Vec<LedgerId>>>,
+    pub aliases: Aliases,
     /// The sides that this block has opened, and those that it has told of an account.
     #[borsh(skip)]
     fresh: Vec<(Option<String>, PartitionId)>,
@@ -40,14 +42,17 @@ pub struct SidesNews {
     pub sides: Vec<PartitionId>,
     pub partners: Option<Partners>,
     pub charters: Vec<Arc<Charter>>,
+    pub aliases: AliasNews,
 }
 
 impl Openings {
     pub fn begin_block(&mut self) {
         self.fresh.clear();
+        self.aliases.begin_block();
     }
 
-    pub fn open(&mut self, side: PartitionId, epoch: Epoch) {
+    pub fn open(&mut self, ledger: LedgerId, side: PartitionId, epoch: Epoch) {
+        self.aliases.assign(ledger, side);
         self.sides.insert_mut(side, epoch);
         self.fresh.push((None, side));
     }
@@ -65,6 +70,7 @@ impl Openings {
         if !self.knows(side, account) {
             self.known.insert_mut((account.into(), side), ());
             self.fresh.push((Some(account.into()), side));
+            side.members().into_iter().for_each(|members| self.aliases.declare(account, &members));
         }
     }
 
@@ -88,6 +94,9 @@ impl Openings {
                 .sides
                 .push(*side);
         }
+        for (party, aliases) in self.aliases.news.iter() {
+            news.entry(party.clone()).or_default().aliases = aliases.clone();
+        }
         if self.partners != before.partners || self.charters.size() != before.charters.size() {
             let own = news.entry(Author::Operator(ledger)).or_default();
             let new = self.charters.iter().filter(|(number, _)| !before.charters.contains_key(number));
@@ -97,12 +106,16 @@ impl Openings {
     }
 
     pub fn all_for(&self, party: &Author) -> SidesNews {
+        let aliases = self.aliases.all_for(party);
         match party {
-            Author::Account(name) => SidesNews { sides: self.sides_of(name).collect(), ..SidesNews::default() },
+            Author::Account(name) => {
+                SidesNews { sides: self.sides_of(name).collect(), aliases, ..SidesNews::default() }
+            }
             Author::Operator(_) => SidesNews {
                 sides: self.sides.keys().copied().collect(),
                 partners: self.partners.clone(),
                 charters: self.charters.values().cloned().collect(),
+                aliases,
             },
         }
     }
@@ -114,6 +127,7 @@ impl Openings {
                 self.known.insert_mut((name.clone(), side), ());
             }
         }
+        self.aliases.mirror(party, &news.aliases);
         news.charters.iter().for_each(|charter| self.charters.insert_mut(charter.number(), charter.clone()));
         self.partners = news.partners.clone().or(self.partners.take());
     }

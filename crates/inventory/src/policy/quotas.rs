@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::limits::KEY;
 use chimera_ops::wire::PoolDigest;
-use chimera_types::{Height, PartitionId};
+use chimera_types::{Alias, Height, PartitionId};
 
 use crate::storage::Tree;
 
@@ -34,7 +34,7 @@ pub enum News {
     /// Every account's first quota.
     Open(u32),
     /// An account is charged this much less, and wants its remainder in that partition.
-    Return(String, u32, PartitionId),
+    Return(String, u32, #[borsh(deserialize_with = "Alias::or_id")] PartitionId),
     /// A grant of nothing is a [recall](crate::state::recalls), which older rules take no notice of.
     Grant(String, u32),
     /// In a long outage: every account is charged this much less, but for those that are listed with their own amounts.

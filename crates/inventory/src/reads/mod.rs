@@ -118,15 +118,20 @@ impl Inventory {
         validators::lacks_overlap(self.sides.iter().map(|side| &*side.decided().summary.set))
     }
 
-    /// The partitions to which the ledger has decided to open its channels from here.
+    /// The partitions to which the ledger has decided to open its channels from here. A mirror leaves out those that it knows
+    /// only by alias.
     pub fn peers(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
-        self.side(ledger).into_iter().flat_map(|side| side.decided().summary.peers())
+        let all = self.side(ledger).into_iter().flat_map(|side| side.decided().summary.peers());
+        all.map(|peer| self.resolve(peer)).filter(|peer| !peer.is_alias())
     }
 
     /// Those of them whose channels aren't congested.
     pub fn destinations(&self, ledger: LedgerId) -> Vec<PartitionId> {
         let channels = self.side(ledger).into_iter().flat_map(|side| side.decided().summary.channels.iter());
-        channels.filter(|(_, channel)| channel.is_open && !channel.is_beyond(1)).map(|(&peer, _)| peer).collect()
+        channels
+            .filter(|(_, channel)| channel.is_open && !channel.is_beyond(1))
+            .map(|(&peer, _)| self.resolve(peer))
+            .collect()
     }
 
     /// Whether a decided block has answered this key of the ledger's operator.
@@ -157,9 +162,11 @@ impl Inventory {
         self.side(ledger).is_none_or(|side| self.book.height(&side.decided().summary.book) != Some(0))
     }
 
-    /// Those too that it has approved and not yet heard from, and those whose old channels are drained.
+    /// Those too that it has approved and not yet heard from, those whose old channels are drained, and aliases.
     pub fn planned_peers(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
-        self.side(ledger).into_iter().flat_map(|side| side.decided().summary.channels.keys().copied())
+        self.side(ledger)
+            .into_iter()
+            .flat_map(|side| side.decided().summary.channels.keys().map(|&peer| side.state.resolve(peer)))
     }
 
     pub fn channel(&self, ledger: LedgerId, peer: PartitionId) -> Counts {
@@ -171,14 +178,15 @@ impl Inventory {
         let Some(summary) = self.side(ledger).map(|side| &self.mark(view, side).summary) else {
             return Counts::default();
         };
-        summary.channels.get(&peer).map(|channel| channel.status(ledger)).map_or_else(Counts::default, |channel| {
-            Counts {
+        summary.channels.get(&self.channel_key(peer)).map(|channel| channel.status(ledger)).map_or_else(
+            Counts::default,
+            |channel| Counts {
                 sent: channel.head.sent,
                 received: channel.head.received,
                 unacknowledged: channel.unacknowledged,
                 peer_epoch: if channel.peer_epoch == PRESENT_EPOCH { summary.set.id.epoch } else { channel.peer_epoch },
-            }
-        })
+            },
+        )
     }
 
     /// An unknown pool has no units. The name must be in NFC.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use chimera_ops::{Author, Reason};
-use chimera_types::{Charter, LedgerId, Network, PartitionId};
+use chimera_types::{Alias, Charter, LedgerId, Network, PartitionId};
 
 use crate::inventory::Inventory;
 use crate::policy::openings::Openings;
@@ -31,7 +31,32 @@ impl Inventory {
 
     /// Whether this base chain's operator has ever sent units to an opened partition.
     pub fn has_stocked(&self, partition: PartitionId) -> bool {
-        self.sides[0].decided().summary.holders.is_stocked(partition)
+        self.sides[0].decided().summary.holders.is_stocked(self.openings().aliases.of(partition))
+    }
+
+    /// What this base chain calls a partition, unless it hasn't opened that or hasn't told this mirror.
+    pub fn alias(&self, partition: PartitionId) -> Option<Alias> {
+        self.openings().aliases.find(partition)
+    }
+
+    /// The partition that an id stands for, if it is an alias that this replica knows.
+    pub fn resolve(&self, partition: PartitionId) -> PartitionId {
+        self.openings().aliases.resolve(Alias(partition))
+    }
+
+    pub(crate) fn channel_key(&self, peer: PartitionId) -> PartitionId {
+        self.sides[0].state.channel_key(peer)
+    }
+
+    /// Whether this is a mirror that knows some side only by its alias.
+    pub fn has_hidden_sides(&self) -> bool {
+        let last = self.sides[0].decided().summary.channels.iter().next_back();
+        last.is_some_and(|(peer, _)| peer.is_alias() && peer.serial() > self.openings().aliases.count())
+    }
+
+    /// Whether one of those may have only these members, since the account hasn't declared them all.
+    pub fn may_hide(&self, account: &str, ledgers: &[LedgerId]) -> bool {
+        ledgers.len() > 1 && self.has_hidden_sides() && !self.openings().aliases.has_declared(account, ledgers)
     }
 
     /// The id under which this base chain has opened a partition of the same ledgers, or would.

@@ -272,7 +272,7 @@ impl Inventory {
             let Some(free) = side.shared_units(pool) else { continue };
             sight.pullable[at] = free.without(&side.released_above(pool, self.height(None)));
             sight.possible[at] = free.union(&self.not_surely_booked(side, pool, now_ms));
-            let transit = |(to, count)| (at, Transit { ledger, from: self.partition, to, count });
+            let transit = |(to, count)| (at, Transit { ledger, from: self.partition, to: side.resolve(to), count });
             // Departures are forgotten once they are acknowledged, but the gateway may not have seen them arrive yet.
             let acknowledged = side.summary.channels.iter().map(|(&to, channel)| (to, channel.acknowledged_as_seen()));
             sight.transits.extend(side.summary.departures.of(pool).chain(acknowledged).map(transit));
@@ -399,13 +399,13 @@ impl Inventory {
 
     /// All that `ledger` has sent from here to partition `to`.
     pub fn sent_so_far(&self, ledger: LedgerId, to: PartitionId) -> Transit {
-        let channel = self.side(ledger).and_then(|side| side.state.summary.channels.get(&to));
+        let channel = self.side(ledger).and_then(|side| side.state.summary.channels.get(&self.channel_key(to)));
         Transit { ledger, from: self.partition, to, count: channel.map_or(0, |channel| channel.head.sent) }
     }
 
     /// How many transfers of `ledger` this partition has received from another.
     pub fn received_so_far(&self, ledger: LedgerId, from: PartitionId) -> u64 {
-        let channel = self.side(ledger).and_then(|side| side.state.summary.channels.get(&from));
+        let channel = self.side(ledger).and_then(|side| side.state.summary.channels.get(&self.channel_key(from)));
         channel.map_or(0, |channel| channel.head.received)
     }
 

@@ -10,13 +10,27 @@ use std::collections::BTreeSet;
 
 use chimera_ops::wire::{Body, PoolDigest};
 use chimera_ops::{Lot, Pools, Reach};
-use chimera_types::PartitionId;
+use chimera_types::{Alias, PartitionId};
 
 use crate::channels::Item;
 use crate::policy::quotas::News;
 use crate::state::side::Side;
 
 impl Side {
+    pub fn alias(&self, peer: PartitionId) -> Alias {
+        self.summary.openings.aliases.of(peer)
+    }
+
+    /// A mirror has its channels under aliases.
+    pub fn channel_key(&self, peer: PartitionId) -> PartitionId {
+        if self.summary.channels.contains_key(&peer) { peer } else { self.alias(peer).0 }
+    }
+
+    /// The partition that an id stands for, if it is an alias that this replica knows.
+    pub fn resolve(&self, peer: PartitionId) -> PartitionId {
+        self.summary.openings.aliases.resolve(Alias(peer))
+    }
+
     /// The other partitions that may have units or bookings of a pool, in order. A mirror may name more.
     pub fn holders(&self, pool: u32) -> Vec<PartitionId> {
         let (holders, was_disclosed) = (&self.summary.holders, !self.summary.v2.private_pools.contains(pool));
@@ -24,7 +38,9 @@ impl Side {
             return self.summary.peers().filter(|_| was_disclosed).collect();
         }
         let presumed = holders.presumed(pool).filter(|_| was_disclosed);
-        BTreeSet::from_iter(holders.listed(pool).chain(presumed)).into_iter().collect()
+        BTreeSet::from_iter(holders.listed(pool).chain(presumed).map(|holder| self.resolve(holder.0)))
+            .into_iter()
+            .collect()
     }
 
     /// Whether an operator's operation may send that partition anything.
@@ -38,7 +54,7 @@ impl Side {
     }
 
     pub fn is_holder(&self, peer: PartitionId, pool: u32) -> bool {
-        self.summary.holders.lists(pool, peer) || self.holders(pool).contains(&peer)
+        self.summary.holders.lists(pool, self.alias(peer)) || self.holders(pool).contains(&peer)
     }
 
     /// Like [`Side::send`], for units of `pool`.
@@ -56,18 +72,21 @@ impl Side {
 
     /// The same for an operator's stock or move.
     pub fn place_units(&mut self, to: PartitionId, pool: u32, lot: Lot) -> u64 {
-        if self.partition == self.base {
-            self.summary.holders.note_stocked(to);
-        }
-        self.send_units(to, pool, lot)
+        let count = self.send_units(to, pool, lot);
+        self.note_stocked(to);
+        count
+    }
+
+    pub fn note_stocked(&mut self, peer: PartitionId) {
+        self.summary.openings.aliases.find(peer).into_iter().for_each(|alias| self.summary.holders.note_stocked(alias));
     }
 
     fn make_holder(&mut self, to: PartitionId, pool: u32) {
-        if self.summary.holders.lists(pool, to) {
+        if self.summary.holders.lists(pool, self.alias(to)) {
             return;
         }
         let told = self.holders(pool);
-        self.summary.holders.add(pool, to);
+        self.summary.holders.add(pool, self.alias(to));
         // Only an unshared pool's first holder gets a part of a cap. Any other must pull it, since a round holds up sales.
         if told.is_empty() && !self.is_shared(pool) {
             self.restart_cap(pool);
@@ -102,12 +121,12 @@ impl Side {
 
     /// For a pool that any partition may know already.
     pub fn make_all_holders(&mut self, pool: u32) {
-        self.peers().into_iter().for_each(|peer| self.summary.holders.add(pool, peer));
+        self.peers().into_iter().for_each(|peer| self.summary.holders.add(pool, self.alias(peer)));
     }
 
     /// The same for every pool that older rules haven't kept private.
     pub fn presume_all_holders(&mut self) {
         let (peers, count) = (self.peers(), self.pools.mark().count);
-        self.summary.holders.presume(peers.into_iter(), count);
+        self.summary.holders.presume(peers.into_iter().map(|peer| self.summary.openings.aliases.of(peer)), count);
     }
 }

@@ -37,7 +37,7 @@ impl Side {
                 }
             }
             Item::Retire(name) => self.retire(&name),
-            Item::Onward(to, lot, claims) if self.partition == self.base => self.pass_on(to, lot, claims),
+            Item::Onward(to, lot, claims) if self.partition == self.base => self.pass_on(self.resolve(to), lot, claims),
             Item::Onward(..) | Item::EndOfMove(..) | Item::Fence(_) | Item::EndOfNews(_) | Item::Knows(_) => {}
             Item::Account(name, account) => {
                 let accounts = &mut Arc::make_mut(&mut self.summary.authority).accounts;

@@ -41,7 +41,9 @@ impl Side {
     /// The partition that an operation sends units to, if no channel to it is open or would open.
     pub fn unreached_by(&self, body: &Body) -> Option<PartitionId> {
         let Reach::UnitsTo(to) = body.reach() else { return None };
-        let is_reached = to == self.partition || self.summary.reaches(self.first_stop(to)) || self.has_yet_to_open(to);
+        let is_reached = to == self.partition
+            || self.summary.reaches(self.channel_key(self.first_stop(to)))
+            || self.has_yet_to_open(to);
         Some(to).filter(|_| !is_reached)
     }
 

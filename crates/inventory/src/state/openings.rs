@@ -65,7 +65,7 @@ impl Side {
     /// but for a move from a sibling: that is certified already, and its answer waits for the side.
     pub fn open_side(&mut self, partition: PartitionId) {
         if self.has_yet_to_open(partition) && self.is_next(partition) {
-            self.summary.openings.open(partition, self.summary.set.id.epoch);
+            self.summary.openings.open(self.ledger, partition, self.summary.set.id.epoch);
             self.open_channel(partition);
             self.send_all(&[partition], self.consent_items());
             if self.disallowed(partition).is_some() {
@@ -79,7 +79,7 @@ impl Side {
     /// In a recovery: lists a side that a lost block has opened. The recovery goes on to tell it the keys and the policy.
     pub fn reclaim_side(&mut self, partition: PartitionId, epoch: Epoch) {
         if self.has_yet_to_open(partition) && self.is_next(partition) {
-            self.summary.openings.open(partition, epoch);
+            self.summary.openings.open(self.ledger, partition, epoch);
             self.open_channel(partition);
         }
     }

@@ -168,6 +168,7 @@ impl Side {
                     self.merge_alias(&account, &mut cap);
                 }
                 let remainder = cap.remainder(&account).saturating_add(units.into());
+                let to = self.resolve(to);
                 let knows_pool = !self.summary.rules.forms_a_star() || self.holders(pool).contains(&to);
                 let knows_account = !to.is_opened() || self.summary.openings.knows(to, &account);
                 let can_grant = to == self.partition || (knows_pool && knows_account && self.may_grant_to(to));

@@ -78,7 +78,7 @@ impl Side {
             // Gateways see by this that the units are on their way.
             self.pools.change(pool, Change::Leave, &lot.units);
             if claims.is_empty() {
-                self.summary.holders.note_stocked(to);
+                self.note_stocked(to);
             }
             self.send_pulled(to, pool, lot, claims);
         } else {

@@ -39,12 +39,7 @@ impl Inventory {
             unsettled: side.summary.unsettled.iter().map(|block| block.height).collect(),
             keys: Keys::between(None, &side.summary.authority),
             set: side.summary.set.clone(),
-            channels: side
-                .summary
-                .channels
-                .iter()
-                .map(|(&peer, channel)| (peer, channel.status(side.ledger)))
-                .collect(),
+            channels: side.by_alias(side.summary.channels.iter().map(|(&peer, end)| (peer, end.status(side.ledger)))),
         };
         let BookSummary { rules, deadlines, told_deadlines, .. } = &book.summary;
         let deadlines =

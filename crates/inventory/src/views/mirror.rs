@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chimera_ops::Author;
-use chimera_types::{Applied, BLOCK_WORK_MAX, Concerns, Execution, Footprint, Header, Served};
+use chimera_types::{Alias, Applied, BLOCK_WORK_MAX, Concerns, Execution, Footprint, Header, Served};
 
 use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, Sequel, SideNews};
 use crate::extracts::mirror::Mirror;
@@ -44,7 +44,7 @@ impl Side {
             return Err("the extract has a change that is impossible".into());
         }
         let mut sent_to = Vec::new();
-        for (peer, status) in news.channels {
+        for (Alias(peer), status) in news.channels {
             let channel = self.mirrored_channel(peer);
             sent_to.extend((status.head.sent > channel.head.sent).then_some(peer));
             channel.mirror(status);

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_ops::sections::Flagged;
-use chimera_types::{Frozen, Hash, Header, LedgerId};
+use chimera_types::{Alias, Frozen, Hash, Header, LedgerId};
 
 use crate::extracts::export::{Directory, Guide, PrivateState, PublicState};
 use crate::extracts::frozen::{Audience, FrozenState, later, part};
@@ -92,7 +92,7 @@ impl Inventory {
             if with_keys.contains(&side.ledger) {
                 side.keys.restore(reader, None, |_, _| {})?;
             }
-            for (peer, status) in saved.channels {
+            for (Alias(peer), status) in saved.channels {
                 side.mirrored_channel(peer).mirror(status);
                 side.summary.departures.note_unseen(peer, status.head.sent);
             }

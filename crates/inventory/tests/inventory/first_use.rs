@@ -308,3 +308,47 @@ fn the_first_transfer_waits_for_a_side_that_has_no_block_yet() {
     side.solo(AIR, vec![import.clone()]);
     assert_eq!(side.app.read_pool(View::Decided, AIR, "seat").free.len(), 10);
 }
+
+#[test]
+fn an_account_knows_a_side_by_its_alias_until_it_declares_all_members() {
+    let (mut market, seat, base) = (Market::new(), PoolDigest::of("seat"), NETWORK.base_chain(AIR));
+    let (alias, mut gateway) = (Alias::numbered(AIR, 1).0, Gateway::of("air", &[rival()]));
+    assert_eq!(market.pull(AIR, acme()), None);
+    for (declared, shown) in [(HOTEL, alias), (RAIL, pair())] {
+        assert_eq!(market.pull_to(base, AIR, rival(), Ask::Aliases(vec![AIR, declared])), None);
+        let chain = market.base(AIR);
+        gateway.follow(chain, chain.blocks.len() as Height);
+        let mut fresh = Gateway::of("air", &[rival()]);
+        fresh.restore(chain, 0);
+        fresh.follow(chain, chain.blocks.len() as Height);
+        for app in [&gateway.app, &fresh.app] {
+            assert_eq!(app.holders(AIR, &seat), [shown]);
+            assert_eq!(app.channel(AIR, shown), chain.app.channel(AIR, pair()));
+            assert_eq!(app.may_hide(RIVAL, &[AIR, RAIL]), shown == alias);
+        }
+    }
+    assert_eq!(market.pair.app.read_account(AIR, RIVAL), None);
+}
+
+#[test]
+fn units_that_are_pulled_to_an_invented_alias_stay_on_the_base_chain() {
+    let mut market = Market::new();
+    assert_eq!(market.pull_to(pair(), AIR, acme(), Ask::Pools(Vec::new())), None);
+    market.by("air", json!({"op": "move", "pools": ["seat"], "count": 10, "from": "air", "to": "air+hotel"}));
+    for (number, free) in [(1, [0, 1]), (2, [1, 1])] {
+        let candidates = vec![Candidates { units: Units::every(), lacking: 1 }];
+        let ask = Ask::Units(vec![Need { pools: vec![PoolDigest::of("seat")], count: 1, candidates }]);
+        let (to, seniority) = (Alias::numbered(AIR, number).0, Seniority { since_ms: 1_000_000, lot: 0 });
+        let pull = Body::Pull(Pull { ledger: AIR, to, seniority, ask }.into());
+        assert_eq!(market.send(NETWORK.partition_named("air+hotel").unwrap(), acme(), pull), None);
+        assert_eq!(
+            [
+                market.base(AIR).app.read_pool(View::Decided, AIR, "seat"),
+                market.pair.app.read_pool(View::Decided, AIR, "seat")
+            ]
+            .map(|pool| pool.free.len()),
+            free
+        );
+    }
+    assert_eq!(market.sides(AIR), [pair()]);
+}

@@ -64,6 +64,15 @@ impl Read {
         if let Some(owner) = self.owner(view).filter(|owner| !view.replica.app().covers(owner)) {
             return self.without_records_of(&owner, view);
         }
+        if let (Some(account), Some(members)) = (&view.shared.authority.account, self.home.members())
+            && view.replica.app().may_hide(account, &members)
+        {
+            let mut bases = members.iter().map(|&member| view.network.base_chain(member));
+            return match bases.all(|base| view.shared.runs(base) && !view.shared.health.is_turned_away_from(base)) {
+                true => Progress::Wait(self),
+                false => Progress::Answer(Answer::error(None, shut_out(view.shared, self.home))),
+            };
+        }
         let is_open = view.peers(view.ledgers()[0]).any(|peer| peer == self.home);
         if is_open || self.awaits_introduction {
             return match self.seek_introduction(view) {

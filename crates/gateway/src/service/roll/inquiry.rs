@@ -67,9 +67,11 @@ impl Inquirer {
         }
     }
 
-    pub fn hear_survey(&self, from: Identity, survey: Survey, context: &Context) {
+    pub fn hear_survey(&self, from: Identity, mut survey: Survey, context: &Context) {
+        survey.partition = context.replica.app().resolve(survey.partition);
         if let Some(Inquiry { sent, pools, .. }) = self.find(survey.number)
-            && context.network.knows(survey.partition)
+            && (context.network.knows(survey.partition)
+                || context.replica.app().channel(survey.ledger, survey.partition).sent > 0)
         {
             context.shared.surveys.note(from, (*sent, pools), survey);
         }

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use chimera_node::roll::{RollCall, Survey};
+use chimera_types::Alias;
 
 use super::hearing::{LIFE_MS, is_fresh};
 use crate::shared::{Origin, Pool};
@@ -33,7 +34,8 @@ impl Surveyor {
         let (shared, here, now_ms) = (context.shared, context.partition, context.now_ms);
         for ((caller, _), surveys) in shared.hearings.surveys.take(here) {
             for survey in surveys {
-                context.replica.send_roll_call([caller], RollCall::Survey(survey).encode());
+                let Some(Alias(partition)) = context.replica.app().alias(survey.partition) else { continue };
+                context.replica.send_roll_call([caller], RollCall::Survey(Survey { partition, ..survey }).encode());
             }
         }
         self.unanswered.take_if(|&mut (barrier, _)| {
