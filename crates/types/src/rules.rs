@@ -58,6 +58,12 @@ impl Rules {
 impl Rules {
     // Snapshots.
 
+    /// Whether a snapshot has of each pool only what differs from the one before. Snapshots of many pools are then taken four
+    /// times as often.
+    pub fn saves_rows_as_differences(self) -> bool {
+        self >= Rules::V4
+    }
+
     /// Whether a snapshot has its small values in named sections. Before, each had a fixed position.
     pub fn names_sections(self) -> bool {
         self >= Rules::V4

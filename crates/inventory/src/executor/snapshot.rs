@@ -43,7 +43,8 @@ impl Inventory {
     fn work_between_snapshots(&self) -> u64 {
         let pools: u64 = self.sides.iter().map(|side| u64::from(side.state.pools.len())).sum();
         let book = &self.book.state;
-        let size = 2 * pools + (book.records.len() - book.summary.sweep.pruned) / 64;
+        let of_pools = if book.summary.rules.saves_rows_as_differences() { pools / 2 } else { 2 * pools };
+        let size = of_pools + (book.records.len() - book.summary.sweep.pruned) / 64;
         self.config.snapshot_work.max(size)
     }
 
@@ -150,7 +151,7 @@ impl Side {
             channels: old_channels.map(|channel| (channel.head, channel.outbox.clone())).collect(),
             sweep: summary.sweep.clone(),
         };
-        parts.push((Audience::Public, Box::new(self.pools.freeze())));
+        parts.push((Audience::Public, Box::new(self.pools.freeze(summary.rules))));
         parts.push((Audience::Operator(self.ledger), part(self.keys.freeze())));
         let rest = [later(saved), later(summary.v2.clone())].into_iter().chain(match is_old {
             true => self.parts_of_old_channels(),

@@ -8,6 +8,8 @@ use crate::pools::Pools;
 const LEAF_POOLS_MAX: usize = 256;
 /// Workers take this many pools at a time.
 const SHARE_POOLS: usize = 1 << 16;
+/// A large sort is halved this often, and workers sort the parts.
+const HALVINGS: usize = 4;
 const KEY_BYTES: usize = 12;
 
 /// Twelve bytes of a pool's name, and its number.
@@ -82,7 +84,8 @@ impl Catalog {
     /// Where `name` is or would be.
     fn locate(&self, pools: &Pools, name: &[u8]) -> (usize, usize) {
         let leaf = self.leaves.partition_point(|leaf| *leaf.least <= *name) - 1;
-        let (numbers, is_less) = (&self.leaves[leaf].numbers, |&number: &u32| *pools.name(number) < *name);
+        let (numbers, is_less) =
+            (&self.leaves[leaf].numbers, |&number: &u32| pools.with_name(number, |own| precedes(own, name)));
         // New pools are mostly later dates.
         (leaf, if numbers.last().is_none_or(is_less) { numbers.len() } else { numbers.partition_point(is_less) })
     }
@@ -114,6 +117,33 @@ impl Catalog {
     }
 }
 
+/// Whether the name with these parts is less than `name`.
+fn precedes(parts: [&[u8]; 3], mut name: &[u8]) -> bool {
+    for part in parts {
+        match name.strip_prefix(part) {
+            Some(rest) => name = rest,
+            None => return part < name,
+        }
+    }
+    !name.is_empty()
+}
+
+fn sort_by_key(keyed: &mut [Keyed], workers: Workers) {
+    let key = |&([a, b, c], _): &Keyed| u128::from(a) << 64 | u128::from(b) << 32 | u128::from(c);
+    if keyed.len() <= SHARE_POOLS || keyed.is_sorted_by_key(key) {
+        return keyed.sort_unstable_by_key(key);
+    }
+    let mut parts = vec![keyed];
+    for _ in 0..HALVINGS {
+        let halves = workers.map(parts.into_iter(), |part| {
+            part.select_nth_unstable_by_key(part.len() / 2, key);
+            <[_; 2]>::from(part.split_at_mut(part.len() / 2))
+        });
+        parts = halves.into_iter().flatten().collect();
+    }
+    workers.map(parts.into_iter(), |part| part.sort_unstable_by_key(key));
+}
+
 /// Sorts pools whose names agree before `offset`, a few bytes at a time. Comparing the names themselves would cost
 /// several cache misses each time.
 fn sort_by_name(pools: &Pools, keyed: &mut [Keyed], offset: usize, workers: Workers) {
@@ -130,10 +160,35 @@ fn sort_by_name(pools: &Pools, keyed: &mut [Keyed], offset: usize, workers: Work
     };
     let workers = workers.only_if(keyed.len() > SHARE_POOLS);
     workers.map(keyed.chunks_mut(SHARE_POOLS), set_keys);
-    keyed.sort_unstable_by_key(|&([a, b, c], _)| u128::from(a) << 64 | u128::from(b) << 32 | u128::from(c));
+    sort_by_key(keyed, workers);
     let ties = keyed.chunk_by_mut(|a, b| a.0 == b.0).filter(|alike| alike.len() > 1);
     let (large, small): (Vec<_>, Vec<_>) = ties.partition(|alike| alike.len() > SHARE_POOLS);
     let refine = |alike| sort_by_name(pools, alike, offset + KEY_BYTES, workers);
     large.into_iter().for_each(refine);
     workers.map(small.into_iter(), refine);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sorting_and_inserting_give_the_order_of_the_names() {
+        let mut pools = Pools::new(&[1; 16], false);
+        let mut grown = Catalog::of(&pools, Workers::ALONE);
+        for number in 0..SHARE_POOLS as u32 + 999 {
+            pools.find_or_create(&format!(
+                "{}{}/{}",
+                ["", "Graz/Harborline/"][number as usize % 2],
+                number / 365,
+                number % 365
+            ));
+        }
+        grown.extend(&pools, pools.len());
+        let mut sorted = Vec::from_iter(pools.numbers());
+        sorted.sort_by_cached_key(|&number| pools.name_text(number));
+        for catalog in [grown, Catalog::of(&pools, Workers::ALONE)] {
+            assert!(catalog.from(&pools, b"").eq(sorted.iter().copied()));
+        }
+    }
 }

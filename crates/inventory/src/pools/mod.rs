@@ -8,6 +8,7 @@ pub mod packed;
 pub mod picking;
 pub mod pruned;
 pub mod releases;
+mod rows;
 pub mod table;
 pub mod unit_set;
 pub mod work;
@@ -16,8 +17,6 @@ use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-use borsh::BorshDeserialize;
-use chimera_ops::codec::append;
 use chimera_ops::limits::POOL_NAME_BYTES_MAX;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{PoolRules, Run, Units};
@@ -27,7 +26,9 @@ use smallvec::SmallVec;
 
 use crate::pools::change::{Change, Effect, PRUNED_POOL};
 use crate::pools::guess::Lookups;
+use crate::pools::packed::Spill;
 use crate::pools::pruned::{PAGE_POOLS, PrunedPages, pools_of, unpruned};
+use crate::pools::rows::Rows;
 use crate::pools::table::{Pool, Row, STAMP_MASK, Table};
 use crate::pools::unit_set::UnitSet;
 use crate::storage::{Blob, BlobReader, CHUNK_ITEMS, Entries, Index, NameBytes, Names, Pieces, Probe};
@@ -176,6 +177,12 @@ impl Pools {
         self.names.get(number)
     }
 
+    /// The same in three parts, which copies nothing.
+    #[inline]
+    pub fn with_name<R>(&self, number: u32, look: impl FnOnce([&[u8]; 3]) -> R) -> R {
+        self.names.with_parts(number, look)
+    }
+
     pub fn name_text(&self, number: u32) -> String {
         String::from_utf8_lossy(&self.name(number)).into_owned()
     }
@@ -259,7 +266,7 @@ impl Pools {
     pub fn find_or_create(&mut self, name: &str) -> u32 {
         let digest = PoolDigest::of(name);
         self.find(&digest).unwrap_or_else(|| {
-            let number = self.table.push(digest, Row::default());
+            let number = self.table.push(digest, &Row::EMPTY, &Spill::default());
             self.names.push(name.as_bytes());
             self.numbers.insert(self.numbers.probe(&digest.0), number.into());
             number
@@ -499,13 +506,11 @@ impl Pools {
     }
 
     /// Returns what encodes the pools. Until that has run, a booking copies the pages that it touches.
-    pub fn freeze(&mut self) -> impl FnOnce() -> Pieces + Send + use<> {
+    pub fn freeze(&mut self, rules: Rules) -> impl FnOnce() -> Pieces + Send + use<> {
         let held: Vec<_> = self.pruned.held().collect();
         let (table, names, pruned) = (self.table.freeze(), self.names.freeze(&held), self.pruned.freeze());
         move || {
-            let rows = |numbers| {
-                Blob::build(0, |bytes| unpruned(&pruned, numbers).for_each(|number| append(bytes, &table.row(number))))
-            };
+            let rows = |numbers| Blob::build(0, |bytes| rows::write(&table, unpruned(&pruned, numbers), rules, bytes));
             let rows = stretches(&pruned, table.pools.len()).into_iter().map(rows);
             let blobs: Vec<_> = [Blob::of(&pruned.bits())].into_iter().chain(rows).collect();
             Box::new(names.chain(blobs.into_iter().flat_map(Blob::pieces).map(Piece::from)))
@@ -520,14 +525,12 @@ impl Pools {
             return Err("the snapshot prunes pools that it doesn't have".into());
         }
         let stretches = stretches(&self.pruned, self.names.len());
+        let rules = reader.rules;
         let open = |position: u64, blob: Blob| {
-            let mut rest = blob.contents();
-            let pool = |number: u32| {
-                let digest = digest_in(&self.names, number);
-                let row = Row::deserialize(&mut rest).map_err(|error| error.to_string())?;
-                Ok((digest, self.numbers.probe(&digest.0), row))
-            };
-            unpruned(&self.pruned, stretches[position as usize].clone()).map(pool).collect()
+            let numbers = unpruned(&self.pruned, stretches[position as usize].clone());
+            let digests = Vec::from_iter(numbers.map(|number| digest_in(&self.names, number)));
+            let probes = Vec::from_iter(digests.iter().map(|digest| self.numbers.probe(&digest.0)));
+            Ok((Rows::read(blob.contents(), digests.into_iter(), rules).map_err(|error| error.to_string())?, probes))
         };
         let (mut entries, table) = (Entries::default(), &mut self.table);
         let skip_pruned = |table: &mut Table| {
@@ -536,9 +539,9 @@ impl Pools {
             }
         };
         skip_pruned(table);
-        reader.blobs(stretches.len() as u64, open, |pools: Vec<_>| {
-            for (digest, probe, row) in pools {
-                entries.push(probe, table.push(digest, row).into());
+        reader.blobs(stretches.len() as u64, open, |(rows, probes): (Rows, Vec<_>)| {
+            for (at, probe) in probes.into_iter().enumerate() {
+                entries.push(probe, rows.push_onto(table, at).into());
                 skip_pruned(table);
             }
         })?;

@@ -85,6 +85,22 @@ impl<const N: usize> Packed<N> {
         self.slot().map_or_else(|| Cow::Owned(UnitSet::Listed(self.inline())), |slot| Cow::Borrowed(&spill.slots[slot]))
     }
 
+    pub fn to_units(self, spill: &Spill) -> Units {
+        self.slot().map_or_else(|| self.inline(), |slot| spill.slots[slot].to_units())
+    }
+
+    /// Whether they have the same units. Both belong to that spill.
+    #[inline]
+    pub fn equals(&self, other: &Packed<N>, spill: &Spill) -> bool {
+        self.0 == other.0 || (self.slot().or(other.slot()).is_some() && self.to_units(spill) == other.to_units(spill))
+    }
+
+    /// The same set, for another spill.
+    #[inline]
+    pub fn copy(self, from: &Spill, to: &mut Spill) -> Packed<N> {
+        self.slot().map_or(self, |slot| Packed::new(from.slots[slot].clone(), to))
+    }
+
     /// 0 unless the set is in the spill.
     #[inline]
     pub fn spilled_runs(&self, spill: &Spill) -> usize {
@@ -134,8 +150,8 @@ impl<const N: usize> Packed<N> {
 /// A set of units for each pool, which is seldom touched and nearly always one run.
 #[derive(Default)]
 pub struct Column {
-    sets: Paged<Packed<1>>,
-    spill: Spill,
+    pub(super) sets: Paged<Packed<1>>,
+    pub(super) spill: Spill,
 }
 
 impl Column {
@@ -151,8 +167,8 @@ impl Column {
         self.spill.runs
     }
 
-    pub fn push(&mut self, units: Units) {
-        self.sets.push(Packed::new(units, &mut self.spill));
+    pub fn push(&mut self, units: Packed<1>, from: &Spill) {
+        self.sets.push(units.copy(from, &mut self.spill));
     }
 
     pub fn spilled_runs_of(&self, pool: u32) -> usize {

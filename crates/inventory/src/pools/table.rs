@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Run, Units};
 
@@ -85,13 +84,17 @@ impl Pool {
     }
 }
 
-/// One pool, as a snapshot has it.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+/// All of a pool but its name.
+#[derive(Clone, Copy)]
 pub struct Row {
-    free: Units,
-    present: Units,
-    issued: Units,
-    retired_ms: Option<u64>,
+    pub free: Packed<3>,
+    pub present: Packed<1>,
+    pub issued: Packed<1>,
+    pub retired_ms: Option<u64>,
+}
+
+impl Row {
+    pub const EMPTY: Row = Row { free: Packed::EMPTY, present: Packed::EMPTY, issued: Packed::EMPTY, retired_ms: None };
 }
 
 #[derive(Default)]
@@ -143,21 +146,28 @@ impl Table {
         self.free.runs + self.present.spilled_runs()
     }
 
+    #[inline]
     pub fn row(&self, pool: u32) -> Row {
         Row {
-            free: self.free(pool).to_units(),
-            present: self.present.get(pool).to_units(),
-            issued: self.issued.as_ref().map(|issued| issued.get(pool).to_units()).unwrap_or_default(),
+            free: self.pools[pool].free,
+            present: self.present.sets[pool],
+            issued: self.issued.as_ref().map_or(Packed::EMPTY, |issued| issued.sets[pool]),
             retired_ms: self.pools[pool].retired_ms(),
         }
     }
 
-    pub fn push(&mut self, digest: PoolDigest, row: Row) -> u32 {
+    /// Those of a row's three sets.
+    pub fn spills(&self) -> [Option<&Spill>; 3] {
+        [Some(&self.free), Some(&self.present.spill), self.issued.as_ref().map(|issued| &issued.spill)]
+    }
+
+    /// All of the row's sets belong to the spill `from`.
+    pub fn push(&mut self, digest: PoolDigest, row: &Row, from: &Spill) -> u32 {
         let pool = self.pools.len();
-        self.pools.push(Pool { id: digest.0, free: Packed::new(row.free, &mut self.free), marks: 0 });
-        self.present.push(row.present);
+        self.pools.push(Pool { id: digest.0, free: row.free.copy(from, &mut self.free), marks: 0 });
+        self.present.push(row.present, from);
         if let Some(issued) = &mut self.issued {
-            issued.push(row.issued);
+            issued.push(row.issued, from);
         }
         row.retired_ms.into_iter().for_each(|time_ms| self.pools[pool].retire(time_ms));
         pool

@@ -86,10 +86,20 @@ impl Names {
     }
 
     pub fn get(&self, number: u32) -> NameBytes {
-        let (item, model, mut name) =
-            (self.items.get(number.into()), self.items.get(family_of(number).into()), NameBytes::new());
-        parts(&item, &model).into_iter().for_each(|part| name.extend_from_slice(part));
-        name
+        self.with_parts(number, |parts| {
+            let (mut name, mut length) = ([0; POOL_NAME_BYTES_MAX], 0);
+            for part in parts {
+                let Some(room) = name.get_mut(length..length + part.len()) else { return parts.concat().into() };
+                room.copy_from_slice(part);
+                length += part.len();
+            }
+            NameBytes::from_buf_and_len(name, length)
+        })
+    }
+
+    #[inline]
+    pub fn with_parts<R>(&self, number: u32, look: impl FnOnce([&[u8]; 3]) -> R) -> R {
+        look(parts(&self.items.get(number.into()), &self.items.get(family_of(number).into())))
     }
 
     pub fn push(&mut self, name: &[u8]) {

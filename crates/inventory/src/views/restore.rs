@@ -74,7 +74,10 @@ impl Inventory {
         let contents = Contents { parties, with_keys, shares: None };
         let mut parts = vec![later(MIRROR_FORMAT), later(contents), self.public_state(extracts)];
         for side in &mut self.sides {
-            parts.extend([Box::new(side.state.pools.freeze()), part(side.state.keys.freeze())]);
+            parts.extend([
+                Box::new(side.state.pools.freeze(self.book.state.summary.rules)),
+                part(side.state.keys.freeze()),
+            ]);
         }
         parts.push(part(self.book.state.records.freeze()));
         Box::new(FrozenState::of_mirror(parts))
