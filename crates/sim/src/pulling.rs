@@ -144,7 +144,9 @@ impl World {
         // One that only introduces its account is repeated for as long as its ledger is dark, and nothing waits for it.
         let life = if matches!(&ask, Ask::Pools(pools) if pools.is_empty()) { 0 } else { LIFE };
         let is_for_quota = matches!(ask, Ask::Quota(_));
-        let body = Body::Pull(Pull { ledger, to: home, seniority, ask }.into());
+        let base = Some(self.network.base_chain(ledger)).filter(|&base| ![base, home].contains(&source));
+        let alias = base.and_then(|base| self.replica(self.gateway_seat(base))?.app().alias(home));
+        let body = Body::Pull(Pull { ledger, to: alias.map_or(home, |alias| alias.0), seniority, ask }.into());
         let command = [Command { key: Key::new(&key).expect("it is short"), body }];
         let Some(place) = self.replica(seat).is_some().then(|| self.valid_key(seat, author)).flatten() else {
             return Ok(());
