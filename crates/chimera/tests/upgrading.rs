@@ -2,7 +2,8 @@
 //!
 //! `fixtures/make-stopped` makes such a network. It has snapshots, open holds, a move on its way, operations without an
 //! answer, and validators that stopped at different blocks. Others were stopped while solo, amid a handover, with added
-//! ledgers, or with transfers between siblings and parts of a cap on their way.
+//! ledgers, or with transfers between siblings and parts of a cap on their way. From 0.4.0 on they have archives, kept and
+//! amended legs and offers, and the added ledgers have partitions that are open, half open and left.
 
 mod common;
 
@@ -13,7 +14,7 @@ use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
 use chimera_client::{Client, Config};
-use chimera_ops::{BookingState, Change, Operation, Outcome, Reason, Request, Status};
+use chimera_ops::{Booking, BookingState, Change, Operation, Outcome, Reason, Request, Status};
 use chimera_types::Rules;
 use common::*;
 use serde::Deserialize;
@@ -28,6 +29,20 @@ struct Attempt {
     op: Operation,
     /// Only if it was final.
     outcome: Option<Outcome>,
+    /// Only if the earlier release was never sent it.
+    due: Option<Due>,
+}
+
+#[derive(Deserialize)]
+struct Due {
+    reason: Option<Reason>,
+}
+
+/// A read of a booking that nothing changes, and the earlier release's answer.
+#[derive(Deserialize)]
+struct Note {
+    op: Value,
+    booking: Booking,
 }
 
 /// How far a reader had come in a feed.
@@ -132,7 +147,13 @@ impl Running {
         let before = self.changes(op.clone(), None);
         let resumed = [seen.clone(), self.changes(op.clone(), Some(cursor))].concat();
         let after = self.changes(op.clone(), None);
-        assert!(resumed.starts_with(&before) && after.starts_with(&resumed), "{op} from {cursor}");
+        // Only the changes of one partition have an order.
+        let feeds = [before, resumed, after];
+        for partition in BTreeSet::from_iter(feeds.iter().flatten().map(|change| &change.partition)) {
+            let is_there = |change: &&Change| change.partition == *partition;
+            let [before, resumed, after] = feeds.each_ref().map(|feed| Vec::from_iter(feed.iter().filter(is_there)));
+            assert!(resumed.starts_with(&before) && after.starts_with(&resumed), "{op} from {cursor}");
+        }
     }
 
     /// No part of the cap was lost or doubled, so the account gets exactly the rest of it.
@@ -156,7 +177,7 @@ impl Running {
         for (op, outcome) in answers {
             let Operation::Book(book) = op else { continue };
             let expected = match book.key.rsplit('-').next().unwrap() {
-                "refused" | "preempted" => BookingState::Refused,
+                "refused" | "preempted" | "abandoned" => BookingState::Refused,
                 "cancelled" => BookingState::Cancelled,
                 "revoked" => BookingState::Revoked,
                 "replaced" => BookingState::Replaced,
@@ -172,13 +193,21 @@ impl Running {
             let booking = read.booking.unwrap();
             let is_live = matches!(expected, BookingState::Booked | BookingState::Held);
             let legs = if book.key.ends_with("halved") { 1 } else { outcome.holds.len() };
-            let holds = if is_live { &outcome.holds[..legs] } else { &[] };
-            assert_eq!((booking.state, &booking.holds[..]), (expected, holds), "{}", book.key);
+            let mut holds = Vec::from_iter(outcome.holds[..legs].iter().filter(|_| is_live));
+            for (op, amended) in answers {
+                if matches!(op, Operation::Amend(amend) if amend.booking == book.key && amend.to.is_some()) {
+                    amended.holds.iter().for_each(|hold| holds[usize::from(hold.leg)] = hold);
+                }
+            }
+            assert_eq!((booking.state, &Vec::from_iter(&booking.holds)), (expected, &holds), "{}", book.key);
             for hold in holds {
                 let units = hold.units.iter().map(|&unit| (partition, unit));
                 taken.entry((&hold.ledger, &hold.pool)).or_default().extend(units);
             }
         }
+        let network = self.client.network();
+        let used = answers.iter().map(|(_, outcome)| outcome.partition.as_deref().unwrap().into());
+        let partitions = BTreeSet::from_iter(network.partitions().map(|id| network.partition_name(id)).chain(used));
         for ((ledger, pool), taken) in taken.into_iter().filter(|((_, pool), _)| *pool != "gone") {
             let closes = answers.iter().filter_map(|(op, _)| match op {
                 Operation::Close(close) if close.ledger == ledger && close.pools.contains(&pool.into()) => {
@@ -187,21 +216,21 @@ impl Running {
                 _ => None,
             });
             let closed = BTreeSet::from_iter(closes.flat_map(|units| Vec::from_iter(units.parse().unwrap().iter())));
+            let places = partitions.iter().map(|name| &**name).filter(|name| name.split('+').any(|one| one == ledger));
+            let places = Vec::from_iter(places);
             // The idle units of a shared pool go home by themselves, perhaps between two reads.
             eventually(&format!("each unit of {ledger}:{pool} to be in one place"), || {
-                let (units, is_shared) = self.census(ledger, pool, &taken, &closed);
+                let (units, is_shared) = self.census(&places, ledger, pool, &taken, &closed);
                 assert!(is_shared || units == Vec::from_iter(0..220), "{ledger}:{pool} has {units:?}");
                 (units == Vec::from_iter(0..220)).then_some(())
             });
         }
     }
 
-    /// The pool's units in all partitions, and whether it is shared. Exactly these must be booked and closed.
-    fn census(&self, ledger: &str, pool: &str, taken: &[(&str, u16)], closed: &BTreeSet<u16>) -> (Vec<u16>, bool) {
-        let network = self.client.network();
+    /// The pool's units in those partitions, and whether it is shared. Exactly these must be booked and closed.
+    fn census(&self, partitions: &[&str], ledger: &str, pool: &str, taken: &[(&str, u16)], closed: &BTreeSet<u16>) -> (Vec<u16>, bool) {
         let (mut units, mut shown, mut is_shared) = (Vec::new(), BTreeSet::new(), false);
-        for partition in network.partitions_of(network.ledger_named(ledger).unwrap()) {
-            let partition = network.partition_name(partition);
+        for &partition in partitions {
             let op = json!({"op": "read_pool", "partition": partition, "ledger": ledger, "pool": pool});
             let read = json!(self.ask(op));
             let list = |name| read.get(name).map_or(Vec::new(), |list| Vec::<u16>::deserialize(list).unwrap());
@@ -229,6 +258,7 @@ fn starts_whole(archive: &str) {
     let _room = chimera_turns::Turn::take();
     let attempts: Vec<Attempt> = lines(home.path().join("history.jsonl"));
     let readers: Vec<Reader> = lines(home.path().join("feeds.jsonl"));
+    let notes: Vec<Note> = lines(home.path().join("notes.jsonl"));
     let mut answers = Vec::new();
     rewind(home.path(), &attempts);
 
@@ -237,8 +267,11 @@ fn starts_whole(archive: &str) {
     for (life, days) in [("first", 0), ("second", 0), ("third", 0), ("fourth", 2)] {
         File::create(home.path().join("days-ahead")).unwrap().set_len(days).unwrap();
         let net = Running::start(home.path());
-        for Attempt { op, outcome: before } in &attempts {
+        for Attempt { op, outcome: before, due } in &attempts {
             let after = net.send(op.clone());
+            if let Some(due) = due {
+                assert_eq!(after.reason, due.reason, "{op:?}");
+            }
             if let Some(before) = before {
                 net.client.verifier().check(before, Some(op)).unwrap();
                 let gist = |o: &Outcome| (o.reason, o.effect, o.height, o.index, o.holds.clone(), o.expires_ms);
@@ -263,6 +296,7 @@ fn starts_whole(archive: &str) {
         answers.push((op, new));
         net.audit(&answers, now_ms);
         readers.iter().for_each(|reader| net.resume(reader));
+        notes.iter().for_each(|note| assert_eq!(net.ask(note.op.clone()).booking.as_ref(), Some(&note.booking)));
     }
 }
 
