@@ -176,13 +176,16 @@ impl Running {
         let mut taken = BTreeMap::<(&str, &str), Vec<(&str, u16)>>::new();
         for (op, outcome) in answers {
             let Operation::Book(book) = op else { continue };
+            let extensions =
+                answers.iter().filter(|(op, _)| matches!(op, Operation::Extend(e) if e.booking == book.key));
+            let expires_ms = extensions.map(|(_, extended)| extended.expires_ms).fold(outcome.expires_ms, Ord::max);
             let expected = match book.key.rsplit('-').next().unwrap() {
                 "refused" | "preempted" | "abandoned" => BookingState::Refused,
                 "cancelled" => BookingState::Cancelled,
                 "revoked" => BookingState::Revoked,
                 "replaced" => BookingState::Replaced,
                 "confirmed" | "past" => BookingState::Booked,
-                _ => match outcome.expires_ms {
+                _ => match expires_ms {
                     Some(expires_ms) if expires_ms <= now_ms => BookingState::Expired,
                     Some(_) => BookingState::Held,
                     None => BookingState::Booked,
@@ -228,7 +231,14 @@ impl Running {
     }
 
     /// The pool's units in those partitions, and whether it is shared. Exactly these must be booked and closed.
-    fn census(&self, partitions: &[&str], ledger: &str, pool: &str, taken: &[(&str, u16)], closed: &BTreeSet<u16>) -> (Vec<u16>, bool) {
+    fn census(
+        &self,
+        partitions: &[&str],
+        ledger: &str,
+        pool: &str,
+        taken: &[(&str, u16)],
+        closed: &BTreeSet<u16>,
+    ) -> (Vec<u16>, bool) {
         let (mut units, mut shown, mut is_shared) = (Vec::new(), BTreeSet::new(), false);
         for &partition in partitions {
             let op = json!({"op": "read_pool", "partition": partition, "ledger": ledger, "pool": pool});
@@ -247,6 +257,17 @@ impl Running {
     }
 }
 
+/// What each archive says that it has, when it checks a copy of its directory.
+fn archived(home: &Path) -> Vec<String> {
+    let configs = ["hotel", "rail"].map(|ledger| format!("archive-{ledger}.archive.toml"));
+    let copy = |config: &String| {
+        let said = run(home, ["archive", "copy", "--config", config, "--to", "copy"]).ok().out;
+        std::fs::remove_dir_all(home.join("copy")).unwrap();
+        said
+    };
+    configs.iter().filter(|config| home.join(config).exists()).map(copy).collect()
+}
+
 fn starts_whole(archive: &str) {
     let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{archive}"));
     let home = tempfile::tempdir().unwrap();
@@ -261,6 +282,7 @@ fn starts_whole(archive: &str) {
     let notes: Vec<Note> = lines(home.path().join("notes.jsonl"));
     let mut answers = Vec::new();
     rewind(home.path(), &attempts);
+    let archives = archived(home.path());
 
     // The first life takes up the latest rules, so a consent in the second changes nothing. Later ones start from a
     // snapshot under those rules. By the fourth, the holds that the earlier release made have expired.
@@ -298,6 +320,7 @@ fn starts_whole(archive: &str) {
         readers.iter().for_each(|reader| net.resume(reader));
         notes.iter().for_each(|note| assert_eq!(net.ask(note.op.clone()).booking.as_ref(), Some(&note.booking)));
     }
+    archives.iter().zip(archived(home.path())).for_each(|(old, new)| assert_ne!(*old, new, "an archive stood still"));
 }
 
 #[test]
