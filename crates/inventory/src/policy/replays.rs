@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::{Author, Batch};
 use chimera_types::Hash;
 
-use crate::storage::Tree;
+use crate::storage::{NumberSet, Tree};
 
 /// Longer than a leader queues an entry, and than it can hold one back.
 const GENERATION_MS: u64 = 10_000;
@@ -22,7 +22,7 @@ struct Generation {
     /// As they were when it began.
     dates: Dates,
     /// The batches that first ran in it, by the start of their hashes.
-    batches: Tree<Author, Tree<u64, ()>>,
+    batches: Tree<Author, NumberSet>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -52,7 +52,7 @@ impl Replays {
         let (author, id) = (&batch.head.author, start_of(hash));
         let forgotten = self.generations[oldest].dates.get(author).copied();
         let mut remembered = self.generations.iter().filter_map(|generation| generation.batches.get(author));
-        forgotten < batch.date_ms && batch.date_ms <= Some(now_ms) && !remembered.any(|own| own.contains_key(&id))
+        forgotten < batch.date_ms && batch.date_ms <= Some(now_ms) && !remembered.any(|own| own.contains(id))
     }
 
     /// Whether a batch is new, and will still be known to be after its wait in a leader's queue.
@@ -68,10 +68,10 @@ impl Replays {
             self.dates.insert_mut(author.clone(), date_ms);
         }
         if !batches.contains_key(author) {
-            batches.insert_mut(author.clone(), Tree::default());
+            batches.insert_mut(author.clone(), NumberSet::default());
         }
-        if let Some(own) = batches.get_mut(author).filter(|own| own.size() < REMEMBERED_MAX) {
-            own.insert_mut(start_of(hash), ());
+        if let Some(own) = batches.get_mut(author).filter(|own| own.count() < REMEMBERED_MAX) {
+            own.insert(start_of(hash));
         }
         true
     }
