@@ -446,6 +446,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.detector.slowed(period)
     }
 
+    pub fn block_interval(&self) -> Duration {
+        self.cx.config.timing.block_interval
+    }
+
     /// The time of the last input.
     pub fn now(&self) -> Now {
         self.cx.now

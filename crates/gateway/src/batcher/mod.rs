@@ -23,11 +23,13 @@ use crate::shared::batch_signer;
 use crate::view::Context;
 use chimera_admission::{Backlog, Gate, Permit, Sent};
 
-/// The least time between two batches is a share of that between two blocks, within this range. Each batch costs the
-/// leader a signature's check and every validator 140 bytes, which pays only while blocks are frequent. A write that comes
+/// The least time between two batches is a share of that between two blocks, within this range. Each batch costs every
+/// validator a signature's check and 140 bytes, which pays only while blocks are frequent. A write that comes
 /// after a longer pause leaves at once.
-const SEAL_INTERVAL_MS: RangeInclusive<u64> = 2..=5;
+const SEAL_INTERVAL_MS: RangeInclusive<u64> = 2..=20;
 const BATCHES_PER_BLOCK: u64 = 5;
+/// Blocks are also rare when there is little to do. The least time between them grows only with the validators who pay for a batch.
+const BATCHES_PER_INTERVAL_MIN: u32 = 2;
 /// How often a batcher with writes in flight looks at all of them.
 const REVIEW_INTERVAL_MS: u64 = 50;
 
@@ -196,7 +198,7 @@ impl Batcher {
         if context.now_ms >= self.next_seal_ms {
             if !self.backlog.is_empty() {
                 self.release(context);
-                self.next_seal_ms = context.now_ms + self.seal_interval_ms();
+                self.next_seal_ms = context.now_ms + self.seal_interval_ms(context);
             }
             self.busy = self.queued.len() > 1;
             if !self.queued.is_empty() {
@@ -234,10 +236,11 @@ impl Batcher {
         self.batches.values().map(|batch| batch.sent.at_ms).min()
     }
 
-    fn seal_interval_ms(&self) -> u64 {
+    fn seal_interval_ms(&self, context: &Context) -> u64 {
         let [oldest, ref gaps @ ..] = self.block_times_ms;
         let gap_ms = gaps[gaps.len() - 1].saturating_sub(oldest) / gaps.len() as u64;
-        (gap_ms / BATCHES_PER_BLOCK).clamp(*SEAL_INTERVAL_MS.start(), *SEAL_INTERVAL_MS.end())
+        let longest_ms = (context.replica.block_interval() / BATCHES_PER_INTERVAL_MIN).as_millis() as u64;
+        (gap_ms / BATCHES_PER_BLOCK).min(longest_ms).clamp(*SEAL_INTERVAL_MS.start(), *SEAL_INTERVAL_MS.end())
     }
 
     /// Only validators can deny an account's key, and its next attempt asks them.
@@ -263,7 +266,7 @@ impl Batcher {
             let new = rest.extract_if(.., |write| self.is_new_booking(write, context)).collect();
             fail(new, &errors::account_full(), context);
         }
-        self.next_seal_ms = sealed_ms + self.seal_interval_ms();
+        self.next_seal_ms = sealed_ms + self.seal_interval_ms(context);
         let (app, sealed) = (context.replica.app(), Some(Instant::now()));
         app.shorten(rest.iter_mut().map(|write| &mut write.command));
         rest.iter_mut().for_each(|write| write.sealed = sealed);
