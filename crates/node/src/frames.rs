@@ -1,20 +1,50 @@
 //! Encodes messages. A relay passes a proposal on in the bytes that it came in, however often and however late.
 
+use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::collections::VecDeque;
+use std::ops::Deref;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use chimera_consensus::{Message, Proposal};
-use chimera_types::encode;
+use chimera_net::tag;
+use chimera_types::{PartitionId, encode};
 
 /// Enough for the proposals that an aggregator holds back from its standbys. The newest is kept whatever its size.
 const KEPT_BYTES_MAX: usize = 512 << 10;
 const KEPT_MAX: usize = 32;
 
+/// One partition's message, encoded.
+#[derive(Clone)]
+pub(crate) struct Frame {
+    plain: Bytes,
+    tagged: OnceCell<Bytes>,
+}
+
+impl Frame {
+    fn new(plain: Bytes) -> Frame {
+        Frame { plain, tagged: OnceCell::new() }
+    }
+
+    /// As a common trunk carries it. That takes a copy, which all who are sent it share.
+    pub fn tagged(&self, partition: PartitionId) -> &Bytes {
+        self.tagged.get_or_init(|| tag(partition, &self.plain))
+    }
+}
+
+impl Deref for Frame {
+    type Target = Bytes;
+
+    fn deref(&self) -> &Bytes {
+        &self.plain
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Frames {
     /// Newest first. A proposal that is changed moves to another address, since these point to the old one.
-    proposals: VecDeque<(Weak<Proposal>, Bytes)>,
+    proposals: VecDeque<(Weak<Proposal>, Frame)>,
     bytes: usize,
 }
 
@@ -28,18 +58,18 @@ impl Frames {
             self.bytes -= oldest.len();
         }
         self.bytes += frame.len();
-        self.proposals.push_front((Arc::downgrade(proposal), frame.clone()));
+        self.proposals.push_front((Arc::downgrade(proposal), Frame::new(frame.clone())));
     }
 
-    pub fn encode(&mut self, message: &Message) -> Bytes {
+    pub fn encode(&mut self, message: &Message) -> Cow<'_, Frame> {
         if let Message::Proposal(proposal) = message
-            && let Some((_, frame)) = self.proposals.iter().find(|(kept, _)| kept.as_ptr() == Arc::as_ptr(proposal))
+            && let Some(at) = self.proposals.iter().position(|(kept, _)| kept.as_ptr() == Arc::as_ptr(proposal))
         {
-            return frame.clone();
+            return Cow::Borrowed(&self.proposals[at].1);
         }
         let frame = encode(message).into();
         self.keep(message, &frame);
-        frame
+        Cow::Owned(Frame::new(frame))
     }
 }
 
@@ -52,7 +82,7 @@ mod tests {
 
     fn proposal(bytes: usize) -> Message {
         let draft = Draft {
-            partition: chimera_types::PartitionId::listed(0),
+            partition: PartitionId::listed(0),
             height: 1,
             links: Vec::new(),
             time_ms: 0,
@@ -77,10 +107,12 @@ mod tests {
         let received = Bytes::from(encode(&message));
         frames.keep(&message, &received);
         assert_eq!(frames.encode(&message).as_ptr(), received.as_ptr());
+        let [first, second] = [(); 2].map(|()| frames.encode(&message).tagged(PartitionId::listed(0)).clone());
+        assert_eq!(first.as_ptr(), second.as_ptr());
 
         let Message::Proposal(changed) = &mut message else { unreachable!() };
         Arc::make_mut(changed).more = true;
-        assert_eq!(frames.encode(&message), encode(&message));
+        assert_eq!(frames.encode(&message)[..], encode(&message));
         assert_ne!(received, encode(&message));
     }
 

@@ -495,7 +495,7 @@ impl<H: Hook> Partition<H> {
         self.kinds.sent(&message, to.len());
         if !to.is_empty() {
             let is_piece = matches!(message, Message::Piece(_) | Message::ExportedPiece(_));
-            links.send(self.id, if is_piece { Lane::Bulk } else { Lane::Prompt }, to, self.frames.encode(&message));
+            links.send(self.id, if is_piece { Lane::Bulk } else { Lane::Prompt }, to, &self.frames.encode(&message));
         }
         self.own_messages.extend(is_for_me.then_some(message));
     }

@@ -13,6 +13,7 @@ use chimera_types::{Identity, PartitionId};
 use parking_lot::Mutex;
 
 use crate::contacts::{Contact, Subscription};
+use crate::frames::Frame;
 use crate::mailbox::Calls;
 
 /// How often a replica is told whose frames are arriving.
@@ -80,17 +81,17 @@ impl Links {
         self.common.is_none().then_some(&mut self.endpoint)
     }
 
-    pub fn send(&mut self, partition: PartitionId, lane: Lane, mut to: Vec<Identity>, frame: Bytes) {
+    pub fn send(&mut self, partition: PartitionId, lane: Lane, mut to: Vec<Identity>, frame: &Frame) {
         if self.common.is_some() {
-            return self.send_directly(partition, lane, &to, &tag(partition, &frame));
+            return self.send_directly(partition, lane, &to, frame.tagged(partition));
         }
         if let Some(detour) = &mut self.detour {
             let far = Vec::from_iter(to.extract_if(.., |peer| detour.is_for_all || !self.endpoint.is_connected(peer)));
             if !far.is_empty() {
-                detour.send((partition, lane, far, tag(partition, &frame)), &mut self.endpoint);
+                detour.send((partition, lane, far, frame.tagged(partition).clone()), &mut self.endpoint);
             }
         }
-        self.send_directly(partition, lane, &to, &frame);
+        self.send_directly(partition, lane, &to, frame);
     }
 
     fn send_directly(&mut self, partition: PartitionId, lane: Lane, to: &[Identity], frame: &Bytes) {
