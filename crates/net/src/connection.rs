@@ -163,10 +163,13 @@ impl Connection {
         self.decoder.expected()
     }
 
-    /// Whether a frame has begun to arrive, and its sender hasn't fallen silent.
-    pub fn is_mid_frame(&self, now: Time) -> bool {
-        (self.is_mid_record || self.link.is_mid_frame())
-            && now < self.heard_at.max(self.link.heard_at()) + self.link.silence_max()
+    /// Whether a frame has begun to arrive.
+    pub fn is_mid_frame(&self) -> bool {
+        self.is_mid_record || self.link.is_mid_frame()
+    }
+
+    pub fn has_fallen_silent(&self, now: Time) -> bool {
+        now >= self.heard_at.max(self.link.heard_at()) + self.link.silence_max()
     }
 
     pub fn has_unsent(&self) -> bool {

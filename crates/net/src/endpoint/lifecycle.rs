@@ -232,6 +232,7 @@ impl Endpoint {
     }
 
     fn remove(&mut self, token: Token) -> Option<Box<Connection>> {
+        self.mid_frame.remove(&token);
         let connection = self.connections.remove(&token)?;
         if let Some(peer) = connection.peer.and_then(|identity| self.peers.get_mut(&identity)) {
             peer.connections.retain(|&other| other != token);

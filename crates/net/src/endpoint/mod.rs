@@ -2,6 +2,7 @@
 
 mod datagrams;
 mod lifecycle;
+mod pending;
 mod transfer;
 
 use std::cmp::Reverse;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use chimera_types::{Identity, PartitionId};
 use mio::Token;
 
+use self::pending::Pending;
 use crate::connection::Connection;
 use crate::datagrams::{Datagrams, Scratch};
 use crate::link::Repairs;
@@ -100,11 +102,14 @@ pub struct Endpoint {
     agenda: BinaryHeap<Reverse<(Time, Identity)>>,
     /// Connections whose links have something to do, by when.
     timers: BinaryHeap<Reverse<(Time, Token)>>,
-    to_read: BTreeSet<Watched>,
-    to_write: BTreeSet<Token>,
+    to_read: Pending<Watched>,
+    to_write: Pending<Token>,
+    /// Connections that a read has left in the middle of a frame. Some may have finished it since.
+    mid_frame: BTreeSet<Token>,
     next_sweep: Time,
 
     readiness: Vec<Readiness>,
+    served: Vec<(Identity, bool, bool)>,
     records: Vec<wire::Stamped>,
     frames: Vec<Bytes>,
     scratch: Scratch,
@@ -144,10 +149,12 @@ impl Endpoint {
             last_token: Token(0),
             agenda: BinaryHeap::new(),
             timers: BinaryHeap::new(),
-            to_read: BTreeSet::new(),
-            to_write: BTreeSet::new(),
+            to_read: Pending::new(),
+            to_write: Pending::new(),
+            mid_frame: BTreeSet::new(),
             next_sweep: Time::ZERO,
             readiness: Vec::new(),
+            served: Vec::new(),
             records: Vec::new(),
             frames: Vec::new(),
             scratch: Scratch::default(),
@@ -227,9 +234,11 @@ impl Endpoint {
     }
 
     /// The peers from whom a frame is on its way in.
-    pub fn arriving(&self) -> BTreeSet<Identity> {
+    pub fn arriving(&mut self) -> BTreeSet<Identity> {
         let now = poller::now();
-        self.connections.values().filter(|one| one.is_mid_frame(now)).filter_map(|one| one.peer).collect()
+        self.mid_frame.retain(|token| self.connections.get(token).is_some_and(|one| one.is_mid_frame()));
+        let unfinished = self.mid_frame.iter().map(|token| &self.connections[token]);
+        unfinished.filter(|one| !one.has_fallen_silent(now)).filter_map(|one| one.peer).collect()
     }
 
     /// Makes a peer unknown again.
@@ -271,7 +280,7 @@ impl Endpoint {
         } else {
             peer.outbox.push(lane, sender, frame);
             match peer.sending_on {
-                Some(token) => _ = self.to_write.insert(token),
+                Some(token) => self.to_write.insert(token),
                 None => self.schedule(to),
             }
         }
@@ -279,7 +288,8 @@ impl Endpoint {
 
     /// Writes what has been queued, with one system call for each peer unless there is a lot.
     pub fn flush(&mut self) {
-        for token in std::mem::take(&mut self.to_write) {
+        self.to_write.begin_round();
+        while let Some(token) = self.to_write.next_in_round() {
             self.write(token);
         }
     }
@@ -297,11 +307,14 @@ impl Endpoint {
                 self.read_mail();
             }
             self.run_timers(poller::now());
-            for socket in std::mem::take(&mut self.to_read) {
+            self.to_read.begin_round();
+            while let Some(socket) = self.to_read.next_in_round() {
                 match socket {
                     Watched::Datagrams(token) => self.read_datagrams(token),
                     Watched::Stream(token) => self.read(token),
                 }
+                let (Watched::Datagrams(token) | Watched::Stream(token)) = socket;
+                self.mid_frame.extend(self.connections.get(&token).filter(|one| one.is_mid_frame()).map(|_| token));
             }
             let now = poller::now();
             if now >= self.next_sweep {
@@ -356,7 +369,7 @@ impl Endpoint {
 
     /// Serves each peer that is due once, so that none can crowd out the others.
     fn run_agenda(&mut self, now: Time, events: &mut Vec<Event>) {
-        let mut served = Vec::new();
+        let mut served = std::mem::take(&mut self.served);
         while let Some(&Reverse((due, identity))) = self.agenda.peek().filter(|Reverse((due, _))| *due <= now) {
             self.agenda.pop();
             let Some(peer) = self.peers.get_mut(&identity).filter(|peer| peer.scheduled == Some(due)) else { continue };
@@ -365,7 +378,7 @@ impl Endpoint {
             peer.deliver(identity, now, events);
             served.push((identity, was_full, peer.wants_dial() && peer.dial_after <= now));
         }
-        for (identity, was_full, dial) in served {
+        for (identity, was_full, dial) in served.drain(..) {
             if was_full {
                 self.resume_reading(identity);
             }
@@ -374,6 +387,7 @@ impl Endpoint {
             }
             self.schedule(identity);
         }
+        self.served = served;
     }
 
     fn schedule(&mut self, identity: Identity) {

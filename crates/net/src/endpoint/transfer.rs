@@ -33,7 +33,7 @@ impl Endpoint {
         let outcome = connection.write(outbox, stamp, &mut self.write_buffer);
         let reached = dialing.filter(|_| connection.connecting_to().is_none());
         match outcome {
-            Ok(true) => _ = self.to_write.insert(token),
+            Ok(true) => self.to_write.insert(token),
             Ok(false) if connection.is_far && connection.has_unsent() => self.poller.hurry(now),
             Ok(false) => {}
             Err(error) => self.fail(token, &error),
