@@ -13,7 +13,7 @@ import time
 import uuid
 from pathlib import Path
 
-from chimera_client import Client, OfferSigner
+from chimera_client import Client, OfferSigner, reconcile
 from chimera_client.shapes import CheckOption, Leg, PoolRules
 
 localnet = json.loads(Path(sys.argv[1], "localnet.json").read_bytes())
@@ -52,6 +52,9 @@ with Client(genesis, gateways, localnet["operator_tokens"]["hotel"], charters=ch
     )
 
 with Client(genesis, gateways, localnet["token"], charters=charters) as client:
+    cursor = client.send({"op": "feed", "partition": partition, "cursor": "now"})["next"]
+    opening = client.send({"op": "statement", "key": f"opening-{key}", "partition": partition, "ledger": "hotel"})
+
     checked = client.send({"op": "check", "partition": partition, "options": options})
     print("free:", [option["free"] for option in checked["options"]])
 
@@ -100,3 +103,8 @@ with Client(genesis, gateways, localnet["token"], charters=charters) as client:
 
     cancelled = client.send({"op": "cancel", "key": f"undo-{key}", "partition": partition, "booking": change})
     print("cancelled:", cancelled["effect"])
+
+    # The hotel can bill from its own feed, which adds up to the same statements.
+    closing = client.send({"op": "statement", "key": f"closing-{key}", "partition": partition, "ledger": "hotel"})
+    reconcile(closing, client.send({"op": "feed", "partition": partition, "cursor": cursor})["changes"], opening)
+    print("reconciled:", closing["statement"])

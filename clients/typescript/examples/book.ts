@@ -7,7 +7,7 @@
 import { createHash, randomBytes, randomUUID } from "node:crypto";
 import { existsSync, readFileSync } from "node:fs";
 import { dirname, join } from "node:path";
-import { Client, type Leg, OfferSigner } from "chimera-client";
+import { Client, type Leg, OfferSigner, reconcile } from "chimera-client";
 
 const localnet = JSON.parse(readFileSync(`${process.argv[2]}/localnet.json`, "utf8"));
 const genesis = JSON.parse(readFileSync(localnet.genesis, "utf8"));
@@ -35,6 +35,10 @@ const quote = { partition, account: "marketplace", key, leg: 1, option, terms, e
 legs[1] = { ...option, offer: signer.sign(quote) };
 
 const client = new Client({ genesis, charters, gateways, token: localnet.token });
+const start = await client.send({ op: "feed", partition, cursor: "now" });
+if (start.status !== "ok" || !start.next) throw new Error(`no feed: ${JSON.stringify(start)}`);
+const opening = await client.send({ op: "statement", key: `opening-${key}`, partition, ledger: "hotel" });
+
 const options = legs.map(({ ledger, pools = [] }) => ({ ledger, pools, count: 1 }));
 const checked = await client.send({ op: "check", partition, options });
 const areFree = checked.status === "ok" && checked.options?.every(({ available }) => available);
@@ -82,3 +86,9 @@ if (proof.status !== "committed") throw new Error(`not attested: ${JSON.stringif
 const cancelled = await client.send({ op: "cancel", key: `undo-${key}`, partition, booking: change });
 if (cancelled.status !== "committed") throw new Error(`not cancelled: ${JSON.stringify(cancelled)}`);
 console.log("cancelled:", cancelled.effect);
+
+// The hotel can bill from its own feed, which adds up to the same statements.
+const closing = await client.send({ op: "statement", key: `closing-${key}`, partition, ledger: "hotel" });
+const page = await client.send({ op: "feed", partition, cursor: start.next });
+if (page.status !== "ok") throw new Error(`no feed: ${JSON.stringify(page)}`);
+reconcile(closing, page.changes ?? [], opening);

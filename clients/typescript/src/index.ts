@@ -4,4 +4,5 @@ export { ChimeraError, UnknownSetError, UnreachableError, VerifyError } from "./
 export { parse, stringify } from "./json.js";
 export { OfferSigner, type Quote } from "./offers.js";
 export type * from "./shapes.js";
+export { reconcile } from "./statements.js";
 export { ReadTokens, Verifier } from "./verifier.js";

@@ -53,6 +53,7 @@ export type OpKind =
   | "amend"
   | "attest"
   | "extend"
+  | "statement"
   | "pull"
   | "operator_pull";
 /**
@@ -533,6 +534,7 @@ export type OperatorWrite =
   | Revoke
   | AllowPartners
   | LeavePartner
+  | Statement
   | AmendLeg;
 /**
  * Adds `units` to `pool`, or to each of `pools`. If the ledger already has any of them, all are refused.
@@ -1359,6 +1361,7 @@ export interface FinalOutcome {
    */
   pruned_ms?: number;
   reason?: Reason;
+  statement?: Turnover;
   status: "committed" | "refused";
   /**
    * Those of the booking that this answers.
@@ -1383,6 +1386,18 @@ export interface FinalOutcome {
 export interface Lot {
   pool: string;
   units: string;
+}
+/**
+ * What a statement certifies: the changes between a ledger and an account, at all heights below its own.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Turnover".
+ */
+export interface Turnover {
+  account: string;
+  count: number;
+  hash: string;
+  ledger: string;
 }
 /**
  * Takes a partner off the ledger's list. Their partitions take no more bookings, and the ledger's free units there go
@@ -1602,6 +1617,21 @@ export interface PoolRules {
   stop_sell?: boolean;
 }
 /**
+ * Certifies a count and a hash of the changes between a ledger and an account, at all heights below its own.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Statement".
+ */
+export interface Statement {
+  /**
+   * Only the ledger's operator names it. An account gets its own statement.
+   */
+  account?: string;
+  ledger: string;
+  op: "statement";
+  partition: string;
+}
+/**
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "ReadPool".
  */
@@ -1677,6 +1707,7 @@ export interface ReadOutcome {
    */
   pruned_ms?: number;
   rules?: PoolRules;
+  statement?: Turnover;
   status: "ok";
   token?: Token;
 }

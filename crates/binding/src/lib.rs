@@ -9,7 +9,7 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
 use std::time::Duration;
 
 use chimera_client::{Client, Config, Error, ReadTokens, Verifier};
-use chimera_ops::{Expected, Outcome, Quote, Request, Token, VerifyError};
+use chimera_ops::{Change, Expected, Outcome, Quote, Reckoning, Request, Token, VerifyError};
 use chimera_types::{Hash, Network, ProofError, Secret};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
@@ -130,6 +130,16 @@ impl Knowledge {
         let _working = working();
         Some(self.read_tokens.latest(self.verifier.network().combination_named(partition)?)?.0)
     }
+}
+
+/// Fails unless a feed's `changes` lead from the `earlier` statement, or from none, to this one.
+pub fn reconcile(statement: &str, changes: &str, earlier: Option<&str>) -> Result<(), Failure> {
+    let outcome = |text| serde_json::from_str::<Outcome>(text).map_err(failure("config"));
+    let (statement, earlier) = (outcome(statement)?, earlier.map(outcome).transpose()?);
+    let changes: Vec<Change> = serde_json::from_str(changes).map_err(failure("config"))?;
+    let mut reckoning = Reckoning::new(&statement, earlier.as_ref()).map_err(failure("config"))?;
+    changes.iter().for_each(|change| reckoning.add(change));
+    reckoning.finish().map_err(failure("verify"))
 }
 
 /// A supplier's key for offers.

@@ -241,6 +241,10 @@ impl<'a> Stories<'a> {
         let is_committed = outcome.status == Status::Committed;
         if let Some(key) = op.booking.as_deref().or(op.replaces.as_deref()) {
             match claim_of(op.op, outcome) {
+                // An operator is told that once its own legs are gone.
+                _ if op.op == Kind::Attest
+                    && op.account.is_some()
+                    && matches!(outcome.reason(), "cancelled" | "revoked") => {}
                 Some(Claim::Ended) if write.is_partial => {}
                 Some(claim) => {
                     self.outlives_no_revocation(partition, key, claim, write.sent_ms, by);
@@ -251,6 +255,7 @@ impl<'a> Stories<'a> {
                 None => self.report.cannot_judge("cancels and confirms with another reason or effect"),
             }
             match op.op {
+                Kind::Attest if is_committed => self.attest(write, outcome, key),
                 Kind::Confirm if is_committed => self.confirm(partition, key, by),
                 Kind::Book if is_committed && op.hold_ms.is_some() => self.stand_beside(write, key),
                 Kind::Cancel if is_committed && !write.is_partial => self.end(partition, key, "cancelled", by),
@@ -279,6 +284,19 @@ impl<'a> Stories<'a> {
                 format!("{key:?} is refused as cancelled, but no cancel came before it")
             });
         }
+    }
+
+    /// It has what a read at its place would show.
+    fn attest(&mut self, write: &Write, outcome: &Outcome, key: &'a str) {
+        let made = self.story(write.chain.partition, key).write.map(|number| &self.writes[number]);
+        let Some(made) = made.filter(|made| made.committed().is_some()) else { return };
+        let is_shown = |hold: &Hold| write.op.account.is_none() || hold.ledger == write.op.ledger;
+        let is_true = (made.held(&outcome.holds, [write.place; 2], write.known_ms, is_shown))
+            && made.op.has_terms(outcome.terms.map(Name::as_str))
+            && (outcome.expires_ms.is_none() || made.may_have_deadline(outcome.expires_ms, write.place));
+        self.report.require(Promise::WholeBundles, is_true, write.line, || {
+            format!("booking {key:?} is attested with other holds, terms or expires_ms than it has")
+        });
     }
 
     fn confirm(&mut self, partition: Name, key: &'a str, by: Witness) {
@@ -472,6 +490,7 @@ fn state_in(kind: Kind, outcome: &Outcome) -> &'static str {
     match (outcome.effect(), outcome.reason()) {
         ("confirmed" | "extended" | "unchanged", _) | (_, "unconfirmed") => "held",
         (_, "") if kind == Kind::Amend => "booked",
+        (_, "") if kind == Kind::Attest => outcome.expires_ms.map_or("booked", |_| "held"),
         (_, "revoked") if outcome.leg.is_some() => "",
         ("already_confirmed", _) => "booked",
         (_, reason @ ("cancelled" | "expired" | "replaced" | "revoked")) => reason,
@@ -483,7 +502,7 @@ fn state_in(kind: Kind, outcome: &Outcome) -> &'static str {
 fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
     Some(match (kind, outcome.status, outcome.effect.map_or(outcome.reason(), Name::as_str)) {
         (Kind::Cancel, Status::Committed, "released")
-        | (Kind::Confirm | Kind::Extend | Kind::Book, Status::Committed, _) => Claim::Live,
+        | (Kind::Confirm | Kind::Extend | Kind::Attest | Kind::Book, Status::Committed, _) => Claim::Live,
         (Kind::Extend, _, "max_hold_ms" | "offer_keys" | "too_complex") => Claim::Live,
         (Kind::Amend, _, "cancelled") => Claim::Ended,
         (Kind::Amend, _, reason) if outcome.leg.is_some() || matches!(reason, "" | "unconfirmed") => Claim::Live,
@@ -496,9 +515,8 @@ fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
         // It was an effect before it became a reason, and a key keeps its outcome.
         (Kind::Cancel, _, "preempted") => Claim::Absent,
         (_, Status::Refused, "expired" | "replaced" | "revoked") => Claim::Ended,
-        (Kind::Confirm | Kind::Extend, Status::Refused, "cancelled") | (_, Status::Refused, "unknown_booking") => {
-            Claim::NotLive
-        }
+        (Kind::Confirm | Kind::Extend | Kind::Attest, Status::Refused, "cancelled")
+        | (_, Status::Refused, "unknown_booking") => Claim::NotLive,
         _ => return None,
     })
 }

@@ -176,7 +176,7 @@ fn parse(number: usize, text: &[u8]) -> Result<[Entry; 2]> {
 
 /// Keys are unique only within an account, so a line that names its account gets that name in front of each.
 fn qualify_keys(Line { op, outcome, account, signer, .. }: &mut Line) {
-    if op.op == Kind::Amend {
+    if op.op == Kind::Amend || (matches!(op.op, Kind::Attest | Kind::Statement) && op.account.is_some()) {
         // It is its operator's key, and its account's units.
         (op.key, *account, *signer) = (format!("{}'s {}", op.ledger, op.key).into(), account.and(op.account), None);
         op.booking.iter_mut().zip(*account).for_each(|(key, account)| *key = format!("{account}:{key}").into());
@@ -190,6 +190,7 @@ fn qualify_keys(Line { op, outcome, account, signer, .. }: &mut Line) {
         qualify(listed.account, &mut listed.booking);
     }
     for change in outcome.iter_mut().flat_map(|outcome| outcome.changes.iter_mut().flatten()) {
+        change.qualifier = change.account.as_str().len() + 1;
         [&mut change.booking].into_iter().chain(&mut change.replaced_by).for_each(|key| qualify(change.account, key));
     }
 }

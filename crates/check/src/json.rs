@@ -47,6 +47,8 @@ pub enum Kind {
     SetRules,
     Revoke,
     Amend,
+    Attest,
+    Statement,
     ReadPool,
     ReadBooking,
     ListBookings,
@@ -214,6 +216,7 @@ impl Request {
         match self.op {
             Kind::Book => Chain::joint(Name::partition_of(self.legs.iter().map(|leg| leg.ledger))),
             Kind::Cancel | Kind::Confirm | Kind::Extend | Kind::Amend | Kind::Feed => Chain::joint(self.partition),
+            Kind::Attest | Kind::Statement => Chain::joint(self.partition),
             Kind::ReadBooking | Kind::ListBookings | Kind::ReadAccount => Chain::joint(self.partition),
             Kind::Move | Kind::Withdraw | Kind::ReadPool | Kind::Search => own(self.from.unwrap_or(self.partition)),
             Kind::Revoke if self.booking.is_some() => own(self.partition),
@@ -373,6 +376,7 @@ pub struct Outcome {
     pub booking: Option<Box<Booking>>,
     pub bookings: Option<Box<[Listed]>>,
     pub account: Option<Box<Standing>>,
+    pub statement: Option<Box<Statement>>,
     pub expires_ms: Option<u64>,
     pub time_ms: Option<u64>,
     pub terms: Option<Name>,
@@ -396,7 +400,8 @@ pub struct Outcome {
 impl Outcome {
     /// What a repeated key must get again.
     pub fn result(&self) -> impl PartialEq {
-        (self.status, self.height, self.index, &self.holds, self.reason, self.leg, self.effect, self.expires_ms)
+        let verdict = (self.status, self.reason, self.leg, self.effect, self.expires_ms);
+        (verdict, self.height, self.index, &self.holds, &self.statement)
     }
 
     pub fn is_overlap(&self) -> bool {
@@ -435,6 +440,16 @@ pub struct LegNote {
     pub mark: Option<Box<str>>,
     #[serde(default)]
     pub waive: bool,
+    pub ledger: Option<Name>,
+    pub terms: Option<Box<str>>,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct Statement {
+    pub ledger: Name,
+    pub account: Name,
+    pub count: u64,
+    pub hash: Box<str>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -484,6 +499,12 @@ pub struct Change {
     pub revoked_by: Option<Name>,
     pub amended: Option<LegNote>,
     pub extended_to_ms: Option<u64>,
+    pub reason: Option<Box<str>>,
+    #[serde(default)]
+    pub legs: Box<[LegNote]>,
+    /// How many bytes the history has put in front of the booking's key.
+    #[serde(skip)]
+    pub qualifier: usize,
 }
 
 impl Change {

@@ -23,8 +23,8 @@ fn is_possible(Write { op, chain, given_up_ms, known_ms, .. }: &Write, outcome: 
     let is_bundle = op.op == Kind::Book || (is_amendment && !op.legs.is_empty());
     let is_partial = op.op == Kind::Cancel && !op.legs.is_empty();
     let leg = outcome.leg.and_then(|leg| op.legs.get(leg));
-    let names_a_booking =
-        matches!(op.op, Kind::Confirm | Kind::Extend | Kind::Revoke | Kind::Amend) || op.replaces.is_some();
+    let names_a_booking = matches!(op.op, Kind::Confirm | Kind::Extend | Kind::Attest | Kind::Revoke | Kind::Amend)
+        || op.replaces.is_some();
     match outcome.reason() {
         "min_pools" | "min_nights" | "max_hold_ms" | "sell_until_ms" | "cancel_until_ms" if is_amendment => false,
         "account_suspended" | "insufficient_overlap" | "stop_sell" if is_amendment => false,

@@ -11,7 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::commands::target::Key;
 use crate::commands::{
     accounts, amend, available, bookings, charters, control, directory, ending, feed, items, manifest, offer, partners,
-    pools, rebalance, status, stock, validators, verify,
+    pools, rebalance, statement, status, stock, validators, verify,
 };
 use crate::setup::{configure, genesis, keygen, tokens};
 use crate::{archive, demo, localnet, logging, recover, serve, tables};
@@ -55,6 +55,8 @@ enum Command {
     Booking(bookings::ReadArgs),
     /// Gets a certificate of what a booking holds now
     Attest(bookings::AttestArgs),
+    /// Gets a certified total of the changes between a ledger and an account
+    Statement(statement::Args),
     /// Lists the bookings on a ledger's pools, for its operator
     Bookings(manifest::Args),
     /// Shows a pool's units
@@ -181,6 +183,7 @@ impl Cli {
             Command::Extend(args) => block_on(bookings::extend(args)),
             Command::Booking(args) => block_on(bookings::read(args)),
             Command::Attest(args) => block_on(bookings::attest(args)),
+            Command::Statement(args) => block_on(statement::run(args)),
             Command::Bookings(args) => block_on(manifest::run(args)),
             Command::Pool(args) => block_on(pools::pool(args)),
             Command::Search(args) => block_on(pools::search(args)),

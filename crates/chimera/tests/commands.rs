@@ -174,7 +174,15 @@ fn one_command_moves_a_cancelled_trains_passengers() {
         assert!(proven.contains("`attest`") && proven.contains("unit 30") && proven.matches(", unit").count() == legs);
     }
     let later = "amend --ledger hotel --containing 07-14 --to 07-15 --reason flood";
+    let statement = "statement --ledger hotel --partition hotel+rail";
+    net.write("opening.json", net.run(statement, &["--json", "--check"]).ok().out);
+    assert!(net.run("verify opening.json", &[]).ok().out.contains("5 changes between hotel and marketplace"));
     assert_eq!(net.run(later, &[]).ok().out, "Amended 4 legs.\n");
+    let closing = net.run(statement, &["--account", "marketplace", "--since", "opening.json"]).ok();
+    assert!(closing.out.contains("9 changes") && closing.err.contains("adds up"), "{}", closing.out);
+    assert!(
+        net.run(statement, &["--since", "opening.json", "--cursor", "now"]).exits(1).err.contains("brings that to 5")
+    );
 }
 
 #[test]

@@ -5,7 +5,8 @@
 use anyhow::{Context, ensure};
 use chimera_client::{Client, Config};
 use chimera_ops::{
-    Amend, AmendLeg, Book, Consistency, Destination, ExtendHold, Leg, Operation, ReadBooking, Request, Status, Stock,
+    Amend, AmendLeg, Book, Consistency, Destination, DrawStatement, ExtendHold, Feed, Leg, Operation, ReadBooking,
+    Reckoning, Request, Status, Stock,
 };
 use chimera_types::Network;
 
@@ -32,6 +33,14 @@ async fn main() -> anyhow::Result<()> {
         client.with_token(&localnet.operator_tokens[ledger])?.send(Operation::Stock(stock)).await?;
         legs.push(Leg { ledger: ledger.into(), pools: vec![pool], count: Some(1), ..Leg::default() });
     }
+
+    let feed = |cursor| Operation::Feed(Feed { partition: partition.clone(), cursor, ..Feed::default() });
+    let statement = |name| {
+        let (key, partition) = (format!("{name}-{key}"), partition.clone());
+        Operation::Statement(DrawStatement { key, partition, ledger: "hotel".into(), account: None })
+    };
+    let cursor = client.send(feed(Some(Feed::NOW.into()))).await?.next;
+    let opening = client.send(statement("opening")).await?;
 
     let booked = client.send(Operation::Book(Book { key: key.clone(), legs, ..Book::default() })).await?;
     ensure!(booked.status == Status::Committed, "not booked: {booked:?}");
@@ -82,8 +91,18 @@ async fn main() -> anyhow::Result<()> {
     ensure!(amended.status == Status::Committed, "not reseated: {amended:?}");
 
     let cancelled = client
-        .send(Operation::Cancel(Amend { key: format!("undo-{key}"), partition, booking: change, legs: None }))
+        .send(Operation::Cancel(Amend {
+            key: format!("undo-{key}"),
+            partition: partition.clone(),
+            booking: change,
+            legs: None,
+        }))
         .await?;
     println!("cancelled: {:?}", cancelled.effect.context("the cancellation failed")?);
-    Ok(())
+
+    // The hotel can bill from its own feed, which adds up to the same statements.
+    let closing = client.send(statement("closing")).await?;
+    let mut reckoning = Reckoning::new(&closing, Some(&opening))?;
+    client.send(feed(cursor)).await?.changes.iter().flatten().for_each(|change| reckoning.add(change));
+    Ok(reckoning.finish()?)
 }

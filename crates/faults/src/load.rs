@@ -167,9 +167,21 @@ impl Story {
         let outcome = self.insist(&op).await;
         self.read_scarce(&outcome).await;
         self.linger(600).await;
+        self.certify(&op).await;
         let cancelled = self.amend("cancel", &op).await;
         self.read_booking(&op, &cancelled).await;
         self.read_scarce(&cancelled).await;
+    }
+
+    /// Now and then has a booking attested, or draws a statement.
+    async fn certify(&mut self, book: &Value) {
+        let mut op = match self.rng.u8(..8) {
+            0 => json!({"op": "attest", "booking": book["key"]}),
+            1 => json!({"op": "statement", "ledger": self.ledger()}),
+            _ => return,
+        };
+        (op["key"], op["partition"]) = (json!(self.session.fresh_key()), json!(self.partition));
+        self.insist(&op).await;
     }
 
     async fn hold(&mut self) {

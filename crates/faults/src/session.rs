@@ -244,7 +244,8 @@ impl Session {
     async fn post(&self, at: &Endpoint, op: &Value) -> Result<Value> {
         let target = self.target();
         let is_of_records = matches!(op["op"].as_str(), Some("feed" | "read_booking" | "list_bookings"));
-        let operator = op["ledger"].as_str().filter(|_| op["key"].is_string() || is_of_records);
+        let is_accounts = op["op"] == "statement" && op["account"].is_null();
+        let operator = op["ledger"].as_str().filter(|_| (op["key"].is_string() && !is_accounts) || is_of_records);
         let token = operator.and_then(|ledger| target.operator_tokens.get(ledger)).unwrap_or(&target.token);
         let url = operator.and_then(|ledger| target.gateways_of(ledger).next()).unwrap_or(&at.url);
         let body = self.http.post(url, "/v1/ops", token, op.to_string().into(), PATIENCE).await?;

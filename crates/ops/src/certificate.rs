@@ -161,7 +161,7 @@ impl Receipt {
             return Outcome { reason: leaf.verdict.reason, ..pending };
         }
         let format = leaf.format().into();
-        let Leaf { author, key, operation, height, index, verdict, holds, notes } = leaf;
+        let Leaf { author, key, operation, height, index, verdict, holds, notes, stated } = leaf;
         if verdict.reason == Some(Reason::KeyReused) {
             let error = OpError::new(ErrorCode::KeyReused, "this key was first used for another operation");
             return Outcome::error(Some(&key.to_string()), error);
@@ -198,6 +198,10 @@ impl Receipt {
             assurance: Some(assurance),
             holds: holds.iter().map(hold).collect(),
             expires_ms: verdict.expires_ms,
+            statement: stated.map(|stated| {
+                let Stated { ledger, account, total: Total { count, hash } } = *stated;
+                Turnover { ledger: network.ledger(ledger).name.clone(), account, count, hash }.into()
+            }),
             moved,
             pages,
             epoch,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{List, Var, append, push_pair};
 use crate::wire::{Key, PoolDigest};
-use crate::{Author, Effect, Lot, OpKind, Reason, Scope, Units};
+use crate::{Author, Effect, Lot, OpKind, Reason, Scope, Stated, Units};
 
 /// The first byte of a leaf without [`Notes`], as 0.1.0 made them, and of one with them.
 const FORMATS: [u8; 2] = [1, 2];
@@ -123,6 +123,9 @@ pub struct Leaf {
     pub holds: List<Held<PoolDigest>>,
     #[borsh(skip)]
     pub notes: Option<Notes>,
+    /// It follows the notes of a statement.
+    #[borsh(skip)]
+    pub stated: Option<Box<Stated>>,
 }
 
 impl Leaf {
@@ -137,9 +140,10 @@ impl Leaf {
 
     /// Appends the bytes that are hashed.
     pub fn write(&self, bytes: &mut Vec<u8>) {
-        let Leaf { author, key, operation, height, index, verdict, holds, notes } = self;
+        let Leaf { author, key, operation, height, index, verdict, holds, notes, stated } = self;
         let holds = holds.iter().map(|held| (held, held.pool));
         Leaf::write_parts(bytes, (author, key, operation), (*height, *index), verdict, holds, notes.as_ref());
+        stated.iter().for_each(|stated| append(bytes, stated));
     }
 
     /// [`Leaf::write`] without building the leaf. Each hold comes with its pool's digest.
@@ -178,7 +182,11 @@ impl Leaf {
         let (&format, mut rest) = bytes.split_first()?;
         let mut leaf = Leaf::deserialize(&mut rest).ok()?;
         if !rest.is_empty() {
-            leaf.notes = Some(borsh::from_slice(rest).ok()?);
+            leaf.notes = Some(Notes::deserialize(&mut rest).ok()?);
+        }
+        if !rest.is_empty() {
+            leaf.notes.filter(|notes| notes.op == OpKind::Statement)?;
+            leaf.stated = Some(borsh::from_slice(rest).ok()?);
         }
         (leaf.format() == format).then_some(leaf)
     }

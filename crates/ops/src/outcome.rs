@@ -313,6 +313,16 @@ parts! {
         pub terms: Option<Hash>,
     }
 
+    /// What a statement certifies: the changes between a ledger and an account, at all heights below its own.
+    #[serde(deny_unknown_fields)]
+    pub struct Turnover {
+        pub ledger: String,
+        pub account: String,
+        pub count: u64,
+        #[cfg_attr(feature = "openapi", schema(value_type = String))]
+        pub hash: Hash,
+    }
+
     /// In a ledger's feed: its operator took free units out of the partition.
     pub struct Movement {
         /// Only in a feed of all partitions.
@@ -399,6 +409,8 @@ pub struct Outcome {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     pub terms: Option<Hash>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub statement: Option<Box<Turnover>>,
     /// What a move of `all` moved.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub moved: Vec<Lot>,

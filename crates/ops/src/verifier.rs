@@ -239,6 +239,12 @@ fn leaf_in(
     };
     require(holds.iter().all(|held| has_agreed(held.ledger)), "it holds units of a ledger that had no say")?;
     let business = is_business.then(|| Box::new(business));
+    let stated = outcome.statement.as_ref().map(|turnover| {
+        require(certificate.op == Some(OpKind::Statement), "it has fields that can't be proven")?;
+        let ledger = network.ledger_named(&turnover.ledger).filter(|&ledger| has_agreed(ledger));
+        let ledger = ledger.ok_or("it is the statement of a ledger that had no say")?;
+        Ok::<_, &str>(Box::new(Stated { ledger, account: turnover.account.clone(), total: turnover.total() }))
+    });
     let leaf = Leaf {
         author: author.clone(),
         key: key.as_deref().and_then(Key::new).ok_or("it has no valid key")?,
@@ -248,6 +254,7 @@ fn leaf_in(
         verdict: Verdict { reason: *reason, leg: *leg, effect: *effect, expires_ms: *expires_ms, business },
         holds,
         notes,
+        stated: stated.transpose()?,
     };
     require(*format == u32::from(leaf.format()), "the certificate's format is unknown, or its fields are another's")?;
     Ok(leaf)

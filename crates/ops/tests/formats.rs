@@ -37,7 +37,8 @@ fn the_documented_example_has_the_documented_digests() {
     };
     let holds = [(0, 1, "MR12", "40-41"), (1, 0, "Köln", "3,300")].into_iter().map(held).collect();
     let (author, verdict, mut bytes) = (Author::Account("acme".into()), Verdict::default(), Vec::new());
-    Leaf { author, key, operation, height: Var(412), index: Var(17), verdict, holds, notes: None }.write(&mut bytes);
+    Leaf { author, key, operation, height: Var(412), index: Var(17), verdict, holds, notes: None, stated: None }
+        .write(&mut bytes);
     assert_eq!(merkle::leaf(&bytes).to_string(), "634a326cb8827ca8ffb4482b77c72bb29a84e59524ff17789720231d63975575");
 }
 

@@ -101,6 +101,7 @@ impl World {
         }
         if self.dice.percent(20) {
             self.check_feeds(seat)?;
+            self.check_statements(seat)?;
             self.check_back_office(seat)?;
         }
         self.check_overdue_units(seat)?;

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use chimera_inventory::{LAPSE_WAIT_MS, RETENTION_MS};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{
-    Amend, AmendLeg, Attest, Author, Book, Effect, ExtendHold, Leaf, Move, OnRevoke, Operation, Reason, Retire, Units,
-    Withdraw,
+    Amend, AmendLeg, Attest, Author, Book, Effect, ExtendHold, Leaf, Move, OnRevoke, Operation, Outcome, Reason,
+    Retire, Units, Withdraw,
 };
 use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
 
@@ -84,6 +84,8 @@ pub struct Books {
     history: BTreeMap<(PartitionId, Height), BTreeMap<String, Live>>,
     latest: BTreeMap<PartitionId, Height>,
     orders: Vec<Revocation>,
+    /// By ledger and account, oldest first.
+    pub statements: BTreeMap<(PartitionId, LedgerId, String), Vec<Outcome>>,
     /// Where a chunk of records was filled as the run grew old.
     pub old_partition: Option<PartitionId>,
     /// A week closes the open chunk of every partition, however few records it has.
@@ -399,6 +401,7 @@ impl World {
                 found.is_none_or(|found| (found.height, found.index) > (first.height, first.index))
                     || self.may_be_pruned(booking, now_ms)
             }
+            Some(Operation::Statement(_)) => true,
             _ => false,
         }
     }
@@ -471,6 +474,7 @@ impl World {
             Operation::Confirm(confirm) => self.enter_confirmation(&confirm, leaf, draft)?,
             Operation::Extend(extend) => self.enter_extension(&extend, leaf, draft)?,
             Operation::Amend(amend) => self.enter_amendment(&amend, leaf, units, draft)?,
+            Operation::Statement(draw) => self.enter_statement(&draw, leaf, draft)?,
             Operation::Attest(attest) => self.check_attestation(&attest, leaf, units, draft)?,
             _ if leaf.verdict.reason.is_some() => None,
             Operation::Move(moved) => {

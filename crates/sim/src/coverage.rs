@@ -30,6 +30,7 @@ paths! {
     LegAmended,
     Attested,
     HoldExtended,
+    StatementAddedUp,
     SoldOnOffer,
     Replaced,
     /// A replacement was held, while its original stood.

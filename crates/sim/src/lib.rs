@@ -41,6 +41,7 @@ mod rumours;
 mod sabotage;
 mod scheming;
 mod script;
+mod statements;
 mod stuffing;
 mod succession;
 mod suppliers;

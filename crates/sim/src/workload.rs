@@ -83,6 +83,9 @@ impl World {
         if self.dice.percent(8) {
             self.order_an_extension(partition);
         }
+        if self.dice.percent(4) {
+            self.order_a_statement(ledger, partition);
+        }
         match self.dice.below(100) {
             56..62 => return self.order_a_pull(ledger, partition),
             0..56 => self.order_for_an_account(partition),

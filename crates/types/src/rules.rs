@@ -110,6 +110,11 @@ impl Rules {
         self >= Rules::V4
     }
 
+    /// Whether the book keeps a running total of changes for each account and ledger, which `statement` certifies. Before, such a batch was invalid.
+    pub fn keeps_totals(self) -> bool {
+        self >= Rules::V4
+    }
+
     /// Whether bookings can have offers, and pools the rules `offer_keys` and `stop_sell`. Before, such a batch was invalid.
     pub fn takes_offers(self) -> bool {
         self >= Rules::V4

@@ -31,6 +31,11 @@ fn resume() {
     PAUSED.take();
 }
 
+#[pyfunction]
+fn reconcile(py: Python, statement: &str, changes: &str, earlier: Option<&str>) -> PyResult<()> {
+    py.detach(|| chimera_binding::reconcile(statement, changes, earlier)).map_err(raise)
+}
+
 /// Each call lets go of the interpreter, since it may wait for a thread that is forking.
 #[pyclass(frozen)]
 struct Knowledge(chimera_binding::Knowledge);
@@ -170,5 +175,5 @@ impl Session {
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Inbox, Knowledge, NativeError, Session, Signer, pause, resume};
+    use super::{Inbox, Knowledge, NativeError, Session, Signer, pause, reconcile, resume};
 }

@@ -4,6 +4,7 @@ from .client import AsyncClient, Client
 from .errors import ChimeraError, UnknownSetError, UnreachableError, VerifyError
 from .offers import OfferSigner, Quote
 from .shapes import Operation, Outcome
+from .statements import reconcile
 from .verifier import ReadTokens, Verifier
 
 __all__ = [
@@ -19,4 +20,5 @@ __all__ = [
     "UnreachableError",
     "Verifier",
     "VerifyError",
+    "reconcile",
 ]

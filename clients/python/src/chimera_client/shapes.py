@@ -299,6 +299,7 @@ OpKind: TypeAlias = Literal[
     "amend",
     "attest",
     "extend",
+    "statement",
     "pull",
     "operator_pull",
 ]
@@ -451,6 +452,23 @@ class SetRules(TypedDict):
     """How long to wait for the answer, before it is `pending` or `behind`."""
 
 
+class Statement(TypedDict):
+    """
+    Certifies a count and a hash of the changes between a ledger and an account, at all heights below its own.
+    """
+
+    account: NotRequired[str]
+    """Only the ledger's operator names it. An account gets its own statement."""
+
+    assurance: NotRequired[Assurance]
+    key: str
+    ledger: str
+    op: Literal["statement"]
+    partition: str
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
+
+
 Status: TypeAlias = Literal["committed", "refused", "pending", "error", "ok"]
 
 
@@ -494,6 +512,17 @@ Tally: TypeAlias = list[int] | int
 
 
 Token: TypeAlias = str
+
+
+class Turnover(TypedDict):
+    """
+    What a statement certifies: the changes between a ledger and an account, at all heights below its own.
+    """
+
+    account: str
+    count: int
+    hash: str
+    ledger: str
 
 
 UnitList: TypeAlias = list[int] | str
@@ -1008,6 +1037,7 @@ class Outcome(TypedDict):
 
     reason: NotRequired[Reason]
     rules: NotRequired[PoolRules]
+    statement: NotRequired[Turnover]
     status: Status
     terms: NotRequired[str]
     """Those of the booking that this answers."""
@@ -1187,6 +1217,7 @@ Operation: TypeAlias = (
     | LeavePartner
     | Attest
     | Extend
+    | Statement
     | ReadPool
     | ReadBooking
     | ListBookings

@@ -9,6 +9,11 @@ fn throw(Failure { kind, message }: Failure) -> Error {
     Error::from_reason(format!("{kind} {message}"))
 }
 
+#[napi(catch_unwind)]
+pub fn reconcile(statement: String, changes: String, earlier: Option<String>) -> Result<()> {
+    chimera_binding::reconcile(&statement, &changes, earlier.as_deref()).map_err(throw)
+}
+
 #[napi]
 pub struct Knowledge {
     inner: chimera_binding::Knowledge,

@@ -73,7 +73,7 @@ impl<'a> Expected<'a> {
         let is_shown = |write: &&Write| account.is_none() || write.account == account;
         for write in writes.iter().filter(|write| write.chain == Chain::joint(partition)).filter(is_shown) {
             let (op, named) = (write.op, write.op.booking.as_deref().or(write.op.replaces.as_deref()));
-            if write.is_unresolved || write.may_be_last {
+            if (write.is_unresolved && !matches!(op.op, Kind::Extend | Kind::Attest)) || write.may_be_last {
                 expected.doubtful.extend(named.into_iter().chain([&*op.key]));
             }
             expected.originals.extend(op.original().map(|original| (&*op.key, original)));
@@ -243,10 +243,7 @@ impl<'a> Expected<'a> {
         due.sort_unstable();
         due.dedup_by(|later, furthest| later.1 <= furthest.1);
         for (read, page, end) in &sequence.pages {
-            let before_last = page.changes.last().map_or(0, |change| change.height.saturating_sub(1));
-            // A solo ledger's last move may lie above bookings that still await their verdict.
-            let ends_at_a_move = page.moves.last().is_some_and(|last| last.height == read.height);
-            let passed = if page.more || ends_at_a_move { before_last } else { read.height };
+            let passed = page.passed(read.height);
             let Some((height, position, (key, state))) = due[..due.partition_point(|due| due.0 <= passed)].last()
             else {
                 continue;

@@ -2,6 +2,7 @@
 
 mod changes;
 mod moves;
+mod statements;
 
 use std::collections::BTreeMap;
 
@@ -45,6 +46,7 @@ pub fn check<'a>(
         changes.check_audience(ledger, account, &mut report);
         expected.explain(&changes, ledger, origins, &mut report);
         expected.find(&changes, ledger, &mut report);
+        statements::check(&changes, Chain { partition, ledger }, account, writes, &mut report);
         if ledger.is_some() {
             let moves = Sequence::join(&pages, |page| &page.moves, &mut report);
             moves::check(&moves, Chain { partition, ledger }, writes, origins, &mut report);
@@ -57,6 +59,16 @@ pub fn check<'a>(
         expiries.extend(shown);
     }
     expiries
+}
+
+impl FeedPage {
+    /// The height up to which no change comes after a page that was read at `height`.
+    fn passed(&self, height: u64) -> u64 {
+        let before_last = self.changes.last().map_or(0, |change| change.height.saturating_sub(1));
+        // A solo ledger's last move may lie above bookings that still await their verdict.
+        let ends_at_a_move = self.moves.last().is_some_and(|last| last.height == height);
+        if self.more || ends_at_a_move { before_last } else { height }
+    }
 }
 
 impl<'a, T: PartialEq> Sequence<'a, T> {

@@ -22,6 +22,7 @@ pub mod partners;
 pub mod pools;
 pub mod rebalance;
 mod release;
+pub mod statement;
 pub mod status;
 pub mod stock;
 pub mod target;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Error, Result, anyhow};
-use chimera_ops::{Assurance, ErrorCode, Hold, LegNote, Outcome, Reason, Status, Units};
+use chimera_ops::{Assurance, ErrorCode, Hold, LegNote, Outcome, Reason, Status, Turnover, Units};
 use serde::Serialize;
 
 pub use super::ending::{EXIT_PENDING, EXIT_REFUSED};
@@ -78,6 +78,14 @@ pub fn describe(outcome: &Outcome) -> String {
     );
     let terms = outcome.booking.as_ref().map_or(outcome.terms, |booking| booking.terms);
     lines.extend(terms.map(|terms| format!("  terms {terms}")));
+    lines.extend(outcome.statement.as_deref().map(|Turnover { ledger, account, count, hash }| {
+        let changes = counted(*count as usize, "change");
+        format!(
+            "  {changes} between {} and {} below that height, with the hash {hash}",
+            printable(ledger),
+            printable(account)
+        )
+    }));
     let namesakes = outcome.bookings.iter().flatten().skip(1).filter(|_| outcome.booking.is_some());
     lines.extend(
         namesakes.map(|one| {

@@ -161,6 +161,7 @@ impl Forge {
             units,
         };
         let leaf = Leaf {
+            stated: None,
             author: record.author.clone(),
             key: command.key,
             operation: command.body.digest(&mut Vec::new()),

@@ -25,6 +25,7 @@
  *   error?: {code: string, field?: string}, reason?: string, leg?: number, effect?: string, height?: number,
  *   index?: number, assurance?: string, holds?: Hold[], certificate?: Certificate, pools?: Pool[], time_ms?: number,
  *   booking?: BookingState, changes?: Change[], next?: string, more?: boolean, passed_over?: string[],
+ *   statement?: {ledger: string, account: string, count: number, hash: string},
  *   bookings?: (BookingState & {partition: string})[], options?: {reason?: string, free: number}[]}} Outcome
  */
 

@@ -30,8 +30,8 @@ export async function certificateView(api, { partition = "", height, index, assu
     (handovers) => download("sets.json", handovers),
     () => muted("For sets.json, run chimera validators history."),
   );
-  const account = shellWord(author.account ?? "");
-  const command = `chimera verify --genesis genesis.json --sets sets.json --account=${account} outcome.json`;
+  const account = author.account === undefined ? "" : `--account=${shellWord(author.account)} `;
+  const command = `chimera verify --genesis genesis.json --sets sets.json ${account}outcome.json`;
   const json = element("pre", "", JSON.stringify(JSON.parse(text), null, 2));
   return [
     element("p", "spread", element("b", "", "Certificate"), download("outcome.json", text), sets),

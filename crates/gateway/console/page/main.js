@@ -7,6 +7,7 @@ import { Bookings } from "./bookings.js";
 import { badge, find, show } from "./dom.js";
 import { Inventory } from "./inventory.js";
 import { showNetwork } from "./network.js";
+import { Statement } from "./statement.js";
 import { Tools } from "./tools.js";
 import { showNoTraffic, showTraffic } from "./traffic.js";
 import { NO_ANSWER } from "./words.js";
@@ -50,10 +51,11 @@ function arrange(api, me, status) {
   const bookings = me.books || me.operates.length > 0 ? new Bookings(api, me) : undefined;
   const booking = isGateway && me.books ? new Booking(api, status, () => void bookings?.refresh()) : undefined;
   const tools = isGateway && me.operates.length > 0 ? new Tools(api, me) : undefined;
+  const statement = isGateway && bookings ? new Statement(api, me) : undefined;
   const inventory = new Inventory(api, me.operates[0], (ledger, pool) => (booking ?? tools)?.pick(ledger, pool));
-  for (const [name, panel] of Object.entries({ bookings, booking, tools }))
+  for (const [name, panel] of Object.entries({ bookings, booking, tools, statement }))
     find(`#${name}-card`, HTMLElement).hidden = !panel;
-  return [inventory, bookings, booking, tools].filter((panel) => panel !== undefined);
+  return [inventory, bookings, booking, tools, statement].filter((panel) => panel !== undefined);
 }
 
 /** @param {Status} status */

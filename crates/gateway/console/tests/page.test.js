@@ -627,6 +627,18 @@ pageTest("a booking shows the leg that was revoked, and its replacement the one 
   await shows(page.locator("#found"), /sleeper3hotelzone\/lodge0If a supplier revokes/);
 });
 
+pageTest("it shows an extension, and draws a statement that counts it", async (page) => {
+  const run = (/** @type {string} */ line) => chimera(...line.split(" "), "--dir", net.dir);
+  const before = JSON.parse((await run("statement --ledger rail --partition hotel+rail --json")).stdout).statement;
+  await run("book --key slow --hold-ms 600000 rail:zone/sleeper hotel:zone/lodge");
+  await run("extend slow --hold-ms 900000");
+  await shows(page.locator("#bookings tr"), /^slowheld.*extended until/);
+  await page.getByLabel("Supplier").selectOption("rail");
+  await page.getByLabel("Traded in").selectOption("hotel+rail");
+  await page.getByRole("button", { name: "Draw up" }).click();
+  await shows(page.locator("#statement-outcome"), new RegExp(`rail and marketplace.*: ${before.count + 2}\\.`));
+});
+
 pageTest("a gateway that is cut off says so, and blames no ledger", async (page) => {
   await chimera("localnet", "cut", "--dir", net.dir, net.gateways[0]?.name ?? "");
   await shows(page.getByRole("status"), "gateway cut off");

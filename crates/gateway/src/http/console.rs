@@ -21,7 +21,7 @@ const HEADERS: [(HeaderName, &str); 4] = [
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Each file's path, media type and text.
-const FILES: [(&str, &str, &str); 14] = [
+const FILES: [(&str, &str, &str); 15] = [
     ("/console/", "text/html; charset=utf-8", include_str!("../../console/page/index.html")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("../../console/page/style.css")),
     ("/console/icon.svg", "image/svg+xml", include_str!("../../console/page/icon.svg")),
@@ -33,6 +33,7 @@ const FILES: [(&str, &str, &str); 14] = [
     ("/console/inventory.js", SCRIPT, include_str!("../../console/page/inventory.js")),
     ("/console/main.js", SCRIPT, include_str!("../../console/page/main.js")),
     ("/console/network.js", SCRIPT, include_str!("../../console/page/network.js")),
+    ("/console/statement.js", SCRIPT, include_str!("../../console/page/statement.js")),
     ("/console/tools.js", SCRIPT, include_str!("../../console/page/tools.js")),
     ("/console/traffic.js", SCRIPT, include_str!("../../console/page/traffic.js")),
     ("/console/words.js", SCRIPT, include_str!("../../console/page/words.js")),

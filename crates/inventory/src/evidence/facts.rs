@@ -229,7 +229,7 @@ impl Facts {
         if leaf.is_put_off() || leaf.verdict.reason == Some(Reason::KeyReused) {
             return;
         }
-        let Leaf { author, key, operation, height, index, verdict, holds, notes } = leaf;
+        let Leaf { author, key, operation, height, index, verdict, holds, notes, .. } = leaf;
         let (operation, remarks) = (abridged(&operation), notes.map(|notes| notes.remarks).unwrap_or_default());
         let time_ms = notes.map(|notes| notes.time_ms.0).filter(|&time_ms| time_ms > 0).unwrap_or(block_ms);
         let account = match (author, self.operations.get(&operation)) {

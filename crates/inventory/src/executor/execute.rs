@@ -127,6 +127,7 @@ impl Inventory {
                     self.market(draft).restore(run.leaves.next_index().0);
                 }
             }
+            run.place.trades.then(|| self.market(draft).add_up());
             if run.place.parts.len() < self.sides.len() && rules.sends_shared_units_home() && !run.concerns.is_recovery
             {
                 self.end_solo_block(&mut run);

@@ -109,6 +109,6 @@ impl Market<'_> {
     /// The caller moves the units.
     pub fn record_amendment(&mut self, booking: &Live, change: &Amended<Var>) {
         self.sides[self.slot(change.ledger)].state.note_kept(&change.holds);
-        self.book.record(booking.name.clone(), self.height, Event::Amended(booking, change));
+        self.record(&booking.name, Event::Amended(booking, change));
     }
 }

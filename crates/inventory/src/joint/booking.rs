@@ -123,6 +123,7 @@ impl Market<'_> {
                 (self.amend_leg(ledger, (amend, numbers), answer)?, None)
             }
             Body::Extend(extend) => (self.extend(permissions, extend, &mut answer.verdict), None),
+            Body::Statement(statement) => (self.draw_statement(permissions, statement, answer), None),
             Body::Attest(_) => (self.attest(permissions, body, answer), None),
             other => (self.amend(permissions, other, &mut answer.verdict), None),
         };
@@ -140,7 +141,7 @@ impl Market<'_> {
         }
         answer.is_told_refusal =
             role == Role::Booking && answer.verdict.reason.is_some() && rules.tells_ledgers_of_refusals();
-        let size = self.book.record(name, self.height, Event::Answered(probe, role, answer));
+        let size = self.record(&name, Event::Answered(probe, role, answer));
         if rules.meters_work() {
             self.book.summary.usage_mut(permissions.account).add(size, suspended);
         }

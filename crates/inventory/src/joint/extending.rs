@@ -65,7 +65,7 @@ impl Market<'_> {
         let gains = (1..until_ms).contains(&hold.hold_until.0);
         if gains {
             self.count_amendment(hold.holds());
-            self.book.record(hold.name.clone(), self.height, Event::Extended(hold, until_ms));
+            self.record(&hold.name, Event::Extended(hold, until_ms));
             hold.hold_until = Var(until_ms);
         }
         gains

@@ -88,7 +88,7 @@ impl Market<'_> {
 
     pub fn set_state(&mut self, booking: &Live, state: BookingState, why: Option<&Revocation>) {
         self.count_amendment(booking.holds());
-        self.book.record(booking.name.clone(), self.height, Event::Entered(booking, state, why));
+        self.record(&booking.name, Event::Entered(booking, state, why));
     }
 
     /// Its units come free, or every follower is told of their deadlines.
@@ -102,7 +102,7 @@ impl Market<'_> {
     /// Records that the booking just made under `name` is a held replacement of `original`.
     pub fn link(&mut self, original: Live, name: Name) {
         let link = Link { original: Var(original.ordinal), replacement: Var(self.book.records.len() - 1) };
-        [original.name, name].into_iter().for_each(|name| _ = self.book.record(name, self.height, Event::Linked(link)));
+        [original.name, name].into_iter().for_each(|name| _ = self.record(&name, Event::Linked(link)));
     }
 
     pub fn amend(&mut self, permissions: &Permissions, body: &Body, verdict: &mut Verdict) -> Role {
@@ -209,7 +209,7 @@ impl Market<'_> {
         self.count_amendment(&going);
         self.free(&going);
         self.count(booking.name.account, &self.counted(booking.ordinal, &going), u64::saturating_sub);
-        self.book.record(booking.name.clone(), self.height, Event::Released(booking, legs, why));
+        self.record(&booking.name, Event::Released(booking, legs, why));
     }
 
     fn cancel(&mut self, name: Name, booking: Result<Live, NotLive>) -> Result<Effect, Reason> {
@@ -226,7 +226,7 @@ impl Market<'_> {
             Err((_, Some(_))) => Err(Reason::UnknownBooking),
             Err((_, None)) => {
                 if !self.book.records.find(&name, Ordinal::MAX).preempted {
-                    self.book.record(name, self.height, Event::Preempted);
+                    self.record(&name, Event::Preempted);
                 }
                 // The booking may stand in another partition. If it is on its way to this one, the note still bars it.
                 if self.book.summary.rules.gives_up_bookings() { Err(Reason::Preempted) } else { Ok(Effect::Preempted) }

@@ -22,6 +22,7 @@ pub mod rivalry;
 pub mod search;
 pub mod signed_terms;
 pub mod snug;
+pub mod statements;
 pub mod stays;
 pub mod sweep;
 pub mod taking;

@@ -196,7 +196,7 @@ impl Market<'_> {
         if found.first.is_some() || (found.preempted && title.kind == Kind::Preemption) {
             return None;
         } else if title.kind == Kind::Preemption {
-            self.book.record(name, self.height, Event::Preempted);
+            self.record(&name, Event::Preempted);
             return Some(());
         }
         let all: Vec<&Made<String>> = stories.iter().map(|story| story.made.as_ref()).collect::<Option<_>>()?;
@@ -225,7 +225,7 @@ impl Market<'_> {
             self.sides.iter_mut().for_each(|side| side.state.note_kept(&answer.holds));
         }
         let probe = self.book.records.probe(account, &name.key);
-        let size = self.book.record(name.clone(), self.height, Event::Answered(probe, role, &answer));
+        let size = self.record(&name, Event::Answered(probe, role, &answer));
         let held = (0..self.sides.len()).map(|slot| self.units_held(account, slot)).sum();
         let usage = self.book.summary.usage_mut(account);
         usage.add(size, false);
@@ -300,7 +300,7 @@ impl Market<'_> {
             booking.hold_until = Var(0);
         }
         let last = self.release_in_turn(&mut booking, fate, |market, booking, legs, why| {
-            market.book.record(booking.name.clone(), market.height, Event::Released(booking, legs, why));
+            market.record(&booking.name, Event::Released(booking, legs, why));
         });
         if let Some(end) = fate.end.as_ref().or(last.as_ref()) {
             self.set_state(&booking, end.state, end.revocation.as_ref());
@@ -371,7 +371,7 @@ impl Market<'_> {
         if end.state == BookingState::Replaced {
             let key = end.replaced_by.as_deref().and_then(Key::new).unwrap_or_else(|| booking.name.key.clone());
             let link = Link { original: Var(booking.ordinal), replacement: Var(booking.ordinal) };
-            self.book.record(Name { account: booking.name.account, key }, self.height, Event::Linked(link));
+            self.record(&Name { account: booking.name.account, key }, Event::Linked(link));
         }
     }
 

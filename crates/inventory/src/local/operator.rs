@@ -173,7 +173,9 @@ impl Local<'_> {
             | Body::Confirm(_)
             | Body::Extend(_)
             | Body::Pull(_) => Err(Reason::UnknownAccount),
-            Body::Amend(_) | Body::Attest(_) | Body::OperatorPull(_) => Err(Reason::UnknownAccount),
+            Body::Amend(_) | Body::Attest(_) | Body::Statement(_) | Body::OperatorPull(_) => {
+                Err(Reason::UnknownAccount)
+            }
         }
     }
 

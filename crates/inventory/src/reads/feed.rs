@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
-use chimera_ops::{Amendment, BookingState, Bookmark, Change, FeedCursor, LegNote, Movement};
+use chimera_ops::{Amendment, BookingState, Bookmark, Change, FeedCursor, Held, Movement};
 use chimera_types::LedgerId;
 
 use crate::inventory::Inventory;
 use crate::policy::rewinds::Cut;
 use crate::reads::{PAGE_SCAN_MAX, View};
 use crate::records::Records;
-use crate::records::format::{Answer, Head, Ordinal, Pruned, Role, first_state};
-use crate::records::live::only_in;
+use crate::records::changed::Changed;
+use crate::records::format::{Head, Ordinal, Pruned, Role};
 use crate::state::side::Side;
 
 /// A page ends once its records have taken this much extra work, which is a few milliseconds.
@@ -185,92 +185,34 @@ impl Inventory {
         })
     }
 
-    fn amendment(&self, ordinal: Ordinal, head: &Head, account: &str, audience: Audience) -> Option<Change> {
-        let records = &self.book.state.records;
-        let change = records.amended(ordinal).filter(|change| audience.sees(change.ledger))?;
-        let found = records.find(&head.name, ordinal);
-        let (.., mut answer, state) =
-            found.booking(records).filter(|found| head.role == Role::Amended(Var(found.0)))?;
-        let before = Vec::from_iter(answer.holds.iter().filter(|held| held.leg == change.leg).cloned());
-        change.apply_to(&mut answer);
-        let (ledger, leg) = (self.network.ledger(change.ledger).name.clone(), change.leg);
-        Some(Change {
-            height: head.height.0,
-            account: account.into(),
-            booking: head.name.key.to_string(),
-            state,
-            holds: answer.holds.iter().filter(|held| audience.sees(held.ledger)).map(|held| self.hold(held)).collect(),
-            time_ms: Some(change.moment.0.0),
-            extended_to_ms: None,
-            released: only_in([&before[..]], [&change.holds[..]]).iter().map(|held| self.hold(held)).collect(),
-            legs: audience.notes_of(&answer),
-            partition: None,
-            amended: Some(Amendment { ledger, leg, waive: change.waives, mark: change.mark }),
-            revoked_by: None,
-            reason: Some(change.reason),
-            replaced_by: None,
-            terms: answer.trailer.remarks.terms,
-        })
-    }
-
     fn change(&self, ordinal: Ordinal, head: &Head, account: &str, audience: Audience) -> Option<Change> {
-        let records = &self.book.state.records;
-        let (answer, state, releasing) = match head.role {
-            Role::Booking => {
-                let answer = records.answer(ordinal)?;
-                let state = first_state(&answer);
-                (answer, state, 0)
-            }
-            Role::Amended(_) => return self.amendment(ordinal, head, account, audience),
-            // The booking as it was just before this record, with the legs that it still had.
-            Role::Status(_, booking) | Role::Legs(booking, _) | Role::Extended(booking, _) => {
-                let found = records.find(&head.name, ordinal);
-                let (_, _, answer, before) = found.booking(records).filter(|found| found.0 == booking.0)?;
-                match head.role {
-                    Role::Status(state, _) => (answer, state, 0),
-                    Role::Legs(_, legs) => (answer, before, legs),
-                    _ => (answer, before, 0),
-                }
-            }
-            _ => return None,
-        };
-        let shown = |is_released: bool| -> Vec<_> {
-            let own = answer.holds.iter().filter(|held| audience.sees(held.ledger));
-            own.filter(|held| (releasing >> held.leg & 1 == 1) == is_released).map(|held| self.hold(held)).collect()
-        };
-        let (holds, released) = (shown(false), shown(true));
-        // A ledger hears nothing of others' legs, nor of a booking once its own are gone.
-        if if releasing == 0 { holds.is_empty() } else { released.is_empty() } {
-            return None;
-        }
-        let (time_ms, revocation) =
-            if head.role == Role::Booking { (answer.time_ms.0, None) } else { records.note(ordinal) };
-        let (revoked_by, reason) =
-            revocation.map(|by| (self.network.ledger(by.ledger).name.clone(), by.reason)).unzip();
-        Some(Change {
+        let (records, sees) = (&self.book.state.records, |ledger| audience.sees(ledger));
+        let name = |ledger| self.network.ledger(ledger).name.clone();
+        let shown =
+            |holds: &[Held<Var>]| holds.iter().filter(|held| sees(held.ledger)).map(|held| self.hold(held)).collect();
+        let show = |changed: Changed| Change {
             partition: None,
             height: head.height.0,
             account: account.into(),
             booking: head.name.key.to_string(),
-            state,
-            holds,
-            time_ms: Some(time_ms).filter(|&time_ms| time_ms > 0),
-            extended_to_ms: matches!(head.role, Role::Extended(..)).then_some(head.hold_until.0),
-            released,
-            legs: audience.notes_of(&answer),
-            amended: None,
-            revoked_by,
-            reason,
-            replaced_by: (state == BookingState::Replaced).then(|| replacer(records, ordinal, head)).flatten(),
-            terms: answer.trailer.remarks.terms,
-        })
-    }
-}
-
-impl Audience<'_> {
-    fn notes_of(&self, answer: &Answer) -> Vec<LegNote> {
-        let is_own = |note: &LegNote| answer.holds.iter().any(|held| held.leg == note.leg && self.sees(held.ledger));
-        answer.notes().filter(is_own).collect()
+            state: changed.state,
+            holds: shown(&changed.booking.holds),
+            time_ms: Some(changed.time_ms).filter(|&time_ms| time_ms > 0),
+            extended_to_ms: changed.extended_to_ms,
+            released: shown(changed.released.unwrap_or_default()),
+            legs: changed.notes(sees).collect(),
+            amended: changed.amended.map(|own| Amendment {
+                ledger: name(own.ledger),
+                leg: own.leg,
+                waive: own.waives,
+                mark: own.mark.clone(),
+            }),
+            revoked_by: changed.revocation.map(|by| name(by.ledger)),
+            reason: changed.reason().map(String::from),
+            replaced_by: (changed.state == BookingState::Replaced).then(|| replacer(records, ordinal, head)).flatten(),
+            terms: changed.booking.trailer.remarks.terms,
+        };
+        records.with_change(ordinal, head, |changed| changed.concerns(sees).then(|| show(changed)))?
     }
 }
 

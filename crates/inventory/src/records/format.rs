@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::{List, Var, Word, append, push_pair};
 use chimera_ops::wire::Key;
-use chimera_ops::{BookingState, Effect, Held, LegNote, Remarks, Verdict};
+use chimera_ops::{BookingState, Effect, Held, LegNote, Remarks, Stated, Verdict};
 use chimera_types::{Hash, LedgerId, PartitionId};
 
 /// Taking such a record for a pruned one would tell a client that its booking never was.
@@ -121,9 +121,12 @@ pub struct Trailer {
     /// It follows the others, after [`LEGS_TAG`], unless it has its default value.
     #[borsh(skip)]
     pub legs: LegNotes,
-    /// In order of leg. They come last, after [`LABELS_TAG`], if there are any.
+    /// In order of leg. They come next, after [`LABELS_TAG`], if there are any.
     #[borsh(skip)]
     pub labels: Vec<Label>,
+    /// That of a statement, after [`STATED_TAG`].
+    #[borsh(skip)]
+    pub stated: Option<Box<Stated>>,
 }
 
 /// What a leg's ledger has put on it. No other ledger is shown that.
@@ -138,6 +141,11 @@ pub struct Label {
 }
 
 impl Label {
+    pub fn note(&self) -> LegNote {
+        let mark = Some(self.mark.clone()).filter(|mark| !mark.is_empty());
+        LegNote { leg: self.leg, mark, terms: self.offer.map(|(terms, _)| terms) }
+    }
+
     /// Changes a leg's label among `all`, which have none that is blank.
     pub fn edit(all: &mut Vec<Label>, (ledger, leg): (LedgerId, u8), change: impl FnOnce(&mut Label)) {
         let (at, blank) = (all.partition_point(|label| label.leg < leg), Label { leg, ledger, ..Label::default() });
@@ -162,6 +170,7 @@ pub struct LegNotes {
 /// It stands where a refusal has the byte of [`Answer::is_told_refusal`].
 const LEGS_TAG: u8 = 2;
 const LABELS_TAG: u8 = 3;
+const STATED_TAG: u8 = 4;
 
 /// Follows the time in the record of a revoked booking's state, or of its revoked legs.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -173,12 +182,7 @@ pub struct Revocation {
 impl Answer {
     /// The labels of the legs that it holds.
     pub fn notes(&self) -> impl Iterator<Item = LegNote> {
-        let own = self.trailer.labels.iter().filter(|label| self.holds.iter().any(|held| held.leg == label.leg));
-        own.map(|label| LegNote {
-            leg: label.leg,
-            mark: Some(label.mark.clone()).filter(|mark| !mark.is_empty()),
-            terms: label.offer.map(|(terms, _)| terms),
-        })
+        self.trailer.labels.iter().filter(|label| self.holds.iter().any(|held| held.leg == label.leg)).map(Label::note)
     }
 
     /// Gives it the time of its block, and says what was pruned if it may rest on a record that is gone.
@@ -215,6 +219,7 @@ impl Answer {
                 if !self.trailer.labels.is_empty() {
                     append(bytes, &(LABELS_TAG, &self.trailer.labels));
                 }
+                self.trailer.stated.iter().for_each(|stated| append(bytes, &(STATED_TAG, stated)));
             }
             bytes.extend(self.is_told_refusal.then_some(1));
         }
@@ -247,6 +252,9 @@ pub fn after_time(mut bytes: &[u8]) -> borsh::io::Result<(Trailer, bool)> {
     }
     if bytes.first() == Some(&LABELS_TAG) {
         (_, trailer.labels) = <(u8, _)>::deserialize(&mut bytes)?;
+    }
+    if bytes.first() == Some(&STATED_TAG) {
+        trailer.stated = Some(<(u8, _)>::deserialize(&mut bytes)?.1);
     }
     Ok((trailer, !bytes.is_empty() && borsh::from_slice(bytes)?))
 }

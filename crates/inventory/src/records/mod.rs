@@ -5,6 +5,7 @@
 
 pub mod amended;
 pub mod by_pool;
+pub mod changed;
 pub mod format;
 mod found;
 pub mod kept;

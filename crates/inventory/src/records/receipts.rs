@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_ops::codec::Var;
+use chimera_ops::codec::{Var, append};
 use chimera_ops::wire::{Key, PoolDigest};
 use chimera_ops::{Author, Leaf, Notes, OpKind, Reason, Receipt, Scope, Verdict};
 use chimera_types::merkle::{self, Tree};
@@ -301,7 +301,10 @@ impl Leaves {
         let holds = answer.holds.iter().map(|held| (held, digest(held.ledger, held.pool.0 as u32)));
         let (command, notes) = ((author, key, operation), self.has_notes.then_some(&notes));
         let place = (height, answer.index);
-        self.leaves.push(|bytes| Leaf::write_parts(bytes, command, place, &answer.verdict, holds, notes));
+        self.leaves.push(|bytes| {
+            Leaf::write_parts(bytes, command, place, &answer.verdict, holds, notes);
+            answer.trailer.stated.iter().for_each(|stated| append(bytes, stated));
+        });
         if self.leaves.len().is_multiple_of(HASHED_TOGETHER) {
             self.hash();
         }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_ops::Units;
 use chimera_ops::codec::Var;
+use chimera_ops::{Lines, Total, Units};
 use chimera_types::{Height, LEDGERS_PER_PARTITION_MAX, LedgerId, Rules};
 
 use crate::config::Config;
@@ -25,7 +25,7 @@ use crate::state::deadlines::Deadlines;
 use crate::state::holds::Holds;
 use crate::state::mirrored::MirroredBook;
 use crate::state::track::Rewind;
-use crate::storage::{BlobReader, Digester};
+use crate::storage::{BlobReader, Digester, Tree};
 
 /// What the book has had since [`Rules::V2`]. It has its default value until then.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -75,6 +75,9 @@ pub struct BookSummary {
     /// How many records the last snapshot had. Their chunks have an [index by pool](crate::records::by_pool).
     #[borsh(skip)]
     pub indexed: Ordinal,
+    /// What [statements](crate::joint::statements) certify, by account and ledger.
+    #[borsh(skip)]
+    pub totals: Tree<(Var, LedgerId), Total>,
     #[borsh(skip)]
     pub mirrored: MirroredBook,
     /// A snapshot has them in its public state.
@@ -142,12 +145,14 @@ pub struct Book {
     pub summary: BookSummary,
     pub records: Records,
     pub holds: Holds,
+    /// What the block in hand adds to the totals, by account and then by the ledger's position in the partition.
+    pub lines: BTreeMap<Var, [Lines; LEDGERS_PER_PARTITION_MAX]>,
 }
 
 impl Book {
     pub fn new(config: &Config) -> Book {
-        let (summary, holds) = Default::default();
-        Book { summary, records: Records::new(config), holds }
+        let (summary, holds, lines) = Default::default();
+        Book { summary, records: Records::new(config), holds, lines }
     }
 
     pub fn account_number(&mut self, name: &str, ledgers: usize) -> Var {
@@ -206,6 +211,7 @@ impl Rewind for Book {
     }
 
     fn rewind(&mut self, to: &BookMark) -> RecordsStash {
+        self.lines.clear();
         let stash = self.records.rewind(to.records);
         let undone = heads(&stash.appended, to.records.end).rev();
         undone.for_each(|(at, head)| self.holds.follow(at, &head, false));

@@ -1,6 +1,7 @@
 //! Everything that happens to a booking or to an account's key enters the book here, as one more record.
 //!
-//! Whatever must follow from all changes of bookings, as the open holds do, belongs in [`Book::record`].
+//! Whatever must follow from all changes of bookings, as the open holds do, belongs in [`Book::record`]. Only
+//! [`Market::record`](crate::joint::Market::record) calls that, and adds what needs the pools.
 
 use chimera_ops::BookingState;
 use chimera_ops::codec::Var;

@@ -18,6 +18,7 @@ pub const BOOK: Layout<BookSummary> = sections! {
     "pruned_at_ms" => v3.pruned_at_ms,
     "replays" => v3.replays,
     "restored" => restored,
+    "totals" => totals,
 };
 
 /// What only validators have of a side.

@@ -52,6 +52,7 @@ mod rewinding;
 mod room;
 mod stalls;
 mod star;
+mod statements;
 mod suppliers;
 mod tombstones;
 mod uneven_losses;

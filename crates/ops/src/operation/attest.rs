@@ -27,6 +27,12 @@ forms! {
     }
 }
 
+impl Attest {
+    pub(super) fn operator(&self) -> Option<&str> {
+        self.ledger.as_deref()
+    }
+}
+
 impl Json for Attest {
     fn check(&self) -> Checked {
         match (&self.ledger, &self.account) {

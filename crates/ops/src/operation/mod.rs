@@ -26,6 +26,7 @@ mod rotate_operator;
 mod search;
 mod set_rules;
 mod set_validators;
+mod statement;
 mod stock;
 mod suspend_account;
 mod table;
@@ -40,7 +41,7 @@ pub use self::{
     admit_account::*, allow_partners::*, amend::*, approve::*, attest::*, book::*, cancel::*, check::*, close::*,
     extend::*, feed::*, leave_partner::*, limit_account::*, list_bookings::*, move_units::*, read_account::*,
     read_booking::*, read_pool::*, retire::*, revoke::*, rotate_operator::*, search::*, set_rules::*,
-    set_validators::*, stock::*, suspend_account::*, upgrade::*, withdraw::*,
+    set_validators::*, statement::*, stock::*, suspend_account::*, upgrade::*, withdraw::*,
 };
 
 // A write's row has its number in leaves, its `op`, its JSON, who sends it, and its wire forms with their tags. Stored
@@ -73,6 +74,7 @@ table::operations! {
         30 "amend" Amend(AmendLeg) by OperatorJointly => [40 Amend(Box<AmendBody>)];
         32 "attest" Attest(Attest) by Either => [42 Attest(AttestBody)];
         33 "extend" Extend(ExtendHold) by Account => [43 Extend(ExtendBody)];
+        34 "statement" Statement(DrawStatement) by Either => [44 Statement(StatementBody)];
     }
     // What has a wire form, but no JSON.
     internal {
@@ -162,6 +164,7 @@ impl Body {
         match self {
             Body::Amend(amend) => Some(&amend.account),
             Body::Attest(attest) => attest.account.as_deref(),
+            Body::Statement(statement) => statement.account.as_deref(),
             _ => None,
         }
     }

@@ -88,7 +88,7 @@ macro_rules! operations {
 
     (@role Account $op:ident) => { Role::Account };
     (@role Operator $op:ident) => { Role::Operator(&$op.ledger) };
-    (@role Either $op:ident) => { $op.ledger.as_deref().map_or(Role::Account, Role::Operator) };
+    (@role Either $op:ident) => { $op.operator().map_or(Role::Account, Role::Operator) };
     (@role OperatorJointly $op:ident) => { Role::Operator(&$op.ledger) };
 
     (@json $($name:literal $variant:ident($json:ident $(as $alias:ty)?))*) => {
