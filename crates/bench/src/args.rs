@@ -114,6 +114,9 @@ pub struct Shape {
     /// The share of bookings that accept overlap assurance
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = between(0.0, 1.0))]
     pub overlap: f64,
+    /// Has every pool demand a signed offer, and signs one for every leg
+    #[arg(long, conflicts_with = "trace")]
+    pub offers: bool,
     /// In hot-city: the bookings a second that want the last rooms [default: 4,000, or half the rate if that is less]
     #[arg(long, value_name = "RATE", value_parser = between(0.0, 1e7))]
     pub hot_rate: Option<f64>,

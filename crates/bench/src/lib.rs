@@ -9,6 +9,7 @@ mod churn;
 mod cpu;
 mod lane;
 mod load;
+mod offers;
 pub mod report;
 pub mod routes;
 mod session;

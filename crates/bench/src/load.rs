@@ -1,10 +1,12 @@
 //! The course of a run: stock, offer the load while watching the processors, and audit.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use chimera_types::Secret;
 use clap::ValueEnum;
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -18,7 +20,7 @@ use crate::session::{STOP_CHECK_EVERY, Session};
 use crate::source::{Lane, Route};
 use crate::traffic::{METRICS_WAIT_MAX, Reading};
 use crate::workload::{PARTITIONS, Plan, Pools};
-use crate::{survey, trace};
+use crate::{offers, survey, trace};
 
 /// Time for the lanes to connect before anything is due.
 const LEAD_IN: Duration = Duration::from_millis(300);
@@ -42,7 +44,12 @@ impl<'a> Load<'a> {
             let (lanes, length) = trace::load(args.trace.as_deref().context("give a workload or a trace")?, routes)?;
             return Ok(Load { args, lanes, length, pools: None, coverage: BTreeMap::new() });
         };
-        let Plan { lanes, pools, coverage } = plan(workload, &args.shape, routes)?;
+        let Plan { mut lanes, mut pools, coverage } = plan(workload, &args.shape, routes)?;
+        if args.shape.offers {
+            let secret = Arc::new(Secret::from_seed(std::array::from_fn(|_| fastrand::u8(..))));
+            lanes = lanes.into_iter().map(|lane| offers::attach(lane, routes, &secret)).collect::<Result<_>>()?;
+            pools.offer_key = Some(secret.identity());
+        }
         let operators = Vec::from_iter(pools.ledgers().iter().map(|ledger| Route::Operator(pools.cast.name(ledger))));
         for route in lanes.iter().map(|lane| &lane.route).chain(&operators) {
             routes.config(0, route)?;

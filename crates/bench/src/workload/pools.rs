@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use chimera_ops::{Operation, PoolRules, ReadPool, Request, SetRules, Stock};
+use chimera_types::Identity;
 
 use super::stock::PoolGroup;
 use crate::cast::Cast;
@@ -12,6 +13,8 @@ const POOLS_PER_STOCKING: usize = 256;
 pub struct Pools {
     run: String,
     pub cast: Cast,
+    /// If given, every pool is sold only on its offers.
+    pub offer_key: Option<Identity>,
     pub(super) ample: Vec<PoolGroup>,
     pub(super) scarce: Vec<PoolGroup>,
     /// Bookings may pull these. Each is in one group of its base chain.
@@ -20,7 +23,7 @@ pub struct Pools {
 
 impl Pools {
     pub(super) fn new(run: String, cast: Cast) -> Pools {
-        Pools { run, cast, ample: Vec::new(), scarce: Vec::new(), shared: Vec::new() }
+        Pools { run, cast, offer_key: None, ample: Vec::new(), scarce: Vec::new(), shared: Vec::new() }
     }
 
     pub fn run(&self) -> &str {
@@ -44,13 +47,22 @@ impl Pools {
     pub fn stocking(&self, ledger: &str) -> Vec<Request> {
         let mut ops = Vec::new();
         let key = |number: usize| format!("stock-{}-{number}", self.run);
-        for group in self.shared.iter().filter(|group| group.partition == ledger) {
-            for pools in group.pools.chunks(POOLS_PER_STOCKING) {
+        let shared = self.shared.iter().filter(|group| group.partition == ledger).map(|group| (true, &group.pools));
+        let others =
+            self.ample.iter().chain(&self.scarce).filter(|group| self.offer_key.is_some() && group.ledger == ledger);
+        let others = Vec::from_iter(BTreeSet::from_iter(others.flat_map(|group| group.pools.iter().cloned())));
+        for (shared, pools) in shared.chain([(false, &others)]) {
+            for pools in pools.chunks(POOLS_PER_STOCKING) {
                 ops.push(Operation::SetRules(SetRules {
                     key: key(ops.len()),
                     ledger: ledger.into(),
                     pools: pools.to_vec(),
-                    rules: PoolRules { shared: true, ..PoolRules::default() }.into(),
+                    rules: PoolRules {
+                        shared,
+                        offer_keys: self.offer_key.map(|key| [key].into()),
+                        ..PoolRules::default()
+                    }
+                    .into(),
                     merge: false,
                     create: true,
                 }));
