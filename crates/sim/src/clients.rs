@@ -131,10 +131,13 @@ impl World {
     /// Whether the latest rules leave the order's author any key to sign with, and its partition has been told of it.
     pub fn can_be_signed(&self, order: &Order) -> bool {
         let ledgers = self.network.ledgers_of(order.partition).iter().copied();
-        let concerned = ledgers.filter(|&ledger| order.author.operator().is_none_or(|own| own == ledger));
+        let concerned = ledgers.clone().filter(|&ledger| order.author.operator().is_none_or(|own| own == ledger));
         let admitted = |identity| concerned.clone().all(|ledger| self.rules.admits(ledger, &order.author, &identity));
         let is_known = concerned.clone().all(|ledger| self.is_introduced(&order.author, ledger, order.partition));
-        is_known && KEYS.ring(&order.author).iter().any(|secret| admitted(secret.identity()))
+        // Joint business waits for every side, and no operator can open its partner's.
+        let has_sides =
+            order.owner().is_some() || ledgers.clone().all(|ledger| self.openings.has(ledger, order.partition));
+        is_known && has_sides && KEYS.ring(&order.author).iter().any(|secret| admitted(secret.identity()))
     }
 
     /// Hands each order that is due to a gateway. An unanswered one is due again a little later.
