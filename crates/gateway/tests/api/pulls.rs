@@ -71,6 +71,22 @@ fn the_last_room_goes_back_and_forth_and_is_sold_while_rail_is_dark() {
 }
 
 #[test]
+fn the_acknowledgment_of_a_pull_waits_for_a_block_and_comes_without_one() {
+    let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
+    // It knows of an arrival only by the acknowledgment.
+    cluster.start_gateway("narrow", |config| config.node.partitions = Some(vec!["hotel".into()]));
+    cluster.await_ready("narrow");
+    let start = std::time::Instant::now();
+    cluster.commit(ACCOUNT, &bundle("trip"));
+    assert_eq!(or_null(&cluster.post("narrow", ACCOUNT, &read_rooms("hotel")), "/free/0"), Value::Null);
+    let is_acknowledged = || cluster.get::<Value>("narrow", "/v1/status")["moves"] == json!([]);
+    let has_waited = || start.elapsed().as_secs() >= 3;
+    eventually("the status shows the pull", || !is_acknowledged() || has_waited());
+    assert!(!is_acknowledged() || start.elapsed().as_secs() >= 6);
+    eventually("it is acknowledged", is_acknowledged);
+}
+
+#[test]
 fn a_silent_source_leaves_a_booking_pending_at_every_gateway_until_it_answers() {
     let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
     let away = json!({"op": "move", "key": "m", "ledger": "hotel", "pools": ["room"], "count": 1, "from": "hotel", "to": SHARED});
