@@ -60,7 +60,7 @@ impl Openings {
     }
 
     /// Repeats this validator's votes, and asks the validators of each member that is still dark.
-    pub fn on_tick(&mut self, cx: &Context, outbox: &mut Outbox) {
+    pub fn on_tick(&mut self, cx: &Context, outbox: &mut Outbox, patience: Duration) {
         self.askers.retain(|&(asker, _), known| !answer(cx, outbox, asker, *known));
         if self.deadline(cx).is_none_or(|at| cx.now.monotonic < at) {
             return;
@@ -83,7 +83,7 @@ impl Openings {
                 outbox.send([asked.card.identity], Message::FetchOpening(present.id));
             }
         }
-        self.next_at = cx.now.monotonic + cx.config.timing.timeout * (1 << self.attempts.min(DOUBLINGS_MAX + 1)) / 2;
+        self.next_at = cx.now.monotonic + patience * (1 << self.attempts.min(DOUBLINGS_MAX + 1)) / 2;
         self.attempts = self.attempts.saturating_add(1);
     }
 

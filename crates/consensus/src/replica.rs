@@ -253,7 +253,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub fn tick(&mut self, now: Now) {
         self.set_clock(now);
         self.finish_proposal();
-        self.openings.on_tick(&self.cx, &mut self.outbox);
+        self.openings.on_tick(&self.cx, &mut self.outbox, self.detector.patience(&self.cx));
         self.dormancy.is_queued &= self.mempool.is_empty() && !self.reader.is_recent(&self.cx);
         if self.dormancy.is_queued {
             return self.schedule.on_tick(now.monotonic, None, None);

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use sha2::{Digest, Sha512};
 
+use crate::memo::Memo;
 use crate::{Hash, Identity, Scheme, Secret};
 
 /// One sender's code on a digest, or the exclusive or of several senders' for the same recipient. Forging such a sum
@@ -33,13 +34,15 @@ impl MacKeys {
     /// Agrees on keys by X25519 between the two identities, with no message. Fails if the peer's is no curve point,
     /// or one for which anybody could work the keys out.
     pub fn new(scheme: Scheme, secret: &Secret, peer: &Identity) -> Option<MacKeys> {
+        // The same two meet in hundreds of partitions.
+        static SHARED: Memo<(Identity, Identity), [u8; 32]> = Memo::new();
         let shared = match scheme {
-            Scheme::Bls => {
+            Scheme::Bls => SHARED.get_or((secret.identity(), *peer), || {
                 // An Ed25519 key's scalar is the first half of the SHA-512 of its seed, clamped.
                 let expanded = Sha512::digest(secret.seed());
                 let point = CompressedEdwardsY(peer.0).decompress().filter(|point| !point.is_small_order())?;
-                point.to_montgomery().mul_clamped(std::array::from_fn(|i| expanded[i])).to_bytes()
-            }
+                Some(point.to_montgomery().mul_clamped(std::array::from_fn(|i| expanded[i])).to_bytes())
+            })?,
             #[cfg(feature = "testing")]
             Scheme::Simulated => [0; 32],
         };

@@ -206,6 +206,7 @@ pub(crate) struct Mempool {
     /// How long an author's entry had waited for the current leader when a new era made it stale.
     arrears: BTreeMap<Party, Duration>,
     rejections: u64,
+    has_seen_block: bool,
     /// Those who are about to lead, and have been offered what waits.
     heirs: Vec<Identity>,
     /// How many other validators a follower has tried since as its way to the leader, and when it last changed its way.
@@ -441,6 +442,11 @@ impl Mempool {
         self.served = oldest.map_or(self.served, |arrival| (arrival, cx.now.monotonic));
         self.refill(count, cx.now.monotonic);
         self.mark_included(entries, block);
+        // Every import is early until a new partition's first block has given the sides their sets.
+        if !std::mem::replace(&mut self.has_seen_block, true) {
+            let early = self.tracked.values_mut().filter(|item| item.admission.is_none() && item.left_until.is_zero());
+            early.for_each(|item| item.offer_at = cx.now.monotonic);
+        }
         for item in self.tracked.values_mut().filter(|item| item.work_ahead > 0) {
             item.excuse(work, cx.now.monotonic);
         }
@@ -497,6 +503,11 @@ impl Mempool {
 
     pub fn has_work_for(&self, cx: &Context, ballot: &Ballot, essential_only: bool) -> bool {
         self.queue.has_work_for(ballot, essential_only, cx.now.monotonic)
+    }
+
+    /// When the first of a leader's entries came, if validators have carried them all.
+    pub fn has_only_carried_since(&self) -> Option<Duration> {
+        self.queue.has_only_carried_since()
     }
 
     /// Since when the leader has left out an entry that this replica vouches for, with no excuse.

@@ -355,8 +355,7 @@ impl Pacemaker {
     pub fn misses_a_side(&self, cx: &Context, detector: &FailureDetector, ledger: LedgerId) -> bool {
         let pace = &self.paces[&ledger];
         cx.members.lacks_a_side()
-            && (pace.view != (0, 0)
-                || cx.now.monotonic >= detector.end_of(pace.entered_at, 2 * cx.config.timing.timeout))
+            && (pace.view != (0, 0) || cx.now.monotonic >= detector.end_of(pace.entered_at, 2 * detector.patience(cx)))
     }
 
     pub fn on_proposal(&mut self, cx: &Context, ledger: LedgerId, more: bool) {

@@ -103,15 +103,17 @@ impl Lead {
             return None;
         }
         let frugal = self.is_frugal(facts, ballot);
+        let has_entries = mempool.has_work_for(cx, ballot, frugal);
+        let gathering = has_entries.then(|| self.gathers_until(facts, mempool)).flatten();
         let work = merging
             || is_padding(facts, ballot, tip.height())
             || needs_snapshot(facts, ballot, tip)
-            || mempool.has_work_for(cx, ballot, frugal)
+            || (has_entries && gathering.is_none())
             || (!frugal && facts.owes_verdict(ballot, tip, Asker::Leader))
             || can_settle_snapshot(facts, ballot, tip);
         let expiry = facts.block_due_ms(app, ballot, Asker::Leader).filter(|_| !frugal);
         let expiry = expiry.map(|due| cx.now.monotonic + Duration::from_millis(due.saturating_sub(cx.now.wall_ms)));
-        self.block_due(cx, facts.detector, work, expiry)
+        self.block_due(cx, facts.detector, work, expiry.into_iter().chain(gathering).min())
     }
 
     /// A faulty leader can put some voters in restricted mode and not the rest, and those refuse all blocks after one that
@@ -135,7 +137,10 @@ impl Lead {
     /// whole block. Solo blocks are few, and their decisions go to every ledger at once.
     pub fn promises_more(&self, facts: Facts, ballot: &Ballot, Block { header, entries }: &Block) -> bool {
         let gated = header.draft.is_merge() || !header.results.handovers.is_empty();
-        let expects_work = !entries.is_empty() && (self.usual_lull < TAIL_DELAY || self.is_bulky(facts.cx));
+        // An urgent block's decision is verified anyway, so the promise would only let the standbys rest.
+        let is_urgent = facts.chain.tree().get(&header.hash()).is_some_and(|node| node.concerns.is_urgent);
+        let lull_max = if is_urgent { TAIL_DELAY / 4 } else { TAIL_DELAY };
+        let expects_work = !entries.is_empty() && (self.usual_lull < lull_max || self.is_bulky(facts.cx));
         ballot.is_joint() && !gated && (is_padding(facts, ballot, header.draft.height) || expects_work)
     }
 

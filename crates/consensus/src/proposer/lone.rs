@@ -14,6 +14,7 @@ use crate::Proposal;
 use crate::context::Context;
 use crate::durations::{TAIL_DELAY, TENURE};
 use crate::facts::Facts;
+use crate::mempool::Mempool;
 use crate::pacemaker::Fitness;
 
 /// A ballot's newest block that isn't lone, and when it was built.
@@ -31,6 +32,13 @@ impl Lead {
     /// Whether its tenure is over, though it was never busy.
     pub(super) fn has_served_sparsely(&self, cx: &Context) -> bool {
         self.is_sparse(cx) && self.built_at >= self.spell_began_at + TENURE
+    }
+
+    /// The imports for a bundle come from several ledgers at about the same time, and the booking with them. The first waits
+    /// as long as the others would otherwise wait for the pace, so that they make one block.
+    pub(super) fn gathers_until(&self, Facts { cx, detector, .. }: Facts, mempool: &Mempool) -> Option<Duration> {
+        let since = self.is_sparse(cx).then(|| mempool.has_only_carried_since())??;
+        Some(since + self.tempo.gap_after(0, &cx.config.timing, None, detector.ambient_delay()))
     }
 
     /// Of the proposal that is about to become the last.

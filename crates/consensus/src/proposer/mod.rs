@@ -56,6 +56,7 @@ struct Proposed {
     block: Hash,
     /// It promised another.
     more: bool,
+    is_urgent: bool,
     bytes: usize,
 }
 
@@ -177,8 +178,14 @@ impl Lead {
 
     fn gap(&self, cx: &Context, detector: &FailureDetector) -> Duration {
         let bytes = self.last.map_or(0, |last| last.bytes);
+        // A base chain has no part in the common delay, but its blocks with pulls cost as much as lone ones.
+        let delay = if self.last.is_some_and(|last| last.is_urgent) {
+            detector.ambient_delay()
+        } else {
+            detector.common_delay()
+        };
         self.tempo.gap_after(bytes, &cx.config.timing, cx.busiest, detector.ambient_delay())
-            + tempo::crowding(bytes, detector.common_delay())
+            + tempo::crowding(bytes, delay)
     }
 
     /// A long rest counts only so much, so that a rush is noticed within a few blocks.
@@ -206,10 +213,11 @@ impl Lead {
 
     pub fn on_proposed(&mut self, facts: Facts, proposal: &Proposal, block: Hash, settles: bool) {
         let (height, bytes, now) = (proposal.block.header.draft.height, proposal.block.size(), facts.cx.now.monotonic);
+        let is_urgent = facts.chain.tree().get(&block).is_some_and(|node| node.concerns.is_urgent);
         let is_lone = self.is_lone(facts, proposal);
         self.first = if self.is_new { height } else { self.first };
         self.window.on_proposal(height, bytes, now);
-        (self.last, self.is_new) = (Some(Proposed { height, block, more: proposal.more, bytes }), false);
+        (self.last, self.is_new) = (Some(Proposed { height, block, more: proposal.more, is_urgent, bytes }), false);
         self.settled_at = if settles { now } else { self.settled_at };
         self.planner.on_proposal(height, now);
         self.tempo.on_proposal(height, bytes, now);
@@ -458,11 +466,14 @@ impl Proposer {
         }
         (self.beat_at, self.idle) = (cx.now.monotonic, self.is_idle(cx, decided));
         let (now, was_dormant) = (self.beat_at, self.is_dormant());
-        let is_done = |lead: &Lead| {
-            let last_act = lead.announced.map(|last| last.at).max(lead.handoff.map(|(_, at)| at)).unwrap_or_default();
-            now >= last_act + DORMANT_AFTER && lead.sounded_at.is_none()
+        let is_done = |(ballot, lead): (&Ballot, &Lead)| {
+            // Only a new partition has no member that must still learn of a change of leader.
+            let rests_at_once = lead.is_sparse(cx) && ballot.is_joint() && (ballot.term == 0 || lead.age(cx) >= WAKING);
+            let built_at = lead.announced.map(|last| last.at).filter(|_| !rests_at_once);
+            let last_act = built_at.max(lead.handoff.map(|(_, at)| at));
+            last_act.is_none_or(|at| now >= at + DORMANT_AFTER) && lead.sounded_at.is_none()
         };
-        let is_dormant = cx.has_lookout && self.idle && !self.leaving && self.leads.values().all(is_done);
+        let is_dormant = cx.has_lookout && self.idle && !self.leaving && self.leads.iter().all(is_done);
         self.dormant_beats = if is_dormant { self.dormant_beats.saturating_add(1) } else { 0 };
         self.woke_at = (was_dormant && !is_dormant).then_some(now).or(self.woke_at);
         self.idle

@@ -30,8 +30,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         if let Some(changed) = views!(self).begin_side(first) {
             deciding!(self).on_new_ballots(&changed);
+            if standing == Standing::Ready {
+                self.gossip.on_woken(now.monotonic);
+            }
             self.openings.hasten();
-            self.openings.on_tick(&self.cx, &mut self.outbox);
+            self.openings.on_tick(&self.cx, &mut self.outbox, self.detector.patience(&self.cx));
             self.take_early_messages();
         }
         true
