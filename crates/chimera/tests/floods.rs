@@ -44,7 +44,7 @@ impl Flooder {
             Flooder { endpoint, validators: committee.members().iter().map(|member| member.card.identity).collect() };
         if let Some(account) = account {
             let signature = account.sign(&Hash::of("chimera/1/follower", &(network.id(), secret.identity())));
-            flooder.send(encode(&Message::Introduce { account: account.identity(), signature }));
+            flooder.send(encode(&Message::Introduce(vec![(account.identity(), signature)])));
         }
         // Only a follower gets a pong.
         let (question, answer) = match account {

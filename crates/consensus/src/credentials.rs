@@ -37,6 +37,8 @@ impl Permit {
 
 #[derive(Default)]
 pub(crate) struct Credentials {
+    /// Signed when it is first needed.
+    introduction: Option<Message>,
     shown_to: BTreeSet<Identity>,
     /// When a validator last told this archive how the chain stands, which it does only for those that it knows.
     pub news_at: Option<Duration>,
@@ -53,15 +55,14 @@ impl Credentials {
         }
         let is_new = |peer: &Identity| cx.members.is_validator(peer) && self.shown_to.insert(*peer);
         let to: Vec<_> = peers.iter().copied().filter(is_new).collect();
-        let introduce = |account: &Secret| {
-            let signature = network.scheme().sign(account, &credential(network, &cx.me));
-            Message::Introduce { account: account.identity(), signature }
-        };
-        // A validator keeps a key that it doesn't accept only once another has been, so the first ones go twice.
-        let keys = keys.iter().chain(&keys[..keys.len().saturating_sub(1)]).filter(|_| !to.is_empty());
-        let permit = cx.config.permit.filter(|_| !to.is_empty()).map(Message::Permit);
+        if to.is_empty() {
+            return Vec::new();
+        }
+        let vouch = |key: &Secret| (key.identity(), network.scheme().sign(key, &credential(network, &cx.me)));
+        let introduce = || Message::Introduce(keys.iter().map(vouch).collect());
+        let introduction = (!keys.is_empty()).then(|| self.introduction.get_or_insert_with(introduce).clone());
         let send = |message| Output::Send { to: to.clone(), message, durable: false };
-        keys.map(introduce).chain(permit).map(send).collect()
+        introduction.into_iter().chain(cx.config.permit.map(Message::Permit)).map(send).collect()
     }
 
     /// Notes what a message shows of whether validators accept this archive.
@@ -95,7 +96,8 @@ mod tests {
     fn each_validator_is_shown_them_once_for_each_time_that_it_may_have_lost_them() {
         let (mut cx, mut credentials) = (context(9), Credentials::default());
         cx.config.accounts = vec![secret(12).clone(), secret(13).clone()];
-        assert_eq!(credentials.introduce_to(&cx, &[peer(1), peer(10)]).len(), 3);
+        let outputs = credentials.introduce_to(&cx, &[peer(1), peer(10)]);
+        assert!(matches!(&outputs[..], [Output::Send { message: Message::Introduce(keys), .. }] if keys.len() == 2));
         assert!(credentials.introduce_to(&cx, &[peer(1), peer(10)]).is_empty());
         credentials.show_again(&peer(1));
         let outputs = credentials.introduce_to(&cx, &[peer(1), peer(10)]);

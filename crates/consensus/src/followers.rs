@@ -13,7 +13,7 @@ use crate::durations::{FOLLOWER_LEASE, READER_LEASE};
 use crate::mempool::Submitter;
 
 const FOLLOWERS_PER_PARTY_MAX: usize = 128;
-const KEYS_PER_FOLLOWER_MAX: usize = 32;
+pub(crate) const KEYS_PER_FOLLOWER_MAX: usize = 32;
 /// Validators don't count, since their number is bounded.
 const SUBSCRIBERS_MAX: usize = 1_024;
 

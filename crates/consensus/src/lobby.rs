@@ -1,39 +1,71 @@
-//! What followers ask of an opened partition just before it hears of their party.
+//! What followers send an opened partition just before it hears of their party.
 //!
-//! A gateway learns of an opening from the base chain, and so always comes too early. It would otherwise be served only at
-//! its next try, while its first booking waits.
+//! A gateway learns of an opening from the base chain, and so always comes too early. Its questions wait here until the
+//! import that admits it is decided. Its first bookings wait only until that is executed, and so follow in the next block.
 
+use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::time::Duration;
 
-use chimera_types::{Height, Identity};
+use chimera_types::{Entry, Height, Identity, Signature, Transit};
 
 use crate::Message;
 use crate::durations::FOLLOWER_LEASE;
+use crate::followers::KEYS_PER_FOLLOWER_MAX;
 
-/// Anybody may send these. One that finds no room only has to try again.
-const WAITING_MAX: usize = 128;
+/// Anybody may come. One that finds no room only has to try again.
+const GUESTS_MAX: usize = 64;
+/// Of one sender, and of all.
+const ENTRIES_MAX: [usize; 2] = [8, 32];
+const ENTRY_BYTES_MAX: usize = 4 << 10;
+
+struct Guest {
+    keys: Vec<(Identity, Signature)>,
+    /// The last of each kind.
+    questions: Vec<Message>,
+    heard_at: Duration,
+}
+
+/// An entry that has come ahead of its author's admission.
+pub(crate) struct Forerunner {
+    pub from: Identity,
+    pub entry: Entry,
+    pub awaited: Vec<Transit>,
+    pub came_at: Duration,
+}
 
 #[derive(Default)]
 pub(crate) struct Lobby {
-    /// Each with its sender and when it came, in the order in which they first did.
-    waiting: Vec<(Identity, Message, Duration)>,
+    guests: BTreeMap<Identity, Guest>,
     decided: Height,
+    entries: Vec<Forerunner>,
 }
 
 impl Lobby {
-    pub fn keep(&mut self, from: Identity, message: &Message, now: Duration) {
-        let repeats = |old: &Message| match message {
-            Message::Introduce { .. } => old == message,
-            _ => discriminant(old) == discriminant(message),
-        };
-        if let Some(old) = self.waiting.iter_mut().find(|(sender, old, _)| *sender == from && repeats(old)) {
-            *old = (from, message.clone(), now);
-        } else if self.waiting.len() < WAITING_MAX
-            && matches!(message, Message::Introduce { .. } | Message::Follow { .. } | Message::Ask { .. })
-        {
-            self.waiting.push((from, message.clone(), now));
+    /// For a peer none of whose keys is accepted.
+    pub fn seat(&mut self, from: Identity, keys: Vec<(Identity, Signature)>, now: Duration) {
+        let questions = self.guests.remove(&from).map(|guest| guest.questions).unwrap_or_default();
+        if self.guests.len() < GUESTS_MAX && keys.len() <= KEYS_PER_FOLLOWER_MAX {
+            self.guests.insert(from, Guest { keys, questions, heard_at: now });
         }
+    }
+
+    /// Returns whether the sender is waiting here, and so needn't show its keys again.
+    pub fn keep(&mut self, from: Identity, message: &Message, now: Duration) -> bool {
+        let Some(guest) = self.guests.get_mut(&from) else { return false };
+        guest.heard_at = now;
+        if matches!(message, Message::Follow { .. } | Message::Ask { .. }) {
+            match guest.questions.iter_mut().find(|old| discriminant(*old) == discriminant(message)) {
+                Some(old) => *old = message.clone(),
+                None => guest.questions.push(message.clone()),
+            }
+        }
+        true
+    }
+
+    /// A follower's keys end with its connection.
+    pub fn dismiss(&mut self, peer: &Identity) {
+        self.guests.remove(peer);
     }
 
     /// The messages of those who have shown a key that is accepted by now. That changes only with the `decided` heights.
@@ -43,39 +75,67 @@ impl Lobby {
         now: Duration,
         accepts: impl Fn(&Identity) -> bool,
     ) -> Vec<(Identity, Message)> {
-        self.waiting.retain(|&(.., at)| now < at + FOLLOWER_LEASE);
+        self.guests.retain(|_, guest| now < guest.heard_at + FOLLOWER_LEASE);
         if std::mem::replace(&mut self.decided, decided) == decided {
             return Vec::new();
         }
-        let is_good = |message: &Message| matches!(message, Message::Introduce { account, .. } if accepts(account));
-        let admitted = Vec::from_iter(self.waiting.iter().filter(|kept| is_good(&kept.1)).map(|kept| kept.0));
-        self.waiting
-            .extract_if(.., |kept| admitted.contains(&kept.0))
-            .map(|(from, message, _)| (from, message))
+        let messages = |(from, Guest { keys, questions, .. })| {
+            [Message::Introduce(keys)].into_iter().chain(questions).map(move |message| (from, message))
+        };
+        self.guests
+            .extract_if(.., |_, guest| guest.keys.iter().any(|(key, _)| accepts(key)))
+            .flat_map(messages)
             .collect()
+    }
+
+    pub fn keep_entry(&mut self, new: Forerunner) {
+        let counts = [self.entries.iter().filter(|old| old.from == new.from).count(), self.entries.len()];
+        if counts.iter().zip(ENTRIES_MAX).all(|(&count, most)| count < most)
+            && new.entry.size() + size_of_val(&new.awaited[..]) <= ENTRY_BYTES_MAX
+        {
+            self.entries.push(new);
+        }
+    }
+
+    /// Takes out the entries all of whose transfers have come.
+    pub fn take_entries(&mut self, now: Duration, has_come: impl Fn(&Transit) -> bool) -> Vec<Forerunner> {
+        self.entries.retain(|kept| now < kept.came_at + FOLLOWER_LEASE);
+        self.entries.extract_if(.., |kept| kept.awaited.iter().all(&has_come)).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use chimera_types::Signature;
-
     use super::*;
     use crate::testing::peer;
 
     #[test]
     fn a_followers_last_messages_come_back_in_order_once_its_key_is_accepted() {
         let (mut lobby, now) = (Lobby::default(), Duration::ZERO);
-        let introduce = |account| Message::Introduce { account: peer(account), signature: Signature([0; 64]) };
-        for message in
-            [introduce(1), Message::Ask { round: 1 }, Message::Unknown, introduce(1), Message::Ask { round: 2 }]
-        {
-            lobby.keep(peer(9), &message, now);
+        let keys = |account| vec![(peer(account), Signature([0; 64]))];
+        assert!(!lobby.keep(peer(9), &Message::Ask { round: 0 }, now));
+        for message in [Message::Ask { round: 1 }, Message::Ask { round: 2 }, Message::Unknown] {
+            lobby.seat(peer(9), keys(1), now);
+            assert!(lobby.keep(peer(9), &message, now));
         }
-        lobby.keep(peer(10), &introduce(2), now);
+        lobby.seat(peer(10), keys(2), now);
         assert_eq!(lobby.admit(1, now, |_| false), []);
         let admitted = lobby.admit(2, now, |key| *key == peer(1));
-        assert_eq!(admitted, [(peer(9), introduce(1)), (peer(9), Message::Ask { round: 2 })]);
+        assert_eq!(admitted, [(peer(9), Message::Introduce(keys(1))), (peer(9), Message::Ask { round: 2 })]);
         assert_eq!(lobby.admit(3, FOLLOWER_LEASE, |_| true), []);
+    }
+
+    #[test]
+    fn strangers_can_leave_only_a_few_small_entries_and_not_for_long() {
+        let kept = |senders: u8, bytes: usize, after: Duration| {
+            let mut lobby = Lobby::default();
+            for from in (0..senders).map(peer).cycle().take(1_000) {
+                let entry = Entry::Application(vec![0; bytes].into());
+                lobby.keep_entry(Forerunner { from, entry, awaited: Vec::new(), came_at: Duration::ZERO });
+            }
+            lobby.take_entries(after, |_| true).len()
+        };
+        assert_eq!([kept(1, 100, Duration::ZERO), kept(9, 100, Duration::ZERO)], ENTRIES_MAX);
+        assert_eq!([kept(1, ENTRY_BYTES_MAX + 1, Duration::ZERO), kept(1, 100, FOLLOWER_LEASE)], [0, 0]);
     }
 }

@@ -32,17 +32,14 @@ pub enum Message {
     Status(Box<Status>),
     /// Handovers that the receiver's status lacked, oldest first.
     Handovers(Vec<Arc<Handover>>),
-    /// A follower's credentials: an account's signature over its identity. It precedes the follower's other messages.
-    Introduce {
-        account: Identity,
-        signature: Signature,
-    },
+    /// A follower's credentials: each of its keys, with a signature over its identity. It precedes the follower's other messages.
+    Introduce(Vec<(Identity, Signature)>),
     /// Tells a peer that it is unknown here, so that it introduces itself again.
     Unknown,
     /// Subscribes for a few seconds to timeout certificates and decisions, and to proposals if asked.
     Follow {
         proposals: bool,
-        /// Nothing is happening, so it lasts until the follower renews it or its connection breaks.
+        /// The follower misses nothing, so it lasts until the follower renews it or its connection breaks.
         dormant: bool,
     },
     /// Asks for settled blocks above a height, or else for an unsettled block and its ancestors above it. The
@@ -153,6 +150,8 @@ pub enum Message {
     FetchOpening(SetId),
     /// An entry for the leader, which is of use only once these transfers are imported.
     SubmitAfter(Entry, Vec<Transit>),
+    /// The same, where those transfers also admit its author. The sender can't know who leads yet, so all validators get it.
+    SubmitAhead(Entry, Vec<Transit>),
 }
 
 /// Stands for a [`Message::Snapshot`] or [`Message::Export`] that no frame holds.

@@ -4,6 +4,7 @@
 mod archive;
 mod damage;
 mod dormancy;
+mod newcomers;
 mod recovery;
 mod sides;
 
@@ -120,9 +121,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         self.schedule.want_tick_if(!is_known || !message.is_light());
         self.openings.keep_if_early(&self.cx, from, &message);
-        if !is_known && self.cx.config.partition.is_opened() {
-            self.lobby.keep(from, &message, self.cx.now.monotonic);
-        }
+        let is_seated = !is_known && self.lobby.keep(from, &message, self.cx.now.monotonic);
         match message {
             Message::Handovers(handovers) => {
                 let lacked_a_side = self.cx.members.lacks_a_side();
@@ -140,8 +139,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Message::Steps { .. } => {}
             Message::Line { handover, line } => views!(self).on_line(from, &handover, line),
-            Message::Introduce { account, signature } => contacts!(self).on_introduction(from, account, &signature),
+            Message::Introduce(keys) => self.on_introduction(from, keys),
+            Message::SubmitAhead(entry, awaited) => self.on_submit_ahead(from, entry, awaited),
             Message::Permit(permit) => contacts!(self).on_permit(from, &permit),
+            Message::Follow { .. } | Message::Ask { .. } if is_seated => {}
             _ if !is_known => {
                 gossiping!(self).with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message))
             }
@@ -164,6 +165,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Complain(entry) => submitting!(self).on_complaint(from, entry),
             Message::Unknown => {
                 self.credentials.show_again(&from);
+                self.subscriptions.note_lost(&from);
                 self.note_lost(from);
             }
             Message::Follow { proposals, dormant } => contacts!(self).on_follow(from, proposals, dormant),
@@ -235,6 +237,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.set_clock(now);
         self.schedule.want_tick();
         self.note_lost(peer);
+        self.lobby.dismiss(&peer);
         contacts!(self).on_broken(peer);
     }
 
@@ -261,11 +264,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         storing!(self).prune();
         storing!(self).review_quota();
         counting!(self).audit_due();
-        self.admit_early_followers();
         replaying!(self).replay_stranded();
         receiving!(self).execute_wanted();
         voting!(self).vote_on_offers(&*self.app);
         leading!(self).lead();
+        self.serve_lobby();
         receiving!(self).advance_fetches();
         self.ancestry.on_timer(&self.cx, self.chain.tree(), &self.detector, &mut self.outbox);
         self.reader.on_tick(facts!(self), &mut self.outbox);

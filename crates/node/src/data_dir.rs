@@ -340,6 +340,10 @@ impl DataDir {
         if names_in(&path)?.len() > 1 {
             keep_handovers(&path, Sets::new(self.network(), partition).with_store(handovers, 1))?;
             Former::of(&path).set_aside()?;
+        } else if partition.is_opened() {
+            // A first booking waits for this. A folder that loses the file is only fetched again.
+            let made = files::create_unsynced(&path.join(PARTIES), parties.as_bytes());
+            return made.with_context(|| format!("cannot write to {}", path.display())).map(|()| path);
         }
         files::write_file(&self.store(partition)?.join(PARTIES), parties.as_bytes(), PRIVATE, Existing::Replace)?;
         Ok(path)

@@ -181,3 +181,8 @@ pub(crate) fn has_direct_io(path: &Path) -> bool {
 fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
+
+/// Makes a private file that a power cut may take.
+pub(crate) fn create_unsynced(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    File::options().write(true).create_new(true).mode(PRIVATE).open(path)?.write_all(bytes)
+}

@@ -3,9 +3,8 @@
 //! A log is replayed without checking its signatures again. So another network's folder would answer reads, and another
 //! validator's would pass for this one's votes.
 
-use std::fs::{DirBuilder, File};
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -84,8 +83,8 @@ pub(crate) fn claim(folder: &Path, network: &Arc<Network>, partition: PartitionI
     if !files::exists(folder)? {
         // A first booking waits for this, so nothing is synced. A folder that loses the file is adopted again.
         let text = toml::to_string(&Owner::of(network, partition, identity))?;
-        let file = || File::options().write(true).create_new(true).mode(PRIVATE).open(folder.join(OWNER));
-        let made = DirBuilder::new().mode(0o700).create(folder).and_then(|()| file()?.write_all(text.as_bytes()));
+        let made = DirBuilder::new().mode(0o700).create(folder);
+        let made = made.and_then(|()| files::create_unsynced(&folder.join(OWNER), text.as_bytes()));
         made.with_context(|| format!("cannot make {}", folder.display()))?;
     } else if !check(folder, network.id(), &name, Some(identity))? {
         adopt(folder, Owner::of(network, partition, identity), || is_foreign(folder, network, partition))?;

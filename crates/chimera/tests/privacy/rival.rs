@@ -36,9 +36,8 @@ impl Rival {
     pub fn new(network: &Arc<Network>, partition: PartitionId, own: &Secret, stolen: &[Secret]) -> Rival {
         let process = Secret::from_seed(chimera_node::random().unwrap());
         let credential = |follower: Identity| Hash::of("chimera/1/follower", &(network.id(), follower));
-        let introduce = |account: &Secret, signer: &Secret, follower| Message::Introduce {
-            account: account.identity(),
-            signature: network.scheme().sign(signer, &credential(follower)),
+        let introduce = |account: &Secret, signer: &Secret, follower| {
+            Message::Introduce(vec![(account.identity(), network.scheme().sign(signer, &credential(follower)))])
         };
         let mut introductions = vec![introduce(own, own, process.identity())];
         for other in stolen {

@@ -1,5 +1,8 @@
 //! Whom this replica follows. A follower takes blocks from its region's tree, and hears the aggregator, the leader and the
 //! next two. A validator follows its aggregator only while it has reads waiting.
+//!
+//! A follower that is being served subscribes once, for as long as its connections last. Only one that has waited in vain
+//! takes leases and renews them, which repairs any loss and brings it its sources' statuses.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,18 +33,45 @@ pub(crate) struct Subscriptions {
     /// Each with whether it is followed for proposals.
     sources: BTreeMap<Identity, bool>,
     renewed_at: Duration,
-    dormant: bool,
+    are_lasting: bool,
+    /// Some source may have forgotten this replica.
+    has_lost_one: bool,
+    /// The sum of the decided heights while it waits for news, and since when it has waited at those.
+    waiting: Option<(Height, Duration)>,
+    heartbeat_at: Option<Duration>,
     feeds: BTreeMap<LedgerId, Feed>,
     /// Feeders that sent too few proposals, and until when others are preferred.
     left: BTreeMap<Identity, Duration>,
 }
 
 impl Subscriptions {
-    /// Returns whether it is time to subscribe to every source again, which the next [`Subscriptions::update`] then does.
-    pub fn expire(&mut self, now: Duration, interval: Duration, dormant: bool) -> bool {
-        let is_due = if dormant { !self.dormant } else { now >= self.renewed_at + interval };
+    /// How long it has waited for news with nothing decided. `awaited` is the sum of the decided heights, if it waits.
+    pub fn waited(&mut self, now: Duration, awaited: Option<Height>) -> Duration {
+        self.waiting = awaited.map(|at| self.waiting.filter(|&(before, _)| before == at).unwrap_or((at, now)));
+        self.waiting.map_or(Duration::ZERO, |(_, since)| now - since)
+    }
+
+    pub fn on_heartbeat(&mut self, now: Duration) {
+        self.heartbeat_at = Some(now);
+    }
+
+    /// A leader answers probes whether or not it has the subscription.
+    pub fn has_had_heartbeat(&self, now: Duration, within: Duration) -> bool {
+        self.heartbeat_at.is_some_and(|at| now < at + within)
+    }
+
+    pub fn note_lost(&mut self, peer: &Identity) {
+        self.has_lost_one |= self.sources.contains_key(peer);
+    }
+
+    /// Returns whether an [`Subscriptions::update`] is due. That subscribes to every source again, unless they all last.
+    pub fn expire(&mut self, now: Duration, interval: Duration, may_last: bool) -> bool {
+        let is_due = may_last != self.are_lasting || now >= self.renewed_at + interval;
         if is_due {
-            (self.sources, self.renewed_at, self.dormant) = (BTreeMap::new(), now, dormant);
+            if std::mem::take(&mut self.has_lost_one) || !(may_last && self.are_lasting) {
+                self.sources.clear();
+            }
+            (self.renewed_at, self.are_lasting) = (now, may_last);
             self.left.retain(|_, until| now < *until);
         }
         is_due
@@ -50,7 +80,7 @@ impl Subscriptions {
     /// Subscribes to a peer again, if it is a source.
     pub fn renew(&self, outbox: &mut Outbox, peer: Identity) {
         if let Some(&proposals) = self.sources.get(&peer) {
-            outbox.send([peer], Message::Follow { proposals, dormant: self.dormant });
+            outbox.send([peer], Message::Follow { proposals, dormant: self.are_lasting });
         }
     }
 
@@ -64,8 +94,19 @@ impl Subscriptions {
         let sources = if listens { self.choose(facts, extracts) } else { BTreeMap::new() };
         for (&peer, &proposals) in &sources {
             if self.sources.get(&peer) != Some(&proposals) {
-                outbox.send([peer], Message::Follow { proposals, dormant: self.dormant && facts.cx.mine().is_empty() });
+                outbox.send(
+                    [peer],
+                    Message::Follow { proposals, dormant: self.are_lasting && facts.cx.mine().is_empty() },
+                );
             }
+        }
+        if self.are_lasting && facts.cx.mine().is_empty() {
+            // A lease that isn't renewed ends it.
+            let is_dropped = |peer: &Identity| !sources.contains_key(peer) && !facts.detector.is_down(facts.cx, peer);
+            outbox.send(
+                self.sources.keys().copied().filter(is_dropped),
+                Message::Follow { proposals: false, dormant: false },
+            );
         }
         self.sources = sources;
     }
@@ -88,6 +129,11 @@ impl Subscriptions {
             let aggregators = [aggregator].into_iter().chain(overlay.route(ledger).aggregators.iter().copied());
             let nearest = || aggregators.filter(is_spare).min_by_key(|peer| cx.round_trip_to(peer));
             let spare = || nearest().or_else(|| placement.members().find(is_spare));
+            // A newcomer knows no route, and a neighbour tells it of the first decision a trip before the leader could.
+            let is_new = cx.config.partition.is_opened() && self.heartbeat_at.is_none();
+            let is_usable = |peer: &Identity| is_spare(peer) && !detector.is_suspected(cx, peer);
+            let neighbour = || placement.members().filter(is_usable).min_by_key(|peer| cx.round_trip_to(peer));
+            let feeder = is_new.then(neighbour).flatten().unwrap_or(feeder);
             let source = has_failed(&feeder).then(spare).flatten().unwrap_or(feeder);
             sources.insert(source, true);
             let fresh = Feed { source, decided: known_decision(facts, ledger), proposals: 0, misses: 0 };

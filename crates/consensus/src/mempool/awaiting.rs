@@ -17,6 +17,11 @@ use crate::durations::IMPORT_AWAITED_FOR;
 const AHEAD_MAX: usize = 256;
 const TRANSITS_MAX: usize = 64;
 
+/// Whether an executed block has imported a transfer.
+pub(crate) fn has_come(app: &dyn Application, transit: &Transit) -> bool {
+    app.transfers_after(&[], transit.ledger, transit.from) >= transit.count
+}
+
 impl Tracked {
     /// Until when a correct leader may keep it back.
     pub(super) fn awaits_until(&self) -> Duration {
@@ -40,7 +45,7 @@ impl Mempool {
         mut awaited: Vec<Transit>,
     ) -> Vec<Transit> {
         let may_wait = awaited.len() <= TRANSITS_MAX && self.queue.usage_of(&submitter).count < AHEAD_MAX;
-        awaited.retain(|own| may_wait && around.app.transfers_after(&[], own.ledger, own.from) < own.count);
+        awaited.retain(|own| may_wait && !has_come(around.app, own));
         awaited
     }
 

@@ -21,6 +21,7 @@ use chimera_types::{
     Rejection, Served, Transit,
 };
 
+pub(crate) use self::awaiting::has_come;
 pub(crate) use self::queue::{Aim, Picked};
 use self::queue::{BLOCK_WORK_AIM, Queue, Queued};
 use self::throttle::price_of;

@@ -42,6 +42,9 @@ pub(crate) fn next_step(facts: Facts, reader: &Reader, ledger: LedgerId, query: 
     let next_link = || chain.tree().get(&chain.decided(ledger).1)?.child_link_under(set.id);
     if !cx.sets().has_begun(ledger) {
         None
+    } else if cx.mine().is_empty() && cx.config.partition.is_opened() {
+        // A gateway may enter hundreds at once. The reader repeats its round, and slows down when validators are starved.
+        (!reader.is_active(cx)).then_some(Step::Read)
     } else if !votes || rejoin.is_ready(ledger) {
         (query && (votes || cx.mine().is_empty() || reader.is_active(cx))).then_some(Step::Read)
     } else if stays_out(facts, ledger) {

@@ -47,13 +47,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    pub(super) fn admit_early_followers(&mut self) {
-        let (decided, now) = (self.cx.ledgers().iter().map(|&ledger| self.decided(ledger).0).sum(), self.cx.now);
-        for (from, message) in self.lobby.admit(decided, now.monotonic, |key| self.app.party_of(key).is_some()) {
-            self.receive(from, message, now);
-        }
-    }
-
     /// Those that are still early are kept again.
     pub(super) fn take_early_messages(&mut self) {
         self.openings.take_early().for_each(|(from, message)| self.receive(from, message, self.cx.now));

@@ -3,10 +3,11 @@
 use chimera_types::{Disk, Identity, Signature};
 
 use super::gossiping::gossiping;
-use crate::durations::{FOLLOWER_LEASE, RENEWAL_INTERVAL};
+use crate::durations::{FOLLOWER_LEASE, IDLE_HEARTBEAT_PROMISED, RENEWAL_INTERVAL};
 use crate::facts::facts;
+use crate::followers::KEYS_PER_FOLLOWER_MAX;
 use crate::gossip;
-use crate::{Note, Permit};
+use crate::{Note, Permit, rejoin};
 
 steps! {
     Contacts<D>, built by contacts!;
@@ -23,7 +24,11 @@ impl<D: Disk> Contacts<'_, D> {
         self.detector.set_dormant(self.cx, dormant || self.proposer.is_dormant());
         // Its sources may not be slow, and a validator's lease has no time to spare.
         let renewal = if self.cx.mine().is_empty() { renewal.min(FOLLOWER_LEASE / 2) } else { RENEWAL_INTERVAL };
-        if self.subscriptions.expire(self.cx.now.monotonic, renewal, dormant) {
+        let decided = self.chain.decided_heights().map(|(_, height)| height).sum();
+        let awaited = (!dormant && self.awaits_news()).then_some(decided);
+        let is_served = self.subscriptions.waited(self.cx.now.monotonic, awaited) < renewal;
+        let may_last = dormant || (is_served && self.cx.mine().is_empty() && self.has_started());
+        if self.subscriptions.expire(self.cx.now.monotonic, renewal, may_last) {
             gossiping!(self).subscribe();
         }
         if dormant {
@@ -38,6 +43,26 @@ impl<D: Disk> Contacts<'_, D> {
         }
     }
 
+    fn has_started(&self) -> bool {
+        self.cx.ledgers().iter().all(|&ledger| rejoin::has_started(facts!(self), self.reader, ledger))
+    }
+
+    /// Whether a follower is owed a block, or a word from a leader.
+    fn awaits_news(&self) -> bool {
+        let (cx, detector) = (self.cx, &*self.detector);
+        let is_in_touch = |&ledger: &_| {
+            let leader = self.pacemaker.leader(cx, ledger);
+            facts!(self).has_caught_up(ledger)
+                && (detector.has_dormant_leader(cx, &leader)
+                    || self.subscriptions.has_had_heartbeat(cx.now.monotonic, detector.slowed(IDLE_HEARTBEAT_PROMISED)))
+        };
+        cx.mine().is_empty()
+            && (!self.mempool.is_empty()
+                || self.reader.needs_news(cx)
+                || !self.pacemaker.is_joint()
+                || !cx.ledgers().iter().all(is_in_touch))
+    }
+
     pub fn on_follow(&mut self, from: Identity, proposals: bool, dormant: bool) {
         if let Some(submitter) = self.followers.submitter_of(self.cx, self.app, &from) {
             self.followers.subscribe(self.cx, from, submitter, proposals, dormant);
@@ -49,10 +74,20 @@ impl<D: Disk> Contacts<'_, D> {
         gossiping!(self).send_status([from], false);
     }
 
-    pub fn on_introduction(&mut self, from: Identity, key: Identity, signature: &Signature) {
-        let heard_at = |peer: &Identity| self.detector.heard_at(peer);
-        let evicted = self.followers.on_introduction(self.cx, self.app, (from, key, signature), heard_at);
-        evicted.iter().for_each(|peer| self.forget_unless_known(peer));
+    /// A key that isn't accepted is kept only once another has been, so it begins with an accepted one.
+    pub fn on_introduction(&mut self, from: Identity, keys: &[(Identity, Signature)]) {
+        let keys = &keys[..keys.len().min(KEYS_PER_FOLLOWER_MAX)];
+        let (before, rest) =
+            keys.split_at(keys.iter().position(|(key, _)| self.app.party_of(key).is_some()).unwrap_or(0));
+        for (key, signature) in rest.iter().chain(before) {
+            let heard_at = |peer: &Identity| self.detector.heard_at(peer);
+            let evicted = self.followers.on_introduction(self.cx, self.app, (from, *key, signature), heard_at);
+            evicted.iter().for_each(|peer| self.forget_unless_known(peer));
+            // A message costs at most one check in vain.
+            if !self.followers.keys_of(&from).contains(key) {
+                break;
+            }
+        }
     }
 
     pub fn on_permit(&mut self, from: Identity, permit: &Permit) {
@@ -73,6 +108,7 @@ impl<D: Disk> Contacts<'_, D> {
             return self.forget_unless_known(&peer);
         }
         self.credentials.show_again(&peer);
+        self.subscriptions.note_lost(&peer);
         if self.detector.on_broken(self.cx, peer) {
             self.followers.unsubscribe(&peer);
             self.fetcher.give_up_on(&peer);

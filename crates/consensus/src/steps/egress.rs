@@ -176,7 +176,7 @@ mod tests {
         let (follower, [kept, dropped]) = (peer(9), [0, 1].map(|at| secret(Stub::OPERATOR_KEYS.start + at)));
         let introduce = |modules: &mut Modules, key: &chimera_types::Secret| {
             let signature = NETWORK.scheme().sign(key, &credential(&NETWORK, &follower));
-            contacts!(modules).on_introduction(follower, key.identity(), &signature);
+            contacts!(modules).on_introduction(follower, &[(key.identity(), signature)]);
         };
         [kept, dropped].into_iter().for_each(|key| introduce(&mut modules, key));
         let proposal = Proposal {

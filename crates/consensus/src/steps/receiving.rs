@@ -80,6 +80,7 @@ impl<D: Disk> Receiving<'_, D> {
             return gossiping!(self).prompt(from);
         }
         let Some(chores) = traffic!(self).on_heartbeat(from, heartbeat) else { return };
+        self.subscriptions.on_heartbeat(self.cx.now.monotonic);
         if !self.proposer.leads_any() {
             self.mempool.inherit_account_rate(self.cx, heartbeat.account_rate);
         }

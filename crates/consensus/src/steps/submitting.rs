@@ -5,7 +5,7 @@ use chimera_types::{Disk, Entry, Hash, Identity, LedgerId, Transit};
 use super::gossiping::gossiping;
 use crate::facts::facts;
 use crate::gossip;
-use crate::mempool::{self, Mempool, Refusal};
+use crate::mempool::{self, Mempool, Refusal, Submitter};
 
 steps! {
     Submitting<D>, built by submitting!;
@@ -47,8 +47,12 @@ impl<D: Disk> Submitting<'_, D> {
         if let Some(submitter) = self.followers.submitter_of(self.cx, self.app, &from)
             && (keeps || (!self.cx.mine().is_empty() && self.mempool.would_pass_on(submitter)))
         {
-            self.with_mempool(|mempool, around| mempool.on_submit(around, from, submitter, entry, awaited));
+            self.queue(from, submitter, entry, awaited);
         }
+    }
+
+    pub fn queue(&mut self, from: Identity, submitter: Submitter, entry: Entry, awaited: Vec<Transit>) {
+        self.with_mempool(|mempool, around| mempool.on_submit(around, from, submitter, entry, awaited));
     }
 
     pub fn on_no_room(&mut self, from: Identity, hash: &Hash) {

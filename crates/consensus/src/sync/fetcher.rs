@@ -63,6 +63,7 @@ pub(crate) struct Fetcher {
     /// The feeders that have been asked since nothing was last missing.
     tried: Vec<Identity>,
     turn: u64,
+    is_hurried: bool,
 }
 
 /// The block to go for next.
@@ -100,9 +101,15 @@ pub(crate) struct Answer {
 impl Fetcher {
     /// A follower has no blocks to give, and new ones cost their account nothing.
     pub fn hint(&mut self, cx: &Context, peer: Identity) {
-        if cx.members.is_validator(&peer) {
+        let is_nearer = |old: Identity| self.is_hurried && cx.round_trip_to(&old) < cx.round_trip_to(&peer);
+        if cx.members.is_validator(&peer) && !self.hint.is_some_and(is_nearer) {
             self.hint = Some(peer);
         }
+    }
+
+    /// A new follower's first booking waits, so it starts from whoever answers first. One that starts afresh isn't new.
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
     }
 
     pub fn on_fed(&mut self, height: Height, now: Duration) {
@@ -139,6 +146,7 @@ impl Fetcher {
     }
 
     pub fn finish(&mut self) {
+        self.is_hurried &= !self.is_fetching();
         (self.has_refused_offer, self.is_by_hash) = (false, false);
         (self.asked, self.helper, self.cursor, self.next_at, self.from_root) = (None, None, 0, None, false);
         self.tried.clear();
@@ -268,7 +276,7 @@ impl Fetcher {
         let unanswered = !self.asked.is_none_or(is_heard);
         // A validator that is retired or behind leaves out the parts for keys that were admitted later, and the follower
         // must then start afresh. So whoever answers first mustn't be the one that it starts from each time.
-        let draws = cx.mirrors && question.root == 0;
+        let draws = cx.mirrors && question.root == 0 && !self.is_hurried;
         let hint = self.hint.take().filter(|peer| !draws && self.sources.is_worth_asking(cx, peer));
         let speaker = unanswered.then(|| recent_speaker(cx, detector, self.turn)).flatten();
         // A relay may lack the same blocks. The aggregator is as near, and the leader has them for certain.

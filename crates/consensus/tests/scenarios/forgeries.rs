@@ -143,7 +143,7 @@ fn a_follower_needs_an_admitted_accounts_signature_on_its_own_identity() {
     for (vouched, admitted) in [(UNKNOWN_PEER + 1, false), (UNKNOWN_PEER, true)] {
         let digest = Hash::of("chimera/1/follower", &(scene.sets.network().id(), secret(vouched).identity()));
         let signature = Scheme::Simulated.sign(&ACCOUNT, &digest);
-        scene.answers(UNKNOWN_PEER, Message::Introduce { account: ACCOUNT.identity(), signature });
+        scene.answers(UNKNOWN_PEER, Message::Introduce(vec![(ACCOUNT.identity(), signature)]));
         let sent = scene.answers(UNKNOWN_PEER, Message::Fetch { above: 0, block: None });
         assert_eq!(sent.iter().any(|(_, message)| matches!(message, Message::Blocks { .. })), admitted);
     }

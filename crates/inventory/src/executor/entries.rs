@@ -129,7 +129,7 @@ impl Inventory {
     fn screen_batch(&mut self, batch: &Batch) -> Result<u64, Rejection> {
         let head = &batch.head;
         if !self.is_authorized(batch) {
-            return Err(Rejection::Invalid);
+            return Err(if self.awaits_author(batch) { Rejection::Early } else { Rejection::Invalid });
         }
         if batch.owner.is_none() {
             if head.era.0 < self.era() || self.book.decided().summary.predates_era(batch.date_ms) {
@@ -190,6 +190,14 @@ impl Inventory {
             (Author::Account(name), Some(side)) => side.state.summary.admits(name, &batch.head.signer),
             (author, _) => self.sides_allow(|side| &side.state.summary, author, &batch.head.signer),
         }
+    }
+
+    /// Whether it is an account's joint batch, and the only sides that don't admit its key have yet to hear of the account.
+    fn awaits_author(&self, batch: &Batch) -> bool {
+        let (Author::Account(name), None) = (&batch.head.author, batch.owner) else { return false };
+        let mut sides = self.sides.iter().map(|side| &side.state.summary);
+        self.partition.is_opened()
+            && sides.all(|side| !side.authority.accounts.contains_key(name) || side.admits(name, &batch.head.signer))
     }
 
     /// Whether the batch just decoded gives by number a pool that a decided block has pruned.
