@@ -11,6 +11,7 @@ use std::time::Instant;
 
 use chimera_consensus::{Output, Refusal};
 use chimera_inventory::Receipts;
+use chimera_node::Replica;
 use chimera_ops::wire::{Body, Key};
 use chimera_ops::{Assurance, Author, BatchSigner, BookingState, OpError, Reach, Reason};
 use chimera_types::{Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret, Transit};
@@ -44,6 +45,8 @@ enum Lane {
     Ordinary,
     /// Bookings whose pulled units are still on their way.
     Awaiting,
+    /// Those whose account's admission is too.
+    Ahead,
 }
 
 pub struct Batcher {
@@ -52,7 +55,7 @@ pub struct Batcher {
     owner: Option<LedgerId>,
     identity: Identity,
     /// One for each [`Lane`].
-    signers: [BatchSigner; 3],
+    signers: [BatchSigner; 4],
     /// New bookings wait here for room, and all else goes into the next batch.
     backlog: Backlog<Box<Write>>,
     repeats: Repeats,
@@ -113,8 +116,7 @@ impl Batcher {
     ) -> Batcher {
         Batcher {
             identity: secret.identity(),
-            signers: [secret.clone(), secret.clone(), secret]
-                .map(|secret| batch_signer(network, partition, author.clone(), secret)),
+            signers: std::array::from_fn(|_| batch_signer(network, partition, author.clone(), secret.clone())),
             author,
             owner,
             backlog: Backlog::new(gate),
@@ -257,7 +259,7 @@ impl Batcher {
             return fail(rest, &errors::not_joined(), context);
         }
         if !context.replica.app().may_sign(&self.author, &self.identity) {
-            return fail(rest, &self.rejection(), context);
+            fail(rest.extract_if(.., |write| !write.goes_ahead()).collect(), &self.rejection(), context);
         }
         if self.owner.is_none() && !context.replica.is_joint() {
             return fail(rest, &errors::solo(), context);
@@ -273,6 +275,7 @@ impl Batcher {
         let (is_operator, account_era) = (self.owner.is_some(), app.era());
         let (date_ms, is_crowded) = (app.batch_date(self.owner), !is_operator && self.backlog.is_narrowed());
         let lane_of = |write: &Write| match write {
+            _ if write.goes_ahead() => Lane::Ahead,
             _ if write.awaits_import() => Lane::Awaiting,
             _ if is_crowded && !write.books() => Lane::Passing,
             _ => Lane::Ordinary,
@@ -289,7 +292,8 @@ impl Batcher {
             let mut writes: Writes = rest.drain(..count).collect();
             writes.iter_mut().enumerate().for_each(|(position, write)| write.position = position);
             context.replica.app_mut().note_own_batch(&bytes);
-            match context.replica.submit_after(entry, take_awaited(&mut writes)) {
+            let submit = if lane == Lane::Ahead { Replica::submit_ahead } else { Replica::submit_after };
+            match submit(context.replica, entry, take_awaited(&mut writes)) {
                 Ok(hash) => {
                     let expires_ms = writes.iter().map(|write| write.wait_ms).min().unwrap_or(u64::MAX);
                     self.next_review_ms = self.next_review_ms.min(expires_ms);
@@ -314,6 +318,9 @@ impl Batcher {
         let now_ms = context.now_ms;
         self.next_review_ms = now_ms + REVIEW_INTERVAL_MS;
         self.batches.retain(|hash, batch| {
+            if batch.abandoned {
+                self.lacking.extend(batch.take_those_ahead(true, now_ms));
+            }
             // An abandoned batch would take effect if its key were accepted again, so its answer is no error.
             if batch.abandoned || now_ms >= batch.expires_ms {
                 batch.expire(if batch.abandoned { u64::MAX } else { now_ms }, context);
@@ -391,7 +398,8 @@ impl Batcher {
         // After a solo block only a merge, and so another era, brings this ledger's chain back to joint blocks.
         if draft.links.len() < context.ledgers().len() {
             let doomed = |batch: &Batch| batch.era < draft.height && !batch.on_chains.contains(&ledger);
-            for (_, batch) in self.batches.extract_if(.., |_, batch| doomed(batch)) {
+            for (_, mut batch) in self.batches.extract_if(.., |_, batch| doomed(batch)) {
+                self.lacking.extend(batch.take_those_ahead(false, context.now_ms));
                 fail(batch.writes, &errors::solo(), context);
             }
         }
@@ -408,7 +416,9 @@ impl Batcher {
         let mut writes = Writes::new();
         for mut batch in stale {
             // A write that may have been committed unseen must never go on to an error.
-            if context.ledgers().iter().all(|ledger| batch.on_chains.contains(ledger)) {
+            let may_be_committed = context.ledgers().iter().all(|ledger| batch.on_chains.contains(ledger));
+            self.lacking.extend(batch.take_those_ahead(may_be_committed, context.now_ms));
+            if may_be_committed {
                 batch.expire(u64::MAX, context);
             }
             writes.extend(batch.writes.into_iter().filter_map(Write::for_next_era));
@@ -479,6 +489,15 @@ impl Batcher {
 }
 
 impl Batch {
+    /// Those that went ahead only guessed the era and the date. They begin again, once the gateway has caught up.
+    fn take_those_ahead(&mut self, may_take_effect: bool, now_ms: u64) -> impl Iterator<Item = (Box<Write>, Reason)> {
+        self.writes.extract_if(.., |write| write.is_ahead() && write.reply.is_some()).map(move |mut write| {
+            write.put_off = write.put_off.or(may_take_effect.then_some((0, Reason::Busy)));
+            write.wait_ms = write.wait_ms.saturating_sub(now_ms);
+            (write, Reason::SoldOut)
+        })
+    }
+
     /// Answers `pending` to those whose time is up at `now_ms`.
     fn expire(&mut self, now_ms: u64, context: &mut Context) {
         self.expires_ms = u64::MAX;

@@ -53,6 +53,8 @@ pub struct Pulling {
     pub reads: BTreeMap<PartitionId, u64>,
     /// What must arrive before its leader orders it. Only its next batch says so.
     pub awaited: Vec<Transit>,
+    /// That also admits its account, so it is signed with no knowledge of the partition.
+    pub is_ahead: bool,
     /// What its last pulls of quota have counted.
     pub holdings: Holdings,
     /// Where the account booked the most during its last round of quota.
@@ -81,6 +83,7 @@ impl Pulling {
             pulls,
             reads,
             awaited: Vec::new(),
+            is_ahead: false,
             holdings,
             busiest: None,
             forecast: Some(Holdings::new()),
@@ -129,7 +132,16 @@ impl Write {
         self.pulling.as_ref().is_some_and(|pulling| !pulling.awaited.is_empty())
     }
 
-    pub(super) fn books(&self) -> bool {
+    pub(super) fn is_ahead(&self) -> bool {
+        self.pulling.as_ref().is_some_and(|pulling| pulling.is_ahead)
+    }
+
+    /// Whether its next batch leaves before the partition has admitted the account.
+    pub fn goes_ahead(&self) -> bool {
+        self.is_ahead() && self.awaits_import()
+    }
+
+    pub fn books(&self) -> bool {
         matches!(&self.command.body, Body::Book(bundle) if !bundle.gives_up)
     }
 

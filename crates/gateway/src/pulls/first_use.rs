@@ -1,7 +1,8 @@
 //! An account's first write in a partition that nobody has set up.
 //!
 //! Any pull that a base chain executes opens its side, and tells that of the account. So a booking asks for its units as
-//! usual, and sends an empty pull to each base chain that it needs nothing of. The write then waits at home for the partition.
+//! usual, and sends an empty pull to each base chain that it needs nothing of. A plain one follows those at once, *ahead* of its
+//! gateway's first look at the partition. Any other write waits at home for that.
 
 use std::time::{Duration, Instant};
 
@@ -24,7 +25,7 @@ impl PullTask {
         let listings = &self.round.listings;
         let asks = match planned {
             Ok(plan) if listings.values().all(|(pools, _)| pools.values().all(|pool| !pool.may_bar)) => {
-                return self.open_with(plan, peers, context);
+                return self.open_with(plan, false, peers, context);
             }
             _ => Vec::from_iter(
                 listings
@@ -33,17 +34,23 @@ impl PullTask {
             ),
         };
         self.next_round(Step::SeekUnits);
-        self.open(asks, peers, context);
+        self.open(asks, false, peers, context);
     }
 
-    pub(super) fn open_with(&mut self, plan: Plan, peers: Peers, context: &Context) {
+    pub(super) fn open_with(&mut self, plan: Plan, goes_ahead: bool, peers: Peers, context: &Context) {
         self.next_round(Step::SeekUnits);
         let asks = plan.into_iter().map(|((source, ledger), needs)| (source, ledger, Ask::Units(needs)));
-        self.open(asks.collect(), peers, context);
+        self.open(asks.collect(), goes_ahead, peers, context);
     }
 
     /// At home: lays out these pulls and those that open the partition. The steps below follow once it is open.
-    pub(super) fn open(&mut self, mut asks: Vec<(PartitionId, LedgerId, Ask)>, peers: Peers, context: &Context) {
+    pub(super) fn open(
+        &mut self,
+        mut asks: Vec<(PartitionId, LedgerId, Ask)>,
+        goes_ahead: bool,
+        peers: Peers,
+        context: &Context,
+    ) {
         let bases = Vec::from_iter(strangers(context).into_iter().map(|own| (context.network.base_chain(own), own)));
         if bases.iter().any(|(base, ledger)| !peers(*ledger).contains(base)) {
             return self.end = Some(Progress::Fail(errors::behind()));
@@ -56,8 +63,28 @@ impl PullTask {
         self.until = Instant::now() + Duration::from_millis(DARK_AFTER_MS);
         self.doubt(Reason::Busy, bases.iter().map(|&(base, _)| base));
         self.steps.extend([(self.home, Step::Open), (self.home, Step::AwaitOpening)]);
+        if goes_ahead {
+            self.round.along = Some((asks.len(), Vec::new()));
+            self.steps.push((self.home, Step::SendAhead));
+        }
         self.steps.extend(asks.into_iter().map(|(source, ledger, ask)| (source, Step::Ask(ledger, ask))));
         self.steps.extend(bases.into_iter().map(|(base, ledger)| (base, Step::CheckConsent(ledger))));
+    }
+
+    /// Whether the gateway would have no reason to keep a booking back, whatever the partition's state. An account that is
+    /// new there can't be full, and without `require_overlap` no refusal for that uses up its key.
+    pub(super) fn may_go_ahead(&self, context: &Context) -> bool {
+        self.write.books() && !self.round.needs_overlap && !context.shared.sides.strangers(self.home).is_empty()
+    }
+
+    pub(super) fn send_ahead(&mut self, context: &Context) {
+        let (refused, awaited) = self.round.along.take().unwrap_or_default();
+        if refused > 0 || awaited.is_empty() || !context.replica.is_joint() {
+            return self.steps.extend(awaited.into_iter().map(|transit| (transit.to, Step::Await(transit))));
+        }
+        self.steps.clear();
+        (self.pulling().awaited, self.pulling().is_ahead) = (awaited, true);
+        self.advise(true);
     }
 
     /// At a base chain, before any is asked: no side should open for a write that another will turn away.

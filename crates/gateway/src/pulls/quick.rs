@@ -36,6 +36,8 @@ impl PullTask {
         if may_pull && listings.values().all(|pool| !pool.may_bar) {
             let pullable = app.sight(self.bundle(), ledger, context.wall_ms).pullable;
             self.round.pullable.insert(context.partition, pullable);
+            self.round.stocked += usize::from(app.has_stocked(home) && listings.values().all(|pool| pool.is_told));
+            self.round.needs_overlap |= context.replica.sets().latest(ledger).require_overlap;
         }
     }
 
@@ -43,13 +45,20 @@ impl PullTask {
     pub(super) fn pull_from_bases(&mut self, peers: Peers, context: &Context) {
         let (app, account) = (context.replica.app(), &self.write.account(context));
         let (own, pullable) = (app.own_supply(account, self.bundle()), std::mem::take(&mut self.round.pullable));
+        let goes_ahead = pullable.len() == context.ledgers().len() && self.may_go_ahead(context);
         let planned = plan(self.bundle(), (&own, &Headrooms::default()), &Vec::from_iter(pullable), 0);
         let is_plain = !app.names_capped_pool(self.bundle())
             && !self.is_foregone(context)
             && !app.is_hopeless(account, self.bundle(), &Holdings::new())
             && app.limiting_caps(account, self.bundle(), &Holdings::new()).is_empty();
+        let is_first = self.write.operator.is_none() && is_opening(context);
+        // Its units are probably there already, and otherwise it is only put off.
+        let is_stocked = self.round.stocked == context.ledgers().len();
         match planned.ok().filter(|plan| is_plain && !plan.is_empty()) {
-            Some(plan) if self.write.operator.is_none() && is_opening(context) => self.open_with(plan, peers, context),
+            Some(plan) if is_first => self.open_with(plan, goes_ahead, peers, context),
+            None if is_first && is_plain && is_stocked && goes_ahead => {
+                self.open_with(Plan::new(), true, peers, context)
+            }
             Some(plan) if context.replica.is_joint() => {
                 self.doubt(Reason::Busy, plan.keys().map(|&(source, _)| source));
                 self.pull(plan)

@@ -75,6 +75,10 @@ pub(super) struct Round {
     pub has_hope: bool,
     /// While its pulls may be all that the booking needs: how many are still to be granted, and what those have sent.
     pub along: Option<(usize, Vec<Transit>)>,
+    /// How many base chains have shown at a glance that their operator has stocked its partition, which has the pools.
+    pub stocked: usize,
+    /// One of them requires overlap.
+    pub needs_overlap: bool,
 }
 
 pub(super) enum Step {
@@ -84,6 +88,8 @@ pub(super) enum Step {
     SeekUnits,
     /// Has the booking sent while its units are on their way, if all of its pulls were granted.
     SendAlong,
+    /// The same for a first booking, whose pulls also tell the partition of its account.
+    SendAhead,
     SeekQuota,
     Pause(Instant),
     Look(LedgerId),
@@ -153,6 +159,10 @@ impl PullTask {
             Some(bundle) if !bundle.gives_up => Step::SeekUnits,
             _ => Step::Open,
         });
+        if std::mem::take(&mut task.pulling().is_ahead) {
+            task.until += Duration::from_millis(DARK_AFTER_MS);
+            task.steps.push((task.home, Step::AwaitOpening));
+        }
         task
     }
 
@@ -281,6 +291,7 @@ impl PullTask {
                 Step::PullFromBases => self.pull_from_bases(peers, context),
                 Step::SeekUnits => self.seek_units(peers, context),
                 Step::SendAlong => self.send_along(),
+                Step::SendAhead => self.send_ahead(context),
                 Step::SeekQuota => self.seek_quota(peers, context),
                 Step::Look(ledger) => self.look(ledger, can_pull(senders, ledger, context), context),
                 Step::FindHolders(ledger) => {
@@ -308,7 +319,7 @@ impl PullTask {
                     self.steps.push((self.home, Step::Await(context.replica.app().sent_so_far(ledger, self.home))))
                 }
                 Step::BookWithQuota => self.advise_on_quota(),
-                Step::Open if is_opening(context) => self.open(Vec::new(), peers, context),
+                Step::Open if is_opening(context) => self.open(Vec::new(), false, peers, context),
                 Step::CheckConsent(ledger) => self.check_consent(ledger, context),
                 _ => {}
             }

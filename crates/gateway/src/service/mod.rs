@@ -111,7 +111,7 @@ fn peers(router: &Router, own: PartitionId) -> impl Fn(LedgerId) -> Vec<Partitio
 
 fn batch(batchers: &mut [Batcher], queries: &mut Queries<Workflow>, write: Box<Write>, context: &mut Context) {
     // One that a block has put off may yet take effect, and gets no error.
-    if write.operator.is_none() && write.put_off.is_none() && context.view().refuses_account() {
+    if write.operator.is_none() && write.put_off.is_none() && !write.goes_ahead() && context.view().refuses_account() {
         return workflows::turn_away(*write, context.view())
             .into_iter()
             .for_each(|query| queries.enqueue(query, context));
@@ -207,6 +207,7 @@ impl Turn<'_> {
                 batcher.enter_era(*era, context);
             }
             batcher.turn(context);
+            batcher.take_lacking().for_each(|(write, reason)| pulls.begin(write, reason, context));
         }
         queries.turn(context);
         appellant.turn(context);
