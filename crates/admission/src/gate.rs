@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
-use crate::{CLIENTS, Client, PendingKey};
+use crate::{CLIENTS, Client, PendingKey, Seat};
 
 /// These bound memory. The work is that of about 40,000 ordinary bookings.
 pub const WORK_IN_FLIGHT_MAX: u64 = 500_000;
@@ -63,6 +63,7 @@ pub struct Permit {
     is_aside: bool,
     /// A write's key is pending for as long as the write has its permit.
     pub key: Option<PendingKey>,
+    pub seat: Option<Seat>,
 }
 
 impl Default for Gates {
@@ -122,7 +123,7 @@ impl Gate {
     /// The same for a client that it has just not [refused](Gate::refuses).
     pub fn enter(self: &Arc<Gate>, client: Client, work: u64, bytes: u64) -> Permit {
         self.operations.fetch_add(1, Relaxed);
-        let permit = Permit { gate: self.clone(), client, work, bytes, is_aside: false, key: None };
+        let permit = Permit { gate: self.clone(), client, work, bytes, is_aside: false, key: None, seat: None };
         permit.count(AtomicU64::fetch_add);
         permit
     }

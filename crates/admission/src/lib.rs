@@ -4,11 +4,13 @@
 //! - For the gateway's own CPU, as unread input. Each stream's [`Door`] then turns lines away after a [`Glance`].
 //! - For the validators. A [`Backlog`] sends them only as much as they finish promptly, so that the queue forms in the
 //!   gateway. There payments can pass it, clients can take turns, and a booking can still be turned away with no effect.
+//!   Where no one partition has a queue, the [`Breadth`] limits how many have bookings at once.
 //!
 //! A [`Gate`] counts what is in flight, and takes the backlog's verdict to the threads that read input. Nothing here has a
 //! clock, so the timed simulator runs the same code. `journal/admission.md` has the figures and the other designs.
 
 mod backlog;
+mod breadth;
 mod door;
 mod gate;
 mod glance;
@@ -16,6 +18,7 @@ mod keys;
 mod window;
 
 pub use backlog::{Backlog, Release};
+pub use breadth::{Breadth, Seat};
 pub use door::{Door, Pressure};
 pub use gate::{BULKY_WORK_MIN, FOLLOWER_WORK, Gate, Gates, Permit, WORK_IN_FLIGHT_MAX};
 pub use glance::Glance;

@@ -16,7 +16,7 @@ const WORK_MIN: u64 = 36_000;
 const SPARE_MS: u64 = 2_000;
 /// The target leaves room for surges and a change of leader. Under overload there is nothing to leave room for, so it is
 /// only as much above the quickest batch as full blocks need.
-const TARGET_MS: u64 = 650;
+pub(crate) const TARGET_MS: u64 = 650;
 const CROWDED_SLACK_MS: u64 = 400;
 /// The quickest batch is that of the last one or two such spans without overload.
 const QUICKEST_SPAN_MS: u64 = 10_000;

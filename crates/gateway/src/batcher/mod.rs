@@ -437,6 +437,9 @@ impl Batcher {
             };
             let Some(Batch { writes, sent, .. }) = self.batches.remove(&id) else { continue };
             self.backlog.finish(sent, context.now_ms);
+            if self.operator().is_none() {
+                context.shared.seats.note_commit(context.partition, context.now_ms - sent.at_ms);
+            }
             for (command, mut write) in writes.into_iter().map(|write| (write.position, write)) {
                 if let Some(reason) = receipts.put_off(entry, command)
                     && write.is_worth_resending(reason, context)

@@ -166,6 +166,11 @@ impl<'a> Intake<'a> {
             let advice = "must include this gateway's own key: add the new key, restart on it, and then drop the old";
             return Err(OpError::invalid("identities", advice));
         }
+        let is_new_booking = matches!(op, Operation::Book(book) if !book.give_up);
+        let Ok(seat) = (if is_new_booking { self.shared.seats.take(partition) } else { Ok(None) }) else {
+            self.turn_away(reply, operator, op.key());
+            return Ok(());
+        };
         match operator {
             None => self.router.follow_for_write(partition)?,
             Some(ledger) if partition.is_opened() && !self.shared.runs(partition) => {
@@ -197,6 +202,7 @@ impl<'a> Intake<'a> {
         }
 
         let mut permit = gate?.enter(self.client, command.body.work(), json.len() as u64);
+        permit.seat = seat;
         permit.key = op.key().map(|key| self.api.pending_keys.insert(operator, key));
         let (names, sealed, reply) = (PoolNames::of_compiled(op, &command.body), None, Some(reply));
         let (position, put_off, pulling, vetted) = Default::default();

@@ -2,6 +2,7 @@
 
 mod appeals;
 mod authority;
+mod breadth;
 mod destinations;
 mod drain;
 mod exclusions;
@@ -24,6 +25,7 @@ use tokio::sync::broadcast;
 use self::appeals::Appeals;
 pub use self::appeals::{Claim, Ruling};
 pub use self::authority::Authority;
+use self::breadth::Seats;
 use self::destinations::Destinations;
 pub use self::drain::{Drain, Phase};
 pub use self::exclusions::Closure;
@@ -51,6 +53,7 @@ pub struct Shared {
     pub drain: Drain,
     pub exclusions: Exclusions,
     pub sides: Sides,
+    pub seats: Seats,
     pub introductions: Introductions,
     /// Names each partition whose reads may have a new answer.
     pub advances: broadcast::Sender<PartitionId>,
@@ -71,6 +74,7 @@ impl Shared {
             own_ledgers: OwnLedgers::default(),
             drain,
             sides: Sides::default(),
+            seats: Seats::default(),
             introductions: Introductions::default(),
             advances: broadcast::Sender::new(ADVANCES_KEPT),
             exclusions,
