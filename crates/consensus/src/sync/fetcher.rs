@@ -213,6 +213,10 @@ impl Fetcher {
     /// feed that gets no higher is waited for only as long as an answer would be.
     fn awaits_feed(&mut self, cx: &Context, detector: &FailureDetector, wanted: &[(Height, Hash)]) -> bool {
         let (Some((fed, at)), now) = (self.fed, cx.now.monotonic) else { return false };
+        // A new follower lacks older blocks than any that are sent again.
+        if cx.mirrors && fed == 0 {
+            return false;
+        }
         self.highest_fed.take_if(|(highest, _)| fed > *highest);
         let (_, since) = *self.highest_fed.get_or_insert((fed, now));
         let lag = if detector.expects_queues(cx) { crate::WINDOW / 2 } else { FEED_LAG_MAX };
