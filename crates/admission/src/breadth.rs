@@ -82,9 +82,10 @@ impl<P: Ord> Ledger<P> {
         let taken = self.seats_taken();
         self.slow_spans = if span.prompt * PROMPT_ONE_IN < span.batches { self.slow_spans + 1 } else { 0 };
         self.limit = match self.slow_spans {
-            0 => self.limit.map(|limit| limit + limit / 4).filter(|&limit| limit <= 2 * taken),
-            SLOW_SPANS_MIN.. => Some(PARTITIONS_MIN.max(self.limit.unwrap_or(taken) * 2 / 3)),
-            _ => self.limit,
+            0 => self.limit.map(|limit| limit + limit / 8 + 1).filter(|&limit| limit <= 2 * taken),
+            spans => {
+                self.limit.or((spans >= SLOW_SPANS_MIN).then_some(taken)).map(|limit| PARTITIONS_MIN.max(limit * 2 / 3))
+            }
         };
     }
 }

@@ -185,6 +185,29 @@ fn an_account_reads_what_others_have_in_a_partition_that_it_has_never_used() {
 }
 
 #[test]
+fn a_first_visit_commits_at_its_first_attempt_whether_or_not_the_partition_has_been_solo() {
+    let net = up("2");
+    let stock = |key: &str, partition: &str, units: &str| json!({"op": "stock", "key": key, "ledger": "air", "partition": partition, "pool": "seats", "units": units});
+    // Only a solo block can bring these units, since rail has yet to open its side.
+    operate(&net, "air", stock("solo", "air+rail", "100-101"));
+    let read = json!({"op": "read_pool", "partition": "air+rail", "ledger": "air", "pool": "seats"});
+    eventually("their arrival", || (operate(&net, "air", read.clone())["free"] == json!([100, 101])).then_some(()));
+    let rival = net.manifest().other_gateways[0].clone();
+    let network = chimera_node::read_network(&net.manifest().genesis).unwrap();
+    let config = chimera_client::Config::new(network, vec![rival.url], rival.token.unwrap());
+    let config = chimera_client::Config { patience: std::time::Duration::ZERO, ..config };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { chimera_client::Client::new(config).unwrap() });
+    for partition in ["air+rail", "bus+hotel"] {
+        book(&net, partition, partition);
+        let mut first = bundle(partition, partition);
+        first["wait_ms"] = 30_000.into();
+        let outcome = runtime.block_on(client.send(chimera_ops::Request::from_value(first).unwrap())).unwrap();
+        assert_eq!(outcome.status, chimera_ops::Status::Committed, "{outcome:?}");
+    }
+}
+
+#[test]
 fn a_key_that_has_served_an_opened_partition_can_be_retired() {
     let net = up("1");
     book(&net, "first", "bus+rail");

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_types::{
     Admission, Application, Applied, Concerns, Draft, Entry, Execution, Footprint, Frozen, Hash, Header, Height,
-    Identity, LedgerId, Party, Piece, PieceSource, REQUESTS_PER_SNAPSHOT, Rejection, Results, Rules, Secret, Served,
-    Unproven, ValidatorSet, Views, encode,
+    Identity, LedgerId, PartitionId, Party, Piece, PieceSource, REQUESTS_PER_SNAPSHOT, Rejection, Results, Rules,
+    Secret, Served, Unproven, ValidatorSet, Views, encode,
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -29,6 +29,8 @@ pub enum Command {
     Urgent(u64),
     /// Own business that executes like any other, and that only voters can find out.
     FalseImport,
+    /// The first ledger's import that admits the accounts.
+    Admission,
 }
 
 impl Command {
@@ -62,6 +64,8 @@ pub struct Tape {
     pub due_ms: Option<u64>,
     /// Whether every key may follow, and not only the two accounts'.
     pub admits_all: bool,
+    /// Until it has executed a [`Command::Admission`], it knows no account.
+    pub awaits_admission: bool,
     /// With this, followers are sent extracts. It is the length of those of blocks that have a [`Command::Own`].
     pub extract_bytes: Option<usize>,
     /// The last such blocks.
@@ -88,6 +92,7 @@ impl Default for Tape {
             snapshot_every: 200,
             due_ms: None,
             admits_all: false,
+            awaits_admission: false,
             extract_bytes: None,
             long_blocks: [Hash::ZERO; 8],
             false_imports: [Hash::ZERO; 4],
@@ -110,6 +115,8 @@ impl Frozen for Tape {
 impl Application for Tape {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let (owner, author, work) = match Command::of(entry).ok_or(Rejection::Invalid)? {
+            Command::Bundle(_) if self.awaits_admission => return Err(Rejection::Early),
+            Command::Admission => (Some(0), Party::Operator(0), 1),
             Command::Bundle(_) | Command::Large(..) | Command::Pruning | Command::Slow(_) | Command::Urgent(_) => {
                 (None, Party::account("account"), 1)
             }
@@ -141,6 +148,7 @@ impl Application for Tape {
         let due = (draft.height.is_multiple_of(self.snapshot_every) && joint)
             || (draft.height.is_multiple_of(REQUESTS_PER_SNAPSHOT) && entries.contains(&Entry::SnapshotRequest));
         let has = |is_it: fn(Command) -> bool| entries.iter().filter_map(Command::of).any(is_it);
+        self.awaits_admission &= !has(|command| matches!(command, Command::Admission));
         self.spent_ms += if joint { self.slowness_ms } else { 0 };
         for command in entries.iter().filter_map(Command::of) {
             self.spent_ms += if let Command::Slow(ms) = command { ms } else { 0 };
@@ -182,6 +190,9 @@ impl Application for Tape {
         if self.false_imports.contains(block) { Err(Unproven::False) } else { Ok(()) }
     }
 
+    fn transfers_after(&self, _: &[Entry], _: LedgerId, _: PartitionId) -> u64 {
+        if self.awaits_admission { 0 } else { u64::MAX }
+    }
     fn discard(&mut self, _: &Hash) {}
     fn decide(&mut self, _: LedgerId, _: &Hash) {}
     fn prune(&mut self, _: &Hash) {}
@@ -197,7 +208,7 @@ impl Application for Tape {
     fn party_of(&self, key: &Identity) -> Option<Party> {
         [(&ACCOUNT, "account"), (&RIVAL, "rival")]
             .iter()
-            .find(|(of, _)| of.identity() == *key)
+            .find(|(of, _)| of.identity() == *key && !self.awaits_admission)
             .map(|(_, name)| Party::account(name))
             .or(self.admits_all.then_some(Party::Operator(0)))
     }

@@ -4,7 +4,7 @@
 //! A follower that is being served subscribes once, for as long as its connections last. Only one that has waited in vain
 //! takes leases and renews them, which repairs any loss and brings it its sources' statuses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chimera_types::{Height, Identity, LedgerId};
@@ -34,8 +34,8 @@ pub(crate) struct Subscriptions {
     sources: BTreeMap<Identity, bool>,
     renewed_at: Duration,
     are_lasting: bool,
-    /// Some source may have forgotten this replica.
-    has_lost_one: bool,
+    /// The sources that may have forgotten this replica. While it is dormant, its lookout sees to those.
+    lost: BTreeSet<Identity>,
     /// The sum of the decided heights while it waits for news, and since when it has waited at those.
     waiting: Option<(Height, Duration)>,
     heartbeat_at: Option<Duration>,
@@ -61,16 +61,16 @@ impl Subscriptions {
     }
 
     pub fn note_lost(&mut self, peer: &Identity) {
-        self.has_lost_one |= self.sources.contains_key(peer);
+        self.lost.extend(self.sources.contains_key(peer).then_some(peer));
     }
 
     /// Returns whether an [`Subscriptions::update`] is due. That subscribes to every source again, unless they all last.
-    pub fn expire(&mut self, now: Duration, interval: Duration, may_last: bool) -> bool {
-        let is_due = may_last != self.are_lasting || now >= self.renewed_at + interval;
+    pub fn expire(&mut self, now: Duration, interval: Duration, is_served: bool, dormant: bool) -> bool {
+        let may_last = is_served || dormant;
+        let is_due = may_last != self.are_lasting || (!dormant && now >= self.renewed_at + interval);
         if is_due {
-            if std::mem::take(&mut self.has_lost_one) || !(may_last && self.are_lasting) {
-                self.sources.clear();
-            }
+            let lost = std::mem::take(&mut self.lost);
+            self.sources.retain(|peer, _| may_last && self.are_lasting && !lost.contains(peer));
             (self.renewed_at, self.are_lasting) = (now, may_last);
             self.left.retain(|_, until| now < *until);
         }

@@ -26,9 +26,9 @@ impl<D: Disk> Contacts<'_, D> {
         let renewal = if self.cx.mine().is_empty() { renewal.min(FOLLOWER_LEASE / 2) } else { RENEWAL_INTERVAL };
         let decided = self.chain.decided_heights().map(|(_, height)| height).sum();
         let awaited = (!dormant && self.awaits_news()).then_some(decided);
-        let is_served = self.subscriptions.waited(self.cx.now.monotonic, awaited) < renewal;
-        let may_last = dormant || (is_served && self.cx.mine().is_empty() && self.has_started());
-        if self.subscriptions.expire(self.cx.now.monotonic, renewal, may_last) {
+        let waited = self.subscriptions.waited(self.cx.now.monotonic, awaited);
+        let is_served = waited < renewal && self.cx.mine().is_empty() && self.has_started();
+        if self.subscriptions.expire(self.cx.now.monotonic, renewal, is_served, dormant) {
             gossiping!(self).subscribe();
         }
         if dormant {

@@ -7,6 +7,7 @@ mod dormancy;
 mod fakes;
 mod faulty_leaders;
 mod floods;
+mod followers;
 mod forgeries;
 mod lone_blocks;
 mod long_extracts;

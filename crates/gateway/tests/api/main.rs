@@ -5,6 +5,7 @@ mod admissions;
 mod cluster;
 mod floods;
 mod hearsay;
+mod lagging;
 mod memory;
 mod operations;
 mod outages;
