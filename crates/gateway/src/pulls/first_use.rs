@@ -14,11 +14,16 @@ use super::sender::DARK_AFTER_MS;
 use super::strangers::strangers;
 use super::task::{Peers, Progress, PullTask, Step};
 use crate::errors;
+use crate::shared::Known;
 use crate::view::Context;
 
 impl PullTask {
     /// At home, once a booking has looked at its sources.
     pub(super) fn open_and_pull(&mut self, peers: Peers, context: &Context) {
+        // It can't see what its earlier pulls have brought, and more would only add to what makes the partition slow.
+        if self.pulling().pulls > 0 && context.shared.sides.strangers(self.home).is_empty() {
+            return self.open_with(Plan::new(), false, peers, context);
+        }
         let (app, account) = (context.replica.app(), context.shared.authority.account.as_deref().unwrap_or_default());
         let (own, pullable) = (app.own_supply(account, self.bundle()), std::mem::take(&mut self.round.pullable));
         let planned = plan(self.bundle(), (&own, &Headrooms::default()), &Vec::from_iter(pullable), 0);
@@ -56,7 +61,9 @@ impl PullTask {
             return self.end = Some(Progress::Fail(errors::behind()));
         }
         for &(base, ledger) in &bases {
-            if asks.iter().all(|(source, ..)| *source != base) {
+            // One that goes ahead must learn which transfer to follow.
+            let is_needed = goes_ahead || !context.shared.sides.has(ledger, Known::Account, self.home);
+            if is_needed && asks.iter().all(|(source, ..)| *source != base) {
                 asks.push((base, ledger, Ask::Pools(Vec::new())));
             }
         }
