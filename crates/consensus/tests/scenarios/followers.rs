@@ -30,8 +30,12 @@ fn a_first_bundle_waits_at_the_leader_and_follows_its_accounts_admission() {
 
     let leader = (0..8).find(|&index| cluster.replica(index).is_leader()).unwrap();
     cluster.replica(leader).submit(Command::Admission.entry()).unwrap();
-    cluster.run(200);
-    assert!(cluster.proven(&bundle).is_some_and(|proven| proven.full));
+    let wait_ms = (1..3_000).find(|_| {
+        cluster.run(1);
+        cluster.proven(&bundle).is_some_and(|proven| proven.full)
+    });
+    // A bundle takes 150 ms. This one saves its trip to the leader, and its gateway needs three for the first blocks.
+    assert!(wait_ms.is_some_and(|ms| ms <= 200), "{wait_ms:?}");
 }
 
 #[test]
