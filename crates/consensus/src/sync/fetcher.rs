@@ -214,7 +214,7 @@ impl Fetcher {
     fn awaits_feed(&mut self, cx: &Context, detector: &FailureDetector, wanted: &[(Height, Hash)]) -> bool {
         let (Some((fed, at)), now) = (self.fed, cx.now.monotonic) else { return false };
         // A new follower lacks older blocks than any that are sent again.
-        if cx.mirrors && fed == 0 {
+        if cx.mine().is_empty() && fed == 0 {
             return false;
         }
         self.highest_fed.take_if(|(highest, _)| fed > *highest);
