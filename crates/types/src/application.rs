@@ -61,6 +61,8 @@ pub enum Rejection {
     Stale,
     #[error("the entry can have no effect until the partition has advanced")]
     Early,
+    #[error("the partition has yet to hear of its author")]
+    UnknownAuthor,
 }
 
 /// Why a validator doesn't believe a block's imports.

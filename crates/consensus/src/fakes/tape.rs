@@ -115,7 +115,7 @@ impl Frozen for Tape {
 impl Application for Tape {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         let (owner, author, work) = match Command::of(entry).ok_or(Rejection::Invalid)? {
-            Command::Bundle(_) if self.awaits_admission => return Err(Rejection::Early),
+            Command::Bundle(_) if self.awaits_admission => return Err(Rejection::UnknownAuthor),
             Command::Admission => (Some(0), Party::Operator(0), 1),
             Command::Bundle(_) | Command::Large(..) | Command::Pruning | Command::Slow(_) | Command::Urgent(_) => {
                 (None, Party::account("account"), 1)

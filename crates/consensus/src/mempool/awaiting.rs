@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chimera_types::{Application, Entry, Transit};
+use chimera_types::{Application, Entry, Hash, Transit};
 
-use super::tracked::Tracked;
+use super::tracked::{Role, Tracked};
 use super::{Mempool, Submitter, Surroundings};
 use crate::Message;
 use crate::durations::IMPORT_AWAITED_FOR;
@@ -37,6 +37,13 @@ impl Tracked {
 }
 
 impl Mempool {
+    /// Keeps an own entry whose author is about to be admitted.
+    pub fn track_ahead(&mut self, entry: Entry, now: Duration) -> Hash {
+        let hash = entry.hash();
+        self.track(Tracked::new(entry, hash, Role::Own, None, now));
+        hash
+    }
+
     /// Those of the `awaited` transfers for which a submitter's new entry is kept back.
     pub(super) fn still_awaited(
         &self,

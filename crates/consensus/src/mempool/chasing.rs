@@ -149,6 +149,8 @@ impl Mempool {
                 (item.admission, item.offer_at) = (Some(admission), retry_at);
                 self.offer(around, &hash);
             }
+            Err(Rejection::UnknownAuthor) if item.admission.is_none() && now < item.born_at + QUEUED_ENTRY_LIFETIME => {
+            }
             Err(Rejection::Early) if item.is_own() => {
                 (item.admission, item.offered_at, item.offer_at) = (None, None, retry_at.max(item.offer_at));
                 self.queue.remove(&hash);

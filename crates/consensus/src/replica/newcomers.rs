@@ -12,8 +12,14 @@ use crate::{Message, Refusal};
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Like [`Replica::submit_after`], where those transfers also admit the entry's author. Validators show this follower
     /// nothing until then. If they drop the entry, it is offered as usual once the follower has caught up.
+    /// It is [`crate::Output::Dropped`] if that takes seconds.
     pub fn submit_ahead(&mut self, entry: Entry, awaited: Vec<Transit>) -> Result<Hash, Refusal> {
-        let hash = self.submit_after(entry.clone(), awaited.clone())?;
+        let hash = match self.submit_after(entry.clone(), awaited.clone()) {
+            Err(Refusal::Rejected(Rejection::UnknownAuthor)) => {
+                self.mempool.track_ahead(entry.clone(), self.cx.now.monotonic)
+            }
+            done => return done,
+        };
         let validators = self.cx.present_validators().map(|card| card.identity);
         self.outbox.send(validators, Message::SubmitAhead(entry, awaited));
         self.fetcher.hurry();
@@ -27,12 +33,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// Only an entry that is still early may pass for its author's own, or anybody could fill an account's queue with replays.
+    /// Only a new author's entry may pass for its own, or anybody could fill an account's queue with replays.
     pub(super) fn on_submit_ahead(&mut self, from: Identity, entry: Entry, awaited: Vec<Transit>) {
         let is_awaited = |transit| !mempool::has_come(&*self.app, transit);
         if self.cx.config.partition.is_opened()
             && awaited.iter().any(is_awaited)
-            && mempool::screen(&self.cx, &mut *self.app, &entry) == Err(Rejection::Early)
+            && mempool::screen(&self.cx, &mut *self.app, &entry) == Err(Rejection::UnknownAuthor)
         {
             self.lobby.keep_entry(Forerunner { from, entry, awaited, came_at: self.cx.now.monotonic });
         } else if self.is_leader() {

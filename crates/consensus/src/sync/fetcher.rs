@@ -254,7 +254,8 @@ impl Fetcher {
         let lacks = |(_, decision): (_, &Option<Hash>)| decision.as_ref().is_some_and(is_wanted);
         let mut sides = cx.ledgers().iter().zip(decisions);
         self.is_behind = sides.clone().all(lacks) || sides.any(|side| cx.mine().contains(side.0) && lacks(side));
-        if let Some(block) = self.target.filter(|target| self.helper.is_some() && is_wanted(target)) {
+        let target = if self.is_hurried { decisions[0] } else { self.target };
+        if let Some(block) = target.filter(|target| self.helper.is_some() && is_wanted(target)) {
             return Aim { block, by_anchors: false };
         }
         let [side, any, kind, detour, mends, rung, ..] =

@@ -34,8 +34,20 @@ fn a_first_bundle_waits_at_the_leader_and_follows_its_accounts_admission() {
         cluster.run(1);
         cluster.proven(&bundle).is_some_and(|proven| proven.full)
     });
-    // A bundle takes 150 ms. This one saves its trip to the leader, and its gateway needs three for the first blocks.
-    assert!(wait_ms.is_some_and(|ms| ms <= 200), "{wait_ms:?}");
+    // Five trips of 20 ms decide both blocks, one tells the gateway, and it fetches the settled blocks and then the rest.
+    assert!(wait_ms.is_some_and(|ms| ms < 11 * 20), "{wait_ms:?}");
+}
+
+#[test]
+fn a_first_bundle_is_given_up_if_its_account_is_never_admitted() {
+    let mut cluster = Cluster::unopened(0..4, 4..8);
+    cluster.replica(GATEWAY).app_mut().awaits_admission = true;
+    assert!(cluster.replica(GATEWAY).submit(Command::Bundle(0).entry()).is_err());
+    cluster.replica(GATEWAY).submit_ahead(Command::Bundle(0).entry(), Vec::new()).unwrap();
+    for is_kept in [true, false] {
+        cluster.run(3_000);
+        assert_eq!(cluster.replica(GATEWAY).status().oldest_pending.is_some(), is_kept);
+    }
 }
 
 #[test]

@@ -129,7 +129,7 @@ impl Inventory {
     fn screen_batch(&mut self, batch: &Batch) -> Result<u64, Rejection> {
         let head = &batch.head;
         if !self.is_authorized(batch) {
-            return Err(if self.awaits_author(batch) { Rejection::Early } else { Rejection::Invalid });
+            return Err(if self.awaits_author(batch) { Rejection::UnknownAuthor } else { Rejection::Invalid });
         }
         if batch.owner.is_none() {
             if head.era.0 < self.era() || self.book.decided().summary.predates_era(batch.date_ms) {
