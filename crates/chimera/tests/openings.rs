@@ -374,10 +374,11 @@ fn check_judges_each_option_as_a_booking_is_judged() {
     theirs["legs"][1]["pools"] = json!(["last"]);
     let mut last = json!({"op": "check", "options": [theirs["legs"][1]]});
     let token = send(&net, &rival, rival.token.as_ref().unwrap(), theirs)["token"].take();
-    assert_eq!(ask(&net, 0, last.clone())["passed_over"], json!(["bus+hotel"]));
-    last["after"] = json!([token]);
-    let sure = ask(&net, 0, last);
-    assert!(sure["options"][0]["reason"] == "sold_out" && sure["passed_over"].is_null(), "{sure}");
+    for after in [json!([]), json!([token])] {
+        last["after"] = after;
+        let sure = ask(&net, 0, last.clone());
+        assert!(sure["options"][0]["reason"] == "sold_out" && sure["passed_over"].is_null(), "{sure}");
+    }
 
     let listed = net.run("available hotel:there or hotel:mon hotel:tue bus:seats", &[]).ok().out;
     assert_eq!(
@@ -391,4 +392,23 @@ fn check_judges_each_option_as_a_booking_is_judged() {
         json!({"op": "suspend_account", "key": "x", "ledger": "rail", "account": account, "suspended": true}),
     );
     assert_eq!(ask(&net, 0, check)["options"][0]["reason"], "account_suspended");
+}
+
+#[test]
+fn a_check_finds_a_unit_that_a_rival_has_freed_all_along_its_way_home() {
+    let net = up("2");
+    let rival = net.manifest().other_gateways[0].clone();
+    let of_rival =
+        |request| assert_eq!(send(&net, &rival, rival.token.as_ref().unwrap(), request)["status"], "committed");
+    let (seat, mut theirs) = (json!({"ledger": "hotel", "pools": ["seats"], "units": [7]}), bundle("b", "bus+hotel"));
+    theirs["legs"][1] = seat.clone();
+    let check = || ask(&net, 0, json!({"op": "check", "options": [seat]}))["options"][0].take();
+    of_rival(theirs);
+    assert_eq!(check()["reason"], "unit_unavailable");
+    of_rival(json!({"op": "cancel", "key": "c", "partition": "bus+hotel", "booking": "b"}));
+    eventually("the seat's return", || {
+        let home = ask(&net, 0, json!({"op": "read_pool", "partition": "hotel", "ledger": "hotel", "pool": "seats"}));
+        assert_eq!(check(), json!({"available": true, "free": 1}));
+        home["free"].as_array().unwrap().contains(&json!(7)).then_some(())
+    });
 }

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use chimera_consensus::{Fit, Message};
 use chimera_inventory::Page;
 use chimera_net::{Endpoint, Event, Settings, Transport};
+use chimera_ops::Units;
 use chimera_ops::wire::PoolDigest;
 use chimera_types::{
     Alias, Card, Handover, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, Signature, encode,
@@ -22,6 +23,8 @@ use crate::particulars::Particulars;
 const BYTES_MAX: usize = 2_048;
 /// So many fit in an inquiry.
 pub const INQUIRY_POOLS_MAX: usize = 100;
+/// So many runs of units fit in a survey.
+pub const SURVEY_RUNS_MAX: usize = 200;
 const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -88,8 +91,10 @@ pub struct Survey {
     #[borsh(deserialize_with = "Alias::or_id")]
     pub partition: PartitionId,
     pub ledger: LedgerId,
-    /// The positions in the inquiry of the pools of which no unit there was free or in doubt.
-    pub exhausted: Vec<u8>,
+    /// The set that it rests in, if the validator asked no other. Only a quorum of that set then shows that nothing is missing.
+    pub dormant_in: Option<SetId>,
+    /// By position in the inquiry, the units for sale of each pool that had none in doubt. Only an opened partition names any.
+    pub free: BTreeMap<u8, Units>,
     /// In an opened partition: those of the pools that had units for sale, which the base chain can recall.
     pub stocked: Vec<u8>,
     /// How many transfers it had sent to each other partition, and received from it.

@@ -142,6 +142,14 @@ impl ValidatorSet {
         3 * identities.map(|identity| u64::from(self.weight_of(&identity))).sum::<u64>() >= total.max(1)
     }
 
+    pub fn weight_if(&self, counts: impl Fn(&Validator) -> bool) -> u64 {
+        self.validators.iter().filter(|validator| counts(validator)).map(|validator| u64::from(validator.weight)).sum()
+    }
+
+    pub fn is_quorum(&self, counts: impl Fn(&Validator) -> bool) -> bool {
+        self.weight_if(counts) >= crate::trust::quorum(self.weight_if(|_| true))
+    }
+
     /// Checks everything but the cards' signatures; see [`Card::check`].
     pub fn check_shape(&self) -> Result<(), String> {
         let count = self.validators.len();

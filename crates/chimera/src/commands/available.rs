@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use chimera_ops::{Availability, Check, CheckOption, Leg, Operation};
+use chimera_ops::{Availability, Check, CheckOption, Leg, Operation, Reason};
 
 use super::bookings::{merge, parse_leg};
 use super::output::{EXIT_REFUSED, print_json, print_table, succeeded, words};
@@ -50,7 +50,11 @@ pub async fn run(Args { options: texts, partition, hold_ms, same_units, accept, 
     let verdicts = answer.options.context("the answer shows no options")?;
     if !target.json {
         let row = |(option, Availability { reason, free, .. }): (CheckOption, &Availability)| {
-            let verdict = reason.map_or("yes".into(), |reason| format!("no: {}", words(reason)));
+            let verdict = match *reason {
+                None => "yes".into(),
+                Some(Reason::Busy) => "not known yet".into(),
+                Some(reason) => format!("no: {}", words(reason)),
+            };
             [option.ledger, option.pools.join(", "), free.to_string(), verdict]
         };
         print_table(["Ledger", "Pools", "Free", "Available"], options.into_iter().zip(&verdicts).map(row));

@@ -159,7 +159,7 @@ export class Booking {
     const rows = answer.options.map(({ reason, free }, at) => [
       visible(options[at]?.pools[0] ?? ""),
       figure(free),
-      reason ? `No: ${explainRefusal({ status: "refused", reason })}.` : "Yes",
+      reason === "busy" ? "Not known yet" : reason ? `No: ${explainRefusal({ status: "refused", reason })}.` : "Yes",
     ]);
     show("#outcome", table(["Pool", "Free", "Available"], rows));
   }

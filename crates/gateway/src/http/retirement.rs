@@ -1,18 +1,10 @@
 //! The parts of the status that tell whether old keys are still needed.
 
 use chimera_node::particulars::{Approved, Particulars};
-use chimera_types::{Epoch, LedgerId, Network, PartitionId, SetId, Validator, ValidatorSet, trust};
+use chimera_types::{Epoch, LedgerId, Network, PartitionId, SetId, Validator, ValidatorSet};
 
 use crate::router::Report;
 use crate::status::{ApprovedAddition, Testimony};
-
-pub(super) fn weight_if(set: &ValidatorSet, counts: impl Fn(&Validator) -> bool) -> u64 {
-    set.validators.iter().filter(|validator| counts(validator)).map(|validator| u64::from(validator.weight)).sum()
-}
-
-fn is_quorum(set: &ValidatorSet, counts: impl Fn(&Validator) -> bool) -> bool {
-    weight_if(set, counts) >= trust::quorum(weight_if(set, |_| true))
-}
 
 fn said<'a>(report: &'a Report, set: &ValidatorSet, validator: &Validator) -> Option<&'a Particulars> {
     report.particulars.get(&(set.id.ledger, validator.card.identity))
@@ -38,7 +30,7 @@ pub(super) fn testimony(
     let approval = |v: &Validator| said(base, set, v).filter(|_| votes(v)).map(|said| &said.approved);
     let mut approvals: Vec<_> = set.validators.iter().filter_map(approval).collect();
     approvals.dedup();
-    let approved = approvals.into_iter().find(|&one| is_quorum(set, |v| approval(v) == Some(one)))?;
+    let approved = approvals.into_iter().find(|&one| set.is_quorum(|v| approval(v) == Some(one)))?;
     let has_all = |v: &Validator| {
         votes(v) && partitions.iter().all(|report| said(report, set, v).is_some_and(|said| said.has_all_handovers))
     };
@@ -48,7 +40,7 @@ pub(super) fn testimony(
         ApprovedAddition { partition, addition, epochs: known.map(|(of, epoch)| (of.name.clone(), epoch)).collect() }
     };
     Some(Testimony {
-        has_handovers: is_quorum(set, has_all),
+        has_handovers: set.is_quorum(has_all),
         lacking_handovers: lacking.collect(),
         approved: approved.clone().filter(|last| last.partition >= network.partitions().end).map(pending),
     })
@@ -57,7 +49,7 @@ pub(super) fn testimony(
 /// Whether a quorum says that the partition has recorded `set` at the end of each of its channels.
 pub(super) fn has_recorded(report: &Report, set: &ValidatorSet) -> bool {
     let is_current = |said: &Particulars| said.oldest_trusted.is_some_and(|oldest| oldest >= set.id.epoch);
-    is_quorum(set, |validator| said(report, set, validator).is_some_and(is_current))
+    set.is_quorum(|validator| said(report, set, validator).is_some_and(is_current))
 }
 
 /// The last set that a ledger's partners in a partition are known to have, if too few of its members remain to lead them to
@@ -88,5 +80,5 @@ pub(super) fn last_shared_epoch(
     let remains =
         |v: &Validator| votes(v) && known.iter().flat_map(|set| &set.validators).any(|old| old.card == v.card);
     // With more than a third, one of them is correct.
-    (3 * weight_if(present, remains) <= weight_if(present, |_| true)).then_some(shared)
+    (3 * present.weight_if(remains) <= present.weight_if(|_| true)).then_some(shared)
 }

@@ -8,7 +8,7 @@ use chimera_types::{Identity, LedgerId, Network, PartitionId, Validator, Validat
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
-use super::retirement::{self, has_begun, weight_if};
+use super::retirement::{self, has_begun};
 use crate::reply::Outbox;
 use crate::router::{Job, Report, Roll, Router};
 use crate::status::*;
@@ -304,11 +304,11 @@ fn merge_rolls(network: &Network, reports: &Reports) -> Roll {
 /// Whether so many have lost their votes in a partition that no wait for the others could make it begin.
 fn needs_recovery(report: &Report, set: &ValidatorSet) -> bool {
     let absence = |validator: &Validator| *report.reachable.get(&(set.id.ledger, validator.card.identity))?;
-    weight_if(set, |validator| absence(validator) != Some(Absence::LostDisk)) < quorum(set)
+    set.weight_if(|validator| absence(validator) != Some(Absence::LostDisk)) < quorum(set)
 }
 
 fn weight(set: &ValidatorSet) -> u64 {
-    weight_if(set, |_| true)
+    set.weight_if(|_| true)
 }
 
 fn quorum(set: &ValidatorSet) -> u64 {

@@ -256,7 +256,14 @@ impl PullTask {
         context.shared.surveys.want(base.unwrap_or(self.home), (ledger, digest));
         let transits = Vec::from_iter(round.transits.iter().filter(|(own, _)| *own == at).map(|&(_, transit)| transit));
         let seen = sources_of(ledger, &round.heard);
-        let looks = Looks { since, seen: &seen, unseen, transits: &transits, received: &round.received };
+        let looks = Looks {
+            since,
+            seen: &seen,
+            unseen,
+            transits: &transits,
+            received: &round.received,
+            counted: &Units::default(),
+        };
         context.shared.surveys.complete(&looks, (ledger, digest), context.replica.sets().latest(ledger))
     }
 

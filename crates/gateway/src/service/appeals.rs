@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chimera_node::roll::{Finding, RollCall};
-use chimera_types::{Hash, Identity, Network, Validator, ValidatorSet, trust};
+use chimera_types::{Hash, Identity, Network, ValidatorSet};
 
 use crate::shared::{Claim, Ruling};
 use crate::view::Context;
@@ -135,10 +135,7 @@ impl Question {
         let finders =
             |finding| self.answers.iter().filter(move |(_, all)| all.contains(&finding)).map(|(from, _)| *from);
         let has_quorum = |set: &ValidatorSet, finding| {
-            let (all, weight) = (set.validators.iter(), |validator: &Validator| u64::from(validator.weight));
-            let finds =
-                |own: &&Validator| self.answers.get(&own.card.identity).is_some_and(|all| all.contains(&finding));
-            all.clone().filter(finds).map(weight).sum::<u64>() >= trust::quorum(all.map(weight).sum())
+            set.is_quorum(|own| self.answers.get(&own.card.identity).is_some_and(|all| all.contains(&finding)))
         };
         let sets = || context.ledgers().iter().map(|&ledger| context.replica.sets().latest(ledger));
         if sets().any(|set| set.has_correct_among(finders(Finding::Admitted))) {

@@ -19,8 +19,8 @@ pub struct Hearings {
     /// With the gateway's account, and whom the partition that was asked admits.
     pub questions: Trays<(u64, String, Admissions)>,
     pub denials: Trays<u64>,
-    /// The shared pools that the gateway asks about.
-    pub pools: Trays<(u64, Vec<Pool>)>,
+    /// The shared pools that the gateway asks about, each with its position in the inquiry.
+    pub pools: Trays<(u64, Vec<(u8, Pool)>)>,
     pub surveys: Trays<Vec<Survey>>,
 }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use chimera_node::roll::Survey;
+use chimera_ops::Units;
 use chimera_ops::wire::PoolDigest;
 use chimera_types::{Identity, LedgerId, PartitionId, Transit, ValidatorSet};
 use parking_lot::Mutex;
@@ -20,8 +21,20 @@ const LIFE: Duration = Duration::from_secs(10);
 /// A recall has brought its units home by then, or else the claims that kept them have run out.
 const RECALL_GAP: Duration = Duration::from_secs(1);
 
-/// Each validator's last survey that found a pool without free units, and when it was asked for.
-type Witnesses = BTreeMap<Identity, (Instant, Arc<Survey>)>;
+/// A validator's last survey that found none of a pool's units in doubt.
+struct Witness {
+    asked: Instant,
+    free: Units,
+    survey: Arc<Survey>,
+}
+
+impl Witness {
+    fn counts(&self, since: Instant, set: &ValidatorSet) -> bool {
+        self.asked >= since && self.survey.dormant_in.is_none_or(|own| own == set.id)
+    }
+}
+
+type Witnesses = BTreeMap<Identity, Witness>;
 
 #[derive(Default)]
 pub struct Surveys {
@@ -38,7 +51,7 @@ struct Stock {
     recalled: Option<Instant>,
 }
 
-/// What a booking has seen of one pool `since` it began.
+/// What a booking or a check has seen of one pool `since` it began.
 pub struct Looks<'a> {
     pub since: Instant,
     pub seen: &'a [PartitionId],
@@ -47,15 +60,17 @@ pub struct Looks<'a> {
     pub transits: &'a [Transit],
     /// At those, by ledger, source and destination.
     pub received: &'a BTreeMap<(LedgerId, PartitionId, PartitionId), u64>,
+    /// The free units that it knows of already.
+    pub counted: &'a Units,
 }
 
 impl Looks<'_> {
     /// Whether all that had left any partition when that was looked at had arrived when its destination was. Otherwise
-    /// a unit could be free throughout, and be seen nowhere.
+    /// a unit could be free throughout, and be seen nowhere. The surveys are in the order of their partitions.
     fn join_up_with(&self, ledger: LedgerId, surveys: &[&Survey]) -> bool {
-        let has_arrived = |from, to, count| match surveys.iter().find(|survey| survey.partition == to) {
-            Some(survey) => survey.channels.get(&from).map_or(0, |&(_, received)| received) >= count,
-            None => !self.seen.contains(&to) || self.received.get(&(ledger, from, to)).copied().unwrap_or(0) >= count,
+        let has_arrived = |from, to, count| match surveys.binary_search_by_key(&to, |survey| survey.partition) {
+            Ok(at) => surveys[at].channels.get(&from).map_or(0, |&(_, received)| received) >= count,
+            Err(_) => !self.seen.contains(&to) || self.received.get(&(ledger, from, to)).copied().unwrap_or(0) >= count,
         };
         let has_delivered =
             |survey: &&Survey| survey.channels.iter().all(|(&to, &(sent, _))| has_arrived(survey.partition, to, sent));
@@ -70,7 +85,7 @@ impl Surveys {
     }
 
     pub fn take_wanted(&self, home: PartitionId) -> BTreeSet<Pool> {
-        self.heard.lock().retain(|_, witnesses| witnesses.values().any(|(asked, _)| asked.elapsed() < LIFE));
+        self.heard.lock().retain(|_, witnesses| witnesses.values().any(|own| own.asked.elapsed() < LIFE));
         self.stocked.lock().retain(|_, stock| stock.asked.elapsed() < LIFE);
         self.wanted.lock().remove(&home).unwrap_or_default()
     }
@@ -78,9 +93,12 @@ impl Surveys {
     /// Notes an answer to the inquiry about `pools` that was sent at the time `asked`.
     pub fn note(&self, from: Identity, (asked, pools): (Instant, &[Pool]), survey: Survey) {
         let (survey, mut heard) = (Arc::new(survey), self.heard.lock());
-        let exhausted = survey.exhausted.iter().filter_map(|&at| pools.get(usize::from(at)));
-        for &pool in exhausted.filter(|(ledger, _)| *ledger == survey.ledger) {
-            heard.entry((survey.partition, pool)).or_default().insert(from, (asked, survey.clone()));
+        let free = survey.free.iter().filter_map(|(&at, free)| Some((*pools.get(usize::from(at))?, free.clone())));
+        for (pool, free) in free.filter(|((ledger, _), _)| *ledger == survey.ledger) {
+            heard
+                .entry((survey.partition, pool))
+                .or_default()
+                .insert(from, Witness { asked, free, survey: survey.clone() });
         }
         let mut stocked = self.stocked.lock();
         for &pool in survey.stocked.iter().filter_map(|&at| pools.get(usize::from(at))) {
@@ -97,21 +115,39 @@ impl Surveys {
         due.map(|stock| stock.recalled = Some(Instant::now())).is_some()
     }
 
+    /// The units of a pool that a quorum has found for sale in a holder, `since` then.
+    pub fn free(&self, (holder, pool): (PartitionId, Pool), since: Instant, set: &ValidatorSet) -> Option<Units> {
+        let heard = self.heard.lock();
+        let witnesses = heard.get(&(holder, pool))?;
+        let said =
+            |validator: &Identity| witnesses.get(validator).filter(|own| own.counts(since, set)).map(|own| &own.free);
+        let mut versions = Vec::from_iter(witnesses.keys().filter_map(said));
+        versions.dedup();
+        versions
+            .into_iter()
+            .find(|&free| set.is_quorum(|validator| said(&validator.card.identity) == Some(free)))
+            .cloned()
+    }
+
     /// Whether a quorum shows that the `looks` have missed no free unit of the pool. Each validator's word must do that by
     /// itself, so a faulty one can't spoil the others'.
     pub fn complete(&self, looks: &Looks, pool: Pool, set: &ValidatorSet) -> bool {
         let heard = self.heard.lock();
-        let completes = |validator: &Identity| {
-            let survey = |&partition: &PartitionId| {
-                let (asked, survey) = heard.get(&(partition, pool))?.get(validator)?;
-                (*asked >= looks.since).then_some(&**survey)
-            };
-            let surveys: Option<Vec<_>> = looks.unseen.iter().map(survey).collect();
-            surveys.is_some_and(|surveys| looks.join_up_with(pool.0, &surveys))
-        };
-        let weights = set.validators.iter().map(|validator| (&validator.card.identity, u64::from(validator.weight)));
-        let quorum = chimera_types::trust::quorum(weights.clone().map(|(_, weight)| weight).sum());
-        weights.filter_map(|(validator, weight)| completes(validator).then_some(weight)).sum::<u64>() >= quorum
+        let all: Option<Vec<_>> = looks.unseen.iter().map(|&partition| heard.get(&(partition, pool))).collect();
+        let Some(all) = all else { return false };
+        if all.is_empty() {
+            return looks.join_up_with(pool.0, &[]);
+        }
+        set.is_quorum(|validator| {
+            let adds_nothing =
+                |own: &&Witness| own.counts(looks.since, set) && own.free.without(looks.counted).is_empty();
+            let surveys =
+                all.iter().map(|each| Some(&*each.get(&validator.card.identity).filter(adds_nothing)?.survey));
+            surveys.collect::<Option<Vec<_>>>().is_some_and(|mut surveys| {
+                surveys.sort_by_key(|survey| survey.partition);
+                looks.join_up_with(pool.0, &surveys)
+            })
+        })
     }
 }
 
@@ -129,6 +165,15 @@ mod tests {
     /// The gateway has seen partition 0 send five transfers to partition 1 and receive two. Up to four validators survey
     /// partitions 1 and 2, for an inquiry that was sent `early` by so much.
     fn is_complete(said: &[[Channels; 2]], exhausted: &[u8], early: Duration) -> bool {
+        is_complete_if_dormant(None, said, exhausted, early)
+    }
+
+    fn is_complete_if_dormant(
+        dormant_in: Option<SetId>,
+        said: &[[Channels; 2]],
+        exhausted: &[u8],
+        early: Duration,
+    ) -> bool {
         let card = |seed| Card::new("v".into(), "r".into(), "v:1".into(), &Secret::from_seed([seed; 32]));
         let validators = Vec::from_iter((1..=4).map(|seed| Validator { card: card(seed), weight: 1 }));
         let set = ValidatorSet { id: SetId { ledger: 0, epoch: 0 }, validators, min_margin: 1, require_overlap: false };
@@ -136,12 +181,13 @@ mod tests {
         let pools = ["room", "suite"].map(|name| (0, PoolDigest::of(name)));
         for (validator, both) in set.validators.iter().zip(said) {
             for (partition, channels) in (1..).zip(both) {
-                let (exhausted, channels) = (exhausted.into(), channels.iter().copied().collect());
+                let channels = channels.iter().copied().collect();
                 let survey = Survey {
                     number: 0,
                     partition: PartitionId::listed(partition),
                     ledger: 0,
-                    exhausted,
+                    dormant_in,
+                    free: exhausted.iter().map(|&at| (at, Units::default())).collect(),
                     stocked: Vec::new(),
                     channels,
                 };
@@ -159,6 +205,7 @@ mod tests {
                 unseen: &[PartitionId::listed(1), PartitionId::listed(2)],
                 transits,
                 received,
+                counted: &Units::default(),
             },
             pools[0],
             &set,
@@ -171,6 +218,13 @@ mod tests {
         assert!(!is_complete(&[SETTLED; 2], &[0], Duration::ZERO));
         assert!(!is_complete(&[SETTLED; 4], &[1, 200], Duration::ZERO));
         assert!(!is_complete(&[SETTLED; 4], &[0], Duration::from_millis(1)));
+    }
+
+    #[test]
+    fn dormant_validators_count_only_in_the_set_whose_quorum_is_asked_for() {
+        let counts =
+            |epoch| is_complete_if_dormant(Some(SetId { ledger: 0, epoch }), &[SETTLED; 4], &[0], Duration::ZERO);
+        assert_eq!([0, 1].map(counts), [true, false]);
     }
 
     #[test]

@@ -1,26 +1,32 @@
 //! Judges options as bookings would be.
 //!
 //! A base chain has every pool's rules, and names its holders. Units have numbers, so one that moves between two looks
-//! still counts once.
+//! still counts once. Before it calls an option sold out, it makes sure as a booking does that it has missed no unit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
+use chimera_inventory::PoolView;
 use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
 use chimera_ops::wire::{Body, Bundle, PoolDigest, PoolRef, Want};
 use chimera_ops::{Availability, Check, Consistency, OpError, Operation, Outcome, Reason, Units};
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{LedgerId, PartitionId, ValidatorSet};
 use futures_util::future::{join_all, try_join_all};
+use tokio::time::{sleep, timeout_at};
 
 use super::span::{Answered, PART_WAIT_MAX, Span};
 use super::stock::{Pools, Site, Stock};
 use crate::errors;
+use crate::shared::Looks;
 use crate::view::ReadView;
 
+/// Between the looks of a check that awaits surveys, or units on their way.
+const LOOK_GAP: Duration = Duration::from_millis(50);
+
 /// Options of one ledger, with few enough pools for one turn of a partition.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Group {
     /// Each with its position in the request.
     options: Vec<(usize, Bundle)>,
@@ -32,27 +38,33 @@ struct Findings {
     options: Arc<[(usize, Bundle)]>,
     /// For each option.
     broken_rules: Vec<Option<Reason>>,
+    /// The ledger's latest.
+    set: Arc<ValidatorSet>,
     base: PartitionId,
     home: PartitionId,
     stocks: BTreeMap<PartitionId, Stock>,
     silent: Vec<PartitionId>,
+    /// What validators have found for sale in the holders that weren't read.
+    surveyed: BTreeMap<PoolDigest, Units>,
+    /// The pools of which it may have missed a free unit.
+    doubted: BTreeSet<PoolDigest>,
 }
 
 pub async fn judge(span: &Span, check: &Check) -> Answered {
     let groups =
         groups(span, check)?.into_iter().flat_map(|(site, groups)| groups.into_iter().map(move |group| (site, group)));
-    let looks = Vec::from_iter(groups.map(|(site, group)| look(span, site, group)));
+    let looks = Vec::from_iter(groups.map(|(site, group)| investigate(span, site, group)));
     let all = try_join_all(looks).await?;
     let mut options = BTreeMap::new();
     let mut unread = BTreeSet::from_iter(all.iter().flat_map(|findings| findings.silent.iter().copied()));
     for findings in &all {
         let bar = all.iter().filter(|other| other.home == findings.home).find_map(Findings::bar);
-        for ((at, bundle), rule) in findings.options.iter().zip(&findings.broken_rules) {
-            let verdict = findings.judge(bundle, bar, *rule);
-            if matches!(verdict.reason, Some(Reason::SoldOut | Reason::UnitUnavailable)) {
-                unread.extend(findings.unseen(bundle));
+        for (at, bundle, verdict) in findings.verdicts(bar) {
+            if verdict.reason == Some(Reason::Busy) {
+                let doubted = digests(bundle).filter(|pool| findings.doubted.contains(pool));
+                unread.extend(doubted.flat_map(|pool| findings.unseen(pool)).filter(|&one| span.network.knows(one)));
             }
-            options.insert(*at, verdict);
+            options.insert(at, verdict);
         }
     }
     let homes = BTreeMap::from_iter(
@@ -87,6 +99,31 @@ fn digests(bundle: &Bundle) -> impl Iterator<Item = &PoolDigest> {
     bundle.pools.iter().filter_map(|pool| if let PoolRef::Digest(digest) = pool { Some(digest) } else { None })
 }
 
+/// Looks until it is sure of every option, or its time is up.
+async fn investigate(span: &Span, site: (LedgerId, PartitionId), group: Group) -> Answered<Findings> {
+    let (shared, since) = (span.shared(), Instant::now());
+    let deadline = span.deadline.min((since + PART_WAIT_MAX).into());
+    let mut findings = look(span, site, group.clone()).await?;
+    loop {
+        findings.add_surveys(span, since);
+        let unsure = findings.pools_of(&[Reason::Busy]);
+        if unsure.is_empty() {
+            return Ok(findings);
+        }
+        for &pool in unsure.intersection(&findings.doubted).filter(|pool| findings.unseen(pool).next().is_some()) {
+            shared.surveys.want(findings.base, (site.0, pool));
+            shared.exclusions.want_inquiry(findings.base);
+        }
+        shared.node().inspect(|node| _ = node.send(findings.base, ()));
+        let again = async {
+            sleep(LOOK_GAP).await;
+            look(span, site, group.clone()).await
+        };
+        let Ok(Ok(later)) = timeout_at(deadline, again).await else { return Ok(findings) };
+        findings = later;
+    }
+}
+
 async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group) -> Answered<Findings> {
     let (shared, base) = (span.shared(), span.network.base_chain(ledger));
     let (options, pools) = (Arc::<[_]>::from(group.options), Arc::new(group.pools));
@@ -95,10 +132,11 @@ async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group
 
     let (judged, now_ms) = (options.clone(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
     let rules = move |_, _, view: ReadView| {
-        (false, Vec::from_iter(judged.iter().map(|(_, bundle)| view.replica.app().broken_rule(bundle, now_ms))))
+        let broken = judged.iter().map(|(_, bundle)| view.replica.app().broken_rule(bundle, now_ms));
+        (false, Some((Vec::from_iter(broken), view.replica.sets().latest(ledger).clone())))
     };
-    let (broken_rules, _) =
-        site(base).probe(span, (rules, options.len() as u32), (Consistency::Local, Duration::MAX)).await?;
+    let (found, _) = site(base).probe(span, (rules, options.len() as u32), (Consistency::Local, Duration::MAX)).await?;
+    let (broken_rules, set) = found.ok_or_else(errors::behind)?;
 
     let is_in_use = shared.sides.strangers(home).is_empty();
     if is_in_use
@@ -115,8 +153,9 @@ async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group
     let is_needed = |partition| partition == home || span.cites(partition);
     let wait_max = |partition| if is_needed(partition) { Duration::MAX } else { PART_WAIT_MAX };
     let looks = Vec::from_iter(others.iter().map(|&other| site(other).stock(span, &pools, wait_max(other))));
+    let (silent, surveyed, doubted) = Default::default();
     let mut findings =
-        Findings { options, broken_rules, base, home, stocks: [(base, stock)].into(), silent: Vec::new() };
+        Findings { options, broken_rules, set, base, home, stocks: [(base, stock)].into(), silent, surveyed, doubted };
     for (stock, partition) in join_all(looks).await.into_iter().zip(others) {
         match stock {
             Ok(stock) => _ = findings.stocks.insert(partition, stock),
@@ -127,6 +166,16 @@ async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group
     Ok(findings)
 }
 
+/// How many of its pools' units would serve an option, and the reason if those are too few.
+fn serving(want: &Want, supply: impl Iterator<Item = Units>) -> (usize, Reason) {
+    let in_all = |all: Units, units: Units| all.intersection(&units);
+    match want {
+        Want::Lowest(_) => (supply.map(|units| units.len()).min().unwrap_or(0), Reason::SoldOut),
+        Want::Same(_) => (supply.fold(Units::every(), in_all).len(), Reason::SoldOut),
+        Want::Units(listed) => (supply.fold(listed.clone(), in_all).len(), Reason::UnitUnavailable),
+    }
+}
+
 impl Findings {
     /// Why the account can book nothing in that partition.
     fn bar(&self) -> Option<Reason> {
@@ -135,27 +184,75 @@ impl Findings {
     }
 
     /// The partitions that weren't read, and from which a booking could recall units.
-    fn unseen(&self, bundle: &Bundle) -> impl Iterator<Item = PartitionId> {
-        let holders = digests(bundle).filter_map(|pool| self.stocks[&self.base].unseen.get(pool));
-        holders.flatten().copied().filter(|holder| !self.stocks.contains_key(holder))
+    fn unseen(&self, pool: &PoolDigest) -> impl Iterator<Item = PartitionId> {
+        let holders = self.stocks[&self.base].sources.get(pool).into_iter().flatten();
+        holders.copied().filter(|holder| !self.stocks.contains_key(holder))
     }
 
-    /// The units of a pool that a booking could take or pull.
-    fn for_sale(&self, pool: &PoolDigest) -> Units {
+    fn verdicts(&self, bar: Option<Reason>) -> impl Iterator<Item = (usize, &Bundle, Availability)> {
+        let options = self.options.iter().zip(&self.broken_rules);
+        options.map(move |((at, bundle), rule)| (*at, bundle, self.judge(bundle, bar, *rule)))
+    }
+
+    /// Those of the options that have one of these reasons.
+    fn pools_of(&self, reasons: &[Reason]) -> BTreeSet<PoolDigest> {
+        let verdicts =
+            self.verdicts(self.bar()).filter(|(.., own)| own.reason.is_some_and(|own| reasons.contains(&own)));
+        verdicts.flat_map(|(_, bundle, _)| digests(bundle)).copied().collect()
+    }
+
+    /// Goes by the validators' word for the shared pools that seem to lack units.
+    fn add_surveys(&mut self, span: &Span, since: Instant) {
+        let (surveys, ledger) = (&span.shared().surveys, self.set.id.ledger);
+        let seen = Vec::from_iter(self.stocks.keys().copied());
+        let received = self
+            .stocks
+            .iter()
+            .flat_map(|(&to, own)| own.received.iter().map(move |&(from, count)| ((ledger, from, to), count)));
+        let received = BTreeMap::from_iter(received);
+        let lacking = self.pools_of(&[Reason::SoldOut, Reason::UnitUnavailable, Reason::Busy]);
+        for pool in lacking.into_iter().filter(|pool| self.stocks[&self.base].sources.contains_key(pool)) {
+            let unseen = Vec::from_iter(self.unseen(&pool));
+            let free = unseen.iter().filter_map(|&holder| surveys.free((holder, (ledger, pool)), since, &self.set));
+            self.surveyed.insert(pool, free.fold(Units::default(), |all, one| all.union(&one)));
+            let transits = self.stocks.values().flat_map(|own| [None, Some(pool)].map(|of| own.transits.get(&of)));
+            let (transits, counted) = (Vec::from_iter(transits.flatten().flatten().copied()), self.for_sale(&pool));
+            let looks = Looks {
+                since,
+                seen: &seen,
+                unseen: &unseen,
+                transits: &transits,
+                received: &received,
+                counted: &counted,
+            };
+            if !surveys.complete(&looks, (ledger, pool), &self.set) {
+                self.doubted.insert(pool);
+            }
+        }
+    }
+
+    /// A pool in each partition from which a booking could take or pull its units.
+    fn views(&self, pool: &PoolDigest) -> impl Iterator<Item = &PoolView> {
         let is_shared = self.stocks[&self.base].pools.get(pool).is_some_and(|pool| pool.rules.shared);
-        let sources = self.stocks.iter().filter(|(partition, _)| is_shared || **partition == self.home);
-        sources.filter_map(|(_, stock)| stock.pools.get(pool)).fold(Units::default(), |all, one| all.union(&one.free))
+        let sources = self.stocks.iter().filter(move |(partition, _)| is_shared || **partition == self.home);
+        sources.filter_map(|(_, stock)| stock.pools.get(pool))
+    }
+
+    fn for_sale(&self, pool: &PoolDigest) -> Units {
+        self.views(pool).fold(self.surveyed.get(pool).cloned().unwrap_or_default(), |all, one| all.union(&one.free))
+    }
+
+    fn perhaps_for_sale(&self, pool: &PoolDigest) -> Units {
+        match self.doubted.contains(pool) {
+            true => Units::every(),
+            false => self.views(pool).fold(self.for_sale(pool), |all, one| all.union(&one.pending)),
+        }
     }
 
     fn judge(&self, bundle: &Bundle, bar: Option<Reason>, broken_rule: Option<Reason>) -> Availability {
         let (base, home, want) = (&self.stocks[&self.base], self.stocks.get(&self.home), &bundle.choices[0].want);
-        let supply = digests(bundle).map(|pool| self.for_sale(pool));
-        let in_all = |all: Units, units: Units| all.intersection(&units);
-        let (free, lack) = match want {
-            Want::Lowest(_) => (supply.map(|units| units.len()).min().unwrap_or(0), Reason::SoldOut),
-            Want::Same(_) => (supply.fold(Units::every(), in_all).len(), Reason::SoldOut),
-            Want::Units(listed) => (supply.fold(listed.clone(), in_all).len(), Reason::UnitUnavailable),
-        };
+        let (free, lack) = serving(want, digests(bundle).map(|pool| self.for_sale(pool)));
+        let (at_most, _) = serving(want, digests(bundle).map(|pool| self.perhaps_for_sale(pool)));
         let is_on_sale = |digest| {
             let is_at_home = home.is_some_and(|home| home.pools.contains_key(digest));
             base.pools.get(digest).is_some_and(|pool| !pool.retired && (pool.rules.shared || is_at_home))
@@ -175,9 +272,10 @@ impl Findings {
             (!digests(bundle).all(is_on_sale)).then_some(Reason::UnknownPool),
             // An offer is asked for only once the option is known to be available.
             broken_rule.filter(|&rule| rule != Reason::OfferKeys),
-            (free < want.count()).then_some(lack),
+            (at_most < want.count()).then_some(lack),
             passes_limit.then_some(Reason::AccountLimit),
             digests(bundle).any(passes_cap).then_some(Reason::MaxPerAccount),
+            (free < want.count()).then_some(Reason::Busy),
         ];
         let reason = reasons.into_iter().flatten().next();
         Availability { available: reason.is_none(), reason, free: free as u32 }

@@ -8,7 +8,7 @@ use chimera_inventory::{Moment, PoolView, View};
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{AccountStanding, Consistency, Reason, Token, Units};
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{LedgerId, PartitionId, Transit};
 use parking_lot::Mutex;
 
 use super::span::{Answered, Span};
@@ -28,8 +28,12 @@ pub struct Stock {
     pub bar: Option<Reason>,
     /// On a base chain: the other partitions whose units or bookings bear on a booking in `home`, and that the node can see.
     pub holders: BTreeSet<PartitionId>,
-    /// On a base chain: the holders of each shared pool that the node doesn't follow.
-    pub unseen: BTreeMap<PoolDigest, Vec<PartitionId>>,
+    /// On a base chain: the holders from which a booking could pull or recall each shared pool's units.
+    pub sources: BTreeMap<PoolDigest, Vec<PartitionId>>,
+    /// What has left each pool, or under `None` any of them, and may not have been seen to arrive.
+    pub transits: BTreeMap<Option<PoolDigest>, Vec<Transit>>,
+    /// How many transfers it has taken in, by their source.
+    pub received: Vec<(PartitionId, u64)>,
     pub token: Option<Token>,
 }
 
@@ -78,22 +82,34 @@ impl Site {
         let (app, ledger) = (view.replica.app(), self.ledger);
         let known = pools.keys().filter(|digest| app.pool_number(ledger, digest).is_some());
         let pools = BTreeMap::from_iter(known.map(|digest| (*digest, app.read_pool_by_digest(at, ledger, digest))));
-        let (mut holders, mut unseen) = (BTreeSet::new(), BTreeMap::new());
+        let (mut holders, mut sources) = (BTreeSet::new(), BTreeMap::new());
         for (digest, PoolView { rules, .. }) in pools.iter().filter(|_| view.ledgers().len() == 1) {
             let bears = |&holder: &_| holder == self.home || rules.shared || rules.max_per_account.is_some();
             let all = app.holders(ledger, digest);
             holders.extend(all.iter().copied().filter(bears));
-            unseen.extend(rules.shared.then_some((*digest, all)));
+            sources.extend(rules.shared.then_some((*digest, all)));
         }
         holders.retain(|&holder| match holder.is_opened() {
             true => view.network.knows(holder) && view.reaches_holder(ledger, holder),
             false => !view.shared.health.is_turned_away_from(holder),
         });
-        unseen
-            .values_mut()
-            .for_each(|all| all.retain(|one| one.is_opened() && view.network.knows(*one) && !holders.contains(one)));
+        let is_source = |one: &PartitionId| holders.contains(one) || one.is_opened();
+        sources.values_mut().for_each(|all| all.retain(is_source));
+        let departures = pools.keys().map(|pool| (Some(*pool), app.departures(ledger, pool).collect()));
+        let transits = departures.chain([(None, app.acknowledged(ledger).collect())]).collect();
+        let received =
+            app.planned_peers(ledger).map(|from| (from, app.channel_in(state, ledger, from).received)).collect();
         let standing = view.shared.authority.account.as_ref().and_then(|name| app.read_account_in(state, ledger, name));
-        Stock { pools, holders, unseen, standing, bar: app.bar(app.lacks_overlap()), ..Stock::default() }
+        Stock {
+            pools,
+            holders,
+            sources,
+            transits,
+            received,
+            standing,
+            bar: app.bar(app.lacks_overlap()),
+            ..Stock::default()
+        }
     }
 
     /// Goes through the account's bookings on these pools, a page at a time.

@@ -233,11 +233,11 @@ impl Inventory {
         view.free.union(&view.pending).without(&side.summary.v2.policies.get_or_default(pool).closed)
     }
 
-    /// Whether none of a pool's units here is free, or might be once the recent blocks are settled or dropped.
-    pub fn is_exhausted(&self, ledger: LedgerId, pool: &PoolDigest, now_ms: u64) -> bool {
-        self.find_pool(ledger, pool).is_none_or(|(side, pool)| {
-            side.for_sale(pool).lowest(1).is_empty() && self.not_surely_booked(side, pool, now_ms).is_empty()
-        })
+    /// A pool's units for sale, unless there might be more once the recent blocks are settled or dropped.
+    pub fn settled_supply(&self, ledger: LedgerId, pool: &PoolDigest, now_ms: u64) -> Option<Units> {
+        let Some((side, pool)) = self.find_pool(ledger, pool) else { return Some(Units::default()) };
+        Some(side.units_for_sale(pool))
+            .filter(|free| self.not_surely_booked(side, pool, now_ms).without(free).is_empty())
     }
 
     pub fn has_units_for_sale(&self, ledger: LedgerId, pool: &PoolDigest) -> bool {
@@ -272,12 +272,31 @@ impl Inventory {
             let Some(free) = side.shared_units(pool) else { continue };
             sight.pullable[at] = free.without(&side.released_above(pool, self.height(None)));
             sight.possible[at] = free.union(&self.not_surely_booked(side, pool, now_ms));
-            let transit = |(to, count)| (at, Transit { ledger, from: self.partition, to: side.resolve(to), count });
-            // Departures are forgotten once they are acknowledged, but the gateway may not have seen them arrive yet.
-            let acknowledged = side.summary.channels.iter().map(|(&to, channel)| (to, channel.acknowledged_as_seen()));
-            sight.transits.extend(side.summary.departures.of(pool).chain(acknowledged).map(transit));
+            let transits = self.departures_of(side, pool).chain(self.acknowledged(ledger));
+            sight.transits.extend(transits.map(|transit| (at, transit)));
         }
         sight
+    }
+
+    /// What has left a pool, and isn't among the [`Inventory::acknowledged`].
+    pub fn departures(&self, ledger: LedgerId, pool: &PoolDigest) -> impl Iterator<Item = Transit> {
+        self.find_pool(ledger, pool).into_iter().flat_map(|(side, pool)| self.departures_of(side, pool))
+    }
+
+    fn departures_of(&self, side: &Side, pool: u32) -> impl Iterator<Item = Transit> {
+        side.summary.departures.of(pool).map(|sent| self.transit(side, sent))
+    }
+
+    /// Departures are forgotten once they are acknowledged, but the gateway may not have seen them arrive yet.
+    pub fn acknowledged(&self, ledger: LedgerId) -> impl Iterator<Item = Transit> {
+        self.side(ledger).into_iter().flat_map(move |side| {
+            let channels = side.state.summary.channels.iter();
+            channels.map(move |(&to, channel)| self.transit(&side.state, (to, channel.acknowledged_as_seen())))
+        })
+    }
+
+    fn transit(&self, side: &Side, (to, count): (PartitionId, u64)) -> Transit {
+        Transit { ledger: side.ledger, from: self.partition, to: side.resolve(to), count }
     }
 
     /// At a base chain: the other partitions that may have units of a pool.

@@ -1,6 +1,6 @@
 //! Asks validators which partitions are closed to this gateway's account, and answers such questions.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use chimera_node::roll::{INQUIRY_POOLS_MAX, RollCall, Survey};
@@ -42,15 +42,21 @@ pub(super) fn answer(from: Identity, number: u64, pools: &[Pool], context: &mut 
     let peers = context.ledgers().iter().flat_map(|&ledger| context.view().other_partitions(ledger));
     let closed = Vec::from_iter(peers.filter(|&peer| shared.exclusions.excludes(peer, account)));
     let may_know = !pools.is_empty() && pools.iter().all(|(ledger, pool)| app.is_shared(*ledger, pool));
+    let numbered = || (0..=u8::MAX).zip(pools.iter().copied());
     if may_know && context.ledgers().len() == 1 {
-        let holders = BTreeSet::from_iter(pools.iter().flat_map(|(ledger, pool)| app.holders(*ledger, pool)));
-        for holder in holders.into_iter().filter(|holder| holder.is_opened()) {
-            shared.hearings.pools.post(holder, (from, context.partition), (number, pools.into()), shared.node());
+        let mut by_holder = BTreeMap::<_, Vec<_>>::new();
+        for (at, (ledger, pool)) in numbered() {
+            for holder in app.holders(ledger, &pool).into_iter().filter(|holder| holder.is_opened()) {
+                by_holder.entry(holder).or_default().push((at, (ledger, pool)));
+            }
+        }
+        for (holder, pools) in by_holder {
+            shared.hearings.pools.post(holder, (from, context.partition), (number, pools), shared.node());
         }
     }
     for &peer in &closed {
         if may_know {
-            shared.hearings.pools.post(peer, (from, context.partition), (number, pools.into()), shared.node());
+            shared.hearings.pools.post(peer, (from, context.partition), (number, numbered().collect()), shared.node());
         }
         let question = (number, account.into(), app.admissions());
         shared.hearings.questions.post(peer, (from, context.partition), question, shared.node());

@@ -1,10 +1,10 @@
 //! While no partner can confirm that a partition is closed to an account, a validator tells the account's gateway which of the
-//! shared pools that it asks about have no free units there. Of an opened partition it always tells that, since a gateway
-//! follows only those that its account has used.
+//! shared pools that it asks about have no free units there. Of an opened partition it always tells which are free, since a
+//! gateway follows only those that its account has used.
 
 use std::collections::BTreeMap;
 
-use chimera_node::roll::{RollCall, Survey};
+use chimera_node::roll::{RollCall, SURVEY_RUNS_MAX, Survey};
 use chimera_types::Alias;
 
 use super::hearing::{LIFE_MS, is_fresh};
@@ -23,8 +23,9 @@ pub(super) struct Surveyor {
 
 struct Request {
     number: u64,
-    pools: Vec<Pool>,
-    barrier: u64,
+    pools: Vec<(u8, Pool)>,
+    /// A dormant validator needs none, since it has decided all that it has voted for.
+    barrier: Option<u64>,
     until_ms: u64,
 }
 
@@ -44,8 +45,9 @@ impl Surveyor {
         });
         self.requests.retain(|_, request| (here.is_opened() || self.unanswered.is_some()) && now_ms < request.until_ms);
         for (origin, (number, pools)) in shared.hearings.pools.take(here) {
-            let barrier = context.replica.begin_read();
-            self.unanswered.get_or_insert((barrier, now_ms));
+            let rests = here.is_opened() && context.replica.is_joint() && context.replica.undisturbed_since().is_some();
+            let barrier = (!rests).then(|| context.replica.begin_read());
+            self.unanswered = self.unanswered.or(barrier.zip(Some(now_ms)));
             self.requests.entry(origin).or_insert(Request { number, pools, barrier, until_ms: now_ms + LIFE_MS });
         }
         if here.is_opened() || self.unanswered.is_some_and(|(_, since_ms)| now_ms >= since_ms + SILENCE_MS) {
@@ -63,23 +65,28 @@ impl Request {
     fn answer(&self, context: &Context) -> Option<Vec<Survey>> {
         let app = context.replica.app();
         let survey = |ledger| {
-            let is_exhausted = |(own, pool): &Pool| *own == ledger && app.is_exhausted(ledger, pool, context.wall_ms);
-            let exhausted = (0..=u8::MAX).zip(&self.pools).filter(|(_, pool)| is_exhausted(pool)).map(|(at, _)| at);
-            let is_stocked = |(own, pool): &Pool| *own == ledger && app.has_units_for_sale(ledger, pool);
+            let pools = self.pools.iter().filter_map(|(at, (own, pool))| (*own == ledger).then_some((*at, pool)));
+            let mut runs_left = if context.partition.is_opened() { SURVEY_RUNS_MAX } else { 0 };
+            let free = pools.clone().filter_map(|(at, pool)| {
+                let units = app.settled_supply(ledger, pool, context.wall_ms)?;
+                runs_left = runs_left.checked_sub(units.runs().len())?;
+                Some((at, units))
+            });
             let stocked =
-                (0..=u8::MAX).zip(&self.pools).filter(|(_, pool)| context.partition.is_opened() && is_stocked(pool));
+                pools.filter(|(_, pool)| context.partition.is_opened() && app.has_units_for_sale(ledger, pool));
             let channels = app.planned_peers(ledger).map(|peer| (peer, app.channel(ledger, peer)));
             Survey {
                 number: self.number,
                 partition: context.partition,
                 ledger,
-                exhausted: exhausted.collect(),
+                dormant_in: self.barrier.is_none().then(|| context.replica.sets().latest(ledger).id),
+                free: free.collect(),
                 stocked: stocked.map(|(at, _)| at).collect(),
                 channels: channels.map(|(peer, counts)| (peer, (counts.sent, counts.received))).collect(),
             }
         };
-        let asked = context.ledgers().iter().filter(|&&ledger| self.pools.iter().any(|(own, _)| *own == ledger));
-        let is_due = asked.clone().all(|&ledger| is_fresh(self.barrier, ledger, context));
+        let asked = context.ledgers().iter().filter(|&&ledger| self.pools.iter().any(|(_, (own, _))| *own == ledger));
+        let is_due = self.barrier.is_none_or(|barrier| asked.clone().all(|&ledger| is_fresh(barrier, ledger, context)));
         is_due.then(|| asked.copied().map(survey).collect())
     }
 }
