@@ -2,6 +2,9 @@
 
 mod common;
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
 use chimera_localnet::{GatewayEntry, Request};
 use common::*;
 use serde_json::{Value, json};
@@ -42,6 +45,17 @@ fn send(net: &Net, gateway: &GatewayEntry, token: &str, request: Value) -> Value
     let request = chimera_ops::Request::from_value(request).unwrap();
     let call = async { chimera_client::Client::new(config).unwrap().send(request).await.unwrap() };
     serde_json::to_value(tokio::runtime::Runtime::new().unwrap().block_on(call)).unwrap()
+}
+
+/// The gateway's first answer to an operator, which no client repeats.
+fn post(net: &Net, (gateway, ledger): (usize, &str), request: &Value) -> Option<Value> {
+    let (manifest, body, mut answer) = (net.manifest(), request.to_string(), String::new());
+    let mut socket = TcpStream::connect(manifest.gateways[gateway].url.trim_start_matches("http://")).ok()?;
+    let headers =
+        format!("Authorization: Bearer {}\r\nContent-Length: {}", manifest.operator_tokens[ledger], body.len());
+    write!(socket, "POST /v1/ops HTTP/1.0\r\n{headers}\r\n\r\n{body}").ok()?;
+    socket.read_to_string(&mut answer).ok()?;
+    serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()
 }
 
 fn operate(net: &Net, ledger: &str, request: Value) -> Value {
@@ -411,4 +425,35 @@ fn a_check_finds_a_unit_that_a_rival_has_freed_all_along_its_way_home() {
         assert_eq!(check(), json!({"available": true, "free": 1}));
         home["free"].as_array().unwrap().contains(&json!(7)).then_some(())
     });
+}
+
+#[test]
+fn a_gateway_that_has_yet_to_catch_up_does_not_call_its_operators_new_key_unauthorized() {
+    let net = up("1");
+    book(&net, "first", "air+rail");
+    assert_eq!(state(&net, 1, "first", "air+rail"), "booked");
+    let (control, second) = (net.control(), net.manifest().gateways[1].name.clone());
+    // A gateway writes its log lazily.
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    control.ask(Request::Kill(second.clone())).unwrap();
+    run(net.home.path(), "keygen operator air --out new".split(' ')).ok();
+    let [old, new] = ["net/keys", "new"].map(|folder| net.path(&format!("{folder}/air.operator.key")));
+    let identities = [&old, &new].map(|key| chimera_node::read_key(key).unwrap().identity());
+    operate(&net, "air", json!({"op": "rotate_operator", "key": "k", "ledger": "air", "identities": identities}));
+    std::fs::rename(new, old).unwrap();
+
+    let validators = || net.manifest().validators.into_iter().map(|validator| validator.name);
+    validators().for_each(|name| _ = control.ask(Request::Pause(name)).unwrap());
+    let request = json!({"op": "attest", "key": "a", "partition": "air+rail", "booking": "first", "ledger": "air",
+        "account": "marketplace"});
+    std::thread::scope(|scope| {
+        scope.spawn(|| net.control().ask(Request::Start(second)).unwrap());
+        for _ in 0..20 {
+            let answer = eventually("its API", || post(&net, (1, "air"), &request));
+            assert_ne!(answer["error"]["code"], "unauthorized");
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+    });
+    validators().for_each(|name| _ = control.ask(Request::Resume(name)).unwrap());
+    eventually("its outcome", || post(&net, (1, "air"), &request).filter(|answer| answer["status"] == "committed"));
 }

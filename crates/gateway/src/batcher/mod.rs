@@ -245,11 +245,12 @@ impl Batcher {
         (gap_ms / BATCHES_PER_BLOCK).min(longest_ms).clamp(*SEAL_INTERVAL_MS.start(), *SEAL_INTERVAL_MS.end())
     }
 
-    /// Only validators can deny an account's key, and its next attempt asks them.
-    fn rejection(&self) -> OpError {
+    /// Only validators can deny an account's key, and its next attempt asks them. An opened partition takes writes before
+    /// its replica has caught up, and may then lack an operator's new key.
+    fn rejection(&self, context: &Context) -> OpError {
         match self.operator() {
-            Some(_) => errors::key_not_accepted(),
-            None => errors::behind(),
+            Some(ledger) if context.view().has_dropped_operator(ledger) => errors::key_not_accepted(),
+            _ => errors::behind(),
         }
     }
 
@@ -259,14 +260,15 @@ impl Batcher {
             return fail(rest, &errors::not_joined(), context);
         }
         if !context.replica.app().may_sign(&self.author, &self.identity) {
-            fail(rest.extract_if(.., |write| !write.goes_ahead()).collect(), &self.rejection(), context);
+            fail(rest.extract_if(.., |write| !write.goes_ahead()).collect(), &self.rejection(context), context);
         }
         if self.owner.is_none() && !context.replica.is_joint() {
             return fail(rest, &errors::solo(), context);
         }
         if matches!(&self.author, Author::Account(account) if context.replica.app().is_account_full(account)) {
             let new = rest.extract_if(.., |write| self.is_new_booking(write, context)).collect();
-            fail(new, &errors::account_full(), context);
+            let error = if context.view().is_ready(None) { errors::account_full() } else { errors::behind() };
+            fail(new, &error, context);
         }
         self.next_seal_ms = sealed_ms + self.seal_interval_ms(context);
         let (app, sealed) = (context.replica.app(), Some(Instant::now()));
@@ -308,7 +310,7 @@ impl Batcher {
                     self.batches.insert(hash, Batch { number, writes, era, sent, expires_ms, on_chains, abandoned });
                 }
                 Err(Refusal::Overloaded) => fail(writes, &errors::overloaded(), context),
-                Err(Refusal::Rejected(_)) => fail(writes, &self.rejection(), context),
+                Err(Refusal::Rejected(_)) => fail(writes, &self.rejection(context), context),
             }
         }
     }
