@@ -17,10 +17,14 @@ d,us-east,1,0,1,1
 e,us-east,0,1,0,1";
 const LEDGERS: [&str; 4] = ["air", "bus", "hotel", "rail"];
 
-/// Each ledger has the shared pool `seats`.
 fn up(marketplaces: &str) -> Net {
+    up_with(NETWORK, marketplaces)
+}
+
+/// Each ledger has the shared pool `seats`.
+fn up_with(network: &str, marketplaces: &str) -> Net {
     let file = tempfile::NamedTempFile::with_suffix(".csv").unwrap();
-    std::fs::write(&file, NETWORK).unwrap();
+    std::fs::write(&file, network).unwrap();
     let net = Net::up_empty(&["--network", file.path().to_str().unwrap(), "--marketplaces", marketplaces]);
     for ledger in LEDGERS {
         operate(
@@ -431,21 +435,26 @@ fn a_check_finds_a_unit_that_a_rival_has_freed_all_along_its_way_home() {
 fn a_gateway_that_has_yet_to_catch_up_does_not_call_its_operators_new_key_unauthorized() {
     let net = up("1");
     book(&net, "first", "air+rail");
-    assert_eq!(state(&net, 1, "first", "air+rail"), "booked");
     let (control, second) = (net.control(), net.manifest().gateways[1].name.clone());
-    // A gateway writes its log lazily.
-    std::thread::sleep(std::time::Duration::from_secs(6));
-    control.ask(Request::Kill(second.clone())).unwrap();
     run(net.home.path(), "keygen operator air --out new".split(' ')).ok();
     let [old, new] = ["net/keys", "new"].map(|folder| net.path(&format!("{folder}/air.operator.key")));
     let identities = [&old, &new].map(|key| chimera_node::read_key(key).unwrap().identity());
-    operate(&net, "air", json!({"op": "rotate_operator", "key": "k", "ledger": "air", "identities": identities}));
+    control.ask(Request::Kill(second.clone())).unwrap();
     std::fs::rename(new, old).unwrap();
-
-    let validators = || net.manifest().validators.into_iter().map(|validator| validator.name);
-    validators().for_each(|name| _ = control.ask(Request::Pause(name)).unwrap());
+    control.ask(Request::Start(second.clone())).unwrap();
+    assert_eq!(state(&net, 1, "first", "air+rail"), "booked");
     let request = json!({"op": "attest", "key": "a", "partition": "air+rail", "booking": "first", "ledger": "air",
         "account": "marketplace"});
+    assert_eq!(post(&net, (1, "air"), &request).unwrap()["error"]["code"], "unauthorized");
+
+    // Only a clean stop writes out a gateway's log.
+    let pid = net.manifest().gateways[1].pid;
+    signal(pid, rustix::process::Signal::TERM);
+    eventually("its end", || is_gone(pid).then_some(()));
+    control.ask(Request::Kill(second.clone())).unwrap();
+    operate(&net, "air", json!({"op": "rotate_operator", "key": "k", "ledger": "air", "identities": identities}));
+    let validators = || net.manifest().validators.into_iter().map(|validator| validator.name);
+    validators().for_each(|name| _ = control.ask(Request::Pause(name)).unwrap());
     std::thread::scope(|scope| {
         scope.spawn(|| net.control().ask(Request::Start(second)).unwrap());
         for _ in 0..20 {
@@ -456,4 +465,39 @@ fn a_gateway_that_has_yet_to_catch_up_does_not_call_its_operators_new_key_unauth
     });
     validators().for_each(|name| _ = control.ask(Request::Resume(name)).unwrap());
     eventually("its outcome", || post(&net, (1, "air"), &request).filter(|answer| answer["status"] == "committed"));
+}
+
+#[test]
+fn two_ledgers_that_have_replaced_all_validators_unknown_to_each_other_open_a_partition() {
+    let net = up_with("name,region,air,bus,hotel,rail\na,eu-west,1,0,0,0\nb,eu-west,0,1,0,0\nc,eu-west,0,0,1,1", "1");
+    let control = |request| _ = net.control().ask(request).unwrap();
+    let replace = |ledger: &str, old: &str, new: &str| {
+        control(Request::AddValidator { name: new.into(), region: None });
+        for command in [
+            format!("validators set --ledger {ledger} {old}=0 {new}=1"),
+            format!("status --retired net/keys/{old}.card.json"),
+        ] {
+            eventually(&command, || (net.run(&command, &[]).code == 0).then_some(()));
+        }
+        control(Request::Kill(old.into()));
+    };
+    control(Request::Kill("b".into()));
+    // Only the first validator signs this opening.
+    operate(
+        &net,
+        "air",
+        json!({"op": "stock", "key": "x", "ledger": "air", "partition": "air+bus", "pool": "x", "units": "0"}),
+    );
+    replace("air", "a", "x");
+    control(Request::Kill("x".into()));
+    control(Request::Start("b".into()));
+    replace("bus", "b", "y");
+    // The gateway now stands for a marketplace that has never used the partition.
+    let gateway = net.manifest().gateways[0].name.clone();
+    control(Request::Kill(gateway.clone()));
+    for folder in ["air+bus.store", "air+bus.handovers"] {
+        std::fs::remove_dir_all(net.path("net/data").join(&gateway).join(folder)).unwrap();
+    }
+    [gateway, "x".into()].into_iter().for_each(|name| control(Request::Start(name)));
+    book(&net, "first", "air+bus");
 }

@@ -4,7 +4,7 @@
 //! the opening: a collector in each region adds up the votes, and shows the sum to that region's validators of every
 //! member. From then on it travels like any handover. Whoever can't check one first fetches that ledger's base handovers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -79,8 +79,13 @@ impl Openings {
             let own = cx.sets().opening(ledger);
             if own.is_none_or(|own| own.is_unsigned_opening() && attempt > 0) {
                 let present = cx.config.history.lineages.latest(network, ledger);
-                let asked = &present.validators[(attempt + usize::from(cx.me.0[0])) % present.validators.len()];
-                outbox.send([asked.card.identity], Message::FetchOpening(present.id));
+                // If they are all newcomers, only those whom they have replaced have the signatures.
+                let last = own.and_then(|_| cx.sets().get(cx.sets().latest(ledger).id.previous()));
+                let sets = [Some(&present), last.as_ref(), own.map(|own| &own.set)].into_iter().flatten();
+                let asked = sets.map(|set| {
+                    set.validators[(attempt + usize::from(cx.me.0[0])) % set.validators.len()].card.identity
+                });
+                outbox.send(BTreeSet::from_iter(asked), Message::FetchOpening(present.id));
             }
         }
         self.next_at = cx.now.monotonic + patience * (1 << self.attempts.min(DOUBLINGS_MAX + 1)) / 2;

@@ -78,7 +78,9 @@ impl Peers {
         // Those who have just left may still hold blocks that others need.
         let previous = self.sets.iter().filter(|id| !id.is_unknown()).map(|id| id.previous());
         let recent: Vec<_> = self.sets.iter().copied().chain(previous).filter_map(|id| sets.get(id)).collect();
-        let validators = recent.iter().chain(&newer);
+        let openings = sets.ledgers().iter().filter_map(|&ledger| sets.opening(ledger));
+        let signers = openings.filter(|opening| opening.is_unsigned_opening()).map(|opening| &opening.set);
+        let validators = recent.iter().chain(&newer).chain(signers);
         let cards = validators.flat_map(|set| &set.validators).map(|v| (v.card.identity, &v.card.address));
         let mut addresses = BTreeMap::<_, Vec<_>>::new();
         for (identity, address) in self.seeds.iter().map(|seed| (seed.identity, &seed.address)).chain(cards) {

@@ -68,7 +68,8 @@ fn particulars(context: &Context) -> Vec<Particulars> {
         is_on_dropped_fork: replica.has_dropped_blocks(ledger),
         newest_rules: chimera_types::Rules::LATEST.number(),
         has_begun: replica.decided(ledger).0 > 0,
-        has_all_handovers: handovers.as_ref().is_some_and(|handovers| handovers.has_all_of(ledger)),
+        has_all_handovers: handovers.as_ref().is_some_and(|handovers| handovers.has_all_of(ledger))
+            && !replica.sets().opening(ledger).is_some_and(|opening| opening.is_unsigned_opening()),
         oldest_trusted: app.peers(ledger).map(|peer| app.channel(ledger, peer).peer_epoch).min(),
         approved: app.last_approval(ledger).map(|(partition, addition, sets)| Approved { partition, addition, sets }),
     };
