@@ -501,3 +501,26 @@ fn two_ledgers_that_have_replaced_all_validators_unknown_to_each_other_open_a_pa
     [gateway, "x".into()].into_iter().for_each(|name| control(Request::Start(name)));
     book(&net, "first", "air+bus");
 }
+
+#[test]
+fn an_operators_write_in_a_partition_that_its_ledger_has_not_opened_is_invalid() {
+    let net = up("1");
+    let withdraw =
+        json!({"op": "withdraw", "key": "w", "ledger": "air", "partition": "air+bus", "pools": ["x"], "units": [0]});
+    for request in [
+        withdraw.clone(),
+        json!({"op": "move", "key": "w", "ledger": "air", "from": "air+bus", "to": "air", "pools": ["x"], "count": 1}),
+        json!({"op": "attest", "key": "w", "ledger": "air", "partition": "air+bus", "booking": "b", "account": "marketplace"}),
+    ] {
+        let answer = post(&net, (1, "air"), &request).unwrap();
+        let error = &answer["error"];
+        assert!(answer["key"] == "w" && error["code"] == "invalid" && error["field"] == "partition", "{answer}");
+    }
+    operate(
+        &net,
+        "air",
+        json!({"op": "stock", "key": "x", "ledger": "air", "partition": "air+bus", "pool": "x", "units": "0"}),
+    );
+    let manifest = net.manifest();
+    assert_eq!(send(&net, &manifest.gateways[1], &manifest.operator_tokens["air"], withdraw)["status"], "committed");
+}

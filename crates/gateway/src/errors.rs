@@ -53,9 +53,10 @@ pub fn too_many_unopened() -> OpError {
 }
 
 pub fn unopened(ledger: &str) -> OpError {
-    let message =
-        format!("{ledger} has not opened this partition, as far as this node knows, so it has no units there");
-    OpError::new(ErrorCode::PartitionUnavailable, message)
+    OpError::invalid(
+        "partition",
+        format!("{ledger} has not opened this partition, so it has no units or bookings there"),
+    )
 }
 
 pub fn not_opened(ledger: &str, partition: &str, reason: Reason) -> OpError {

@@ -173,8 +173,8 @@ impl<'a> Intake<'a> {
         };
         match operator {
             None => self.router.follow_for_write(partition)?,
-            Some(ledger) if partition.is_opened() && !self.shared.runs(partition) => {
-                return Err(errors::unopened(&network.ledger(ledger).name));
+            Some(_) if partition.is_opened() && !self.shared.runs(partition) => {
+                return self.span(request.clone(), (1, json.len() as u64), reply);
             }
             Some(_) => {}
         }
@@ -277,11 +277,7 @@ impl<'a> Intake<'a> {
             }
             Role::Anyone => {}
         }
-        let Some(partition) = partition else {
-            let permit = self.api.spanning.reads.admit(self.client, READ_WORK * u64::from(items), bytes);
-            let caller = (self.client, self.holder.clone(), permit.ok_or_else(errors::overloaded)?);
-            return spanning::begin(request, self.router, caller, reply);
-        };
+        let Some(partition) = partition else { return self.span(request, (items, bytes), reply) };
         let (places, wait_ms) = (request.places(&self.network)?, request.wait_ms());
         let mut read = Read::new(request, &self.network, partition, side, &places);
         let (partition, permit) = self.router.admit_read(&mut read, &self.network, self.client, (items, bytes))?;
@@ -293,6 +289,12 @@ impl<'a> Intake<'a> {
             bucket.jobs.push(Job::Query(query))
         }
         Ok(())
+    }
+
+    fn span(&self, request: Request, (items, bytes): (u32, u64), reply: Reply) -> Result<(), OpError> {
+        let permit = self.api.spanning.reads.admit(self.client, READ_WORK * u64::from(items), bytes);
+        let caller = (self.client, self.holder.clone(), permit.ok_or_else(errors::overloaded)?);
+        spanning::begin(request, self.router, caller, reply)
     }
 
     fn ledger(&self, name: Option<&str>) -> Result<Option<LedgerId>, OpError> {

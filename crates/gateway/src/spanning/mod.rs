@@ -9,6 +9,7 @@ mod feed;
 mod records;
 mod span;
 mod stock;
+mod unopened;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,7 +42,7 @@ pub fn begin(
                 Operation::ReadBooking(read) => booking::find(&span, read).await,
                 Operation::Feed(feed) => feed::page(&span, feed, &mut permit).await,
                 Operation::Check(check) => check::judge(&span, check).await,
-                _ => unreachable!("no other read spans partitions"),
+                write => unopened::turn_away(&span, write.operator().expect("no other read spans partitions")).await,
             }
         };
         let hangup = async {
@@ -54,7 +55,7 @@ pub fn begin(
             () = hangup => return,
         };
         let mut outbox = Outbox::default();
-        outbox.post(reply, outcome.into());
+        outbox.post(reply, Outcome { key: span.request.op.key().map(Into::into), ..outcome }.into());
         outbox.flush();
     });
     Ok(())
