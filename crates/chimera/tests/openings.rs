@@ -524,3 +524,20 @@ fn an_operators_write_in_a_partition_that_its_ledger_has_not_opened_is_invalid()
     let manifest = net.manifest();
     assert_eq!(send(&net, &manifest.gateways[1], &manifest.operator_tokens["air"], withdraw)["status"], "committed");
 }
+
+#[test]
+fn a_partition_that_only_one_ledger_has_opened_is_no_cause_for_a_warning() {
+    let net = up("1");
+    operate(
+        &net,
+        "air",
+        json!({"op": "stock", "key": "x", "ledger": "air", "partition": "air+bus", "pool": "x", "units": "0"}),
+    );
+    for url in [net.manifest().gateways[0].url.clone(), net.validator("d").url] {
+        let status = eventually("the partition", || {
+            Some(net.run("status --json --url", &[&url]).json())
+                .filter(|all| all["partitions"].to_string().contains("air+bus"))
+        });
+        assert!(!status["warnings"].to_string().contains("air+bus"), "{}", status["warnings"]);
+    }
+}

@@ -170,6 +170,13 @@ pub enum Role {
     Validator,
 }
 
+impl PartitionStatus {
+    /// Whether all of its ledgers have opened it. Until a bundle needs them to, nothing is wrong if some haven't.
+    pub fn is_open(&self) -> bool {
+        self.sides.iter().all(|side| side.epoch != Epoch::MAX)
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Mode {

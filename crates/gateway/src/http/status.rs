@@ -343,9 +343,12 @@ fn warnings(status: &Status) -> Vec<String> {
         warnings.extend(few(status.partitions.iter().filter_map(words), "partitions"))
     };
     warn(&|one| {
-        (!one.ready && !refused.contains(&one.name)).then(|| format!("this node is catching up with {}", one.name))
+        (one.is_open() && !one.ready && !refused.contains(&one.name))
+            .then(|| format!("this node is catching up with {}", one.name))
     });
-    warn(&|one| (one.mode == Mode::Solo).then(|| format!("{} is solo, and takes no bundles", one.name)));
+    warn(&|one| {
+        (one.is_open() && one.mode == Mode::Solo).then(|| format!("{} is solo, and takes no bundles", one.name))
+    });
     warn(&|one| {
         let age_ms = one.oldest_pending_ms.filter(|&age_ms| age_ms >= PENDING_WARNING_MS)?;
         Some(format!("a write in {} has been pending for {} s", one.name, age_ms / 1_000))

@@ -83,7 +83,14 @@ pub async fn run(Args { stop, retired, proposal, all, target }: Args) -> Result<
 /// Those in trouble come before those at work, and those before the ones that have had most work. They stay in their order.
 fn most_notable(partitions: &[PartitionStatus], count: usize) -> impl Iterator<Item = &PartitionStatus> {
     let mut ranked = Vec::from_iter(partitions.iter().enumerate());
-    ranked.sort_by_key(|(_, one)| Reverse((!one.ready, one.mode == Mode::Solo, one.oldest_pending_ms, one.height)));
+    ranked.sort_by_key(|(_, one)| {
+        Reverse((
+            one.is_open() && !one.ready,
+            one.is_open() && one.mode == Mode::Solo,
+            one.oldest_pending_ms,
+            one.height,
+        ))
+    });
     ranked.truncate(count);
     ranked.sort_by_key(|(index, _)| *index);
     ranked.into_iter().map(|(_, one)| one)
@@ -155,7 +162,7 @@ fn partition_row(partition: &PartitionStatus) -> [String; 6] {
     };
     [
         partition.name.clone(),
-        words(partition.mode),
+        if partition.is_open() { words(partition.mode) } else { "opening".into() },
         height,
         leader,
         or_dash(partition.oldest_pending_ms.map(|ms| format!("{ms} ms")).unwrap_or_default()),
