@@ -541,3 +541,42 @@ fn a_partition_that_only_one_ledger_has_opened_is_no_cause_for_a_warning() {
         assert!(!status["warnings"].to_string().contains("air+bus"), "{}", status["warnings"]);
     }
 }
+
+#[test]
+fn a_search_with_containing_shows_each_pool_once_although_some_are_pulled_between_its_pages() {
+    let net = up("1");
+    let names = ["a/may", "b/may", "c/may", "d/may", "e/may"];
+    for pool in names {
+        operate(
+            &net,
+            "air",
+            json!({"op": "stock", "key": pool, "ledger": "air", "partition": "air", "pool": pool, "units": "0"}),
+        );
+    }
+    operate(
+        &net,
+        "air",
+        json!({"op": "set_rules", "key": "m", "ledger": "air", "pools": names, "rules": {"shared": true}}),
+    );
+    let pull = |pool: &str, partition| {
+        let mut request = bundle(pool, partition);
+        request["legs"][0]["pools"] = json!([pool]);
+        assert_eq!(ask(&net, 0, request)["status"], "committed");
+    };
+    pull("c/may", "air+rail");
+    for (partition, late) in [("air+rail", "e/may"), ("air+bus", "d/may")] {
+        let mut search = json!({"op": "search", "partition": partition, "ledger": "air", "prefix": "", "containing": "may", "limit": 2});
+        let mut found = Vec::new();
+        while found.is_empty() || !search["cursor"].is_null() {
+            let mut page = ask(&net, 0, search.clone());
+            if found.is_empty() {
+                pull(late, partition);
+            }
+            found.append(page["pools"].as_array_mut().unwrap());
+            search["cursor"] = page["next"].take();
+        }
+        found.sort_by_key(|one| one["pool"].to_string());
+        assert_eq!(Vec::from_iter(found.iter().map(|one| one["pool"].clone())), names);
+        assert!(found.iter().any(|one| one["pool"] == late && one["booked"] == 1), "{found:?}");
+    }
+}

@@ -18,7 +18,7 @@ use self::deadline::Deadline;
 pub use self::delivery::Delivery;
 use self::queue::Queue;
 pub use self::queue::TURN;
-pub use self::read::{Progress, Read, Subject};
+pub use self::read::{Progress, Read, SharedPools, Subject};
 use crate::errors;
 use crate::reply::{Answer, Reply};
 use crate::view::{Context, ReadView};

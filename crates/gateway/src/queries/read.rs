@@ -10,7 +10,8 @@ use std::time::SystemTime;
 use chimera_inventory::{Audience, Moment, View};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{
-    After, Assurance, Consistency, CursorScope, Feed, FeedCursor, OpError, Operation, Outcome, Place, Places, Request,
+    After, Assurance, Consistency, CursorScope, Feed, FeedCursor, OpError, Operation, Outcome, Place, Places,
+    PoolCounts, Request,
 };
 use chimera_types::{Height, LedgerId, Network, PartitionId};
 
@@ -38,6 +39,8 @@ pub struct Read {
     pub assurance: Assurance,
     /// How often a search has started over.
     pub restarts: u8,
+    /// For a search with `containing`: the base chain's next shared pools, each with its number there, and where those go on.
+    pub shared_pools: Option<Box<SharedPools>>,
     /// It has passed its barrier, and only looks further.
     is_fresh: bool,
     after: Places,
@@ -59,6 +62,8 @@ pub struct Read {
     /// How many orders to revoke a base chain had when it reached the tokens.
     orders: Option<u64>,
 }
+
+pub type SharedPools = (Vec<(u32, PoolCounts)>, Option<u32>);
 
 pub enum Subject {
     /// The common read, which waits without holding any memory of its own.
@@ -172,6 +177,7 @@ impl Read {
             consistency,
             assurance,
             restarts,
+            shared_pools: None,
             is_fresh,
             after,
             deliveries,

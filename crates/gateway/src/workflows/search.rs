@@ -52,7 +52,13 @@ struct Lag {
 }
 
 impl Search {
-    pub(super) fn begin(read: Read, ledger: LedgerId, state: View, page: Outcome, view: ReadView) -> Step<Stage> {
+    pub(super) fn begin(read: Read, ledger: LedgerId, state: View, mut page: Outcome, view: ReadView) -> Step<Stage> {
+        if let (Some(Operation::Search(search)), Some(shared), None) = (read.op(), &read.shared_pools, &page.next)
+            && let Some(scope) = search.scope(view.network, read.home)
+        {
+            let home = (view.partition == read.home).then(|| (view.replica.app(), state.at(read.begun_ms), ledger));
+            untold::fill(&mut page, (search, &scope), shared, home);
+        }
         let now_ms = read.begun_ms.max(view.replica.app().latest_time_ms(ledger));
         let (home, base) = (read.home, view.network.base_chain(ledger));
         let unvisited = Vec::from_iter((home != base).then_some(base));
@@ -75,7 +81,17 @@ impl Search {
         if let (None, Some(Operation::Search(search))) = (self.lag, self.read.op())
             && view.partition == view.network.base_chain(ledger)
         {
-            untold::add_pools(&mut self.page, search, (self.home, ledger), view);
+            match search.scope(view.network, self.home) {
+                None => untold::add_pools(&mut self.page, search, ledger, view),
+                Some(scope) if self.page.next.is_none() && self.read.shared_pools.is_none() => {
+                    let (pools, rest) = untold::shared_pools(search, &scope, ledger, view);
+                    if !pools.is_empty() || rest.is_some() {
+                        self.read.shared_pools = Some((pools, rest).into());
+                        return self.restart(view);
+                    }
+                }
+                Some(_) => {}
+            }
         }
         match self.lag {
             None if view.partition.is_opened() && (view.is_shut_out || !view.is_ready(Some(ledger))) => {
@@ -102,13 +118,15 @@ impl Search {
                 self.note_channels(View::Decided, view);
                 self.go_on()
             }
-            Some(lag) if app.channel(ledger, lag.to).sent >= lag.count => {
-                self.read.restarts += 1;
-                Step::Forward(self.read.next_stop(view.shared, view.network), Stage::Restarted(self.read))
-            }
+            Some(lag) if app.channel(ledger, lag.to).sent >= lag.count => self.restart(view),
             Some(_) if self.read.consistency == Consistency::Local => Step::Answer(self.into_page().into()),
             Some(_) => Step::Wait(Stage::Counting(self)),
         }
+    }
+
+    fn restart(mut self, view: ReadView) -> Step<Stage> {
+        self.read.restarts += 1;
+        Step::Forward(self.read.next_stop(view.shared, view.network), Stage::Restarted(self.read))
     }
 
     pub(super) fn wait_max_ms(&self) -> u64 {

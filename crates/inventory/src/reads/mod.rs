@@ -249,12 +249,16 @@ impl Inventory {
         self.search_among(at.into(), ledger, search, |_| true)
     }
 
-    /// At a base chain: the shared pools that a prefix finds, but for those that a `holder` has been told of.
-    pub fn search_shared(&self, ledger: LedgerId, search: &Search, holder: Option<PartitionId>) -> SearchPage {
+    /// At a base chain: the shared pools that a prefix finds.
+    pub fn search_shared(&self, ledger: LedgerId, search: &Search) -> SearchPage {
         let side = self.side(ledger).map(|side| &side.state).filter(|side| side.summary.v2.policies.has_shared());
         let Some(side) = side else { return SearchPage::default() };
-        let counts = |pool| side.is_shared(pool) && holder.is_none_or(|holder| !side.is_holder(holder, pool));
-        self.search_among(View::Decided.into(), ledger, search, counts)
+        self.search_among(View::Decided.into(), ledger, search, |pool| side.is_shared(pool))
+    }
+
+    /// Pools are numbered in the order in which the partition has heard of them.
+    pub fn pool_count(&self, at: Moment, ledger: LedgerId) -> u32 {
+        self.side(ledger).map_or(0, |side| self.mark(at.view, side).pools.count)
     }
 
     fn search_among(&self, at: Moment, ledger: LedgerId, search: &Search, counts: impl Fn(u32) -> bool) -> SearchPage {

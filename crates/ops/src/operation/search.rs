@@ -30,9 +30,13 @@ bodies! {
     }
 }
 
-/// The texts that parse as a `u32`.
-const U32_PATTERN: &str = "[+]?0*([0-3]?[0-9]{1,9}|4[01][0-9]{8}|42[0-8][0-9]{7}|429[0-3][0-9]{6}|4294[0-8][0-9]{5}\
-    |42949[0-5][0-9]{4}|429496[0-6][0-9]{3}|4294967[01][0-9]{2}|42949672[0-8][0-9]|429496729[0-5])";
+/// The positions of a search with `containing`, and their texts.
+const POSITIONS: std::ops::Range<u64> = 0..10u64.pow(19);
+const POSITION_PATTERN: &str = "[+]?0*[0-9]{1,19}";
+
+fn is_position(text: &str) -> bool {
+    text.parse().is_ok_and(|position| POSITIONS.contains(&position))
+}
 
 impl Json for Search {
     fn check(&self) -> Checked {
@@ -44,7 +48,7 @@ impl Json for Search {
         }?;
         match (&self.containing, &self.cursor) {
             (Some(_), _) if self.prefix.is_none() => Err(OpError::invalid("containing", "goes only with prefix")),
-            (Some(_), Some(cursor)) if crate::cursor::position(cursor).parse::<u32>().is_err() => {
+            (Some(_), Some(cursor)) if !is_position(crate::cursor::position(cursor)) => {
                 Err(OpError::invalid("cursor", "is not from a search with containing"))
             }
             (Some(text), _) => within("containing", text.len(), PREFIX),
@@ -55,7 +59,7 @@ impl Json for Search {
 
     fn constraints() -> Constraints {
         let mut scan = given(&["prefix", "containing"], &["pools", "same_units"]);
-        scan["properties"]["cursor"] = json!({"pattern": crate::cursor::pattern(U32_PATTERN)});
+        scan["properties"]["cursor"] = json!({"pattern": crate::cursor::pattern(POSITION_PATTERN)});
         let mut listed = pools(POOLS);
         listed["uniqueItems"] = false.into();
         Constraints::default()
@@ -102,10 +106,11 @@ mod tests {
 
     #[test]
     fn a_search_with_containing_takes_just_the_cursors_that_its_schema_does() {
-        let (pattern, most) = (Regex::new(&crate::cursor::pattern(super::U32_PATTERN)).unwrap(), u64::from(u32::MAX));
-        let numbers = (0..10).flat_map(|digit| [most - 10u64.pow(digit), most, most + 10u64.pow(digit)]);
+        let (pattern, most) =
+            (Regex::new(&crate::cursor::pattern(super::POSITION_PATTERN)).unwrap(), super::POSITIONS.end - 1);
+        let numbers = (0..19).flat_map(|digit| [most - 10u64.pow(digit), most, most + 10u64.pow(digit)]);
         for text in numbers.map(|number| number.to_string()).chain(["", "0", "+07", "Graz"].map(String::from)) {
-            assert_eq!(pattern.is_match(&text), text.parse::<u32>().is_ok(), "{text}");
+            assert_eq!(pattern.is_match(&text), super::is_position(&text), "{text}");
         }
     }
 }

@@ -144,7 +144,8 @@ fn search_page(search: &Search, ledger: LedgerId, at: Moment, view: ReadView) ->
             _ => Ok(app.search(at, ledger, search)),
         };
     };
-    let cursor = scope.position(search.cursor.as_deref())?.map(String::from);
+    // A larger position is among the pools of the base chain.
+    let cursor = scope.position(search.cursor.as_deref())?.map(|text| text.parse().unwrap_or(u32::MAX).to_string());
     let page = app.search(at, ledger, &Search { cursor, ..search.clone() });
     Ok(SearchPage { next: page.next.map(|next| scope.cursor(next)), ..page })
 }
