@@ -13,7 +13,7 @@ pub fn check(writes: &[Write], report: &mut Report) {
         write.op.named_partners().for_each(|partner| orders.entry((write.op.ledger, partner)).or_default().push(write));
     }
     orders.values_mut().for_each(|orders| orders.sort_by_key(|order| order.place));
-    for write in writes.iter().filter(|write| write.op.op == Kind::Book) {
+    for write in writes.iter().filter(|write| matches!(write.op.op, Kind::Book | Kind::Amend)) {
         let Some(outcome) = write.outcome else { continue };
         let is_member = |ledger| write.chain.partition.ledgers().any(|member| member == ledger);
         let pairs = orders.iter().filter(|((ledger, partner), _)| is_member(*ledger) && is_member(*partner));
@@ -25,7 +25,7 @@ pub fn check(writes: &[Write], report: &mut Report) {
             report.require(Promise::JustifiedRefusals, states.flatten().any(|has_left| has_left), write.line, || {
                 format!("{:?} is refused as not_allowed, but none of its ledgers has left another", write.op.key)
             });
-        } else if outcome.status == Status::Committed && !orders.is_empty() {
+        } else if write.op.op != Kind::Amend && outcome.status == Status::Committed && !orders.is_empty() {
             let is_allowed = states.all(|mut states| states.any(|has_left| !has_left));
             report.require(Promise::OperatorControl, is_allowed, write.line, || {
                 format!("{:?} is committed although one of its ledgers has left another", write.op.key)

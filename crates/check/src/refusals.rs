@@ -49,7 +49,7 @@ fn is_possible(Write { op, chain, given_up_ms, known_ms, .. }: &Write, outcome: 
         "cancelled" => is_bundle || names_a_booking,
         "insufficient_overlap" => chain.ledger.is_none() && chain.partition.ledgers().count() > 1,
         "account_suspended" | "account_limit" => is_bundle || matches!(op.op, Kind::Confirm | Kind::Extend),
-        "not_allowed" => matches!(op.op, Kind::Book | Kind::Stock | Kind::Move),
+        "not_allowed" => is_bundle || matches!(op.op, Kind::Stock | Kind::Move),
         "already_stocked" => op.op == Kind::Stock,
         "unknown_account" | "too_many_accounts" | "invalid_validators" => chain.ledger.is_some(),
         _ => true,

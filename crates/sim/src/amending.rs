@@ -6,6 +6,7 @@ use chimera_ops::{AmendLeg, Attest, Author, Book, Destination, Leaf, Leg, Operat
 use chimera_types::{Draft, LedgerId, PartitionId};
 
 use crate::books::{Booking, Entered, Unit};
+use crate::pulling::SHARED;
 use crate::workload::{POOLS, RULED, pool_named};
 use crate::world::World;
 use crate::{Path, ensure};
@@ -66,6 +67,21 @@ impl World {
         Ok(Some(Path::Attested))
     }
 
+    /// Whether a leg may lack units where it is to go, or its account a part of the cap.
+    fn may_need_a_pull(&self, (ledger, booking): (LedgerId, &str), to: &Destination, draft: &Draft) -> bool {
+        let (books, pool) = (&self.books, pool_named(&to.pools[0]));
+        let here = books.arrived.iter().filter(|(unit, at)| (unit.0, unit.1, **at) == (ledger, pool, draft.partition));
+        let is_at_hand = |unit: &Unit| match books.bookings.iter().find(|(_, holder)| holder.units.contains(unit)) {
+            Some((key, _)) => key == booking,
+            // This very block may send it home.
+            None => !books.pulled.contains(unit) && !self.rules.may_have_left(draft, ledger, &self.network),
+        };
+        let sure = here.clone().filter(|(unit, _)| is_at_hand(unit) && !self.rules.may_be_closed(draft, **unit));
+        let may_be_shared = [SHARED, RULED].contains(&POOLS[pool]) || here.count() == 0;
+        (may_be_shared && Some(sure.count() as u32) < to.count)
+            || (POOLS[pool] == RULED && self.rules.tightest_cap(ledger).is_some())
+    }
+
     /// It changes just its own leg of a permanent booking, to units that nobody else holds, and ends any held replacement.
     pub fn enter_amendment(&mut self, amend: &AmendLeg, leaf: &Leaf, units: Vec<Unit>, draft: &Draft) -> Entered {
         let AmendLeg { key, booking, account, to: Some(to), .. } = amend else {
@@ -83,7 +99,9 @@ impl World {
                 SoldOut | UnitUnavailable | UnknownPool | AccountLimit | MaxPerAccount => live.is_some(),
                 NotAllowed => {
                     let has_left = |ledger| self.rules.may_have_left(draft, ledger, &self.network);
-                    live.is_some() && draft.links.iter().any(|link| has_left(link.set.ledger))
+                    live.is_some()
+                        && draft.links.iter().any(|link| has_left(link.set.ledger))
+                        && self.may_need_a_pull((ledger, booking), to, draft)
                 }
                 _ => false,
             };

@@ -74,6 +74,8 @@ struct Revocation {
 pub struct Books {
     /// Where each unit is, or is on its way to.
     pub places: BTreeMap<Unit, PartitionId>,
+    /// Those that have surely arrived there, since a booking has had them.
+    pub arrived: BTreeMap<Unit, PartitionId>,
     /// Those that a pull has taken there, and no move.
     pub pulled: BTreeSet<Unit>,
     /// The committed bookings that hold units, by key. No two operations of a run have the same key.
@@ -201,6 +203,13 @@ impl Books {
         self.take(key, units, partition, None).map(|()| resold)
     }
 
+    fn note_arrivals(&mut self) {
+        for Booking { units, resold, partition, .. } in self.bookings.values() {
+            self.arrived.extend(units.iter().filter(|unit| !resold.contains(unit)).map(|&unit| (unit, *partition)));
+        }
+        self.arrived.retain(|unit, at| self.places.get(unit) == Some(at));
+    }
+
     /// P3: whoever takes a unit finds it in that partition, and held by nobody but its `original`.
     pub fn take(&self, key: &str, units: &[Unit], partition: PartitionId, original: Option<&String>) -> Verdict {
         for unit in units {
@@ -232,6 +241,7 @@ impl World {
         let known = &self.chains.blocks[&hash];
         let (block, leaves, signers) = (known.block.clone(), known.leaves.clone(), known.signers.clone());
         let (draft, held_before) = (&block.header.draft, self.books.bookings.len());
+        self.books.note_arrivals();
         if committed && !draft.is_merge() {
             let has_lapsed = |b: &Booking| b.ends_above.is_some_and(|solo| solo < draft.height);
             let is_due = |b: &Booking| {

@@ -245,6 +245,11 @@ impl Rules {
         versions[oldest..].iter().any(|rules| rules.shares(pool, unit))
     }
 
+    pub fn may_be_closed(&self, draft: &Draft, (ledger, pool, unit): Unit) -> bool {
+        let mut versions = self.since(draft.partition, ledger, draft.height).iter();
+        POOLS[pool] == RULED && versions.any(|rules| rules.closed.iter().any(|closed| closed == unit))
+    }
+
     /// Whether the ledger's side may have left in a block.
     pub fn may_have_left(&self, draft: &Draft, ledger: LedgerId, network: &Network) -> bool {
         self.since(draft.partition, ledger, draft.height).iter().any(|rules| rules.has_left(draft.partition, network))
@@ -438,7 +443,8 @@ impl World {
                 // An amendment is joint business, so a partner's leaving counts as it does for a booking.
                 let members = self.network.ledgers_of(deed.partition);
                 let mut of_all = members.iter().flat_map(|&l| self.rules.candidates(deed.partition, l, deed.height));
-                let is_left = may_any(&|_, rules| has_left(rules)) || (amended.is_some() && of_all.any(has_left));
+                let is_left =
+                    if amended.is_some() { of_all.any(has_left) } else { may_any(&|_, rules| has_left(rules)) };
                 (is_left, Path::RefusedForLeaving)
             }
             Some(Reason::AccountLimit) => (may_any(&|l, rules| capped(l, rules, |held| held.1)), Path::RefusedByLimit),

@@ -100,3 +100,17 @@ fn a_feed_shows_each_amendment() {
     breaks(Promise::TrueFeeds, &then(json!([change(1, 0)])));
     breaks(Promise::TrueFeeds, &then(json!([change(1, 0), amended(2)])));
 }
+
+#[test]
+fn a_move_of_a_leg_is_not_allowed_only_where_a_ledger_has_left() {
+    let leave = |partner| {
+        let op = json!({"op": "leave_partner", "key": "leave", "ledger": "hotel", "partner": partner});
+        committed(op, 9, json!({"partition": "hotel"}))
+    };
+    let (first, barred) = (book("a", 1, &[0], &[0]), refused(moved(2, &[1]), "not_allowed"));
+    let marked = amend(2, json!({"mark": "used"}), &[0]);
+    passes(&[first.clone(), leave("rail"), barred.clone()]);
+    passes(&[first.clone(), leave("rail"), marked.clone()]);
+    breaks(Promise::JustifiedRefusals, &[first.clone(), leave("air"), barred]);
+    breaks(Promise::JustifiedRefusals, &[first, leave("rail"), refused(marked, "not_allowed")]);
+}

@@ -5,9 +5,11 @@ use chimera_ops::{BookingState, Effect, Reason};
 use chimera_types::Application;
 use serde_json::{Value, json};
 
+use crate::amending_legs::{amendment, of_room, reseat};
 use crate::harness::*;
 use crate::homing::{free, wait};
 use crate::merging::split;
+use crate::pulling::set_rules;
 use crate::rewinding::repair;
 
 fn leave() -> Value {
@@ -126,4 +128,24 @@ fn a_recovery_tells_each_side_again_whether_it_has_left() {
     repair(world.main(), Repair { received: vec![(base, next)], ..Repair::default() });
     world.carry();
     assert_eq!(free(&mut world), ["", "0-9"]);
+}
+
+#[test]
+fn where_a_ledger_has_left_an_amendment_is_not_allowed_only_if_it_needs_a_pull() {
+    let mut world = World::stocked();
+    world.send(trip("a", 1));
+    world.send(leave());
+    let rooms = |key, count| of_room(with(amendment(key, "a"), "to", json!({"pools": ["room"], "count": count})));
+    assert_eq!(world.send(rooms("unshared", 2)).reason, Some(Reason::SoldOut));
+    set_rules(&mut world, &["room"], json!({"shared": true}));
+    world.send(json!({"op": "set_rules", "key": "r", "ledger": "rail", "pools": ["seat"], "rules": {"shared": true}}));
+    for (op, reason) in [
+        (rooms("more", 2), Some(Reason::NotAllowed)),
+        (rooms("same", 1), None),
+        (reseat("far", "a", "seat", 50), Some(Reason::NotAllowed)),
+        (reseat("near", "a", "seat", 5), None),
+    ] {
+        let outcome = world.send(op);
+        assert_eq!((outcome.reason, outcome.certificate.is_some()), (reason, true));
+    }
 }
