@@ -68,6 +68,10 @@ pub fn not_opened(ledger: &str, partition: &str, reason: Reason) -> OpError {
     OpError::new(ErrorCode::Unauthorized, format!("{ledger} doesn't serve {partition}, since {cause}"))
 }
 
+pub fn rival_charter([ledger, member]: [&str; 2]) -> OpError {
+    unauthorized(format!("{ledger} has another charter of {member} than this gateway; compare the charters' ids"))
+}
+
 pub fn solo() -> OpError {
     OpError::new(ErrorCode::PartitionUnavailable, "the partition's ledgers are working apart, so it takes no bundles")
 }

@@ -14,7 +14,8 @@ use chimera_net::{Endpoint, Event, Settings, Transport};
 use chimera_ops::Units;
 use chimera_ops::wire::PoolDigest;
 use chimera_types::{
-    Alias, Card, Handover, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, Signature, encode,
+    Alias, Card, Handover, Hash, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, Signature,
+    encode,
 };
 
 use crate::particulars::Particulars;
@@ -63,6 +64,8 @@ pub enum RollCall {
     },
     SidesOf(SidesQuestion),
     Sides(SidesAnswer),
+    /// Asks a base chain whether this is its charter of a ledger with which it serves the caller's account. A `Ruling` answers.
+    Charter(u64, LedgerId, Hash),
 }
 
 /// Asks any base chain's validator in which partitions it has seen a ledger open its side, for that ledger's recovery.

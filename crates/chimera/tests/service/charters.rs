@@ -215,3 +215,13 @@ fn a_validator_serves_a_ledger_that_is_configured_and_installed_while_it_starts(
     drop(pipe);
     eventually("the ferry's folder", || site.path("data/a/ferry.store").exists().then_some(()));
 }
+
+#[test]
+fn a_marketplace_is_told_if_a_partner_has_allowed_another_charter_than_it_has() {
+    let site = site_with_a_ferry();
+    site.write_charter("ferry", "f", "--number 77 --min-margin 20", "twin").ok();
+    site.run_as("ferry", "partners allow hotel --ledger ferry").ok();
+    site.run("hotel", "partners allow twin.json --ledger hotel").ok();
+    site.run_as("market", "book ferry:deck hotel:home").fails_with("hotel has another charter of ferry");
+    site.run_as("market", "book hotel:home").ok();
+}

@@ -244,6 +244,11 @@ impl<'a> Intake<'a> {
         operator: Option<LedgerId>,
         op: &Operation,
     ) -> Result<&'a Arc<Gate>, OpError> {
+        if !self.router.route(partition).is_ready(None)
+            && let Some(pair) = self.shared.charters.mismatch(&self.network.ledgers_of(partition))
+        {
+            return Err(errors::rival_charter(pair.map(|ledger| &*self.network.ledger(ledger).name)));
+        }
         if let Some(gates) = self.router.route(partition).gates_to_appeal().filter(|_| operator.is_none()) {
             return Ok(&gates.writes);
         }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chimera_node::roll::{Finding, RollCall};
-use chimera_types::{Hash, Identity, Network, ValidatorSet};
+use chimera_ops::Author;
+use chimera_types::{Hash, Identity, LedgerId, Network, ValidatorSet};
 
 use crate::shared::{Claim, Ruling};
 use crate::view::Context;
@@ -58,6 +59,17 @@ fn testify(account: &str, key: Option<Identity>, context: &Context) -> Option<Ve
     Some(ledgers.map(Finding::LackedBy).chain(is_joint.then_some(Finding::LackedJointly)).collect())
 }
 
+/// Only an account that a base chain serves together with that ledger learns whether this is its charter.
+fn compare_charter(caller: Identity, (member, id): (LedgerId, Hash), context: &Context) -> Option<Finding> {
+    let (app, &[ledger]) = (context.replica.app(), &*context.ledgers()) else { return None };
+    let account = context.replica.keys_of(&caller).iter().find_map(|key| app.account_of(key))?;
+    let sides = app.known_in(&Author::Account(account.into()));
+    sides.iter().find(|side| side.members().is_some_and(|members| members.contains(&member)))?;
+    let allowed = app.charters().find(|charter| charter.number() == member).map(|charter| charter.id());
+    let own = if member == ledger { context.network.charter_id(ledger) } else { allowed }?;
+    Some(if own == id { Finding::Admitted } else { Finding::LackedBy(ledger) })
+}
+
 impl Appellant {
     /// Returns whether that has settled a question.
     pub fn receive(&mut self, from: Identity, bytes: &[u8], context: &mut Context) -> bool {
@@ -70,6 +82,12 @@ impl Appellant {
                 let key = signed.map(|(key, _)| key);
                 if may_ask && let Some(findings) = testify(&account, key, context) {
                     context.replica.send_roll_call([from], RollCall::Ruling(number, findings).encode());
+                }
+                false
+            }
+            Some(RollCall::Charter(number, member, id)) => {
+                if let Some(finding) = compare_charter(from, (member, id), context) {
+                    context.replica.send_roll_call([from], RollCall::Ruling(number, vec![finding]).encode());
                 }
                 false
             }
@@ -119,6 +137,7 @@ impl Question {
     fn new(number: u64, claim: Claim, ruling: Weak<Ruling>, context: &Context) -> Option<Question> {
         let message = match claim {
             Claim::Account(name) => RollCall::Appeal(number, name, None),
+            Claim::Charter(member) => RollCall::Charter(number, member, context.network.charter_id(member)?),
             Claim::OwnKey => {
                 let authority = &context.shared.authority;
                 let (_, secret) = authority.signers.get(&None)?;

@@ -31,6 +31,9 @@ impl Herald {
             for partition in partitions.into_iter().filter(is_news) {
                 router.follow(partition);
                 [Known::Side, known].into_iter().for_each(|known| shared.sides.note(ledger, known, partition));
+                if known == Known::Account {
+                    shared.charters.compare(ledger, partition, context.network, &shared.appeals);
+                }
             }
         };
         note(Known::Side, app.known_in(&Author::Operator(ledger)));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
-use chimera_types::PartitionId;
+use chimera_types::{LedgerId, PartitionId};
 use parking_lot::Mutex;
 
 /// What a request needs to be admitted, and this replica doesn't know to be.
@@ -13,6 +13,8 @@ pub enum Claim {
     OwnKey,
     /// An account, with any key.
     Account(String),
+    /// At a base chain: this gateway's charter of a ledger.
+    Charter(LedgerId),
 }
 
 /// Whether the ledgers have admitted it, once validators have said.

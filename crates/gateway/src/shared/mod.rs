@@ -3,6 +3,7 @@
 mod appeals;
 mod authority;
 mod breadth;
+mod charters;
 mod destinations;
 mod drain;
 mod exclusions;
@@ -26,6 +27,7 @@ use self::appeals::Appeals;
 pub use self::appeals::{Claim, Ruling};
 pub use self::authority::Authority;
 use self::breadth::Seats;
+use self::charters::Charters;
 use self::destinations::Destinations;
 pub use self::drain::{Drain, Phase};
 pub use self::exclusions::Closure;
@@ -48,6 +50,7 @@ const ADVANCES_KEPT: usize = 4_096;
 
 pub struct Shared {
     pub authority: Authority,
+    pub charters: Charters,
     pub destinations: Destinations,
     pub own_ledgers: OwnLedgers,
     pub drain: Drain,
@@ -70,6 +73,7 @@ impl Shared {
         let (drain, exclusions, surveys, appeals, hearings, node) = Default::default();
         Ok(Shared {
             authority,
+            charters: Charters::default(),
             destinations: Destinations::default(),
             own_ledgers: OwnLedgers::default(),
             drain,
