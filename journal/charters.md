@@ -45,7 +45,6 @@ A revocation of pools used to wait for every partition that had ever held them, 
 - A side never closes. Its validators keep its folder, and it gets a solo block for each handover and each change of its accounts or pools. Serials above 0 are unused.
 - A dead partner's bookings never end, and a revocation of their pools stays `pending`, although it takes effect elsewhere.
 - No read lists a ledger's partners.
-- A marketplace that has installed another charter than the partner allowed gets no outcome, and isn't told why.
 - The simulator leaves and returns, but has no chartered ledger.
 
 ## Checks, and what they found

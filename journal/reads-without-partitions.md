@@ -22,7 +22,7 @@ On a debug build and a shared machine, the medians were 16 ms for a `local` look
 
 ## What is left
 
-- `check` misses a unit that another account has pulled or freed in a partition that this one never used, until it has gone home. It only names those partitions. Surveys for each page with a sold-out option would never let them rest.
+- `check` missed units in partitions that its account never used. [It now surveys them](last-wrong-answers.md).
 - A `latest` read costs a barrier in each of the party's partitions. One round of reads for all would make that one message to each validator.
 - `check` counts an account's units of a capped pool by going through its bookings.
 - `chimera check` doesn't judge these reads, and the load generator sends none.
