@@ -15,6 +15,10 @@ b,eu-west,1,1,1,1
 c,us-east,1,1,1,1
 d,us-east,1,0,1,1
 e,us-east,0,1,0,1";
+const APART: &str = "name,region,air,bus,hotel,rail
+a,eu-west,1,0,0,0
+b,eu-west,0,1,0,0
+c,eu-west,0,0,1,1";
 const LEDGERS: [&str; 4] = ["air", "bus", "hotel", "rail"];
 
 fn up(marketplaces: &str) -> Net {
@@ -469,7 +473,7 @@ fn a_gateway_that_has_yet_to_catch_up_does_not_call_its_operators_new_key_unauth
 
 #[test]
 fn two_ledgers_that_have_replaced_all_validators_unknown_to_each_other_open_a_partition() {
-    let net = up_with("name,region,air,bus,hotel,rail\na,eu-west,1,0,0,0\nb,eu-west,0,1,0,0\nc,eu-west,0,0,1,1", "1");
+    let net = up_with(APART, "1");
     let control = |request| _ = net.control().ask(request).unwrap();
     let replace = |ledger: &str, old: &str, new: &str| {
         control(Request::AddValidator { name: new.into(), region: None });
@@ -579,4 +583,22 @@ fn a_search_with_containing_shows_each_pool_once_although_some_are_pulled_betwee
         assert_eq!(Vec::from_iter(found.iter().map(|one| one["pool"].clone())), names);
         assert!(found.iter().any(|one| one["pool"] == late && one["booked"] == 1), "{found:?}");
     }
+}
+
+#[test]
+fn a_check_offers_nothing_beyond_a_cap_while_it_cannot_read_the_accounts_bookings() {
+    let net = up_with(APART, "1");
+    let rules = json!({"shared": true, "max_per_account": 1});
+    operate(&net, "air", json!({"op": "set_rules", "key": "cap", "ledger": "air", "pools": ["seats"], "rules": rules}));
+    book(&net, "first", "air+bus");
+    let options = json!([{"ledger": "air", "pools": ["seats"], "count": 1}]);
+    let check = json!({"op": "check", "options": options});
+    assert_eq!(ask(&net, 0, check.clone())["options"][0]["reason"], "max_per_account");
+    // The airline's only validator goes on with its base chain alone.
+    net.control().ask(Request::Kill("a".into())).unwrap();
+    std::fs::remove_dir_all(net.validator("a").data_dir.join("air+bus.store")).unwrap();
+    net.control().ask(Request::Kill("b".into())).unwrap();
+    net.control().ask(Request::Start("a".into())).unwrap();
+    let answer = ask(&net, 0, check);
+    assert_eq!(answer["options"][0]["reason"], "busy", "{answer}");
 }

@@ -48,6 +48,8 @@ struct Findings {
     surveyed: BTreeMap<PoolDigest, Units>,
     /// The pools of which it may have missed a free unit.
     doubted: BTreeSet<PoolDigest>,
+    /// The capped pools of which the account may hold units in a partition that wasn't read.
+    uncounted: BTreeSet<PoolDigest>,
 }
 
 pub async fn judge(span: &Span, check: &Check) -> Answered {
@@ -153,9 +155,19 @@ async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group
     let is_needed = |partition| partition == home || span.cites(partition);
     let wait_max = |partition| if is_needed(partition) { Duration::MAX } else { PART_WAIT_MAX };
     let looks = Vec::from_iter(others.iter().map(|&other| site(other).stock(span, &pools, wait_max(other))));
-    let (silent, surveyed, doubted) = Default::default();
-    let mut findings =
-        Findings { options, broken_rules, set, base, home, stocks: [(base, stock)].into(), silent, surveyed, doubted };
+    let (silent, surveyed, doubted, uncounted) = Default::default();
+    let mut findings = Findings {
+        options,
+        broken_rules,
+        set,
+        base,
+        home,
+        stocks: [(base, stock)].into(),
+        silent,
+        surveyed,
+        doubted,
+        uncounted,
+    };
     for (stock, partition) in join_all(looks).await.into_iter().zip(others) {
         match stock {
             Ok(stock) => _ = findings.stocks.insert(partition, stock),
@@ -163,6 +175,12 @@ async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group
             Err(_) => findings.silent.push(partition),
         }
     }
+    // It has no booking where a member's base chain is up to date, and hasn't told the partition of it.
+    let is_ready = |&ledger: &_| span.router.route(span.network.base_chain(ledger)).is_ready(None);
+    let is_unread =
+        |holder: &_| !findings.stocks.contains_key(holder) && !shared.sides.strangers(*holder).iter().any(is_ready);
+    let uncounted = findings.stocks[&base].capped_in.iter().filter(|(_, holders)| holders.iter().any(is_unread));
+    findings.uncounted = uncounted.map(|(&pool, _)| pool).collect();
     Ok(findings)
 }
 
@@ -275,7 +293,7 @@ impl Findings {
             (at_most < want.count()).then_some(lack),
             passes_limit.then_some(Reason::AccountLimit),
             digests(bundle).any(passes_cap).then_some(Reason::MaxPerAccount),
-            (free < want.count()).then_some(Reason::Busy),
+            (free < want.count() || digests(bundle).any(|pool| self.uncounted.contains(pool))).then_some(Reason::Busy),
         ];
         let reason = reasons.into_iter().flatten().next();
         Availability { available: reason.is_none(), reason, free: free as u32 }

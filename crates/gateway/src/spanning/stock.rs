@@ -30,6 +30,8 @@ pub struct Stock {
     pub holders: BTreeSet<PartitionId>,
     /// On a base chain: the holders from which a booking could pull or recall each shared pool's units.
     pub sources: BTreeMap<PoolDigest, Vec<PartitionId>>,
+    /// On a base chain: the holders of each capped pool that have been told of the account.
+    pub capped_in: BTreeMap<PoolDigest, Vec<PartitionId>>,
     /// What has left each pool, or under `None` any of them, and may not have been seen to arrive.
     pub transits: BTreeMap<Option<PoolDigest>, Vec<Transit>>,
     /// How many transfers it has taken in, by their source.
@@ -82,11 +84,18 @@ impl Site {
         let (app, ledger) = (view.replica.app(), self.ledger);
         let known = pools.keys().filter(|digest| app.pool_number(ledger, digest).is_some());
         let pools = BTreeMap::from_iter(known.map(|digest| (*digest, app.read_pool_by_digest(at, ledger, digest))));
-        let (mut holders, mut sources) = (BTreeSet::new(), BTreeMap::new());
+        let (mut holders, mut sources, mut capped_in) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
+        let account = view.shared.authority.account.as_deref().unwrap_or_default();
+        let knows_account = |&holder: &PartitionId| match holder.is_opened() {
+            true => view.network.knows(holder) && app.has_introduced(account, holder),
+            false => !view.shared.health.is_turned_away_from(holder),
+        };
         for (digest, PoolView { rules, .. }) in pools.iter().filter(|_| view.ledgers().len() == 1) {
             let bears = |&holder: &_| holder == self.home || rules.shared || rules.max_per_account.is_some();
             let all = app.holders(ledger, digest);
             holders.extend(all.iter().copied().filter(bears));
+            capped_in
+                .extend(rules.max_per_account.map(|_| (*digest, all.iter().copied().filter(knows_account).collect())));
             sources.extend(rules.shared.then_some((*digest, all)));
         }
         holders.retain(|&holder| match holder.is_opened() {
@@ -104,6 +113,7 @@ impl Site {
             pools,
             holders,
             sources,
+            capped_in,
             transits,
             received,
             standing,
