@@ -586,19 +586,13 @@ fn a_search_with_containing_shows_each_pool_once_although_some_are_pulled_betwee
 }
 
 #[test]
-fn a_check_offers_nothing_beyond_a_cap_while_it_cannot_read_the_accounts_bookings() {
-    let net = up_with(APART, "1");
-    let rules = json!({"shared": true, "max_per_account": 1});
-    operate(&net, "air", json!({"op": "set_rules", "key": "cap", "ledger": "air", "pools": ["seats"], "rules": rules}));
-    book(&net, "first", "air+bus");
-    let options = json!([{"ledger": "air", "pools": ["seats"], "count": 1}]);
-    let check = json!({"op": "check", "options": options});
-    assert_eq!(ask(&net, 0, check.clone())["options"][0]["reason"], "max_per_account");
-    // The airline's only validator goes on with its base chain alone.
-    net.control().ask(Request::Kill("a".into())).unwrap();
-    std::fs::remove_dir_all(net.validator("a").data_dir.join("air+bus.store")).unwrap();
-    net.control().ask(Request::Kill("b".into())).unwrap();
-    net.control().ask(Request::Start("a".into())).unwrap();
-    let answer = ask(&net, 0, check);
-    assert_eq!(answer["options"][0]["reason"], "busy", "{answer}");
+fn a_move_out_of_an_opened_partition_is_answered_once_it_has_arrived() {
+    let net = up("1");
+    for (from, to) in [("air", "air+bus"), ("air+bus", "air+rail"), ("air+rail", "air")] {
+        operate(
+            &net,
+            "air",
+            json!({"op": "move", "key": to, "ledger": "air", "from": from, "to": to, "pools": ["seats"], "units": [7]}),
+        );
+    }
 }

@@ -27,7 +27,8 @@ impl SideSummary {
     pub(crate) fn has_received(&self, source: PartitionId, count: u64) -> bool {
         // A move by way of the base chain can overtake earlier ones on an old channel.
         let moves = if self.awaits_last_fence(source) { 0 } else { self.siblings.get(source).moves_received };
-        self.channels.get(&source).map_or(0, |channel| channel.head.received).max(moves) >= count
+        let channel = self.channels.get(&source).or_else(|| self.channels.get(&self.openings.aliases.of(source).0));
+        channel.map_or(0, |channel| channel.head.received).max(moves) >= count
             && !self.rewinds.iter().any(|cut| cut.awaits(source, count))
     }
 }
