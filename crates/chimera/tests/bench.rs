@@ -35,6 +35,20 @@ fn start_load(net: &Net, seconds: u32) -> Guard {
 }
 
 #[test]
+fn with_offers_every_leg_is_sold_on_one() {
+    let net = Net::up(&[]);
+    net.run("bench --workload holiday --rate 100 --seconds 2 --offers", &OUTPUT).ok();
+    let history = checked(&net);
+    let bookings = || history.iter().filter(|line| line["op"]["op"] == "book");
+    assert!(bookings().any(|line| line["outcome"]["status"] == "committed"));
+    for line in bookings() {
+        assert!(line["op"]["legs"].as_array().unwrap().iter().all(|leg| leg["offer"].is_object()), "{line}");
+        // A cancel can overtake its booking.
+        assert!(line["outcome"]["status"] != "refused" || line["outcome"]["reason"] == "cancelled", "{line}");
+    }
+}
+
+#[test]
 fn every_workload_runs_on_one_localnet_with_one_seed() {
     let net = Net::up(&[]);
     for workload in ["holiday", "hot-city", "moves", "churn"] {

@@ -157,6 +157,16 @@ fn a_merge_takes_back_what_it_voids_and_older_rules_count_nothing() {
 }
 
 #[test]
+fn a_block_that_fails_after_its_bookings_adds_nothing() {
+    let mut world = World::stocked();
+    let chain = world.main();
+    let batch = chain.batch(&[trip("a", 1), offered(trip("b", 1), 1, |quote| quote.key = "another".into())]);
+    assert_eq!(chain.try_extend(&chain.ledgers(), vec![batch]), Err("an offer has a bad signature".into()));
+    world.send(trip("c", 1));
+    assert_eq!(counts(&mut world), [1, 1]);
+}
+
+#[test]
 fn a_feed_that_was_kept_adds_up_after_its_bookings_are_pruned() {
     let mut world = World::stocked();
     trade().into_iter().for_each(|(op, _)| _ = world.send(op));
