@@ -45,3 +45,4 @@ These are single runs of the whole command on a `small` localnet with `--wan`, w
 
 `extend` would move a hold's deadline. A recovery infers from deadlines which holds had run out, and the checker infers blocks' times from them, so both need a redesign first. A held replacement can't outlast its hold, so nothing stands in for it.
 `statement` isn't built either.
+Both came later; see [statements](statements.md).
