@@ -14,7 +14,7 @@ pub mod unit_set;
 pub mod work;
 
 use std::borrow::Cow;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use chimera_ops::limits::POOL_NAME_BYTES_MAX;
@@ -83,8 +83,7 @@ pub struct Pools {
     pruned: PrunedPages,
     journal: VecDeque<Effect>,
     journal_start: u64,
-    /// The pool and the position of each [`Change::Free`] in the journal.
-    freed: BTreeSet<(u32, u64)>,
+    freed: releases::Freed,
     /// The time and the rules of the block being applied.
     pub time_ms: u64,
     pub rules: Rules,
@@ -102,7 +101,7 @@ impl Pools {
             pruned: PrunedPages::default(),
             journal: VecDeque::new(),
             journal_start: 0,
-            freed: BTreeSet::new(),
+            freed: releases::Freed::default(),
             time_ms: 0,
             rules: Rules::default(),
             work: 0,
@@ -352,9 +351,6 @@ impl Pools {
         let length = self.mark().journal + 1;
         let stamp = self.table.pools[pool].set_stamp(length as u32);
         self.journal.push_back(Effect { pool, run, change, stamp });
-        if change == Change::Free {
-            self.freed.insert((pool, length - 1));
-        }
     }
 
     /// Takes back the effects after the journal had this length.
@@ -369,9 +365,7 @@ impl Pools {
                 self.table.apply(pool, change.inverse(), run, self.time_ms);
             }
             self.table.pools[pool].set_stamp(stamp);
-            if change == Change::Free {
-                self.freed.remove(&(pool, self.mark().journal));
-            }
+            self.freed.undo(pool, self.mark().journal);
         }
     }
 
@@ -496,7 +490,7 @@ impl Pools {
             self.journal.shrink_to(2 * needed);
         }
         if position > self.journal_start {
-            self.freed.retain(|&(_, at)| at >= position);
+            self.freed.forget(position);
         }
         self.journal.drain(..position.saturating_sub(self.journal_start) as usize);
         self.journal_start = self.journal_start.max(position);
