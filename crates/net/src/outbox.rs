@@ -5,7 +5,7 @@
 //! neighbor's backlog, and each partition's own frames stay in order.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, HashMap};
+use std::collections::{BTreeMap, BinaryHeap};
 
 use bytes::Bytes;
 use chimera_types::PartitionId;
@@ -31,7 +31,7 @@ struct Queue {
     served: usize,
     highest: usize,
     /// That of each partition's last frame, while it waits.
-    last: HashMap<PartitionId, usize>,
+    last: BTreeMap<PartitionId, usize>,
 }
 
 #[derive(Default)]

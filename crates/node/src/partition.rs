@@ -41,7 +41,8 @@ pub(crate) struct Partition<H: Hook> {
     launcher: Arc<Launcher<H>>,
     identity: Identity,
     started: Instant,
-    span: Span,
+    /// A span's own `clone` goes through the subscriber, which is too slow for every visit.
+    span: Arc<Span>,
     replica: SharedReplica,
     /// When the next turn is due, unless an input calls for one.
     turn_at: Duration,
@@ -185,7 +186,7 @@ impl<H: Hook> Partition<H> {
             id,
             identity: shared.identity,
             started,
-            span: Span::current(),
+            span: Span::current().into(),
             hook,
             replica,
             turn_at: Duration::ZERO,
@@ -252,7 +253,8 @@ impl<H: Hook> Partition<H> {
     }
 
     pub fn visit(&mut self, tools: &mut Tools, events: &mut Vec<Event>) -> Result<Next> {
-        let (_entered, replica) = (self.span.clone().entered(), &mut *self.replica.lock_arc());
+        let span = self.span.clone();
+        let (_entered, replica) = (span.enter(), &mut *self.replica.lock_arc());
         ColdStorage::guard(|| self.work(replica, tools, events)).unwrap_or_else(|problem| {
             tracing::error!("{problem}; reading the state from the disk again, which repairs it. Check the disk");
             Ok(Next::Stop)

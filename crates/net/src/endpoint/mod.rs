@@ -6,7 +6,7 @@ mod pending;
 mod transfer;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chimera_types::{Identity, PartitionId};
+use foldhash::HashMap;
 use mio::Token;
 
 use self::pending::Pending;
@@ -144,7 +145,7 @@ impl Endpoint {
             poller,
             mailbox,
             mail,
-            peers: HashMap::new(),
+            peers: HashMap::default(),
             connections: BTreeMap::new(),
             last_token: Token(0),
             agenda: BinaryHeap::new(),

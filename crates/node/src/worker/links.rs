@@ -3,13 +3,14 @@
 //! A busy partition sends on its own trunk to the peers that have one too, and through its common worker to the others. It
 //! finds out which those are by dialling them now and then. So no two processes need agree on what is busy.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use chimera_net::{Endpoint, Event, Lane, SEND_QUEUE_BYTES_MAX, tag};
 use chimera_types::{Identity, PartitionId};
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 
 use crate::contacts::{Contact, Subscription};
@@ -63,7 +64,7 @@ struct Detour {
 impl Links {
     pub(super) fn of_base_chain(endpoint: Endpoint) -> Links {
         let arriving = (BTreeSet::new(), Instant::now());
-        Links { endpoint, common: None, detour: None, talkers: HashMap::new(), breaks: 0, arriving }
+        Links { endpoint, common: None, detour: None, talkers: HashMap::default(), breaks: 0, arriving }
     }
 
     pub(super) fn common(endpoint: Endpoint, contacts: Subscription, desk: Arc<Desk>) -> Links {
@@ -72,7 +73,7 @@ impl Links {
 
     pub(super) fn of_busy(endpoint: Endpoint, desk: Arc<Desk>) -> Links {
         let detour =
-            Detour { desk, sought: (HashSet::new(), Instant::now()), lost: BTreeSet::new(), is_for_all: false };
+            Detour { desk, sought: (HashSet::default(), Instant::now()), lost: BTreeSet::new(), is_for_all: false };
         Links { detour: Some(detour), ..Links::of_base_chain(endpoint) }
     }
 
