@@ -131,6 +131,8 @@ fn neither_a_partner_nor_a_gateway_is_told_whom_else_a_ledger_deals_with() {
     // The same search finds them where they belong.
     assert!(secrets.iter().all(|(_, secret)| mentions(&net.validator("of-hotel").data_dir, secret)));
     assert!(disks.iter().all(|disk| mentions(disk, &own_id) && mentions(disk, "loft")));
+    // Pulls went straight to the hotel's third side, and not by way of a second pull.
+    assert!(mentions(&disks[0], &encode(&Alias::numbered(network.ledger_named("hotel").unwrap(), 3))));
     let mut leaks = Vec::new();
     for (what, secret) in secrets.into_iter().chain([("its name", b"air+hotel".into())]) {
         let sent = records.iter().filter(|(_, record)| contains(record, &secret));

@@ -215,6 +215,8 @@ impl Side {
         if !channel.is_open {
             self.welcome(import.source());
         }
+        let items = import.transfers.iter().skip(known).flatten();
+        self.pools.expect(items.filter_map(|item| if let Item::Units(lot) = item { Some(&lot.pool) } else { None }));
         let (mut twins, mut was_pulled) = (0, false);
         for mut item in import.transfers.into_iter().skip(known).flatten() {
             if rules.refuses_weak_keys() {

@@ -264,6 +264,7 @@ impl Local<'_> {
 
     fn stock(&mut self, names: &[String], units: &Units, to: PartitionId, report: &mut Report) -> Result<(), Reason> {
         let mut seen = BTreeSet::new();
+        self.side.pools.expect(names);
         for name in names {
             let (side, digest) = (&mut *self.side, PoolDigest::of(name));
             let pool = side.pools.find(&digest);
@@ -277,8 +278,8 @@ impl Local<'_> {
             }
         }
         for name in names {
-            let is_new = self.side.pools.find(&PoolDigest::of(name)).is_none();
-            let pool = self.side.pools.find_or_create(name);
+            let (next, pool) = (self.side.pools.mark().count, self.side.pools.find_or_create(name));
+            let is_new = pool == next;
             if is_new && self.side.summary.rules.discloses_on_need() && !self.side.summary.rules.forms_a_star() {
                 self.side.summary.v2.private_pools.set(pool, to == self.partition);
             }

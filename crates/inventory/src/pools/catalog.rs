@@ -117,6 +117,16 @@ impl Catalog {
     }
 }
 
+fn key_at(parts: [&[u8]; 3], mut offset: usize) -> [u32; 3] {
+    let (mut key, mut lacking) = (0u128, KEY_BYTES);
+    for part in parts {
+        let rest = part.get(offset..).unwrap_or_default();
+        key = rest.iter().take(lacking).fold(key, |key, &byte| key << 8 | u128::from(byte));
+        (offset, lacking) = (offset.saturating_sub(part.len()), lacking.saturating_sub(rest.len()));
+    }
+    [64, 32, 0].map(|shift| (key << (8 * lacking) >> shift) as u32)
+}
+
 /// Whether the name with these parts is less than `name`.
 fn precedes(parts: [&[u8]; 3], mut name: &[u8]) -> bool {
     for part in parts {
@@ -153,9 +163,7 @@ fn sort_by_name(pools: &Pools, keyed: &mut [Keyed], offset: usize, workers: Work
     }
     let set_keys = |keyed: &mut [Keyed]| {
         for (key, number) in keyed {
-            let name = pools.name(*number);
-            let byte = |at: usize| name.get(offset + at).copied().unwrap_or(0);
-            *key = std::array::from_fn(|word| u32::from_be_bytes(std::array::from_fn(|at| byte(4 * word + at))));
+            *key = pools.with_name(*number, |parts| key_at(parts, offset));
         }
     };
     let workers = workers.only_if(keyed.len() > SHARE_POOLS);

@@ -252,6 +252,12 @@ impl Pools {
         probe
     }
 
+    /// Takes that step for pools that are about to be stocked. A new pool's slot is in no cache.
+    pub fn expect<'a>(&self, names: impl IntoIterator<Item = &'a String>) {
+        let digests = PoolDigest::of_each(names.into_iter().map(String::as_bytes));
+        digests.iter().for_each(|digest| _ = self.start_finding(digest));
+    }
+
     pub fn go_on_finding(&self, probe: Probe) {
         self.numbers.candidates(probe).take(1).for_each(|number| self.prefetch(number as u32));
     }
@@ -522,7 +528,7 @@ impl Pools {
         let rules = reader.rules;
         let open = |position: u64, blob: Blob| {
             let numbers = unpruned(&self.pruned, stretches[position as usize].clone());
-            let digests = Vec::from_iter(numbers.map(|number| digest_in(&self.names, number)));
+            let digests = digests_in(&self.names, numbers);
             let probes = Vec::from_iter(digests.iter().map(|digest| self.numbers.probe(&digest.0)));
             Ok((Rows::read(blob.contents(), digests.into_iter(), rules).map_err(|error| error.to_string())?, probes))
         };
@@ -546,6 +552,15 @@ impl Pools {
 
 fn digest_in(names: &Names, number: u32) -> PoolDigest {
     PoolDigest::of(&String::from_utf8_lossy(&names.get(number)))
+}
+
+fn digests_in(names: &Names, numbers: impl Iterator<Item = u32>) -> Vec<PoolDigest> {
+    let (mut bytes, mut ends) = (Vec::new(), vec![0]);
+    for number in numbers {
+        names.with_parts(number, |parts| parts.into_iter().for_each(|part| bytes.extend_from_slice(part)));
+        ends.push(bytes.len());
+    }
+    PoolDigest::of_each(ends.array_windows().map(|&[start, end]| &bytes[start..end]))
 }
 
 /// The numbers that each blob of a snapshot covers. There is none for pools that are all pruned.

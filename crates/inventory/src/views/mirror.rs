@@ -36,6 +36,7 @@ impl Side {
         if !self.pools.try_pruning(&news.pruned) {
             return Err("the extract prunes pools that aren't retired".into());
         }
+        self.pools.expect(&news.new_pools);
         if !news.new_pools.iter().all(|name| self.pools.create(name)) {
             return Err("the extract has a pool that is too long or not new".into());
         }

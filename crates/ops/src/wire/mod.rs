@@ -27,10 +27,18 @@ pub(crate) fn short_digest(parts: &[&[u8]]) -> [u8; 16] {
 impl PoolDigest {
     /// The digest of a name that is already in NFC.
     pub fn of(name: &str) -> PoolDigest {
-        PoolDigest(short_digest(&[b"chimera/1/pool", name.as_bytes()]))
+        PoolDigest(short_digest(&[POOL_DOMAIN, name.as_bytes()]))
+    }
+
+    /// The same for many, which is several times faster.
+    pub fn of_each<'a>(names: impl IntoIterator<Item = &'a [u8]>) -> Vec<PoolDigest> {
+        let mut hashes = Vec::new();
+        chimera_types::Hash::of_each(POOL_DOMAIN, names, &mut hashes);
+        hashes.iter().map(|hash| PoolDigest(std::array::from_fn(|index| hash.0[index]))).collect()
     }
 }
 
+const POOL_DOMAIN: &[u8; 14] = b"chimera/1/pool";
 const BODY_DOMAIN: &[u8; 12] = b"chimera/1/op";
 
 /// A pool, by its number on its side of the partition or by its digest.
