@@ -10,7 +10,7 @@ from random import Random
 from time import time as now
 from typing import TYPE_CHECKING, Any
 
-from model.state import ANSWER
+from model.state import ANSWER, NEVER
 from net import Json
 
 if TYPE_CHECKING:
@@ -27,9 +27,13 @@ def is_too_short(pools: Collection[str], rules: Json) -> bool:
     return bool(len(pools) < rules.get("min_pools", 0) or nights < rules.get("min_nights", 0))
 
 
+def units_in(holds: list[Json], place: Place) -> set[int]:
+    return {unit for hold in holds if (hold["ledger"], hold["pool"]) == place for unit in hold["units"]}
+
+
 def with_rivals(legs: list[Json], number: int) -> list[Json]:
     """That leg, and all that are tied to it by common pools."""
-    places = [{(leg["ledger"], pool) for option in leg["any_of"] for pool in option["pools"]} for leg in legs]
+    places = [{(leg["ledger"], pool) for option in leg.get("any_of", []) for pool in option["pools"]} for leg in legs]
     tied = places[number]
     for own in places * len(legs):
         tied = tied | own if tied & own else tied
@@ -53,10 +57,14 @@ class Booking:
     state: str
     original: Booking | None = None
     states: list[str] = field(default_factory=list)
-    retired: bool = False
+    on_revoke: str = "bundle"
+    marked: set[int] = field(default_factory=set)
 
     def units(self, place: Place) -> set[int]:
-        return {unit for hold in self.holds if (hold["ledger"], hold["pool"]) == place for unit in hold["units"]}
+        return units_in(self.holds, place)
+
+    def leg(self, number: int) -> list[Json]:
+        return [hold for hold in self.holds if hold["leg"] == number]
 
 
 class Lane:
@@ -69,6 +77,7 @@ class Lane:
         self.pools = {(ledger, pool): Pool() for ledger in self.ledgers for pool in self.names}
         self.live: list[Booking] = []
         self.trail: list[Any] = []
+        self.retired_ms: dict[str, int] = {}
 
     @property
     def partitions(self) -> list[str]:
@@ -79,6 +88,9 @@ class Lane:
 
     def homes(self, ledger: str) -> list[str]:
         return [partition for partition in self.partitions if ledger in partition.split("+")]
+
+    def may_be_pruned(self, ledgers: str, time_ms: float) -> bool:
+        return all(self.retired_ms.get(ledger, NEVER) + 7 * DAY_MS <= time_ms for ledger in ledgers.split("+"))
 
     def expect(self, promise: str, holds: object, *evidence: Any) -> None:
         self.load.expect(
@@ -123,7 +135,7 @@ class Lane:
         leg = legs[0]
         for option in leg["any_of"]:
             places = [(leg["ledger"], pool) for pool in option["pools"]]
-            if any(is_too_short(option["pools"], self.pools[place].rules) for place in places):
+            if "amends" not in leg and any(is_too_short(option["pools"], self.pools[p].rules) for p in places):
                 continue
             if "units" in option:
                 choices: Any = (
@@ -168,20 +180,88 @@ class Lane:
         )
         return choices if matters else choices[:1]
 
+    def some_option(self) -> Json:
+        rng = self.rng
+        pools = rng.sample(self.names, rng.choice((1, 1, 2)))
+        return {"pools": pools} | (
+            {"units": [rng.randrange(UNITS)]} if rng.random() < 0.15 else {"count": rng.choice((1, 1, 1, 2, 3))}
+        )
+
+    def some_leg(self, ledger: str) -> Json:
+        options = [self.some_option() for _ in range(self.rng.choice((1, 2, 2, 3)))]
+        return {"ledger": ledger, "any_of": options, "same_units": self.rng.random() < 0.4}
+
+    def keep_some(self, old: Booking, legs: list[Json]) -> list[Json]:
+        """Turns some of the legs into kept ones, and returns what those must hold."""
+        rng, kept, left = self.rng, [], {hold["leg"]: hold["ledger"] for hold in old.holds}
+        for number, ledger in enumerate([leg["ledger"] for leg in legs]):
+            if (own := [n for n in left if left[n] == ledger]) and rng.random() < 0.6:
+                del left[source := rng.choice(own)]
+                holds, part = old.leg(source), {}
+                if rng.random() < 0.3:
+                    holds = [rng.choice(holds)]
+                    part = {"pools": [holds[0]["pool"]]} | rng.choice(({}, {"units": holds[0]["units"][-1:]}))
+                legs[number] = {"ledger": ledger, "keep": source, **part}
+                kept += [hold | {"leg": number, "units": part.get("units", hold["units"])} for hold in holds]
+        return kept
+
+    def bars_to_replacing(self, old: Booking, legs: list[Json], kept: list[Json]) -> set[str]:
+        bars, whole = set(), set()
+        for number, leg in ((number, leg) for number, leg in enumerate(legs) if "keep" in leg):
+            holds = [hold | {"leg": leg["keep"]} for hold in kept if hold["leg"] == number]
+            names = [hold["pool"] for hold in holds]
+            if holds == old.leg(leg["keep"]):
+                whole.add(leg["keep"])
+            elif any(is_too_short(names, self.pools[leg["ledger"], name].rules) for name in names):
+                bars |= {"min_pools", "min_nights"}
+        return bars | ({"marked"} if old.marked - whole else set())
+
+    def free_in(self, partition: str, lent: tuple[Booking, ...] = ()) -> dict[Place, set[int]]:
+        return {
+            place: {unit for unit, at in pool.where.items() if at == partition or pool.rules.get("shared")}
+            - pool.closed
+            - self.taken(place, but=lent)
+            for place, pool in self.pools.items()
+        }
+
+    async def drop_unreachable(
+        self, free: dict[Place, set[int]], who: str, partition: str, began: float, lent: tuple[Booking, ...]
+    ) -> None:
+        for closed in (p for p in self.partitions if self.load.was_closed(who, p, began) and p != partition):
+            for place in (
+                place for place in free if place[0] in closed.split("+") and place[0] in partition.split("+")
+            ):
+                free[place] &= await self.outside(closed, place) | {unit for b in lent for unit in b.units(place)}
+
+    def judge_leg(self, leg: Json, holds: list[Json]) -> None:
+        got = {hold["pool"]: hold["units"] for hold in holds}
+        self.expect(
+            "exactly what was asked for",
+            any(
+                set(o["pools"]) == set(got)
+                and all(units == o["units"] if "units" in o else len(units) == o["count"] for units in got.values())
+                for o in leg["any_of"]
+            )
+            and (not leg["same_units"] or len(set(map(tuple, got.values()))) == 1)
+            and ("amends" in leg or not any(is_too_short(got, self.pools[leg["ledger"], name].rules) for name in got)),
+        )
+
+    def sell(
+        self, holds: list[Json], who: str, partition: str, free: dict[Place, set[int]], held: dict[Place, set[int]]
+    ) -> None:
+        for place, pool in self.pools.items():
+            units = units_in(holds, place)
+            listed = sum(len(hold["units"]) for hold in holds if (hold["ledger"], hold["pool"]) == place)
+            self.expect("only free and open units are sold", units <= free[place] and len(units) == listed, place)
+            self.expect(
+                "max_per_account holds over all partitions",
+                not units
+                or len(held[place] | units) <= max(pool.rules.get("max_per_account", 99), len(self.taken(place, who))),
+                place,
+            )
+            pool.where |= dict.fromkeys(units, partition)
+
     async def book(self) -> None:
-        def leg(ledger: str) -> Json:
-            def option() -> Json:
-                pools = rng.sample(self.names, rng.choice((1, 1, 2)))
-                return {"pools": pools} | (
-                    {"units": [rng.randrange(UNITS)]} if rng.random() < 0.15 else {"count": rng.choice((1, 1, 1, 2, 3))}
-                )
-
-            return {
-                "ledger": ledger,
-                "any_of": [option() for _ in range(rng.choice((1, 2, 2, 3)))],
-                "same_units": rng.random() < 0.4,
-            }
-
         rng, began = self.rng, now()
         who = rng.choice(self.load.accounts)
         partition, old = (
@@ -197,40 +277,43 @@ class Lane:
         hold_ms = 0 if heir else rng.choice((0, 0, 0, 300, 0 if self.load.ages else DAY_MS))
         ledgers = partition.split("+")
         legs = [
-            leg(ledger)
+            self.some_leg(ledger)
             for ledger in rng.sample(ledgers, len(ledgers)) + rng.choices(ledgers, k=rng.choice((0, 0, 1, 2)))
         ]
+        kept = self.keep_some(old, legs) if old and self.is_current and rng.random() < 0.5 else []
+        on_revoke = {"on_revoke": "leg"} if self.is_current and rng.random() < 0.4 else {}
         out = await self.write(
             who,
             "book",
             legs=legs,
             traveler="t",
+            **on_revoke,
             **{"replaces": old.key} if old else {},
             **{"hold_ms": hold_ms} if hold_ms else {},
         )
 
         lent = tuple(filter(None, (old, heir)))
-        free = {
-            place: {unit for unit, at in pool.where.items() if at == partition or pool.rules.get("shared")}
-            - pool.closed
-            - self.taken(place, but=lent)
-            for place, pool in self.pools.items()
-        }
-        held = {place: self.taken(place, who, () if hold_ms else lent) for place in self.pools}
-        if out["status"] == "refused":
-            for closed in (p for p in self.partitions if self.load.was_closed(who, p, began) and p != partition):
-                for place in (place for place in free if place[0] in closed.split("+") and place[0] in ledgers):
-                    free[place] &= await self.outside(closed, place) | {unit for b in lent for unit in b.units(place)}
-            if out["reason"] == "insufficient_overlap":
+        free = {place: units - units_in(kept, place) for place, units in self.free_in(partition, lent).items()}
+        held = {place: self.taken(place, who, () if hold_ms else lent) | units_in(kept, place) for place in self.pools}
+        sold = [leg for leg in legs if "keep" not in leg]
+        if out.get("reason") == "insufficient_overlap":
+            return
+        if bars := old and self.bars_to_replacing(old, legs, kept):
+            self.expect("a mark or a minimum stay bars a replacement", out["status"] == "refused", bars)
+            if out.get("reason") in bars:
                 return
-            apart = [[each for each in legs if each["ledger"] == ledger] for ledger in ledgers]
+        if out["status"] == "refused":
+            await self.drop_unreachable(free, who, partition, began, lent)
+            if "keep" in legs[out.get("leg", 0)] and out["reason"] != "max_per_account":
+                return self.expect("a kept leg has the same units", False)
+            apart = [[each for each in sold if each["ledger"] == ledger] for ledger in ledgers]
             self.expect(
                 "nothing is refused that some choice serves",
                 not all(self.can_serve(some, free, held) for some in apart),
                 free,
                 held,
             )
-            if out["reason"] in ("sold_out", "unit_unavailable") and all(len(each["any_of"]) == 1 for each in legs):
+            if out["reason"] in ("sold_out", "unit_unavailable") and all(len(each["any_of"]) == 1 for each in sold):
                 self.expect(
                     "sold_out is not said for a cap", not all(self.can_serve(some, free, None) for some in apart), free
                 )
@@ -243,7 +326,7 @@ class Lane:
             if out["reason"] == "max_per_account":
                 most = lambda place: sum(
                     max(o.get("count", 1) * (place[1] in o["pools"]) for o in each["any_of"])
-                    for each in legs
+                    for each in sold
                     if each["ledger"] == place[0]
                 )
                 self.expect(
@@ -257,7 +340,8 @@ class Lane:
             is_absent = lambda pool: not pool.rules.get("shared") and partition not in pool.where.values()
             named = legs[out.get("leg", 0)]
             lacks_pools = all(
-                any(is_absent(self.pools[named["ledger"], name]) for name in o["pools"]) for o in named["any_of"]
+                any(is_absent(self.pools[named["ledger"], name]) for name in o["pools"])
+                for o in named.get("any_of", [])
             )
             return self.expect(
                 "a refusal has a true reason",
@@ -265,34 +349,23 @@ class Lane:
                 or (out["reason"] == "unknown_pool" and lacks_pools),
             )
         booking = Booking(
-            out["key"], who, partition, out["holds"], "held" if hold_ms else "booked", old if hold_ms else None
+            out["key"],
+            who,
+            partition,
+            out["holds"],
+            "held" if hold_ms else "booked",
+            old if hold_ms else None,
+            **on_revoke,
         )
         booking.states.append(booking.state)
         for number, each in enumerate(legs):
-            got = {hold["pool"]: hold["units"] for hold in out["holds"] if hold["leg"] == number}
-            self.expect(
-                "exactly what was asked for",
-                any(
-                    set(o["pools"]) == set(got)
-                    and all(units == o["units"] if "units" in o else len(units) == o["count"] for units in got.values())
-                    for o in each["any_of"]
-                )
-                and (not each["same_units"] or len(set(map(tuple, got.values()))) == 1)
-                and not any(is_too_short(got, self.pools[each["ledger"], name].rules) for name in got),
-            )
-        for place, pool in self.pools.items():
-            units, listed = (
-                booking.units(place),
-                sum(len(h["units"]) for h in out["holds"] if (h["ledger"], h["pool"]) == place),
-            )
-            self.expect("only free and open units are sold", units <= free[place] and len(units) == listed, place)
-            self.expect(
-                "max_per_account holds over all partitions",
-                not units
-                or len(held[place] | units) <= max(pool.rules.get("max_per_account", 99), len(self.taken(place, who))),
-                place,
-            )
-            pool.where |= dict.fromkeys(units, partition)
+            if "keep" in each:
+                wanted = [hold for hold in kept if hold["leg"] == number]
+                self.expect("a kept leg has the same units", booking.leg(number) == wanted, wanted)
+                booking.marked |= {number} if each["keep"] in old.marked else set()
+            else:
+                self.judge_leg(each, booking.leg(number))
+        self.sell([hold for hold in out["holds"] if hold not in kept], who, partition, free, held)
         if old and not hold_ms:
             self.shift(old, "replaced")
         self.live.append(booking)
@@ -319,6 +392,76 @@ class Lane:
         return {unit for read in reads for unit in read["free"]}
 
     async def amend(self) -> None:
+        """An operator gives its leg other units, or puts a mark on it or lifts that."""
+        if not (own := [b for b in self.live if not self.is_shunned(b.who, b.partition)]):
+            return
+        booking = self.rng.choice(own)
+        hold, who, partition = self.rng.choice(booking.holds), booking.who, booking.partition
+        number, ledger, leg = hold["leg"], hold["ledger"], self.some_leg(hold["ledger"])
+        change = {"to": {name: leg[name] for name in ("any_of", "same_units")}}
+        if number in booking.marked or self.rng.random() < 0.25:
+            change = {"mark": "" if number in booking.marked else "used"}
+        target = {"ledger": ledger, "partition": partition, "account": who, "booking": booking.key, "leg": number}
+        out = await self.write(ledger, "amend", **target, **change, reason="lane")
+        if booking.state == "held":
+            return self.expect("a hold can't be amended", out.get("reason") == "unconfirmed")
+        lent, leg = (booking, *(b for b in self.live if b.original is booking)), leg | {"amends": True}
+        rest = [hold for hold in booking.holds if hold["leg"] != number]
+        free = {place: units - units_in(rest, place) for place, units in self.free_in(partition, lent).items()}
+        held = {place: self.taken(place, who, lent) | units_in(rest, place) for place in self.pools}
+        if out["status"] == "refused":
+            is_true = "to" in change and not self.can_serve([leg], free, held)
+            return self.expect("no amendment is refused that some choice serves", is_true, free, held)
+        if "to" in change:
+            self.judge_leg(leg, out["holds"])
+            self.sell(out["holds"], who, partition, free, held)
+            booking.holds = sorted(rest + out["holds"], key=lambda hold: hold["leg"])
+        else:
+            booking.marked ^= {number}
+        for heir in lent[1:]:
+            self.shift(heir, "revoked")
+        booking.states.append("booked")
+        out = await self.write(who, "attest", partition=partition, booking=booking.key)
+        self.expect("an amendment changes only its own leg", out.get("holds") == booking.holds, booking)
+
+    async def check(self) -> None:
+        """It may miss shared units that are on their way, so it is asked again until it finds those."""
+        rng, began = self.rng, now()
+        who, partition = rng.choice(self.load.accounts), rng.choice(self.partitions)
+        if any(self.is_shunned(who, each) for each in self.partitions):
+            return
+        leg = self.some_leg(rng.choice(partition.split("+")))
+        free, held = self.free_in(partition), {place: self.taken(place, who) for place in self.pools}
+        for option in leg.pop("any_of"):
+            read = {"op": "check", "partition": partition, "options": [leg | option]}
+            pools = [self.pools[leg["ledger"], name] for name in option["pools"]]
+            serves = self.can_serve([leg | {"any_of": [option]}], free, held)
+            for _ in range(30 if serves and any(pool.rules.get("shared") for pool in pools) else 1):
+                out = await self.load.until_final(rng, who, read)
+                is_partial = "passed_over" in out or any(self.load.was_closed(who, p, began) for p in self.partitions)
+                if (is_available := out["options"][0]["available"]) == serves or is_partial:
+                    break
+                await asyncio.sleep(1)
+            if serves:
+                self.expect("check finds what a booking would get", is_available or is_partial, who, read, out)
+            else:
+                self.expect("check offers nothing that a booking wouldn't get", not is_available, who, read, out, held)
+
+    def revoke(self, place: Place, units: list[int]) -> None:
+        for booking in list(self.live):
+            legs = {hold["leg"] for hold in booking.holds if units_in([hold], place) & set(units)}
+            rest = [hold for hold in booking.holds if hold["leg"] not in legs]
+            if booking not in self.live or not legs:
+                continue
+            if rest and (booking.state, booking.on_revoke) == ("booked", "leg"):
+                for heir in [b for b in self.live if b.original is booking]:
+                    self.shift(heir, "revoked")
+                booking.holds, booking.marked = rest, booking.marked - legs
+                booking.states.append("booked")
+            else:
+                self.shift(booking, "revoked")
+
+    async def confirm_or_cancel(self) -> None:
         if not (own := [b for b in self.live if not self.is_shunned(b.who, b.partition)]):
             return await self.book()
         booking = self.rng.choice(own)
@@ -340,11 +483,10 @@ class Lane:
             and not any(b.original is booking for b in self.live)
         )
         leg = self.rng.choice(legs)
-        self.expect(
-            "a cancel releases",
-            (await self.write(booking.who, "cancel", **target, **{"legs": [leg]} if is_partial else {})).get("effect")
-            == "released",
-        )
+        out = await self.write(booking.who, "cancel", **target, **{"legs": [leg]} if is_partial else {})
+        if booking.state == "booked" and booking.marked & set([leg] if is_partial else legs):
+            return self.expect("a marked leg can't be cancelled", out.get("reason") == "marked")
+        self.expect("a cancel releases", out.get("effect") == "released")
         if is_partial:
             booking.holds = [hold for hold in booking.holds if hold["leg"] != leg]
             return booking.states.append(booking.state)
@@ -368,8 +510,11 @@ class Lane:
                 "min_pools": rng.choice((*[0] * 9, 2)),
                 "min_nights": self.is_current and rng.choice((*[0] * 9, 2)),
             }
-            pool.rules = {rule: value for rule, value in rules.items() if value}
-            await self.write(ledger, what, **named, rules=pool.rules, create=True)
+            before, pool.rules = pool.rules, {rule: value for rule, value in rules.items() if value}
+            change = {rule: pool.rules.get(rule) for rule in rules if pool.rules.get(rule) != before.get(rule)}
+            merges = change and self.is_current and rng.random() < 0.5
+            fields = {"rules": change, "merge": True} if merges else {"rules": pool.rules}
+            await self.write(ledger, what, **named, **fields, create=True)
         elif what == "stock":
             unit, partition = (
                 rng.choice([unit for unit in range(UNITS) if unit not in pool.where] or [0]),
@@ -392,9 +537,7 @@ class Lane:
             pool.closed = pool.closed | set(units) if what == "close" else pool.closed - set(units)
         elif what == "revoke":
             await self.write(ledger, what, **named, units=units, reason="lane")
-            for booking in list(self.live):
-                if booking in self.live and booking.units(place) & set(units):
-                    self.shift(booking, "revoked")
+            self.revoke(place, units)
         elif len(self.homes(ledger)) > 1:
             source, to = rng.sample(self.homes(ledger), 2)
             out = await self.write(
@@ -497,12 +640,14 @@ class Lane:
                     ),
                 )
             else:
-                await (self.amend() if dice < 0.2 + min(0.4, len(self.live) * 0.09) else self.book())
+                await (self.confirm_or_cancel() if dice < 0.2 + min(0.4, len(self.live) * 0.09) else self.book())
             if (dice < 0.2 or rng.random() < 0.3) and place[0] != self.load.dark:
                 await self.look(place)
+            if self.is_current and rng.random() < 0.3:
+                await rng.choice((self.amend, self.check))()
         if rng.random() < 0.7 and self.load.dark not in self.ledgers:
-            self.is_retired = True
-            for ledger in self.ledgers:
-                await self.write(ledger, "retire", ledger=ledger, pools=self.names)
-
-    is_retired = False
+            # If one ledger retires nothing, its bundles outlast the keys of the others' revocations.
+            for ledger in rng.sample(self.ledgers, len(self.ledgers) - (rng.random() < 0.3)):
+                self.retired_ms[ledger] = (await self.write(ledger, "retire", ledger=ledger, pools=self.names))[
+                    "time_ms"
+                ]

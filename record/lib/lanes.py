@@ -105,10 +105,12 @@ class Lanes(Load):
         gives_up = op["op"] == "book" and now() > self.upgraded and rng.random() < 0.3
         out = await self.until_final(rng, who, op | {"give_up": True} if gives_up else op)
         is_same = all(out.get(name) == first[name] for name in ANSWER)
-        if is_same or not (self.ages and lane.is_retired):
+        if is_same or not lane.may_be_pruned(op["ledger"] if "pools" in op else first["partition"], out["time_ms"]):
             return self.expect(
                 "a key keeps its outcome", is_same, who, op, first, {name: out.get(name) for name in ANSWER}
             )
+        if op["op"] == "revoke" and out["status"] == "committed":
+            lane.revoke((op["ledger"], op["pools"][0]), op["units"])  # A pruned key counts as new.
         self.expect(
             "a pruned key acts no more, and says so",
             not out.get("holds")
@@ -154,20 +156,20 @@ class Lanes(Load):
         self.stopping, self.stopped, rng = True, now(), Random(self.seed)
         await asyncio.gather(*self.tasks)
         await self.together(self.repeat_one(rng, entry) for entry in self.history)
-        retired, feeds = {op["key"] for _, op, _, lane in self.history if lane.is_retired and self.ages}, {}
-        for who, partition in itertools.product(self.accounts, self.open_partitions):
-            feed = {"op": "feed", "partition": partition, "limit": 1000}
+        lanes, feeds, joined = {op["key"]: lane for _, op, _, lane in self.history}, {}, {}
+        for who, partition in itertools.product(self.accounts, [*self.open_partitions, None]):
+            feed = {"op": "feed", "limit": 1000} | ({"partition": partition} if partition else {})
             while True:
                 page = await self.until_final(rng, who, feed)
                 for change in page["changes"]:
-                    feeds.setdefault(change["booking"], []).append(change["state"])
+                    (feeds if partition else joined).setdefault(change["booking"], []).append(change["state"])
                 feed["cursor"] = page["next"]
-                if not page["more"]:
+                if not page["more"] and "passed_over" not in page:
                     break
 
         async def check(b: Booking) -> None:
             out = await self.until_final(rng, b.who, {"op": "read_booking", "partition": b.partition, "booking": b.key})
-            if b.key in retired and out.get("pruned_ms"):
+            if out.get("pruned_ms") and lanes[b.key].may_be_pruned(b.partition, now() * 1000 + self.net.age_ms):
                 return self.expect("only bookings of retired pools are pruned", True)
             self.expect(
                 "all bookings stay",
@@ -177,6 +179,12 @@ class Lanes(Load):
                 out,
             )
             self.expect("a feed has every change and no other", feeds.get(b.key) == b.states, b, feeds.get(b.key))
+            self.expect(
+                "a feed of all partitions has every change", joined.get(b.key) == b.states, b, joined.get(b.key)
+            )
+            found = await self.until_final(rng, b.who, {"op": "read_booking", "booking": b.key})
+            places = [(each["partition"], each["state"]) for each in found["bookings"]]
+            self.expect("a booking is found by its key alone", places == [(b.partition, b.state)], b, found)
 
         await self.together(map(check, self.all_bookings))
         sets = (await self.fetch(self.net.nodes[self.net.gateways(self.accounts[0])[0]], self.accounts[0], "/v1/sets"))[

@@ -68,6 +68,7 @@ class Load(Clients):
             rng, account = Random(next(self.numbers)), self.accounts[n % 2 % len(self.accounts)]
             job = self.shop(rng, account, partition) if n % 3 else self.probe(rng, account, partition, "overlap")
             self.tasks.append(asyncio.create_task(job))
+            self.tasks += [asyncio.create_task(self.extend(Random(n), account, partition))] if n % 5 == 0 else []
             await asyncio.sleep(0.006)
 
     async def shop(self, rng: Random, account: str, partition: str) -> None:
@@ -112,6 +113,27 @@ class Load(Clients):
             mine.remove(old)
         if op["op"] == "book" and out["status"] in ("committed", "pending", "lost") and op["key"] not in mine:
             mine.append(op["key"])
+
+    async def extend(self, rng: Random, account: str, partition: str) -> None:
+        """Races the shoppers' confirmations, and the hold's end."""
+        key = rng.choice(self.mine[account, partition][-3:] or ["nobody"])
+        op = self.new(
+            "extend", partition=partition, booking=key, hold_ms=rng.choice((900, 3000, 6000, LONGEST_HOLD_MS))
+        )
+        await self.write(rng, account, op | {"assurance": rng.choice(("full", "overlap"))}, rng.choice((1, 3)))
+
+    async def certify(self, rng: Random, partition: str) -> None:
+        account, ledger = rng.choice(self.accounts), rng.choice(partition.split("+"))
+        op = rng.choice(
+            (
+                self.new(
+                    "attest", partition=partition, booking=rng.choice(self.mine[account, partition] or ["nobody"])
+                ),
+                self.new("statement", partition=partition, ledger=ledger),
+            )
+        )
+        who, more = rng.choice(((account, {}), (ledger, {"ledger": ledger, "account": account})))
+        await self.write(rng, who, op | more, rng.choice((1, 3)))
 
     async def dive(self, rng: Random, account: str) -> None:
         """`deep` is shared and never runs out."""
@@ -249,6 +271,20 @@ class Load(Clients):
             op |= {"units": sorted(rng.sample(range(len(self.homes(ledger)) * EACH), 6))} if rng.random() < 0.7 else {}
         await self.write(rng, ledger, op | {"reason": op["key"]}, rng.choice((1, 3)))
 
+    async def amend(self, rng: Random, partition: str, ledger: str) -> None:
+        account, family = rng.choice(self.accounts), rng.choice((PLAIN[::2], SHARED, CAPPED))
+        op = self.new(
+            "amend",
+            ledger=ledger,
+            partition=partition,
+            account=account,
+            booking=rng.choice(self.mine[account, partition] or ["nobody"]),
+            leg=partition.split("+").index(ledger) if rng.random() < 0.9 else rng.randrange(3),
+            to={"pools": rng.sample(family, rng.choice((1, 1, 2))), "count": rng.choice((1, 1, 2))},
+            reason="train cancelled",
+        )
+        await self.write(rng, ledger, op | ({"waive": True} if rng.random() < 0.2 else {}), rng.choice((1, 3)))
+
     async def bring_snapshot(self, rng: Random) -> None:
         """Moves of an empty page change nothing and aren't recorded, but count as much work toward the next
         snapshot."""
@@ -378,6 +414,12 @@ class Load(Clients):
             spawn(1, 0.3, self.follow, who, feed)
         spawn(3, 0.2, self.repeat)
         spawn(1, 1.5, self.bring_snapshot)
+        for partition in self.net.partitions:
+            spawn(1, 0.4, self.certify, partition)
+            for account in self.accounts:
+                spawn(1, 0.3, self.extend, account, partition)
+        for side in self.sides:
+            spawn(1, 0.4, self.amend, *side)
 
     async def audit(self) -> None:
         """Settles each write that may have taken effect, and reads back every feed, booking and pool."""

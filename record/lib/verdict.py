@@ -185,6 +185,24 @@ LIES: list[tuple[str, Callable[[Json], bool], Callable[[Json], object]]] = [
         ),
         lambda out: next(c for c in out["changes"] if c["state"] == "revoked").update(reason="nobody's"),
     ),
+    (
+        "an extension gives the time asked for, and takes none",
+        is_a("extend", "", effect="extended", assurance="full"),
+        lambda out: out.update(expires_ms=out["expires_ms"] + 1),
+    ),
+    ("what bars an extension", is_a("extend", "", reason="expired"), lambda out: out.update(reason="cancelled")),
+    ("what bars an amendment", is_a("amend", "", reason="unconfirmed"), lambda out: out.update(reason="sold_out")),
+    (
+        "an amendment gives exactly what was asked for",
+        is_a("amend", "", status="committed"),
+        lambda out: out["holds"][0]["units"].append(63),
+    ),
+    ("an attestation says what stands", is_a("attest", "", holds=True), lambda out: out["holds"].pop()),
+    (
+        "a statement adds up the feed",
+        is_a("statement", "", statement=True),
+        lambda out: out["statement"].update(hash=out["statement"]["hash"][::-1]),
+    ),
 ]
 
 

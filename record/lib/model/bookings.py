@@ -116,7 +116,7 @@ class Bookings(State):
         return held.total() - maybe, held.total()
 
     def book(self, write: Write) -> None:
-        op, out, when = write.op, write.out, self.moment(write)
+        op, out = write.op, write.out
         old, reason = self.live.get(op.get("replaces")), out.get("reason")
         gates = [
             (write.gives_up, "given_up"),
@@ -142,7 +142,8 @@ class Bookings(State):
             "every leg, with its terms and deadline",
             {hold["leg"] for hold in out["holds"]} == set(range(len(op["legs"])))
             and out.get("terms") == op.get("terms")
-            and out.get("expires_ms") in self.expiries(write, old),
+            and out.get("expires_ms")
+            in (self.hold_ends(out["time_ms"] + op["hold_ms"], old) if "hold_ms" in op else {None}),
             write,
         )
         booking = self.bookings[op["key"]] = self.live[op["key"]] = Booking(write, out["holds"])
@@ -151,10 +152,7 @@ class Bookings(State):
         )
         for number, leg in enumerate(op["legs"]):
             self.judge_leg(booking, number, leg, lent)
-        before = {
-            ledger: (self.units_held(ledger, write.who, when), Counter(self.held[self.partition, ledger, write.who]))
-            for ledger in self.partition.split("+")
-        }
+        before = {ledger: self.holdings(ledger, write.who, write) for ledger in self.partition.split("+")}
         self.own(booking, booking.holds, out["time_ms"], gains=True)
         if old and "hold_ms" in op:
             old.replacement, booking.original = booking, old
@@ -163,16 +161,24 @@ class Bookings(State):
         self.shift(booking, "held" if "hold_ms" in op else "booked", out)
         if "hold_ms" in op:
             heapq.heappush(self.deadlines, (booking.expires_ms, booking.key))
-        for ledger, ((_, most), counts) in before.items():
+        self.stays_within_caps(write, write.who, before)
+
+    def holdings(self, ledger: str, account: str, write: Write) -> tuple[int, Counter[str]]:
+        _, most = self.units_held(ledger, account, self.moment(write))
+        return most, Counter(self.held[self.partition, ledger, account])
+
+    def stays_within_caps(self, write: Write, account: str, before: dict[str, tuple[int, Counter[str]]]) -> None:
+        when = self.moment(write)
+        for ledger, (most, counts) in before.items():
             limits, (least, after) = (
-                self.possible(ledger, "limit", write.who, when),
-                self.units_held(ledger, write.who, when),
+                self.possible(ledger, "limit", account, when),
+                self.units_held(ledger, account, when),
             )
             if None not in limits:
                 self.expect(
                     "an account stays within its cap", least <= max(limits) or after <= most, limits, least, write
                 )
-            for name, count in (self.held[self.partition, ledger, write.who] - counts).items():
+            for name, count in (self.held[self.partition, ledger, account] - counts).items():
                 caps = [rules.get("max_per_account", NEVER) for rules in self.possible(ledger, "rules", name, when)]
                 caps += [
                     rules.get("max_per_account", NEVER)
@@ -180,21 +186,15 @@ class Bookings(State):
                     if change.sent < when[1] < change.answered
                 ]
                 if max(caps) < NEVER:
-                    self.later.append((self.within_cap, write, ledger, name, count + counts[name], max(caps)))
+                    self.later.append((self.within_cap, write, account, ledger, name, count + counts[name], max(caps)))
 
     @staticmethod
-    def expiries(write: Write, old: Booking | None) -> set[int | None]:
+    def hold_ends(asked_ms: int, old: Booking | None) -> set[int]:
         """What `expires_ms` may be. A held replacement ends when its original does, or can no longer be replaced."""
-        if "hold_ms" not in write.op:
-            return {None}
-        ends = {
-            min(write.out["time_ms"] + write.op["hold_ms"], old.expires_ms)
-            if old and old.state == "held"
-            else write.out["time_ms"] + write.op["hold_ms"]
-        }
+        ends = {min(asked_ms, old.expires_ms if old else NEVER)}
         for leg in {hold["leg"] for hold in old.holds} if old and old.state == "booked" else ():
             ends = {min(end, until or end) for end in ends for until in old.deadlines[leg]}
-        return set(ends)
+        return ends
 
     def judge_leg(self, booking: Booking, number: int, leg: Json, lent: list[Booking]) -> None:
         write, ledger, when = booking.write, leg["ledger"], self.moment(booking.write)
@@ -233,18 +233,7 @@ class Bookings(State):
             write,
         )
         for name, bits in got.items():
-            pool = self.pool(ledger, name)
-            others = [owner for unit in units_of(bits) for owner in pool.owners.get(unit, []) if owner not in lent]
-            self.expect("no unit is held twice", not others, write, others)
-            self.expect(
-                "no booking takes a closed unit",
-                any(not bits & closed for closed in self.possible(ledger, "closed", name, when)),
-                name,
-                write,
-            )
-            if not is_shared(name):
-                self.land(pool, bits, write.answered)
-                self.expect("no unit is held twice", not bits & ~pool.here, "not in this partition", name, write)
+            self.take(write, ledger, name, bits, lent)
         keeps = lent if "hold_ms" in write.op else []
         rest = [
             (hold["pool"], mask(hold["units"]))
@@ -266,6 +255,20 @@ class Bookings(State):
                 "a held replacement keeps its units only for a cap", write, ledger, choices[0], rest, lent
             )
         self.expect("the first option and the lowest units", lowest, number, write)
+
+    def take(self, write: Write, ledger: str, name: str, bits: int, lent: list[Booking]) -> None:
+        pool = self.pool(ledger, name)
+        others = [owner for unit in units_of(bits) for owner in pool.owners.get(unit, []) if owner not in lent]
+        self.expect("no unit is held twice", not others, write, others)
+        self.expect(
+            "no booking takes a closed unit",
+            any(not bits & closed for closed in self.possible(ledger, "closed", name, self.moment(write))),
+            name,
+            write,
+        )
+        if not is_shared(name):
+            self.land(pool, bits, write.answered)
+            self.expect("no unit is held twice", not bits & ~pool.here, "not in this partition", name, write)
 
     @staticmethod
     def units_in(bookings: Iterable[Booking], ledger: str, name: str) -> int:
@@ -422,13 +425,13 @@ class Bookings(State):
                 write,
             )
 
-    def within_cap(self, write: Write, ledger: str, name: str, here: int, cap: int) -> None:
+    def within_cap(self, write: Write, account: str, ledger: str, name: str, here: int, cap: int) -> None:
         time_ms, slack = write.out["time_ms"], self.slack_ms(write.out["time_ms"])
         others = [
             tenure
             for tenure in self.tenures[ledger, name]
             if tenure[3] != write.out["partition"]
-            and tenure[4] == write.who
+            and tenure[4] == account
             and tenure[1] + slack < time_ms < tenure[2] - slack
         ]
         self.expect(

@@ -9,11 +9,13 @@ from __future__ import annotations
 
 from typing import Any
 
+from model.aftersale import AfterSale
 from model.bookings import Bookings
 from model.lives import Lives
 from model.order import Order
 from model.reads import Reads
 from model.state import (
+    AMENDED,
     NEVER,
     Booking,
     Json,
@@ -22,7 +24,7 @@ from model.state import (
 from model.units import Units
 
 
-class Checker(Order, Units, Lives, Bookings, Reads):
+class Checker(Order, Units, Lives, Bookings, AfterSale, Reads):
     def __init__(self, record: list[Json]) -> None:
         super().__init__(record)
         for step in (self.keys, self.real_time, self.legs, self.policies, self.routes):
@@ -32,7 +34,14 @@ class Checker(Order, Units, Lives, Bookings, Reads):
             self.replay()
         for check, *arguments in self.later:
             check(*arguments)
-        for step in (self.across_partitions, self.revocations, self.feeds, self.listings, self.conservation):
+        for step in (
+            self.across_partitions,
+            self.revocations,
+            self.feeds,
+            self.statements,
+            self.listings,
+            self.conservation,
+        ):
             step()
 
     def policies(self) -> None:
@@ -90,7 +99,9 @@ class Checker(Order, Units, Lives, Bookings, Reads):
                 steps.append(((height, 5), getattr(self, line["op"]["op"]), line))
             elif line["tag"] == "audit" and "ledger" not in line["op"]:
                 for change in (
-                    change for change in line["out"]["changes"] if change["state"] in ("expired", "revoked")
+                    change
+                    for change in line["out"]["changes"]
+                    if change["state"] in ("expired", "revoked") and change.get("reason") != AMENDED
                 ):
                     steps.append(
                         ((change["height"], 0 if change["state"] == "expired" else 3), self.end_by_feed, change)

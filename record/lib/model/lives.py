@@ -10,6 +10,7 @@ from typing import Any
 from model.state import (
     LAPSE_MS,
     LIVE,
+    NEVER,
     Booking,
     Json,
     State,
@@ -21,7 +22,9 @@ class Lives(State):
     def begin_block(self, time_ms: int) -> None:
         while self.deadlines and self.deadlines[0][0] <= time_ms:
             booking = self.bookings[heapq.heappop(self.deadlines)[1]]
-            self.expect("holds end in the first block after their deadline", booking.state != "held", time_ms, booking)
+            self.expect(
+                "holds end in the first block after their deadline", booking.expires_ms > time_ms, time_ms, booking
+            )
 
     def own(self, booking: Booking, holds: list[Json], time_ms: int, gains: bool) -> None:
         for hold in holds:
@@ -56,7 +59,7 @@ class Lives(State):
             del self.live[booking.key]
         if booking.original and state != "held":
             booking.original.replacement, booking.original = None, None
-        for ledger, name in {(hold["ledger"], hold["pool"]) for hold in booking.write.out["holds"]}:
+        for ledger, name in booking.pools:
             count = self.held[self.partition, ledger, booking.write.who][name]
             self.levels[ledger, name, booking.write.who][self.partition].append(
                 (block["height"], block["time_ms"], count)
@@ -226,7 +229,7 @@ class Lives(State):
             booking.holds = [hold for hold in booking.holds if hold["leg"] not in legs]
             self.shift(booking, booking.state, out, released=released)
 
-    def confirm(self, write: Write) -> None:
+    def bars_to_confirming(self, write: Write) -> list[tuple[set[bool], str]]:
         booking, out = self.live.get(write.op["booking"]), write.out
         gates = [({not booking}, self.why_not(write.who, write.op["booking"]))]
         if booking:
@@ -234,15 +237,39 @@ class Lives(State):
                 self.possible(hold["ledger"], "retired", hold["pool"], self.moment(write)) for hold in booking.holds
             ]
             # Confirming the original takes no time from a replacement that was made while that was held.
-            binds = (old := booking.original) and old.write.out.get("expires_ms", 0) <= out["time_ms"]
+            binds = (old := booking.original) and old.held_until_ms <= out["time_ms"]
             gates += [
                 ({booking.state == "booked"}, "already_confirmed"),
                 (self.suspended(write), "account_suspended"),
                 ({any(map(any, retired)), any(map(all, retired))}, "retired"),
                 (self.too_late(old, range(8), out["time_ms"]) if old and binds else {False}, "cancel_until_ms"),
-                ({True}, "confirmed"),
             ]
-        self.gates("a confirmation says what it found", write, gates)
+        return gates
+
+    def extend(self, write: Write) -> None:
+        op, out, booking = write.op, write.out, self.live.get(write.op["booking"])
+        too_long = [
+            [
+                op["hold_ms"] > rules.get("max_hold_ms", NEVER)
+                for rules in self.possible(hold["ledger"], "rules", hold["pool"], self.moment(write))
+            ]
+            for hold in (booking.holds if booking else [])
+        ]
+        gates = [*self.bars_to_confirming(write), ({any(map(any, too_long)), any(map(all, too_long))}, "max_hold_ms")]
+        if not self.gates("what bars an extension", write, gates):
+            return
+        ends = self.hold_ends(booking.write.out["time_ms"] + op["hold_ms"], booking.original)
+        answers = {("extended", end) if end > booking.expires_ms else ("unchanged", booking.expires_ms) for end in ends}
+        answer = out.get("effect"), out.get("expires_ms")
+        self.expect("an extension gives the time asked for, and takes none", answer in answers, answers, write, booking)
+        if out.get("effect") == "extended":
+            booking.extended_to_ms = out["expires_ms"]
+            heapq.heappush(self.deadlines, (booking.expires_ms, booking.key))
+            self.shift(booking, "held", out, extended_to_ms=out["expires_ms"])
+
+    def confirm(self, write: Write) -> None:
+        booking, out = self.live.get(write.op["booking"]), write.out
+        self.gates("a confirmation says what it found", write, [*self.bars_to_confirming(write), ({True}, "confirmed")])
         if booking and out.get("effect") == "confirmed":
             if original := booking.original:
                 self.shift(original, "replaced", out, replaced_by=booking.key)
@@ -266,7 +293,7 @@ class Lives(State):
     def revocations(self) -> None:
         by_pool = defaultdict(list)
         for booking in self.bookings.values():
-            for name in {(hold["ledger"], hold["pool"]) for hold in booking.write.out["holds"]}:
+            for name in booking.pools:
                 by_pool[name].append(booking)
         for order in (w for w in self.writes.values() if w.op["op"] == "revoke" and w.out["status"] == "committed"):
             op, by_ms = order.op, order.answered * 1000 + self.slack_ms(order.answered * 1000)
@@ -286,6 +313,8 @@ class Lives(State):
                 if b.write.answered < order.sent and b.ended_ms > order.sent * 1000 - 10_000
             ):
                 _, _, holds = self.as_of(booking, order.arrived[booking.write.out["partition"]])
+                later = [hold for w in booking.amendments if w.answered >= order.sent for hold in w.out["holds"]]
+                holds = [hold for hold in holds if not any(hold is each for each in later)]
                 self.expect("a revocation ends all that it covers", not self.covers(order, "", holds), order, booking)
 
     @staticmethod

@@ -14,6 +14,7 @@ from model.state import (
     Write,
     is_shared,
     mask,
+    share,
     span,
     units_of,
 )
@@ -243,14 +244,6 @@ class Reads(State):
         pending and self.waited(line)
 
     def feeds(self) -> None:
-        def share(change: Json, ledger: str) -> Json | None:
-            own = change | {
-                kind: [hold for hold in change[kind] if hold["ledger"] == ledger]
-                for kind in ("holds", "released")
-                if kind in change
-            }
-            return own if own.get("released", own["holds"]) else None
-
         for line in (line for line in self.record if "astray" in line):
             self.expect("a feed takes no other feed's cursor", line["code"] == "invalid", line)
         pages: dict[tuple[str, str], list[Json]] = defaultdict(list)

@@ -23,8 +23,10 @@ ANSWER = (
     "effect",
     "expires_ms",
     "terms",
+    "statement",
 )
 LIVE, NEVER, LAPSE_MS = ("booked", "held"), 2**62, 11_000
+AMENDED = "the booking that it would replace was amended"
 CODES = {
     "committed": 200,
     "ok": 200,
@@ -53,6 +55,17 @@ def units_of(bits: int) -> Iterator[int]:
 
 def is_shared(pool: str) -> bool:
     return "shared" in pool or pool.startswith(("deep", "own/"))
+
+
+def share(change: Json, ledger: str) -> Json | None:
+    """What that ledger's feed has of a change."""
+    own = change | {
+        kind: [hold for hold in change[kind] if hold["ledger"] == ledger]
+        for kind in ("holds", "released")
+        if kind in change
+    }
+    is_told = change["amended"]["ledger"] == ledger if "amended" in change else own.get("released", own["holds"])
+    return own if is_told else None
 
 
 @dataclass(eq=False)
@@ -85,14 +98,25 @@ class Booking:
     replacement: Booking | None = None
     history: list[tuple[int, str, list[Json]]] = field(default_factory=list)
     ended_ms: int = NEVER
+    extended_to_ms: int = 0
+    amendments: list[Write] = field(default_factory=list)
 
     @property
     def key(self) -> str:
         return self.write.op["key"]
 
     @property
+    def held_until_ms(self) -> int:
+        return self.extended_to_ms or self.write.out.get("expires_ms", 0)
+
+    @property
     def expires_ms(self) -> int:
-        return self.write.out["expires_ms"] if self.state == "held" else NEVER
+        return self.held_until_ms if self.state == "held" else NEVER
+
+    @property
+    def pools(self) -> set[tuple[str, str]]:
+        """All that it has ever had units of."""
+        return {(hold["ledger"], hold["pool"]) for w in (self.write, *self.amendments) for hold in w.out["holds"]}
 
     def __repr__(self) -> str:
         return f"{self.write} {[step[:2] for step in self.history]}"

@@ -36,7 +36,7 @@ class Units(State):
                     else:
                         leaving[op["ledger"], name, unit := int(op["units"].split("-")[0])][None].append(write)
                         self.gone[op["ledger"], name, unit] -= 1
-            for hold in out.get("holds", []):
+            for hold in out.get("holds", []) if op["op"] in ("move", "withdraw") else []:
                 for unit in hold["units"]:
                     leaving[op["ledger"], hold["pool"], unit][out["partition"]].append(write)
                     self.gone[op["ledger"], hold["pool"], unit] += op["op"] == "withdraw"
