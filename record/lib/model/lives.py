@@ -315,7 +315,14 @@ class Lives(State):
                 _, _, holds = self.as_of(booking, order.arrived[booking.write.out["partition"]])
                 later = [hold for w in booking.amendments if w.answered >= order.sent for hold in w.out["holds"]]
                 holds = [hold for hold in holds if not any(hold is each for each in later)]
-                self.expect("a revocation ends all that it covers", not self.covers(order, "", holds), order, booking)
+                # A hold that has lapsed in an outage stands no more, although only the merge lists its end.
+                has_lapsed = booking.state == "expired" and booking.held_until_ms + LAPSE_MS <= by_ms
+                self.expect(
+                    "a revocation ends all that it covers",
+                    has_lapsed or not self.covers(order, "", holds),
+                    order,
+                    booking,
+                )
 
     @staticmethod
     def as_of(booking: Booking, height: int) -> tuple[int, str, list[Json]]:
