@@ -339,7 +339,13 @@ impl FailureDetector {
                 pinged.push(id);
             }
         }
-        outbox.send(pinged, Message::Ping { sent_us: now.as_micros() as u64 });
+        self.sound(cx, outbox, pinged);
+    }
+
+    /// Only measures how late they answer. No peer is suspected for that.
+    pub fn sound(&mut self, cx: &Context, outbox: &mut Outbox, peers: Vec<Identity>) {
+        let now = cx.now.monotonic;
+        outbox.send(peers.into_iter().filter(|peer| *peer != cx.me), Message::Ping { sent_us: now.as_micros() as u64 });
         self.revise_ambient_delay(now);
     }
 

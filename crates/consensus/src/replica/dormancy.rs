@@ -121,7 +121,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn sound_peers_if_asked(&mut self) {
         if std::mem::take(&mut self.dormancy.is_to_sound) {
             let peers = crate::gossip::peers_to_probe(facts!(self), |ledger| ledger == self.cx.ledgers()[0]);
-            self.detector.probe(&self.cx, &mut self.outbox, peers);
+            self.detector.sound(&self.cx, &mut self.outbox, peers);
         }
     }
 

@@ -65,6 +65,14 @@ fn a_lone_block_is_decided_under_its_leader_whichever_of_its_messages_are_lost()
 }
 
 #[test]
+fn measuring_the_common_delay_raises_no_suspicion() {
+    let mut cluster = dormant();
+    cluster.losing = Some(|_, message| matches!(message, Message::Pong { .. }));
+    assert_eq!([(); 10].map(|()| block(&mut cluster, 400)), [8; 10]);
+    assert_eq!((term(&mut cluster), &cluster.notes[..]), (0, &[][..]));
+}
+
+#[test]
 fn a_member_that_has_missed_lone_blocks_gets_the_later_ones_again() {
     let mut cluster = dormant();
     let member = (cluster.leader() + 1) % 8;
