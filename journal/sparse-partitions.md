@@ -37,13 +37,68 @@ These are three runs of `holiday` in turn on 32 cores, with p50 / p99 in ms.
 
 `tessera` at 25,000/s fills that machine. Of six runs, cfd10999 had a p99 near 1 s in three and over 10 s in the others. Builds shortly before ba071d51 had 1.9 s in two, and turned 1 to 27% away in four.
 
+## Lone blocks
+
+A second count, with 12 ledgers, 40 validators and one marketplace at 30 bundles a second, gave 3.8 blocks and 1,650 messages for a bundle, and 130 ms of the validators' CPU for a block.
+Votes were only 29% of those messages. Heartbeats, statuses and probes were 34%, and gateways' introductions and subscriptions 15%. With 6 ledgers, pairings were 28% of a profile: 12 for aggregators' audits, 7 for imports and 7 for quorums.
+
+**The roofline.** A block has about 18 voters. Each must make two shares, verify a decision, execute, and handle some 15 messages, which is about 1.9 ms by [the earlier prices](block-roofline.md). So a block costs at least 34 ms, and the
+900 blocks a second that 1,000 bundles need at the target's waits would take 31 cores before any gateway or opening. Removing waste can't reach that target on one machine.
+
+| Change | Why | Its own count at 30/s, before and after |
+|---|---|---|
+| A *lone* block leaves its leader dormant. The leader beats only if a vote or the decision is overdue. | Each block woke 18 replicas for two seconds of heartbeats, steps, statuses and probes. | Heartbeats 181,000 to 68,000, statuses 104,000 to 65,000, pings 25,000 to 14,000 |
+| The acknowledgment of a pull waits 3 s for later ones, then goes with any block, and gets its own after 6 s. | Nothing waits for it while the outbox is short. | Base chains' blocks of imports alone: 439 to 125 |
+| An opened partition begins as sparse. | Its first blocks each promised another. | Empty joint blocks: 185 to 70 |
+| A validator stops carrying an import once any wording of it is decided, and sleeps while it is the leader's turn. | Each region's proof has other signers. So no validator recognized the leader's entry, and each took 40 steps a second for up to 2.4 s. | Not counted |
+| A last block's polka is passed on unchecked, like any other. | Five aggregators paid a pairing for what their regions believe by MACs. | Five pairings less for a block |
+| A process remembers verified sums and decoded keys. | An import's proof is often the decision that the base chain has just verified. | Not counted |
+| An opened partition's gap grows by three times the process's common delay. Three replicas a second measure that as they wake. | Each has too few polkas to see the queue that all make. | Not timed apart |
+
+Together, in single runs of 20 s on 32 quiet cores, each build in turn and without link-time optimization. Waits are p50 / p99 in ms, and every history passed.
+
+| Bundles a second | Build | Popular | Rare | First-used | Missed | Blocks | Messages | CPU of validators and gateways, s |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| 30 | Before | 245 / 1,385 | 420 / 604 | 1,022 / 2,111 | 0 | 2,277 | 988,000 | 302 + 66 |
+| | After | 231 / 964 | 412 / 797 | 953 / 1,444 | 0 | 1,857 | 707,000 | 214 + 48 |
+| 100 | Before | 3,578 / 18,186 | 9,273 / 26,264 | 17,187 / 29,196 | 0 | 7,319 | 2,917,000 | 720 + 156 |
+| | After | 1,554 / 5,587 | 2,982 / 11,125 | 5,317 / 17,039 | 0 | 4,454 | 1,999,000 | 492 + 110 |
+| 200 | Before | 18,514 / - | 33,210 / - | - | 768 | 10,204 | 4,870,000 | 1,222 + 270 |
+| | After | 4,731 / 22,692 | 15,606 / - | 23,265 / - | 22 | 8,226 | 3,684,000 | 864 + 206 |
+
+In the slow rows base chains made over half of the blocks, and openings repeated their votes at a fixed rate. These changes followed:
+
+- A sparse leader's first import waits one block's gap for the other ledgers' and for the booking, which would otherwise wait as long for the next block.
+- A new partition rests as soon as its first block is decided, and its early imports are tried again at that block.
+- An opening's repeats, and its wait for a partner, grow with the patience.
+- A base chain seldom promises another block after one with pulls, and spaces those out by its own delay.
+
+They were not timed apart. With all of them, 6 ledgers took 104 s of the validators' CPU at 60 bundles a second, where the old build took 110 and 114 s at 30. Those runs were short of CPU on a busy machine.
+
+**The price.** A leader that falls silent within a lone block, with its connections open, is replaced after the deadline for progress and not after 150 ms. A lost message is repaired a round trip and a margin later.
+A gateway that doesn't follow a pull's destination shows it as an unfinished move for up to 6 s.
+
+### Wrong guesses
+
+- A leader that announced a late block took itself for deaf and handed off, since nobody had yet had a heartbeat to answer. A scenario that loses all votes found that.
+- The common delay was first measured with ordinary probes. Under overload a late answer then made the prober vote against a working leader.
+- Remembering sums was expected to remove nearly all pairings for imports. They were still about 4% of a later profile, since the leader's proof has the signers of its own region.
+
+### Not built
+
+| | Why |
+|---|---|
+| One aggregator for a sparse partition | Votes would fall to a fifth, but the way to a client would have five hops between regions in place of three. |
+| Taking an import on the word of the process's own replica, whatever its signature | It would save about 4%. But a block with a false proof could then be decided, which changes a voting rule. |
+| Checking several decisions with one final exponentiation | It would save about 5%, and only on workers that are already behind. |
+| Lone blocks on base chains | It saves only at low rates, and every pull needs a silent leader there replaced at once. |
+
 ## What is left
 
 [The manual](../docs/performance.md#many-ledgers) has the figures, which are far from the target.
 
-1. **A block of a shared partition costs the whole network about 50 ms of CPU.** The target's 1,000 bundles a second need some 900 blocks a second, which is more than 32 cores. One vote for many partitions is the step that changes this.
-2. **A pull makes a block to acknowledge it**, with a pairing for every voter. That is a fifth of all blocks. Acknowledgments could wait for the next transfer.
-3. **Votes go to five aggregators, and each audits twice** when no block follows. A sparse partition could do with one.
-4. **A gateway renews its subscriptions twice a second in each awake partition**, and each renewal brings a status. The lookout could do that for all.
-5. **A marketplace's first searches introduce it to every stocked partition at once**, so ten new ones cost more than their bookings do.
-6. **A first booking waits until its gateway has caught up with the new partition.** It should go with its pull, as later ones do.
+1. **Votes are a third of all messages, and every member verifies every lone block's decision.** One vote for many partitions is the step that changes this.
+2. **An opening costs several blocks' worth**, in signed openings, files and a bare first block. A run of 20 s on a new network has about one for every 8 to 23 bundles.
+3. **Each partition has its own rounds of reads.**
+4. **The hosts that are in the most ledgers lead and aggregate nearly everywhere**, so they starve first.
+5. **An idle partition still takes 0.5 MB.** Much less needs [a dormant replica to be unloaded](workers.md).
