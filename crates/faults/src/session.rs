@@ -123,7 +123,7 @@ impl Session {
 
     fn signer(&self, at: &Endpoint, op: &Value) -> Option<String> {
         op["key"].as_str()?;
-        lock(&self.signers).get(&(at.name.clone(), op["ledger"].as_str().map(Into::into))).cloned()
+        lock(&self.signers).get(&(at.name.clone(), operator_of(op).map(Into::into))).cloned()
     }
 
     pub fn now_ms(&self) -> f64 {
@@ -243,9 +243,7 @@ impl Session {
 
     async fn post(&self, at: &Endpoint, op: &Value) -> Result<Value> {
         let target = self.target();
-        let is_of_records = matches!(op["op"].as_str(), Some("feed" | "read_booking" | "list_bookings"));
-        let is_accounts = op["op"] == "statement" && op["account"].is_null();
-        let operator = op["ledger"].as_str().filter(|_| (op["key"].is_string() && !is_accounts) || is_of_records);
+        let operator = operator_of(op);
         let token = operator.and_then(|ledger| target.operator_tokens.get(ledger)).unwrap_or(&target.token);
         let url = operator.and_then(|ledger| target.gateways_of(ledger).next()).unwrap_or(&at.url);
         let body = self.http.post(url, "/v1/ops", token, op.to_string().into(), PATIENCE).await?;
@@ -288,4 +286,11 @@ impl Session {
         drop(writer);
         history.finish()
     }
+}
+
+/// The ledger whose operator sends this, unless the account does.
+fn operator_of(op: &Value) -> Option<&str> {
+    let is_of_records = matches!(op["op"].as_str(), Some("feed" | "read_booking" | "list_bookings"));
+    let is_accounts = op["op"] == "statement" && op["account"].is_null();
+    op["ledger"].as_str().filter(|_| (op["key"].is_string() && !is_accounts) || is_of_records)
 }
