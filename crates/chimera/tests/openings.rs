@@ -596,3 +596,30 @@ fn a_move_out_of_an_opened_partition_is_answered_once_it_has_arrived() {
         );
     }
 }
+
+#[test]
+fn a_check_offers_nothing_beyond_a_cap_while_a_partner_is_dark_or_the_gateway_starts() {
+    let net = up_with(APART, "1");
+    let rules = json!({"shared": true, "max_per_account": 1});
+    operate(&net, "air", json!({"op": "set_rules", "key": "cap", "ledger": "air", "pools": ["seats"], "rules": rules}));
+    let mut hold = bundle("held", "air+bus");
+    hold["hold_ms"] = 600_000.into();
+    assert_eq!(ask(&net, 0, hold)["status"], "committed");
+    let check = json!({"op": "check", "options": [{"ledger": "air", "pools": ["seats"], "count": 1}]});
+    let (reason, gateway) =
+        (|| ask(&net, 0, check.clone())["options"][0]["reason"].take(), net.manifest().gateways[0].name.clone());
+    net.control().ask(Request::Kill("b".into())).unwrap();
+    assert_eq!(reason(), "max_per_account");
+
+    // The airline's only validator returns with its base chain alone.
+    let pid = net.validator("a").pid;
+    net.control().ask(Request::Kill(gateway.clone())).unwrap();
+    signal(pid, rustix::process::Signal::TERM);
+    eventually("its end", || is_gone(pid).then_some(()));
+    net.control().ask(Request::Kill("a".into())).unwrap();
+    for name in ["a".into(), gateway] {
+        std::fs::remove_dir_all(net.path("net/data").join(&name).join("air+bus.store")).unwrap();
+        net.control().ask(Request::Start(name)).unwrap();
+    }
+    assert_eq!(reason(), "busy");
+}

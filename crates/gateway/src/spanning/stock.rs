@@ -55,8 +55,9 @@ impl Site {
             (stock.pools.values().any(|pool| !pool.pending.is_empty()), stock)
         };
         let (mut stock, token) = self.probe(span, (look, items), (span.consistency(), wait_max)).await?;
-        let capped =
-            stock.pools.iter().filter(|(_, pool)| pool.rules.max_per_account.is_some() && !pool.booked.is_empty());
+        let capped = stock.pools.iter().filter(|(_, pool)| {
+            pool.rules.max_per_account.is_some() && !(pool.booked.is_empty() && pool.pending.is_empty())
+        });
         let capped = Arc::from_iter(capped.map(|(digest, _)| pools[digest].clone()));
         (stock.held, stock.token) = (self.held(span, capped).await?, token);
         Ok(stock)
