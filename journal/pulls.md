@@ -190,7 +190,7 @@ These are p50 / p99 in ms, of three runs in turn on 32 quiet cores with WAN dela
 
 1. **Opened partitions.** A write that opens its partition with its pull, surveys of the holders that a gateway doesn't follow, and recalls of their units are written, and have never run. They need tests, and the simulator must send and judge recalls.
    A survey waits up to 250 ms for the next inquiry and takes a round of reads in each holder, so refusals will miss their 600 ms. Its counts are of whole channels, so other pools' traffic can spoil it. Counting each pool's transfers would mend that.
-2. **Privacy.** Holders, `Item::Onward` and the channels' statuses show gateways and partners whom else a ledger deals with.
+2. **Privacy.** See what [aliases](aliases.md#what-is-left) leave open.
 3. **Costs on the base chain.** `sight`, `look` and a search's `note_channels` still walk all of its channels, and need only the holders'.
 4. **Welcoming in steps** now serves only older rules and recoveries.
 5. **Speed.** `URGENT_EXPORT_GAP`, the pairing for each urgent block, and the rush and the stays from many partitions. None was begun.

@@ -91,4 +91,22 @@ With 10 million pools the gateway was ready and booked after 9.7 s, so **the tar
 | Sorting the catalog | 1.5 | Keeping its order in the snapshot |
 | Replaying the stock since the snapshot | 5.3 | More snapshots |
 
-Snapshots are further apart the more pools there are, since each encodes them all. Five times as many would cost five times that, so they must first encode only the pages that have changed. None of this is built.
+Snapshots are further apart the more pools there are, since each encodes them all. Five times as many would cost five times that, so they must first encode only the pages that have changed.
+
+### Cheaper snapshots, more often
+
+Encoding only changed pages was not built, since bookings touch most blobs of 8,192 pools. Nor were stored digests, which would add 160 MB to each snapshot. Instead:
+
+1. A row has only the fields that differ from the row before, so an untouched pool takes a byte. Snapshots of many pools come four times as often. Workers decode the rows and sort the catalog.
+2. Names are hashed side by side, the catalog copies none, and stock prefetches its slots of the index.
+
+These are runs of `benchmarks/restart --pools 10000000 --validators 1`, side by side, each on eight shared cores at a load average of 100. **That load sets the waits**, so compare the CPU. Only 19a3d511 was built with LTO.
+
+| | Booked after, s | The validator's CPU, s | The gateway's |
+|---|--:|--:|--:|
+| 19a3d511 | 24.8, 17.9, 19.9 | 24.0, 23.4, 25.1 | 18.6, 19.6, 19.5 |
+| With 1 | 9.4, 10.2, 11.7 | 11.4, 11.5, 12.1 | 9.7, 9.6, 10.2 |
+| With both, once, later, at a load of 200 | 8.5 | 11.9 | 10.2 |
+
+In one profile each of a validator that opened the same folder, 2 cut the CPU from 13.1 s to 9.9, and that of the base chain's own thread from 3.6 s to 3.1. The last row does not confirm that. **So the target of 3 s is not shown to be met.**
+That thread's time is spread over the replay of stock and filling the table. Where the last snapshot falls also matters, and was not varied. Nor was it measured what the extra snapshots cost under bookings.
