@@ -295,3 +295,14 @@ none, ran over TCP alone. The runs above with `--loss 1` cover datagrams, and so
 Real power cuts, separate machines, `tessera`, Byzantine processes, and closures, rules, revocations and cancels of some legs under
 faults on real processes. Two scripts, which forge certificates with one ledger's keys or with retired keys, couldn't be built,
 since they need a `blst` library with LTO bitcode and the local build has none.
+
+## The record for 0.4.0
+
+A model that wrote none of the product extended `record/` to `extend`, `amend`, `attest`, `statement`, `keep`, marks, `on_revoke`, merged rules, `check` and reads without a partition. It computes a statement's hash from `crates/ops/FORMAT.md`. It read the product's code for the order of an extension's refusals, which the manual doesn't give.
+
+| What failed | Who was wrong |
+|---|---|
+| `check` offered an option to an account at its cap, while it passed over the partition that had the account's units. | The product, since fixed. |
+| Every move home from an opened partition stayed `pending`, although its units arrived. | The product: aliases had hidden the channel from the gateway. Since fixed. |
+| After `weeks`, the audit took a booking for lost. | The model. A revocation's key is pruned with its own ledger's pools, while a bundle lasts as long as any of its pools. The repeat then counts as new, and ends the bundle. In a short script it got its first outcome on day 8, and acted anew on day 16. The model now applies it, and excuses nothing as pruned before seven days have passed. |
+| A revocation committed in an outage, while the model still had a hold on its pool. | The model. That hold had lapsed 7 s before, and ended as expired at the merge. Only such a hold is excused. |

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from cap_lies import CAP_LIES, record_of
 from model.checker import Checker
+from model.state import AMENDED
 from net import Json
 from sites import BINARY, need
 
@@ -67,6 +68,10 @@ def is_a(op: str, tag: str | None = None, **wanted: object) -> Callable[[Json], 
 def is_cut_short(line: Json) -> bool:
     is_hold = is_a("book", "", status="committed", assurance="full", hold_ms=True)(line)
     return is_hold and line["out"]["expires_ms"] < line["out"]["time_ms"] + line["op"]["hold_ms"]
+
+
+def is_revoked(change: Json) -> bool:
+    return change["state"] == "revoked" and change["reason"] != AMENDED
 
 
 # The promise that must notice, the line to change, and the change.
@@ -181,9 +186,9 @@ LIES: list[tuple[str, Callable[[Json], bool], Callable[[Json], object]]] = [
         "a revocation ends only what it covers",
         lambda line: (
             is_a("feed", "audit", ledger=None, changes=True)(line)
-            and any(c["state"] == "revoked" for c in line["out"]["changes"])
+            and any(is_revoked(c) for c in line["out"]["changes"])
         ),
-        lambda out: next(c for c in out["changes"] if c["state"] == "revoked").update(reason="nobody's"),
+        lambda out: next(c for c in out["changes"] if is_revoked(c)).update(reason="nobody's"),
     ),
     (
         "an extension gives the time asked for, and takes none",

@@ -191,7 +191,7 @@ class Bookings(State):
     @staticmethod
     def hold_ends(asked_ms: int, old: Booking | None) -> set[int]:
         """What `expires_ms` may be. A held replacement ends when its original does, or can no longer be replaced."""
-        ends = {min(asked_ms, old.expires_ms if old else NEVER)}
+        ends = {min(asked_ms, old.expires_ms) if old and old.state == "held" else asked_ms}
         for leg in {hold["leg"] for hold in old.holds} if old and old.state == "booked" else ():
             ends = {min(end, until or end) for end in ends for until in old.deadlines[leg]}
         return ends
