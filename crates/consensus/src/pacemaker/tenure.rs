@@ -172,7 +172,8 @@ impl Pacemaker {
             Fitness::Crowded => TENURE.min(TENURE_MIN * (1 << pace.history.early_handoffs)),
             Fitness::Unable => Duration::ZERO,
         };
-        if pace.view.1 > 0 || age < tenure.min(TENURE_MIN) {
+        // A sole validator would succeed itself again and again, and leave each term's block undecided.
+        if pace.view.1 > 0 || age < tenure.min(TENURE_MIN) || cx.members.validator_count() == 1 {
             return None;
         }
         let rank = |member: &Identity| rank_of(cx, member);

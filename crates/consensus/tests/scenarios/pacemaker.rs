@@ -71,6 +71,15 @@ fn a_leader_that_steps_down_is_replaced_with_no_timeout() {
 }
 
 #[test]
+fn a_sole_validator_that_steps_down_stays_in_its_term() {
+    let mut cluster = Cluster::base_chain(0..1);
+    cluster.load(100, |_, _| {});
+    cluster.replica(0).step_down();
+    cluster.run(1_000);
+    assert_eq!(cluster.replica(0).status().ledgers[0].term, 0);
+}
+
+#[test]
 fn a_handoff_passes_over_a_successor_that_has_crashed_or_hangs() {
     let after = |tenure_ms| {
         let mut cluster = Cluster::base_chain(0..7);
