@@ -88,3 +88,15 @@ Three runs of three rushes for each build, in turn, without link-time optimizati
 The logs of the 17.7 s are probably what the lost ones of an earlier 31 s would have shown. Validators were seeing tickets up to 0.7 s after each other, and four leaders in a row
 were thrown out after 2 to 6 s, mostly for an ignored entry. I take it that each was working through the rush's backlog on a saturated machine. [False alarms of silence](rejoining.md)
 now count, but ignored entries are judged as before.
+
+## An aggregator that fails with its leader
+
+The timed simulator's test of losing a third of equal validators, on links that reorder, failed after changes that moved its timing. Its seed passes over the leader's successor, and loses an aggregator too. It showed two defects.
+
+| Build | Terms entered | Longest wait, ms |
+|---|--:|--:|
+| As it was | 2 | 1,488 |
+| A certificate isn't sent once the same turn has brought a later one | 1 | 1,514 |
+| Before its first block, a new leader also replaces an aggregator whose neighbour has been heard well after it | 1 | 1,120 |
+
+Two other seeds that lose the leader were unchanged, at 1,200 and 1,095 ms. A passed-over term can still be entered if its certificate forms in an earlier turn.

@@ -73,7 +73,7 @@ In the slow rows base chains made over half of the blocks, and openings repeated
 - An opening's repeats, and its wait for a partner, grow with the patience.
 - A base chain seldom promises another block after one with pulls, and spaces those out by its own delay.
 
-They were not timed apart. With all of them, 6 ledgers took 104 s of the validators' CPU at 60 bundles a second, where the old build took 110 and 114 s at 30. Those runs were short of CPU on a busy machine.
+They were not timed apart. A later build with them and with cheaper messages took 9.8 + 2.2 cores at 30/s, and popular bundles waited 880 / 3,275 ms at 100/s. With them alone, 6 ledgers took 104 s of the validators' CPU at 60 bundles a second, where the old build took 110 and 114 s at 30. Those runs were short of CPU on a busy machine.
 
 **The price.** A leader that falls silent within a lone block, with its connections open, is replaced after the deadline for progress and not after 150 ms. A lost message is repaired a round trip and a margin later.
 A gateway that doesn't follow a pull's destination shows it as an unfinished move for up to 6 s.

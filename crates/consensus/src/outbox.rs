@@ -1,6 +1,6 @@
 //! Where every module leaves what the driver must do.
 
-use chimera_types::Identity;
+use chimera_types::{Identity, Quorum};
 
 use crate::{Message, Note, Output};
 
@@ -27,6 +27,25 @@ impl Outbox {
         if !to.is_empty() {
             self.emit(Output::Send { to, message, durable: false });
         }
+    }
+
+    /// Sends a part of a view's certificate. Voters who pass over a leader certify several terms at once, and a ledger's
+    /// quorum for a term stands for the earlier ones. Those would cost each recipient a pairing, and turn it to that leader.
+    pub fn send_certificate(&mut self, to: impl IntoIterator<Item = Identity>, quorum: &Quorum) {
+        let (recipients, new) = (Vec::from_iter(to), &quorum.statement);
+        self.outputs.retain_mut(|output| match output {
+            Output::Send { to, message: Message::Quorum(Quorum { statement: old, .. }), .. }
+                if old.is_timeout_for_term()
+                    && new.is_timeout_for_term()
+                    && old.ballot.sets == new.ballot.sets
+                    && old.ballot.term < new.ballot.term =>
+            {
+                to.retain(|peer| !recipients.contains(peer));
+                !to.is_empty()
+            }
+            _ => true,
+        });
+        self.send(recipients, Message::Quorum(quorum.clone()));
     }
 
     pub fn emit(&mut self, output: Output) {

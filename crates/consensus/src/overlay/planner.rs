@@ -260,6 +260,15 @@ impl Planner {
         self.rivals(rank, old.seat).find(|&seat| lateness(seat).is_some_and(|[_, other]| own >= other + SLUGGISH_BY))
     }
 
+    /// Before a view's first block: a neighbour that has been heard well after an inherited aggregator, as by its timeout
+    /// vote. That aggregator has probably failed with the last leader, and its region would go without the first blocks.
+    fn outliving(&self, cx: &Context, detector: &FailureDetector, rank: usize, old: &Aggregator) -> Option<usize> {
+        let heard_at = detector.heard_at(&old.identity).filter(|_| self.sent.is_empty())?;
+        let later = heard_at + detector.margin(cx)..=cx.now.monotonic.saturating_sub(HEAD_START);
+        let mut seats = self.placement.regions[rank].seats.iter().copied().filter(|&seat| seat != old.seat);
+        seats.find(|&seat| self.members[seat].present_since.is_some_and(|since| later.contains(&since)))
+    }
+
     /// The route for the proposals from `height` on.
     pub fn plan(&mut self, cx: &Context, detector: &FailureDetector, height: Height, outlook: &Outlook) -> Route {
         let (placement, own) = (self.placement.clone(), self.placement.region_of(&cx.me));
@@ -324,7 +333,9 @@ impl Planner {
         if let Some(old) =
             old.filter(|old| self.members[old.seat].present_since.is_some() && (!failed || now < old.trial_end))
         {
-            if let Some(seat) = self.quicker_than(cx, detector, rank, &old) {
+            if let Some(seat) =
+                self.quicker_than(cx, detector, rank, &old).or_else(|| self.outliving(cx, detector, rank, &old))
+            {
                 let tenure =
                     (now + AGGREGATOR_TENURE_MIN * (1 << old.tenure.1.min(TENURE_DOUBLINGS_MAX)), old.tenure.1 + 1);
                 let identity = self.placement.member(seat);

@@ -21,7 +21,7 @@ use crate::quota::Payer;
 use crate::rejoin;
 use crate::safety::certs::Verified;
 use crate::safety::chain::Consequence;
-use crate::{Message, Note, Output, Record, SideStatus, openings};
+use crate::{Note, Output, Record, SideStatus, openings};
 
 steps! {
     Deciding<D>, built by deciding!;
@@ -206,7 +206,7 @@ impl<D: Disk> Deciding<'_, D> {
         let entered = learner!(self).enter_view(view, ledgers, certificate, payer);
         if !entered.is_empty() {
             for quorum in certificate {
-                self.outbox.send(self.followers.subscribers(false), Message::Quorum(quorum.clone()));
+                self.outbox.send_certificate(self.followers.subscribers(false), quorum);
             }
             self.on_new_ballots(&entered);
         }

@@ -135,7 +135,7 @@ impl Gathering<'_> {
         let cx = self.facts.cx;
         for quorum in self.facts.pacemaker.certificate(ledger) {
             let others = cx.members.everyone().members().filter(|member| *member != cx.me);
-            self.outbox.send(others, Message::Quorum(quorum.clone()));
+            self.outbox.send_certificate(others, quorum);
         }
     }
 
