@@ -297,7 +297,7 @@ fn starts_whole(archive: &str) {
             if let Some(before) = before {
                 net.client.verifier().check(before, Some(op)).unwrap();
                 let gist = |o: &Outcome| (o.reason, o.effect, o.height, o.index, o.holds.clone(), o.expires_ms);
-                assert_eq!(gist(&after), gist(before), "{op:?}");
+                assert_eq!((gist(&after), &after.statement), (gist(before), &before.statement), "{op:?}");
             }
             if let (Operation::Book(book), Some(before)) = (op, before) {
                 let (partition, after) = (&before.partition, json!([before.token, before.certificate]));
