@@ -227,7 +227,9 @@ impl World {
         let (Some(process), [Some(mut flooder), Some(mut victim)]) = (leader, signers) else { return Ok(()) };
 
         if status.oldest_pending.is_none() {
-            self.meddling.offered.clear();
+            // A former leader may still have copies of committed ones, and order them if it leads again.
+            let Meddling { offered, queues, .. } = &mut self.meddling;
+            offered.retain(|batch| queues.values().any(|queue| queue.may_hold(&batch.hash(), self.now)));
         }
         // A gateway that has skipped a batch's block with a snapshot offers it again, although it is committed.
         let (backlog, open) = (self.meddling.offered.clone(), self.uncommitted(&self.meddling.offered).len());

@@ -51,6 +51,10 @@ impl Queue {
         self.backlog.insert(batch, now);
     }
 
+    pub fn may_hold(&self, batch: &Hash, now: Micros) -> bool {
+        self.backlog.get(batch).is_some_and(|at| now < at + LIFETIME)
+    }
+
     /// What `is_relayed` uses a validator's room, and not the account's.
     pub fn on_victim(&mut self, is_relayed: bool, era: Height, now: Micros) {
         self.confirmed.append(&mut self.unconfirmed);
