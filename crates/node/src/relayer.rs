@@ -170,6 +170,8 @@ impl Relayer {
         A: Application + Borrow<Inventory>,
         D: Disk,
     {
+        // An export that has just come replaces its channel's deferred one.
+        self.defer_acknowledgments(replica.app().borrow(), now);
         if replica.has_entries_to_order() && self.end_deferrals(ACKNOWLEDGMENT_DELAY[0], now) {
             self.deliver_waiting(replica);
         }
