@@ -244,7 +244,10 @@ impl<'a> Stories<'a> {
                 // An operator is told that once its own legs are gone.
                 _ if op.op == Kind::Attest
                     && op.account.is_some()
-                    && matches!(outcome.reason(), "cancelled" | "revoked") => {}
+                    && matches!(outcome.reason(), "cancelled" | "revoked") =>
+                {
+                    self.report.cannot_judge("an operator's attestations of legs that are said to be gone")
+                }
                 Some(Claim::Ended) if write.is_partial => {}
                 Some(claim) => {
                     self.outlives_no_revocation(partition, key, claim, write.sent_ms, by);

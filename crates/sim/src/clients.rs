@@ -135,8 +135,9 @@ impl World {
         let admitted = |identity| concerned.clone().all(|ledger| self.rules.admits(ledger, &order.author, &identity));
         let is_known = concerned.clone().all(|ledger| self.is_introduced(&order.author, ledger, order.partition));
         // Joint business waits for every side, and no operator can open its partner's.
-        let has_sides =
-            order.owner().is_some() || ledgers.clone().all(|ledger| self.openings.has(ledger, order.partition));
+        let has_sides = order.author.operator().is_none()
+            || order.owner().is_some()
+            || ledgers.clone().all(|ledger| self.openings.has(ledger, order.partition));
         is_known && has_sides && KEYS.ring(&order.author).iter().any(|secret| admitted(secret.identity()))
     }
 
