@@ -316,7 +316,8 @@ class Lives(State):
                 later = [hold for w in booking.amendments if w.answered >= order.sent for hold in w.out["holds"]]
                 holds = [hold for hold in holds if not any(hold is each for each in later)]
                 # A hold that has lapsed in an outage stands no more, although only the merge lists its end.
-                has_lapsed = booking.state == "expired" and booking.held_until_ms + LAPSE_MS <= by_ms
+                stood_until_ms = min(by_ms, booking.ended_ms + self.slack_ms(booking.ended_ms))
+                has_lapsed = booking.state == "expired" and booking.held_until_ms + LAPSE_MS <= stood_until_ms
                 self.expect(
                     "a revocation ends all that it covers",
                     has_lapsed or not self.covers(order, "", holds),
