@@ -52,7 +52,7 @@ impl Voter {
         assert!(vote.kind == Kind::OneB && vote.height == node.height(), "a 1b names its block's height");
         assert!(!node.unchecked, "rule 1: a block is checked before a vote");
         // Rule 4.
-        require(!mine.iter().any(|&ledger| self.durability.is_spent(ledger, &vote.ballot)), VoteRefusal::RankSpent)?;
+        require(!mine.iter().any(|&ledger| self.durability.bars(ledger, vote)), VoteRefusal::RankSpent)?;
         vote.ballot.sets.iter().try_for_each(|&set| self.check_chain(candidate, set, node))?;
         self.check_block(candidate, node)?;
         // Rules 1 and 2.
@@ -275,11 +275,12 @@ impl Voter {
 
     /// The ledger has decided a new block without this validator.
     pub fn on_rejoined(&mut self, chain: &Chain, ledger: LedgerId) {
+        let decision = chain.decision(ledger).and_then(|quorum| Mark::of(&quorum.statement, ledger));
         // Otherwise a peer could show a vote from before as proof of another rollback.
-        if let Some(decision) = chain.decision(ledger).and_then(|quorum| Mark::of(&quorum.statement, ledger)) {
+        if let Some(decision) = decision {
             self.advance(|acceptor| acceptor.advance_to(ledger, decision));
         }
-        self.durability.on_rejoined(ledger);
+        self.durability.on_rejoined(ledger, decision);
     }
 }
 
