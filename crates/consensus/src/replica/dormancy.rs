@@ -220,7 +220,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return None;
         }
         let side = |&ledger| (self.sets().latest(ledger).id, self.pacemaker.view(ledger), self.decided(ledger).1);
-        let hash = Hash::of("chimera/4/digest", &Vec::from_iter(self.cx.ledgers().iter().map(side)));
+        // Replicas with the same decisions may differ in overlap assurance, and only a status then brings its proof.
+        let hash = Hash::of("chimera/4/digest", &(Vec::from_iter(self.cx.ledgers().iter().map(side)), self.assured()));
         let digest = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
         self.dormancy.digest_at = now;
         (std::mem::replace(&mut self.dormancy.digest, digest) != digest).then_some(digest)
