@@ -240,6 +240,33 @@ fn a_key_that_has_served_an_opened_partition_can_be_retired() {
     eventually("the key to be of no use", || (retired().code == 0).then_some(()));
 }
 
+#[test]
+fn a_marketplace_vouches_for_no_ledger_of_a_partition_that_it_has_not_used() {
+    let net = up("2");
+    book(&net, "first", "bus+rail");
+    let manifest = net.manifest();
+    let ask = |gateway: &GatewayEntry, token: &str, question: &str| {
+        net.run(question, &["--url", &gateway.url, "--token", token, "--genesis", "net/genesis.json"])
+    };
+    let rival = &manifest.other_gateways[0];
+    let only_operators_agree = |question: &str| {
+        for ledger in ["bus", "rail"] {
+            let (gateway, token) = (&manifest.operator_gateways[ledger], &manifest.operator_tokens[ledger]);
+            let of_one = format!("{question} --ledger {ledger}");
+            eventually("the operator's word", || (ask(gateway, token, &of_one).code == 0).then_some(()));
+            assert!(ask(gateway, token, question).exits(3).out.contains("this node doesn't follow"));
+        }
+        let refusal = ask(rival, rival.token.as_ref().unwrap(), question).exits(3);
+        assert!(refusal.out.contains("no word of 1 of rail's partitions"), "{refusal:?}");
+        eventually("the word of a localnet's operators", || (net.run(question, &[]).code == 0).then_some(()));
+    };
+    only_operators_agree("status --stop e");
+    for change in ["validators set --ledger bus e=0 d=1", "validators set --ledger rail e=0 a=1"] {
+        net.run(change, &[]).ok();
+    }
+    only_operators_agree("status --retired net/keys/e.card.json");
+}
+
 /// Neither a new folder nor the name of its owner is synced before the first vote, so a power cut can take them.
 #[test]
 fn validators_that_are_killed_return_without_a_new_partitions_folder_or_with_no_disk() {

@@ -1,6 +1,6 @@
 //! The answer to `GET /v1/status`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use chimera_types::{CLOCK_TOLERANCE_MS, Epoch, Hash, Height, Identity, LedgerId, Network, PartitionId, ValidatorSet};
@@ -55,16 +55,25 @@ pub struct OwnSeat {
 }
 
 impl Status {
-    /// The names of the ledger's partitions that it says nothing of.
-    pub fn unseen_partitions<'a>(
-        &'a self,
-        network: &'a Network,
-        ledger: LedgerId,
-    ) -> impl Iterator<Item = std::borrow::Cow<'a, str>> {
-        let names = network.partitions_of(ledger).map(|partition| network.partition_name(partition));
-        let own = self.ledgers.iter().filter(move |own| own.name == network.ledger(ledger).name);
-        let names = names.chain(own.flat_map(|own| &own.opened).map(Into::into));
-        names.filter(|name| self.partitions.iter().all(|seen| seen.name != *name))
+    /// The partitions in which it shows nothing of the ledger's side. The last item counts those that it can't name.
+    pub fn unseen_partitions(&self, network: &Network, ledger: LedgerId) -> Vec<String> {
+        let name = &network.ledger(ledger).name;
+        let is_own = |side: &SideStatus| side.ledger == *name && side.epoch != Epoch::MAX;
+        let seen = self.partitions.iter().filter(|partition| partition.sides.iter().any(is_own));
+        let seen = BTreeSet::from_iter(seen.map(|partition| &partition.name));
+        let own = self.ledgers.iter().find(|own| own.name == *name);
+        let listed = network.partitions_of(ledger).map(|partition| network.partition_name(partition).into_owned());
+        let named = listed.chain(own.into_iter().flat_map(|own| own.opened.clone()));
+        let hidden = match own.and_then(|own| own.hidden) {
+            Some(0) => None,
+            Some(count) => Some(format!("{count} of {name}'s partitions")),
+            None => seen.contains(name).then(|| format!("the partitions that {name} has opened lately")),
+        };
+        named.filter(|partition| !seen.contains(partition)).chain(hidden).collect()
+    }
+
+    pub fn sees_all_of(&self, network: &Network, ledger: LedgerId) -> bool {
+        self.unseen_partitions(network, ledger).is_empty()
     }
 }
 
@@ -248,6 +257,8 @@ pub struct LedgerStatus {
     /// The partitions that have opened by themselves, as far as this node's account or operator is known there.
     #[serde(default)]
     pub opened: Vec<String>,
+    /// How many more have opened. It is null unless this node keeps up with the base chain.
+    pub hidden: Option<u32>,
     /// The number of the rules that its base chain has taken up, or 0 if this node doesn't follow that.
     #[serde(default)]
     pub rules: u32,
@@ -284,7 +295,7 @@ pub struct ValidatorStatus {
     /// Whether its votes would arrive, in every partition of the ledger that this node runs.
     pub reachable: bool,
     pub absence: Option<Absence>,
-    /// Whether every set that it serves in, of any ledger, would keep a reachable quorum without it.
+    /// Whether this node sees all partitions of each ledger here that has it, and all would keep a reachable quorum without it.
     pub safe_to_stop: bool,
 }
 

@@ -50,6 +50,12 @@ impl<'a> ReadView<'a> {
         self.replica.app().peers(ledger).filter(move |peer| self.network.knows(*peer))
     }
 
+    /// How many sides a base chain has opened, with those that are hidden here. Any other partition has none.
+    pub fn side_count(self) -> u32 {
+        let [ledger] = *self.ledgers() else { return 0 };
+        self.replica.app().planned_peers(ledger).filter(|peer| peer.is_opened()).count() as u32
+    }
+
     /// At a base chain: whether the node follows an opened holder, or is about to. It seeks out those that the operator has
     /// stocked. The others are many, and their free units are on their way home.
     pub fn reaches_holder(self, ledger: LedgerId, holder: PartitionId) -> bool {

@@ -18,7 +18,7 @@ use chimera_types::{
     encode,
 };
 
-use crate::particulars::Particulars;
+use crate::particulars::{LedgerTag, Particulars};
 
 /// Longer ones are ignored, unless they bring a page or sides.
 const BYTES_MAX: usize = 2_048;
@@ -66,6 +66,9 @@ pub enum RollCall {
     Sides(SidesAnswer),
     /// Asks a base chain whether this is its charter of a ledger with which it serves the caller's account. A `Ruling` answers.
     Charter(u64, LedgerId, Hash),
+    /// Asks a validator whose base chains it runs. No other node can know them all.
+    WhichLedgers,
+    Ledgers(Vec<LedgerTag>),
 }
 
 /// Asks any base chain's validator in which partitions it has seen a ledger open its side, for that ledger's recovery.

@@ -318,7 +318,7 @@ impl Import<'_> {
             }
             let status = connection.operator(name).get::<chimera_gateway::status::Status>("/v1/status").await;
             has_looked_in_calm = status.is_ok_and(|status| {
-                status.unseen_partitions(&connection.network, ledger).next().is_none()
+                status.sees_all_of(&connection.network, ledger)
                     && status.moves.iter().all(|moves| moves.ledger != *name)
             });
             rows = self.find_absent(ledger, rows).await;

@@ -84,6 +84,11 @@ impl Target {
         }
     }
 
+    /// Whether the network is read from a localnet's own files, which have every addition and every charter.
+    pub fn knows_every_ledger(&self) -> bool {
+        self.dir.is_some() && self.genesis.is_none()
+    }
+
     /// Gives a verifier the checkpoint, if there is one.
     pub fn prime(&self, verifier: &Verifier) -> Result<()> {
         let Some(path) = &self.checkpoint else { return Ok(()) };
@@ -118,7 +123,7 @@ impl Target {
         config.ca_pem = self.ca.as_deref().map(files::read_text).transpose()?.map(String::into_bytes);
         config.patience = Duration::from_secs(self.timeout);
         self.prime(&config.verifier)?;
-        if self.dir.is_none() || self.genesis.is_some() {
+        if !self.knows_every_ledger() {
             learn_of_additions(&config, patience).await?;
         }
         let known = KnownSets::load(&config.verifier, self.dir.as_deref());
@@ -263,6 +268,13 @@ impl Connection {
         let answers = asked.join_all().await;
         let best = answers.into_iter().max_by_key(|answer| answer.as_ref().ok().map(sight));
         best.context("no gateway is given")?
+    }
+
+    /// On a localnet, that of the ledger's operator, if it shows partitions that `status` doesn't.
+    pub async fn fuller_status(&self, ledger: LedgerId, status: &Status) -> Option<Status> {
+        let is_whole = |status: &Status| status.sees_all_of(&self.network, ledger);
+        let operator = self.operators.get(&self.network.ledger(ledger).name).filter(|_| !is_whole(status))?;
+        status_of(operator).await.ok().filter(|own| own.ready && is_whole(own))
     }
 
     /// Like [`Connection::status`], for those who take a missing partition for one that the gateway doesn't follow.

@@ -225,3 +225,22 @@ fn a_marketplace_is_told_if_a_partner_has_allowed_another_charter_than_it_has() 
     site.run_as("market", "book ferry:deck hotel:home").fails_with("hotel has another charter of ferry");
     site.run_as("market", "book hotel:home").ok();
 }
+
+#[test]
+fn a_validator_stays_for_a_ledger_whose_charter_neither_the_command_nor_the_node_has() {
+    let mut site = Site::generate_with(&[("a", 1, 1), ("b", 3, 3)]);
+    site.move_to("ferry", "a.validator.toml");
+    site.write_charter("ferry", "../keys/a", "--number 77", "ferry").ok();
+    site.install_at("ferry", "ferry.json").ok();
+    site.start_all();
+    let is_kept = |question: &str| {
+        site.await_command(&format!("{question} --ledger hotel --ledger rail"), 0, "hotel and rail");
+        site.await_command(question, 3, "lacks the charter or addition of 1 of its ledgers");
+    };
+    is_kept("status --stop a");
+    site.run_at(site.api("a"), "account", "status --stop a").exits(3);
+    for ledger in ["hotel", "rail"] {
+        site.run(ledger, &format!("validators set --ledger {ledger} a=0")).ok();
+    }
+    is_kept("status --retired ../keys/a.card.json");
+}

@@ -193,3 +193,19 @@ fn a_validators_own_api_agrees_whatever_other_ledgers_do() {
         (site.run_at(api.parse().unwrap(), "account", RETIRED).code == 0).then_some(())
     });
 }
+
+#[test]
+fn an_operators_gateway_answers_for_a_validator_that_serves_no_other_ledger() {
+    let weights = [("a", "0,0,1,0"), ("b", "0,0,3,0"), ("r", "1,1,0,1")];
+    let mut site = Site::generate_for("air,bus,hotel,rail", &weights.map(|(name, row)| (name, row.into())));
+    site.start_all();
+    site.add_gateway_with("hotels", "--operator-key hotel=hotel.operator.key");
+    site.start("hotels");
+    let ask = |site: &Site, question: &str| site.run_at(site.api("hotels"), "hotel", question);
+    eventually("a to be spared", || (ask(&site, "status --stop a").code == 0).then_some(()));
+    ask(&site, "validators set --ledger hotel a=0").ok();
+    eventually("its key to retire", || (ask(&site, RETIRED).code == 0).then_some(()));
+    site.kill("a");
+    assert!(ask(&site, RETIRED).exits(3).out.contains("name them with --ledger"));
+    eventually("the hotel's word", || (ask(&site, &format!("{RETIRED} --ledger hotel")).code == 0).then_some(()));
+}

@@ -12,12 +12,23 @@ fn said<'a>(report: &'a Report, set: &ValidatorSet, validator: &Validator) -> Op
 
 /// An added shared partition waits for each company to install it, which says nothing about a ledger's health. A
 /// marketplace is shown none of its blocks until every ledger has admitted it there, so the validators' word counts too.
+/// So does a handover, since the newcomers may have no block yet.
 pub(super) fn has_begun(network: &Network, (id, report): (PartitionId, &Report), ledger: LedgerId) -> bool {
     let sides = &report.status.ledgers;
     network.began_with(id)
         || sides.len() == 1
         || sides.iter().any(|side| side.set.ledger == ledger && side.decided > 0)
+        || report.sets.first(ledger).id < report.sets.latest(ledger).id
         || report.particulars.values().any(|said| said.ledger == ledger && said.has_begun)
+}
+
+/// How many sides a `base` chain has that this node can't follow, or has yet to hear of.
+pub(super) fn hidden_sides(base: &Report, set: &ValidatorSet) -> Option<u32> {
+    let told = || base.particulars.iter().map(|(&(_, validator), said)| (validator, said.side_count));
+    let own = base.side_count?;
+    let is_vouched = |&count: &u32| set.has_correct_among(told().filter(|one| one.1 >= count).map(|one| one.0));
+    let count = told().map(|one| one.1).filter(|&count| count > own).filter(is_vouched).max().unwrap_or(own);
+    Some(count.saturating_sub(base.sides.len() as u32))
 }
 
 /// What a quorum of those who vote has said, on the `base` chain and in all the ledger's `partitions`.

@@ -80,6 +80,7 @@ pub async fn gather_calling(router: &Router, calls_roll: impl Fn(PartitionId) ->
         troubles,
         warnings: Vec::new(),
     };
+    keep_members_of_the_unseen(&mut status, &network);
     let busy = status.unreported.iter().map(|name| format!("{name} is too busy on this node to report"));
     status.warnings = few(busy, "partitions").into_iter().chain(warnings(&status)).collect();
     status
@@ -87,9 +88,20 @@ pub async fn gather_calling(router: &Router, calls_roll: impl Fn(PartitionId) ->
 
 fn own_seat(router: &Router, network: &Network) -> Option<OwnSeat> {
     let node = router.shared().node().filter(|_| router.shared().role() == Role::Validator)?;
-    let running = node.running();
-    let ledgers = network.ledgers().iter().filter(|ledger| running.contains(&network.base_chain(ledger.set.id.ledger)));
-    Some(OwnSeat { identity: node.identity(), ledgers: ledgers.map(|ledger| ledger.name.clone()).collect() })
+    let ledgers = router.shared().served_ledgers(network).map(|ledger| network.ledger(ledger).name.clone());
+    Some(OwnSeat { identity: node.identity(), ledgers: ledgers.collect() })
+}
+
+/// A partition that the status doesn't show may need any member of its ledger.
+fn keep_members_of_the_unseen(status: &mut Status, network: &Network) {
+    let sets = status.ledgers.iter().map(|ledger| &ledger.set);
+    let partly_seen = sets.filter(|set| !status.sees_all_of(network, set.id.ledger));
+    let needed = BTreeSet::from_iter(partly_seen.flat_map(|set| &set.validators).map(|member| member.card.identity));
+    for LedgerStatus { set, validators, .. } in &mut status.ledgers {
+        for (member, seen) in set.validators.iter().zip(validators) {
+            seen.safe_to_stop &= !needed.contains(&member.card.identity);
+        }
+    }
 }
 
 /// Whether this node needs other validators, and none has answered its roll calls.
@@ -191,6 +203,7 @@ impl<'a> Picture<'a> {
         };
         let missing = set.validators.iter().filter(|v| self.reaches(set, v) == Some(false));
         let last_partitions = self.reports.values().filter_map(|report| report.last_partitions.get(&set.id.ledger));
+        let base = self.reports.get(&self.network.base_chain(set.id.ledger));
         LedgerStatus {
             name: self.name(set.id.ledger),
             epoch: set.id.epoch,
@@ -203,9 +216,10 @@ impl<'a> Picture<'a> {
             missing: missing.map(|validator| validator.card.name.clone()).collect(),
             set: set.clone(),
             opened: self.opened(set.id.ledger).map(|id| self.network.partition_name(id).into()).collect(),
+            hidden: base.and_then(|base| retirement::hidden_sides(base, set)),
             testimony: self.testimony(set),
             last_partition: last_partitions.max().copied().unwrap_or_default(),
-            rules: self.reports.get(&self.network.base_chain(set.id.ledger)).map_or(0, |base| base.rules.number()),
+            rules: base.map_or(0, |base| base.rules.number()),
         }
     }
 

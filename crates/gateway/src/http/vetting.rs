@@ -141,9 +141,10 @@ async fn attempt(
 ) -> Result<Epoch, OpError> {
     let (mut status, network) = (gather(router).await, router.shared().network());
     let refusal = |objection: &str| OpError::invalid("validators", succession::refusal(&network, ledger, objection));
-    if let Some(unseen) = status.unseen_partitions(&network, ledger).next() {
-        let is_running = network.combination_named(&unseen).is_some_and(|unseen| router.running().contains(&unseen));
-        return Err(if is_running { errors::behind() } else { refusal(&succession::unseen(&unseen)) });
+    if let Some(unseen) = status.unseen_partitions(&network, ledger).first() {
+        let is_running = network.combination_named(unseen).is_some_and(|unseen| router.running().contains(&unseen));
+        let objection = succession::unseen(unseen);
+        return Err(if is_running { OpError::new(ErrorCode::Behind, objection) } else { refusal(&objection) });
     }
     let Status { ledgers, troubles, .. } = &mut status;
     let seen = ledgers.extract_if(.., |seen| seen.set.id.ledger == ledger).next();

@@ -56,6 +56,10 @@ pub struct Report {
     pub planned_channels: BTreeMap<(LedgerId, PartitionId), Counts>,
     /// The last partition that each ledger has opened, whether or not this process knows it.
     pub last_partitions: BTreeMap<LedgerId, PartitionId>,
+    /// How many sides a base chain has opened. It is `None` while this replica's state may be of any age.
+    pub side_count: Option<u32>,
+    /// Those of them that this process may follow.
+    pub sides: Vec<PartitionId>,
     /// Empty without a roll call.
     pub reachable: Roll,
     pub particulars: Statements,

@@ -2,13 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use chimera_types::CLOCK_TOLERANCE_MS;
+use chimera_types::{Application, CLOCK_TOLERANCE_MS};
 use tokio::sync::oneshot;
 
 use super::roll::{Roster, is_unwatched};
 use crate::batcher::Batcher;
 use crate::router::{Report, Roll, Route, Statements};
-use crate::shared::Vitals;
+use crate::shared::{Known, Vitals};
 use crate::view::Context;
 
 const ROLL_CALL_POLL_MS: u64 = 20;
@@ -111,6 +111,7 @@ fn report(
         (ledger, app.peers(ledger).chain([context.partition]).filter(|id| !id.is_opened()).max().unwrap_or_default())
     };
     let oldest_ms = batchers.iter().filter_map(Batcher::oldest_sealed_ms).min();
+    let may_follow = |&side: &_| context.shared.sides.has(context.ledgers()[0], Known::Side, side);
     Report {
         status: context.replica.status(),
         sets: context.replica.sets().clone(),
@@ -120,6 +121,8 @@ fn report(
         channels: ends.map(counted).collect(),
         planned_channels: planned.map(counted).collect(),
         last_partitions: context.ledgers().iter().map(last_of).collect(),
+        side_count: (route.is_ready(None) && !context.is_shut_out).then(|| context.view().side_count()),
+        sides: app.sides().into_iter().map(|(side, _)| side).filter(may_follow).collect(),
         reachable,
         particulars,
     }

@@ -138,6 +138,11 @@ impl Shared {
         Some(self.own_ledgers.all()).filter(|all| all.contains(&ledger) && base.may_hide(account, all))
     }
 
+    /// The ledgers whose base chains a validator runs, including those that it has left.
+    pub fn served_ledgers(&self, network: &Network) -> impl Iterator<Item = LedgerId> {
+        network.ledger_ids().filter(|&ledger| self.role() == Role::Validator && self.runs(network.base_chain(ledger)))
+    }
+
     pub fn identity(&self) -> Option<Identity> {
         self.node().map(Handle::identity)
     }

@@ -1,17 +1,16 @@
 //! Whether a validator may stop, and whether its key may go.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
-use chimera_gateway::status::{LedgerStatus, Status};
-use chimera_node::roll::call_from_outside;
-use chimera_types::{Addition, Card, Epoch, LedgerId, SetId, Sets, ValidatorSet};
+use anyhow::{Result, ensure};
+use chimera_gateway::status::{LedgerStatus, OwnSeat, Status, few};
+use chimera_types::{Addition, Card, Epoch, Identity, LedgerId, SetId, Sets, ValidatorSet};
+use futures_util::future::join_all;
 
 use super::approvals;
+use super::served::Served;
 use crate::commands::output::printable;
 use crate::commands::target::Connection;
-
-const PROCESS_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Whom a question is about.
 #[derive(Clone, Copy)]
@@ -21,10 +20,34 @@ pub enum Leaver<'a> {
     Retiring(&'a Card, &'a [Addition]),
 }
 
+/// Which ledgers it is about.
+#[derive(Clone, Copy)]
+pub enum Scope<'a> {
+    /// Those that the user has named.
+    Only(&'a [LedgerId]),
+    /// All, and the command has every one's charter.
+    Known,
+    /// All, including any that the command hasn't heard of.
+    All,
+}
+
+#[derive(Clone, Copy)]
 pub struct Inquiry<'a> {
     pub connection: &'a Connection,
     pub status: &'a Status,
     pub leaver: Leaver<'a>,
+    pub scope: Scope<'a>,
+}
+
+/// The validator's last place in a ledger.
+struct Seat {
+    ledger: LedgerId,
+    card: Card,
+    is_present: bool,
+}
+
+fn whom_to_ask(ledger: &str) -> String {
+    format!("ask the gateway of {ledger}'s operator, or one of its validators, with --ledger {ledger}")
 }
 
 /// A ledger's objection if it has no quorum without the validator. One that has left may hold the only copy of the data
@@ -49,19 +72,26 @@ impl Inquiry<'_> {
     /// Those of each ledger that has or had the validator. Whatever can't be seen from here is an objection too.
     pub async fn objections(&self) -> Result<Vec<String>> {
         let network = &self.connection.network;
-        let (mut objections, mut served, mut unsearched, mut doubts) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        for (ledger, id) in network.ledgers().iter().zip(network.ledger_ids()) {
-            let seen = self.status.ledgers.iter().find(|seen| seen.name == ledger.name);
+        let ids = match self.scope {
+            Scope::Only(ids) => ids.to_vec(),
+            Scope::Known | Scope::All => network.ledger_ids().collect(),
+        };
+        let fuller = join_all(ids.iter().map(|&id| self.connection.fuller_status(id, self.status))).await;
+        let (mut objections, mut seats, mut unsearched, mut doubts) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for (&id, fuller) in ids.iter().zip(&fuller) {
+            let (name, status) = (&network.ledger(id).name, fuller.as_ref().unwrap_or(self.status));
+            let seen = status.ledgers.iter().find(|seen| seen.name == *name);
             let Some((seen, sets)) = seen.zip(self.connection.sets_with(id, self.status).await?) else {
-                let doubt = format!("this node doesn't follow {}; ask one that does", ledger.name);
+                let doubt = format!("this node doesn't follow {name}; {}", whom_to_ask(name));
                 let has_begun_with_it =
                     network.partitions_of(id).any(|at| self.card_in(network.first_set(at, id)).is_some());
-                match self.is_own_company() && !has_begun_with_it {
-                    true => doubts.push((network.newest_set(id).id, doubt)),
-                    false => objections.push(doubt),
+                match has_begun_with_it || seen.is_some_and(|seen| self.card_in(&seen.set).is_some()) {
+                    true => objections.push(doubt),
+                    false => doubts.push((id, doubt)),
                 }
                 continue;
             };
+            let of_ledger = |epoch| Inquiry { status, ..*self }.of_ledger(seen, &sets, epoch);
             // A set that is forgotten here may have had it. Fetching those is slow, so it is done only if that matters.
             let earlier = (sets.first(id).id.epoch..=sets.latest(id).id.epoch).rev();
             let mut earlier =
@@ -69,40 +99,81 @@ impl Inquiry<'_> {
             let mut last =
                 earlier.find(|(_, card)| !matches!(card, Some(None))).map(|(epoch, card)| (epoch, card.flatten()));
             if let Some((epoch, None)) = last {
-                if self.of_ledger(seen, &sets, epoch).is_empty() {
+                if of_ledger(epoch).is_empty() {
                     unsearched.push(seen.set.id);
                 } else if let Some(found) = self.search(seen.set.id).await {
                     last = found.map(|(epoch, card)| (epoch, Some(card)));
                 }
             }
             if let Some((epoch, card)) = last {
-                objections.extend(self.of_ledger(seen, &sets, epoch));
-                served.extend(card.map(|card| (id, card)));
-            } else if 3 * seen.reachable_weight.unwrap_or(0) <= seen.weight {
-                // No correct member vouches that this is still the ledger's set.
-                let doubt = format!("this node can't tell whether {} has taken it on; ask its own API", ledger.name);
-                doubts.push((seen.set.id, doubt));
+                objections.extend(of_ledger(epoch));
+                seats.extend(card.map(|card| Seat { ledger: id, card, is_present: epoch >= seen.epoch }));
+            } else if 3 * seen.reachable_weight.unwrap_or(0) <= seen.weight || seen.hidden.is_none() {
+                // No correct member vouches that this is still the ledger's set, or only a shared partition shows it.
+                let doubt = format!("this node can't tell whether {name} has taken it on; ask its own API");
+                doubts.push((id, doubt));
             }
         }
         for set in unsearched {
-            if served.is_empty() && objections.is_empty() {
-                served.extend(self.search(set).await.flatten().map(|(_, card)| (set.ledger, card)));
+            if seats.is_empty() && objections.is_empty() {
+                let found = self.search(set).await.flatten();
+                seats.extend(found.map(|(_, card)| Seat { ledger: set.ledger, card, is_present: false }));
             }
         }
-        for (set, doubt) in doubts {
-            if objections.is_empty() && !self.is_stranger_to(set, &served)? {
-                objections.push(doubt);
-            }
+        if objections.is_empty() {
+            objections = self.of_other_ledgers(&seats, doubts)?;
         }
         // A process doesn't run what it hasn't installed, but any other may.
-        let is_asked_itself = matches!(self.leaver, Leaver::Stopping(_)) && self.is_own_company();
-        if objections.is_empty() && !is_asked_itself && approvals::may_be_running(self.status) {
+        if objections.is_empty() && self.own_seat(&seats).is_none() && approvals::may_be_running(self.status) {
             objections.push("the ledgers have approved an addition that this node has not installed".into());
         }
-        (!served.is_empty() || !objections.is_empty()).then_some(objections).with_context(|| match self.leaver {
-            Leaver::Stopping(name) => format!("no ledger has ever had a validator named {name:?}"),
-            Leaver::Retiring(..) => "no ledger has ever had that key".into(),
-        })
+        let ledgers = if matches!(self.scope, Scope::Only(_)) { "no ledger that is named" } else { "no ledger" };
+        let whom = match self.leaver {
+            Leaver::Stopping(name) => format!("a validator named {name:?}"),
+            Leaver::Retiring(..) => "that key".into(),
+        };
+        ensure!(!seats.is_empty() || !objections.is_empty(), "{ledgers} has ever had {whom}");
+        Ok(objections)
+    }
+
+    /// Those of the `doubts` about single ledgers that the validator's own word doesn't dispel, and any about unknown ones.
+    fn of_other_ledgers(&self, seats: &[Seat], mut doubts: Vec<(LedgerId, String)>) -> Result<Vec<String>> {
+        let (network, mut objections) = (&self.connection.network, Vec::new());
+        let needs_its_word = match self.scope {
+            Scope::Only(_) => false,
+            Scope::Known => !doubts.is_empty(),
+            Scope::All => true,
+        };
+        // A name may have had other keys, whose processes are gone.
+        let has_left_all = seats.iter().all(|seat| !seat.is_present);
+        let mut processes = BTreeMap::<Identity, Vec<_>>::new();
+        for Seat { ledger, card, .. } in seats.iter().filter(|seat| needs_its_word && (seat.is_present || has_left_all))
+        {
+            processes.entry(card.identity).or_default().push((*ledger, card));
+        }
+        let mut words = Vec::new();
+        for (identity, cards) in processes {
+            let word = match self.own_seat(seats).filter(|own| own.identity == identity) {
+                Some(own) => Some(Served::by_own_api(network, own)),
+                None => Served::by_call(network, &cards)?,
+            };
+            objections.extend(match &word {
+                Some(Served { unknown: 0, .. }) => None,
+                Some(Served { unknown, .. }) => Some(format!(
+                    "this command lacks the charter or addition of {unknown} of its ledgers; install those beside the genesis"
+                )),
+                None if matches!(self.scope, Scope::Known) => None,
+                None => Some(format!(
+                    "it doesn't answer at {}, and no other node knows all of its ledgers; start it, or name them with --ledger",
+                    printable(&cards[0].1.address)
+                )),
+            });
+            words.push(word);
+        }
+        let may_serve = |ledger, word: &Option<Served>| word.as_ref().is_none_or(|word| word.known.contains(&ledger));
+        doubts.retain(|&(ledger, _)| words.is_empty() || words.iter().any(|word| may_serve(ledger, word)));
+        objections.extend(few(doubts.into_iter().map(|(_, doubt)| doubt), "ledgers"));
+        Ok(objections)
     }
 
     /// The last epoch in which it served a ledger, if any, and its card then. There is no answer unless the node has every
@@ -124,36 +195,10 @@ impl Inquiry<'_> {
         (reached >= Some(latest)).then_some(last)
     }
 
-    /// Whether the node is the validator itself, or its successor under the same name.
-    fn is_own_company(&self) -> bool {
-        let name = match self.leaver {
-            Leaver::Stopping(name) => name,
-            Leaver::Retiring(old, _) => &old.name,
-        };
-        let mut members = self.status.ledgers.iter().flat_map(|seen| &seen.set.validators).map(|member| &member.card);
-        self.status
-            .validator
-            .as_ref()
-            .is_some_and(|own| members.any(|card| card.identity == own.identity && card.name == name))
-    }
-
-    /// Whether the validator's own process shows that a ledger has not taken it on since the set `known`.
-    fn is_stranger_to(&self, known: SetId, served: &[(LedgerId, Card)]) -> Result<bool> {
-        let network = &self.connection.network;
-        if let (Leaver::Stopping(_), Some(own), true) = (self.leaver, &self.status.validator, self.is_own_company()) {
-            return Ok(!own.ledgers.contains(&network.ledger(known.ledger).name));
-        }
-        let seat = |ledger: LedgerId, card: &Card| {
-            let answers = call_from_outside(network, network.base_chain(ledger), &[card], None, PROCESS_WAIT_MAX)?;
-            anyhow::Ok(answers.into_values().next().and_then(|answer| answer.presence.seat(ledger).copied()))
-        };
-        // A process answers only for the ledgers that it agrees to serve, so its silence counts if it answers for another.
-        for (ledger, card) in served {
-            if seat(*ledger, card)?.is_some() {
-                return Ok(seat(known.ledger, card)?.is_none_or(|seat| seat.set <= known));
-            }
-        }
-        Ok(false)
+    /// That of the node which answered, if it is the validator that would stop.
+    fn own_seat(&self, seats: &[Seat]) -> Option<&OwnSeat> {
+        let own = self.status.validator.as_ref().filter(|_| matches!(self.leaver, Leaver::Stopping(_)));
+        own.filter(|own| seats.iter().any(|seat| seat.card.identity == own.identity))
     }
 
     /// One ledger's objections, if the validator last served it in the set of `last_epoch`.
@@ -170,7 +215,10 @@ impl Inquiry<'_> {
             objections.push(format!("{name} has changed its validators just now"));
         }
         let unseen = self.status.unseen_partitions(&self.connection.network, id);
-        objections.extend(unseen.map(|name| format!("this node has no word of {name}; ask one that follows it")));
+        if !unseen.is_empty() {
+            let unseen = printable(&few(unseen, "partitions").join(", "));
+            objections.push(format!("this node has no word of {unseen}; {}", whom_to_ask(name)));
+        }
         objections
     }
 

@@ -2,6 +2,7 @@
 
 mod approvals;
 mod leaving;
+mod served;
 
 use std::cmp::Reverse;
 use std::path::PathBuf;
@@ -13,7 +14,7 @@ use chimera_ops::Proposal;
 use chimera_types::Addition;
 use serde_json::json;
 
-use self::leaving::{Inquiry, Leaver};
+use self::leaving::{Inquiry, Leaver, Scope};
 use super::output::{EXIT_REFUSED, print_json, print_table, printable, words};
 use super::target::Target;
 use crate::files;
@@ -24,11 +25,14 @@ const ROWS_MAX: usize = 24;
 #[derive(clap::Args)]
 pub struct Args {
     /// Only says whether this validator is safe to stop now, and exits with 3 if it isn't
-    #[arg(long, value_name = "VALIDATOR")]
+    #[arg(long, value_name = "VALIDATOR", group = "leaver")]
     stop: Option<String>,
     /// Only says whether every ledger is done with this card's key, and exits with 3 if one isn't
-    #[arg(long, value_name = "CARD", conflicts_with = "stop")]
+    #[arg(long, value_name = "CARD", group = "leaver")]
     retired: Option<PathBuf>,
+    /// Answers for these ledgers alone, as their operator's gateway can [default: all of the validator's]
+    #[arg(long, requires = "leaver")]
+    ledger: Vec<String>,
     /// A proposal that was approved and isn't installed, to show that it has no need of the key or can never pass
     #[arg(long, value_name = "FILE", requires = "retired")]
     proposal: Vec<PathBuf>,
@@ -39,24 +43,35 @@ pub struct Args {
     target: Target,
 }
 
-pub async fn run(Args { stop, retired, proposal, all, target }: Args) -> Result<ExitCode> {
+pub async fn run(Args { stop, retired, ledger, proposal, all, target }: Args) -> Result<ExitCode> {
     let retired = retired.as_deref().map(PublicCard::read_validator).transpose()?;
     let read = |file: &PathBuf| Ok(Addition::clone(&files::read_json::<Proposal>(file)?.addition));
     let proposals = proposal.iter().map(read).collect::<Result<Vec<_>>>()?;
     let connection = target.connect_within(std::time::Duration::ZERO).await?;
     let status = connection.status().await?;
-    let inquiry = |leaver| Inquiry { connection: &connection, status: &status, leaver };
+    let (ids, names): (Vec<_>, Vec<_>) = ledger.iter().map(|name| connection.ledger(name)).collect::<Result<_>>()?;
+    let only = (!names.is_empty()).then(|| names.join(" and "));
+    let scope = match only {
+        Some(_) => Scope::Only(&ids),
+        None if target.knows_every_ledger() => Scope::Known,
+        None => Scope::All,
+    };
+    let inquiry = |leaver| Inquiry { connection: &connection, status: &status, leaver, scope };
     let (name, field, mut objections, [yes, no]) = if let Some(name) = &stop {
-        let answers = [
-            format!("Safe to stop {name}: every ledger keeps a quorum without it."),
-            format!("Not safe to stop {name}:"),
-        ];
+        let yes = match &only {
+            None => format!("Safe to stop {name}: every ledger keeps a quorum without it."),
+            Some(only) => format!("{only} would keep a quorum without {name}. No other ledger was asked."),
+        };
+        let answers = [yes, format!("Not safe to stop {name}:")];
         let objections = inquiry(Leaver::Stopping(name)).objections().await?;
         (name, "safe_to_stop", objections, answers)
     } else if let Some(card) = &retired {
         let key = format!("This key of {}", printable(&card.name));
-        let answers =
-            [format!("{key} is retired: stop its process and destroy it."), format!("{key} is still needed:")];
+        let yes = match &only {
+            None => format!("{key} is retired: stop its process and destroy it."),
+            Some(only) => format!("{key} is of no more use to {only}. Keep it until each of its ledgers says so."),
+        };
+        let answers = [yes, format!("{key} is still needed:")];
         let objections = inquiry(Leaver::Retiring(card, &proposals)).objections().await?;
         (&card.name, "retired", objections, answers)
     } else {

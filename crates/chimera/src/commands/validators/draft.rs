@@ -53,6 +53,7 @@ impl Draft {
         let id = connection.ledger(&ledger)?.0;
         let own = sets.partition_point(|set| set.id.ledger < id);
         ensure!(!sets[own].validators.is_empty(), "the gateway doesn't follow {ledger}");
+        let status = connection.fuller_status(id, &status).await.unwrap_or(status);
         Ok(Draft { connection, ledger, key, may_repeat: by.has_key(), status, able: Prospects::new(), sets, own })
     }
 
@@ -93,7 +94,7 @@ impl Draft {
             }
             self.able.extend(self.members().into_iter().filter(|(_, why)| why.is_none()));
             tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
-            self.status = self.connection.status().await?;
+            self.status = self.fresh_status().await?;
         }
         Ok(())
     }
@@ -104,8 +105,13 @@ impl Draft {
         succession::shortfall(next, &prospects).is_some()
     }
 
-    fn unseen_partition(&self) -> Option<std::borrow::Cow<'_, str>> {
-        self.status.unseen_partitions(&self.connection.network, self.set().id.ledger).next()
+    async fn fresh_status(&self) -> Result<Status> {
+        let status = self.connection.status().await?;
+        Ok(self.connection.fuller_status(self.set().id.ledger, &status).await.unwrap_or(status))
+    }
+
+    fn unseen_partition(&self) -> Option<String> {
+        self.status.unseen_partitions(&self.connection.network, self.set().id.ledger).into_iter().next()
     }
 
     /// Shows people the margins and warnings now, and returns them for the JSON at the end.
@@ -239,10 +245,9 @@ impl Draft {
         };
         let deadline = Instant::now() + HANDOVER_WAIT_MAX;
         while Instant::now() < deadline {
-            if let Ok(status) = self.connection.status().await {
+            if let Ok(status) = self.fresh_status().await {
                 let mut sides = status.partitions.iter().flat_map(|partition| &partition.sides);
-                let sees_all =
-                    status.unseen_partitions(&self.connection.network, self.set().id.ledger).next().is_none();
+                let sees_all = status.sees_all_of(&self.connection.network, self.set().id.ledger);
                 if sees_all && sides.all(|side| side.ledger != self.ledger || side.epoch >= epoch) && published() {
                     return true;
                 }

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use chimera_consensus::Standing;
-use chimera_node::particulars::{Approved, Particulars};
+use chimera_node::particulars::{Approved, LedgerTag, Particulars};
 use chimera_node::roll::{Attendance, Call, Presence, RollCall, Seat};
-use chimera_types::{Identity, LEDGERS_PER_PARTITION_MAX, ValidatorSet};
+use chimera_types::{Identity, LEDGERS_PER_PARTITION_MAX, LedgerId, ValidatorSet};
 
 use super::verdict::Answer;
 use crate::view::Context;
@@ -36,6 +36,8 @@ pub struct Attendant {
     probed_ms: BTreeMap<Identity, u64>,
     attendance: Option<Attendance>,
     count_due_ms: u64,
+    /// Anybody may ask for them, and a charter is long.
+    tags: BTreeMap<LedgerId, LedgerTag>,
 }
 
 pub(super) fn attendance(set: &ValidatorSet, is_present: impl Fn(&Identity) -> bool) -> Attendance {
@@ -59,7 +61,7 @@ pub(super) fn seats(context: &Context) -> Vec<Seat> {
     replica.status().ledgers.into_iter().map(seat).collect()
 }
 
-fn particulars(context: &Context) -> Vec<Particulars> {
+fn particulars(knows_caller: bool, context: &Context) -> Vec<Particulars> {
     let (replica, app) = (&*context.replica, context.replica.app());
     let handovers = context.shared.node().and_then(|node| node.handovers(context.partition));
     let of = |&ledger| Particulars {
@@ -72,6 +74,7 @@ fn particulars(context: &Context) -> Vec<Particulars> {
             && !replica.sets().opening(ledger).is_some_and(|opening| opening.is_unsigned_opening()),
         oldest_trusted: app.peers(ledger).map(|peer| app.channel(ledger, peer).peer_epoch).min(),
         approved: app.last_approval(ledger).map(|(partition, addition, sets)| Approved { partition, addition, sets }),
+        side_count: if knows_caller { context.view().side_count() } else { 0 },
     };
     context.ledgers().iter().map(of).collect()
 }
@@ -111,7 +114,7 @@ impl Attendant {
             attendance: self.attendance,
         };
         if names_leaders {
-            let particulars = RollCall::Particulars(call.sent_ms, particulars(context));
+            let particulars = RollCall::Particulars(call.sent_ms, particulars(knows_caller, context));
             context.replica.send_roll_call([from], particulars.encode());
         }
         context.replica.send_roll_call([from], RollCall::Presence(presence).encode());
@@ -119,6 +122,14 @@ impl Attendant {
         unreached.retain(|leader| !self.probed_ms.contains_key(leader));
         self.probed_ms.extend(unreached.iter().map(|&leader| (leader, now_ms)));
         unreached
+    }
+
+    pub(super) fn tell_ledgers(&mut self, caller: Identity, context: &mut Context) {
+        let (shared, network) = (context.shared, context.network);
+        let Some(me) = shared.identity().filter(|_| context.ledgers().len() == 1) else { return };
+        let tag = |ledger| *self.tags.entry(ledger).or_insert_with(|| LedgerTag::new(network.ledger(ledger), &me));
+        let tags = shared.served_ledgers(network).map(tag).collect();
+        context.replica.send_roll_call([caller], RollCall::Ledgers(tags).encode());
     }
 
     /// Returns whether the caller has a twin. A restart brings a new process too, but then the old one never returns.

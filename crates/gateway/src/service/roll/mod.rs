@@ -183,6 +183,7 @@ impl Roster {
                     context.replica.send_roll_call([from], RollCall::Sides(answer).encode());
                 }
             }
+            Some(RollCall::WhichLedgers) => self.attendant.tell_ledgers(from, context),
             Some(RollCall::Ending(set, header)) => {
                 let fit = context.replica.fit(set, &header);
                 context.replica.send_roll_call([from], RollCall::Fit(fit).encode());
