@@ -45,7 +45,7 @@ impl Application for Inventory {
     }
 
     fn check_imports(&self, block: &Hash) -> Result<(), Unproven> {
-        self.sources.check_block(&self.network, &self.blocks.get(block).ok_or(Unproven::False)?.unchecked)
+        self.sources.check_block(self.network.scheme(), &self.blocks.get(block).ok_or(Unproven::False)?.unchecked)
     }
 
     /// A valid block can have an import whose proof is bad. Its header then counts that, and so differs from ours.
@@ -177,7 +177,8 @@ impl Inventory {
         checks: Checks,
     ) -> Result<Execution, Failure> {
         let first = self.execute_block(&header.draft, entries, checks, Some(&header.results));
-        self.guess_again(header, entries, checks, first)
+        let judged = self.guess_verdicts(header, entries, checks, first);
+        self.guess_again(header, entries, checks, judged)
     }
 
     pub(crate) fn has_owners_to_find(&self) -> bool {

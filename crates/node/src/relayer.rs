@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_consensus::{Output, Refusal, Replica};
-use chimera_inventory::{Export, ExportVersion, Inventory};
+use chimera_inventory::{Accusation, Export, ExportVersion, Inventory};
 use chimera_types::{Application, Disk, Entry, Evidence, Hash, Identity, LedgerId, PartitionId, SetId, Sets, VoteKey};
 
 /// Each export costs every validator of its destination a pairing, so those that follow another are spaced out.
@@ -37,7 +37,7 @@ enum Content {
     Handovers(LedgerId, Arc<Sets>),
     /// A shared partition's, with which this ledger's base chain checks imports.
     Keys(LedgerId, Arc<Sets>),
-    Evidence(LedgerId, Arc<Evidence>),
+    Evidence(LedgerId, Accusation),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,7 +54,7 @@ impl Parcel {
             Content::Export(export) => Slot::Export(export.ledger, export.from),
             Content::Handovers(ledger, _) => Slot::Handovers(*ledger),
             Content::Keys(_, sets) => Slot::Keys(sets.partition()),
-            Content::Evidence(_, evidence) => Slot::Evidence(evidence.offender),
+            Content::Evidence(_, accusation) => Slot::Evidence(accusation.evidence.offender),
         }
     }
 
@@ -279,10 +279,10 @@ impl Relayer {
 
     fn announcements(&mut self, inventory: &Inventory, sets: &Sets) -> Vec<(PartitionId, Parcel)> {
         let (mut parcels, network) = (Vec::new(), inventory.network());
-        for evidence in self.evidence.drain(..) {
+        for accusation in self.evidence.drain(..).map(|evidence| Accusation::new(evidence, network)) {
             // Each base chain knows best whether the offender is one of its own.
             let bases = network.partitions().filter_map(|to| Some((to, only(&network.ledgers_of(to))?)));
-            parcels.extend(bases.map(|(to, ledger)| (to, Parcel(Content::Evidence(ledger, evidence.clone())))));
+            parcels.extend(bases.map(|(to, ledger)| (to, Parcel(Content::Evidence(ledger, accusation.clone())))));
         }
         let last = || sets.ledgers().iter().map(|&ledger| sets.latest(ledger).id);
         if !last().eq(self.announced.0.iter().copied()) || network.partitions().len() != self.announced.1 {
@@ -344,9 +344,7 @@ impl Relayer {
                 true
             }
             _ if set.weight_of(&self.validator) == 0 => false,
-            Content::Evidence(_, evidence) => {
-                replica.carry(Entry::Evidence(evidence.clone())) != Err(Refusal::Overloaded)
-            }
+            Content::Evidence(_, accusation) => replica.carry(accusation.entry()) != Err(Refusal::Overloaded),
             // One at a time, since each is decided by the set that the one before brings in.
             Content::Handovers(_, sets) => {
                 let _ = sets.handover(next).map(|handover| replica.carry(Entry::Handover(handover)));

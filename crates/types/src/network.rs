@@ -60,6 +60,8 @@ pub struct Network {
     charters: BTreeMap<LedgerId, Chartered>,
     /// Their numbers.
     chartered: Arc<[LedgerId]>,
+    /// The names of installed ledgers that lost their name or number to one that was known before.
+    passed_over: Vec<String>,
     /// Ascending. The chartered ones come last, and may leave gaps.
     ledgers: Vec<Ledger>,
     ledgers_by_name: BTreeMap<String, LedgerId>,
@@ -82,6 +84,7 @@ impl Network {
             additions: Vec::new(),
             charters: BTreeMap::new(),
             chartered: Arc::default(),
+            passed_over: Vec::new(),
             ledgers: Vec::new(),
             ledgers_by_name: BTreeMap::new(),
             partitions: Vec::new(),
@@ -172,6 +175,23 @@ impl Network {
             }
             Ok(grown)
         })
+    }
+
+    pub fn passing_over(self: &Arc<Network>, name: &String) -> Arc<Network> {
+        let mut next = self.clone();
+        if !self.passed_over.contains(name) {
+            Arc::make_mut(&mut next).passed_over.push(name.clone());
+        }
+        next
+    }
+
+    /// The installed ledgers in which the process takes no part. Its config may still name them.
+    pub fn passed_over(&self) -> &[String] {
+        &self.passed_over
+    }
+
+    pub fn without_charters(self: &Arc<Network>) -> Arc<Network> {
+        self.as_of(PartitionId::listed(self.partitions.len() as u16 - 1))
     }
 
     fn check_free(&self, Ledger { name, set, .. }: &Ledger) -> Result<(), String> {
@@ -288,8 +308,13 @@ impl Network {
     /// The network's name in all that is signed for a partition. It covers the charters of the partition's ledgers, whose
     /// numbers mean other ledgers elsewhere.
     pub fn domain(&self, partition: PartitionId) -> Hash {
+        self.domain_with(partition, |ledger| self.charter_id(ledger))
+    }
+
+    /// The same with another's charters, such as a base chain's.
+    pub fn domain_with(&self, partition: PartitionId, charter_id: impl Fn(LedgerId) -> Option<Hash>) -> Hash {
         let members = partition.members().or_else(|| Members::new(&[partition.chartered_ledger()?]));
-        let charters = members.into_iter().flatten().filter_map(|&ledger| self.charter_id(ledger));
+        let charters = members.into_iter().flatten().filter_map(|&ledger| charter_id(ledger));
         charters.fold(self.id, |domain, charter| Hash::of("chimera/4/domain", &(domain, charter)))
     }
 

@@ -71,7 +71,12 @@ impl Statement {
     }
 
     pub fn digest(&self, network: &Network, partition: PartitionId) -> Hash {
-        Hash::of("chimera/1/vote", &(network.domain(partition), partition, self))
+        self.digest_in(network.domain(partition), partition)
+    }
+
+    /// See [`Network::domain`].
+    pub fn digest_in(&self, domain: Hash, partition: PartitionId) -> Hash {
+        Hash::of("chimera/1/vote", &(domain, partition, self))
     }
 }
 

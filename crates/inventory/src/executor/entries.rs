@@ -4,7 +4,7 @@ use chimera_ops::codec::Var;
 use chimera_ops::limits::ACCOUNT_BATCH_WORK_MAX;
 use chimera_ops::wire::{Body, Command};
 use chimera_ops::{Author, Batch, SIGNATURE_WORK};
-use chimera_types::{Admission, BLOCK_WORK_MAX, Entry, LedgerId, Network, PartitionId, Rejection, Rules};
+use chimera_types::{Admission, BLOCK_WORK_MAX, Entry, LedgerId, PartitionId, Rejection, Rules};
 
 use crate::channels::peer_sets::{PeerHandover, after};
 use crate::inventory::Inventory;
@@ -105,11 +105,12 @@ impl Inventory {
         if let Opened::Import(import) = opened
             && self.is_left_to_voters(opened)
         {
-            let unchecked = import.unchecked(&latest.set).ok_or(Rejection::Invalid)?;
-            return self.sources.screen(&self.network, &unchecked).map(|()| opened.work());
+            let unchecked =
+                import.unchecked(&latest.set, side.state.domain(import.source())).ok_or(Rejection::Invalid)?;
+            return self.sources.screen(self.network.scheme(), &unchecked).map(|()| opened.work());
         }
         let hash = entry.hash();
-        if !(self.screened.contains(&hash) || is_proven(opened, &self.network, &side.state)) {
+        if !(self.screened.contains(&hash) || is_proven(opened, &side.state)) {
             return Err(Rejection::Invalid);
         }
         if self.screened.len() >= SCREENED_MAX {
@@ -217,14 +218,14 @@ impl Inventory {
 }
 
 /// For a carried entry whose proof execution checks too.
-fn is_proven(entry: &Opened, network: &Network, side: &Side) -> bool {
+fn is_proven(entry: &Opened, side: &Side) -> bool {
     match entry {
         Opened::Import(import) => side.summary.peer_sets(import.source()).is_some_and(|sets| import.is_proven(sets)),
         Opened::PeerHandover(PeerHandover { handover, .. }) => {
             side.summary.peer_sets(handover.header.draft.partition).is_some_and(|sets| after(sets, handover).is_some())
         }
         Opened::Handover(handover) => side.is_next_handover(handover),
-        Opened::Evidence(_, evidence) => evidence.verify(network),
+        Opened::Evidence(_, accusation) => accusation.verify(&side.network),
         Opened::Recovery(_) => false,
         Opened::Batch(_) | Opened::Reveal(_) | Opened::Page(_) | Opened::Marker => true,
     }

@@ -197,6 +197,7 @@ impl Inventory {
         let bytes = entries.iter().map(Entry::size).sum();
         let leaves = Leaves::new(rules, self.config.keep_receipts, entries.len(), bytes);
         self.scratch.meter.begin_block();
+        self.scratch.verdicts.asked = 0;
         if rules.dates_batches() {
             parts.iter().for_each(|part| self.sides[part.slot].state.summary.replays.age(draft.time_ms));
             trades.then(|| self.book.state.summary.v3.replays.age(draft.time_ms));
@@ -321,10 +322,16 @@ impl Inventory {
                     *next_set = Some(ValidatorSet::clone(&handover.set));
                 }
             }
-            Opened::Evidence(_, evidence) => {
+            Opened::Evidence(_, accusation) if accusation.names_charters() && !run.rules.evidence_names_charters() => {
+                return Err("an entry is malformed".into());
+            }
+            Opened::Evidence(_, accusation) => {
+                let evidence = &accusation.evidence;
                 let next = validators::without(validators::successor(&side.summary.set, next_set), &evidence.offender);
                 let next = next.filter(|set| validators::is_allowed(set, run.rules));
-                if next.is_some() && evidence.verify(&self.network) {
+                let is_in_doubt = !(run.rules.evidence_names_charters() || side.network.began_with(evidence.partition));
+                let mut guess = || is_in_doubt.then(|| self.scratch.verdicts.next()).flatten();
+                if next.is_some() && guess().unwrap_or_else(|| accusation.verify(&side.network)) {
                     *next_set = next;
                 }
             }

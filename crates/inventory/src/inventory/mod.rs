@@ -127,6 +127,7 @@ impl Inventory {
     }
 
     pub(crate) fn empty_state(network: &Arc<Network>, partition: PartitionId, config: &Config) -> (Book, Vec<Side>) {
+        let network = &network.as_of(partition);
         let side = |&ledger| Side::new(network, partition, ledger, config);
         (Book::new(config), network.ledgers_of(partition).iter().map(side).collect())
     }

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use chimera_types::{Committee, Hash, LedgerId, Network, PartitionId, Quorum, Rejection, Sets, Unproven};
+use chimera_types::{Committee, Hash, LedgerId, PartitionId, Quorum, Rejection, Scheme, Sets, Unproven};
 
 use crate::local::import::Unchecked;
 
@@ -53,25 +53,25 @@ impl Sources {
     }
 
     /// For a voter.
-    pub fn check_block(&self, network: &Network, imports: &[Unchecked]) -> Result<(), Unproven> {
+    pub fn check_block(&self, scheme: Scheme, imports: &[Unchecked]) -> Result<(), Unproven> {
         let mut cards = CARDS_PER_LOOK;
         imports.iter().try_for_each(|import| {
             let known = &mut *self.known();
-            known.check(network, import, &mut cards).inspect_err(|&unproven| {
+            known.check(scheme, import, &mut cards).inspect_err(|&unproven| {
                 known.doubted.extend((unproven == Unproven::False && import.cites_partners()).then_some(import.source));
             })
         })
     }
 
     /// For a leader, or whoever would blame it. Anybody may have sent the import, so no card is checked, and no doubt raised.
-    pub fn screen(&self, network: &Network, import: &Unchecked) -> Result<(), Rejection> {
+    pub fn screen(&self, scheme: Scheme, import: &Unchecked) -> Result<(), Rejection> {
         let known = &mut *self.known();
         if let Some(sets) = known.sets.get(&import.source).filter(|_| known.doubted.contains(&import.source))
             && with_partners(sets, &import.quorum, import.set.id.ledger) != import.quorum
         {
             return Err(Rejection::Invalid);
         }
-        known.check(network, import, &mut 0).map_err(|unproven| match unproven {
+        known.check(scheme, import, &mut 0).map_err(|unproven| match unproven {
             Unproven::LacksKeys => Rejection::Early,
             Unproven::False => Rejection::Invalid,
         })
@@ -86,13 +86,13 @@ pub fn with_partners(sets: &Sets, quorum: &Quorum, ledger: LedgerId) -> Quorum {
 }
 
 impl Known {
-    fn check(&mut self, network: &Network, import: &Unchecked, cards: &mut usize) -> Result<(), Unproven> {
-        let Unchecked { source, set, quorum } = import;
-        let digest = Hash::of("chimera/4/import", &(source, set.id, quorum));
+    fn check(&mut self, scheme: Scheme, import: &Unchecked, cards: &mut usize) -> Result<(), Unproven> {
+        let Unchecked { source, domain, set, quorum } = import;
+        let digest = Hash::of("chimera/4/import", &(source, domain, set.id, quorum));
         if !self.verdicts.contains_key(&digest) {
-            let voters = self.voters(network, import, cards)?;
+            let voters = self.voters(scheme, import, cards)?;
             let is_right = voters.quorate(quorum.signers.iter()).contains(&set.id.ledger)
-                && voters.signed(&quorum.signers, &quorum.statement.digest(network, *source), &quorum.signature);
+                && voters.signed(&quorum.signers, &quorum.statement.digest_in(*domain, *source), &quorum.signature);
             if self.verdicts.len() >= VERDICTS_KEPT {
                 self.verdicts.clear();
             }
@@ -102,9 +102,9 @@ impl Known {
     }
 
     /// Those among whom the quorum's signers are places. Each key is proven to be its holder's, so none can cancel another.
-    fn voters(&mut self, network: &Network, import: &Unchecked, cards: &mut usize) -> Result<Arc<Committee>, Unproven> {
-        let Unchecked { source, set: own, quorum } = import;
-        let committee = |sets| Arc::new(Committee::new(network.scheme(), sets));
+    fn voters(&mut self, scheme: Scheme, import: &Unchecked, cards: &mut usize) -> Result<Arc<Committee>, Unproven> {
+        let Unchecked { source, set: own, quorum, .. } = import;
+        let committee = |sets| Arc::new(Committee::new(scheme, sets));
         if !import.cites_partners() {
             let cached = self.own.remove(&own.id.ledger).filter(|cached| Arc::ptr_eq(&cached.sets()[0], own));
             let alone = cached.unwrap_or_else(|| committee(vec![own.clone()]));

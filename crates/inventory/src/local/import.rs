@@ -60,6 +60,7 @@ pub struct Import {
 /// A quorum whose signature is all that an import still needs.
 pub struct Unchecked {
     pub source: PartitionId,
+    pub domain: Hash,
     /// A quorum of this must have signed.
     pub set: Arc<ValidatorSet>,
     pub quorum: Quorum,
@@ -163,7 +164,7 @@ impl Import {
     }
 
     /// Its one quorum, if that claims to be a decision of the proof's very block by this set.
-    pub fn unchecked(&self, set: &Arc<ValidatorSet>) -> Option<Unchecked> {
+    pub fn unchecked(&self, set: &Arc<ValidatorSet>, domain: Hash) -> Option<Unchecked> {
         let Proof { header, descendants, quorums } = &self.proof;
         let [quorum @ Quorum { statement, .. }] = &quorums[..] else { return None };
         let voters = &statement.ballot.sets;
@@ -172,7 +173,7 @@ impl Import {
             && (statement.kind, statement.height, statement.block) == (Kind::TwoA, header.draft.height, header.hash())
             && header.draft.link(self.ledger).is_some_and(|link| link.set == set.id)
             && (*voters == [set.id] || *voters == header.draft.sets());
-        fits.then(|| Unchecked { source: self.source(), set: set.clone(), quorum: quorum.clone() })
+        fits.then(|| Unchecked { source: self.source(), domain, set: set.clone(), quorum: quorum.clone() })
     }
 }
 
@@ -185,13 +186,13 @@ pub fn predates(proof: &Proof, present: SetId) -> bool {
 impl Side {
     /// Returns what voters must check, if the import has had an effect on that condition.
     pub fn import(&mut self, import: Import, checks: Checks) -> Option<Unchecked> {
-        let is_live = !self.summary.is_drained(import.source());
+        let (is_live, domain) = (!self.summary.is_drained(import.source()), self.domain(import.source()));
         let (channel, set) = (self.summary.channels.get_mut(&import.source()).filter(|_| is_live)?, &self.summary.set);
         if !(import.is_news(channel, set.id, self.summary.rules) && import.is_ready(channel, set)) {
             return None;
         }
         let unchecked = match &channel.peer_sets {
-            None => Some(import.unchecked(set)?),
+            None => Some(import.unchecked(set, domain)?),
             Some(sets) if checks == Checks::All && !import.is_proven(sets) => {
                 channel.head.unproven += 1;
                 return None;

@@ -1,5 +1,6 @@
 //! A ledger's own business, which a merge never voids: its stock, rules, validators, moves and pulls.
 
+pub mod accusation;
 pub mod amends;
 pub mod homing;
 pub mod import;

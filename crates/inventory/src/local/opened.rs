@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use chimera_ops::limits::PAIRING_WORK;
 use chimera_ops::{Author, BATCH_TAG, Batch};
-use chimera_types::{BLOCK_WORK_MAX, Entry, Evidence, Handover, LedgerId, Network, PartitionId, Rules};
+use chimera_types::{BLOCK_WORK_MAX, Entry, Handover, LedgerId, Network, PartitionId, Rules};
 
 use crate::channels::peer_sets::{PeerHandover, can_read};
+use crate::local::accusation::{ACCUSATION_TAG, Accusation};
 use crate::local::import::{IMPORT_TAG, Import, OLD_IMPORT_TAG, PEER_HANDOVER_TAG};
 use crate::local::recovery::{Approved, RECOVERY_TAG};
 use crate::local::validators;
@@ -19,7 +20,7 @@ pub enum Opened<'a> {
     Import(Box<Import>),
     PeerHandover(PeerHandover),
     Handover(&'a Arc<Handover>),
-    Evidence(LedgerId, &'a Evidence),
+    Evidence(LedgerId, Accusation),
     Marker,
     Reveal(Reveal),
     Recovery(Box<Approved>),
@@ -38,6 +39,7 @@ impl<'a> Opened<'a> {
                 (&PEER_HANDOVER_TAG, rest) => Opened::PeerHandover(borsh::from_slice(rest).ok()?),
                 // An opened partition may know only the accounts that its base chains keep up to date.
                 (&REVEAL_TAG, rest) if !partition.is_opened() => Opened::Reveal(borsh::from_slice(rest).ok()?),
+                (&ACCUSATION_TAG, rest) if ledgers.len() == 1 => Opened::Evidence(ledgers[0], Accusation::open(rest)?),
                 (&PAGE_TAG, rest) => Opened::Page(borsh::from_slice(rest).ok()?),
                 (&RECOVERY_TAG, rest) => Opened::Recovery(Box::new(borsh::from_slice(rest).ok()?)),
                 _ => return None,
@@ -46,7 +48,9 @@ impl<'a> Opened<'a> {
                 let ledger = Some(handover.set.id.ledger).filter(|ledger| ledgers.contains(ledger))?;
                 (handover.header.draft.partition == network.base_chain(ledger)).then_some(Opened::Handover(handover))?
             }
-            (Entry::Evidence(evidence), &[ledger]) => Opened::Evidence(ledger, evidence),
+            (Entry::Evidence(evidence), &[ledger]) => {
+                Opened::Evidence(ledger, Accusation::without_charters(evidence.clone()))
+            }
             (Entry::Marker { .. } | Entry::SnapshotRequest, _) => Opened::Marker,
             // It takes effect before the block's entries do.
             (Entry::Opening(_), _) if partition.is_opened() => Opened::Marker,
@@ -110,7 +114,7 @@ impl<'a> Opened<'a> {
                 })
             }
             Opened::Handover(handover) => side.set.id.is_unknown() || handover.set.id.epoch > side.set.id.epoch,
-            Opened::Evidence(_, evidence) => {
+            Opened::Evidence(_, Accusation { evidence, .. }) => {
                 validators::without(validators::successor(&side.set, &None), &evidence.offender).is_some()
             }
             Opened::Batch(_) | Opened::Marker => true,

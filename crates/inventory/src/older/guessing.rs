@@ -1,4 +1,4 @@
-//! Finding the execution that a header of rules 2 records, where those rules leave it open.
+//! Finding the execution that an older header records, where its rules leave it open.
 //!
 //! Under rules 2 a move or a pull counts as work every effect that unsettled blocks have had on its pools, and a snapshot
 //! lacks most of those. So the blocks that follow a snapshot, until it is settled, have *doubtful* work. That can decide
@@ -9,6 +9,8 @@
 //!   differ, it tries ever more work for the rest. Each try is a sound execution that only puts off other operations.
 //!
 //! How far orders to revoke get also depends on whether the leader still had their pruned pools in memory. Both are tried.
+//!
+//! Under rules 4, whether evidence of double signing counted depended on the voters' charters. The header tells that too.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -54,6 +56,25 @@ impl Search {
 }
 
 impl Inventory {
+    /// Goes on from the `result` of a block's first execution, with each combination of verdicts on its evidence.
+    pub(crate) fn guess_verdicts(
+        &mut self,
+        header: &Header,
+        entries: (&[Entry], &[Hash]),
+        checks: Checks,
+        mut result: Result<Execution, Failure>,
+    ) -> Result<Execution, Failure> {
+        for guess in self.scratch.verdicts.guesses() {
+            if self.scratch.verdicts.asked == 0 || !matches!(result, Err(Failure::Differs(_))) {
+                break;
+            }
+            self.scratch.verdicts.guess = Some(guess);
+            result = self.execute_block(&header.draft, entries, checks, Some(&header.results));
+        }
+        self.scratch.verdicts.guess = None;
+        result
+    }
+
     /// Goes on from the `result` of a block's first execution, until one has its header's results or no guess is left.
     pub(crate) fn guess_again(
         &mut self,

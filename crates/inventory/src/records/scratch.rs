@@ -16,4 +16,24 @@ pub struct Scratch {
     pub operations: Vec<Hash>,
     pub bytes: Vec<u8>,
     pub meter: Meter,
+    pub verdicts: Verdicts,
+}
+
+/// The verdicts on an older block's evidence that its voters reached with their own charters. See `older/guessing.rs`.
+#[derive(Default)]
+pub struct Verdicts {
+    /// A bit for each. Without a guess, the chain judges.
+    pub guess: Option<u8>,
+    pub asked: u32,
+}
+
+impl Verdicts {
+    pub fn next(&mut self) -> Option<bool> {
+        self.asked += 1;
+        Some(self.guess?.unbounded_shr(self.asked - 1) & 1 == 1)
+    }
+
+    pub fn guesses(&self) -> std::ops::RangeInclusive<u8> {
+        0..=!u8::MAX.unbounded_shl(self.asked)
+    }
 }

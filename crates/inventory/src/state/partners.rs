@@ -102,6 +102,11 @@ impl Side {
         }
     }
 
+    /// The [`Network::domain`] in which this chain checks what its other partitions have signed.
+    pub fn domain(&self, partition: PartitionId) -> Hash {
+        self.network.domain_with(partition, |ledger| self.charter_id(ledger))
+    }
+
     /// Whether the charter's number or name stands for another ledger here.
     fn has_rival_of(&self, charter: &Charter) -> bool {
         let (openings, number) = (&self.summary.openings, charter.number());

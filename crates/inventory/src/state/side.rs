@@ -147,7 +147,7 @@ pub struct SideMark {
 }
 
 pub struct Side {
-    /// As it was when the side was made.
+    /// Only what every replica knows; see [`Network::as_of`].
     pub network: Arc<Network>,
     pub ledger: LedgerId,
     pub partition: PartitionId,

@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use chimera_inventory::Accusation;
 use chimera_ops::*;
 use chimera_types::*;
 use serde_json::{Value, json};
@@ -94,23 +95,64 @@ fn require_overlap_refuses_bundles_while_the_margin_is_gone() {
     assert_eq!(world.send(trip("d", 1)).status, Status::Committed);
 }
 
+/// Two votes by `signer`, which are said to be v1's.
+fn evidence_from(network: &Network, partition: PartitionId, signer: u8) -> Arc<Evidence> {
+    let vote = |block| {
+        let ballot = Ballot { term: 1, round: 0, sets: vec![SetId { ledger: AIR, epoch: 0 }] };
+        let statement = Statement { kind: Kind::OneB, ballot, height: 4, block: Hash([block; 32]) };
+        Vote { share: secret(signer).share(Scheme::Simulated, &statement.digest(network, partition)), statement }
+    };
+    Arc::new(Evidence { partition, offender: secret(1).vote_key(), votes: [1, 2].map(vote) })
+}
+
+fn ferry(min_margin: u32) -> Arc<Charter> {
+    let set = ValidatorSet { id: SetId { ledger: 77, epoch: 0 }, min_margin, ..(*NETWORK.ledger(HOTEL).set).clone() };
+    let ledger = Ledger { name: "ferry".into(), set: set.into(), ..NETWORK.ledger(HOTEL).clone() };
+    Arc::new(Charter { network: NETWORK.id(), ledger })
+}
+
+#[test]
+fn evidence_from_a_chartered_ledger_has_one_effect_whatever_charters_a_replica_has() {
+    let [informed, misled] = [1, 2].map(|margin| NETWORK.with_charter(&ferry(margin), Source::User).unwrap());
+    let (networks, base) = ([&informed, &misled, &NETWORK], NETWORK.base_chain(HOTEL));
+    let sources = [PartitionId::chartered(77), PartitionId::opened(&[HOTEL, 77], 0).unwrap()];
+    for evidence in sources.map(|source| evidence_from(&informed, source, 1)) {
+        let [right, wrong] = [&informed, &misled].map(|network| Accusation::new(evidence.clone(), network).entry());
+        for (entry, counts) in [(right, true), (wrong, false), (Entry::Evidence(evidence), false)] {
+            let tips = networks.map(|network| {
+                let mut chain = Chain::at_origin(network, base, u64::MAX);
+                assert_eq!(chain.app.admit(&entry).is_ok(), counts);
+                let tip = chain.commit(vec![entry.clone()]);
+                assert_eq!(weights(&chain, HOTEL).iter().all(|(name, _)| *name != "v1"), counts);
+                tip
+            });
+            assert_eq!(tips, [tips[0]; 3]);
+        }
+    }
+}
+
+#[test]
+fn under_rules_4_the_header_says_whether_such_evidence_has_counted() {
+    let informed = NETWORK.with_charter(&ferry(1), Source::User).unwrap();
+    // It stands in for voters who had the charter: evidence that verifies there doesn't here, and results name no network.
+    let twin = Genesis { name: "twin".into(), ..NETWORK.genesis().clone() };
+    let twin = Network::with_scheme(twin, Scheme::Simulated).unwrap();
+    let entries = [Entry::Evidence(evidence_from(&twin, PartitionId::chartered(77), 1))];
+    for (rules, network) in [(Rules::V4, &*NETWORK), (Rules::V4, &informed), (Rules::V5, &informed)] {
+        let base = NETWORK.base_chain(HOTEL);
+        let mut voters = Chain::at_origin(&twin, base, u64::MAX);
+        voters.rules = rules;
+        let block = voters.joint(entries.to_vec());
+        let mut header = voters.blocks[&block].header.clone();
+        header.draft.links[0].parent = network.origin(base);
+        let replayed = Chain::at_origin(network, base, u64::MAX).app.replay(&header, &entries, &[entries[0].hash()]);
+        assert_eq!(replayed.map(|execution| execution.next_sets.len()).ok(), (rules == Rules::V4).then_some(1));
+    }
+}
+
 #[test]
 fn evidence_of_double_signing_drops_the_offender() {
-    let evidence = |signer: u8| {
-        let vote = |block| {
-            let ballot = Ballot { term: 1, round: 0, sets: vec![SetId { ledger: AIR, epoch: 0 }] };
-            let statement = Statement { kind: Kind::OneB, ballot, height: 4, block: Hash([block; 32]) };
-            Vote {
-                share: secret(signer).share(Scheme::Simulated, &statement.digest(&NETWORK, PartitionId::listed(0))),
-                statement,
-            }
-        };
-        Entry::Evidence(Arc::new(Evidence {
-            partition: PartitionId::listed(0),
-            offender: secret(1).vote_key(),
-            votes: [1, 2].map(vote),
-        }))
-    };
+    let evidence = |signer| Entry::Evidence(evidence_from(&NETWORK, PartitionId::listed(0), signer));
     let mut world = World::stocked();
     let base = world.chain("hotel");
     assert_eq!(base.app.admit(&evidence(0)), Err(Rejection::Invalid));
