@@ -27,6 +27,11 @@ pub trait Directory: Send + Sync {
 
     fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>>;
 
+    /// Whether a file may stay open until its next use.
+    fn may_keep_open(&self) -> bool {
+        true
+    }
+
     /// Makes a new file with these bytes, and syncs it.
     fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let mut file = self.open(name, Access::Write)?;

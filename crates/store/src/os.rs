@@ -6,11 +6,13 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustix::fs::{Mode, OFlags};
+use rustix::process::{Resource, getrlimit};
 
 use crate::directory::{lacks_descriptors, pages_in};
 use crate::lock::FolderLock;
@@ -25,6 +27,11 @@ const WRITING: OFlags = OFlags::RDWR.union(OFlags::CREATE);
 /// Connections may take all descriptors for a moment. To a replica, the wait is like a slow disk.
 const DESCRIPTOR_WAIT_MAX: Duration = Duration::from_secs(5);
 const DESCRIPTOR_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The open files of all of the process's stores. Clients can wake thousands of those at once.
+static OPEN_FILES: AtomicU64 = AtomicU64::new(0);
+/// Beyond this, each is closed after its use. The other descriptors are for connections, and for the writes that are running.
+static KEPT_FILES_MAX: LazyLock<u64> = LazyLock::new(|| getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8);
 
 pub struct OsDirectory {
     path: PathBuf,
@@ -122,15 +129,18 @@ impl Directory for OsDirectory {
         let syncs_itself = direct.is_some();
         let flags = if access == Access::Read { OFlags::RDONLY } else { WRITING };
         let file = direct.map_or_else(|| self.open_with(name, flags), Ok)?;
-        Ok(Box::new(OsFile { file, syncs_itself, zeros_ahead: syncs_itself && self.zeros_ahead, blank: 0..0 }))
+        Ok(Box::new(OsFile::new(file, syncs_itself, syncs_itself && self.zeros_ahead)))
+    }
+
+    fn may_keep_open(&self) -> bool {
+        OPEN_FILES.load(Ordering::Relaxed) <= *KEPT_FILES_MAX
     }
 
     /// Goes around the page cache. Filling that costs more than the rest of a snapshot, and delays every process.
     fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let direct = self.open_direct(name, WRITING)?;
         let file = direct.map_or_else(|| self.open_with(name, WRITING), Ok)?;
-        let (mut file, mut memory) =
-            (OsFile { file, syncs_itself: false, zeros_ahead: false, blank: 0..0 }, Vec::new());
+        let (mut file, mut memory) = (OsFile::new(file, false, false), Vec::new());
         file.reserve(bytes.len().max(1) as u64)?;
         for (offset, part) in (0..).step_by(BULK_WRITE_BYTES).zip(bytes.chunks(BULK_WRITE_BYTES)) {
             let pages = pages_in(&mut memory, part.len());
@@ -187,6 +197,19 @@ struct OsFile {
     zeros_ahead: bool,
     /// What is reserved and still to be filled with zeros. It lies beyond all that was written through this handle.
     blank: Range<u64>,
+}
+
+impl OsFile {
+    fn new(file: fs::File, syncs_itself: bool, zeros_ahead: bool) -> OsFile {
+        OPEN_FILES.fetch_add(1, Ordering::Relaxed);
+        OsFile { file, syncs_itself, zeros_ahead, blank: 0..0 }
+    }
+}
+
+impl Drop for OsFile {
+    fn drop(&mut self) {
+        OPEN_FILES.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 /// Where a recycled file's written pages end. Without an answer, all of them are filled again.
@@ -255,7 +278,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (path, page) = (folder.path().join("log"), PAGE_BYTES as u64);
         let file = fs::File::options().read(true).write(true).create_new(true).open(&path).unwrap();
-        let mut log = OsFile { file, syncs_itself: false, zeros_ahead: true, blank: 0..0 };
+        let mut log = OsFile::new(file, false, true);
         let length = 2 * ZEROS_AHEAD_BYTES + 8 * page;
         log.reserve(length).unwrap();
         log.write_at(0, &[1; PAGE_BYTES]).unwrap();

@@ -203,11 +203,13 @@ impl PieceStore for Pieces {
 
     fn read(&self, piece: &Hash, offset: usize, length: usize) -> io::Result<Vec<u8>> {
         let mut last = lock(&self.0.last_read);
-        let (_, file) = match last.take().filter(|(open, _)| open == piece) {
-            Some(open) => last.insert(open),
-            None => last.insert((*piece, self.0.directory.open(&file_name(piece), Access::Read)?)),
+        let file = match last.take().filter(|(open, _)| open == piece) {
+            Some((_, file)) => file,
+            None => self.0.directory.open(&file_name(piece), Access::Read)?,
         };
-        file.read_at(offset as u64, length)
+        let bytes = file.read_at(offset as u64, length);
+        *last = self.0.directory.may_keep_open().then_some((*piece, file));
+        bytes
     }
 
     fn suspect(&self, piece: &Hash) {

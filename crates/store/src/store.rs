@@ -310,13 +310,14 @@ impl Store {
     fn read_file(&mut self, position: Position, length_max: usize) -> io::Result<Option<Bytes>> {
         let (number, offset) = (format::segment_of(position), format::offset_of(position) as u64);
         let Some(segment) = self.segments.get(&number) else { return Ok(None) };
-        let (_, file) = match self.last_read.take().filter(|(open, _)| *open == number) {
-            Some(open) => self.last_read.insert(open),
-            None => self.last_read.insert((number, self.directory.open(&format::segment_name(number), Access::Read)?)),
+        let file = match self.last_read.take().filter(|(open, _)| *open == number) {
+            Some((_, file)) => file,
+            None => self.directory.open(&format::segment_name(number), Access::Read)?,
         };
         let frame = Frame::decode(segment.header.salt, position, &file.read_at(offset, FRAME_BYTES)?);
         let frame = frame.ok_or(io::ErrorKind::InvalidData)?;
         let body = file.read_at(offset + FRAME_BYTES as u64, frame.length.min(length_max))?;
+        self.last_read = self.directory.may_keep_open().then_some((number, file));
         match frame.length > length_max || frame.holds(&body) {
             true => Ok((frame.kind == Kind::Record).then(|| body.into())),
             false => Err(io::ErrorKind::InvalidData.into()),

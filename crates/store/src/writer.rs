@@ -130,10 +130,11 @@ impl Writer {
             }
             open.append(appends)?;
         }
-        if self.durability == Durability::Synced || batch.closes || batch.floor.is_some() {
+        let closes = batch.closes || !self.directory.may_keep_open();
+        if self.durability == Durability::Synced || closes || batch.floor.is_some() {
             self.sync()?;
         }
-        if batch.closes {
+        if closes {
             self.close_file();
         }
         Ok(())
