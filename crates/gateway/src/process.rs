@@ -122,10 +122,11 @@ impl Server {
             pressure: Default::default(),
             spanning: Default::default(),
             started: Instant::now(),
+            surveys: Default::default(),
         }));
         let handles = workers.iter().map(|worker| worker.handle().clone()).collect();
-        let seats = Seats::new();
-        workers[0].spawn(Listener { tls, router: routes, seats: seats.clone(), shared }.serve(listener, handles));
+        let (seats, drain) = (Seats::new(), shared.drain.clone());
+        workers[0].spawn(Listener { tls, router: routes, seats: seats.clone(), drain }.serve(listener, handles));
         tracing::info!(%address, "serving the API");
         Ok(Server { workers, node, address, router, seats })
     }

@@ -12,11 +12,11 @@ use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::Router;
+use axum::body::Bytes;
+use axum::http::{HeaderName, StatusCode, header};
 use axum::response::IntoResponse;
-use axum::routing::get;
-use axum::{Json, Router};
+use axum::routing::{MethodRouter, get};
 use chimera_node::{Handle, Node, PermitFile, read_key, read_network_of};
 use chimera_types::LedgerId;
 use prometheus_client::encoding::text::encode;
@@ -28,7 +28,10 @@ use serde::Serialize;
 use self::watch::{Holding, Holdings, Watch};
 use crate::config::ArchiveConfig;
 use crate::growth;
+use crate::http::coalesced::Coalesced;
+use crate::http::listen::Listener;
 use crate::http::routes::OPEN_METRICS;
+use crate::http::seats::Seats;
 
 /// The leader of a partition that is idle gives a sign of life every 15 s.
 const LAG_MAX: Duration = Duration::from_secs(60);
@@ -84,14 +87,15 @@ impl Archive {
         growth::follow_directory(node.handle(), file.into(), move |network| {
             handle.grow(network, &settings, role.clone())
         })?;
-        let routes = Router::new()
+        let desk = Arc::new(Desk { ledger, node: node.handle(), holdings, started: Instant::now() });
+        let router = Router::new()
             .route("/healthz", get(async || "ok\n"))
-            .route("/readyz", get(readyz))
-            .route("/metrics", get(metrics))
-            .route("/v1/status", get(async |State(desk): State<Arc<Desk>>| Json(desk.status())))
-            .with_state(Arc::new(Desk { ledger, node: node.handle(), holdings, started: Instant::now() }));
+            .route("/readyz", desk.route(readyz))
+            .route("/metrics", desk.route(metrics))
+            .route("/v1/status", desk.route(status));
         tracing::info!(address = %listener.local_addr()?, "serving the status");
-        tokio::spawn(axum::serve(listener, routes).into_future());
+        let server = Listener { tls: None, router, seats: Seats::new(), drain: Arc::default() };
+        tokio::spawn(server.serve(listener, vec![tokio::runtime::Handle::current()]));
         Ok(Archive { node })
     }
 
@@ -101,6 +105,11 @@ impl Archive {
 }
 
 impl Desk {
+    fn route<T: IntoResponse + Clone + Send + 'static>(self: &Arc<Self>, answer: fn(&Desk) -> T) -> MethodRouter {
+        let (desk, answers) = (self.clone(), Arc::new(Coalesced::default()));
+        get(move || async move { answers.get(|| async move { answer(&desk) }).await })
+    }
+
     fn status(&self) -> Status {
         let (network, holdings) = (self.node.network(), self.holdings.lock());
         let of = |partition| {
@@ -108,7 +117,7 @@ impl Desk {
             let Holding { height, epoch, current_at, trouble } = holdings.get(&partition).cloned().unwrap_or(opening);
             let lag = current_at.unwrap_or(self.started).elapsed();
             let is_behind = current_at.is_none() || lag > LAG_MAX;
-            let trouble = trouble.or(is_behind.then_some("it is behind, or reaches no validator"));
+            let trouble = trouble.or(is_behind.then_some("it is behind, or reaches no quorum of the validators"));
             let status = PartitionStatus { height, epoch, lag_seconds: lag.as_secs_f64(), trouble };
             (network.partition_name(partition).into(), status)
         };
@@ -119,14 +128,22 @@ impl Desk {
     }
 }
 
-async fn readyz(State(desk): State<Arc<Desk>>) -> (StatusCode, String) {
+/// A media type and a body, which all requests share.
+type Page = ([(HeaderName, &'static str); 1], Bytes);
+
+fn status(desk: &Desk) -> Page {
+    let json = serde_json::to_vec(&desk.status()).expect("a status has a JSON form");
+    ([(header::CONTENT_TYPE, "application/json")], json.into())
+}
+
+fn readyz(desk: &Desk) -> (StatusCode, String) {
     match desk.status().partitions.into_iter().find_map(|(name, partition)| Some((name, partition.trouble?))) {
         Some((name, trouble)) => (StatusCode::SERVICE_UNAVAILABLE, format!("{name}: {trouble}\n")),
         None => (StatusCode::OK, "ready\n".into()),
     }
 }
 
-async fn metrics(State(desk): State<Arc<Desk>>) -> Result<impl IntoResponse, StatusCode> {
+fn metrics(desk: &Desk) -> Result<Page, StatusCode> {
     let (status, mut registry, mut text) = (desk.status(), Registry::default(), String::new());
     let lags = Family::<[(&str, String); 2], Gauge<f64, AtomicU64>>::default();
     for (name, partition) in status.partitions {
@@ -136,5 +153,5 @@ async fn metrics(State(desk): State<Arc<Desk>>) -> Result<impl IntoResponse, Sta
     registry.register("chimera_archive_lag_seconds", help, lags);
     desk.node.register_metrics(&mut registry);
     encode(&mut text, &registry).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
-    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text))
+    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text.into()))
 }

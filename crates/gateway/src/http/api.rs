@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
 use chimera_admission::{Gates, PendingKeys, Pressure};
+use chimera_types::Horizon;
 use prometheus_client::registry::Registry;
 
+use super::coalesced::Coalesced;
 use super::metrics::Metrics;
 use super::tokens::Keyring;
 use crate::router::Router;
@@ -23,4 +26,14 @@ pub struct Api {
     pub spanning: Gates,
     /// The streams' doors count their time from here.
     pub started: Instant,
+    pub surveys: Surveys,
+}
+
+/// The answers that take a look at every partition.
+#[derive(Default)]
+pub struct Surveys {
+    pub readiness: Coalesced<Result<(), String>>,
+    pub metrics: Coalesced<Result<Bytes, std::fmt::Error>>,
+    pub status: Coalesced<Bytes>,
+    pub horizon: Coalesced<Horizon>,
 }

@@ -16,7 +16,7 @@ use super::tokens::{Credential, Roles};
 use crate::budget::Holder;
 use crate::errors::unauthorized;
 
-const JSON: &str = "application/json";
+pub const JSON: &str = "application/json";
 
 /// A request that failed before it became an operation.
 pub struct Failure(OpError);

@@ -26,7 +26,7 @@ use tokio_rustls::TlsAcceptor;
 use super::ending::{Loan, lend};
 use super::seats::{Seat, Seats};
 use crate::config::Tls;
-use crate::shared::Shared;
+use crate::shared::Drain;
 
 const HTTP2_STREAMS_MAX: u32 = 1_024;
 /// A connection's window is that of all its streams, so that one which isn't being read holds up no other.
@@ -75,7 +75,7 @@ pub struct Listener {
     pub tls: Option<TlsAcceptor>,
     pub router: Router,
     pub seats: Arc<Seats>,
-    pub shared: Arc<Shared>,
+    pub drain: Arc<Drain>,
 }
 
 impl Listener {
@@ -148,10 +148,10 @@ impl Listener {
         });
         let mut connection = Box::pin(http.serve_connection(TokioIo::new(socket), service));
         // One that comes while the process drains has a moment for its request, so that `/readyz` can say why.
-        let grace = if self.shared.drain.admit().is_ok() { Duration::ZERO } else { LEAVING_MAX };
+        let grace = if self.drain.admit().is_ok() { Duration::ZERO } else { LEAVING_MAX };
         let must_leave = async || {
             tokio::select! {
-                () = self.shared.drain.begun().then(|()| sleep(grace)) => {}
+                () = self.drain.begun().then(|()| sleep(grace)) => {}
                 () = seat.asked_to_leave() => {}
             }
         };

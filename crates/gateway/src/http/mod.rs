@@ -2,6 +2,7 @@
 
 pub mod api;
 mod caller;
+pub mod coalesced;
 mod console;
 mod ending;
 mod intake;

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
@@ -20,7 +20,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::api::Api;
-use super::caller::{Caller, Failure, error_json, respond};
+use super::caller::{Caller, Failure, JSON, error_json, respond};
 use super::metrics::exposition;
 use super::render::Renderer;
 use super::session::Session;
@@ -171,8 +171,11 @@ async fn operate_many(
     (status = 200, description = "The status", body = Status),
     (status = 401, description = "`unauthorized`", body = Outcome),
 ))]
-async fn get_status(State(api): State<Arc<Api>>, _: Caller) -> Json<Status> {
-    Json(status::gather(&api.router).await)
+async fn get_status(State(api): State<Arc<Api>>, _: Caller) -> impl IntoResponse {
+    let gather = async |api: Arc<Api>| {
+        serde_json::to_vec(&status::gather(&api.router).await).expect("a status has a JSON form").into()
+    };
+    ([(header::CONTENT_TYPE, JSON)], api.surveys.status.get(|| gather(api.clone())).await)
 }
 
 #[derive(Serialize, ToSchema)]
@@ -207,7 +210,8 @@ async fn healthz() -> &'static str {
     (status = 503, description = "Why it is not", body = String),
 ))]
 async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
-    match api.router.readiness() {
+    let judge = async |api: Arc<Api>| api.router.readiness();
+    match api.surveys.readiness.get(|| judge(api.clone())).await {
         Ok(()) => (StatusCode::OK, "ready\n".into()),
         Err(why) => (StatusCode::SERVICE_UNAVAILABLE, why + "\n"),
     }
@@ -218,12 +222,16 @@ async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
     (status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text"),
 ))]
 async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, StatusCode> {
+    let text = api.surveys.metrics.get(|| scrape(api.clone())).await;
+    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?))
+}
+
+async fn scrape(api: Arc<Api>) -> Result<Bytes, std::fmt::Error> {
     // If every validator called the roll at every scrape, each would have to connect to all the others.
     let is_gateway = api.shared.authority.is_gateway();
     let status = status::gather_calling(&api.router, |partition| is_gateway && !partition.is_opened()).await;
     api.metrics.note_uptime();
-    let text = exposition(&api.registry, &status, &api.shared);
-    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?))
+    exposition(&api.registry, &status, &api.shared).map(Bytes::from)
 }
 
 /// This document.

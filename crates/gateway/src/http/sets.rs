@@ -157,10 +157,13 @@ pub async fn get_step(
     (status = 503, description = "`partition_unavailable` or `behind`", body = Outcome),
 ))]
 pub async fn get_checkpoint(State(api): State<Arc<Api>>, _: Caller) -> Result<Json<Checkpoint>, Failure> {
-    // The status leaves out the approvals of what is installed, so the network must be no older.
-    let status = gather_calling(&api.router, |partition| !partition.is_opened()).await;
+    let survey = async |api: Arc<Api>| {
+        // The status leaves out the approvals of what is installed, so the network must be no older.
+        let status = gather_calling(&api.router, |partition| !partition.is_opened()).await;
+        horizon(&api.router.shared().network(), &status)
+    };
+    let directory = api.surveys.horizon.get(|| survey(api.clone())).await;
     let network = api.router.shared().network();
-    let directory = horizon(&network, &status);
     let mut checkpoint = Checkpoint { network: network.id(), partitions: Default::default(), directory };
     for partition in listed(&api) {
         let steps = read(&api, partition, |handovers| Ok(handovers.checkpoint())).await?;

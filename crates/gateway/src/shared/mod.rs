@@ -53,7 +53,7 @@ pub struct Shared {
     pub charters: Charters,
     pub destinations: Destinations,
     pub own_ledgers: OwnLedgers,
-    pub drain: Drain,
+    pub drain: Arc<Drain>,
     pub exclusions: Exclusions,
     pub sides: Sides,
     pub seats: Seats,
