@@ -9,10 +9,14 @@ use crate::facts::facts;
 
 impl<A: Application, D: Disk> Replica<A, D> {
     /// When a validator last told this archive of the chain, and the ledger's highest decision that it knows of.
+    ///
+    /// There is none while the process hears no quorum. Those that it does hear may be cut off with it.
     pub fn last_news(&self, ledger: LedgerId) -> Option<(Duration, Height)> {
+        if self.dormancy.dark.contains(&ledger) {
+            return None;
+        }
         // Validators whose pulses come would have told a dormant one of anything new.
-        let is_current = self.is_dormant() && !self.dormancy.dark.contains(&ledger);
-        let told_at = if is_current { self.cx.now.monotonic } else { self.credentials.news_at? };
+        let told_at = if self.is_dormant() { self.cx.now.monotonic } else { self.credentials.news_at? };
         Some((told_at, facts!(self).lacks(ledger).unwrap_or(self.decided(ledger).0)))
     }
 

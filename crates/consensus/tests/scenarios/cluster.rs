@@ -62,6 +62,8 @@ pub struct Cluster {
     pub starving_gateway: Option<usize>,
     /// These send everything but their votes on snapshots.
     pub shy_of_snapshots: BTreeSet<usize>,
+    /// It makes the gateway an archive too, from its next start.
+    pub permit: Option<chimera_consensus::Permit>,
     pub tape: Tape,
     /// What each process knows of the base chains.
     pub lineages: Vec<Lineages>,
@@ -157,6 +159,7 @@ impl Cluster {
             gateways_source: None,
             starving_gateway: None,
             shy_of_snapshots: BTreeSet::new(),
+            permit: None,
             tape: Tape::default(),
             lineages: (0..=GATEWAY).map(|_| Lineages::default()).collect(),
             timing: Timing::default(),
@@ -207,7 +210,7 @@ impl Cluster {
 
     pub fn open(&self, index: usize, disk: MemoryDisk) -> Result<Replica<Tape, MemoryDisk>, OpenError> {
         let config = Config {
-            permit: None,
+            permit: self.permit.filter(|_| index == GATEWAY),
             accounts: Vec::from_iter((index == GATEWAY).then(|| ACCOUNT.clone())),
             nonce: Hash::of("nonce", &(index as u64, self.now.as_micros())),
             timing: self.timing,

@@ -1,5 +1,6 @@
 //! One story for each part of the protocol. Times are on the virtual clock.
 
+mod archives;
 mod catching_up;
 mod cluster;
 mod disks;

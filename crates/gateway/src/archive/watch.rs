@@ -1,7 +1,7 @@
 //! Measures how far an archive is behind, on each partition's thread.
 //!
-//! It asks the validators nothing, so an idle partition stays idle. Whenever one of them has told it the highest decision,
-//! it notes the time, and is *current* as of then once that block is on its disk.
+//! It asks the validators nothing, so an idle partition stays idle. Whenever one of them has told it the highest decision
+//! while a quorum's pulses come, it notes the time, and is *current* as of then once that block is on its disk.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
