@@ -44,6 +44,8 @@ enum Step {
         /// A new directory
         #[arg(long, value_name = "DIR")]
         to: PathBuf,
+        #[command(flatten)]
+        damage: crate::serve::DamageFlag,
     },
 }
 
@@ -57,9 +59,13 @@ pub async fn run(args: Args) -> Result<()> {
             permit(&*genesis::read_checked(&genesis)?, &ledger.to_lowercase(), &key, identity, &out)?;
             println!("Wrote {}. Give it to the archive, and make a new one when you rotate this key.", out.display());
         }
-        Some(Step::Copy { config, to }) => {
-            for (partition, height) in chimera_node::copy_archive(&ArchiveConfig::read(&config)?.node, &to)? {
-                println!("{partition}: every block up to height {height}");
+        Some(Step::Copy { config, to, damage }) => {
+            let ArchiveConfig { node, permit, .. } = ArchiveConfig::read(&config)?;
+            for (partition, height) in chimera_node::copy_archive(&node, &permit, &to, damage.into())? {
+                match height {
+                    Some(height) => println!("{partition}: every block up to height {height}"),
+                    None => println!("{partition}: damaged"),
+                }
             }
             println!("Wrote {}. `chimera recover plan` takes it as --evidence.", to.display());
         }

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use chimera_gateway::{GatewayConfig, Server, ValidatorConfig};
+use chimera_node::OnDamage;
 
 use crate::files;
 use crate::setup::{first_start, genesis};
@@ -46,7 +47,22 @@ enum ValidatorStep {
         /// A file system's snapshot of the data directory, to copy while the validator runs
         #[arg(long, value_name = "DIR")]
         from: Option<PathBuf>,
+        #[command(flatten)]
+        damage: DamageFlag,
     },
+}
+
+#[derive(clap::Args)]
+pub struct DamageFlag {
+    /// Makes the copy even if it isn't whole, as evidence for a recovery
+    #[arg(long)]
+    with_damage: bool,
+}
+
+impl From<DamageFlag> for OnDamage {
+    fn from(flag: DamageFlag) -> OnDamage {
+        if flag.with_damage { OnDamage::Warn } else { OnDamage::Fail }
+    }
 }
 
 pub fn validator(args: ValidatorArgs) -> Result<()> {
@@ -56,7 +72,7 @@ pub fn validator(args: ValidatorArgs) -> Result<()> {
             return chimera_node::initialize_ledger(&ValidatorConfig::read(&file.config)?.node, &ledger);
         }
         Some(ValidatorStep::Init { file, pass, ledger: None }) => return init(file, pass),
-        Some(ValidatorStep::Backup { file, to, from }) => return back_up(file, &to, from),
+        Some(ValidatorStep::Backup { file, to, from, damage }) => return back_up(file, &to, from, damage),
         None => {}
     }
     let file = args.config.context("give --config")?;
@@ -74,10 +90,10 @@ fn init(ConfigFile { config }: ConfigFile, pass: Option<PathBuf>) -> Result<()> 
     Ok(())
 }
 
-fn back_up(ConfigFile { config }: ConfigFile, to: &Path, from: Option<PathBuf>) -> Result<()> {
+fn back_up(ConfigFile { config }: ConfigFile, to: &Path, from: Option<PathBuf>, damage: DamageFlag) -> Result<()> {
     let mut node = ValidatorConfig::read(&config)?.node;
     node.data_dir = from.unwrap_or(node.data_dir);
-    chimera_node::back_up(&node, to)?;
+    chimera_node::back_up(&node, to, damage.into())?;
     println!("Wrote {}. To restore it, copy it to the data directory's place and start without `init`.", to.display());
     Ok(())
 }

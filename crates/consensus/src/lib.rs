@@ -99,4 +99,4 @@ pub use salvage::{Anchor, Fit};
 pub use status::{LedgerStatus, PartitionStatus};
 pub use storage::Repairs;
 pub use sync::{Manifest, SnapshotJob};
-pub use wal::{OpenError, Reach, Record, graft};
+pub use wal::{Audit, OpenError, Reach, Record, graft};

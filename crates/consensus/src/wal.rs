@@ -1,5 +1,6 @@
 //! The write-ahead log: its records, what a start learns from them, and what is known of its damage.
 
+mod audit;
 mod graft;
 mod record;
 mod stranded;
@@ -12,6 +13,7 @@ use chimera_types::{Disk, Hash, Height, Position};
 
 use crate::durations::VOTES_BURIED_MAX;
 
+pub use self::audit::Audit;
 pub use self::graft::{Reach, graft};
 pub use self::record::Record;
 pub(crate) use self::stranded::Stranded;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use chimera_node::{Handle, Role, charters_path, directory_path, extend_network, read_checkpoint_for};
+use chimera_node::{Handle, Role, charters_path, directory_path, read_checkpoint_for, with_installed};
 use chimera_types::{Network, Source};
 
 use crate::config::{GatewayConfig, ValidatorConfig};
@@ -29,7 +29,7 @@ pub fn follow_directory(
             let stamps = Some((files.each_ref().map(|file| stamp(file)), node.consented_charters().len()));
             if std::mem::replace(&mut tried, stamps) != stamps {
                 // A wrong file doesn't keep the process from its ledgers' partners.
-                let given = extend_network(&node.network(), node.genesis());
+                let given = with_installed(&node.network(), node.genesis());
                 take_on(&node.network(), given, &grow);
                 take_on(&node.network(), Ok(with_partners(&node)), &grow);
             }

@@ -20,11 +20,14 @@ pub fn cut_off() -> Trouble {
 }
 
 pub fn troubles(shared: &Shared) -> Vec<Trouble> {
-    let (mut troubles, hung) = (of_process(shared), hung(shared));
+    let (mut troubles, hung, setbacks) = (of_process(shared), hung(shared), setbacks(shared));
     let has_wrong_clock = troubles.iter().any(|trouble| trouble.kind == TroubleKind::WrongClock);
     for &partition in &hung {
         let name = shared.network().partition_name(partition).into_owned();
-        let text = format!("{name} has stood still on this node for seconds");
+        let text = match setbacks.get(&partition) {
+            Some(cause) => format!("this node cannot open {name}, and keeps trying: {cause}"),
+            None => format!("{name} has stood still on this node for seconds"),
+        };
         troubles.push(Trouble { kind: TroubleKind::Stalled, partition: Some(name), text });
     }
     for (partition, mut vitals) in shared.health.vitals() {
@@ -35,11 +38,15 @@ pub fn troubles(shared: &Shared) -> Vec<Trouble> {
     troubles
 }
 
-/// The partitions whose worker owes them a turn. A dormant one is owed none until something calls it.
+/// The partitions that can't be opened, or whose worker owes them a turn. A dormant one is owed none until something calls it.
 pub fn hung(shared: &Shared) -> BTreeSet<PartitionId> {
     let silent = shared.health.vitals().into_iter().filter(|(_, vitals)| vitals.overdue_by() > TURN_GAP_MAX);
     let called = shared.node().into_iter().flat_map(|node| node.unanswered_for(TURN_GAP_MAX));
-    silent.map(|(partition, _)| partition).chain(called).collect()
+    silent.map(|(partition, _)| partition).chain(called).chain(setbacks(shared).into_keys()).collect()
+}
+
+fn setbacks(shared: &Shared) -> BTreeMap<PartitionId, String> {
+    shared.node().map(|node| node.setbacks()).unwrap_or_default()
 }
 
 fn of_process(shared: &Shared) -> Vec<Trouble> {

@@ -2,86 +2,166 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use chimera_consensus::Reach;
+use chimera_consensus::{Audit, Reach};
 use chimera_store::Store;
-use chimera_types::{Height, Sets};
+use chimera_types::{Height, LedgerId, Network, PartitionId, SetId, Sets};
 
 use crate::data_dir::{self, ADDITIONS, DataDir};
-use crate::label::Age;
+use crate::handover_store::{epochs_in, read_in};
+use crate::label::{self, Age};
 use crate::node::lock_validators_disk;
 use crate::sides::BIRTHS;
-use crate::{Config, files, read_key, read_network_of};
+use crate::{Config, PermitFile, files, journals, partners, read_key, read_network_of};
 
 /// A pass fails only if a snapshot falls into it, and those are seconds apart at the highest load.
 const PASSES_MAX: usize = 8;
 
-/// Each log of the copy ends by saying that it may lack votes. A validator that is restored from it has the data, but
-/// never trusts it for its standing. The copy takes its name only once it is whole.
-pub fn back_up(config: &Config, to: &Path) -> Result<()> {
-    let (network, identity) = (read_network_of(config)?, read_key(&config.key)?.identity());
-    ensure!(config.data_dir.exists(), "there is no data directory {}", config.data_dir.display());
-    let (source, _) = lock_validators_disk(config)?;
-    ensure!(!source.is_empty()? && !source.is_unused()?, "{} holds nothing yet", config.data_dir.display());
-    let age = source.claim()?;
-    let partial = partial_name(config, to)?;
-
-    let stores = source.partitions()?;
-    let copy = DataDir::lock(&partial, network.clone(), identity)?;
-    for partition in stores {
-        let (from, into) = (source.store_path(partition), copy.store_path(partition));
-        copy_files(&from, &into).with_context(|| format!("cannot copy {}", from.display()))?;
-        let (from, into) = (source.handovers_path(partition), copy.handovers_path(partition));
-        copy_tree(&from, &into).with_context(|| format!("cannot copy {}", from.display()))?;
-        // Damage to a log's last write can pass for a crash, which would undo it. So that is not the only mark.
-        (0..2).try_for_each(|_| copy.mark_lost(partition))?;
-    }
-    // The label comes last, so that no process starts on a copy that was interrupted.
-    copy_files(&config.data_dir, &partial)?;
-    // A program before 0.3.0 would leave that file, and its disk would count as lost at the upgrade.
-    if age != Age::Older(1) {
-        copy.mark_backup()?;
-    }
-    // The validator may yet vote in partitions that the copy knows nothing of.
-    copy.remove(ADDITIONS)?;
-    copy.remove(BIRTHS)?;
-    give_name(&partial, to)
+/// What to do about damage that a copy turns out to have.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum OnDamage {
+    /// Nothing is left behind, so that the copy can't push out an older one that is whole.
+    Fail,
+    Warn,
 }
 
-/// Copies an archive, which may be running. Returns the height up to which the copy has each partition.
+impl OnDamage {
+    fn judge(self, damage: Option<String>) -> Result<()> {
+        match (damage, self) {
+            (None, _) => {}
+            (Some(damage), OnDamage::Warn) => tracing::warn!("the copy is not whole: {damage}"),
+            (Some(damage), OnDamage::Fail) => bail!(
+                "{damage}, so no copy was made. Keep the older ones, and repeat this once the process has restarted and \
+                 repaired that from its peers. --with-damage copies the disk as it is"
+            ),
+        }
+        Ok(())
+    }
+}
+
+/// Each log of the copy ends by saying that it may lack votes. A validator that is restored from it has the data, but
+/// never trusts it for its standing. The source is only read.
+pub fn back_up(config: &Config, to: &Path, on_damage: OnDamage) -> Result<()> {
+    let from = &config.data_dir;
+    ensure!(from.exists(), "there is no data directory {}", from.display());
+    let (source, _) = lock_validators_disk(config)?;
+    ensure!(!source.is_empty()? && !source.is_unused()?, "{} holds nothing yet", from.display());
+    let (age, network) = (source.read_label()?, source.network());
+    let served = config.served_ledgers(&network, &source.identity())?;
+    let mut folders = [journals::journals_in(from)?, vec![from.join(partners::FOLDER)]].concat();
+    for partition in data_dir::partitions_in(from, &network)? {
+        folders.extend([source.store_path(partition), source.handovers_path(partition)]);
+    }
+
+    make_copy(config, to, |partial| {
+        let copy = DataDir::lock(partial, network.clone(), source.identity())?;
+        folders.iter().try_for_each(|folder| copy_folder(folder, partial))?;
+        // The validator may yet vote in partitions that the copy knows nothing of, so the first two stay behind.
+        copy_files(from, partial, &[ADDITIONS, BIRTHS, label::NAME])?;
+        on_damage.judge((!copy.complete_logs()?).then(|| "a journal is damaged or missing".into()))?;
+        for partition in copy.partitions()? {
+            on_damage.judge(find_damage(partial, &network, partition, &served)?)?;
+            // Damage to a log's last write can pass for a crash, which would undo it. So that is not the only mark.
+            (0..2).try_for_each(|_| copy.mark_lost(partition))?;
+        }
+        // A program before 0.3.0 would leave that file, and its disk would count as lost at the upgrade.
+        if age != Some(Age::Older(1)) {
+            copy.mark_backup()?;
+        }
+        // The label comes last, so that no process starts on a copy that was interrupted.
+        if age.is_some() { copy_file(&from.join(label::NAME), partial) } else { copy.write_label() }
+    })
+}
+
+/// Copies a ledger's archive, which may be running. Returns the height of each partition that is whole in the copy.
 ///
 /// The archive drops old files meanwhile, so each partition is copied until its snapshot leads to its last block. Pieces
 /// never change, so a repeat copies only the log and the new ones.
-pub fn copy_archive(config: &Config, to: &Path) -> Result<Vec<(String, Height)>> {
+pub fn copy_archive(
+    config: &Config,
+    permit: &Path,
+    to: &Path,
+    on_damage: OnDamage,
+) -> Result<Vec<(String, Option<Height>)>> {
     let (network, from) = (read_network_of(config)?, &config.data_dir);
-    let (partitions, partial) = (data_dir::partitions_in(from, &network)?, partial_name(config, to)?);
+    let partitions = data_dir::partitions_in(from, &network)?;
     ensure!(!partitions.is_empty(), "{} holds nothing yet", from.display());
-    let copy = |partition| {
-        let [store, copy] = [from, &partial].map(|folder| data_dir::store_in(folder, &network, partition));
-        let height = copy_running(&store, &copy, &Sets::new(network.clone(), partition));
-        let height = height.with_context(|| format!("cannot copy {}", store.display()))?;
-        // After the log, so that none of those which it needs is missing.
-        let [handovers, copy] = [from, &partial].map(|folder| data_dir::handovers_in(folder, &network, partition));
-        copy_tree(&handovers, &copy).with_context(|| format!("cannot copy {}", handovers.display()))?;
-        Ok((network.partition_name(partition).into(), height))
-    };
-    let heights = partitions.into_iter().map(copy).collect::<Result<_>>();
-    let heights = heights.and_then(|heights| copy_files(from, &partial).map(|()| heights));
-    // A job that runs by itself must be able to try again.
-    let heights = heights.inspect_err(|_| drop(std::fs::remove_dir_all(&partial)))?;
-    give_name(&partial, to).map(|()| heights)
+    let role = PermitFile::read_role(permit, &network, &read_key(&config.key)?.identity())?;
+    let ledger = role.archived().context("a permit is for an archive")?;
+    let absent = network.partitions_of(ledger).find(|listed| !partitions.contains(listed));
+    on_damage.judge(absent.map(|listed| format!("the folder of {} is missing", network.partition_name(listed))))?;
+    make_copy(config, to, |partial| {
+        let mut heights = Vec::new();
+        for partition in partitions {
+            let copied = copy_running((from, partial), &network, partition, ledger)?;
+            on_damage.judge(copied.clone().err())?;
+            heights.push((network.partition_name(partition).into(), copied.ok()));
+        }
+        copy_folder(&from.join(partners::FOLDER), partial)?;
+        copy_files(from, partial, &[]).map(|()| heights)
+    })
 }
 
-fn copy_running(from: &Path, to: &Path, sets: &Sets) -> Result<Height> {
+/// Returns the height of the partition's copy, or else the damage that each pass has found in it.
+fn copy_running(
+    (from, to): (&Path, &Path),
+    network: &Arc<Network>,
+    partition: PartitionId,
+    ledger: LedgerId,
+) -> Result<Result<Height, String>> {
+    let [store, copy] = [from, to].map(|folder| data_dir::store_in(folder, network, partition));
+    let (sets, mut damage) = (Sets::new(network.clone(), partition), None);
     for _ in 0..PASSES_MAX {
-        chimera_store::copy_in_use(from, to)?;
-        let Reach { whole, last } = Reach::of(&mut Store::open_read_only(to)?, sets)?;
-        if whole == last {
-            return Ok(whole);
+        chimera_store::copy_in_use(&store, &copy).with_context(|| format!("cannot copy {}", store.display()))?;
+        // After the log, so that none of those which it needs is missing.
+        copy_folder(&data_dir::handovers_in(from, network, partition), to)?;
+        let Reach { whole, last } = Reach::of(&mut Store::open_read_only(&copy)?, &sets)?;
+        damage = find_damage(to, network, partition, &[ledger])?;
+        if whole == last && damage.is_none() {
+            return Ok(Ok(whole));
         }
     }
-    bail!("blocks or pieces are missing in it. Repeat this once the archive is ready")
+    Ok(Err(damage.unwrap_or_else(|| format!("blocks of {} are missing", network.partition_name(partition)))))
+}
+
+/// Reads back a partition's log, its snapshot and its handovers: all of the `own` ledgers', and others' since that snapshot.
+fn find_damage(copy: &Path, network: &Network, partition: PartitionId, own: &[LedgerId]) -> Result<Option<String>> {
+    let store = data_dir::store_in(copy, network, partition);
+    let Audit { gaps, pieces, anchors } = Audit::of(&mut Store::open_read_only(&store)?)?;
+    let found = |what| Ok(Some(format!("{what} of {} is damaged or missing", network.partition_name(partition))));
+    if gaps > 0 || pieces > 0 {
+        return found(if gaps > 0 { "a part of the log" } else { "a piece of the snapshot" });
+    }
+    let handovers = data_dir::handovers_in(copy, network, partition);
+    for &ledger in network.ledgers_of(partition) {
+        let anchor = anchors.iter().find(|id| id.ledger == ledger).map_or(0, |id| id.epoch);
+        let held = epochs_in(&handovers, ledger)?;
+        // An opened partition's first set is in its log.
+        let first = (!partition.is_opened()).then(|| network.first_set(partition, ledger).id.next().epoch);
+        let last = held.last().copied().max(first.map(|_| anchor));
+        let needed: Box<dyn Iterator<Item = _>> = match first.or(held.first().copied()).zip(last) {
+            Some((first, last)) if own.contains(&ledger) => Box::new(first..=last),
+            _ => Box::new(held.into_iter().filter(|&epoch| epoch >= anchor)),
+        };
+        for epoch in needed {
+            if read_in(&handovers, SetId { ledger, epoch })?.is_none() {
+                return found("a handover");
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Has `fill` make the copy, which takes its name only once that has succeeded.
+fn make_copy<T>(config: &Config, to: &Path, fill: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
+    let partial = partial_name(config, to)?;
+    // A job that runs by itself must be able to try again.
+    let made = fill(&partial).inspect_err(|_| drop(std::fs::remove_dir_all(&partial)))?;
+    File::open(&partial)?.sync_all()?;
+    std::fs::rename(partial, to).with_context(|| format!("cannot make {}", to.display()))?;
+    Ok(files::sync_name(to).map(|()| made)?)
 }
 
 /// Where a copy is made, until it is whole.
@@ -93,31 +173,29 @@ fn partial_name(config: &Config, to: &Path) -> Result<PathBuf> {
     Ok(partial)
 }
 
-fn give_name(partial: &Path, to: &Path) -> Result<()> {
-    std::fs::rename(partial, to).with_context(|| format!("cannot make {}", to.display()))?;
-    Ok(files::sync_name(to)?)
-}
-
-fn copy_tree(from: &Path, to: &Path) -> Result<()> {
-    if files::exists(from)? && from.metadata()?.is_dir() {
-        copy_files(from, to)?;
-        for entry in std::fs::read_dir(from)? {
-            let name = entry?.file_name();
-            copy_tree(&from.join(&name), &to.join(&name))?;
-        }
+/// Copies a folder, if there is one, with all that it holds.
+fn copy_folder(folder: &Path, into: &Path) -> Result<()> {
+    if files::exists(folder)? && folder.metadata()?.is_dir() {
+        let copy = into.join(folder.file_name().context("it has a name")?);
+        copy_files(folder, &copy, &[])?;
+        data_dir::names_in(folder)?.iter().try_for_each(|name| copy_folder(&folder.join(name), &copy))?;
     }
     Ok(())
 }
 
-fn copy_files(from: &Path, to: &Path) -> Result<()> {
+fn copy_files(from: &Path, to: &Path, left_out: &[&str]) -> Result<()> {
     chimera_store::create_durably(to)?;
-    for entry in std::fs::read_dir(from)? {
-        let entry = entry?;
-        if !entry.file_name().as_encoded_bytes().starts_with(b".") && entry.path().metadata()?.is_file() {
-            let target = to.join(entry.file_name());
-            std::fs::copy(entry.path(), &target)?;
-            File::open(target)?.sync_all()?;
+    for name in data_dir::names_in(from)? {
+        let is_left_out = name.as_encoded_bytes().starts_with(b".") || left_out.iter().any(|other| name == *other);
+        if !is_left_out && from.join(&name).metadata()?.is_file() {
+            copy_file(&from.join(name), to)?;
         }
     }
     Ok(File::open(to)?.sync_all()?)
+}
+
+fn copy_file(file: &Path, into: &Path) -> Result<()> {
+    let copy = into.join(file.file_name().context("it has a name")?);
+    let copied = std::fs::copy(file, &copy).and_then(|_| File::open(&copy)?.sync_all());
+    copied.with_context(|| format!("cannot copy {}", file.display()))
 }

@@ -84,13 +84,13 @@ impl Config {
                 let given = network.ledger_named(name).filter(|&ledger| !network.is_only_a_partner(ledger));
                 given.with_context(|| format!("the network has no ledger {name:?}. If it is new, install its charter"))
             };
-            return self.ledgers.iter().map(find).collect();
+            return self.ledgers.iter().filter(|name| !network.passed_over().contains(name)).map(find).collect();
         }
         let sets = network.ledgers().iter().map(|ledger| &ledger.set);
         let sets = sets.filter(|set| !network.is_only_a_partner(set.id.ledger));
         let founded: Vec<_> = sets.filter(|set| set.weight_of(validator) > 0).map(|set| set.id.ledger).collect();
         ensure!(
-            !founded.is_empty(),
+            !(founded.is_empty() && network.passed_over().is_empty()),
             "the genesis doesn't have the key {}, so list the ledgers that it will serve: `ledgers` under [node], or \
              `chimera configure validator --ledger NAME`",
             self.key.display()
@@ -111,7 +111,10 @@ impl Config {
         let find = |name: &String| {
             network.combination_named(name).with_context(|| format!("the network has no partition {name:?}"))
         };
-        let mut partitions = names.iter().map(find).collect::<Result<Vec<_>>>()?;
+        let is_passed_over = |name: &String| {
+            find(name).is_err() && name.split('+').any(|ledger| network.passed_over().iter().any(|one| one == ledger))
+        };
+        let mut partitions = names.iter().filter(|name| !is_passed_over(name)).map(find).collect::<Result<Vec<_>>>()?;
         partitions.sort_unstable();
         partitions.dedup();
         Ok(partitions)

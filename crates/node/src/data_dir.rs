@@ -20,10 +20,11 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{File, TryLockError};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use chimera_consensus::Record;
 use chimera_net::Trunk;
 use chimera_ops::Author;
@@ -31,6 +32,7 @@ use chimera_store::{Durability, FolderLock, Store};
 use chimera_types::{Disk, HandoverStore, Hash, Identity, LedgerId, Network, PartitionId, Sets};
 use parking_lot::RwLock;
 
+use crate::file_names::{file_name, name_in, partition_of_file};
 use crate::files::{self, Existing, PRIVATE, Stored};
 use crate::former::Former;
 use crate::label::{self, Age};
@@ -62,11 +64,20 @@ pub(crate) fn names_in(folder: &Path) -> Result<BTreeSet<OsString>> {
 }
 
 pub(crate) fn store_in(folder: &Path, network: &Network, partition: PartitionId) -> PathBuf {
-    folder.join(format!("{}{STORE_SUFFIX}", network.partition_name(partition)))
+    folder.join(file_name(network, partition, STORE_SUFFIX))
 }
 
 pub(crate) fn handovers_in(folder: &Path, network: &Network, partition: PartitionId) -> PathBuf {
-    folder.join(format!("{}.handovers", network.partition_name(partition)))
+    folder.join(file_name(network, partition, ".handovers"))
+}
+
+/// For a command that writes to a process's data directory. The process couldn't open the files that root makes there.
+pub fn check_user(data_dir: &Path) -> Result<()> {
+    let owner = data_dir.join(label::NAME).metadata().map_or(0, |label| label.uid());
+    if owner != 0 && rustix::process::geteuid().is_root() {
+        bail!("{} is not root's, so run this as its owner: `sudo -u '#{owner}' chimera ...`", data_dir.display());
+    }
+    Ok(())
 }
 
 /// Whether a partition's folder is a gateway's, which has extracts in place of blocks.
@@ -74,26 +85,53 @@ pub fn is_mirror(store: &Path) -> Result<bool> {
     files::exists(&store.join(PARTIES))
 }
 
-/// The names of the partitions that have a folder in a data directory, whether or not the network knows them.
-fn stores_in(folder: &Path) -> Result<Vec<String>> {
-    let partition = |name: &OsString| Some(name.to_str()?.strip_suffix(STORE_SUFFIX)?.to_owned());
-    Ok(names_in(folder)?.iter().filter_map(partition).collect())
+/// The partitions' folders in a data directory, whether or not the network knows them.
+fn stores_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let names = names_in(folder)?.into_iter().filter(|name| name.as_encoded_bytes().ends_with(STORE_SUFFIX.as_bytes()));
+    Ok(names.map(|name| folder.join(name)).collect())
 }
 
-/// Those partitions. It fails unless the network knows them all.
+#[derive(Default)]
+struct Folders {
+    known: Vec<PartitionId>,
+    /// Those of partitions with a ledger whose charter the process has lost. A base chain will bring it again.
+    awaiting: Vec<PathBuf>,
+}
+
+impl Folders {
+    /// It fails if the network lacks a partition that no chain can bring.
+    fn of(folder: &Path, network: &Network) -> Result<Folders> {
+        let mut folders = Folders::default();
+        for store in stores_in(folder)? {
+            let is_shared = store.file_name().is_some_and(|name| name.as_encoded_bytes().contains(&b'+'));
+            match partition_of_file(network, &store) {
+                Some(partition) if !partition.is_opened() => folders.known.push(partition),
+                // A gateway follows a partner's base chain too.
+                None if !is_shared && is_mirror(&store)? => folders.awaiting.push(store),
+                _ if !is_shared || owner::is_listed(&store)? => return Err(unknown(folder, &store)),
+                Some(partition) => folders.known.push(partition),
+                None => folders.awaiting.push(store),
+            }
+        }
+        Ok(folders)
+    }
+}
+
+fn unknown(folder: &Path, store: &Path) -> anyhow::Error {
+    let (folder, name) = (folder.display(), store.file_stem().unwrap_or_default().display());
+    anyhow!("{folder} has the partition {name}, which directory.json beside the genesis lacks, as does charters.json")
+}
+
+/// The partitions that have a folder in a data directory. It fails unless the network knows them all.
 pub(crate) fn partitions_in(folder: &Path, network: &Network) -> Result<Vec<PartitionId>> {
-    let known = |name: &String| {
-        let lacking = || {
-            format!(
-                "{} has the partition {name}, which directory.json beside the genesis lacks, as does charters.json",
-                folder.display()
-            )
-        };
-        let partition = network.combination_named(name).with_context(lacking)?;
-        ensure!(!(partition.is_opened() && owner::is_listed(&store_in(folder, network, partition))?), lacking());
-        Ok(partition)
-    };
-    stores_in(folder)?.iter().map(known).collect()
+    let Folders { known, awaiting } = Folders::of(folder, network)?;
+    awaiting.first().map_or(Ok(known), |store| Err(unknown(folder, store)))
+}
+
+fn append_lost(store: &Path, ledgers: Vec<LedgerId>) -> Result<()> {
+    let mut store = Store::open(store, Durability::Synced)?;
+    Record::Lost(ledgers).append_to(&mut store);
+    Ok(store.close()?)
 }
 
 /// Has `sets` adopt the handovers in a log. 0.1.0 kept them nowhere else.
@@ -179,35 +217,47 @@ impl DataDir {
     /// Checks whose directory this is, and completes the logs of a process that was killed.
     pub fn claim(&self) -> Result<Age> {
         let age = self.check_label()?;
-        let check = |folder: &str| {
-            let known = folder.strip_suffix(STORE_SUFFIX).and_then(|name| self.network().combination_named(name));
-            known.map_or(Ok(()), |partition| self.store(partition).map(drop))
+        self.complete_logs().map(|_| age)
+    }
+
+    /// Returns whether the journals were whole.
+    pub fn complete_logs(&self) -> Result<bool> {
+        let check = |folder: &str| match partition_of_file(&self.network(), folder.as_ref()) {
+            Some(partition) => self.store(partition).map(drop),
+            None => self.is_owner_of(&self.path.join(folder)).map(drop),
         };
-        for trunk in journals::redo(&self.path, check)? {
+        let in_doubt = journals::redo(&self.path, check)?;
+        for &trunk in &in_doubt {
             tracing::warn!("the end of a journal is lost, so its partitions' logs may lack votes. Check the disk");
             let is_its_own = |partition: &PartitionId| Trunk::of(&self.network(), *partition) == trunk;
-            for partition in self.partitions()?.into_iter().filter(is_its_own) {
-                self.mark_lost(partition)?;
-            }
+            self.mark_lost_where(is_its_own)?;
         }
-        journals::remove(&self.path).map(|()| age)
+        journals::remove(&self.path).map(|()| in_doubt.is_empty())
     }
 
     /// Labels an empty directory, and checks the label of any other. One that is damaged or lost is written again.
     fn check_label(&self) -> Result<Age> {
         if !self.is_empty()? {
-            let shown = self.path.display();
-            match label::check(&self.path, self.network().id(), self.identity)? {
-                Stored::Whole(age) => return Ok(age),
-                // A backup that was interrupted has neither file, and its logs may not yet say that they are copies.
-                Stored::Absent if !files::exists(&self.path.join(ADDITIONS))? => {
-                    bail!("{shown} is not empty and has no {}, so it is not a data directory", label::NAME)
-                }
-                _ => self.check_owners().with_context(|| format!("the {} of {shown} is damaged", label::NAME))?,
+            if let Some(age) = self.read_label()? {
+                return Ok(age);
             }
             tracing::warn!("found damage on the disk, and repaired it: {} is written again", label::NAME);
         }
         self.write_label().map(|()| Age::Current)
+    }
+
+    /// Checks whose directory this is, and changes nothing. It gives `None` if the label is damaged or lost.
+    pub fn read_label(&self) -> Result<Option<Age>> {
+        let shown = self.path.display();
+        match label::check(&self.path, self.network().id(), self.identity)? {
+            Stored::Whole(age) => return Ok(Some(age)),
+            // A backup that was interrupted has neither file, and its logs may not yet say that they are copies.
+            Stored::Absent if !files::exists(&self.path.join(ADDITIONS))? => {
+                bail!("{shown} is not empty and has no {}, so it is not a data directory", label::NAME)
+            }
+            _ => self.check_owners().with_context(|| format!("the {} of {shown} is damaged", label::NAME))?,
+        }
+        Ok(None)
     }
 
     /// From now on older programs refuse the directory.
@@ -225,12 +275,12 @@ impl DataDir {
 
     /// It fails if a partition's folder names another.
     fn names_owner(&self) -> Result<bool> {
-        let mut is_own = false;
-        for partition in stores_in(&self.path)? {
-            let folder = self.path.join(format!("{partition}{STORE_SUFFIX}"));
-            is_own |= owner::check(&folder, self.network().id(), &partition, Some(self.identity))?;
-        }
-        Ok(is_own)
+        stores_in(&self.path)?.iter().try_fold(false, |is_own, store| Ok(self.is_owner_of(store)? || is_own))
+    }
+
+    /// Whether a folder names this owner, even if its partition is unknown. It fails if it names another.
+    fn is_owner_of(&self, store: &Path) -> Result<bool> {
+        owner::check_as(store, self.network().id(), name_in(store), Some(self.identity))
     }
 
     /// Whether `init` has begun here, and no process has started since.
@@ -254,9 +304,15 @@ impl DataDir {
 
     /// Ends a partition's log by saying that it may lack votes.
     pub fn mark_lost(&self, partition: PartitionId) -> Result<()> {
-        let mut store = Store::open(&self.store(partition)?, Durability::Synced)?;
-        Record::Lost(self.network().ledgers_of(partition).to_vec()).append_to(&mut store);
-        Ok(store.close()?)
+        append_lost(&self.store(partition)?, self.network().ledgers_of(partition).to_vec())
+    }
+
+    /// The same for these partitions, and for all that await a charter, which may be among them.
+    pub fn mark_lost_where(&self, is_in_doubt: impl Fn(&PartitionId) -> bool) -> Result<()> {
+        let network = self.network();
+        let Folders { known, awaiting } = Folders::of(&self.path, &network)?;
+        known.into_iter().filter(is_in_doubt).try_for_each(|partition| self.mark_lost(partition))?;
+        awaiting.iter().try_for_each(|store| append_lost(store, (0..LedgerId::MAX).collect()))
     }
 
     pub fn mark_backup(&self) -> Result<()> {
@@ -267,7 +323,7 @@ impl DataDir {
     pub fn take_over_backup(&self, age: Age) -> Result<()> {
         let is_marked = self.is_backup()?;
         if is_marked || (age != Age::Current && self.is_unmarked_backup()?) {
-            self.partitions()?.into_iter().try_for_each(|partition| self.mark_lost(partition))?;
+            self.mark_lost_where(|_| true)?;
         }
         if is_marked { self.remove(BACKUP) } else { Ok(()) }
     }
@@ -319,9 +375,9 @@ impl DataDir {
         handovers_in(&self.path, &self.network(), partition)
     }
 
-    /// The partitions that have a folder here. It fails unless the network knows them all.
+    /// The partitions that have a folder here, without those that await a charter.
     pub fn partitions(&self) -> Result<Vec<PartitionId>> {
-        partitions_in(&self.path, &self.network())
+        Ok(Folders::of(&self.path, &self.network())?.known)
     }
 
     /// A partition's folder at a gateway, which keeps only what concerns these parties. A folder that was filled for other keys, or by
@@ -371,14 +427,14 @@ impl DataDir {
         let network = self.network();
         let parse = |name: &OsString| {
             let (side, ledger) = name.to_str()?.strip_suffix(RECLAIMED_SUFFIX)?.split_once('.')?;
-            network.combination_named(side).zip(network.ledger_named(ledger))
+            partition_of_file(&network, side.as_ref()).zip(network.ledger_named(ledger))
         };
         Ok(names_in(&self.path)?.iter().filter_map(parse).collect())
     }
 
     pub fn mark_reclaimed(&self, side: PartitionId, ledger: LedgerId, is_reclaimed: bool) -> Result<()> {
         let network = self.network();
-        let name = format!("{}.{}{RECLAIMED_SUFFIX}", network.partition_name(side), network.ledger(ledger).name);
+        let name = file_name(&network, side, &format!(".{}{RECLAIMED_SUFFIX}", network.ledger(ledger).name));
         match is_reclaimed {
             true => files::write_file(&self.path.join(name), b"", PRIVATE, Existing::Replace),
             false => self.remove(&name),

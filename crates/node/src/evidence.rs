@@ -23,6 +23,7 @@ const BUFFER_BYTES_MAX: usize = 16 << 20;
 
 /// Returns a line for each partition whose blocks `other` has. It changes nothing there.
 pub fn take_evidence(config: &Config, other: &Path, shown: &Shown) -> Result<Vec<String>> {
+    data_dir::check_user(&config.data_dir)?;
     let (data, allowed) = lock_validators_disk(config).context("this validator must be stopped")?;
     let network = data.network();
     ensure!(data.claim()? == Age::Current, "start this validator once with this release, and stop it again");

@@ -43,6 +43,7 @@ pub(crate) struct Shared<R> {
     pub metrics: Metrics,
     pub connected: Connected,
     pub loads: crate::load::Loads,
+    pub setbacks: crate::setbacks::Setbacks,
     pub shutdown: Arc<Shutdown>,
     /// The partitions that take requests.
     pub doors: RwLock<BTreeMap<PartitionId, Arc<Mailbox<R>>>>,
@@ -91,6 +92,11 @@ impl<R> Handle<R> {
         let (doors, now) = (self.0.doors.read().unwrap_or_else(PoisonError::into_inner), Instant::now());
         let is_late = |mailbox: &Mailbox<R>| mailbox.bell.called_at().is_some_and(|at| now > at + time);
         doors.iter().filter(|(_, mailbox)| is_late(mailbox)).map(|(&partition, _)| partition).collect()
+    }
+
+    /// Those of the running ones whose logs can't be opened, each with the cause.
+    pub fn setbacks(&self) -> BTreeMap<PartitionId, String> {
+        self.0.setbacks.causes()
     }
 
     /// `None` until the partition takes requests and has opened its log.

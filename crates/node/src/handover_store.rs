@@ -222,6 +222,15 @@ pub(crate) fn read_in(root: &Path, id: SetId) -> Result<Option<Step>> {
     Ok(Stored::read(&file_of(root, id), parse)?.whole())
 }
 
+/// The epochs of a ledger that have a file, in order.
+pub(crate) fn epochs_in(root: &Path, ledger: LedgerId) -> Result<Vec<Epoch>> {
+    let mut epochs = Vec::new();
+    for (_, folder) in numbered::<Epoch>(&root.join(ledger.to_string()))? {
+        epochs.extend(numbered::<Epoch>(&folder)?.into_iter().map(|(epoch, _)| epoch));
+    }
+    Ok(epochs)
+}
+
 impl HandoverStore for DiskHandovers {
     fn get(&self, id: SetId) -> Option<Step> {
         // Whoever asks turns to a peer. The step stays held, so the next question reads it again.

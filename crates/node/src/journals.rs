@@ -80,7 +80,7 @@ fn path_of(data_dir: &Path, number: u8) -> PathBuf {
     data_dir.join(format!("{number}{SUFFIX}"))
 }
 
-fn journals_in(data_dir: &Path) -> Result<Vec<PathBuf>> {
+pub(crate) fn journals_in(data_dir: &Path) -> Result<Vec<PathBuf>> {
     let names = names_in(data_dir)?.into_iter().filter(|name| name.as_encoded_bytes().ends_with(SUFFIX.as_bytes()));
     Ok(names.map(|name| data_dir.join(name)).collect())
 }

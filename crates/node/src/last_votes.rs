@@ -14,6 +14,7 @@ use chimera_consensus::Now;
 use chimera_types::{Kind, Network, PartitionId, Secret, Vote, encode};
 
 use crate::Replica;
+use crate::file_names::file_name;
 use crate::files::{PRIVATE, Stored};
 
 /// A 1b and a 2a.
@@ -31,7 +32,7 @@ pub(crate) struct LastVotes {
 }
 
 fn path_of(data_dir: &Path, network: &Network, partition: PartitionId) -> Result<PathBuf> {
-    Ok(std::path::absolute(data_dir)?.with_added_extension("votes").join(&*network.partition_name(partition)))
+    Ok(std::path::absolute(data_dir)?.with_added_extension("votes").join(file_name(network, partition, "")))
 }
 
 /// Their signatures haven't been checked.

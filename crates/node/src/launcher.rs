@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Release;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use chimera_consensus::Timing;
@@ -22,6 +22,7 @@ use crate::partition::Partition;
 use crate::peers::NewestSets;
 use crate::pool::Pools;
 use crate::relayer::Slot;
+use crate::shutdown::is_failed_io;
 use crate::worker::{self, Arrival, Porch};
 use crate::writes::Writes;
 use crate::{Config, Hook, Parcel, Replica, Role, journals};
@@ -188,23 +189,46 @@ impl<H: Hook> Launcher<H> {
         if started.contains_key(&partition) || self.shared.shutdown.has_ended() {
             return Ok(());
         }
-        let network = self.shared.network();
-        let name = &*network.partition_name(partition);
         let endpoint = self.porch(partition).is_none().then(|| self.transport.endpoint(Trunk::Own(partition)));
-        let endpoint = endpoint.transpose().with_context(|| format!("cannot start partition {name}"))?;
-        let (launcher, mailbox) = (self.clone(), Arc::new(Mailbox::new(partition)));
+        let failed = || format!("cannot start partition {}", self.shared.network().partition_name(partition));
+        let (endpoint, mailbox) = (endpoint.transpose().with_context(failed)?, Arc::new(Mailbox::new(partition)));
         started.insert(partition, mailbox.clone());
+        self.open((partition, birth), mailbox, endpoint);
+        Ok(())
+    }
+
+    pub fn retry_setbacks(self: &Arc<Self>, now: Instant) {
+        for (partition, birth) in self.shared.setbacks.take_due(now) {
+            self.open((partition, birth), lock(&self.started)[&partition].clone(), None);
+        }
+    }
+
+    fn open(
+        self: &Arc<Self>,
+        (partition, birth): (PartitionId, Birth),
+        mailbox: Arc<Mailbox<H::Request>>,
+        endpoint: Option<Endpoint>,
+    ) {
+        let (launcher, network) = (self.clone(), self.shared.network());
         let pool = if endpoint.is_some() || birth == Birth::Unvoted { &self.pools.urgent } else { &self.pools.openers };
         // The level makes warnings name their partition even when the log shows nothing less.
-        let _entered = tracing::error_span!(parent: None, "replica", partition = name).entered();
+        let span = tracing::error_span!(parent: None, "replica", partition = &*network.partition_name(partition));
+        let _entered = span.entered();
         pool.run(move || {
-            if launcher.shared.shutdown.has_ended() {
+            let (shared, began) = (&launcher.shared, Instant::now());
+            if shared.shutdown.has_ended() {
                 return Ok(());
             }
-            let opened = Partition::open(launcher.clone(), (partition, birth), mailbox)?;
+            let opened = match Partition::open(launcher.clone(), (partition, birth), mailbox) {
+                Err(cause) if partition.is_opened() && !is_failed_io(&cause) => {
+                    shared.setbacks.note((partition, birth), &cause, began.elapsed());
+                    return Ok(());
+                }
+                opened => opened?,
+            };
+            shared.setbacks.clear(partition);
             launcher.await_upgrade((opened.into(), endpoint))?.into_iter().try_for_each(|opened| launcher.house(opened))
         });
-        Ok(())
     }
 
     fn house(self: &Arc<Self>, (partition, endpoint): Opened<H>) -> Result<()> {

@@ -15,6 +15,7 @@ mod data_dir;
 mod directory;
 mod duties;
 mod evidence;
+mod file_names;
 mod files;
 mod former;
 mod frames;
@@ -45,6 +46,7 @@ mod rate_limiter;
 mod relayer;
 mod report;
 pub mod roll;
+mod setbacks;
 mod shown;
 mod shutdown;
 mod sides;
@@ -52,17 +54,18 @@ mod storage;
 mod worker;
 mod writes;
 
-pub use backup::{back_up, copy_archive};
+pub use backup::{OnDamage, back_up, copy_archive};
 pub use births::Births;
 pub use census::Connected;
-pub use charters::{charters_path, read_charters, read_network_of};
+pub use charters::{charters_path, read_charters, read_network_of, with_installed};
 pub use chimera_consensus::{Now, Output};
 pub use chimera_net::VERSION;
 pub use chimera_store::create_durably;
 pub use config::{Config, Seed};
-pub use data_dir::is_mirror;
+pub use data_dir::{check_user, is_mirror};
 pub use directory::{directory_path, extend_network, read_checkpoint_for, read_directory, read_network};
 pub use evidence::take_evidence;
+pub use file_names::partition_of_file;
 pub use files::{
     Existing, PRIVATE, PUBLIC, check_private, random, read_checkpoint, read_genesis, read_key, read_text, read_toml,
     sync_name, sync_path, write_file, write_key,

@@ -11,7 +11,7 @@ use chimera_ops::Author;
 use chimera_types::{Card, Identity, LedgerId, Network, PartitionId, Secret};
 
 use crate::additions::Additions;
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, check_user};
 use crate::duties::Duties;
 use crate::handle::Shared;
 use crate::label::Age;
@@ -87,6 +87,7 @@ pub fn initialize(config: &Config) -> Result<()> {
 
 /// The same for the base chain of a new ledger, on a disk that has been used for others and isn't the key's first.
 pub fn initialize_ledger(config: &Config, name: &str) -> Result<()> {
+    check_user(&config.data_dir)?;
     let (data, _) = lock_validators_disk(config)?;
     let (network, shown) = (data.network(), config.data_dir.display());
     let chartered = network.ledger_named(name).filter(|&ledger| network.charter_id(ledger).is_some());
@@ -169,6 +170,7 @@ impl<R: Send + 'static> Node<R> {
             metrics,
             connected,
             loads: Default::default(),
+            setbacks: Default::default(),
             shutdown,
             doors,
             handovers,

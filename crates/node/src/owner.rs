@@ -50,11 +50,16 @@ impl Owner {
 
 /// Whether the folder names an owner. It is refused if that is another, or has another key than the one given.
 pub(crate) fn check(folder: &Path, network: Hash, partition: &str, identity: Option<Identity>) -> Result<bool> {
+    check_as(folder, network, Some(partition), identity)
+}
+
+/// The same where the partition's name may be unknown.
+pub(crate) fn check_as(folder: &Path, network: Hash, name: Option<&str>, identity: Option<Identity>) -> Result<bool> {
     let check = || {
         let Some(found) = Stored::read(&folder.join(OWNER), Owner::parse)?.whole() else { return Ok(false) };
         ensure!(found.network == network, "it belongs to another network, {}", found.network);
         ensure!(
-            found.partition.split('@').next() == Some(partition),
+            name.is_none() || found.partition.split('@').next() == name,
             "it belongs to another partition, {}",
             found.partition
         );

@@ -16,7 +16,7 @@ use crate::launcher::Launcher;
 use crate::shutdown::Shutdown;
 use crate::{Hook, Replica};
 
-const FOLDER: &str = "partners";
+pub(crate) const FOLDER: &str = "partners";
 /// Of handovers that wait to be verified, one message for each sender. Those that don't fit come again.
 const WAITING_BYTES_MAX: usize = 32 << 20;
 const WAITING_SENDERS_MAX: usize = 64;

@@ -5,7 +5,7 @@
 //! given its ledger's base handovers, which are collected too. See journal/recovering-sides.md.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +34,8 @@ pub struct Shown {
     /// The validators that have answered, each with the sides that it has.
     told: BTreeMap<Identity, BTreeSet<PartitionId>>,
     secret: Secret,
+    /// The only place that the command can be sure to write to.
+    data_dir: PathBuf,
 }
 
 /// What a validator signs, so that `caller` may ask in its name.
@@ -60,6 +62,7 @@ impl Shown {
             openings: BTreeMap::new(),
             told: BTreeMap::new(),
             secret: read_key(&config.key)?,
+            data_dir: config.data_dir.clone(),
         })
     }
 
@@ -145,7 +148,8 @@ impl Shown {
         if !self.may_be_side(partition) {
             return Ok(());
         }
-        let scratch = tempfile::tempdir()?;
+        chimera_store::create_durably(&self.data_dir)?;
+        let scratch = tempfile::tempdir_in(&self.data_dir)?;
         let mut store =
             journals::read_store(path, scratch.path()).with_context(|| format!("cannot read {}", path.display()))?;
         for position in store.recovered() {

@@ -14,13 +14,18 @@ use chimera_store::StoreError;
 #[error("{0}")]
 pub struct DiskFailure(String);
 
+/// Whether the disk itself has failed. The page cache may then show what never reached it, so nothing may be tried again.
+pub(crate) fn is_failed_io(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| matches!(cause.downcast_ref(), Some(StoreError::Io { .. })))
+}
+
 #[derive(Clone)]
 struct Failure {
     text: String,
     of_disk: bool,
 }
 
-/// Whether the node has ended. One partition's failure ends them all.
+/// Whether the node has ended. A running partition's failure ends them all.
 #[derive(Default)]
 pub(crate) struct Shutdown {
     state: Mutex<ShutdownState>,
@@ -59,10 +64,8 @@ impl Shutdown {
         let mut state = self.state();
         if !matches!(state.end, Some(Err(_))) {
             state.end = Some(outcome.map_err(|error| {
-                let of_disk = error.chain().any(|cause| {
-                    cause.downcast_ref().is_some_and(|refusal| !matches!(refusal, &OpenError::Unread(_)))
-                        || matches!(cause.downcast_ref(), Some(StoreError::Io { .. }))
-                });
+                let mut refusals = error.chain().filter_map(|cause| cause.downcast_ref());
+                let of_disk = is_failed_io(&error) || refusals.any(|refusal| !matches!(refusal, &OpenError::Unread(_)));
                 let text = format!("{error:#}");
                 tracing::error!(error = text, "the node has failed");
                 Failure { text, of_disk }

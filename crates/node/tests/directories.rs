@@ -166,16 +166,21 @@ fn a_backup_leaves_out_no_partition_that_the_directory_lacks() {
     let (cluster, data) = stopped();
     std::fs::create_dir(data.join("ferry.store")).unwrap();
     let backup = cluster.dir.path().join("backup");
-    assert!(back_up(&cluster.config(0), &backup).unwrap_err().to_string().contains("has the partition ferry"));
+    assert!(
+        back_up(&cluster.config(0), &backup, OnDamage::Fail)
+            .unwrap_err()
+            .to_string()
+            .contains("has the partition ferry")
+    );
     std::fs::remove_dir(data.join("ferry.store")).unwrap();
-    back_up(&cluster.config(0), &backup).unwrap();
+    back_up(&cluster.config(0), &backup, OnDamage::Fail).unwrap();
 }
 
 #[test]
 fn a_backup_whose_last_write_looks_torn_still_says_that_it_may_lack_votes() {
     let (cluster, data) = stopped();
     let backup = data.with_extension("backup");
-    chimera_node::back_up(&cluster.config(0), &backup).unwrap();
+    chimera_node::back_up(&cluster.config(0), &backup, OnDamage::Fail).unwrap();
     let files = std::fs::read_dir(backup.join("hotel.store")).unwrap().map(|entry| entry.unwrap().path());
     let last = files.filter(|file| file.extension().is_some_and(|kind| kind == "log")).max().unwrap();
     let mut bytes = std::fs::read(&last).unwrap();
@@ -192,7 +197,7 @@ fn a_backup_whose_last_write_looks_torn_still_says_that_it_may_lack_votes() {
 fn a_backup_whose_logs_have_lost_their_last_files_still_counts_as_lost() {
     let (mut cluster, data) = stopped();
     let backup = data.with_extension("backup");
-    chimera_node::back_up(&cluster.config(0), &backup).unwrap();
+    chimera_node::back_up(&cluster.config(0), &backup, OnDamage::Fail).unwrap();
     copy(&data.join("hotel.store"), &backup.join("hotel.store"));
     copy(&backup, &data);
     std::fs::remove_dir_all(data.with_added_extension("votes")).unwrap();
@@ -231,6 +236,6 @@ fn an_operators_own_folder_or_file_is_not_the_mark_of_a_backup() {
     std::fs::write(&own, "notes").unwrap();
     restart(&mut cluster);
     assert_eq!(std::fs::read(&own).unwrap(), b"notes");
-    chimera_node::back_up(&cluster.config(0), &backup).unwrap();
+    chimera_node::back_up(&cluster.config(0), &backup, OnDamage::Fail).unwrap();
     assert_eq!(std::fs::read(backup.join("backup")).unwrap(), b"");
 }

@@ -37,7 +37,7 @@ fn is_store(path: &Path) -> bool {
 }
 
 fn partition_of(network: &Network, store: &Path) -> Option<PartitionId> {
-    network.combination_named(store.file_stem()?.to_str()?)
+    chimera_node::partition_of_file(network, store)
 }
 
 fn read_file(path: &Path) -> Result<Vec<u8>> {

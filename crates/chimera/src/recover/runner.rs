@@ -113,6 +113,7 @@ impl Runner {
     pub fn start(config: &Path) -> Result<Runner> {
         let config = ValidatorConfig::read(config)?.node;
         first_start::ensure_done(&config.key)?;
+        chimera_node::check_user(&config.data_dir)?;
         let node = Node::start(&config, Role::Validator, |_, replica: &mut Replica| {
             replica.stay_out();
             Canvasser::default()

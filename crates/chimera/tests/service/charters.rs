@@ -119,6 +119,33 @@ fn a_ledger_joins_with_one_partners_consent_while_another_ledger_is_dead() {
 }
 
 #[test]
+fn processes_get_lost_charters_back_from_their_base_chains_and_pass_over_an_installed_rival() {
+    let mut site = site_with_a_ferry();
+    allow_each_other(&site);
+    cruise(&site, "first").ok();
+    let restart_after = |site: &mut Site, key: &str, mishap: &dyn Fn(&Site)| {
+        ["a", GATEWAY].iter().for_each(|name| site.kill(name));
+        mishap(site);
+        ["a", GATEWAY].iter().for_each(|name| site.start(name));
+        cruise(site, key).ok();
+        eventually("the gateway", || site.get(GATEWAY, "/healthz"));
+    };
+    restart_after(&mut site, "repaired", &|site| {
+        site.write("data/a/known-charters", site.read("data/a/known-charters").replace("ferry", "ferrx"));
+        std::fs::remove_file(site.path("data/gateway/known-charters")).unwrap();
+    });
+    let has_ferry = |name| site.read(&format!("data/{name}/known-charters")).contains("ferry");
+    eventually("both files", || (has_ferry("a") && has_ferry(GATEWAY)).then_some(()));
+
+    restart_after(&mut site, "rivalled", &|site| {
+        site.write_charter("bus", "../keys/a", "--number 77", "bus").ok();
+        site.write("a.validator.toml", site.read("a.validator.toml").replace("ledgers = [", "ledgers = [\"bus\", "));
+        site.install_at(".", "bus.json").ok();
+    });
+    site.await_log("a", "bus has the number 77, which ferry has here");
+}
+
+#[test]
 fn a_partners_charter_makes_no_validator_serve_it_and_a_later_disk_needs_its_owners_word() {
     let mut site = Site::up(&FOUR);
     site.write("a.validator.toml", site.read("a.validator.toml").replace("ledgers =", "#"));

@@ -19,5 +19,6 @@ mod processes;
 mod recovery;
 mod retiring;
 mod selections;
+mod setbacks;
 mod site;
 mod unreported;

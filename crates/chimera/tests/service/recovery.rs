@@ -42,7 +42,8 @@ impl Site {
     /// Runs a command that needs a validator to be stopped.
     pub fn without(&mut self, name: &str, words: &str) -> Ran {
         self.stop(name);
-        let ran = self.local(words);
+        // As in the shipped pod, there is no temporary directory.
+        let ran = finish(command(&self.path("")).args(words.split(' ')).env("TMPDIR", "/dev/null"));
         self.start(name);
         eventually("its API", || self.get(name, "/healthz"));
         ran

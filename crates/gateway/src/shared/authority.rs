@@ -61,7 +61,7 @@ impl Authority {
 
     /// Reads the operators' keys of the ledgers that aren't `known`. Partitions that are running can't take further keys.
     pub fn add_operators(&self, config: &GatewayConfig, network: &Network, known: &[Ledger]) -> Result<()> {
-        for (name, path) in &config.operator_keys {
+        for (name, path) in config.operator_keys.iter().filter(|(name, _)| !network.passed_over().contains(name)) {
             let ledger = network.ledger_named(name).with_context(|| format!("operator_keys: no ledger is {name:?}"))?;
             if known.iter().all(|other| other.name != *name) && self.signers.get(&Some(ledger)).is_none() {
                 self.signers.0.push((Some(ledger), (Author::Operator(ledger), read_key(path)?)));

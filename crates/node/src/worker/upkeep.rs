@@ -76,6 +76,7 @@ impl<H: Hook> Worker<H> {
             self.upkeep.census_at = now + CENSUS_PERIOD;
             self.count_links();
             self.scrub(now);
+            self.launcher.retry_setbacks(now);
             self.tools.journal.iter_mut().for_each(|journal| journal.trim());
         }
     }

@@ -55,6 +55,9 @@ fn a_copy_of_the_archive_brings_back_a_ledger_whose_validators_are_all_new_and_a
     }
     site.local("archive copy --config vault.archive.toml --to copy").ok();
     assert!(!site.path("copy/hotel.store/0000000001.log").exists(), "the archive drops no blocks");
+    let files = std::fs::read_dir(site.path("data/late/hotel.store")).unwrap().map(|file| file.unwrap().path());
+    files.filter(|file| file.extension() == Some("piece".as_ref())).for_each(|file| std::fs::write(file, "?").unwrap());
+    site.local("archive copy --config late.archive.toml --to spoilt").fails_with("the snapshot of hotel is damaged");
 
     site.kill("a");
     site.lose(&["b", "c", GATEWAY]);

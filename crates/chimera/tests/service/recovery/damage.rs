@@ -73,7 +73,7 @@ impl Site {
     }
 
     fn replace_by_backup(&self) {
-        self.local("validator backup --config a.validator.toml --to a.backup").ok();
+        self.local("validator backup --config a.validator.toml --to a.backup --with-damage").ok();
         std::fs::remove_dir_all(self.path("data/a")).unwrap();
         std::fs::rename(self.path("a.backup"), self.path("data/a")).unwrap();
     }

@@ -301,7 +301,7 @@ fn newcomers_are_no_witnesses_after_a_handover_that_lost_blocks_may_have_replace
     for folder in ["store", "handovers"] {
         std::fs::remove_dir_all(site.path(&format!("data/a/hotel+rail.{folder}"))).ok();
     }
-    site.local("validator backup --config a.validator.toml --to a.backup").ok();
+    site.local("validator backup --config a.validator.toml --to a.backup --with-damage").ok();
     site.replace_disk("a", Some("a.backup"));
     ["new", "r"].iter().for_each(|name| site.start(name));
 

@@ -1,0 +1,84 @@
+//! A backup only reads its source, and is made only if it is whole.
+
+mod common;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use chimera_node::*;
+use common::*;
+use serde_json::json;
+
+fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    // A running process may rename a file meanwhile.
+    let paths = std::fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let read =
+        |path: PathBuf| std::fs::read(&path).map_or_else(|_| contents(&path), |bytes| [(path.clone(), bytes)].into());
+    paths.flat_map(read).collect()
+}
+
+#[test]
+fn damage_to_a_log_a_snapshot_or_a_handover_fails_the_backup_and_leaves_nothing() {
+    let mut cluster = Cluster::running(&[0], &[0]);
+    let (config, backup) = (cluster.config(0), cluster.dir.path().join("backup"));
+    let store = config.data_dir.join("hotel.store");
+    let files = |kind: &str| {
+        let paths = std::fs::read_dir(&store).unwrap().map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.extension() == Some(kind.as_ref())))
+    };
+    for epoch in (1..).take_while(|_| cluster.ask(0, HOTEL, |replica| replica.anchor_sets()[0].epoch) == Some(0)) {
+        let (key, validators) = (format!("v{epoch}"), json!([{"name": "v0", "weight": epoch + 1}]));
+        cluster.submit(0, [json!({"op": "set_validators", "key": key, "ledger": "hotel", "validators": validators})]);
+        cluster.wait(0, HOTEL, move |replica| replica.sets().latest(0).id.epoch == epoch);
+    }
+    [GATEWAY, 0].into_iter().for_each(|number| cluster.stop(number));
+
+    let handover = vec![config.data_dir.join("hotel.handovers/0/0/1")];
+    for (victims, what) in [(files("log"), "the log"), (files("piece"), "the snapshot"), (handover, "a handover")] {
+        let flip = |file: &PathBuf| {
+            let mut bytes = std::fs::read(file).unwrap();
+            bytes.iter_mut().skip(100).step_by(500).for_each(|byte| *byte ^= 1);
+            std::fs::write(file, bytes).unwrap();
+        };
+        victims.iter().for_each(flip);
+        let refusal = back_up(&config, &backup, OnDamage::Fail).expect_err(what).to_string();
+        assert!(refusal.contains(&format!("{what} of hotel is damaged")), "{refusal}");
+        victims.iter().for_each(flip);
+    }
+    back_up(&config, &backup, OnDamage::Fail).unwrap();
+}
+
+#[test]
+fn a_snapshot_of_a_running_validator_is_not_changed_and_its_backup_has_the_journals_blocks_and_the_partners() {
+    let mut cluster = Cluster::running(&[0], &[0]);
+    cluster.book(GATEWAY, "trip");
+    cluster.wait_booked(0, "trip");
+    let (live, [snapshot, backup]) =
+        (cluster.config(0), ["snapshot", "backup"].map(|name| cluster.dir.path().join(name)));
+    let mut files = BTreeMap::new();
+    eventually("a quiet moment", || std::mem::replace(&mut files, contents(&live.data_dir)) == files);
+    files.insert(live.data_dir.join("partners/7/0/1"), b"a step".into());
+    for (path, bytes) in files {
+        let path = snapshot.join(path.strip_prefix(&live.data_dir).unwrap());
+        std::fs::create_dir_all(path.parent().unwrap()).and_then(|()| std::fs::write(path, bytes)).unwrap();
+    }
+    let before = contents(&snapshot);
+    back_up(&Config { data_dir: snapshot.clone(), ..live.clone() }, &backup, OnDamage::Fail).unwrap();
+    assert!(contents(&snapshot) == before && backup.join("partners/7/0/1").exists());
+
+    [GATEWAY, 0].into_iter().for_each(|number| cluster.stop(number));
+    let has_trip = |bytes: &Vec<u8>| bytes.windows(4).any(|word| word == b"trip");
+    assert!(contents(&backup.join("hotel+rail.store")).values().any(has_trip));
+}
+
+#[test]
+fn root_may_not_write_to_another_users_data_directory() {
+    let cluster = Cluster::new(&[0], &[0]);
+    let config = cluster.config(0);
+    initialize(&config).unwrap();
+    check_user(&config.data_dir).unwrap();
+    // Only root can give a file away.
+    if std::os::unix::fs::chown(config.data_dir.join("node.toml"), Some(54_321), None).is_ok() {
+        assert!(initialize_ledger(&config, "ferry").unwrap_err().to_string().contains("sudo -u '#54321'"));
+    }
+}
