@@ -180,6 +180,13 @@ impl Write {
         self.reply.is_some().then_some(self)
     }
 
+    /// The same for a replica that starts afresh. Its batch may yet be committed, so it counts as put off, and gets no error.
+    pub fn for_next_service(mut self: Box<Self>, now_ms: u64) -> Option<Box<Write>> {
+        self.put_off.get_or_insert((Height::MAX, Reason::Busy));
+        self.wait_ms = self.wait_ms.saturating_sub(now_ms);
+        self.for_next_era()
+    }
+
     /// The [`chimera_ops::BatchHead::era`] that an operator's write needs.
     pub(super) fn operator_era(&self) -> Height {
         match self.command.body {

@@ -166,10 +166,11 @@ impl<T: Task> Queries<T> {
     }
 
     /// Those that still wait, once the partition has stopped.
-    pub fn into_queries(self) -> impl Iterator<Item = Query<T>> {
+    pub fn into_queries(self, now_ms: u64) -> impl Iterator<Item = Query<T>> {
         let at_barriers = self.barriers.into_values().flatten().flat_map(|(_, group)| group);
         let ready = self.express.into_items().chain(self.runnable.into_items());
-        at_barriers.chain(ready).chain(self.blocked).map(|waiting| waiting.query)
+        let with_time_left = move |Waiting { deadline, query }| Query { wait_ms: deadline.left_ms(now_ms), ..query };
+        at_barriers.chain(ready).chain(self.blocked).map(with_time_left)
     }
 
     /// The partition's state has changed.

@@ -2,6 +2,7 @@
 
 mod inbox;
 mod job;
+mod parked;
 mod readiness;
 mod reads;
 mod route;
@@ -18,12 +19,13 @@ use chimera_types::{LedgerId, Network, PartitionId};
 use parking_lot::Mutex;
 
 pub use self::job::{Job, Report, Roll, Statements};
+use self::parked::Parked;
 pub use self::readiness::watch;
 pub use self::route::Route;
 use self::routes::Routes;
 use crate::queries::{Query, Step, TURN, Task};
 use crate::reply::Outbox;
-use crate::shared::Shared;
+use crate::shared::{Phase, Shared};
 use crate::view::ReadView;
 use crate::workflows::Workflow;
 use crate::{errors, troubles};
@@ -32,13 +34,15 @@ use chimera_admission::Gates;
 pub struct Router {
     shared: Arc<Shared>,
     routes: Routes,
+    parked: Parked,
     growing: Mutex<()>,
     has_caught_up: AtomicBool,
 }
 
 impl Router {
     pub fn new(shared: Arc<Shared>) -> Router {
-        let router = Router { shared, routes: Routes::default(), growing: Mutex::new(()), has_caught_up: false.into() };
+        let (routes, parked, growing, has_caught_up) = Default::default();
+        let router = Router { shared, routes, parked, growing, has_caught_up };
         router.grow(router.shared.network());
         router
     }
@@ -124,8 +128,34 @@ impl Router {
         self.turn_away(jobs, errors::overloaded, outbox);
         if must_wake && self.shared.node().is_none_or(|node| node.send(partition, ()) == Err(Refused::NotRunning(()))) {
             inbox.take(jobs);
-            self.turn_away(jobs, || self.not_ready(partition), outbox);
+            self.park(partition, jobs, outbox);
         }
+    }
+
+    /// For the jobs of a partition that has stopped: keeps those that must wait for its next service, and answers the others.
+    pub fn park(&self, partition: PartitionId, jobs: &mut Vec<Job>, outbox: &mut Outbox) {
+        if self.will_run(partition) {
+            self.parked.put(partition, jobs);
+        }
+        self.turn_away(jobs, || self.not_ready(partition), outbox);
+    }
+
+    fn will_run(&self, partition: PartitionId) -> bool {
+        self.shared.runs(partition) && !self.shared.drain.has_reached(Phase::Closing)
+    }
+
+    /// Answers the parked jobs whose wait has ended, and offers the others to their partitions again.
+    fn review_parked(&self) {
+        let (now, mut outbox) = (Instant::now(), Outbox::default());
+        for (partition, until, job) in self.parked.take() {
+            let is_early = matches!(&job, Job::Write(write) if self.gates(partition, write.operator).is_err());
+            match (until <= now, is_early) {
+                (true, _) => self.turn_away(&mut vec![job], errors::behind, &mut outbox),
+                (false, true) => self.park(partition, &mut vec![job], &mut outbox),
+                (false, false) => self.send(partition, &mut vec![job], &mut outbox),
+            }
+        }
+        outbox.flush();
     }
 
     pub fn drop_abandoned_queries(&self) {

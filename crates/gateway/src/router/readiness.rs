@@ -24,6 +24,7 @@ pub async fn watch(router: Arc<Router>) {
         tokio::time::sleep(WATCH_INTERVAL).await;
         logger.log_changes(&router.shared);
         router.mark_hung(&mut hung);
+        router.review_parked();
         if !router.has_caught_up.load(Relaxed) {
             _ = router.readiness();
         }

@@ -23,10 +23,9 @@ use self::recalls::Recalls;
 use self::report::Reporter;
 use self::roll::Roster;
 use crate::batcher::{Batcher, Write};
-use crate::errors;
 use crate::pulls::Pulls;
-use crate::queries::{Queries, Task};
-use crate::reply::{Answer, Outbox};
+use crate::queries::Queries;
+use crate::reply::Outbox;
 use crate::router::{Job, Router};
 use crate::shared::Phase;
 use crate::view::Context;
@@ -43,6 +42,8 @@ pub struct Service {
     outbox: Outbox,
     /// Jobs came that will not wake the service.
     overlooked: bool,
+    /// That of the last [`Context`].
+    now_ms: u64,
 }
 
 /// Those that work in a [`Context`].
@@ -74,14 +75,15 @@ impl Service {
         let pulls = Pulls::new(router.shared(), &network, partition);
         let parts =
             Parts { batchers: batchers.flatten().collect(), pulls, era: replica.app().era(), ..Parts::default() };
-        let (flags, outbox, overlooked) = Default::default();
-        Service { router: router.clone(), partition, network, parts, flags, outbox, overlooked }
+        let (flags, outbox, overlooked, now_ms) = Default::default();
+        Service { router: router.clone(), partition, network, parts, flags, outbox, overlooked, now_ms }
     }
 
     fn enter<'a>(&'a mut self, replica: &'a mut Replica, now: Now) -> Turn<'a> {
-        let Service { router, partition, network, parts, flags, outbox, .. } = self;
+        let Service { router, partition, network, parts, flags, outbox, now_ms, .. } = self;
         // Every wait runs out at once when the process is about to end.
         let skipped_ms = if router.shared().drain.has_reached(Phase::Closing) { WAIT_MS_MAX } else { 0 };
+        *now_ms = now.monotonic.as_millis() as u64 + skipped_ms;
         let context = Context {
             shared: router.shared(),
             network,
@@ -90,7 +92,7 @@ impl Service {
             is_lagging: flags.is_lagging(),
             is_shut_out: flags.is_shut_out(),
             lacks_overlap: flags.lacks_overlap(),
-            now_ms: now.monotonic.as_millis() as u64 + skipped_ms,
+            now_ms: *now_ms,
             wall_ms: now.wall_ms,
             outbox,
         };
@@ -232,15 +234,18 @@ impl Drop for Service {
         route.parties.values().for_each(|party| party.ready.store(false, Relaxed));
         // A gateway goes on running while it starts a partition afresh.
         let Parts { batchers, pulls, queries, .. } = std::mem::take(&mut self.parts);
-        let batched = batchers.into_iter().flat_map(Batcher::into_writes).map(|write| (self.partition, write));
-        for (partition, write) in batched.chain(pulls.into_writes(self.partition)) {
-            if let Some(reply) = write.reply {
-                self.outbox.post(reply, Answer::pending(&self.network, partition, &write.command.key));
+        let (pulling, plain): (Vec<_>, Vec<_>) =
+            batchers.into_iter().flat_map(Batcher::into_writes).partition(|write| write.pulling.is_some());
+        // What these have found out rests on this replica, so they end with the reason for which they were put off.
+        let pulling = pulling.into_iter().map(|write| (self.partition, write));
+        for (partition, mut write) in pulling.chain(pulls.into_writes(self.partition)) {
+            if let Some(reply) = write.reply.take() {
+                self.outbox.post(reply, write.pending(&self.network, partition));
             }
         }
-        for query in queries.into_queries() {
-            self.outbox.post(query.reply, query.task.give_up(&self.network, errors::behind()));
-        }
+        let writes = plain.into_iter().filter_map(|write| write.for_next_service(self.now_ms)).map(Job::Write);
+        let mut jobs = writes.chain(queries.into_queries(self.now_ms).map(Job::Query)).collect();
+        self.router.park(self.partition, &mut jobs, &mut self.outbox);
         self.outbox.flush();
         self.router.shared().health.update(self.partition, None);
         self.router.shared().exclusions.publish(self.partition, None);

@@ -204,3 +204,36 @@ fn many_reads_of_unknown_accounts_are_all_answered_and_hold_up_no_answer_to_the_
         assert_eq!((answers.lines().count(), answers.matches("partition_unavailable").count()), (3_000, 0));
     });
 }
+
+/// The gateway starts its replicas afresh when its key is admitted again.
+#[test]
+fn an_operators_writes_wait_through_the_admission_of_its_gateways_account() {
+    let cluster = Cluster::start();
+    cluster.stock("0-9");
+    let is_done = std::sync::OnceLock::new();
+    let stock = |writer: usize| {
+        let names = (0..).take_while(|_| is_done.get().is_none()).map(|number| format!("{writer}-{number}"));
+        let op = |name| json!({"op": "stock", "key": name, "ledger": "rail", "pool": name, "units": "0", "partition": "rail"});
+        // Writers in step would all be answered by the block that admits the account.
+        let names = names.inspect(|_| std::thread::sleep(std::time::Duration::from_millis(writer as u64)));
+        let answers = names.map(|name| cluster.post("gateway", RAIL, &with(op(name), json!({"wait_ms": 30_000}))));
+        answers.filter(|answer| answer.status == Status::Pending).count()
+    };
+    std::thread::scope(|scope| {
+        let writers: [_; 24] = std::array::from_fn(|writer| scope.spawn(move || stock(writer)));
+        let admissions = scope.spawn(|| {
+            for round in 0..3 {
+                for (step, keys, booking) in [("out", &[][..], "unauthorized"), ("in", &[secret("market").identity()], "committed")] {
+                    let key = format!("{step}-{round}");
+                    let op = json!({"op": "admit_account", "key": key, "ledger": "rail", "account": "market", "identities": keys});
+                    assert_eq!(settled(&cluster, "gateway", RAIL, &op), "committed");
+                    assert_eq!(settled(&cluster, "gateway", ACCOUNT, &bundle(&key)), booking);
+                }
+            }
+        });
+        let admitted = admissions.join();
+        is_done.set(()).unwrap();
+        assert_eq!(writers.map(|writer| writer.join().unwrap()), [0; 24]);
+        admitted.unwrap();
+    });
+}
