@@ -109,11 +109,10 @@ class Lanes(Load):
             return self.expect(
                 "a key keeps its outcome", is_same, who, op, first, {name: out.get(name) for name in ANSWER}
             )
-        if op["op"] == "revoke" and out["status"] == "committed":
-            lane.revoke((op["ledger"], op["pools"][0]), op["units"])  # A pruned key counts as new.
         self.expect(
             "a pruned key acts no more, and says so",
             not out.get("holds")
+            and (op["op"], out["status"]) != ("revoke", "committed")
             and (out.get("pruned_ms") or op["op"] in ("set_rules", "close", "reopen", "retire", "revoke")),
             op,
             first,

@@ -6,6 +6,7 @@
 
 mod charters;
 mod older;
+mod revocations;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

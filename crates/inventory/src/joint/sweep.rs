@@ -3,6 +3,7 @@
 use chimera_ops::BookingState;
 use chimera_ops::codec::Var;
 use chimera_ops::wire::Key;
+use chimera_types::PartitionId;
 
 use crate::joint::Market;
 use crate::policy::retention::{Old, OwedSnapshots, PREEMPTION_MS, Pace, STEP_GAP_MS, Turn, is_long_retired, is_old};
@@ -47,6 +48,13 @@ fn is_past<'a>(answer: &Answer, pools: impl Fn(u8) -> &'a Pools, now: u64) -> bo
     named.all(|(ledger, pool)| is_long_retired(pools(ledger), pool, now))
 }
 
+/// A revocation alone acts on retired pools, until they are pruned. It is the one operation that lists its own partition as a
+/// destination.
+fn could_revoke_again(answer: &Answer, own: PartitionId, pools: &Pools) -> bool {
+    answer.verdict.sent().iter().any(|sent| sent.to == own)
+        && answer.others.iter().any(|(_, pool)| !pools.is_pruned(pool.0 as u32))
+}
+
 impl Side {
     /// Takes one step of a pass over the operator's keys, and returns whether any went.
     pub fn sweep(&mut self, turn: Turn) -> bool {
@@ -56,7 +64,9 @@ impl Side {
         let goes = |&ordinal: &Ordinal| {
             let Some(answer) = self.keys.answer(ordinal) else { return false };
             // Anybody can send an old batch again, so a change of accounts, keys or validators must never be forgotten.
-            let goes = !answer.others.is_empty() && is_past(&answer, |_| pools, now);
+            let goes = !answer.others.is_empty()
+                && is_past(&answer, |_| pools, now)
+                && !(turn.rules.keeps_keys_of_revocations() && could_revoke_again(&answer, self.partition, pools));
             (!goes).then(|| summary.v2.pass.keep(&answer.holds, |_| pools, now));
             goes
         };

@@ -287,3 +287,24 @@ fn a_retired_pool_stays_while_a_replacement_that_no_pass_has_seen_keeps_it() {
         (holds.clone(), holds)
     );
 }
+
+#[test]
+fn a_revocation_keeps_its_key_for_as_long_as_a_repeat_could_end_a_later_bundle() {
+    let (mut world, _) = stocked();
+    // The base chain prunes the first of these pools, and keeps the second among its newest.
+    let revocations = ["h1/day-3", "h999/day-8"].map(|pool| {
+        let revoke = json!({"op": "revoke", "key": pool, "ledger": "hotel", "pools": [pool], "reason": "wrong price"});
+        let height = world.send(revoke.clone()).height;
+        wait(world.main(), 0);
+        world.send(stay(pool, &[pool]));
+        (revoke, height)
+    });
+    order_retirement(&mut world);
+    world.carry();
+    (0..5).for_each(|_| pass_days(&mut world, 8));
+
+    let [pruned, kept] = revocations.map(|(revoke, height)| (world.send(revoke), height));
+    wait(world.main(), 0);
+    assert_eq!(["h1/day-3", "h999/day-8"].map(|key| world.main().state(key)), [BookingState::Booked; 2]);
+    assert_eq!((pruned.0.reason, kept.0.height), (Some(Reason::UnknownPool), kept.1));
+}
