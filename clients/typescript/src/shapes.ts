@@ -427,6 +427,10 @@ export type Listed = Booking & {
   account: string;
   booking: string;
   partition: string;
+  /**
+   * In an operator's list, those of its own legs for which it has sent an `amend` with `waive`.
+   */
+  waived_legs?: number[];
 };
 /**
  * This interface was referenced by `Amount`'s JSON-Schema

@@ -230,6 +230,9 @@ parts! {
         pub partition: String,
         #[serde(flatten)]
         pub details: Booking,
+        /// In an operator's list, those of its own legs for which it has sent an `amend` with `waive`.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub waived_legs: Vec<u16>,
     }
 
     /// What one ledger allows an account.

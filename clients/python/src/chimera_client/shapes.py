@@ -769,6 +769,8 @@ class Listed(Booking):
     account: str
     booking: str
     partition: str
+    waived_legs: NotRequired[list[int]]
+    """In an operator's list, those of its own legs for which it has sent an `amend` with `waive`."""
 
 
 Move = TypedDict(

@@ -49,16 +49,22 @@ pub(super) struct Selected {
     pub ledger: String,
     pub keys: Keys,
     pub pools: Vec<String>,
-    /// They were listed one by one, so one operation has them all if it can.
+    /// They were listed one by one, so some may be mistyped.
     is_listed: bool,
     pub dry_run: bool,
     pub json: bool,
 }
 
+/// The text, in NFC, that each selected pool has in its name.
+pub(super) enum Pattern {
+    Prefix(String),
+    Containing(String),
+}
+
 impl Selection {
-    /// The text that each of its pools has in its name.
-    pub(super) fn pattern(&self) -> Option<&str> {
-        self.prefix.as_deref().or(self.containing.as_deref())
+    pub(super) fn pattern(&self) -> Option<Pattern> {
+        let prefix = self.prefix.as_ref().map(|text| Pattern::Prefix(nfc(text).into()));
+        prefix.or(self.containing.as_ref().map(|text| Pattern::Containing(nfc(text).into())))
     }
 
     /// With `retired`, a pattern also matches the pools that are retired.
@@ -69,6 +75,8 @@ impl Selection {
             let pattern = Search { prefix, containing, retired, ..Search::default() };
             pools = catalog::matching(&connection, &ledger, pattern).await?;
         }
+        // Keys follow from the names, however those were spelled.
+        let pools = pools.iter().map(|pool| nfc(pool).into()).collect();
         let keys = Keys { key, is_known: by.has_key() };
         Ok(Selected { connection, ledger, keys, pools, is_listed, dry_run, json: by.target.json })
     }
@@ -82,8 +90,8 @@ impl Selected {
         operation: impl Fn(String, String, Vec<String>) -> Operation,
     ) -> Result<ExitCode> {
         let Selected { connection, ledger, keys, pools, dry_run, .. } = self;
-        let whole = operation(keys.key.clone(), ledger.clone(), pools.clone());
-        if self.is_listed && !dry_run && bulk::fits(&whole) {
+        let whole = operation(keys.of(done, pools), ledger.clone(), pools.clone());
+        if self.is_listed && !dry_run && (!keys.is_known || pools.len() == 1) && bulk::fits(&whole) {
             return show(&connection.send(whole).await?, self.json);
         }
         self.ensure_known().await?;

@@ -46,7 +46,7 @@ pub async fn print(connection: &Connection, list: ListBookings, json: bool) -> R
         if json {
             return print_json(&listed);
         }
-        let Listed { account, booking, partition, details } = &listed;
+        let Listed { account, booking, partition, details, .. } = &listed;
         println!("{} of {} is {} in {partition}", printable(booking), printable(account), words(details.state));
         details.holds.iter().for_each(|hold| println!("{}", hold_line(hold)));
         details.legs.iter().for_each(|note| println!("{}", note_line(note)));

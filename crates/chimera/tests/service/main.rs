@@ -2,6 +2,7 @@
 #![cfg(target_os = "linux")]
 
 mod alerts;
+mod amending;
 mod charters;
 #[path = "../common/mod.rs"]
 mod common;

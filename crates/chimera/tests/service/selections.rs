@@ -101,3 +101,23 @@ fn a_command_or_a_file_leaves_the_rules_that_it_does_not_name() {
         assert_eq!(pool["rules"], rules, "{words}");
     }
 }
+
+#[test]
+fn a_key_acts_once_on_a_pool_however_that_is_selected() {
+    let site = Site::up(&["a"]);
+    site.write("stock.csv", "ledger,pool,units,partition\nhotel,home/caf\u{e9},0-9,hotel");
+    site.run("hotel", "stock import stock.csv").ok();
+    let run = |pools: &str| {
+        site.run("hotel", &format!("revoke --ledger hotel {pools} --keep-open --reason price --key r")).ok();
+        site.run("hotel", &format!("close --ledger hotel {pools} --key c")).ok();
+    };
+    run("--prefix home");
+    site.run("hotel", "reopen --ledger hotel --prefix home").ok();
+    site.run("account", "book --key new hotel:home/caf\u{e9}").ok();
+    for pools in ["home/caf\u{e9}", "home home/caf\u{e9}", "home/cafe\u{301}"] {
+        run(pools);
+        let read = site.run("account", "booking new --partition hotel --json").json();
+        assert_eq!(read["booking"]["state"], "booked", "{pools}");
+        site.run("account", "book hotel:home/caf\u{e9}").ok();
+    }
+}

@@ -18,6 +18,7 @@ pub async fn find(span: &Span, read: &ReadBooking) -> Answered {
                     booking: read.booking.clone(),
                     partition: span.name(partition),
                     details,
+                    waived_legs: Vec::new(),
                 });
                 tokens.extend(&answer.token);
             }

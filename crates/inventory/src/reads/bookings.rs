@@ -153,6 +153,7 @@ impl Inventory {
                 account: account.into(),
                 booking: key,
                 partition,
+                waived_legs: self.waived_legs(&head.name, &details, committed.records.end),
                 details,
             })
         };
@@ -181,6 +182,15 @@ impl Inventory {
             });
         }
         page
+    }
+
+    /// Of the legs that `shown` has.
+    fn waived_legs(&self, name: &Name, shown: &Booking, end: Ordinal) -> Vec<u16> {
+        let records = &self.book.state.records;
+        let Ok(live) = Live::find(records, name.clone(), end) else { return Vec::new() };
+        let legs =
+            live.amendments(records, end).into_iter().filter(|amended| amended.waives).map(|amended| amended.leg);
+        legs.filter(|&leg| shown.holds.iter().any(|hold| hold.leg == leg)).map(u16::from).collect()
     }
 
     /// A booking as a ledger's operator may see it.

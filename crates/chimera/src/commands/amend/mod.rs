@@ -1,19 +1,21 @@
 //! `chimera amend`: an operator changes its leg of one booking, or of all that stand on some pools.
 //!
-//! It lists the bookings, and sends an `amend` for each leg. A leg that has moved is in no later list, so running the
-//! command again does just what is left.
+//! It lists the bookings, and sends an `amend` for each leg that it would change. A leg that has moved is in no later
+//! list, and the list shows waivers and marks, so running the command again does just what is left.
+
+mod ways;
 
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use chimera_ops::{
-    AmendLeg, BookingState, Close, Destination, Hold, LegOption, ListBookings, Listed, Operation, Outcome, Status,
-    UnitList, Units, nfc,
+    AmendLeg, BookingState, Close, Destination, Hold, ListBookings, Listed, Operation, Outcome, Status, UnitList, Units,
 };
 use serde_json::json;
 
+use self::ways::Ways;
 use super::control::{Selected, Selection};
-use super::ending::Undone;
+use super::ending::{TurnedAway, Undone, is_pending};
 use super::output::{EXIT_PENDING, EXIT_REFUSED, counted, hold_line, print_json, printable, show, words};
 use super::{bulk, catalog, manifest};
 use crate::progress;
@@ -82,7 +84,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let Change { to, same_units, waive, mark, reason } = change;
     let blank = AmendLeg { waive, mark, reason, ..AmendLeg::default() };
     let (Some(booking), Some(account), Some(partition), Some(leg)) = (booking, account, partition, leg) else {
-        let ways = Ways { pattern: selection.pattern().map(|text| nfc(text).into()), to, same_units };
+        let ways = Ways { pattern: selection.pattern(), to, same_units };
         return amend_all(selection.resolve(true).await?, (blank, ways), units.map(UnitList::Ranges), keep_open).await;
     };
     ensure!(to.is_empty() || count.is_some() || to_units.is_some(), "with --booking, --to needs --count or --to-units");
@@ -95,33 +97,6 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     show(&connection.send(Operation::Amend(amend)).await?, selection.by.target.json)
 }
 
-/// Where the legs may go.
-struct Ways {
-    pattern: Option<String>,
-    to: Vec<String>,
-    same_units: bool,
-}
-
-impl Ways {
-    fn rename(&self, pool: &str, to: &str) -> String {
-        self.pattern.as_ref().map_or(to.into(), |pattern| pool.replacen(pattern, to, 1))
-    }
-
-    /// A leg keeps its number of units, and those of its pools that aren't selected.
-    fn of(&self, holds: &[Hold], is_selected: impl Fn(&Hold) -> bool) -> Option<Destination> {
-        let option = |to: &String| {
-            let mut pools = Vec::new();
-            for hold in holds {
-                let pool = if is_selected(hold) { self.rename(&hold.pool, to) } else { hold.pool.clone() };
-                pools.extend((!pools.contains(&pool)).then_some(pool));
-            }
-            LegOption { pools, count: Some(holds[0].units.len() as u32), ..LegOption::default() }
-        };
-        let any_of = Vec::from_iter(self.to.iter().map(option));
-        (!any_of.is_empty()).then(|| Destination { any_of, same_units: self.same_units, ..Destination::default() })
-    }
-}
-
 async fn amend_all(
     selected: Selected,
     (blank, ways): (AmendLeg, Ways),
@@ -131,28 +106,39 @@ async fn amend_all(
     let Selected { connection, ledger, keys, pools, dry_run, json, .. } = &selected;
     let blank = AmendLeg { ledger: ledger.clone(), ..blank };
     let wanted = units.as_ref().map_or(Ok(Units::every()), UnitList::parse)?;
-    check(&selected, &blank, &ways).await?;
+    check(&selected, &blank, &ways, keep_open).await?;
     if !(ways.to.is_empty() || keep_open || *dry_run) {
         let close = |key, ledger, pools| Operation::Close(Close { key, ledger, pools, units: units.clone() });
         selected.in_chunks("Closed", close).await?;
     }
 
-    let names = std::collections::BTreeSet::from_iter(pools.iter().map(|pool| nfc(pool)));
-    let is_selected = |hold: &Hold| names.contains(&*hold.pool);
+    let names = std::collections::BTreeSet::from_iter(pools);
+    let is_selected = |hold: &Hold| names.contains(&hold.pool);
     let is_covered =
         |hold: &Hold| is_selected(hold) && !wanted.intersection(&hold.units.iter().copied().collect()).is_empty();
     let (mut legs, mut report) = (Vec::new(), Report { json: *json, ..Report::default() });
     let list = ListBookings { ledger: ledger.clone(), pools: pools.clone(), units, ..ListBookings::default() };
     // The partitions that answer are served, even if another is dark.
-    let listing = manifest::visit(connection, list, |Listed { account, booking, partition, details }| {
+    let listing = manifest::visit(connection, list, |Listed { account, booking, partition, details, waived_legs }| {
         let of_booking = AmendLeg { partition, account, booking, ..blank.clone() };
         if details.state == BookingState::Pending {
             return report.leave(&of_booking, None, "pending", "a change of the booking awaits its verdict");
         }
         for holds in details.holds.chunk_by(|a, b| a.leg == b.leg).filter(|holds| holds.iter().any(is_covered)) {
-            let mut amend = AmendLeg { leg: holds[0].leg, to: ways.of(holds, is_selected), ..of_booking.clone() };
-            amend.key = keys.of("Amended", &[serde_json::to_string(&amend)?]);
-            legs.push(Found { amend, holds: holds.into() });
+            let leg = holds[0].leg;
+            let mark = details.legs.iter().find(|note| note.leg == leg).and_then(|note| note.mark.as_deref());
+            let changes_terms = (blank.waive && !waived_legs.contains(&leg.into()))
+                || blank.mark.as_ref().is_some_and(|new| new != mark.unwrap_or_default());
+            match ways.of(holds, is_selected) {
+                // Even an amendment that changes nothing would end the booking's held replacement.
+                Ok(None) if !changes_terms => report.pass_over(&AmendLeg { leg, ..of_booking.clone() })?,
+                Ok(to) => {
+                    let mut amend = AmendLeg { leg, to, ..of_booking.clone() };
+                    amend.key = keys.of("Amended", &[serde_json::to_string(&amend)?]);
+                    legs.push(Found { amend, holds: holds.into() });
+                }
+                Err(why) => report.leave(&of_booking, Some(leg), "refused", why)?,
+            }
         }
         Ok(())
     });
@@ -170,16 +156,19 @@ async fn amend_all(
 }
 
 /// Nothing is closed for amendments that would be turned away, or for a mistyped `--to`.
-async fn check(selected: &Selected, blank: &AmendLeg, ways: &Ways) -> Result<()> {
+async fn check(selected: &Selected, blank: &AmendLeg, ways: &Ways, keep_open: bool) -> Result<()> {
     let Selected { connection, ledger, pools, .. } = selected;
     ensure!(!pools.is_empty(), Undone::Refused(format!("no pool of {ledger} matches")));
     let (any, hold) =
         (|| "any".into(), Hold { leg: 0, ledger: ledger.clone(), pool: pools[0].clone(), units: vec![0] });
-    let sample =
-        AmendLeg { key: any(), account: any(), booking: any(), to: ways.of(&[hold], |_| true), ..blank.clone() };
-    Operation::Amend(sample).validate()?;
-    let new = ways.to.iter().flat_map(|to| pools.iter().map(|pool| ways.rename(pool, to)));
-    let new = Vec::from_iter(std::collections::BTreeSet::from_iter(new));
+    let to = ways.of(&[hold], |_| true).map_err(anyhow::Error::msg)?;
+    Operation::Amend(AmendLeg { key: any(), account: any(), booking: any(), to, ..blank.clone() }).validate()?;
+    let new = ways.new_pools(pools)?;
+    ensure!(
+        !(keep_open && pools.iter().any(|pool| new.contains(pool))),
+        "with --keep-open a leg could get selected units again, and be moved at each repeat; leave it out, and reopen them afterwards"
+    );
+    let new = Vec::from_iter(new);
     let are_known = async { catalog::ensure_known(connection, ledger, &new).await.context("this run changed nothing") };
     tokio::try_join!(selected.ensure_known(), are_known).map(drop)
 }
@@ -219,8 +208,10 @@ async fn send(Selected { connection, ledger, .. }: &Selected, legs: &[Found], re
 struct Report {
     json: bool,
     amended: usize,
+    unchanged: usize,
     refused: usize,
     pending: usize,
+    failed: usize,
 }
 
 impl Report {
@@ -237,12 +228,26 @@ impl Report {
             }
             Ok(refusal) if self.json => self.leave(amend, Some(*leg), "refused", refusal.reason),
             Ok(refusal) => self.leave(amend, Some(*leg), "refused", words(refusal.reason)),
-            Err(error) => self.leave(amend, Some(*leg), "pending", format!("{error:#}")),
+            Err(error) => {
+                let status = if is_pending(&error) || error.is::<TurnedAway>() { "pending" } else { "error" };
+                self.leave(amend, Some(*leg), status, format!("{error:#}"))
+            }
         }
     }
 
+    fn pass_over(&mut self, AmendLeg { partition, account, booking, leg, .. }: &AmendLeg) -> Result<()> {
+        self.unchanged += 1;
+        let line =
+            json!({"partition": partition, "account": account, "booking": booking, "leg": leg, "status": "unchanged"});
+        if self.json { print_json(&line) } else { Ok(()) }
+    }
+
     fn leave(&mut self, amend: &AmendLeg, leg: Option<u8>, status: &str, reason: impl serde::Serialize) -> Result<()> {
-        *(if status == "refused" { &mut self.refused } else { &mut self.pending }) += 1;
+        *match status {
+            "refused" => &mut self.refused,
+            "pending" => &mut self.pending,
+            _ => &mut self.failed,
+        } += 1;
         let AmendLeg { partition, account, booking, .. } = amend;
         let line = json!({
             "partition": partition, "account": account, "booking": booking, "leg": leg, "status": status, "reason": reason,
@@ -257,6 +262,7 @@ impl Report {
     fn exit_code(&self) -> ExitCode {
         match self {
             Report { pending: 1.., .. } => EXIT_PENDING.into(),
+            Report { failed: 1.., .. } => ExitCode::FAILURE,
             Report { refused: 1.., .. } => EXIT_REFUSED.into(),
             _ => ExitCode::SUCCESS,
         }
@@ -266,7 +272,10 @@ impl Report {
 impl std::fmt::Display for Report {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(f, "Amended {}.", counted(self.amended, "leg"))?;
-        match self.refused + self.pending {
+        if self.unchanged > 0 {
+            write!(f, " {} needed no change.", counted(self.unchanged, "leg"))?;
+        }
+        match self.refused + self.pending + self.failed {
             0 => Ok(()),
             left => write!(f, " To try the other {left} again, repeat the command with no --key or a new one."),
         }

@@ -1,0 +1,104 @@
+//! `chimera amend` changes only what was selected, and its repeat changes nothing more.
+
+use serde_json::{Value, json};
+
+use crate::common::Ran;
+use crate::site::*;
+
+/// The doubles and suites of the last night of July and the first two of August.
+fn hotel() -> Site {
+    let site = Site::up(&["a"]);
+    let rows = ["07-31", "08-01", "08-02"].map(|day| format!("hotel,D/{day},1-9,hotel\nhotel,S/{day},1-5,hotel\n"));
+    site.write("stock.csv", format!("ledger,pool,units,partition\n{}", rows.concat()));
+    site.run("hotel", "stock import stock.csv").ok();
+    site
+}
+
+fn book(site: &Site, key: &str, legs: &[(&[&str], u16)]) {
+    let legs =
+        Vec::from_iter(legs.iter().map(|(pools, room)| json!({"ledger": "hotel", "pools": pools, "units": [room]})));
+    site.write("op.json", json!({"op": "book", "key": key, "legs": legs}).to_string());
+    site.run("account", "send op.json").ok();
+}
+
+fn rooms(site: &Site, key: &str) -> String {
+    let read = site.run("account", &format!("booking {key} --partition hotel --json")).ok().json();
+    let room = |hold: &Value| format!("{}:{}", hold["pool"].as_str().unwrap(), hold["units"][0]);
+    Vec::from_iter(read["booking"]["holds"].as_array().unwrap().iter().map(room)).join(" ")
+}
+
+fn amend(site: &Site, words: &str) -> Ran {
+    site.run("hotel", &format!("amend --ledger hotel --reason leak {words}"))
+}
+
+#[test]
+fn a_repeat_leaves_the_held_replacements_of_the_legs_that_it_has_served() {
+    let site = hotel();
+    site.run("hotel", "rules --ledger hotel --prefix D/ --cancel-until 2020-01-01T00:00:00Z").ok();
+    for (key, room, change, legs) in [
+        ("waived", 1, "--waive", "hotel:home hotel=keep1"),
+        ("marked", 2, "--mark used", "hotel=keep0 hotel=keep1 hotel:home"),
+    ] {
+        // The second leg keeps its deadline.
+        book(&site, key, &[(&["D/08-01"], room), (&["D/08-02"], room)]);
+        let words = format!("D/08-01 --units {room} {change}");
+        assert_eq!(amend(&site, &words).ok().out, "Amended 1 leg.\n");
+        let held = format!("book --key {key}-2 --replaces {key} --hold-ms 600000 {legs}");
+        site.run("account", &held).ok();
+        let said = amend(&site, &words).out;
+        site.run("account", &format!("confirm {key}-2 --partition hotel")).ok();
+        assert!(said.starts_with("Amended 0 legs.") && said.ends_with("needed no change.\n"), "{said}");
+    }
+}
+
+#[test]
+fn a_guest_keeps_her_room_in_the_nights_that_are_not_selected() {
+    let site = hotel();
+    book(&site, "fits", &[(&["D/07-31", "D/08-01"], 5)]);
+    book(&site, "stays", &[(&["D/07-31", "D/08-01"], 8)]);
+    book(&site, "within", &[(&["D/08-01", "D/08-02"], 9)]);
+    let ran = amend(&site, "--prefix D/08 --to S/08 --same-units");
+    let now = ["fits", "stays", "within"].map(|key| rooms(&site, key));
+    assert_eq!(now, ["D/07-31:5 S/08-01:5", "D/07-31:8 D/08-01:8", "S/08-01:1 S/08-02:1"]);
+    assert!(ran.exits(3).out.contains("stays of marketplace in hotel, leg 0 is left"));
+}
+
+#[test]
+fn no_stay_loses_a_night_and_an_unclear_command_closes_nothing() {
+    let site = hotel();
+    book(&site, "anna", &[(&["D/08-01", "D/08-02"], 1)]);
+    for (words, why) in [
+        ("D/08-01 D/08-02 --to S/08-01 --to S/08-02", "which of several named pools"),
+        ("--containing 0 --to 1", "more than once"),
+        ("D/08-01 --to D/08-01 --keep-open", "at each repeat"),
+    ] {
+        amend(&site, words).fails_with(why);
+    }
+    book(&site, "ben", &[(&["D/08-01", "D/08-02"], 2)]);
+    assert!(amend(&site, "D/08-01 --to D/08-02").exits(3).out.contains("it has the new pool already"));
+    assert_eq!(rooms(&site, "anna"), "D/08-01:1 D/08-02:1");
+}
+
+#[test]
+fn a_final_error_is_not_called_pending() {
+    let site = hotel();
+    book(&site, "anna", &[(&["D/08-01"], 1)]);
+    let token = site.local("token add --file tokens.toml --operator hotel --read-only").ok().out;
+    site.write("../reader.token", token);
+    crate::common::eventually("the token", || {
+        (site.run("reader", "bookings --ledger hotel D/08-01").code == 0).then_some(())
+    });
+    let said = site.run("reader", "amend --ledger hotel D/08-01 --waive --reason late").exits(1).out;
+    assert!(said.contains("unauthorized"), "{said}");
+}
+
+/// A known issue: a run can't tell what an earlier one has served from what has been changed since.
+#[test]
+#[should_panic(expected = "it is marked again")]
+fn a_repeat_leaves_a_leg_whose_mark_was_lifted_since() {
+    let site = hotel();
+    book(&site, "anna", &[(&["D/08-01"], 1)]);
+    amend(&site, "D/08-01 --mark used").ok();
+    amend(&site, "--partition hotel --account marketplace --booking anna --leg 0 --mark=").ok();
+    assert!(amend(&site, "D/08-01 --mark used").out.starts_with("Amended 0 legs"), "it is marked again");
+}
