@@ -162,7 +162,8 @@ impl Lookout {
             let silent = watched.validators.iter().copied().filter(|peer| self.peers[peer].is_silent);
             replica.on_silent(&Vec::from_iter(silent), has_woken);
         }
-        if is_queued && self.rejoining.contains_key(&id) {
+        // It has been called, though so long ago, perhaps, that its turn has passed to another.
+        if is_queued && !self.queued.contains(&id) {
             replica.begin_rejoining();
         }
         for peer in Vec::from_iter(self.due_doubts(id, now)) {

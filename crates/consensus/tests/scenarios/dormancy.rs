@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use chimera_consensus::{Note, TimeoutReason, WINDOW};
+use chimera_consensus::{Lookout, Note, Now, Replica, Standing, TimeoutReason, WINDOW};
+use chimera_types::{PartitionId, SetId};
 
 use crate::cluster::{A, B, Cluster, GATEWAY, secret};
-use crate::fakes::{Command, MemoryDisk};
+use crate::fakes::{self, Command, MemoryDisk};
 use crate::pacemaker::{term, time};
 use crate::{disjoint, overlapping};
 
@@ -191,4 +192,24 @@ fn a_read_wakes_only_a_reader_that_has_missed_a_block() {
     assert!(!cluster.replica(GATEWAY).read_is_fresh(read, A));
     cluster.run(500);
     assert!(cluster.replica(GATEWAY).read_is_fresh(read, A));
+}
+
+#[test]
+fn a_replica_that_is_visited_long_after_its_call_still_rejoins() {
+    let (cluster, mut lookout) = (Cluster::unopened(0..4, 4..8), Lookout::new(1, Duration::ZERO));
+    let at = |seconds| Now { monotonic: Duration::from_secs(seconds), wall_ms: seconds * 1_000 };
+    let restarted = |serial| {
+        let side = PartitionId::opened(&[A, B], serial).unwrap();
+        let config = fakes::config(&cluster.network, side, &secret(0), "r0");
+        let mut replica = Replica::open(config, cluster.tape, fakes::new_disk(), at(0)).unwrap();
+        replica.begin_side(SetId { ledger: A, epoch: 0 }, Standing::Starting, at(0));
+        lookout.attend(&mut replica, Duration::ZERO);
+        replica
+    };
+    // Sixteen others have the first turn.
+    let mut last = Vec::from_iter((0..17).map(restarted)).pop().unwrap();
+    assert!(last.is_dormant());
+    (0..10).for_each(|second| lookout.tick(at(second)));
+    lookout.attend(&mut last, at(10).monotonic);
+    assert!(!last.is_dormant());
 }
