@@ -3,6 +3,9 @@
 Its decided marker is enough: an old disk can then give evidence against it, but no fork. Its peers' word that they are
 idle is not, and nor is anything that happens in another partition.
 
+It gives no evidence either if its last votes show up every old disk, which then waits until the ledger has passed all
+old heights, and if it repeats only votes that it has cast. Its log also has the decision on which it came back.
+
 There are two ballots, three correct validators and one that votes for anything, so two correct votes make a quorum.
 A block's name is its path from the origin. The first validator restarts once, and `m` has its marker.
 """
@@ -13,9 +16,16 @@ from itertools import combinations, product
 from typing import Literal, NamedTuple
 
 Wait = Literal["nothing here", "idle peers", "marker"]
+LastVotes = Literal["none", "all but a 1b of the log's last ballot", "all"]
 
-BALLOTS = range(2)
-OLD_BLOCKS, NEW_BLOCKS = ("xx",), ("m", "ma")
+NEW_BLOCKS = ("m", "ma")
+
+
+class Rules(NamedTuple):
+    waits_for: Wait
+    is_old: bool
+    last_votes: LastVotes = "none"
+    repeats: Literal["votes", "log"] = "votes"
 
 
 class Mark(NamedTuple):
@@ -34,6 +44,7 @@ class Voter(NamedTuple):
 class Rejoin(NamedTuple):
     phase: Literal["before", "out", "back"] = "before"
     voters: tuple[Voter, ...] = (Voter(),) * 3
+    is_lost: bool = False
 
 
 def reachable(
@@ -51,9 +62,9 @@ def quorums(votes: Iterable[tuple[Mark, ...]]) -> set[Mark]:
     return {mark for first, second in combinations(votes, 2) for mark in first if mark in second}
 
 
-def votes_of(v: Voter, blocks: tuple[str, ...], polkas: set[Mark]) -> Iterator[Voter]:
+def votes_of(v: Voter, ballots: int, blocks: tuple[str, ...], polkas: set[Mark]) -> Iterator[Voter]:
     """Voting rules 1 to 3."""
-    for ballot, block in product(BALLOTS, blocks):
+    for ballot, block in product(range(ballots), blocks):
         mark = Mark(ballot, len(block), block)
         is_one_chain = v.voted.ballot < ballot or (v.voted < mark and block.startswith(v.voted.block))
         bases = [v.lock, *(polka for polka in polkas if v.lock.ballot < polka.ballot <= ballot)]
@@ -64,27 +75,42 @@ def votes_of(v: Voter, blocks: tuple[str, ...], polkas: set[Mark]) -> Iterator[V
             yield v._replace(lock=max(v.lock, polka), two_as=tuple(sorted({*v.two_as, polka})))
 
 
-def faults_of(waits_for: Wait, *, is_old: bool) -> set[str]:
+def restarts(me: Voter, rules: Rules) -> Iterator[tuple[Voter, bool]]:
+    """Each disk that it may start on, and whether it counts that as lost."""
+    copies = product((Mark(), *me.one_bs), (Mark(), *me.two_as)) if rules.is_old else [(me.voted, me.lock)]
+    for voted, lock in copies:
+        is_excused = rules.last_votes != "all" and voted != Mark() and voted.ballot == me.voted.ballot
+        lacks_vote = lock < me.lock or (voted < me.voted and not is_excused)
+        yield me._replace(voted=voted, lock=lock), lacks_vote and rules.last_votes != "none"
+
+
+def faults_of(rules: Rules) -> set[str]:
+    waits_for = rules.waits_for
+    # Last votes need a copy from between two 1b votes. They only prevent evidence, which lies within one ballot.
+    ballots, old_blocks = (2, ("bb",)) if rules.last_votes == "none" else (1, ("b", "bb"))
+
     def returns(s: Rejoin) -> Iterator[Voter]:
         me, *peers = s.voters
         if waits_for == "nothing here" or (waits_for == "idle peers" and set(peers) == {Voter()}):
             yield me
         for decision in quorums(v.two_as for v in peers) if waits_for == "marker" else ():
-            if decision.block in NEW_BLOCKS:
+            if decision.block in NEW_BLOCKS and (not s.is_lost or decision.height >= len(old_blocks[-1])):
                 yield me._replace(voted=max(me.voted, decision), lock=max(me.lock, decision))
 
     def moves(s: Rejoin) -> Iterator[Rejoin]:
         me, *peers = s.voters
-        blocks = OLD_BLOCKS if s.phase == "before" else OLD_BLOCKS + NEW_BLOCKS
+        blocks = old_blocks if s.phase == "before" else old_blocks + NEW_BLOCKS
         polkas = quorums(v.one_bs for v in s.voters)
         for peer, other in peers, peers[::-1]:
-            yield from (s._replace(voters=(me, *sorted((v, other)))) for v in votes_of(peer, blocks, polkas))
+            yield from (s._replace(voters=(me, *sorted((v, other)))) for v in votes_of(peer, ballots, blocks, polkas))
         if s.phase == "out":
             yield from (Rejoin("back", (v, *peers)) for v in returns(s))
         else:
-            yield from (s._replace(voters=(v, *peers)) for v in votes_of(me, blocks, polkas))
+            yield from (s._replace(voters=(v, *peers)) for v in votes_of(me, ballots, blocks, polkas))
+        if s.phase == "back" and rules.repeats == "log":
+            yield s._replace(voters=(me._replace(one_bs=tuple(sorted({*me.one_bs, me.voted}))), *peers))
         if s.phase == "before":
-            yield Rejoin("out", (me._replace(voted=Mark(), lock=Mark()) if is_old else me, *peers))
+            yield from (Rejoin("out", (v, *peers), is_lost) for v, is_lost in restarts(me, rules))
 
     def forks(s: Rejoin) -> bool:
         decided = sorted(mark.block for mark in quorums(v.two_as for v in s.voters))
@@ -100,16 +126,19 @@ def faults_of(waits_for: Wait, *, is_old: bool) -> set[str]:
     return {"evidence"} if any(map(has_evidence, states)) else set()
 
 
-EXPECTED: list[tuple[Wait, bool, set[str]]] = [
-    ("nothing here", False, set()),
-    ("nothing here", True, {"fork"}),
-    ("idle peers", True, {"fork"}),
-    ("marker", True, {"evidence"}),
-    ("marker", False, set()),
+EXPECTED: list[tuple[Rules, set[str]]] = [
+    (Rules("nothing here", is_old=False), set()),
+    (Rules("nothing here", is_old=True), {"fork"}),
+    (Rules("idle peers", is_old=True), {"fork"}),
+    (Rules("marker", is_old=True), {"evidence"}),
+    (Rules("marker", is_old=False), set()),
+    (Rules("marker", is_old=False, repeats="log"), {"evidence"}),
+    (Rules("marker", is_old=True, last_votes="all but a 1b of the log's last ballot"), {"evidence"}),
+    (Rules("marker", is_old=True, last_votes="all"), set()),
 ]
 
 if __name__ == "__main__":
-    for wait, has_old_disk, expected in EXPECTED:
-        found = faults_of(wait, is_old=has_old_disk)
-        print(f"waits for {wait}, {'old' if has_old_disk else 'latest'} disk: {', '.join(found) or 'holds'}")
+    for tried, expected in EXPECTED:
+        found = faults_of(tried)
+        print(f"{tried}: {', '.join(found) or 'holds'}")
         assert found == expected

@@ -42,7 +42,7 @@ pub struct Config {
     pub timing: Timing,
 }
 
-/// Where a replica keeps the partition's handovers, and which it starts from.
+/// What a replica keeps apart from its log: the partition's handovers, and a validator's last votes.
 #[derive(Clone)]
 pub struct History {
     pub store: Arc<dyn HandoverStore>,
@@ -52,6 +52,8 @@ pub struct History {
     pub checkpoint: Vec<Step>,
     /// Shared by all of a process's replicas. Those of base chains add to them, and openings are checked against them.
     pub lineages: Lineages,
+    /// The last bytes of [`crate::Replica::note_last_vote`], from a place that is never restored with the log.
+    pub last_votes: Vec<u8>,
 }
 
 impl Default for History {
@@ -61,6 +63,7 @@ impl Default for History {
             tail: 16,
             checkpoint: Vec::new(),
             lineages: Lineages::default(),
+            last_votes: Vec::new(),
         }
     }
 }

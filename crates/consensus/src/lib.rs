@@ -93,6 +93,7 @@ pub use message::*;
 pub use output::*;
 pub use proposer::Busiest;
 pub use quota::Payer;
+pub use rejoin::decode_last_votes;
 pub use replica::Replica;
 pub use safety::acceptor;
 pub use salvage::{Anchor, Fit};

@@ -65,10 +65,12 @@ pub enum Note {
     TimedOut(TimeoutReason),
     /// This validator didn't vote for the proposal at this height. It still may, if the reason passes.
     RefusedVote(Height, VoteRefusal),
-    /// A peer showed a vote that the log doesn't have.
+    /// A peer or the last votes showed a vote that the log doesn't have.
     RolledBack,
     /// A new block let this validator vote again.
     Rejoined(LedgerId),
+    /// The log was lost before this ledger's side opened, or before the validator joined it, so it lacks none of its votes.
+    Cleared(LedgerId),
     /// A block failed its checks.
     InvalidBlock(String),
     /// A ledger decided two conflicting blocks, so it is beyond its fault bound. The second is ignored.

@@ -39,7 +39,7 @@ use crate::penalties::Penalties;
 use crate::proposer::Proposer;
 use crate::quota::Quota;
 use crate::reader::Reader;
-use crate::rejoin::{self, Rejoin};
+use crate::rejoin::{self, Rejoin, Standings};
 use crate::safety::chain::Chain;
 use crate::safety::tree::Tree;
 use crate::safety::voter::Voter;
@@ -673,7 +673,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             proposer: Proposer::default(),
             quota: Quota::new(cx.config.timing.quota_bytes, cx.ledgers().len()),
             reader: Reader::new(&cx.config.nonce),
-            rejoin: Rejoin::new(cx.config.nonce, cx.ledgers().iter().map(|&l| (l, survey.standing(l))).collect()),
+            rejoin: Rejoin::new(cx.config.nonce, Standings::default()),
             schedule: Schedule::new(now.monotonic),
             storage: Storage::new(disk, &survey),
             subscriptions: Subscriptions::default(),
@@ -681,22 +681,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
             voter: Voter::from_log(survey.acceptor.clone(), cx.ledgers()),
             cx,
         };
-        replica.rejoin.await_births(&replica.cx, &replica.voter);
         replaying!(replica).start(survey)?;
         Ok(replica)
     }
 
-    /// Whether the log says that it may lack votes, for every ledger.
-    pub fn has_lost_all_votes(&self) -> bool {
-        self.cx.ledgers().iter().all(|&ledger| self.rejoin.standing(ledger) == crate::Standing::Lost)
+    /// Takes a vote whose log is synced. What it returns must be stored before the vote is sent, and given to the next start
+    /// in [`crate::History::last_votes`]. It needs no sync.
+    pub fn note_last_vote(&mut self, vote: &Vote) -> Option<Vec<u8>> {
+        self.rejoin.standings.last_votes.note(&self.cx, vote)
     }
 
-    /// Takes a vote that this key may have sent, as if a peer had shown it. If it has, and the log lacks it, the log is old.
-    pub fn show_own_vote(&mut self, vote: &Vote, now: Now) {
-        self.set_clock(now);
-        if let Some(statement) = rejoin::Claim::Vote(vote).prove(&self.cx, &self.voter, &mut self.penalties, self.cx.me)
-        {
-            rejoining!(self).on_unlogged_vote(statement);
-        }
+    /// The last votes, if the log now makes up for some that it will never have. They must be synced before the log is, or
+    /// the next start would take that for an old copy.
+    pub fn take_shrunk_last_votes(&mut self) -> Option<Vec<u8>> {
+        self.rejoin.standings.last_votes.take_shrunk()
     }
 }

@@ -18,7 +18,7 @@ pub use self::graft::{Reach, graft};
 pub use self::record::Record;
 pub(crate) use self::stranded::Stranded;
 pub use self::survey::OpenError;
-pub(crate) use self::survey::Survey;
+pub(crate) use self::survey::{Comeback, Survey};
 
 /// Every block and every quorum has a height, a hash and more.
 const BLOCK_NAME_BYTES: u64 = (size_of::<Height>() + size_of::<Hash>()) as u64;

@@ -228,7 +228,7 @@ impl DataDir {
         };
         let in_doubt = journals::redo(&self.path, check)?;
         for &trunk in &in_doubt {
-            tracing::warn!("the end of a journal is lost, so its partitions' logs may lack votes. Check the disk");
+            tracing::warn!("a journal or its end is lost, so its partitions' logs may lack votes. Check the disk");
             let is_its_own = |partition: &PartitionId| Trunk::of(&self.network(), *partition) == trunk;
             self.mark_lost_where(is_its_own)?;
         }
@@ -343,12 +343,7 @@ impl DataDir {
     }
 
     pub fn remove(&self, name: &str) -> Result<()> {
-        let path = self.path.join(name);
-        if files::exists(&path)? {
-            let removed = std::fs::remove_file(&path).and_then(|()| files::sync_name(&path));
-            removed.with_context(|| format!("cannot remove {}", path.display()))?;
-        }
-        Ok(())
+        files::remove(&self.path.join(name))
     }
 
     /// A partition's folder, which is created if need be. One that was made for another owner is refused.

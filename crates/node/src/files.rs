@@ -62,6 +62,15 @@ pub(crate) fn exists(path: &Path) -> Result<bool> {
     path.try_exists().with_context(|| format!("cannot look for {}", path.display()))
 }
 
+/// Removes a file for good, if it is there.
+pub(crate) fn remove(path: &Path) -> Result<()> {
+    if exists(path)? {
+        let removed = std::fs::remove_file(path).and_then(|()| sync_name(path));
+        removed.with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    Ok(())
+}
+
 pub fn read_genesis(path: &Path) -> Result<Arc<Network>> {
     let read = || Network::new(serde_json::from_str(&read_text(path)?)?).map_err(|problem| anyhow!(problem));
     read().with_context(|| format!("cannot read the genesis {}", path.display()))

@@ -1,6 +1,7 @@
 //! The common workers' journals, in `DATA_DIR/N.journal`. Each makes the writes of many logs durable with one sync.
 //!
-//! They exist only while the process runs, and after it was killed.
+//! They exist only while the process runs, and after it was killed. The empty file `N.journaling` says for that long that
+//! logs rely on the journal, so that its loss can't pass for a clean stop.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -9,10 +10,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chimera_net::{COMMON_TRUNKS, Trunk, Waker};
-use chimera_store::{Journal, OsDirectory, Redo, Store};
+use chimera_store::{Job, Journal, OsDirectory, Redo, Store};
 
 use crate::data_dir::names_in;
-use crate::files;
+use crate::files::{self, Existing, PRIVATE};
 use crate::mailbox::Bell;
 use crate::writes::Writes;
 
@@ -39,7 +40,9 @@ pub(crate) struct SharedLog {
 impl SharedLog {
     pub fn begin(data_dir: &Path, number: u8, zeros_ahead: bool, writes: Writes, worker: Waker) -> Result<SharedLog> {
         let folder = OsDirectory::in_locked(&path_of(data_dir, number))?;
-        let journal = Journal::open_in(Arc::new(folder.with_zeros_ahead(zeros_ahead)))?;
+        let mut journal = Journal::open_in(Arc::new(folder.with_zeros_ahead(zeros_ahead)))?;
+        journal.take_job().map(Job::run).transpose()?;
+        files::write_file(&mark_of(data_dir, number), b"", PRIVATE, Existing::Replace)?;
         Ok(SharedLog { journal, writes, worker, waiting: Vec::new(), streak: Default::default() })
     }
 
@@ -80,6 +83,10 @@ fn path_of(data_dir: &Path, number: u8) -> PathBuf {
     data_dir.join(format!("{number}{SUFFIX}"))
 }
 
+fn mark_of(data_dir: &Path, number: u8) -> PathBuf {
+    data_dir.join(format!("{number}.journaling"))
+}
+
 pub(crate) fn journals_in(data_dir: &Path) -> Result<Vec<PathBuf>> {
     let names = names_in(data_dir)?.into_iter().filter(|name| name.as_encoded_bytes().ends_with(SUFFIX.as_bytes()));
     Ok(names.map(|name| data_dir.join(name)).collect())
@@ -92,10 +99,12 @@ pub(crate) fn redo(data_dir: &Path, check: impl Fn(&str) -> Result<()>) -> Resul
     let (mut in_doubt, folders) = (Vec::new(), names_in(data_dir)?);
     for number in 0..COMMON_TRUNKS {
         let path = path_of(data_dir, number);
-        if !files::exists(&path)? {
+        let journal = files::exists(&path)?.then(|| Store::open_read_only(&path)).transpose()?;
+        let Some(journal) = journal.filter(|journal| !journal.is_new()) else {
+            in_doubt.extend(files::exists(&mark_of(data_dir, number))?.then_some(Trunk::Common(number)));
             continue;
-        }
-        let redo = Redo::read(Store::open_read_only(&path)?)?;
+        };
+        let redo = Redo::read(journal)?;
         let present = folders.iter().filter_map(|name| name.to_str()).filter(|name| redo.concerns(name));
         let stores = BTreeSet::from_iter(present.chain(redo.stores()));
         stores.iter().try_for_each(|name| check(name))?;
@@ -123,6 +132,7 @@ pub(crate) fn read_store(store: &Path, scratch: &Path) -> Result<Store> {
 
 /// For when the logs have all that the journals do.
 pub(crate) fn remove(data_dir: &Path) -> Result<()> {
+    (0..COMMON_TRUNKS).try_for_each(|number| files::remove(&mark_of(data_dir, number)))?;
     let spent = data_dir.join(SPENT);
     for path in journals_in(data_dir)? {
         let remove = || {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use chimera_consensus::{History, Message, Note, Now, Output, Record};
+use chimera_consensus::{History, Message, Note, Now, OpenError, Output, Record};
 use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
 use chimera_net::{Event, Lane, UNKNOWN_PEER_BYTES_MAX};
 use chimera_store::{Durability, Job, OsDirectory, Store};
@@ -99,6 +99,7 @@ fn open_replica<H: Hook>(
     launcher: &Launcher<H>,
     (partition, birth): (PartitionId, Birth),
     handovers: &Arc<DiskHandovers>,
+    last_votes: Vec<u8>,
     started: Instant,
 ) -> Result<Replica> {
     let (duties, config) = (launcher.shared.duties(), &launcher.config);
@@ -136,6 +137,7 @@ fn open_replica<H: Hook>(
             store: handovers.clone(),
             checkpoint,
             lineages: launcher.shared.lineages.clone(),
+            last_votes,
             ..History::default()
         },
         network,
@@ -148,8 +150,8 @@ fn open_replica<H: Hook>(
         seeds: config.seeds.iter().map(|seed| seed.identity).collect(),
         timing,
     };
-    let opened = Replica::open(config, app, store, read_clocks(started));
-    opened.with_context(|| format!("cannot open {}", path.display()))
+    let opened = ColdStorage::guard(|| Replica::open(config, app, store, read_clocks(started)));
+    opened.map_err(OpenError::Unread).flatten().with_context(|| format!("cannot open {}", path.display()))
 }
 
 impl<H: Hook> Partition<H> {
@@ -162,9 +164,9 @@ impl<H: Hook> Partition<H> {
         launcher.data.claim_handovers(id)?;
         let (path, served) = (launcher.data.handovers_path(id), shared.duties().served.iter().copied().collect());
         let handovers = Arc::new(DiskHandovers::open(path, served, FOREIGN_BYTES_MAX, shared.shutdown.clone())?);
-        let mut replica = open_replica(&launcher, (id, birth), &handovers, started)?;
-        let open_votes = || LastVotes::open(launcher.data.path(), &mut replica, read_clocks(started));
-        let last_votes = launcher.validates().then(open_votes).transpose()?;
+        let open_votes = || LastVotes::open(launcher.data.path(), &shared.network(), id);
+        let (last_votes, stored) = launcher.validates().then(open_votes).transpose()?.unzip();
+        let mut replica = open_replica(&launcher, (id, birth), &handovers, stored.unwrap_or_default(), started)?;
         let unsighted = match replica.sets().ledgers() {
             &[ledger] if launcher.validates() => Some(ledger),
             _ => None,
@@ -234,7 +236,6 @@ impl<H: Hook> Partition<H> {
     /// Lets go of files and buffers. See [`Store::rest`].
     pub fn rest(&mut self) -> Option<Job> {
         self.frames = Frames::default();
-        self.last_votes.iter_mut().for_each(LastVotes::close_file);
         self.replica.lock().disk_mut().rest()
     }
 
@@ -268,7 +269,7 @@ impl<H: Hook> Partition<H> {
         if self.id.is_opened() && (is_rung || !self.has_begun) && !self.launcher.mirrors() {
             self.has_begun = self.launcher.begin_sides(replica, self.now());
         }
-        self.release_synced(replica, &mut tools.links);
+        self.release_synced(replica, &mut tools.links)?;
         self.take_inputs(replica, tools, events);
         if self.handle_outputs(replica, tools)?
             || is_rung
@@ -433,7 +434,7 @@ impl<H: Hook> Partition<H> {
     /// Sends first, and then tells the hook. Returns whether there was anything to tell.
     fn handle_outputs(&mut self, replica: &mut Replica, tools: &mut Tools) -> Result<bool> {
         replica.disk_mut().check().map_err(anyhow::Error::msg)?;
-        self.last_votes.iter_mut().for_each(|votes| votes.forget_once_back(replica));
+        self.last_votes.iter().try_for_each(|votes| votes.shrink(replica))?;
         let changed = self.peers.update(replica, &self.launcher.newest_sets, &mut tools.links);
         self.keeper.turn(replica, changed, self.started.elapsed());
         if changed {
@@ -454,7 +455,7 @@ impl<H: Hook> Partition<H> {
         tools.links.flush();
         let may_wait = !replica.relays();
         self.storage.write(replica.disk_mut(), tools.journal.as_mut(), may_wait, now.monotonic)?;
-        self.release_synced(replica, &mut tools.links);
+        self.release_synced(replica, &mut tools.links)?;
         for output in &news {
             if let Output::Executed { block, .. } = output {
                 self.load.on_block(block.size(), block.header.draft.time_ms);
@@ -479,10 +480,10 @@ impl<H: Hook> Partition<H> {
         }
     }
 
-    fn release_synced(&mut self, replica: &mut Replica, links: &mut Links) {
+    fn release_synced(&mut self, replica: &mut Replica, links: &mut Links) -> Result<()> {
         while let Some(letter) = self.storage.release(replica.disk_mut()) {
-            if let (Some(last_votes), Message::Vote(vote, _)) = (&mut self.last_votes, &letter.1) {
-                last_votes.note(vote);
+            if let (Some(last_votes), Message::Vote(vote, _)) = (&self.last_votes, &letter.1) {
+                last_votes.note(replica, vote)?;
                 if !std::mem::replace(&mut self.has_voted, true) {
                     self.launcher.note_vote(self.id);
                 }
@@ -490,6 +491,7 @@ impl<H: Hook> Partition<H> {
             self.send(links, letter);
         }
         links.flush();
+        Ok(())
     }
 
     fn send(&mut self, links: &mut Links, (mut to, message): Letter) {

@@ -180,7 +180,8 @@ fn a_booking_that_only_the_journal_has_survives_a_crash_and_damage_there_is_noti
     cluster.book(GATEWAY, "a");
     cluster.book(GATEWAY, "b");
     cluster.stop(GATEWAY);
-    let (live, copies) = (cluster.config(0), ["whole", "damaged"].map(|name| cluster.dir.path().join(name)));
+    let (live, copies) =
+        (cluster.config(0), ["whole", "damaged", "emptied", "missing"].map(|name| cluster.dir.path().join(name)));
     for copy in &copies {
         let cp = || std::process::Command::new("cp").arg("-aT").args([&live.data_dir, copy]).status().unwrap();
         eventually("a copy", || cp().success());
@@ -191,10 +192,13 @@ fn a_booking_that_only_the_journal_has_survives_a_crash_and_damage_there_is_noti
 
     let files = std::fs::read_dir(copies[1].join("2.journal")).unwrap().map(|entry| entry.unwrap().path());
     files.filter(|path| path.extension().unwrap() == "log").for_each(|path| std::fs::remove_file(path).unwrap());
-    for (data_dir, is_whole) in copies.into_iter().zip([true, false]) {
+    copies[2..].iter().for_each(|copy| std::fs::remove_dir_all(copy.join("2.journal")).unwrap());
+    std::fs::create_dir(copies[2].join("2.journal")).unwrap();
+    // The copies have no last votes, which would show the loss too.
+    for (data_dir, is_whole) in copies.into_iter().zip([true, false, false, false]) {
         cluster.start_with(0, &chimera_node::Config { data_dir, ..live.clone() });
-        assert_eq!(cluster.ask(0, BOTH, |replica| replica.has_lost_all_votes()), Some(!is_whole));
-        assert_eq!(cluster.ask(0, HOTEL, |replica| replica.has_lost_all_votes()), Some(false));
+        assert_eq!(cluster.ask(0, BOTH, |replica| [0, 1].map(|ledger| replica.is_lost(ledger))), Some([!is_whole; 2]));
+        assert_eq!(cluster.ask(0, HOTEL, |replica| replica.is_lost(0)), Some(false));
         assert_eq!(cluster.ask(0, BOTH, |replica| is_booked(replica, "a")), Some(is_whole));
         cluster.stop(0);
     }

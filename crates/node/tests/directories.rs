@@ -82,6 +82,23 @@ fn a_validator_that_is_alone_tells_an_old_copy_of_its_directory_from_the_latest(
 }
 
 #[test]
+fn a_validator_that_cannot_keep_its_last_votes_ends_and_does_not_start() {
+    let mut cluster = Cluster::running(&[0], &[0]);
+    let file = cluster.config(0).data_dir.with_added_extension("votes").join("hotel");
+    // Not even root can write through this link.
+    std::os::unix::fs::symlink("nowhere/hotel", file.with_extension("link")).unwrap();
+    std::fs::rename(file.with_extension("link"), &file).unwrap();
+    let stock =
+        json!({"op": "stock", "key": "q", "ledger": "hotel", "pool": "q", "units": "0-9", "partition": "hotel"});
+    cluster.submit(GATEWAY, [stock]);
+    eventually("the end", || cluster.nodes[&0].handle().has_ended());
+    let handle = cluster.nodes.remove(&0).unwrap().handle();
+    for complaint in [format!("{:#}", handle.wait().unwrap_err()), failure(&cluster.config(0))] {
+        assert!(complaint.contains("must keep its last votes"), "{complaint}");
+    }
+}
+
+#[test]
 fn the_format_is_raised_only_once_every_log_has_opened_and_before_any_is_written() {
     let (mut cluster, data) = stopped();
     let (label, sound) = (data.join("node.toml"), cluster.dir.path().join("sound"));
@@ -100,8 +117,8 @@ fn the_format_is_raised_only_once_every_log_has_opened_and_before_any_is_written
 
     copy(&sound, &data);
     restart(&mut cluster);
-    // The released programs refuse every format above 2.
-    assert!(std::fs::read_to_string(&label).unwrap().starts_with("format = 3\n"));
+    // The released programs refuse every format above 3.
+    assert!(std::fs::read_to_string(&label).unwrap().starts_with("format = 4\n"));
 }
 
 #[test]
@@ -113,8 +130,8 @@ fn a_damaged_label_is_written_again_for_its_own_key_only() {
     for damaged in [
         None,
         Some("\0".repeat(200)),
-        Some(whole.replace("= 3", "= 4")),
-        Some(whole.replace("= 3", "= 2")),
+        Some(whole.replace("= 4", "= 5")),
+        Some(whole.replace("= 4", "= 3")),
         Some(wrong_network),
     ] {
         damaged.map_or_else(|| std::fs::remove_file(&label), |text| std::fs::write(&label, text)).unwrap();

@@ -147,6 +147,8 @@ paths! {
     BornAgain,
     RollbackDetected,
     Rejoined,
+    /// A log that had come back stopped counting as lost for a ledger that its validator didn't serve.
+    LossCleared,
     /// A restarted validator voted on the strength of its log, since its ledger needed it.
     TrustedLog,
     InvalidBlock,

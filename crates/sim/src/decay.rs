@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use chimera_consensus::acceptor::Acceptor;
 use chimera_consensus::{Manifest, Note, Output, Record, Repairs, Standing};
 use chimera_store::{Access, Directory, Durability, MemoryDirectory, Store, place_of};
 use chimera_types::{Disk, Hash, Height, Kind, LedgerId, PartitionId, Position, Step};
@@ -26,8 +27,9 @@ pub struct Contents {
     items: BTreeSet<Hash>,
     /// The last record of votes, and the ledgers that it calls lost.
     votes: Option<(Position, Vec<LedgerId>)>,
-    /// The ledgers for which that record has a vote.
-    voted: Vec<LedgerId>,
+    pub record: Acceptor,
+    /// The ledgers for which the last votes must show that it lacks one.
+    pub outdated: Vec<LedgerId>,
     damaged_to: Position,
 }
 
@@ -57,7 +59,7 @@ impl Contents {
                 }
                 Some(Record::Voter { votes, lost, .. }) => {
                     contents.votes = Some((position, lost));
-                    contents.voted = votes.marks().map(|(ledger, _)| ledger).collect();
+                    contents.record = votes;
                 }
                 Some(Record::Born) => contents.votes = Some((position, Vec::new())),
                 _ => {}
@@ -264,8 +266,9 @@ impl World {
         let correct = self.replica(seat).filter(|_| self.processes[seat.process].adversary.is_none());
         for side in correct.into_iter().flat_map(|replica| replica.status().ledgers) {
             // In an opened partition a log with no vote says nothing until the base chain has.
-            let is_unborn = seat.partition.is_opened() && !contents.voted.contains(&side.set.ledger);
-            let lost = contents.may_lack_votes(side.set.ledger) || is_unborn;
+            let is_unborn = |ledger| seat.partition.is_opened() && contents.record.marks().all(|(of, _)| of != ledger);
+            let is_lost = |ledger| contents.may_lack_votes(ledger) || is_unborn(ledger);
+            let lost = is_lost(side.set.ledger) || contents.outdated.iter().any(|&ledger| !is_lost(ledger));
             let agrees = side.standing.is_none_or(|standing| (standing == Standing::Lost) == lost);
             ensure!(agrees, "{seat:?} starts as {:?}, and its latest votes may be missing: {lost}", side.standing);
         }

@@ -220,8 +220,10 @@ impl World {
             self.processes[seat.process].secret.identity(),
         );
         let own = statement.ballot.sets.iter().filter(|&&id| sets.get(id).is_some_and(|set| set.weight_of(&me) > 0));
-        let is_binding = seat.partition.is_opened() && matches!(statement.kind, Kind::OneB | Kind::TwoA);
-        self.openings.voted.extend(own.filter(|_| is_binding).map(|set| (seat, set.ledger)));
+        for set in own.filter(|_| matches!(statement.kind, Kind::OneB | Kind::TwoA)) {
+            self.restarts.note_vote(seat, set.ledger, statement);
+            self.openings.voted.extend(seat.partition.is_opened().then_some((seat, set.ledger)));
+        }
     }
 
     /// Like a node, a validator begins each side that its base chain has opened.

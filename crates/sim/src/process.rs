@@ -36,6 +36,8 @@ pub struct Process {
     /// Of two twins, a process reaches the one in its own camp.
     pub camp: bool,
     pub disks: Vec<MemoryDirectory>,
+    /// No fault touches these. Every second validator has none, as if they were lost or restored with its disks.
+    pub last_votes: Option<BTreeMap<PartitionId, Vec<u8>>>,
     /// No fault touches these, since it is the node that repairs them.
     pub handovers: Vec<Arc<MemoryHandovers>>,
     pub partners_handovers: Arc<MemoryHandovers>,
@@ -100,6 +102,7 @@ impl Process {
             adversary: validator.and_then(|id| cast.adversaries.get(&id).copied()),
             camp: dice.percent(50),
             disks: new_disks(&cast.network, validator.is_some()),
+            last_votes: validator.filter(|id| id % 2 == 0 && cast.is_correct(*id)).map(|_| BTreeMap::new()),
             handovers: slots(&cast.network).map(|_| Arc::default()).collect(),
             partners_handovers: Arc::default(),
             joined: BTreeSet::new(),
@@ -230,8 +233,13 @@ impl World {
             ensure!(process.tampered || process.decayed, "{} took a torn write for damage", process.name);
             self.coverage.reach(Path::DamagedLog);
         }
+        if process.last_votes.is_some() {
+            contents.outdated = self.restarts.unlogged(seat, &contents.record);
+        }
         for &ledger in self.network.ledgers_of(partition) {
-            let is_lost = contents.may_lack_votes(ledger) || self.openings.has_forgotten(seat, ledger);
+            let is_lost = contents.may_lack_votes(ledger)
+                || contents.outdated.contains(&ledger)
+                || self.openings.has_forgotten(seat, ledger);
             self.restarts.begin(seat, ledger, is_lost, self.now);
             if store.damaged() && process.validator.is_some() && !contents.may_lack_votes(ledger) {
                 self.coverage.reach(Path::StandingKept);
@@ -314,6 +322,11 @@ impl World {
                 tail: 1,
                 checkpoint,
                 lineages: process.sides.lineages.clone(),
+                last_votes: process
+                    .last_votes
+                    .as_ref()
+                    .and_then(|all| all.get(&partition).cloned())
+                    .unwrap_or_default(),
             },
             timing: self.timing,
         };

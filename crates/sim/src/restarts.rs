@@ -1,10 +1,12 @@
 //! Judges when a restarted validator begins to vote again.
 //!
 //! It must wait until its ledger has decided a new block without it. It may trust an intact log only if the ledger
-//! stands still, or lacks a quorum of others who are ready. If that log was old, it then counts against the bound.
+//! stands still, or lacks a quorum of others who are ready. If that log was old, it then counts against the bound. One that
+//! keeps its last votes has no such excuse.
 
 use std::collections::BTreeMap;
 
+use chimera_consensus::acceptor::Acceptor;
 use chimera_types::{Kind, LedgerId, SetId, Statement};
 
 use crate::cast::within_bound;
@@ -31,6 +33,8 @@ pub struct Restarts {
     unready_at: BTreeMap<(Seat, LedgerId), Micros>,
     /// Those that have rejoined in this turn. They weren't ready earlier in it, and may have said so.
     rejoined: Vec<(Seat, LedgerId)>,
+    /// The highest votes that each has released from its log.
+    sent: BTreeMap<Seat, Acceptor>,
 }
 
 impl Restarts {
@@ -41,6 +45,29 @@ impl Restarts {
     pub fn end(&mut self, seat: Seat, ledger: LedgerId) {
         self.waits.remove(&(seat, ledger));
         self.rejoined.push((seat, ledger));
+    }
+
+    pub fn note_vote(&mut self, seat: Seat, ledger: LedgerId, vote: &Statement) {
+        self.sent.entry(seat).or_default().recall(ledger, vote);
+    }
+
+    /// The ledgers for which a log's record lacks one of those votes.
+    pub fn unlogged(&self, seat: Seat, record: &Acceptor) -> Vec<LedgerId> {
+        let Some(sent) = self.sent.get(&seat) else { return Vec::new() };
+        let lacks = |&ledger: &LedgerId| {
+            let (sent, logged) = (sent.votes(ledger), record.votes(ledger));
+            sent.voted > logged.voted || sent.lock > logged.lock
+        };
+        sent.marks().map(|(ledger, _)| ledger).filter(lacks).collect()
+    }
+
+    /// A replica says that its key has cast no vote under this set, or none at all if that is unknown. Returns whether it is right.
+    pub fn clear(&mut self, seat: Seat, set: SetId) -> bool {
+        let mut sent = self.sent.get(&seat).into_iter().flat_map(Acceptor::marks);
+        let is_right =
+            !sent.any(|(ledger, vote)| ledger == set.ledger && (set.is_unknown() || vote.rank.0 >= set.epoch));
+        self.waits.entry((seat, set.ledger)).and_modify(|wait| wait.lost &= !is_right);
+        is_right
     }
 
     pub fn note_decision(&mut self, seat: Seat, ledger: LedgerId, now: Micros) {
@@ -82,7 +109,7 @@ impl World {
                 );
                 self.coverage.reach(Path::TrustedLog);
             }
-            let blind = process.rolled_back.contains(&(seat.partition, ledger));
+            let blind = process.last_votes.is_none() && process.rolled_back.contains(&(seat.partition, ledger));
             self.processes[seat.process].excused |= blind;
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use chimera_consensus::{Message, Note, Output};
+use chimera_node::Replica;
 use chimera_types::{Hash, Identity};
 
 use crate::world::{Input, MS, Micros, Seat, World};
@@ -175,11 +176,17 @@ impl World {
             self.openings.forgotten.remove(&(seat, ledger));
             process.rolled_back.remove(&(seat.partition, ledger));
         }
+        if let Note::Cleared(ledger) = note
+            && self.restarts.clear(seat, process.hosts[&seat.partition].replica.sets().latest(ledger).id)
+        {
+            self.openings.forgotten.remove(&(seat, ledger));
+        }
         let (name, peaceful) = (&self.processes[seat.process].name, self.cast.adversaries.is_empty());
         let process = &self.processes[seat.process];
         let path = match note {
             Note::LateTwoA => Path::LateTwoA,
             Note::Rejoined(_) => Path::Rejoined,
+            Note::Cleared(_) => Path::LossCleared,
             Note::RolledBack if process.adversary.is_some() || process.tampered => Path::RollbackDetected,
             Note::InvalidBlock(_) if !peaceful => Path::InvalidBlock,
             Note::LedgerForked(ledger) if !self.cast.is_sound(ledger) => Path::PartnerForked,
@@ -206,9 +213,11 @@ impl World {
 
     /// Sends what is synced, and starts the next job.
     fn drive_disk(&mut self, seat: Seat) -> Verdict {
+        self.store_last_votes(seat, Replica::take_shrunk_last_votes);
         let completed = self.host(seat).replica.disk_mut().completed();
         while let Some((_, to, message)) = self.host(seat).held.pop_front_if(|(ticket, ..)| *ticket <= completed) {
             if let Message::Vote(vote, _) = &message {
+                self.store_last_votes(seat, |replica| replica.note_last_vote(vote));
                 self.note_logged_vote(seat, &vote.statement);
             }
             self.emit(seat, &to, message)?;
@@ -224,6 +233,13 @@ impl World {
             self.schedule_input(done_at, seat, Input::DiskDone);
         }
         Ok(())
+    }
+
+    fn store_last_votes(&mut self, seat: Seat, news: impl FnOnce(&mut Replica) -> Option<Vec<u8>>) {
+        if self.processes[seat.process].last_votes.is_some() {
+            let bytes = news(&mut self.host(seat).replica).map(|bytes| (seat.partition, bytes));
+            self.processes[seat.process].last_votes.get_or_insert_default().extend(bytes);
+        }
     }
 
     fn emit(&mut self, seat: Seat, to: &[Identity], message: Message) -> Verdict {

@@ -173,9 +173,14 @@ impl Store {
         self.written() < self.taken_ticket
     }
 
+    /// Whether opening found no trace of a log.
+    pub fn is_new(&self) -> bool {
+        self.recovered.is_empty() && !self.damaged && self.floor == 0
+    }
+
     /// Has an empty log seem to have begun with this record. It is durable no later than the next.
     pub fn begin_with(&mut self, append: impl FnOnce(&mut Store) -> Position) {
-        if self.recovered.is_empty() && !self.damaged && self.floor == 0 {
+        if self.is_new() {
             let position = append(self);
             self.recovered.push(position);
         }

@@ -62,12 +62,7 @@ fn show_lines_if_estranged(cx: &Context, outbox: &mut Outbox, peer: Identity, si
 
 impl Gossip {
     pub fn on_vote(&mut self, from: Identity, vote: Vote) {
-        // A log may lack the last 1b votes of a ballot, so a 2a is the better sign of an old disk.
-        let is_better =
-            |last: &Vote| (last.statement.kind, &last.statement.ballot) == (Kind::TwoA, &vote.statement.ballot);
-        if vote.statement.kind == Kind::TwoA || !self.last_votes.get(&from).is_some_and(is_better) {
-            self.last_votes.insert(from, vote);
-        }
+        self.last_votes.insert(from, vote);
     }
 
     pub fn forget(&mut self, peer: &Identity) {

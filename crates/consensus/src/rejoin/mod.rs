@@ -6,22 +6,26 @@
 //! prevents that by itself. `models/rejoining.py` checks this. Only when the ledger can't move
 //! without it does it trust its log, and then only if its peers, the *witnesses*, show no vote that the log lacks.
 
+mod last_votes;
 mod rollback;
+mod standings;
 mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chimera_types::{Block, Entry, Hash, Height, Identity, LedgerId, SetId, Statement, ValidatorSet};
+use chimera_types::{Block, Entry, Hash, Height, Identity, LedgerId, SetId, ValidatorSet};
 
+pub use self::last_votes::decode_last_votes;
 pub(crate) use self::rollback::{Claim, has_unlogged_vote};
+pub(crate) use self::standings::{Finding, Log, Standings};
 pub(crate) use self::steps::{Step, has_started, marker_to_offer, next_step};
 use crate::context::Context;
 use crate::durations::{REJOIN_PATIENCE, WITNESS_QUERY_INTERVAL, WITNESS_WAIT};
 use crate::outbox::Outbox;
 use crate::safety::chain::Chain;
 use crate::safety::voter::Voter;
-use crate::{Note, Output, SideStatus, Standing};
+use crate::{Output, SideStatus, Standing};
 
 /// What the members of one set have said. It says nothing about a later set.
 #[derive(Default)]
@@ -31,7 +35,7 @@ struct Hearing {
 }
 
 pub(crate) struct Rejoin {
-    standings: BTreeMap<LedgerId, Standing>,
+    pub standings: Standings,
     nonce: Hash,
     /// When the first turn began. Replaying the log may have taken long.
     since: Option<Duration>,
@@ -45,15 +49,12 @@ pub(crate) struct Rejoin {
     trusted: BTreeSet<LedgerId>,
     /// What it had decided before it started over. It answers from nothing older.
     reached: BTreeMap<LedgerId, Height>,
-    /// The sides of an opened partition for which the log is intact but has no vote. The key may have voted for them on
-    /// another disk, so they count as lost until the driver tells, but the log doesn't say so.
-    unborn: BTreeSet<LedgerId>,
     /// It runs only to look at the chains, and must add nothing to them.
     pub stays_out: bool,
 }
 
 impl Rejoin {
-    pub fn new(nonce: Hash, standings: BTreeMap<LedgerId, Standing>) -> Rejoin {
+    pub fn new(nonce: Hash, standings: Standings) -> Rejoin {
         let (hearings, markers, marked_at, trusted, reached) = Default::default();
         Rejoin {
             standings,
@@ -65,45 +66,24 @@ impl Rejoin {
             marked_at,
             trusted,
             reached,
-            unborn: BTreeSet::new(),
             stays_out: false,
         }
     }
 
-    pub fn await_births(&mut self, cx: &Context, voter: &Voter) {
-        for (&ledger, standing) in self.standings.iter_mut().filter(|_| cx.config.partition.is_opened()) {
-            let votes = voter.votes(ledger);
-            if *standing == Standing::Starting && votes.voted.or(votes.lock).is_none() {
-                *standing = Standing::Lost;
-                self.unborn.insert(ledger);
-            }
-        }
-    }
-
-    /// Returns whether the standing was awaited.
-    pub fn on_birth(&mut self, ledger: LedgerId, standing: Standing) -> bool {
-        let was_awaited = self.unborn.remove(&ledger);
+    /// See [`Standings::on_birth`].
+    pub fn on_birth(&mut self, cx: &Context, first: SetId, standing: Standing) -> Option<Finding> {
         // One that has started over may be an old image of a run that went on to vote.
         let standing =
             if standing == Standing::Ready && !self.reached.is_empty() { Standing::Starting } else { standing };
-        self.standings.extend(was_awaited.then_some((ledger, standing)));
-        was_awaited
+        self.standings.on_birth(cx, first, standing)
     }
 
     pub fn standing(&self, ledger: LedgerId) -> Standing {
-        self.standings[&ledger]
+        self.standings.of(ledger)
     }
 
     pub fn is_ready(&self, ledger: LedgerId) -> bool {
         self.standing(ledger) == Standing::Ready
-    }
-
-    pub fn lost_ledgers(&self) -> Vec<LedgerId> {
-        self.standings
-            .keys()
-            .copied()
-            .filter(|&ledger| self.standing(ledger) == Standing::Lost && !self.unborn.contains(&ledger))
-            .collect()
     }
 
     /// Begins again, with a nonce that no block has. Returns the markers that are no longer of use.
@@ -111,41 +91,13 @@ impl Rejoin {
     /// A resumed virtual machine has the memory of one that ran on, so the new nonce depends on the clocks.
     pub fn start_over(&mut self, cx: &Context, outbox: &mut Outbox, chain: &Chain) -> Vec<Hash> {
         let nonce = Hash::of("chimera/1/rejoin", &(self.nonce, cx.now.monotonic.as_nanos(), cx.now.wall_ms));
-        let lowered =
-            |(&ledger, &standing)| (ledger, if standing == Standing::Ready { Standing::Starting } else { standing });
-        let old = std::mem::replace(self, Rejoin::new(nonce, self.standings.iter().map(lowered).collect()));
-        (self.stays_out, self.unborn) = (old.stays_out, old.unborn.clone());
+        self.standings.suspend();
+        let new = Rejoin { stays_out: self.stays_out, ..Rejoin::new(nonce, std::mem::take(&mut self.standings)) };
+        let old = std::mem::replace(self, new);
         let highest = |(ledger, height): (_, Height)| (ledger, height.max(old.reached(ledger)));
         self.reached = chain.decided_heights().map(highest).collect();
         outbox.emit(Output::Changed);
         old.markers.into_values().collect()
-    }
-
-    /// This key has cast a vote that the log lacks. Returns whether that is news, and the replica must start over.
-    pub fn on_unlogged_vote(&mut self, cx: &Context, outbox: &mut Outbox, voter: &mut Voter, vote: &Statement) -> bool {
-        let ledgers = rollback::unlogged(cx, voter, vote);
-        // One log serves all ledgers, so a vote that it lacks for an unborn one casts doubt on the others.
-        let is_unborn = ledgers.iter().any(|ledger| self.unborn.contains(ledger));
-        let mut doubted = self.standings.iter().filter(|(ledger, _)| is_unborn || ledgers.contains(ledger));
-        let is_news = doubted.any(|(_, &standing)| standing != Standing::Lost);
-        self.unborn.retain(|_| !(is_unborn || is_news));
-        // Then nobody can show this vote again as proof of another rollback.
-        ledgers.iter().for_each(|&ledger| voter.recall(ledger, vote));
-        if is_news {
-            self.standings.values_mut().for_each(|standing| *standing = Standing::Lost);
-            outbox.note(Note::RolledBack);
-        }
-        is_news
-    }
-
-    /// The log refuses every vote in the ledger's epoch from now on, so none that it lacks can matter.
-    pub fn on_epoch_ended(&mut self, ledger: LedgerId, may_have_voted_later: bool) {
-        self.unborn.remove(&ledger);
-        if may_have_voted_later {
-            self.standings.insert(ledger, Standing::Lost);
-        } else if self.standing(ledger) == Standing::Lost {
-            self.standings.insert(ledger, Standing::Starting);
-        }
     }
 
     fn reached(&self, ledger: LedgerId) -> Height {
@@ -200,7 +152,7 @@ impl Rejoin {
 
     pub fn on_status(&mut self, cx: &Context, from: Identity, sides: &[SideStatus]) {
         for side in sides {
-            let starting = self.standings.get(&side.set.ledger) == Some(&Standing::Starting);
+            let starting = self.standing(side.set.ledger) == Standing::Starting;
             if starting && side.set == cx.sets().latest(side.set.ledger).id {
                 self.on_witness(side.set, from, side.standing);
             }
@@ -253,9 +205,8 @@ impl Rejoin {
     }
 
     /// It votes for a ledger again. Returns its marker, if one is still on offer.
-    pub fn finish(&mut self, ledger: LedgerId, trusted: bool) -> Option<Hash> {
-        self.standings.insert(ledger, Standing::Ready);
-        self.unborn.remove(&ledger);
+    pub fn finish(&mut self, cx: &Context, voter: &Voter, ledger: LedgerId, trusted: bool) -> Option<Hash> {
+        self.standings.restore(cx, voter, ledger, Standing::Ready);
         self.trusted.extend(trusted.then_some(ledger));
         self.hearings.retain(|set, _| set.ledger != ledger);
         self.markers.remove(&ledger)
@@ -274,7 +225,7 @@ mod tests {
     use crate::testing::{Forest, context};
 
     fn starting() -> Rejoin {
-        Rejoin::new(Hash::ZERO, [(0, Standing::Starting)].into())
+        Rejoin::new(Hash::ZERO, Standings::all(&[0], Standing::Starting))
     }
 
     fn four() -> (ValidatorSet, Vec<Identity>) {
@@ -299,9 +250,11 @@ mod tests {
 
     #[test]
     fn a_side_that_begins_after_a_start_over_is_neither_lost_nor_ready() {
-        let mut rejoin = Rejoin { unborn: [0].into(), ..Rejoin::new(Hash::ZERO, [(0, Standing::Lost)].into()) };
-        rejoin.start_over(&context(0), &mut Outbox::default(), &Chain::new(Forest::new().tree));
-        assert!(rejoin.lost_ledgers().is_empty() && rejoin.on_birth(0, Standing::Ready));
+        let (cx, mut rejoin) = (context(0), starting());
+        rejoin.standings.await_birth(0);
+        rejoin.start_over(&cx, &mut Outbox::default(), &Chain::new(Forest::new().tree));
+        assert!(rejoin.standings.lost_ledgers().is_empty());
+        assert_eq!(rejoin.on_birth(&cx, SetId { ledger: 0, epoch: 0 }, Standing::Ready), Some(Finding::Nothing));
         assert_eq!(rejoin.standing(0), Standing::Starting);
     }
 

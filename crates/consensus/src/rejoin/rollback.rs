@@ -34,10 +34,9 @@ impl<'a> Claim<'a> {
             {
                 None
             }
-            Claim::Vote(vote) if !unlogged(cx, voter, &vote.statement).is_empty() => penalties.check(cx, from, || {
-                let is_real = vote.signed_by(&cx.config.secret.vote_key(), &cx.config.network, cx.config.partition);
-                is_real.then_some(&vote.statement)
-            }),
+            Claim::Vote(vote) if !unlogged(cx, voter, &vote.statement).is_empty() => {
+                penalties.check(cx, from, || is_signed(cx, vote).then_some(&vote.statement))
+            }
             Claim::Quorum(quorum) if has_unlogged_vote(cx, voter, quorum) && cx.members.can_afford(quorum) => {
                 penalties.check(cx, from, || cx.sets().verify(quorum).ok().map(|_| &quorum.statement))
             }
@@ -58,19 +57,33 @@ pub(crate) fn has_unlogged_vote(cx: &Context, voter: &Voter, quorum: &Quorum) ->
     !unlogged(cx, voter, &quorum.statement).is_empty() && cx.sets().signatories(quorum).is_ok_and(has_own_key)
 }
 
-/// The ledgers for which a vote of this key on `statement` would be later than the log, and than the last rejoin.
-pub(super) fn unlogged(cx: &Context, voter: &Voter, statement: &Statement) -> Vec<LedgerId> {
-    let (sets, ids) = (cx.sets(), &statement.ballot.sets);
-    let is_later = |id: &SetId| cx.ledgers().contains(&id.ledger) && voter.has_forgotten(id.ledger, statement);
-    let is_member = |id: &SetId| sets.get(*id).map(|set| set.weight_of(&cx.me) > 0);
+pub(super) fn is_signed(cx: &Context, vote: &Vote) -> bool {
+    vote.signed_by(&cx.config.secret.vote_key(), &cx.config.network, cx.config.partition)
+}
+
+/// Whether this validator is in a set, if it has that.
+pub(super) fn is_member(cx: &Context, id: SetId) -> Option<bool> {
+    cx.sets().get(id).map(|set| set.weight_of(&cx.me) > 0)
+}
+
+/// The ledgers for which a vote of this key on `statement` counts, or may.
+pub(super) fn counted_for(cx: &Context, statement: &Statement) -> Vec<LedgerId> {
+    let ids = statement.ballot.sets.iter().filter(|_| matches!(statement.kind, Kind::OneB | Kind::TwoA));
+    let with = |membership| ids.clone().filter(move |&&id| is_member(cx, id) == membership).map(|id| id.ledger);
+    let own = Vec::from_iter(with(Some(true)));
     // A set that the log doesn't have may be why this key voted.
-    let counts = if ids.iter().any(|id| is_member(id) == Some(true)) { Some(true) } else { None };
-    // But damage may have taken just the handover, and then the log has the vote under one of the ledgers.
-    if counts.is_none() && !ids.iter().all(is_later) {
+    if own.is_empty() { with(None).collect() } else { own }
+}
+
+/// Those of them for which it would be later than the log, and than the last rejoin.
+pub(super) fn unlogged(cx: &Context, voter: &Voter, statement: &Statement) -> Vec<LedgerId> {
+    let is_later = |ledger: &LedgerId| cx.ledgers().contains(ledger) && voter.has_forgotten(*ledger, statement);
+    let is_own = |&id: &SetId| is_member(cx, id) == Some(true);
+    // Damage may have taken just the handover, and then the log has the vote under one of the ledgers.
+    if !statement.ballot.sets.iter().any(is_own) && !statement.ballot.ledgers().all(|ledger| is_later(&ledger)) {
         return Vec::new();
     }
-    let is_vote = matches!(statement.kind, Kind::OneB | Kind::TwoA);
-    ids.iter().filter(|id| is_vote && is_later(id) && is_member(id) == counts).map(|id| id.ledger).collect()
+    counted_for(cx, statement).into_iter().filter(is_later).collect()
 }
 
 #[cfg(test)]
@@ -79,17 +92,18 @@ mod tests {
 
     use super::*;
     use crate::Standing;
+    use crate::rejoin::Finding;
     use crate::testing::{A, Modules, one_b, peer, quorum};
 
     #[test]
     fn only_a_real_quorum_with_this_keys_vote_shows_the_log_to_be_old_and_only_once() {
-        let (Modules { cx, mut voter, mut penalties, mut rejoin, mut outbox, .. }, []) = Modules::with_blocks(0);
+        let (Modules { cx, mut voter, mut penalties, mut rejoin, .. }, []) = Modules::with_blocks(0);
         let statement = Statement { kind: Kind::TwoA, ..one_b(5, Hash::ZERO) };
         let (real, others) = (quorum(statement.clone(), 0..8), quorum(statement.clone(), 1..8));
         let forged = Quorum { signature: others.signature, ..real.clone() };
         let mut proves = |voter: &Voter, q| Claim::Quorum(q).prove(&cx, voter, &mut penalties, peer(1)).is_some();
         assert_eq!([&others, &forged, &real].map(|quorum| proves(&voter, quorum)), [false, false, true]);
-        assert!(rejoin.on_unlogged_vote(&cx, &mut outbox, &mut voter, &statement));
+        assert_eq!(rejoin.standings.on_unlogged_vote(&cx, &mut voter, &statement), Finding::Rollback);
         assert!(rejoin.standing(A) == Standing::Lost && !proves(&voter, &real));
     }
 }

@@ -4,17 +4,17 @@ use chimera_types::{Application, Disk, Identity, SetId, Vote};
 
 use super::Replica;
 use crate::steps::deciding::deciding;
+use crate::steps::rejoining::rejoining;
 use crate::steps::views::views;
-use crate::steps::voting::voting;
 use crate::{Now, Output, Standing};
 
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Begins a side that this validator's own base chain has opened under `set`, which must be in the lineages by now.
     /// Returns whether it was. Only the first such call for a ledger has any effect.
     ///
-    /// `standing` counts if the log is intact and has no vote for that ledger. It is `Ready` if this run of the process had
-    /// caught up with the base chain before the opening, and has had no other replica of the partition. It is `Starting` if
-    /// only this disk had, and otherwise `Lost`.
+    /// `standing` counts if the log is intact, and neither it nor the last votes have a vote for that ledger. It is `Ready` if
+    /// this run of the process had caught up with the base chain before the opening, and has had no other replica of the
+    /// partition. It is `Starting` if only this disk had, and otherwise `Lost`.
     pub fn begin_side(&mut self, set: SetId, standing: Standing, now: Now) -> bool {
         self.set_clock(now);
         let config = &self.cx.config;
@@ -23,9 +23,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return false;
         };
         self.schedule.want_tick();
-        if self.rejoin.on_birth(set.ledger, standing) {
+        if let Some(finding) = self.rejoin.on_birth(&self.cx, set, standing) {
             self.dormancy.is_queued &= standing != Standing::Ready;
-            voting!(self).log_votes();
+            rejoining!(self).act_on(finding);
             self.outbox.emit(Output::Changed);
         }
         if let Some(changed) = views!(self).begin_side(first) {

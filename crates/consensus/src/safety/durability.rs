@@ -1,26 +1,26 @@
-//! Rule 4: the rank that a restarted validator sits out.
+//! Rule 4: what a validator may sign, given that its record has more than its votes.
 //!
 //! Every vote is synced before it leaves; `journal/unsynced-votes.md` says why a 1b must be too. A restarted validator
-//! still casts no 1b in the last rank in its log, so a log that lacks its last 1b votes can't make it sign two chains.
+//! still casts no 1b in the last rank in its log. The record also has the decision on which the validator rejoined, and
+//! its real vote at that height may have been for a rival. So it signs again only what it has cast in this run.
 
 use std::collections::BTreeMap;
 
-use chimera_types::{Ballot, LedgerId, Statement};
+use chimera_types::{Ballot, Kind, LedgerId, Statement};
 
-use crate::WINDOW;
 use crate::acceptor::{Acceptor, Mark};
 
 pub(crate) struct Durability {
     /// The highest 1b in the log at the start.
     spent: BTreeMap<LedgerId, Mark>,
-    /// The decision on which it rejoined.
-    rejoined: BTreeMap<LedgerId, Mark>,
+    /// The highest 1b and 2a that this run has cast for each ledger.
+    cast: BTreeMap<(LedgerId, Kind), Statement>,
 }
 
 impl Durability {
     pub fn after(log: &Acceptor, ledgers: &[LedgerId]) -> Durability {
         let spent = ledgers.iter().filter_map(|&ledger| Some((ledger, log.votes(ledger).voted?))).collect();
-        Durability { spent, rejoined: BTreeMap::new() }
+        Durability { spent, cast: BTreeMap::new() }
     }
 
     /// Whether this validator must cast no 1b in a ballot for one of its ledgers.
@@ -28,28 +28,31 @@ impl Durability {
         self.spent.get(&ledger).is_some_and(|last| Some(last.rank) == ballot.rank(ledger))
     }
 
-    /// The record shows the decision on which it rejoined as a vote of its own, but its real vote at that height may have
-    /// been for a rival. A decided block needs no more votes.
-    pub fn bars(&self, ledger: LedgerId, vote: &Statement) -> bool {
-        let is_rejoining_block = self.rejoined.get(&ledger).is_some_and(|&mark| Some(mark) == Mark::of(vote, ledger));
-        is_rejoining_block || self.is_spent(ledger, &vote.ballot)
+    /// Whether it must not cast this 1b, while `voted` is the highest in its record.
+    pub fn bars(&self, ledger: LedgerId, vote: &Statement, voted: Option<Mark>) -> bool {
+        let is_only_recorded = voted == Mark::of(vote, ledger) && self.highest(ledger, Kind::OneB) != Some(vote);
+        is_only_recorded || self.is_spent(ledger, &vote.ballot)
     }
 
-    /// Whether a log that lacks this 1b does no harm, since the rank is sat out.
-    pub fn may_have_lost(&self, ledger: LedgerId, vote: &Statement) -> bool {
-        self.is_spent(ledger, &vote.ballot) && vote.height <= self.spent[&ledger].height.saturating_add(WINDOW)
+    pub fn on_cast(&mut self, ledger: LedgerId, vote: &Statement) {
+        if self.highest(ledger, vote.kind).is_none_or(|last| Mark::of(last, ledger) < Mark::of(vote, ledger)) {
+            self.cast.insert((ledger, vote.kind), vote.clone());
+        }
+    }
+
+    pub fn highest(&self, ledger: LedgerId, kind: Kind) -> Option<&Statement> {
+        self.cast.get(&(ledger, kind))
     }
 
     /// The ledger has decided a new block without this validator, which makes all its earlier votes harmless.
-    pub fn on_rejoined(&mut self, ledger: LedgerId, decision: Option<Mark>) {
+    pub fn on_rejoined(&mut self, ledger: LedgerId) {
         self.spent.remove(&ledger);
-        self.rejoined.extend(decision.map(|mark| (ledger, mark)));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use chimera_types::{Hash, Height, Kind};
+    use chimera_types::{Hash, Height};
 
     use super::*;
     use crate::testing::{A, B, joint_ballot};
@@ -67,19 +70,14 @@ mod tests {
             [(A, 3), (A, 4), (B, 3)].map(|(l, term)| durability.is_spent(l, &joint_ballot(term))),
             [true, false, false]
         );
-        assert_eq!(
-            [10 + WINDOW, 11 + WINDOW].map(|height| durability.may_have_lost(A, &one_b(3, height))),
-            [true, false]
-        );
-        durability.on_rejoined(A, None);
+        durability.on_rejoined(A);
         assert!(!durability.is_spent(A, &joint_ballot(3)));
     }
 
     #[test]
     fn the_block_on_which_a_validator_rejoined_gets_no_vote_in_that_ballot() {
-        let mut durability = Durability::after(&Acceptor::default(), &[A]);
-        durability.on_rejoined(A, Mark::of(&one_b(3, 10), A));
+        let (durability, decision) = (Durability::after(&Acceptor::default(), &[A]), Mark::of(&one_b(3, 10), A));
         let votes = [one_b(3, 10), one_b(3, 11), one_b(4, 10)];
-        assert_eq!(votes.map(|vote| durability.bars(A, &vote)), [true, false, false]);
+        assert_eq!(votes.map(|vote| durability.bars(A, &vote, decision)), [true, false, false]);
     }
 }

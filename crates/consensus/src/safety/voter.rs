@@ -32,6 +32,17 @@ pub(crate) struct Candidate<'a> {
 pub(crate) struct Cast(Statement);
 
 impl Cast {
+    #[cfg(test)]
+    pub fn unchecked(statement: Statement) -> Cast {
+        Cast(statement)
+    }
+
+    /// A snapshot follows from committed blocks alone, so any disk may sign one.
+    pub fn of_snapshot(statement: Statement) -> Cast {
+        assert!(statement.kind == Kind::Snapshot, "only the rules allow a 1b or a 2a");
+        Cast(statement)
+    }
+
     /// [`Voter::record`] must be logged and synced before the vote leaves. (Rule 4.)
     pub fn into_statement(self) -> Statement {
         self.0
@@ -52,7 +63,8 @@ impl Voter {
         assert!(vote.kind == Kind::OneB && vote.height == node.height(), "a 1b names its block's height");
         assert!(!node.unchecked, "rule 1: a block is checked before a vote");
         // Rule 4.
-        require(!mine.iter().any(|&ledger| self.durability.bars(ledger, vote)), VoteRefusal::RankSpent)?;
+        let is_barred = |&ledger: &LedgerId| self.durability.bars(ledger, vote, self.votes(ledger).voted);
+        require(!mine.iter().any(is_barred), VoteRefusal::RankSpent)?;
         vote.ballot.sets.iter().try_for_each(|&set| self.check_chain(candidate, set, node))?;
         self.check_block(candidate, node)?;
         // Rules 1 and 2.
@@ -60,8 +72,7 @@ impl Voter {
         let credible = vote.ballot.ledgers().try_for_each(|ledger| self.check_credible(cx, chain, app, ledger, node));
         credible.or_else(|doubt| require(candidate.is_followed(), doubt))?;
         require(self.advance(|acceptor| acceptor.one_b(vote, mine, chain)), VoteRefusal::WrongSets)?;
-        self.endorse(chain);
-        Ok(Cast(vote.clone()))
+        Ok(self.cast(chain, vote.clone(), mine))
     }
 
     /// Rule 3. The signers of `polka`, a quorum of each of its ledgers, must be known to have voted.
@@ -71,17 +82,19 @@ impl Voter {
         let is_alive = |&ledger: &LedgerId| chain.extends(ledger, &polka.block, &chain.decided(ledger).1);
         // Rule 1. Such a block is decided already.
         let is_checked = chain.tree().get(&polka.block).is_some_and(|node| !node.unchecked);
-        (is_checked && mine.iter().all(is_alive) && self.advance(|acceptor| acceptor.two_a(&statement, mine))).then(
-            || {
-                self.endorse(chain);
-                Cast(statement)
-            },
-        )
+        (is_checked && mine.iter().all(is_alive) && self.advance(|acceptor| acceptor.two_a(&statement, mine)))
+            .then(|| self.cast(chain, statement, mine))
+    }
+
+    /// The highest votes that this run has cast for a ledger, if they are of this ballot.
+    pub fn repeat(&self, ledger: LedgerId, ballot: &Ballot) -> Vec<Cast> {
+        let highest = [Kind::OneB, Kind::TwoA].into_iter().filter_map(|kind| self.durability.highest(ledger, kind));
+        highest.filter(|vote| vote.ballot == *ballot).cloned().map(Cast).collect()
     }
 
     /// See [`Acceptor::end_epoch`].
-    pub fn end_epoch(&mut self, ledger: LedgerId, ending: &Ending) -> bool {
-        self.acceptor.end_epoch(ledger, ending)
+    pub fn end_epoch(&mut self, ledger: LedgerId, ending: &Ending, decision: Statement) -> Option<Cast> {
+        self.acceptor.end_epoch(ledger, ending).then_some(Cast(decision))
     }
 
     /// See [`Acceptor::pledge`].
@@ -106,8 +119,10 @@ impl Voter {
         result
     }
 
-    fn endorse(&mut self, chain: &Chain) {
-        self.acceptor.marks().for_each(|(ledger, vote)| self.timeliness.endorse(chain.tree(), ledger, vote));
+    fn cast(&mut self, chain: &Chain, vote: Statement, mine: &[LedgerId]) -> Cast {
+        self.acceptor.marks().for_each(|(ledger, mark)| self.timeliness.endorse(chain.tree(), ledger, mark));
+        mine.iter().for_each(|&ledger| self.durability.on_cast(ledger, &vote));
+        Cast(vote)
     }
 
     /// What must hold of the block's ancestors on one ledger's chain.
@@ -249,6 +264,10 @@ impl Voter {
         self.acceptor.votes(ledger)
     }
 
+    pub fn has_record(&self, ledger: LedgerId) -> bool {
+        self.votes(ledger) != Votes::default()
+    }
+
     /// Whether this validator has restarted since it voted in a ballot, and so casts no more 1b votes there.
     pub fn is_spent(&self, ledger: LedgerId, ballot: &Ballot) -> bool {
         self.durability.is_spent(ledger, ballot)
@@ -257,10 +276,7 @@ impl Voter {
     /// Whether an intact log would have this vote, and this one hasn't.
     pub fn has_forgotten(&self, ledger: LedgerId, vote: &Statement) -> bool {
         let Votes { voted, lock } = self.votes(ledger);
-        match vote.kind {
-            Kind::OneB => Mark::of(vote, ledger) > voted && !self.durability.may_have_lost(ledger, vote),
-            _ => Mark::of(vote, ledger) > lock,
-        }
+        Mark::of(vote, ledger) > if vote.kind == Kind::OneB { voted } else { lock }
     }
 
     /// Takes back a forgotten vote that a peer has shown.
@@ -280,7 +296,7 @@ impl Voter {
         if let Some(decision) = decision {
             self.advance(|acceptor| acceptor.advance_to(ledger, decision));
         }
-        self.durability.on_rejoined(ledger, decision);
+        self.durability.on_rejoined(ledger);
     }
 }
 

@@ -182,6 +182,7 @@ impl Gathering<'_> {
 mod tests {
     use super::*;
     use crate::facts::facts;
+    use crate::safety::voter::Cast;
     use crate::steps::voting::sign;
     use crate::testing::{Modules, context, one_b, peer, verified};
 
@@ -192,7 +193,7 @@ mod tests {
             modules.chain.set_followed(&block, true);
             let (outbox, penalties) = (&mut modules.outbox, &mut modules.penalties);
             let mut gathering = Gathering { facts: facts!(modules), outbox, aggregator: &mut aggregator, penalties };
-            let vote = |voter| sign(&context(voter), one_b(height, block));
+            let vote = |voter| sign(&context(voter), Cast::unchecked(one_b(height, block)));
             let count = |voter| gathering.count(peer(voter), &vote(voter), Vec::new());
             match [0, 1, 2, 4, 5, 6].map(count) {
                 [.., Sum::Short, Sum::Audited(_)] => assert_eq!(height, 1),

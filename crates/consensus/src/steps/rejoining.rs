@@ -5,10 +5,10 @@ use chimera_types::{Disk, Header, Kind, LedgerId, Quorum, Statement, Vote};
 use super::gossiping::gossiping;
 use super::submitting::submitting;
 use super::voting::{sign, voting};
-use crate::acceptor::Ending;
+use crate::acceptor::{Chains, Ending};
 use crate::facts::facts;
-use crate::rejoin::{self, Step};
-use crate::{Anchor, Fit, Message, Note, Output, salvage};
+use crate::rejoin::{self, Finding, Log, Step};
+use crate::{Anchor, Fit, Message, Note, Output, Standing, salvage};
 
 steps! {
     Rejoining<D>, built by rejoining!;
@@ -22,6 +22,7 @@ impl<D: Disk> Rejoining<'_, D> {
         if self.storage.snapshots().has_diverged() {
             return self.hasten_snapshot();
         }
+        self.clear_losses();
         let is_waiting = |&ledger: &LedgerId| !rejoin::has_started(facts!(self), self.reader, ledger);
         let waiting: Vec<_> = self.cx.ledgers().iter().copied().filter(is_waiting).collect();
         if waiting.is_empty() {
@@ -33,6 +34,7 @@ impl<D: Disk> Rejoining<'_, D> {
                 Some(Step::Read) => _ = gossiping!(self).begin_read(),
                 Some(Step::Resume) => {
                     self.voter.on_rejoined(self.chain, ledger);
+                    self.rejoin.standings.on_rejoined(ledger, self.chain.decided(ledger).0);
                     self.outbox.note(Note::Rejoined(ledger));
                     self.resume(ledger, false);
                 }
@@ -74,13 +76,36 @@ impl<D: Disk> Rejoining<'_, D> {
     }
 
     fn resume(&mut self, ledger: LedgerId, trusted: bool) {
-        self.rejoin.finish(ledger, trusted).iter().for_each(|marker| self.mempool.remove(marker));
+        self.rejoin.finish(self.cx, self.voter, ledger, trusted).iter().for_each(|marker| self.mempool.remove(marker));
         voting!(self).log_votes();
         self.outbox.emit(Output::Changed);
     }
 
+    /// A loss must not outlast its repair, or it would count when the validator comes to serve another of the ledgers.
+    pub fn clear_losses(&mut self) {
+        for (ledger, log) in self.rejoin.standings.to_clear(facts!(self)) {
+            match log {
+                Log::Unborn => self.rejoin.standings.await_birth(ledger),
+                Log::Born(standing) => {
+                    self.voter.on_rejoined(self.chain, ledger);
+                    self.rejoin.standings.restore(self.cx, self.voter, ledger, standing);
+                }
+            }
+            voting!(self).log_votes();
+            self.outbox.note(Note::Cleared(ledger));
+            self.outbox.emit(Output::Changed);
+        }
+    }
+
     pub fn on_unlogged_vote(&mut self, statement: &Statement) {
-        if self.rejoin.on_unlogged_vote(self.cx, self.outbox, self.voter, statement) {
+        let finding = self.rejoin.standings.on_unlogged_vote(self.cx, self.voter, statement);
+        self.act_on(finding);
+    }
+
+    /// Logs the standings, which may have changed.
+    pub fn act_on(&mut self, finding: Finding) {
+        if finding == Finding::Rollback {
+            self.outbox.note(Note::RolledBack);
             self.start_over();
         }
         voting!(self).log_votes();
@@ -98,7 +123,7 @@ impl<D: Disk> Rejoining<'_, D> {
     }
 
     pub fn give_up_standing(&mut self, ledger: LedgerId) {
-        self.rejoin.on_epoch_ended(ledger, true);
+        self.rejoin.standings.lose(ledger);
         self.start_over();
         voting!(self).log_votes();
     }
@@ -120,11 +145,16 @@ impl<D: Disk> Rejoining<'_, D> {
 
     pub fn sign_recovery(&mut self, anchor: &Anchor, statement: Statement, ending: &Ending) -> Result<Vote, String> {
         let ledger = anchor.ballot.sets[0].ledger;
-        if !self.voter.end_epoch(ledger, ending) {
+        let Some(vote) = self.voter.end_epoch(ledger, ending, statement) else {
             return Err(if self.voter.record().is_pledged(ledger) { salvage::PLEDGED } else { salvage::LOCKED }.into());
+        };
+        // The log refuses every vote in the epoch from now on, so it can only lack some of a later one.
+        if ending.is_lost && anchor.next_set.is_some() {
+            self.rejoin.standings.lose(ledger);
+        } else if self.rejoin.standing(ledger) == Standing::Lost {
+            self.rejoin.standings.restore(self.cx, self.voter, ledger, Standing::Starting);
         }
-        self.rejoin.on_epoch_ended(ledger, ending.is_lost && anchor.next_set.is_some());
         voting!(self).log_votes();
-        Ok(sign(self.cx, statement))
+        Ok(sign(self.cx, vote))
     }
 }

@@ -5,10 +5,10 @@ use chimera_types::{Disk, Position, Quorum, Rules, SetId};
 use super::deciding::deciding;
 use super::rejoining::rejoining;
 use super::storing::storing;
-use super::voting::voting;
 use crate::acceptor::Chains;
 use crate::executor::surroundings;
 use crate::orphans::Whole;
+use crate::rejoin::Standings;
 use crate::safety::certs::Verified;
 use crate::storage::{Refused, Replayed};
 use crate::wal::Survey;
@@ -24,6 +24,9 @@ const RECORDS_PER_TURN_MAX: usize = 64;
 
 impl<D: Disk> Replaying<'_, D> {
     pub fn start(&mut self, survey: Survey) -> Result<(), OpenError> {
+        self.cx.members.restore(&survey, &self.cx.config.history.checkpoint);
+        let (standings, finding) = Standings::open(self.cx, &survey, self.voter);
+        self.rejoin.standings = standings;
         self.outbox.mute(true);
         let replayed = self.replay(&survey);
         // A record that wasn't read can make later ones seem wrong.
@@ -32,14 +35,14 @@ impl<D: Disk> Replaying<'_, D> {
         self.storage.end_replay();
         self.learn_unlogged_handovers();
         self.review_handovers();
-        voting!(self).log_votes();
+        rejoining!(self).clear_losses();
+        rejoining!(self).act_on(finding);
         storing!(self).with_storage(|storage, around| storage.look_for_damage_at_start(around, survey.gaps));
         self.report_start();
         self.storage.check_reads()
     }
 
     fn replay(&mut self, survey: &Survey) -> Result<(), OpenError> {
-        self.cx.members.restore(survey, &self.cx.config.history.checkpoint);
         self.cx.config.history.lineages.note(self.cx.sets());
         for &ledger in self.cx.ledgers() {
             self.chain.recall_unverified(ledger, survey.authenticated.get(&ledger).cloned());

@@ -12,6 +12,7 @@ use super::submitting::submitting;
 use super::voting::voting;
 use crate::facts::facts;
 use crate::rejoin;
+use crate::safety::voter::Cast;
 use crate::storage::{self, Offer, Storage};
 use crate::sync::Certified;
 use crate::{Manifest, Outline};
@@ -70,13 +71,13 @@ impl<D: Disk> Storing<'_, D> {
             && self.quota.take_snapshot_vote(self.cx.now.monotonic)
         {
             let statement = written.statement();
-            voting!(self).send(statement);
+            voting!(self).send(Cast::of_snapshot(statement));
         }
     }
 
     pub fn on_snapshot_written(&mut self, manifest: Arc<Manifest>) {
         if let Some(statement) = self.with_storage(|storage, around| storage.on_snapshot_written(around, manifest)) {
-            voting!(self).send(statement);
+            voting!(self).send(Cast::of_snapshot(statement));
         }
         self.compare_snapshot();
         self.with_storage(Storage::drop_unused_pieces);

@@ -15,6 +15,7 @@ use super::views::views;
 use super::voting::sign;
 use crate::acceptor::Chains;
 use crate::durations::PROMPT_INTERVAL;
+use crate::safety::voter::Cast;
 use crate::testing::{A, B, Modules, Stub, context, handover_to, joint_ballot, one_b, peer, quorum, set};
 use crate::{Message, Output, Proposal, Record, Route};
 
@@ -93,7 +94,7 @@ fn the_vote_that_completes_a_polka_locks_the_aggregator() {
     let (mut modules, [block]) = Modules::with_blocks(0);
     for voter in [1, 2, 3, 4, 5, 6] {
         assert_eq!(modules.voter.votes(A).lock, None);
-        counting!(modules).on_vote(peer(voter), sign(&context(voter), one_b(1, block)), Vec::new());
+        counting!(modules).on_vote(peer(voter), sign(&context(voter), Cast::unchecked(one_b(1, block))), Vec::new());
     }
     assert_eq!(modules.voter.votes(A).lock.map(|lock| lock.block), Some(block));
 }

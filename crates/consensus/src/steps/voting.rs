@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use chimera_types::{Application, Ballot, Disk, Identity, Kind, LedgerId, Position, Quorum, SetId, Statement, Vote};
+use chimera_types::{Application, Ballot, Disk, Identity, LedgerId, Position, Quorum, SetId, Statement, Vote};
 
 use crate::acceptor::{Mark, require};
 use crate::context::Context;
@@ -164,7 +164,7 @@ impl<D: Disk> Voting<'_, D> {
     fn cast(&mut self, vote: Cast) {
         let position = self.log_votes();
         self.detector.on_vote_logged(self.cx, position);
-        self.send(vote.into_statement());
+        self.send(vote);
     }
 
     pub fn log_votes(&mut self) -> Position {
@@ -174,31 +174,18 @@ impl<D: Disk> Voting<'_, D> {
     /// Sends the highest votes of a ballot again.
     pub fn repeat(&mut self, ballot: &Ballot) {
         let mine = self.voting_for(ballot).unwrap_or_default();
-        for kind in [Kind::OneB, Kind::TwoA] {
-            let highest = |&ledger: &LedgerId| {
-                let votes = self.voter.votes(ledger);
-                let mark = if kind == Kind::OneB { votes.voted } else { votes.lock };
-                mark.filter(|mark| Some(mark.rank) == ballot.rank(ledger)).map(|mark| (mark.height, mark.block))
-            };
-            let Some((height, block)) = mine.first().and_then(highest) else { continue };
-            let sets = self.chain.tree().get(&block).map_or_else(Vec::new, |node| node.draft().sets());
-            // One signature counts for all of this validator's ledgers, so each must have that vote on record.
-            if mine.iter().all(|ledger| highest(ledger) == Some((height, block)))
-                && ballot.sets.iter().all(|set| sets.contains(set))
-            {
-                self.send(Statement { kind, ballot: ballot.clone(), height, block });
-            }
+        for vote in mine.first().map(|&ledger| self.voter.repeat(ledger, ballot)).unwrap_or_default() {
+            self.send(vote);
         }
     }
 
-    /// Signs a statement and sends it to the aggregators, once the log is synced.
-    pub fn send(&mut self, statement: Statement) {
-        let mut aggregators = Vec::new();
-        for ledger in statement.ballot.ledgers() {
+    /// Signs a vote and sends it to the aggregators, once the log is synced.
+    pub fn send(&mut self, vote: Cast) {
+        let (vote, mut aggregators) = (sign(self.cx, vote), Vec::new());
+        for ledger in vote.statement.ballot.ledgers() {
             aggregators.extend(&self.overlay.route(ledger).aggregators);
             aggregators.push(self.pacemaker.leader(self.cx, ledger));
         }
-        let vote = sign(self.cx, statement);
         aggregators.sort_unstable();
         aggregators.dedup();
         for aggregator in aggregators {
@@ -208,22 +195,27 @@ impl<D: Disk> Voting<'_, D> {
     }
 }
 
-pub(crate) fn sign(cx: &Context, statement: Statement) -> Vote {
-    let network = &cx.config.network;
+pub(crate) fn sign(cx: &Context, vote: Cast) -> Vote {
+    let (network, statement) = (&cx.config.network, vote.into_statement());
     let share = cx.config.secret.share(network.scheme(), &statement.digest(network, cx.config.partition));
     Vote { statement, share }
 }
 
 #[cfg(test)]
 mod tests {
+    use chimera_types::{Hash, Height, Kind};
+
     use super::*;
+    use crate::offers::Offers;
     use crate::outbox::Outbox;
-    use crate::testing::{A, B, Modules, one_b, quorum, set};
+    use crate::safety::chain::Chain;
+    use crate::safety::voter::Voter;
+    use crate::testing::{A, B, Forest, Modules, joint_ballot, one_b, quorum, set, verified};
 
     #[test]
     fn no_lock_is_taken_on_a_foreign_set() {
         let (mut modules, [block]) = Modules::with_blocks(0);
-        modules.rejoin.finish(A, false);
+        modules.rejoin.finish(&modules.cx, &modules.voter, A, false);
         let own = quorum(one_b(1, block), 0..8);
         let foreign = Quorum { enclosed: vec![set(B, 0, 4..7)], ..own.clone() };
         let locks = [foreign, own].map(|polka| voting!(modules).lock_on(&one_b(1, block), Record::Quorum(polka)));
@@ -238,12 +230,58 @@ mod tests {
         voting!(modules).vote_on_offers(&*modules.app);
         assert!(modules.outbox.take().is_empty() && modules.records().is_empty());
 
-        modules.rejoin.finish(A, false);
+        modules.rejoin.finish(&modules.cx, &modules.voter, A, false);
         voting!(modules).vote_on_offers(&*modules.app);
         let [Output::Send { message: Message::Vote(vote, _), durable: true, .. }] = &modules.outbox.take()[..] else {
             panic!("no vote, or one that needn't wait for the log");
         };
         assert_eq!(vote.statement, one_b(1, block));
         assert!(matches!(modules.records()[..], [Record::Voter { .. }]));
+    }
+
+    fn one_bs_sent(modules: &mut Modules) -> Vec<Vote> {
+        let vote = |(_, message)| if let Message::Vote(vote, _) = message { Some(vote) } else { None };
+        let mut votes = Vec::from_iter(modules.outbox.take_messages().into_iter().filter_map(vote));
+        votes.retain(|vote| vote.statement.kind == Kind::OneB);
+        votes.dedup();
+        votes
+    }
+
+    fn offer(modules: &mut Modules, height: Height, block: Hash) -> Vec<Vote> {
+        modules.offers = Offers::new(&modules.cx);
+        modules.offers.accept(one_b(height, block), false);
+        voting!(modules).vote_on_offers(&*modules.app);
+        one_bs_sent(modules)
+    }
+
+    #[test]
+    fn a_real_vote_is_repeated_and_the_decision_on_which_a_validator_rejoined_is_not() {
+        let ((mut modules, []), mut forest) = (Modules::with_blocks(0), Forest::new());
+        let mut rivals = [0, 1].map(|ms| forest.joint(forest.root(), 100_000 + ms));
+        rivals.sort();
+        modules.chain = Chain::new(forest.tree);
+        let real = offer(&mut modules, 1, rivals[0]);
+        voting!(modules).repeat(&joint_ballot(0));
+        assert_eq!((real.len(), one_bs_sent(&mut modules)), (1, real));
+
+        modules.voter = Voter::from_log(modules.voter.record().clone(), &[A, B]);
+        let decision = verified(Statement { kind: Kind::TwoA, ..one_b(1, rivals[1]) }, 1..8);
+        modules.chain.raise_decision(&decision);
+        modules.chain.record_decision(&decision, 0);
+        modules.voter.on_rejoined(&modules.chain, A);
+        voting!(modules).repeat(&joint_ballot(0));
+        assert_eq!(offer(&mut modules, 1, rivals[1]), []);
+    }
+
+    #[test]
+    fn a_log_that_lacks_only_a_1b_of_its_last_rank_is_old() {
+        let ((mut modules, []), mut forest) = (Modules::with_blocks(0), Forest::new());
+        let first = forest.joint(forest.root(), 100_000);
+        let second = forest.joint(first, 100_001);
+        modules.chain = Chain::new(forest.tree);
+        offer(&mut modules, 1, first);
+        let copy = Voter::from_log(modules.voter.record().clone(), &[A, B]);
+        let last = offer(&mut modules, 2, second).remove(0).statement;
+        assert_eq!([&copy, &modules.voter].map(|voter| voter.has_forgotten(A, &last)), [true, false]);
     }
 }

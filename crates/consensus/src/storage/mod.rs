@@ -141,7 +141,12 @@ impl<D: Disk> Storage<D> {
         let held = self.snapshots.certified().map(|own| &own.quorum).into_iter().chain(&self.vouchers.once_held);
         polkas.extend(held.max_by_key(|quorum| quorum.statement.height).filter(|_| !cx.mirrors).cloned());
         let authenticated = distinct(cx.ledgers().iter().filter_map(|&ledger| chain.unverified(ledger)));
-        self.log(Record::Voter { votes: voter.record().clone(), lost: rejoin.lost_ledgers(), polkas, authenticated })
+        self.log(Record::Voter {
+            votes: voter.record().clone(),
+            lost: rejoin.standings.lost_ledgers(),
+            polkas,
+            authenticated,
+        })
     }
 
     /// Logs all that outlives blocks again, and returns where that begins.

@@ -22,7 +22,7 @@ use crate::penalties::Penalties;
 use crate::proposer::Proposer;
 use crate::quota::Quota;
 use crate::reader::Reader;
-use crate::rejoin::Rejoin;
+use crate::rejoin::{Rejoin, Standings};
 use crate::safety::chain::Chain;
 use crate::safety::voter::Voter;
 use crate::schedule::Schedule;
@@ -96,7 +96,7 @@ impl Modules {
             proposer: Proposer::default(),
             quota: Quota::new(cx.config.timing.quota_bytes, 2),
             reader: Reader::new(&cx.config.nonce),
-            rejoin: Rejoin::new(Hash::ZERO, [A, B].map(|ledger| (ledger, Standing::Ready)).into()),
+            rejoin: Rejoin::new(Hash::ZERO, Standings::all(&[A, B], Standing::Ready)),
             schedule: Schedule::new(cx.now.monotonic),
             storage,
             subscriptions: Subscriptions::default(),

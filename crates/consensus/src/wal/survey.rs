@@ -30,6 +30,22 @@ pub enum OpenError {
     Unread(String),
 }
 
+/// The first time that a log came back for a ledger, since it was last lost for any.
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) struct Comeback {
+    pub ledger: LedgerId,
+    /// That ledger's blocks from this height on were made after the loss.
+    pub height: Height,
+    /// The sides whose openings the log has only after that. Version 0.4.0 left it lost for those.
+    pub opened_since: Vec<LedgerId>,
+}
+
+impl Comeback {
+    pub fn new(ledger: LedgerId, height: Height) -> Comeback {
+        Comeback { ledger, height, opened_since: Vec::new() }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Survey {
     pub acceptor: Acceptor,
@@ -60,6 +76,10 @@ pub(crate) struct Survey {
     /// Where the last votes and the last list of lost ledgers are.
     votes_at: Position,
     lost_at: Position,
+    /// With the positions of the lists of lost ledgers before and after it. They are equal if the log begins after it.
+    comeback: Option<(Comeback, Range<Position>)>,
+    /// Where the log first has a set of each ledger.
+    first_sets_at: BTreeMap<LedgerId, Position>,
 }
 
 impl Survey {
@@ -79,6 +99,9 @@ impl Survey {
     }
 
     fn add(&mut self, position: Position, record: Record) {
+        if let Record::Handover(handover) | Record::Step(Step { handover, .. }) = &record {
+            self.first_sets_at.entry(handover.set.id.ledger).or_insert(position);
+        }
         match record {
             Record::Block(block) => self.chain.push((position, block.header.draft.height)),
             Record::Quorum(quorum) if quorum.statement.kind == Kind::Snapshot => {
@@ -90,7 +113,7 @@ impl Survey {
                 self.polkas = polkas;
                 self.last_held = self.polkas.pop_if(|last| last.statement.kind == Kind::Snapshot);
                 self.add(position, Record::Votes(votes));
-                (self.lost, self.lost_at) = (Some(lost), position);
+                self.add_lost(position, lost);
             }
             Record::Votes(acceptor) => {
                 self.votes.extend(acceptor.marks());
@@ -100,7 +123,7 @@ impl Survey {
                 if !ledgers.is_empty() {
                     self.backup_end = position;
                 }
-                (self.lost, self.lost_at) = (Some(ledgers), position);
+                self.add_lost(position, ledgers);
             }
             Record::Born => self.add(
                 position,
@@ -131,6 +154,27 @@ impl Survey {
                 }
             }
         }
+    }
+
+    fn add_lost(&mut self, position: Position, lost: Vec<LedgerId>) {
+        let was_lost = |ledger: &LedgerId| self.lost.as_ref().is_none_or(|before| before.contains(ledger));
+        if !lost.iter().all(was_lost) {
+            self.comeback = None;
+        } else if self.comeback.is_none() {
+            let mut back = self.acceptor.marks().filter(|(ledger, _)| was_lost(ledger) && !lost.contains(ledger));
+            let first =
+                back.find_map(|(ledger, _)| Some(Comeback::new(ledger, self.acceptor.votes(ledger).lock?.height)));
+            let since = if self.lost.is_some() { self.lost_at } else { position };
+            self.comeback = first.map(|first| (first, since..position));
+        }
+        (self.lost, self.lost_at) = (Some(lost), position);
+    }
+
+    /// There is none if a gap may hide a later loss.
+    pub fn comeback(&self) -> Option<Comeback> {
+        let (comeback, at) = self.comeback.clone().filter(|(_, at)| self.gaps.iter().all(|gap| gap.end <= at.start))?;
+        let later = self.first_sets_at.iter().filter(|&(_, &position)| !at.is_empty() && position > at.end);
+        Some(Comeback { opened_since: later.map(|(ledger, _)| *ledger).collect(), ..comeback })
     }
 
     /// Only a gap after the last votes can have held later ones.

@@ -25,6 +25,8 @@ pub struct Cluster {
     partition: PartitionId,
     secrets: Vec<Secret>,
     pub disks: Vec<MemoryDisk>,
+    /// Unless a story asks for these, validators lose them at each start, as if they were restored with the disk.
+    pub last_votes: Option<BTreeMap<usize, Vec<u8>>>,
     replicas: Vec<Option<Replica<Tape, MemoryDisk>>>,
     wire: VecDeque<(Duration, usize, usize, Option<Message>)>,
     lookouts: Vec<Lookout>,
@@ -135,6 +137,7 @@ impl Cluster {
             partition,
             secrets: (0..=GATEWAY).map(secret).collect(),
             disks: (0..=GATEWAY).map(|_| fakes::new_disk()).collect(),
+            last_votes: None,
             replicas: (0..=GATEWAY).map(|_| None).collect(),
             wire: VecDeque::new(),
             lookouts: (0..=GATEWAY).map(|_| Lookout::default()).collect(),
@@ -209,12 +212,13 @@ impl Cluster {
     }
 
     pub fn open(&self, index: usize, disk: MemoryDisk) -> Result<Replica<Tape, MemoryDisk>, OpenError> {
+        let last_votes = self.last_votes.as_ref().and_then(|all| all.get(&index).cloned()).unwrap_or_default();
         let config = Config {
             permit: self.permit.filter(|_| index == GATEWAY),
             accounts: Vec::from_iter((index == GATEWAY).then(|| ACCOUNT.clone())),
             nonce: Hash::of("nonce", &(index as u64, self.now.as_micros())),
             timing: self.timing,
-            history: History { lineages: self.lineages[index].clone(), ..History::default() },
+            history: History { lineages: self.lineages[index].clone(), last_votes, ..History::default() },
             ..fakes::config(&self.network, self.partition, &self.secrets[index], &format!("r{}", index % 3))
         };
         Replica::open(config, self.tape, disk, self.clock())
@@ -372,6 +376,7 @@ impl Cluster {
     fn turn(&mut self, index: usize) {
         let clock = self.clock_of(index);
         let (mut outputs, me) = (fakes::turn(self.replica(index), clock), self.secrets[index].identity());
+        self.keep_last_votes(index, &outputs);
         let spent = Duration::from_millis(std::mem::take(&mut self.replica(index).app_mut().spent_ms));
         // A real gateway executes no block.
         if !spent.is_zero() && index != GATEWAY {
@@ -382,6 +387,16 @@ impl Cluster {
         }
         self.handle(index, outputs);
         self.attend(index);
+    }
+
+    fn keep_last_votes(&mut self, index: usize, outputs: &[Output]) {
+        let Some((all, replica)) = self.last_votes.as_mut().zip(self.replicas[index].as_mut()) else { return };
+        all.extend(replica.take_shrunk_last_votes().map(|bytes| (index, bytes)));
+        for output in outputs {
+            if let Output::Send { message: Message::Vote(vote, _), .. } = output {
+                all.extend(replica.note_last_vote(vote).map(|bytes| (index, bytes)));
+            }
+        }
     }
 
     fn handle(&mut self, index: usize, outputs: Vec<Output>) {

@@ -245,6 +245,14 @@ fn a_polka_whose_block_every_voter_has_lost_stops_nothing() {
     let mut cluster = disjoint();
     let (leader, tip, ballot, now) = (cluster.leader(), cluster.tip(A), cluster.joint_ballot(), cluster.clock());
     let lost = Statement { kind: Kind::OneB, ballot, height: tip.draft.height + 1, block: Hash::of("lost", &0) };
+    // The votes themselves were synced. A log that lacked one would be old.
+    for (disk, ledger) in cluster.disks.iter_mut().zip([A, A, A, A, B, B, B, B]) {
+        let last = *disk.find(|record| matches!(record, Record::Voter { .. })).last().unwrap();
+        let mut record = Record::read(disk, last).unwrap();
+        let Record::Voter { votes, .. } = &mut record else { unreachable!() };
+        votes.recall(ledger, &lost);
+        record.append_to(disk);
+    }
     let polka = Message::Quorum(cluster.quorum(lost, 0..8));
     (0..8).for_each(|index| cluster.start(index));
     (0..8).for_each(|index| cluster.replica(index).receive(secret(leader).identity(), polka.clone(), now));

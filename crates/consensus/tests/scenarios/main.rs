@@ -27,6 +27,7 @@ mod shared_link;
 mod slow_blocks;
 mod snapshots;
 mod standbys;
+mod standings;
 mod verdicts;
 mod waste;
 

@@ -11,7 +11,7 @@ use crate::cluster::{A, B, Cluster, GATEWAY, secret, set};
 use crate::fakes::{Command, new_disk};
 use crate::is_ready;
 
-fn begin(cluster: &mut Cluster, (ledger, epoch): (LedgerId, Epoch), validators: Range<usize>, standing: Standing) {
+pub fn begin(cluster: &mut Cluster, (ledger, epoch): (LedgerId, Epoch), validators: Range<usize>, standing: Standing) {
     for index in validators {
         let now = cluster.clock();
         assert!(cluster.replica(index).begin_side(SetId { ledger, epoch }, standing, now));
@@ -26,7 +26,12 @@ pub fn opened() -> Cluster {
 }
 
 /// A base chain hands over to `members`, which only the `informed` processes learn.
-fn hand_over(cluster: &Cluster, ledger: LedgerId, members: Range<usize>, informed: Range<usize>) -> Arc<ValidatorSet> {
+pub fn hand_over(
+    cluster: &Cluster,
+    ledger: LedgerId,
+    members: Range<usize>,
+    informed: Range<usize>,
+) -> Arc<ValidatorSet> {
     let base = cluster.lineages[informed.start].of(&cluster.network, ledger);
     let old = base.latest(ledger);
     let Handover { set, mut header, decision } =
@@ -45,7 +50,7 @@ fn decided(cluster: &mut Cluster, index: usize, ledger: LedgerId) -> Height {
 }
 
 /// Whether a ledger orders its own business within a few seconds.
-fn works(cluster: &mut Cluster, index: usize, ledger: LedgerId) -> bool {
+pub fn works(cluster: &mut Cluster, index: usize, ledger: LedgerId) -> bool {
     let (before, nonce) = (decided(cluster, index, ledger), cluster.now.as_millis() as u64);
     cluster.replica(index).submit(Command::Own(ledger, nonce).entry()).unwrap();
     cluster.run(5_000);
